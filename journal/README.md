@@ -38,6 +38,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [forwarding](forwarding.md) | Victims behind lone vantages and split cells |
 | [forward once](forward-once.md) | Why split cells failed the drills, and how senders came to repeat only what is lost |
 | [tapes](tapes.md) | Floods that end while all of their judges are down |
+| [spells](spells.md) | The same for floods on whole links |
 | [limits-challenged](limits-challenged.md) | Which proposed limits are bugs |
 | [names-from-the-tree](names-from-the-tree.md) | Names from the address tree |
 | [parts-of-a-carpet](parts-of-a-carpet.md) | Parts of a carpet that got names of their own |

@@ -344,6 +344,12 @@ impl Router {
         })
     }
 
+    /// An operator says that its exports are not queued, so whatever lag they have is their clocks' own.
+    pub fn forgive_lag(&mut self) {
+        let netflow = self.netflow.iter_mut().flat_map(|feed| feed.timings());
+        self.sflow.timings().chain(netflow).for_each(|(_, clock, _)| clock.forgive());
+    }
+
     /// Takes back what [`Self::habits`] gave, here or at another collector.
     pub fn restore_habits(&mut self, habits: &Habits) {
         // The first offer is the collector's own, which needs no checked clock.

@@ -1,6 +1,7 @@
 //! One server's judge of one region: verified pages in, findings and notes out.
 
 mod forwarded;
+mod spells;
 mod tracked;
 
 use std::collections::BTreeSet;
@@ -20,6 +21,7 @@ use floodwatch_model::wire::note::{MAX_LEVELS, MAX_OUT, Maintenance, Note, Relea
 use floodwatch_model::wire::{self, DropReason, Kind};
 
 use self::forwarded::Tracking;
+use self::spells::{Pages, Past};
 pub use self::tracked::Vouched;
 use crate::assignment::{Source, Span};
 use crate::reach::Arrivals;
@@ -51,6 +53,7 @@ pub struct RegionJudge {
     entrances: Entrances,
     unconfirmed: Sightings,
     tracking: Tracking,
+    past: Past,
     /// In the order of the assignment's sources.
     sources: Vec<SourceState>,
     /// When it, or the judge before it, has heard its senders for that long.
@@ -71,6 +74,7 @@ struct SourceState {
     /// The place among its vantages at which the next note's levels start.
     levels_from: usize,
     vouched: Vouched,
+    spells: Pages,
     last_stamp: UnixMs,
     /// How many of its vantages may see a victim that this judge has yet to hear of. It is kept only while the judge is new.
     unvouched: usize,
@@ -88,6 +92,7 @@ impl RegionJudge {
             out_from: VantageId::default(),
             levels_from: 0,
             vouched: Vouched::default(),
+            spells: Pages::default(),
             last_stamp: UnixMs(0),
             unvouched: 0,
         };
@@ -97,6 +102,7 @@ impl RegionJudge {
             entrances: Entrances::default(),
             unconfirmed: Sightings::default(),
             tracking: Tracking::Unused,
+            past: Past::default(),
             sources: sources.iter().map(state).collect(),
             acquainted: None,
             alarm: None,
@@ -179,13 +185,15 @@ impl RegionJudge {
             now.wall.since(order.at).max(now.mono.since(*came)) < ORDER_LASTS
         };
         let relearn = self.orders[cell].filter(is_recent).map(|(order, _)| order);
-        let alarm = self.alarm.map(|alarm| alarm.max(self.links[cell].word()));
+        let alarm = self.alarm.map(|alarm| self.links[cell].word_beside(now, alarm));
         let SourceState { out, out_from, .. } = &mut self.sources[source];
         let out = out.range(*out_from..).take(MAX_OUT).copied().collect();
         let maintenance = Maintenance { from: *out_from, out };
         *out_from = maintenance.next().unwrap_or_default();
         let is_cut_off = self.is_cut_off || alarm.is_none();
-        let mut note = Note { alarm, relearn, is_cut_off, maintenance, levels: Vec::new() };
+        let (median, settled) =
+            (self.links[cell].median_level(now.mono), self.sources[source].spells.take_settled());
+        let mut note = Note { alarm, relearn, is_cut_off, maintenance, levels: Vec::new(), median, settled };
         if alarm == Some(Alarm::Volume) {
             let (vantages, from) =
                 (&self.assignment.sources[source].vantages, &mut self.sources[source].levels_from);

@@ -137,12 +137,17 @@ impl Trackers {
         }
     }
 
-    /// See [`TrackerNews::played_at_ms`].
-    pub fn on_receipt(&mut self, receipt: Receipt) {
-        if receipt.to.boot == self.boot {
-            let played_at = Mono(Duration::from_millis(receipt.marks.new));
-            self.all.values_mut().for_each(|assembler| assembler.on_recorded(played_at));
-        }
+    /// See [`TrackerNews::played_at_ms`]. Gives that time, if the receipt is for them.
+    pub fn on_receipt(&mut self, receipt: Receipt) -> Option<Mono> {
+        let played_at =
+            (receipt.to.boot == self.boot).then_some(Mono(Duration::from_millis(receipt.marks.new)))?;
+        self.all.values_mut().for_each(|assembler| assembler.on_recorded(played_at));
+        Some(played_at)
+    }
+
+    /// For other runs that go out with theirs.
+    pub fn another_series(&mut self) -> RunIds {
+        self.ids.another_series()
     }
 
     pub fn has_backlog(&self) -> bool {

@@ -82,7 +82,7 @@ fn a_clear_needs_its_quorum_and_lapses_with_the_oldest_report_in_it() {
 fn the_last_witness_raises_the_alarm_after_the_wait_for_a_victim() {
     let mut court = Court::of(100, Tolerance { most: Some(1), ..QUARTER });
     court.hear(0..100, CALM).ruling();
-    assert_eq!(court.hear(0..32, witness(Axis::Syn)).hear(32..40, witness(Axis::Rst)).after(ms(1)), None);
+    assert_eq!(court.hear(0..8, witness(Axis::Syn)).hear(32..40, witness(Axis::Rst)).after(ms(1)), None);
     let finding = court.hear(40..41, witness(Axis::Syn)).after(ms(1)).unwrap();
     assert_eq!((finding.ruling, finding.evidence.kind), (Ruling::Attack, Some(FloodKind::Syn)));
     assert_eq!((court.judge.alarm(court.now), court.now), (Alarm::Class, START + TICK + ms(2) + VICTIM_WAIT));
@@ -135,7 +135,7 @@ fn classes_that_are_each_under_their_limit_add_up() {
 #[test]
 fn tolerating_one_liar_does_not_make_a_few_links_the_cell() {
     let mut court = Court::of(100, Tolerance { most: Some(1), ..QUARTER });
-    assert_eq!(court.hear(0..32, witness(Axis::Syn)).hear(32..97, CALM).ruling(), Some(Ruling::Clear));
+    assert_eq!(court.hear(0..32, witness(Axis::SmallUdp)).hear(32..97, CALM).ruling(), Some(Ruling::Clear));
 }
 
 #[test]
@@ -350,11 +350,14 @@ fn a_ramp_that_wavers_keeps_its_alarm_and_a_flood_that_ends_in_a_crowd_does_not(
     }
 }
 
-/// With one liar tolerated and a margin of seven, twenty honest witnesses are more than f + e.
+/// One liar is tolerated, and the margin is seven.
 #[test]
-#[should_panic(expected = "was missed")]
-fn known_bug_a_flood_on_under_a_quarter_of_the_links_is_missed_however_few_may_lie() {
-    let mut court = Court::of(100, Tolerance { most: Some(1), ..QUARTER });
-    let ruling = court.hear(0..20, witness(Axis::Syn)).hear(20..100, CALM).ruling();
-    assert_eq!(ruling, Some(Ruling::Attack), "the flood was missed");
+fn a_hostile_class_needs_no_quarter_of_the_links_where_fewer_may_lie() {
+    for (class, witnesses, ruling) in
+        [(Axis::Syn, 9, Ruling::Attack), (Axis::Syn, 8, Ruling::Clear), (Axis::SmallUdp, 20, Ruling::Clear)]
+    {
+        let mut court = Court::of(100, Tolerance { most: Some(1), ..QUARTER });
+        court.hear(0..witnesses, witness(class)).hear(witnesses..100, CALM);
+        assert_eq!(court.ruling(), Some(ruling));
+    }
 }

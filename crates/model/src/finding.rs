@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::names::{CellName, RegionName};
+use crate::link::Level;
+use crate::names::{CellName, RegionName, VantageId};
 use crate::time::UnixMs;
 use crate::verdict::{Evidence, Ruling};
 
@@ -21,4 +22,6 @@ pub struct Finding {
     /// One lease after the end of the oldest report that the ruling needs.
     pub valid_until: UnixMs,
     pub evidence: Evidence,
+    /// For a flood that may have the usual mix: the normals of some of its links. Nothing else can show that it has ended.
+    pub normals: Vec<(VantageId, Level)>,
 }

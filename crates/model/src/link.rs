@@ -44,6 +44,11 @@ impl Axis {
         1 << self as u8
     }
 
+    /// Crowds have the usual mix, and games and calls are short UDP.
+    pub fn is_hostile(self) -> bool {
+        !matches!(self, Self::Packets | Self::SmallUdp)
+    }
+
     pub fn kind(self) -> FloodKind {
         match self {
             Self::Syn => FloodKind::Syn,
@@ -80,7 +85,7 @@ impl Alarm {
 }
 
 /// A link's normal packets a second, to within a tenth.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Level(pub u8);
 
 impl Level {

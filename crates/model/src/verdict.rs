@@ -168,6 +168,16 @@ pub enum FloodKind {
 }
 
 impl FloodKind {
+    /// For a flood on whole links.
+    pub fn vector(self) -> Vector {
+        match self {
+            Self::Udp | Self::Carpet => Vector::Udp,
+            Self::Syn => Vector::Syn,
+            Self::Amplification => Vector::Reflection,
+            Self::Volume => Vector::Volume,
+        }
+    }
+
     /// The kind that sums up an attack's vectors.
     pub fn of(victim: Option<IpNet>, vectors: &[Vector]) -> Option<Self> {
         let is_spread =

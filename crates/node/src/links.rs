@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use floodwatch_model::attack::Vector;
 use floodwatch_model::finding::Finding;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::link::Alarm;
@@ -163,13 +162,4 @@ fn sum<'a>(cells: impl Iterator<Item = &'a Finding> + Clone) -> Evidence {
         distance: total.distance.max(cell.distance),
         ..total
     })
-}
-
-pub(crate) fn vector_of(kind: FloodKind) -> Vector {
-    match kind {
-        FloodKind::Udp | FloodKind::Carpet => Vector::Udp,
-        FloodKind::Syn => Vector::Syn,
-        FloodKind::Amplification => Vector::Reflection,
-        FloodKind::Volume => Vector::Volume,
-    }
 }

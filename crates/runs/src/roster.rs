@@ -180,7 +180,7 @@ impl Roster {
     /// Each witness that has left the run's group, with its cell.
     fn moved_witnesses(&self, run: &Run) -> impl Iterator<Item = (VantageId, &Cell)> + Clone {
         let has_lost_its_guard = self.has_lost_its_guard(run);
-        run.witnesses.iter().filter_map(move |witness| {
+        run.entrances().iter().filter_map(move |witness| {
             let (place, _) = self.topology.place_of(witness.vantage)?;
             let has_moved = matches!(run.group, GroupId::Cell(own) if self.cells.get(&own) != Some(&place));
             (has_lost_its_guard || has_moved).then(|| (witness.vantage, &self.topology.cells()[place]))

@@ -18,6 +18,8 @@ const MOST_OWED_S: f32 = 3.0 * GAIN * STALLED;
 const HELD_S: f32 = 2.5;
 /// A backlog is spread out to this part of the limit.
 const HARMLESS: f32 = 0.87;
+/// A link that has kept up for this long after a stall has shown whether a crowd has come meanwhile.
+const SHOWN_S: f32 = 0.5;
 /// A block's weight in the usual rate.
 const USUAL_GAIN: f32 = 0.1;
 
@@ -35,6 +37,23 @@ pub(crate) struct Backlog {
     /// What was owed when this block began, and what the block has taken up.
     owed_before_s: f32,
     borrowed_s: f32,
+    /// What has come since it began to fall behind, and in the first time after that in which it only kept up.
+    since_stall: Tally,
+    kept_up: Tally,
+    usual_before_pps: f32,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Tally {
+    seconds: f32,
+    packets: f32,
+}
+
+impl Tally {
+    #[inline]
+    fn add(&mut self, seconds: f32, packets: f32) {
+        *self = Self { seconds: self.seconds + seconds, packets: self.packets + packets };
+    }
 }
 
 impl Backlog {
@@ -44,11 +63,17 @@ impl Backlog {
         if self.usual_pps <= 0.0 {
             return 0.0;
         }
+        if self.held_s <= 0.0 && self.owed_s <= 0.0 {
+            (self.since_stall, self.kept_up) = Default::default();
+            self.usual_before_pps = self.usual_pps;
+        }
+        self.since_stall.add(seconds, packets);
         let per_packet = self.usual_pps.recip();
         let chance = GAIN * CHANCE_SAMPLES * weight * per_packet;
         let short = STALLED * seconds - packets * per_packet;
         let (falling_s, was_held) = (self.falling_s + GAIN * short, self.held_s > 0.0);
         (self.held_s, self.falling_s) = if falling_s > 2.0 * chance {
+            self.kept_up = Tally::default();
             (HELD_S, 0.0)
         } else {
             (self.held_s - seconds, falling_s.max(0.0))
@@ -69,6 +94,12 @@ impl Backlog {
         0.0
     }
 
+    /// Time is owed for the largest crowd that is harmless, but a backlog holds only the traffic that there is.
+    fn has_caught_up(&self) -> bool {
+        let pps = (self.kept_up.packets / self.kept_up.seconds).max(self.usual_before_pps);
+        STALLED * self.since_stall.packets > pps * self.since_stall.seconds
+    }
+
     /// Gives the time over which the block's packets are spread.
     pub fn end_block(&mut self, seconds: f32, packets: f32, normal_pps: f32, limit_pps: f32) -> f32 {
         let borrowed_s = std::mem::take(&mut self.borrowed_s);
@@ -80,6 +111,14 @@ impl Backlog {
             if self.held_s > 0.0 && packets > self.harmless_pps * seconds {
                 self.held_s = HELD_S;
             }
+        }
+        if self.kept_up.seconds < SHOWN_S {
+            let is_after_stall = self.held_s > 0.0 && self.held_s + seconds < HELD_S;
+            if is_after_stall && packets <= self.harmless_pps * seconds {
+                self.kept_up.add(seconds, packets);
+            }
+        } else if self.has_caught_up() {
+            (self.owed_s, self.held_s) = (0.0, 0.0);
         }
         (self.owed_before_s, self.harmless_pps) = (self.owed_s, HARMLESS * limit_pps);
         // A flood is not usual, or its end would pass for a stall and excuse the next one.

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use wide::f32x8;
 
 use crate::confirm::lanes;
+use crate::peaks::Peaks;
 
 /// Crowds, releases and failovers double a link's packets. They seldom triple most of a cell's.
 const GROWTH: f32 = 3.0;
@@ -16,17 +17,20 @@ pub(crate) const SHARES: f32x8 = f32x8::new([0.0, 0.2, 0.2, 0.2, 0.2, 0.2, 0.2, 
 /// A smaller rise in a whole cell is left to the test for victims, which can tell a service from a
 /// flood. One download triples a quiet link.
 pub(crate) const CELL_FLOOR_PPS: f32 = 400_000.0;
+/// Being quiet takes no link's part of that below the least rise that names a victim.
+pub(crate) const HOST_FLOOR_PPS: f32 = 20_000.0;
 
 /// All that a link should keep across a restart, so that it does not learn a flood as normal.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Baseline {
     /// In the order of [`Axis`].
     pub(crate) pps: [f32; AXES],
+    pub(crate) peaks: Peaks,
 }
 
 impl From<[f32; AXES]> for Baseline {
     fn from(pps: [f32; AXES]) -> Self {
-        Self { pps }
+        Self { pps, peaks: Peaks::default() }
     }
 }
 

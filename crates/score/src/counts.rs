@@ -16,6 +16,8 @@ pub struct Counts {
     pub samples: f32,
     /// The packets that they stand for, in the order of [`Axis`].
     pub packets: [f32; AXES],
+    /// Those of them that go to addresses which are exempt or unlisted.
+    pub unprotected: [f32; AXES],
 }
 
 impl Counts {
@@ -25,7 +27,7 @@ impl Counts {
             packets[axis_of(sample) as usize] += u64::from(sample.weight);
         }
         packets[Axis::Packets as usize] = packets.iter().sum();
-        Self { samples: samples.len() as f32, packets: packets.map(|count| count as f32) }
+        Self { samples: samples.len() as f32, packets: packets.map(|count| count as f32), ..Self::default() }
     }
 
     pub fn on(&self, axis: Axis) -> f32 {

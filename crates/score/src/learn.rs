@@ -11,6 +11,7 @@ use wide::{CmpGt, f32x8};
 
 use crate::baseline::{Limits, SHARES, all_of, unclassed};
 use crate::confirm::lanes;
+use crate::peaks::Peaks;
 
 /// The length of a lesson, and so how long a link with no baseline abstains.
 pub const WARM_UP: Duration = Duration::from_secs(3);
@@ -92,6 +93,7 @@ pub(crate) struct Learner {
     mix: f32x8,
     /// The packets a second of a normal that it has lost, if its judges know.
     pub former_pps: f32,
+    pub peaks: Peaks,
 }
 
 impl Learner {
@@ -121,7 +123,7 @@ impl Learner {
 
     /// Takes a normal as it is, whatever its mix.
     pub fn accept(&mut self, normal_pps: f32x8) -> f32x8 {
-        self.mix = normal_pps / ordinary(normal_pps).max(1.0);
+        (self.mix, self.peaks) = (normal_pps / ordinary(normal_pps).max(1.0), Peaks::default());
         normal_pps
     }
 
@@ -157,7 +159,14 @@ impl Learner {
                 self.is_ordered = false;
                 Some(self.accept(before.as_normal()))
             }
-            _ => Some(follow(limits, &lesson, self.mix)),
+            _ => {
+                // A peak takes two lessons, so that neither a burst nor a flood's onset sets one.
+                let steady = before
+                    .filter(|it| it.1 == Alarm::Closed)
+                    .map_or(f32x8::ZERO, |it| it.0.pps().min(lesson.pps()));
+                self.peaks.add(lesson.seconds, steady);
+                Some(follow(limits, &lesson, self.mix).min(self.peaks.most_pps().max(limits.normal_pps)))
+            }
         }
     }
 
@@ -170,6 +179,12 @@ impl Learner {
     fn first_normal(&mut self, lesson: &Sum, alarm: Alarm) -> Option<f32x8> {
         self.peak_pps = self.peak_pps.max(all_of(lesson.pps()));
         match alarm {
+            // One link may always be so, and a cell is not. It is a witness until the judges have had a lesson's time
+            // to hear the others.
+            Alarm::Closed if 2.0 * ordinary(lesson.packets) < all_of(lesson.packets) => {
+                (self.is_ordered, self.last) = (true, None);
+                Some(lesson.without_classes(f32::MAX).as_normal())
+            }
             Alarm::Closed => Some(self.accept(lesson.as_normal())),
             Alarm::Class => Some(lesson.without_classes(SMALL_UDP).as_normal()),
             Alarm::SmallUdp => {

@@ -13,6 +13,8 @@ mod confirm;
 mod counts;
 mod learn;
 mod link;
+mod peaks;
+mod unprotected;
 
 pub use self::baseline::Baseline;
 pub use self::counts::Counts;

@@ -1,15 +1,18 @@
 //! From a link's counts to its report.
 
-use floodwatch_model::link::{Abstention, Alarm, Axis, FULL_SCORE, Level, LinkReport, pack_scores};
+use floodwatch_model::link::{
+    Abstention, Alarm, Axis, FULL_SCORE, Level, LinkReport, SCORE_AT_LIMIT, pack_scores, unpack_scores,
+};
 use floodwatch_model::time::Mono;
 use wide::f32x8;
 
 use crate::average::Average;
 use crate::backlog::Backlog;
-use crate::baseline::{Baseline, CELL_FLOOR_PPS, Limits, all_of};
+use crate::baseline::{Baseline, CELL_FLOOR_PPS, HOST_FLOOR_PPS, Limits, all_of};
 use crate::confirm::{Confirmation, Evidence, LONGEST_HOLD, lanes};
 use crate::counts::Counts;
 use crate::learn::{Learner, Sum};
+use crate::unprotected::Unprotected;
 
 /// Scores and lessons are made of blocks of at least this many seconds. A burst touches at most two.
 const BLOCK_S: f32 = 0.1;
@@ -34,6 +37,8 @@ const SAMPLES_FOR_CALM: f32 = 32.0;
 pub struct Link {
     limits: Limits,
     block: Sum,
+    /// The packets of that block which do not score.
+    unscored: f32x8,
     /// The end of the newest span.
     newest: Mono,
     /// The packets that the last sample stood for.
@@ -45,6 +50,7 @@ pub struct Link {
     alive: Mono,
     backlog: Backlog,
     confirmation: Confirmation,
+    unprotected: Unprotected,
     average: Average,
     /// What it has scored since it began to, until that is enough.
     watched: Sum,
@@ -58,15 +64,27 @@ impl Link {
     pub fn new(saved: Option<Baseline>, roster: usize) -> Self {
         let limits = Limits { floor_pps: CELL_FLOOR_PPS / roster.max(1) as f32, ..Limits::default() };
         let mut link = Self { limits, weight: 1.0, ..Self::default() };
-        let normal =
-            saved.filter(Baseline::is_sound).map(|baseline| link.learner.accept(baseline.pps.into()));
-        link.adopt(normal);
+        if let Some(Baseline { pps, peaks }) = saved.filter(Baseline::is_sound) {
+            let normal = link.learner.accept(pps.into());
+            link.learner.peaks = peaks;
+            link.adopt(Some(normal));
+        }
         link
     }
 
     /// Its cell has grown or shrunk.
     pub fn set_roster(&mut self, roster: usize) {
         self.limits.floor_pps = CELL_FLOOR_PPS / roster.max(1) as f32;
+    }
+
+    /// A link that is quieter than its cell's `median` has a smaller part of the floor, or no flood that is in
+    /// proportion to it would show there.
+    pub fn share_floor(&mut self, roster: usize, median: Level) {
+        self.set_roster(roster);
+        let (equal, size) = (self.limits.floor_pps, all_of(self.limits.normal_pps) / median.pps());
+        if self.is_warm {
+            self.limits.floor_pps = (equal * size).max(HOST_FLOOR_PPS).min(equal);
+        }
     }
 
     /// Takes the traffic between `from` and `to`. True if that makes it a witness on another axis, or gives one a full score.
@@ -91,12 +109,20 @@ impl Link {
         if self.is_warm {
             let borrowed = self.backlog.add(gap.as_secs_f32() + seconds, all, self.weight);
             let per_packet = self.weight.recip();
+            let unscored = self.unprotected.excess(
+                seconds,
+                counts.unprotected.into(),
+                self.weight,
+                self.limits.normal_pps,
+            );
+            self.unscored += unscored;
+            let scored = packets - unscored;
             let (seen, limit) =
-                (packets * per_packet, self.limits.over(seconds + borrowed, all) * per_packet);
+                (scored * per_packet, self.limits.over(seconds + borrowed, all_of(scored)) * per_packet);
             self.confirm(Evidence { from, to, seconds, seen, limit }, borrowed);
             // A plain flood's scores end with it, and not half a second later.
             if was_confirmed != 0 && self.confirmation.confirmed == 0 && self.average.is_off_scale() {
-                (self.average, self.block, self.scores) = Default::default();
+                (self.average, self.block, self.unscored, self.scores) = Default::default();
                 return false;
             }
         }
@@ -131,8 +157,16 @@ impl Link {
         if confirmed & ALL == 0 { confirmed } else { confirmed & (self.surge.confirmed | !ALL) }
     }
 
+    /// A bit for each axis on which it would help to raise an alarm.
+    #[inline]
+    pub fn flooded_axes(&self) -> u8 {
+        let has_tripled =
+            self.is_warm && unpack_scores(self.scores)[Axis::Packets as usize] >= SCORE_AT_LIMIT - 1;
+        self.full_axes() | (ALL * u8::from(has_tripled))
+    }
+
     fn begin_to_watch(&mut self) {
-        (self.confirmation, self.block, self.average, self.scores) = Default::default();
+        (self.confirmation, self.block, self.unscored, self.average, self.scores) = Default::default();
         (self.surge, self.watched, self.has_watched) = Default::default();
     }
 
@@ -147,7 +181,11 @@ impl Link {
         let [all, normal_pps, limit_pps] =
             [block.packets, self.limits.normal_pps, self.limits.over(1.0, 0.0)].map(all_of);
         let seconds = self.backlog.end_block(block.seconds, all, normal_pps, limit_pps);
-        self.scores = self.average.add(self.limits.rise(seconds, block.packets));
+        self.scores =
+            self.average.add(self.limits.rise(seconds, block.packets - std::mem::take(&mut self.unscored)));
+        if self.is_warm {
+            self.unprotected.end_block(&block, self.limits.normal_pps);
+        }
         // A stall must not interrupt a flood that is known.
         if self.learner.is_alarmed() {
             self.backlog = Backlog::default();
@@ -243,6 +281,6 @@ impl Link {
 
     /// What to save, every few seconds. None while it is learning.
     pub fn baseline(&self) -> Option<Baseline> {
-        self.is_warm.then(|| Baseline { pps: self.limits.normal_pps.into() })
+        self.is_warm.then(|| Baseline { pps: self.limits.normal_pps.into(), peaks: self.learner.peaks })
     }
 }

@@ -198,9 +198,19 @@ fn a_silence_in_which_the_exports_were_lost_excuses_no_flood() {
 }
 
 #[test]
+fn a_link_that_has_shown_no_crowd_after_a_silence_is_owed_only_its_usual_packets() {
+    for sampling in [1.0, 2048.0] {
+        assert!(
+            is_flagged_after(sampling, 3000, false, 1000),
+            "it is taken for a backlog at 1 in {sampling}"
+        );
+    }
+}
+
+#[test]
 #[should_panic(expected = "taken for a backlog")]
-fn limit_a_short_flood_of_the_usual_mix_just_after_a_silence_with_no_loss_is_missed() {
-    assert!(is_flagged_after(1.0, 3000, false, 1000), "it is taken for a backlog");
+fn limit_a_short_flood_of_the_usual_mix_that_ends_a_silence_passes_for_a_crowds_backlog() {
+    assert!(is_flagged_after(1.0, 3000, false, 0), "it is taken for a backlog");
 }
 
 #[test]
@@ -435,7 +445,7 @@ fn no_ramp_of_a_hostile_class_is_slow_enough_to_be_learned() {
 #[test]
 fn a_link_that_has_always_been_mostly_of_one_class_follows_its_day() {
     let mut player = Player::cold(1000.0, 1000);
-    player.play(8000, (1.0, 2.0));
+    player.play(10_000, (1.0, 2.0));
     player.restart(player.link.baseline());
     for times in (0..6 * 60).map(|minute| 1.0 + f64::from(minute) / 90.0) {
         assert!(!player.play(60_000, (times, 2.0 * times)).contains(&true));
@@ -443,12 +453,34 @@ fn a_link_that_has_always_been_mostly_of_one_class_follows_its_day() {
     assert!(f64::from(player.link.baseline().unwrap().pps(Axis::Syn)) > 9.0 * PPS);
 }
 
+/// A week begins with two quiet days. On the others, noon has four times the packets of the night.
+fn after_days(days: u32, growth: f64) -> Player {
+    let mut player = Player::warm(1000.0, 1000);
+    for minute in 0..days * 1440 {
+        let day = f64::from(minute) / 1440.0;
+        let swing = if day % 7.0 < 2.0 { 0.3 } else { 3.0 };
+        let times = (1.0 + swing * (day * std::f64::consts::PI).sin().powi(2)) * growth.powf(day);
+        assert!(!player.play(60_000, (times, 0.0)).contains(&true), "on day {day}");
+    }
+    player
+}
+
+fn is_ramp_seen(mut player: Player) -> bool {
+    player.restart(player.link.baseline());
+    (0..560).for_each(|minute| _ = player.play(60_000, (1.005f64.powi(minute), 0.0)));
+    player.is_witness()
+}
+
+#[test]
+fn no_ramp_of_hours_is_learned_beyond_the_weeks_peak_and_a_link_may_grow_by_a_fifth_a_day() {
+    assert!(is_ramp_seen(after_days(9, 1.0)));
+    after_days(16, 1.2);
+}
+
 #[test]
 #[should_panic(expected = "was learned")]
-fn limit_a_flood_of_the_usual_mix_that_grows_by_half_a_per_cent_a_minute_is_learned() {
-    let mut player = Player::warm(1000.0, 100);
-    (0..330).for_each(|minute| _ = player.play(60_000, (1.005f64.powi(minute), 0.0)));
-    assert!(player.is_witness(), "five times the packets was learned");
+fn limit_a_slow_ramp_of_the_usual_mix_is_learned_in_a_links_first_week() {
+    assert!(is_ramp_seen(after_days(2, 1.0)), "it was learned");
 }
 
 #[test]
@@ -463,23 +495,16 @@ fn a_link_that_loses_its_baseline_and_misses_the_floods_end_learns_by_its_former
 }
 
 #[test]
-#[should_panic(expected = "was learned")]
-fn known_bug_a_flood_that_is_most_of_a_cold_links_packets_is_learned() {
+fn a_flood_that_is_most_of_a_cold_links_packets_is_shown_to_the_judges() {
     for load in [SYN_FLOOD, (1.0, 1.2)] {
         let mut player = Player::cold(1000.0, 10);
-        player.play(5000, load);
+        player.play(4000, load);
+        assert!(player.play(2000, load).iter().all(|&it| it), "{load:?} was learned");
+        player.word = Some(Alarm::Class);
         assert!(player.play(20_000, load).iter().all(|&it| it), "{load:?} was learned");
         player.play(2000, CALM);
         assert!(player.is_calm());
     }
-}
-
-#[test]
-#[should_panic(expected = "never learns")]
-fn limit_a_link_whose_judges_have_lost_its_level_too_cannot_tell_that_the_flood_has_ended() {
-    let mut player = Player { word: Some(Alarm::Volume), ..Player::cold(1000.0, 100) };
-    player.play(3_600_000, CALM);
-    assert!(player.is_calm(), "it never learns");
 }
 
 #[test]

@@ -43,6 +43,7 @@ mod tests {
 
     fn finding(cell: &str, ruling: Ruling, since: u64, seen: u64) -> Input {
         Input::Finding(Finding {
+            normals: Vec::new(),
             region: "r0".parse().unwrap(),
             cell: cell.parse().unwrap(),
             ruling,

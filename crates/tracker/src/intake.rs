@@ -169,6 +169,7 @@ pub struct Intake {
     cache: FxHashMap<Digest, BlockListing>,
     digester: Digester,
     dice: Dice,
+    unprotected: Vec<Sample>,
 }
 
 impl Intake {
@@ -179,6 +180,7 @@ impl Intake {
             cache: FxHashMap::default(),
             digester: Digester { seed },
             dice: Dice { state: seed },
+            unprotected: Vec::new(),
         }
     }
 
@@ -202,9 +204,15 @@ impl Intake {
         }
     }
 
+    /// The samples of the last delivery whose addresses are exempt or unlisted.
+    pub fn unprotected(&self) -> &[Sample] {
+        &self.unprotected
+    }
+
     /// Adds the samples that any key has a use for.
     #[inline]
     pub fn thin(&mut self, delivery: &Delivery, out: &mut Vec<Survivor>) {
+        self.unprotected.clear();
         let until = millis(delivery.to);
         let span_ms = (until - millis(delivery.from)).max(0);
         let is_spread = delivery.is_slow || span_ms > LONGEST_DATAGRAM_MS;
@@ -226,7 +234,13 @@ impl Intake {
     /// None if the sample is thinned out, or is not for a protected address. The rest is not dated yet.
     #[inline]
     fn keep(&mut self, sample: &Sample, is_slow: bool) -> Option<Survivor> {
-        let listed = self.listed(sample.destination).filter(|_| sample.destination != 0)?;
+        if sample.destination == 0 {
+            return None;
+        }
+        let Some(listed) = self.listed(sample.destination) else {
+            self.unprotected.push(*sample);
+            return None;
+        };
         let (fineness, ceiling_weight) = (listed.fineness, listed.ceiling_weight());
         let entry = Entry {
             destination: sample.destination,

@@ -28,23 +28,6 @@ fn a_seed_replays_exactly() {
     }
 }
 
-/// Each link has an equal part of its cell's floor. One of these four has 12,600 packets a second, and stays under its
-/// part in a flood of seven times that, while a liar makes it a needed witness.
-#[test]
-#[should_panic(expected = "floods are flagged in time")]
-fn limit_a_quiet_link_in_a_small_cell_delays_the_alarm() {
-    let breaches: Vec<_> = run(10_593_373).breaches.iter().map(ToString::to_string).collect();
-    assert!(breaches.is_empty(), "{breaches:?}");
-}
-
-/// Its cell has five routers and a liar, and its victim stays unconfirmed.
-#[test]
-#[should_panic(expected = "floods are flagged in time")]
-fn known_bug_an_alarm_in_a_small_cell_takes_a_second_and_a_half() {
-    let breaches: Vec<_> = run(70_137_939).breaches.iter().map(ToString::to_string).collect();
-    assert!(breaches.is_empty(), "{breaches:?}");
-}
-
 /// A seed fixes the plan, but the course of a run shifts with the code. So each of these bugs also has
 /// a direct test in the crate that had it.
 macro_rules! once_failed {
@@ -59,6 +42,7 @@ macro_rules! once_failed {
 }
 
 once_failed! {
+    a_quiet_link_in_a_small_cell_delays_no_alarm: 10593373, 70137939, 9557846;
     no_flood_waits_long_for_clocks_that_were_ahead_for_a_moment: 12004261, 12005421;
     a_guest_takes_no_revision_that_is_out_of_force: 12000649;
     a_judge_that_is_restored_before_it_knew_the_time_redates_no_flood: 625;

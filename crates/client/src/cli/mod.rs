@@ -97,7 +97,8 @@ Example:
     Relearn {
         /// The cell's name, as cluster.toml gives it
         cell: CellName,
-        /// Even while the cell's links show a flood: this ends a false alarm, and hides a true one
+        /// Even while the cell's links show a flood: this ends a false alarm, and hides a true one.
+        /// It also takes late routers to be on time
         #[arg(long)]
         force: bool,
         #[command(flatten)]

@@ -122,7 +122,7 @@ mod tests {
     const SENDER: Sender = Sender::Collector(CollectorId(3));
 
     fn saved() -> State {
-        State(Saved { at: UnixMs(5), baselines: Vec::new(), templates: vec![(VantageId(1), vec![1, 2, 3])] })
+        State(Saved { at: UnixMs(5), templates: vec![(VantageId(1), vec![1, 2, 3])], ..Saved::default() })
     }
 
     #[test]

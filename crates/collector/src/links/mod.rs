@@ -5,6 +5,7 @@
 
 mod news;
 mod notes;
+mod spells;
 mod vantage;
 
 use std::ops::Range;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use floodwatch_flow::prefetch;
 use floodwatch_model::link::{Axis, Level, LinkReport};
 use floodwatch_model::names::VantageId;
+use floodwatch_model::run::OwnerClock;
 use floodwatch_model::time::{LEASE, Mono, Now, TICK};
 use floodwatch_model::wire::budget::Budget;
 use floodwatch_model::wire::{self, Header, Kind, links};
@@ -20,6 +22,7 @@ use floodwatch_score::{Baseline, Counts, Link};
 
 pub(crate) use self::news::LinkNews;
 use self::notes::Notes;
+use self::spells::Spells;
 pub(crate) use self::vantage::Vantage;
 use crate::channel::Channel;
 
@@ -46,6 +49,7 @@ pub(crate) struct Links {
     pub spare_per_s: f64,
     /// Among hundreds of liars, one is always a new witness. Then only a wave of them is news, and others wait for a snapshot.
     pub waits_for_waves: bool,
+    pub spells: Spells,
     pages: Vec<Page>,
     period: Duration,
     /// When the next snapshot is due. Pages take turns, so that they leave evenly.
@@ -78,7 +82,14 @@ pub(crate) struct Contents<'a> {
 
 impl Links {
     /// Each page leaves `head_bytes` of room for its head.
-    pub fn new(routers: Vec<VantageId>, roster: usize, budget: Budget, head_bytes: usize, seed: u64) -> Self {
+    pub fn new(
+        routers: Vec<VantageId>,
+        roster: usize,
+        budget: Budget,
+        head_bytes: usize,
+        clock: OwnerClock,
+        seed: u64,
+    ) -> Self {
         let page =
             |routers| Page { routers, news_until: Mono::default(), next_news: None, unsent: 0, wave: 0 };
         let pages: Vec<_> = links::pages_after(head_bytes, &routers).into_iter().map(page).collect();
@@ -91,6 +102,7 @@ impl Links {
             roster,
             spare_per_s: (budget - snapshots) * pages.len() as f64,
             waits_for_waves: false,
+            spells: Spells::new(clock),
             pages,
             period,
             next_snapshot: None,
@@ -103,7 +115,8 @@ impl Links {
     }
 
     /// Carries on from the same cell's links, of the revision before.
-    pub fn succeed(&mut self, old: &Self) {
+    pub fn succeed(&mut self, old: &mut Self) {
+        std::mem::swap(&mut self.spells, &mut old.spells);
         (self.notes, self.next_snapshot) = (old.notes, old.next_snapshot);
     }
 
@@ -138,7 +151,12 @@ impl Links {
             return;
         }
         vantage.latest = vantage.latest.max(to);
-        if vantage.link.on_counts(from, to, counts) {
+        let was_flooded = vantage.link.flooded_axes();
+        let is_news = vantage.link.on_counts(from, to, counts);
+        if let axes @ 1.. = vantage.link.flooded_axes() {
+            self.spells.on_flooded(to, self.routers[router], axes, was_flooded, self.routers.len());
+        }
+        if is_news {
             let place = self.pages.partition_point(|page| page.routers.end <= router);
             let page = &mut self.pages[place];
             page.wave += 1;
@@ -209,6 +227,13 @@ impl Links {
             (self.snapshots, due) = (self.snapshots + 1, due + self.period);
         }
         self.next_snapshot = Some(due);
+        // Half of the burst is kept for new runs and new witnesses.
+        if channel.spare.has_more_than(channel.spare.size() / 2, now.mono)
+            && let Some(page) = self.spells.next_page(now.mono)
+        {
+            let header = channel.header(Kind::Spells, now);
+            send(header.seal(&channel.key, &mut [0; wire::MAX_LEN], |body| page.write(body)));
+        }
     }
 
     fn write(&self, page: usize, contents: &Contents, body: &mut [u8]) -> usize {

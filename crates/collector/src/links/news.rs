@@ -1,7 +1,7 @@
 //! What a decoder has to tell its router's link. It holds no sample, so it can be worked out under no shared lock.
 
 use floodwatch_model::link::Axis;
-use floodwatch_model::sample::Delivery;
+use floodwatch_model::sample::{Delivery, Sample};
 use floodwatch_model::time::Mono;
 use floodwatch_score::Counts;
 
@@ -26,11 +26,18 @@ pub(crate) enum LinkNews {
 impl LinkNews {
     /// `counts` are of all the packets in the delivery's time, if its samples describe only some.
     #[inline]
-    pub fn of(&Delivery { from, to, samples, is_slow }: &Delivery, counts: Option<&Counts>) -> Self {
+    pub fn of(
+        &Delivery { from, to, samples, is_slow }: &Delivery,
+        counts: Option<&Counts>,
+        unprotected: &[Sample],
+    ) -> Self {
         match counts {
             _ if is_slow => Self::Cached,
             Some(&counts) => Self::Traffic { from, to, counts, routed: counts.on(Axis::Packets) },
-            None => Self::Traffic { from, to, counts: Counts::of(samples), routed: proof::routed(samples) },
+            None => {
+                let counts = Counts { unprotected: Counts::of(unprotected).packets, ..Counts::of(samples) };
+                Self::Traffic { from, to, counts, routed: proof::routed(samples) }
+            }
         }
     }
 }

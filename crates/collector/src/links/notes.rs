@@ -8,7 +8,7 @@ use floodwatch_model::time::{LEASE, Mono};
 use floodwatch_model::wire::note::{Note, Relearn};
 use floodwatch_score::Link;
 
-use super::Links;
+use super::{Links, Vantage};
 
 /// Twice the time between notes.
 const OPEN_WORD_LIFE: Duration = Duration::from_millis(500);
@@ -52,6 +52,11 @@ impl Notes {
 }
 
 impl Links {
+    /// Whether the note brings a new order to relearn by force.
+    pub fn is_forced_by(&self, note: &Note) -> bool {
+        note.relearn.is_some_and(|order| order.is_forced && self.notes.is_new(&order))
+    }
+
     /// Says whether the rest of the note is to be believed too.
     pub fn on_note(&mut self, now: Mono, note: &Note) -> bool {
         for &(vantage, level) in &note.levels {
@@ -59,12 +64,18 @@ impl Links {
         }
         if let Some(alarm) = note.alarm.filter(|&alarm| self.notes.is_news(now, alarm)) {
             self.notes.alarm = Some((alarm, now));
-            self.vantages.iter_mut().for_each(|vantage| vantage.link.set_alarm(now, alarm));
+            for Vantage { link, .. } in &mut self.vantages {
+                link.set_alarm(now, alarm);
+                note.median.into_iter().for_each(|median| link.share_floor(self.roster, median));
+            }
         }
         if let Some(ordered) = note.relearn.filter(|order| self.notes.is_new(order)) {
             self.notes.relearned = Some(ordered);
             let relearn = if ordered.is_forced { Link::force_relearn } else { Link::relearn };
             self.vantages.iter_mut().for_each(|vantage| relearn(&mut vantage.link));
+        }
+        if !note.is_cut_off {
+            self.spells.on_note(now, note, self.note_period(), self.routers.len());
         }
         let since = self.notes.quorum_heard.get_or_insert(now);
         if !note.is_cut_off {

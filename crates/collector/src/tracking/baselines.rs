@@ -9,6 +9,7 @@ use floodwatch_migrate::baselines as migrate;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{LEASE, Mono, UnixMs};
+use floodwatch_model::wire::spells::SpellsPage;
 use floodwatch_score::Baseline;
 use floodwatch_tracker::Snapshot;
 use parking_lot::MutexGuard;
@@ -51,7 +52,7 @@ impl From<migrate::State> for Saved {
             };
             Baselines { cell: CellId::default(), routers, normals }
         };
-        Self { at, baselines: cells.into_iter().map(baselines).collect(), templates }
+        Self { at, baselines: cells.into_iter().map(baselines).collect(), templates, spells: Vec::new() }
     }
 }
 
@@ -69,6 +70,7 @@ pub struct Saved {
     pub baselines: Vec<Baselines>,
     /// Each router's templates and sampling rates, as its decoder keeps them.
     pub(crate) templates: Vec<(VantageId, Vec<u8>)>,
+    pub(crate) spells: Vec<SpellsPage>,
 }
 
 /// Whether others may know more of a router.
@@ -92,6 +94,7 @@ impl Collector {
         let mut saved = Saved { at: self.clock.date(now), ..Saved::default() };
         for cell in &self.cells {
             saved.baselines.push(cell.baselines(now));
+            saved.spells.extend(cell.feeds.lock().links.spells.save());
             let exporters = cell.feeds.lock().exporters.clone();
             for (&vantage, exporter) in cell.plan.routers.iter().zip(&*exporters) {
                 saved.templates.extend(exporter.lock().decoder.save().map(|templates| (vantage, templates)));
@@ -103,6 +106,11 @@ impl Collector {
     /// Call it before any traffic.
     pub fn restore(&self, now: Mono, saved: &Saved) {
         self.offer(now, &saved.baselines);
+        for page in &saved.spells {
+            if let Some((cell, _)) = page.spells.iter().find_map(|spell| self.place_of(spell.vantage)) {
+                self.cells[cell].feeds.lock().links.spells.restore(page.clone());
+            }
+        }
         if self.clock.date(now).since(saved.at) <= Baseline::SHELF_LIFE {
             self.restore_templates(&saved.templates);
         }

@@ -119,7 +119,7 @@ impl Collector {
         former: &mut [TrackedCell],
     ) -> TrackedCell {
         let seed = self.rng.next_u64();
-        let mut feeds = Feeds::new(plan, next, seed);
+        let mut feeds = Feeds::new(plan, next, self.clock, seed);
         let mut weigher = Weigher::new(self.ids.clone(), self.clock, self.rng.next_u64());
         let mut channel = Channel::new(plan.key.clone(), next.tag, feeds.links.spare_per_s);
         if let Some(before) = former.iter_mut().find(|cell| cell.plan.tag == next.tag) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use floodwatch_flow::{Habits, Router, TunnelEnds};
 use floodwatch_model::link::{Abstention, LinkReport};
 use floodwatch_model::names::VantageId;
-use floodwatch_model::run::BatchId;
+use floodwatch_model::run::{BatchId, OwnerClock};
 use floodwatch_model::time::{Mono, Now, TICK};
 use floodwatch_model::wire::calm::{Calm, MAX_HEAD_BYTES};
 use floodwatch_tracker::{Haste, MANY_LIARS};
@@ -52,14 +52,15 @@ pub(super) struct Feeds {
 }
 
 impl Feeds {
-    pub fn new(plan: &Plan, cell: &CellPlan, seed: u64) -> Self {
+    pub fn new(plan: &Plan, cell: &CellPlan, clock: OwnerClock, seed: u64) -> Self {
         let share_per_s = plan.router_share_per_s();
         let exporter = |&export| {
             let mut decoder = Router::new(plan.tunnel_ends.clone());
             decoder.set_export(export);
             SharedExporter::new(Exporter::new(decoder, share_per_s))
         };
-        let mut links = Links::new(cell.routers.clone(), cell.roster, plan.budget, MAX_HEAD_BYTES, seed);
+        let mut links =
+            Links::new(cell.routers.clone(), cell.roster, plan.budget, MAX_HEAD_BYTES, clock, seed);
         links.waits_for_waves = plan.tolerance.liars(cell.roster) > MANY_LIARS;
         Self {
             exporters: cell.exports.iter().map(exporter).collect(),
@@ -81,8 +82,8 @@ impl Feeds {
     }
 
     /// Carries on from the same cell, of the revision before.
-    pub fn succeed(&mut self, before: &Self) {
-        self.links.succeed(&before.links);
+    pub fn succeed(&mut self, before: &mut Self) {
+        self.links.succeed(&mut before.links);
         self.thinned = before.thinned;
     }
 

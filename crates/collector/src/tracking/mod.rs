@@ -162,6 +162,9 @@ impl Collector {
                 decoding.checked_clock = Some(now);
             }
             let mut feeds = cell.feeds.lock();
+            if feeds.links.is_forced_by(&note) {
+                feeds.exporters.iter().for_each(|exporter| exporter.lock().decoder.forgive_lag());
+            }
             if feeds.links.on_note(now.mono, &note) {
                 feeds.notices.push(Notice::Maintenance(note.maintenance));
             }

@@ -55,9 +55,9 @@ pub(super) struct Queue {
 impl Queue {
     #[inline]
     pub fn push_delivery(&mut self, intake: &mut Intake, router: usize, arrived: Mono, delivery: &Delivery) {
-        let Some(summary) = Summary::of(delivery) else { return };
         let before = self.samples.len();
         intake.thin(delivery, &mut self.samples);
+        let Some(summary) = Summary::of(delivery) else { return };
         let [delivered, kept] = [delivery.samples.len(), self.samples.len() - before].map(|it| it as u32);
         let tally = Tally { delivered, kept, held: kept, factor: 1 };
         self.push(router, Event::Delivery { summary, is_link_cold: false, tally });

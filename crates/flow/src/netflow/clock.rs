@@ -1,7 +1,7 @@
 //! Turns the times in an exporter's records into ages, so that its clock need not be right.
 
 use super::fields::{Field, Fields, TimeUnit, Values};
-use super::long_flows::LEAST_TIMEOUT_MS;
+use super::long_flows::{LEAST_TIMEOUT_MS, MAX_TIMEOUT_MS};
 use super::message::Message;
 use crate::timing::{MILLISECOND, Micros, SECOND};
 
@@ -114,7 +114,8 @@ impl Clock {
     /// headers, and the newest end stands in for the time of the export.
     #[inline(always)]
     pub fn without_lag(&mut self, now: Micros, times: Times) -> Times {
-        self.has_been_prompt |= times.end_ms.is_some_and(|end_ms| end_ms <= OLDEST_END_MS);
+        self.has_been_prompt |=
+            times.end_ms.is_some_and(|end_ms| end_ms <= i64::from(MAX_TIMEOUT_MS) + EXPORT_DOUBT_MS);
         let Some(end_ms) = times.end_ms.filter(|_| !self.has_been_prompt) else { return times };
         let now_ms = (now / MILLISECOND) as i64;
         let lag_ms = now_ms - self.newest_end.read(now, now_ms - end_ms.clamp(0, ANY_AGE_MS), ANY_AGE_MS);

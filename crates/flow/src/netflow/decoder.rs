@@ -148,7 +148,7 @@ impl Decoder {
         }
         let listed_timeout_ms = roster.active_timeout_s.map(|timeout_s| 1000 * u32::from(timeout_s.get()));
         let timeout_ms = sessions[place].rates.timeout_ms(id).or(listed_timeout_ms);
-        let mut values = Values::default();
+        let (mut values, mut last_packets) = (Values::default(), 0);
         while set.len() >= min_length && (set.len() > ALIGNMENT || !is_padding(set)) {
             reading.records += 1;
             if reading.records > MAX_RECORDS || template.read(&mut set, &mut values).is_none() {
@@ -170,13 +170,21 @@ impl Decoder {
             let times = session.clock.without_lag(now - *transit, times);
             let is_single = flow.packets == 1;
             flow.ages_ms = times.ages_ms(is_single);
+            flow.rate =
+                if fields.has_any(RATE_FIELDS) { rates::stated(fields, &values) } else { message.rate };
+            if !session.clock.has_shown_duration {
+                let rate = flow.rate.or(found.and_then(|(_, rate)| rate));
+                let before = std::mem::replace(&mut last_packets, flow.packets);
+                session.has_shown_cache |=
+                    flow.shows_cache(rate.or(roster.sampling_rate.map(u32::from)), before);
+            }
             if !is_single || matches!(flow.counting, Counting::Update | Counting::Teardown) {
                 let written_ages_ms = flow.ages_ms.filter(|_| times.has_both());
                 // A start that has never differed from its end says nothing, if the exporter is known to have a cache.
                 let is_dubious = times.has_both()
                     && !session.clock.has_shown_duration
                     && flow.counting == Counting::Delta
-                    && timeout_ms.is_some();
+                    && (timeout_ms.is_some() || session.has_shown_cache);
                 let start = times.written_start.filter(|_| !is_dubious);
                 let is_guessed = start.is_none() && timeout_ms.or(session.long_flows.interval_ms()).is_none();
                 session.long_flows.since_record_before(now, &mut flow, &values, start, timeout_ms);
@@ -192,8 +200,6 @@ impl Decoder {
                 sampler: fields.has(Field::Sampler).then(|| values[Field::Sampler]),
                 interface: if flow.is_egress { values[Field::Output] } else { values[Field::Input] },
             };
-            flow.rate =
-                if fields.has_any(RATE_FIELDS) { rates::stated(fields, &values) } else { message.rate };
             if flow.rate.is_none() {
                 sessions[place].rates.on_packets(&flow.sample, flow.packets);
                 let asked = (*revision, flow.origin);

@@ -12,6 +12,10 @@ const LARGEST_PACKET: u64 = 1500;
 const DROPPED: u64 = 2;
 const MORE_FRAGMENTS: u64 = 0x20;
 const FLOW_DELETED: u64 = 2;
+/// A second of waiting for a full datagram, and one of doubt about the export's time.
+pub(super) const FRESH_MS: u32 = 2000;
+/// No sampler picks so many packets of one flow in one instant.
+const GATHERED_SAMPLES: u64 = 16;
 
 /// The fields of which a record needs one to count any traffic. Firewalls' and NATs' events have none.
 pub const TRAFFIC_FIELDS: [Field; 10] = [
@@ -170,6 +174,15 @@ impl Flow {
             _ => Counting::Update,
         };
         Self { sample, packets, bytes, counting, is_readable: destination != 0, ..Self::default() }
+    }
+
+    /// Whether it must have waited in a cache, though its times may give it no duration. An exporter that scales its
+    /// samples up has large counts too, but none that is only a little off the count `before` it in its datagram.
+    pub(super) fn shows_cache(&self, rate: Option<u32>, before: u64) -> bool {
+        let has_gathered = self.packets >= GATHERED_SAMPLES
+            && before > 0
+            && (1..GATHERED_SAMPLES / 2).contains(&self.packets.abs_diff(before));
+        self.ages_ms.is_some_and(|[_, end]| end > FRESH_MS) || (rate > Some(1) && has_gathered)
     }
 
     /// For a part of its packets.

@@ -4,11 +4,14 @@
 
 use super::message::Message;
 use crate::health::Format;
+use crate::timing::{Fingerprints, Micros};
 
 /// Numbers show loss once so many datagrams in a row have followed each other.
 const PROOF: u8 = 8;
 /// A number that falls back by more datagrams than this has been reset.
 const MOST_OVERTAKEN: f32 = 4096.0;
+/// Every datagram is compared with so many before it.
+const NEWEST: u32 = 8;
 
 #[derive(Default)]
 pub struct Numbering {
@@ -16,8 +19,8 @@ pub struct Numbering {
     latest: Option<(u32, Option<u32>)>,
     /// Datagrams in a row that followed, up to `PROOF`, where it stays.
     orderly: u8,
-    fingerprints: [u32; 8],
-    datagrams: u8,
+    fingerprints: Fingerprints,
+    datagrams: u32,
     /// The most records that a datagram has had.
     fill: u32,
 }
@@ -36,20 +39,26 @@ pub struct Step {
 }
 
 impl Numbering {
+    /// Only a datagram whose number has fallen back is worth the search for an older original.
     #[inline]
-    pub fn has_seen(&self, fingerprint: u32) -> bool {
-        self.fingerprints.contains(&fingerprint)
+    pub fn has_seen(&self, now: Micros, message: &Message, fingerprint: u32) -> bool {
+        (0..NEWEST).any(|age| self.fingerprints.has_at(self.datagrams.wrapping_sub(age), fingerprint))
+            || (self.is_behind(message) && self.fingerprints.has_recent(now, fingerprint))
     }
 
     #[inline]
-    pub fn remember(&mut self, fingerprint: u32) {
+    pub fn remember(&mut self, now: Micros, fingerprint: u32) {
         self.datagrams = self.datagrams.wrapping_add(1);
-        self.fingerprints[usize::from(self.datagrams) % self.fingerprints.len()] = fingerprint;
+        self.fingerprints.put(now, self.datagrams, fingerprint);
     }
 
     /// How far the datagram's number is from the latest one, in either direction.
     pub fn distance(&self, message: &Message) -> Option<u32> {
         self.latest.map(|(latest, _)| message.sequence.wrapping_sub(latest).cast_signed().unsigned_abs())
+    }
+
+    fn is_behind(&self, message: &Message) -> bool {
+        !self.is_beyond(message) && self.distance(message) > Some(0)
     }
 
     pub fn is_beyond(&self, message: &Message) -> bool {
@@ -75,7 +84,7 @@ impl Numbering {
     #[inline]
     pub fn on_read(&mut self, message: &Message, records: Option<u32>) -> Step {
         let is_next = self.is_next(message);
-        let is_overtaken = !self.is_beyond(message) && self.distance(message) > Some(0);
+        let is_overtaken = self.is_behind(message);
         let Some((latest, Some(before))) = self.latest.replace((message.sequence, records)) else {
             return Step { is_overtaken, ..Step::default() };
         };

@@ -35,6 +35,8 @@ pub struct Session {
     /// Whether it has announced a template for traffic, and whether it has sent any since we started.
     pub describes_traffic: bool,
     pub has_traffic: bool,
+    /// Whether any of its records must have waited in a cache.
+    pub has_shown_cache: bool,
     pub numbering: Numbering,
     pub clock: Clock,
     pub rates: Rates,
@@ -74,7 +76,7 @@ impl Sessions {
         // Two processes can send the very same templates, above all if they start together.
         let is_original = |it: &Session| {
             it.domain == message.domain
-                && it.numbering.has_seen(fingerprint)
+                && it.numbering.has_seen(now, message, fingerprint)
                 && (it.port == Some(port)
                     || (!message.is_first() && (own.is_none() || message.has_records())))
         };
@@ -95,7 +97,7 @@ impl Sessions {
             session.pause = (pause, now);
         }
         (session.port, session.heard, session.uptime_ms) = (Some(port), now, message.uptime_ms);
-        session.numbering.remember(fingerprint);
+        session.numbering.remember(now, fingerprint);
         Ok(Admitted { place, id: session.id, is_copy: false, is_overtaken: false })
     }
 
@@ -149,6 +151,7 @@ impl Sessions {
             uptime_ms: None,
             describes_traffic: false,
             has_traffic: false,
+            has_shown_cache: false,
             numbering,
             clock,
             rates,

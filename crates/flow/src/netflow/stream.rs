@@ -3,7 +3,7 @@
 use floodwatch_model::time::Now;
 
 use super::decoder::Decoded;
-use super::flow::Flow;
+use super::flow::{FRESH_MS, Flow};
 use super::message::{Domain, Message};
 use crate::health::Format;
 use crate::timing::{
@@ -14,8 +14,6 @@ use crate::timing::{
 const SINGLES: u32 = 64;
 /// A flood from forged sources fills a cache with single packets too, so one sign of a cache counts this long.
 const CACHE_MEMORY: Micros = 120 * SECOND;
-/// A second of waiting for a full datagram, and one of doubt about the export's time.
-const FRESH_MS: u32 = 2000;
 /// Numbers show loss once they have counted the records of this many datagrams in a row exactly.
 const EXACT_DATAGRAMS: u8 = 8;
 /// More datagrams than this in a row are not lost by chance.

@@ -69,7 +69,9 @@ impl Streams {
             it.is_named_in(datagram)
                 && (it.holes.hold(now, datagram.stamp()) || it.holes.is_leap(now, datagram.stamp()))
         };
-        match nearest.or_else(|| self.all.iter().position(has_hole)) {
+        let has_sent =
+            |it: &Stream| it.is_named_in(datagram) && it.numbers.has_seen(now, datagram.fingerprint());
+        match nearest.or_else(|| self.all.iter().position(|it| has_sent(it) || has_hole(it))) {
             Some(index) => Ok(&mut self.all[index]),
             None => self.add(now, datagram),
         }

@@ -5,7 +5,7 @@
 //! its own past however fast it drains, so it is neither a hole nor a spike.
 //!
 //! A clock that loses time sends the same bytes as a queue that fills. Only what follows tells them apart: a real
-//! queue goes on to vary or to overflow. [`Level`] watches for that.
+//! queue goes on to vary or to overflow. [`Level`] watches for that, but is trusted only with dates.
 
 use std::ops::Range;
 
@@ -81,16 +81,24 @@ impl ExportClock {
         Self { lag, level: Level::default(), standstill: Standstill::new(now), undated: 0, dates_from: 0 }
     }
 
-    /// A lag that is likelier to be the clock's own is left out.
     pub fn mark(&self) -> Option<ClockMark> {
         let mut mark = self.lag.mark()?;
-        mark.due += self.undated;
+        mark.undated = self.undated;
         Some(mark)
+    }
+
+    /// On an operator's word that there is no queue.
+    pub fn forgive(&mut self) {
+        self.lag.forgive();
+        self.undated = 0;
     }
 
     /// As [`Lag::resumed`].
     pub fn resumed(&self, mark: &ClockMark, lead: i64) -> Option<Self> {
-        Some(Self::new(self.standstill.latest, self.lag.resumed(mark, lead)?))
+        Some(Self {
+            undated: mark.undated,
+            ..Self::new(self.standstill.latest, self.lag.resumed(mark, lead)?)
+        })
     }
 
     /// How late the latest datagram was at least.
@@ -136,10 +144,7 @@ impl ExportClock {
             None => self.lag.read(now, reading_ms),
         }
         let is_no_queue = self.level.has_stood(now, self.lag(), self.lag.unsure(), follows_loss);
-        if is_no_queue {
-            self.lag.forgive_slew();
-        }
-        // What is left of a level lag came at once. A longer path does that too, so it still makes calm older.
+        // A longer path stands level too, so such a lag still makes calm older.
         let is_the_clocks = is_no_queue || now < self.dates_from;
         self.undated = self.lag.behind().min(if is_the_clocks { Micros::MAX } else { self.undated });
     }

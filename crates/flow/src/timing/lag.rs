@@ -31,7 +31,9 @@ pub struct ClockMark {
     reading_ms: u32,
     grain_ms: u32,
     /// When that reading would have shown by the quickest path.
-    pub(super) due: Micros,
+    due: Micros,
+    /// The part of its lag that was not taken off any date.
+    pub(super) undated: Micros,
     /// The largest part of the time that the clock may lose, by what has been measured.
     most_drift: f64,
 }
@@ -134,7 +136,7 @@ impl Lag {
             self.due(self.uptime_ms).filter(|_| Micros::from(self.uptime_ms) * MILLISECOND > LONGEST)?;
         let most_drift =
             ((self.slip + (IN_STEP + self.doubt) as f64) / self.kept).clamp(0.0, FADING) + WANDER;
-        Some(ClockMark { reading_ms: self.uptime_ms, grain_ms: self.grain_ms, due, most_drift })
+        Some(ClockMark { reading_ms: self.uptime_ms, grain_ms: self.grain_ms, due, undated: 0, most_drift })
     }
 
     /// This clock as it would be had it been followed since the mark, if the mark can be its own. The mark's monotonic
@@ -159,10 +161,9 @@ impl Lag {
         })
     }
 
-    /// The part of the lag that came no faster than a slew has turned out to be the clock's own.
-    pub fn forgive_slew(&mut self) {
-        self.behind = self.behind.min(self.sudden);
-        self.lag = self.lag.min(self.behind());
+    /// All of the lag has turned out to be the clock's own.
+    pub fn forgive(&mut self) {
+        (self.behind, self.lag) = (0.0, 0);
     }
 
     #[inline]

@@ -1,6 +1,7 @@
 //! When a datagram's samples passed. A sample has no time of its own.
 
 mod clock;
+mod fingerprints;
 mod holes;
 mod lag;
 mod level;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use floodwatch_model::time::Mono;
 
 pub use self::clock::{Departure, ExportClock};
+pub use self::fingerprints::Fingerprints;
 pub use self::holes::{Holes, Stamp};
 pub use self::lag::{ClockMark, LONGEST, SPARE};
 pub use self::numbers::{Arrival, Numbers};

@@ -2,11 +2,11 @@
 //!
 //! They only set an upper bound, since numbers also skip, jump and arrive out of order.
 
+use super::{Fingerprints, Micros};
+
 /// A number further behind or ahead than this does not show by itself that the same process sent it.
 const MAX_BEHIND: i32 = 32;
 const MAX_AHEAD: i32 = 4096;
-/// A copy comes from a replicator, a second path or a collector that forwards. One that was not remembered would count as late.
-const REMEMBERED: usize = MAX_BEHIND as usize;
 
 pub struct Numbers {
     highest: u32,
@@ -18,7 +18,7 @@ pub struct Numbers {
     disorder: u32,
     /// Datagrams in a row that came in order.
     orderly: u32,
-    fingerprints: [u32; REMEMBERED],
+    fingerprints: Fingerprints,
 }
 
 pub enum Arrival {
@@ -40,7 +40,7 @@ impl Numbers {
             written_off: 0,
             disorder: 0,
             orderly: 0,
-            fingerprints: [0; _],
+            fingerprints: Fingerprints::default(),
         }
     }
 
@@ -51,14 +51,18 @@ impl Numbers {
         (-MAX_BEHIND..=MAX_AHEAD).contains(&ahead).then(|| ahead.unsigned_abs())
     }
 
-    /// The fingerprint is never zero.
     #[inline]
-    pub fn admit(&mut self, number: u32, fingerprint: u32) -> Arrival {
+    pub fn has_seen(&self, now: Micros, fingerprint: u32) -> bool {
+        self.fingerprints.has_recent(now, fingerprint)
+    }
+
+    #[inline]
+    pub fn admit(&mut self, now: Micros, number: u32, fingerprint: u32) -> Arrival {
         let step = number.wrapping_sub(self.highest).cast_signed();
-        let earlier = std::mem::replace(&mut self.fingerprints[number as usize % REMEMBERED], fingerprint);
-        if step <= 0 && earlier == fingerprint {
+        if step <= 0 && self.fingerprints.has_at(number, fingerprint) {
             return Arrival::Duplicate;
         }
+        self.fingerprints.put(now, number, fingerprint);
         if step < -MAX_BEHIND {
             return Arrival::WrittenOff;
         }
@@ -91,11 +95,11 @@ mod tests {
     #[test]
     fn a_copy_is_known_for_as_long_as_its_number_fits_the_sender() {
         let mut numbers = Numbers::new(1);
-        (1..=100).for_each(|number| _ = numbers.admit(number, number));
+        (1..=100).for_each(|number| _ = numbers.admit(0, number, number));
         let fitting: Vec<_> = (1..=100).filter(|&number| numbers.distance(number).is_some()).collect();
         assert_eq!(fitting.len(), 32);
         for number in fitting {
-            assert!(matches!(numbers.admit(number, number), Arrival::Duplicate), "{number}");
+            assert!(matches!(numbers.admit(0, number, number), Arrival::Duplicate), "{number}");
         }
     }
 }

@@ -253,7 +253,7 @@ fn flows_that_differ_in_any_likely_key_are_told_apart_however_they_come() {
 
 #[test]
 fn flows_whose_clock_is_far_behind_their_headers_count_as_recent() {
-    for behind_ms in [150_000, 3_600_000, 864_000_000] {
+    for behind_ms in [70_000, 90_000, 150_000, 3_600_000, 864_000_000] {
         let skewed = |element, ms| number(element, 8, UNIX_MS + ms - behind_ms);
         let record = |ms| vec![number(2, 8, 80_000), skewed(152, ms - TIMEOUT_MS), skewed(153, ms)];
         let pps = play(records(90_000, record)).pps(20_000..85_000);
@@ -268,6 +268,36 @@ fn a_cache_that_writes_each_end_as_the_start_too_makes_no_spikes() {
     assert!(play(arrivals.clone()).given.iter().all(|it| it.span_ms.is_empty()));
     let settings = ExportSettings { active_timeout_s: NonZero::new(5), ..ExportSettings::default() };
     play_on(listed(settings), arrivals).assert_steady(25_000..85_000, 16_000.0);
+}
+
+/// So many flows have about so many sampled packets in each timeout, and one time as their start and their end.
+fn peak_of_one_time(flows: u64, rate: u64, packets: u64, idle_ms: u64) -> f64 {
+    let mut exporter = Exporter::new(Ipfix);
+    let export = |ms| {
+        let record = |it| {
+            let own = [number(10, 4, 1 + it), number(34, 2, rate), number(2, 8, packets + it % 3)];
+            [&flow(9, 0, &[])[..5], &own, &[time(152, ms - idle_ms), time(153, ms - idle_ms)]].concat()
+        };
+        let records: Vec<_> = (0..flows).map(record).collect();
+        (ms * 1000, exporter.message(ms, 1, &[&exporter.template(300, &records[0]), &data(300, &records)]))
+    };
+    let trace = play((15_000..=90_000).step_by(TIMEOUT_MS as usize).map(export).collect());
+    let peak = (0..90).map(|s| trace.pps(1000 * s..1000 * s + 1000)).fold(0.0, f64::max);
+    peak / (flows * rate * packets * 1000 / TIMEOUT_MS) as f64
+}
+
+#[test]
+fn nor_does_one_with_no_stated_timeout_whose_records_have_gathered_samples_or_waited() {
+    for times in [peak_of_one_time(20, 1000, 80, 0), peak_of_one_time(1, 1, 80_000, 3000)] {
+        assert!((0.9..1.2).contains(&times), "{times} times the truth");
+    }
+}
+
+#[test]
+#[should_panic(expected = "times the truth")]
+fn limit_a_fresh_record_with_one_time_and_no_stated_timeout_is_a_burst() {
+    let times = peak_of_one_time(1, 1, 80_000, 0);
+    assert!(times < 1.2, "{times} times the truth");
 }
 
 #[test]

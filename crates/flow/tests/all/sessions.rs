@@ -216,3 +216,18 @@ fn an_overdue_rate_outlasts_a_flood_of_any_size_but_not_the_end_of_sampling() {
 fn limit_an_overdue_rate_ends_in_a_very_large_flood_that_copies_all_of_a_links_traffic() {
     overdue(|_| (0xcb00_7109, 17), 1000, 1).assert_steady(20_100..49_900, 1001e6);
 }
+
+#[test]
+fn a_copy_that_comes_hundreds_of_datagrams_later_counts_once() {
+    let mut exporter = Exporter::new(Ipfix);
+    let export = |ms| {
+        let record = [&flow(9, 0, &[])[..5], &[number(34, 2, 1000), number(2, 8, 1)]].concat();
+        (ms * 1000, exporter.message(ms, 1, &[&exporter.template(300, &record), &data(300, &[record])]))
+    };
+    for sent in [crate::agent::Agent::default().run(0..9000), (0..9000).step_by(10).map(export).collect()] {
+        let copies = sent.iter().map(|(micros, bytes)| (micros + 2_000_000, bytes.clone()));
+        let [once, twice] = [sent.clone(), copies.chain(sent.clone()).collect()]
+            .map(|arrivals| crate::trace::play(arrivals).given.iter().map(|it| it.packets).sum::<f64>());
+        assert_eq!(once, twice);
+    }
+}

@@ -4,7 +4,7 @@ use floodwatch_model::link::Abstention::NoSamples;
 
 use crate::agent::Agent;
 use crate::timing::delayed;
-use crate::trace::{Arrival, play};
+use crate::trace::{Arrival, play, play_on};
 
 /// From 30 s on, one part in `one_in` of the time, up to `most_ms`.
 fn ramp(one_in: u64, most_ms: u64) -> impl Fn(u64) -> u64 {
@@ -36,12 +36,18 @@ fn limit_an_uptime_that_was_slewed_back_is_taken_for_a_queue() {
 }
 
 #[test]
-fn an_uptime_that_was_slewed_back_is_no_queue_once_it_has_stood_level_for_a_quarter_of_an_hour() {
-    for (uptime_grain_ms, most_ms) in [(1, 3000), (10, 20_000), (1000, 3000)] {
-        let (agent, known_ms) =
-            (Agent { calm_pps: 100_000.0, uptime_grain_ms, ..Agent::default() }, 960_000 + 12 * most_ms);
-        play(slewed(&agent, known_ms + 20_000, ramp(12, most_ms)))
-            .assert_status(known_ms..known_ms + 20_000, Ok(()));
+fn an_uptime_that_was_slewed_back_or_has_stood_still_is_no_queue_on_an_operators_word() {
+    for (uptime_grain_ms, one_in, most_ms) in
+        [(1, 12, 3000), (10, 12, 20_000), (1000, 12, 3000), (1, 1, 9000)]
+    {
+        let (agent, told_ms) =
+            (Agent { calm_pps: 100_000.0, uptime_grain_ms, ..Agent::default() }, 40_000 + one_in * most_ms);
+        let arrivals = slewed(&agent, told_ms + 20_000, ramp(one_in, most_ms));
+        let (before, after) = arrivals.into_iter().partition(|(micros, _)| *micros < 1000 * told_ms);
+        let mut trace = play(before);
+        trace.assert_status(told_ms - 5000..told_ms, Err(NoSamples));
+        trace.router.forgive_lag();
+        play_on(trace.router, after).assert_status(told_ms + 2000..told_ms + 20_000, Ok(()));
     }
 }
 
@@ -52,9 +58,9 @@ fn limit_a_router_is_late_while_its_clock_is_being_slewed() {
 }
 
 #[test]
-fn a_delay_that_grew_slowly_and_then_never_varies_is_still_seen_after_ten_minutes() {
+fn a_delay_that_grew_slowly_and_then_never_varies_is_still_seen_after_half_an_hour() {
     let agent = Agent { calm_pps: 100_000.0, ..Agent::default() };
-    play(delayed(agent.run(0..700_000), ramp(12, 3000))).assert_status(680_000..700_000, Err(NoSamples));
+    play(delayed(agent.run(0..1_900_000), ramp(12, 3000))).assert_status(680_000..1_900_000, Err(NoSamples));
 }
 
 #[test]

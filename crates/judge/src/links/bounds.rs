@@ -1,6 +1,7 @@
 //! The counts that a cell's rules rest on. `docs/links.md` argues each.
 
 use floodwatch_model::groups::Tolerance;
+use floodwatch_model::link::Axis;
 
 /// The length that the geometric median must pass. Tripled packets score 11, and the rest is room for
 /// noise and for liars' pull: this is 2.7 times.
@@ -15,7 +16,7 @@ pub struct Bounds {
     pub liars: usize,
     /// e: this many honest vantages may be witnesses by chance, even with every liar agreeing.
     pub margin: usize,
-    /// This many witnesses on one class of packets raise an alarm. It is more than f + e.
+    /// This many witnesses on any one class of packets raise an alarm. It is more than f + e.
     pub witnesses_needed: usize,
     /// This many fresh, calm reports make the cell clear.
     pub clear_quorum: usize,
@@ -30,7 +31,7 @@ impl Bounds {
     /// With only `serving` vantages out of maintenance. All the liars may be among those.
     pub fn in_service(roster: usize, serving: usize, tolerance: Tolerance) -> Self {
         let (liars, n) = (tolerance.liars(roster), serving as f64);
-        // However few may lie, a quarter of the links are not the cell: they neither raise nor deny anything.
+        // However few may lie, a quarter of the links are not the cell: they deny no clear, and a service on them is no flood.
         let few = liars.max(serving / 4);
         let rest = serving.saturating_sub(few);
         let margin = ((0.04 * n + 0.3 * n.sqrt()) as usize).max(1).min(rest.saturating_sub(few + 1));
@@ -43,6 +44,11 @@ impl Bounds {
             witnesses_needed: few + margin + 1,
             clear_quorum: quorum.max(liars + 1),
         }
+    }
+
+    /// No service fills a link with a hostile class, so that needs only more than f + e.
+    pub fn witnesses_needed_on(&self, class: Axis) -> usize {
+        if class.is_hostile() { self.liars + self.margin + 1 } else { self.witnesses_needed }
     }
 
     /// The distance that the geometric median of `heard` reports must pass; None if they are too few.

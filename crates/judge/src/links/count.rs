@@ -2,6 +2,7 @@
 
 use floodwatch_model::link::{AXES, Axis};
 
+use super::Bounds;
 use super::seat::Word;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,10 +35,11 @@ impl Count {
         self.calm + self.anomalous
     }
 
-    /// The class of packets with the most witnesses, and how many it has.
-    pub fn loudest_class(&self) -> (Axis, usize) {
+    /// The class of packets with the most witnesses, and how many it has. One that has enough goes first.
+    pub fn loudest_class(&self, bounds: &Bounds) -> (Axis, usize) {
         let classes = Axis::ALL.into_iter().skip(1).map(|axis| (axis, self.witnesses[axis as usize]));
-        classes.fold((Axis::Syn, 0), |best, class| if class.1 > best.1 { class } else { best })
+        let rank = |&(class, witnesses): &_| (witnesses >= bounds.witnesses_needed_on(class), witnesses);
+        classes.rev().max_by_key(rank).expect("there are classes")
     }
 
     pub fn most_witnesses(&self) -> usize {

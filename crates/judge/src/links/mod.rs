@@ -10,6 +10,8 @@
 mod bounds;
 mod count;
 mod median;
+mod normals;
+mod past;
 mod seat;
 mod view;
 
@@ -17,7 +19,7 @@ use std::time::Duration;
 
 use floodwatch_model::finding::Finding;
 use floodwatch_model::groups::Tolerance;
-use floodwatch_model::link::{AXES, Abstention, Alarm, Axis, Level, LinkReport};
+use floodwatch_model::link::{AXES, Abstention, Alarm, Axis, LinkReport};
 use floodwatch_model::names::{CellName, RegionName, VantageId};
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::Cell;
@@ -26,6 +28,8 @@ use floodwatch_model::verdict::{Evidence, Ruling};
 pub use self::bounds::Bounds;
 use self::count::Count;
 pub use self::median::{geometric_median, length};
+use self::normals::Normals;
+pub(crate) use self::past::PastFlood;
 use self::seat::{Seat, Word};
 use self::view::Gauges;
 
@@ -89,8 +93,7 @@ pub struct Judge {
     last_attack: Option<(Mono, Alarm)>,
     /// The greatest distance of the open alarm.
     peak_distance: f32,
-    /// The normal that each link last had. One that loses it in a flood could not tell that this has ended.
-    levels: Vec<Option<Level>>,
+    normals: Normals,
     /// The first finding of a new flood, and when it is due.
     held: Option<(Mono, Finding)>,
     gauges: Gauges,
@@ -117,7 +120,7 @@ impl Judge {
             run: None,
             last_attack: None,
             peak_distance: f32::MAX,
-            levels: vec![None; roster],
+            normals: Normals::new(roster),
             held: None,
             gauges: Gauges::new(roster),
             scratch: Vec::with_capacity(roster),
@@ -128,7 +131,7 @@ impl Judge {
     pub fn succeed(&mut self, old: &Self) {
         for (seat, vantage) in self.vantages.iter().enumerate() {
             if let Some(was) = old.seat_of(*vantage) {
-                self.levels[seat] = old.levels[was];
+                old.normals.levels[was].into_iter().for_each(|level| self.normals.set(seat, level));
                 self.last_attack = self.last_attack.into_iter().chain(old.last_attack).max_by_key(|it| it.1);
             }
         }
@@ -140,14 +143,6 @@ impl Judge {
         (self.vantages.get(guess) == Some(&vantage))
             .then_some(guess)
             .or_else(|| self.vantages.binary_search(&vantage).ok())
-    }
-
-    pub fn on_level(&mut self, vantage: VantageId, level: Level) {
-        self.seat_of(vantage).into_iter().for_each(|seat| self.levels[seat] = Some(level));
-    }
-
-    pub fn level(&self, vantage: VantageId) -> Option<Level> {
-        self.levels[self.seat_of(vantage)?]
     }
 
     /// Takes the vantages for which `is_out` holds out of service, from the next count on, and brings all
@@ -265,9 +260,11 @@ impl Judge {
     /// Whether the news could complete either test. Only then is a count worth its time.
     fn may_alarm(&self) -> bool {
         let Self { count, news, bounds, .. } = self;
+        let may_do =
+            |&class: &Axis| count.witnesses[class as usize] + news >= bounds.witnesses_needed_on(class);
         *news > 0
             && self.ruling() != Some(Ruling::Attack)
-            && (count.loudest_class().1 + news >= bounds.witnesses_needed
+            && (Axis::ALL[1..].iter().any(may_do)
                 || count.outlying + news >= bounds.witnesses_needed.max(count.serving / 2))
     }
 
@@ -298,11 +295,11 @@ impl Judge {
 
     fn ground(&mut self, now: Now) -> Option<Ground> {
         let Self { count, bounds, .. } = *self;
-        let (class, witnesses) = count.loudest_class();
+        let (class, witnesses) = count.loudest_class(&bounds);
         if self.alarm(now) == Alarm::Closed {
             self.peak_distance = 0.0;
         }
-        if witnesses >= bounds.witnesses_needed {
+        if witnesses >= bounds.witnesses_needed_on(class) {
             self.peak_distance = f32::MAX;
             Some(Ground::Witnesses(class))
         } else if let Some(distance) = self.flooded_distance(now) {
@@ -353,7 +350,9 @@ impl Judge {
         let (ruling, kind, [newest, seen, oldest]) = match ground {
             Ground::Quorum => (Ruling::Clear, None, self.stamps(now, clear_quorum, |it| it.anomalous == 0)),
             Ground::Witnesses(class) => {
-                let stamps = self.stamps(now, witnesses_needed, |it| it.anomalous & class.bit() != 0);
+                let stamps = self.stamps(now, self.bounds.witnesses_needed_on(class), |it| {
+                    it.anomalous & class.bit() != 0
+                });
                 (Ruling::Attack, Some(class.kind()), stamps)
             }
             Ground::Distance => {
@@ -378,6 +377,7 @@ impl Judge {
             seen: seen.max(since),
             valid_until: oldest + LEASE,
             evidence: Evidence { kind, ..self.head_count(now, run.is_none()) },
+            normals: if ground == Ground::Distance { self.flooded_normals(now) } else { Vec::new() },
         }
     }
 

@@ -72,7 +72,12 @@ impl Judge {
     pub fn view(&mut self, now: Now) -> CellView {
         let Self { count, bounds, .. } = *self;
         let evidence = self.head_count(now, false);
-        let (class, witnesses) = count.loudest_class();
+        let (class, witnesses) = count.loudest_class(&bounds);
+        let needed = if witnesses > bounds.margin {
+            bounds.witnesses_needed_on(class)
+        } else {
+            bounds.witnesses_needed
+        };
         let is_unconfirmed = witnesses > bounds.margin && self.ruling() != Some(Ruling::Attack);
         let late = self.states(now).filter(|&state| state == VantageState::Late).count();
         let late = late.min(bounds.roster - count.heard());
@@ -88,7 +93,7 @@ impl Judge {
             silent: (bounds.roster - count.heard() - late) as u32,
             abstaining: self.abstaining(now),
             witnesses: evidence.witnesses,
-            witnesses_needed: bounds.witnesses_needed as u32,
+            witnesses_needed: needed as u32,
             clear_quorum: bounds.clear_quorum as u32,
             calm_or_cached: self.is_calm_or_cached(now),
             distance: evidence.distance,

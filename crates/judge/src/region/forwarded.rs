@@ -48,6 +48,7 @@ impl RegionJudge {
         if let Tracking::Unused = self.tracking {
             let mut trackers = Trackers::new(now, &self.assignment, page.judges_seed);
             trackers.set_maintenance(&self.sources.iter().flat_map(|source| &source.out).copied().collect());
+            self.past.ids = Some(trackers.another_series());
             let mut reach = Reach::default();
             reach.follow(trackers.take_advances());
             self.tracking = Tracking::Active(SharedTrackers::new(trackers), reach);
@@ -61,6 +62,7 @@ impl RegionJudge {
         };
         if let Tracking::Active(trackers, reach) = &mut self.tracking {
             let mut trackers = trackers.lock();
+            self.past.ids = Some(trackers.another_series());
             trackers.revise(Mono::default(), &self.assignment);
             reach.follow(trackers.take_advances());
             reach.forget_guards();
@@ -152,13 +154,14 @@ impl RegionJudge {
     }
 
     pub fn on_weighed(&mut self, now: Now, weighed: Weighed) -> Option<TrackerNews> {
-        let Weighed { news, unconfirmed, advances, .. } = weighed;
+        let Weighed { mut news, unconfirmed, advances, .. } = weighed;
         self.tracking.reach_mut()?.follow(advances);
         self.unconfirmed.add(
             now,
             TrackerNews::clock().date(now.mono),
             unconfirmed.into_iter().map(Into::into).collect(),
         );
+        self.weigh_spells(now.mono, &mut news);
         let has_news = !(news.runs.is_empty() && news.sizes.is_empty() && news.played_at_ms.is_none());
         has_news.then(|| TrackerNews { stamp: self.heard_until(), ..news })
     }
@@ -179,11 +182,17 @@ impl RegionJudge {
     /// Takes up the floods that have no live owner, as far as their groups are decided here. Handovers are repeated, so
     /// a new judge first waits for its senders' excerpts: those name a flood at once, and an adopted one takes a second.
     pub fn on_receipt(&mut self, now: Mono, page: &ReceiptPage) {
-        let Some(mut trackers) = self.tracking.lock() else { return };
-        trackers.on_receipt(page.receipt);
-        if self.acquainted.is_some_and(|at| at <= now) {
-            page.handovers.iter().for_each(|handover| trackers.adopt(now, handover));
+        let (victims, links): (Vec<_>, _) = page.handovers.iter().partition(|it| it.victim.is_some());
+        for handover in links {
+            self.links.iter_mut().for_each(|judge| judge.recall_normals(&handover.witnesses));
         }
+        let Some(mut trackers) = self.tracking.lock() else { return };
+        let recorded_until = trackers.on_receipt(page.receipt);
+        if self.acquainted.is_some_and(|at| at <= now) {
+            victims.into_iter().for_each(|handover| trackers.adopt(now, handover));
+        }
+        drop(trackers);
+        recorded_until.into_iter().for_each(|until| self.on_spells_recorded(until));
     }
 
     /// Panics if one is broken. It looks at everything, so it is for simulations.

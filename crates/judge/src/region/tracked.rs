@@ -76,6 +76,9 @@ impl RegionJudge {
             let delivered = self.admit_samples(now, page)?.map(|samples| samples.deliver(now.mono, answer));
             return delivered.transpose().map(|_| None);
         }
+        if page.header.kind == Kind::Spells {
+            return self.on_spells(now, page).map(|()| None);
+        }
         let is_own = |by: Incarnation| matches!((by.owner, page.holder.key.sender), (Owner::Collector(named), Sender::Collector(id)) if named == id);
         if page.header.kind == Kind::Runs {
             return match Some(RunsPage::read(page.body)?).filter(|runs| is_own(runs.sender())) {

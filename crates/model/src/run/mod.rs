@@ -61,7 +61,7 @@ pub struct Run {
     pub sizes: Curve,
     /// How many routers see the flood.
     pub routers: u32,
-    /// The loudest of them first, and [`MAX_WITNESSES`] at most.
+    /// The loudest of them first, and [`MAX_WITNESSES`] at most. On whole links they only keep the links' normals.
     pub witnesses: Vec<Witness>,
     /// The victim's normal traffic of this kind in the whole group, from before the flood. None if the owner is cold:
     /// it has no baseline, and may take a standing service for a flood.
@@ -210,6 +210,11 @@ impl Run {
 
     pub fn is_active(&self) -> bool {
         self.state == RunState::Active
+    }
+
+    /// The routers that a victim's flood is known to come through.
+    pub fn entrances(&self) -> &[Witness] {
+        if self.victim.is_some() { &self.witnesses } else { &[] }
     }
 
     pub fn is_cold(&self) -> bool {

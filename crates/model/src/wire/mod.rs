@@ -6,6 +6,7 @@ pub mod links;
 pub mod note;
 mod reason;
 pub mod runs;
+pub mod spells;
 
 use serde::{Deserialize, Serialize};
 use siphasher::sip128::SipHasher24;
@@ -51,6 +52,8 @@ pub enum Kind {
     Samples,
     /// A judge's answer to those.
     Weighed,
+    /// A page of [`spells`].
+    Spells,
 }
 
 /// Stands for a cell's name. A lone vantage is in one cell only, and sends the default.
@@ -146,6 +149,7 @@ impl<'a> Envelope<'a> {
                     Kind::Receipt,
                     Kind::Samples,
                     Kind::Weighed,
+                    Kind::Spells,
                 ]
                 .get(usize::from(kind))
                 .ok_or(DropReason::Malformed)?,

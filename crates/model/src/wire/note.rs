@@ -13,6 +13,8 @@ use crate::time::UnixMs;
 pub const MAX_OUT: usize = 32;
 /// And so many levels beside them.
 pub const MAX_LEVELS: usize = 120;
+/// And so many pages of spells.
+pub const MAX_SETTLED: usize = 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Note {
@@ -25,6 +27,10 @@ pub struct Note {
     pub maintenance: Maintenance,
     /// In a flood of the usual mix: the normals that the sender's links last had, in turn.
     pub levels: Vec<(VantageId, Level)>,
+    /// The normal of the cell's median link.
+    pub median: Option<Level>,
+    /// The sender's pages of spells whose floods the ledger holds.
+    pub settled: Vec<u32>,
 }
 
 /// The sender's vantages that are in maintenance, in turn. Judges confirm no flood that needs one of those.

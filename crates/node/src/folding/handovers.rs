@@ -23,7 +23,7 @@ pub(super) struct Handovers {
 }
 
 impl Handovers {
-    /// This tick's part of the turn. A server's judges find the floods on whole links by themselves.
+    /// This tick's part of the turn. Of a flood on whole links, only this server's judges are told.
     pub(super) fn take(
         &mut self,
         now: Mono,
@@ -37,7 +37,7 @@ impl Handovers {
         if now < self.paused_until || (self.next.is_none() && legs.peek().is_none()) {
             return parts;
         }
-        for (group, victim) in legs.by_ref().take(VICTIMS_PER_TICK).filter(|(_, victim)| victim.is_some()) {
+        for (group, victim) in legs.by_ref().take(VICTIMS_PER_TICK) {
             for run in state.handovers(group, victim).take_while(|run| run.victim == victim) {
                 let moved = roster.after_move(region, run);
                 let run = moved.as_ref().unwrap_or(run);
@@ -59,7 +59,7 @@ impl Handovers {
 /// The newest boot of each collector of the run's group, and this server if it is one of its judges.
 fn owners_of(state: &FoldState, roster: &Roster, run: &Run, me: Incarnation) -> Vec<Incarnation> {
     let (topology, members) = (roster.topology(), roster.members(run));
-    let collectors = topology.collectors().iter();
+    let collectors = topology.collectors().iter().filter(|_| run.victim.is_some());
     let collectors = collectors
         .filter(|collector| members.iter().any(|member| collector.vantages.binary_search(member).is_ok()));
     let mut judges = members

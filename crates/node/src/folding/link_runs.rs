@@ -6,16 +6,17 @@ use std::time::Duration;
 use floodwatch_model::attack::{Rate, SILENCE_HOLDS};
 use floodwatch_model::finding::Finding;
 use floodwatch_model::ids::{CellId, GroupId};
+use floodwatch_model::link::Level;
 use floodwatch_model::run::{
-    Boot, Incarnation, OwnerClock, Period, Run, RunId, RunIds, RunState, Size, SizeNow, TrackerNews, Versions,
+    Boot, Incarnation, OwnerClock, Period, Run, RunId, RunIds, RunState, Size, SizeNow, TrackerNews,
+    Versions, Witness,
 };
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, Now, TICK, UnixMs};
-use floodwatch_model::verdict::{Evidence, Ruling};
+use floodwatch_model::verdict::{Evidence, FloodKind, Ruling};
 use floodwatch_record::folded::FoldState;
 use floodwatch_runs::{Outbox, patience_with_set_back};
 
 use crate::clock::Time;
-use crate::links::vector_of;
 
 /// The calm that an end needs, and the usual age of a report. If the calm comes later, the run is unheard until then.
 const END_DELAY: Duration = CALM_BEFORE_CLEAR.saturating_add(Duration::from_millis(250));
@@ -188,9 +189,17 @@ impl LinkRuns {
         });
         let Evidence { kind, pps, bps, witnesses, .. } = finding.evidence;
         run.last_seen_at = run.last_seen_at.max(flooded.until);
-        run.vectors |= kind.map(vector_of).into_iter().collect();
+        run.vectors |= kind.map(FloodKind::vector).into_iter().collect();
         run.sizes.record(flooded.until, Size { sure: Rate { pps, bps }, reported: Rate { pps, bps } });
         run.routers = run.routers.max(witnesses);
+        if run.witnesses.len() < finding.normals.len() {
+            let witness = |&(vantage, level): &(_, Level)| Witness {
+                vantage,
+                pps: 0,
+                baseline_pps: level.pps() as u64,
+            };
+            run.witnesses = finding.normals.iter().map(witness).collect();
+        }
         run.judged_under = versions;
         self.outbox.put(now, run.clone());
         self.open.insert(cell, run);

@@ -18,8 +18,6 @@ use floodwatch_model::topology::Cell;
 use floodwatch_record::{Begin, Key, RegionState};
 use floodwatch_runs::{Roster, former_release};
 
-use crate::links::vector_of;
-
 /// Takes over the attacks that are open in the ledger, but that the fold did not begin.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Takeover {
@@ -47,7 +45,7 @@ impl Takeover {
         let (peaks, held) = (std::mem::take(&mut self.peaks), state.folds().victims());
         let mut begins = Vec::new();
         if let Some(head) = state.migrated_alarm().filter(|_| held.is_empty()) {
-            begins = attacks_of_alarm(head, vector_of, started_at);
+            begins = attacks_of_alarm(head, started_at);
         }
         let is_all_taken = peaks.is_empty() && state.open().len() <= state.folds().attacks();
         for (key, begin) in state.open().iter().take_while(|_| !is_all_taken) {

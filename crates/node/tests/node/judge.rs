@@ -81,7 +81,16 @@ impl Judge {
                 if ruling == Ruling::Attack { (Some(FloodKind::Udp), 90) } else { (None, 0) };
             let evidence = Evidence { kind, witnesses, heard: 98, roster: 100, ..Evidence::default() };
             let (region, cell, since) = (region_of(cell), cell.parse().unwrap(), since.min(now));
-            Finding { region, cell, ruling, since, seen: now, valid_until: now + LEASE, evidence }
+            Finding {
+                region,
+                cell,
+                ruling,
+                since,
+                seen: now,
+                valid_until: now + LEASE,
+                evidence,
+                normals: Vec::new(),
+            }
         };
         self.links.iter().map(finding).collect()
     }

@@ -3,7 +3,7 @@
 use floodwatch_model::status::Status;
 use floodwatch_model::verdict::Ruling::{Attack, Clear};
 
-use crate::cluster::{A, B, C, Cluster, NET, ms, revised_with, story};
+use crate::cluster::{A, B, C, Cluster, NET, ms, story};
 use crate::judge::{flood, net};
 
 /// `s0` judges alone, and has only just lost its quorum.
@@ -324,22 +324,6 @@ fn a_flood_that_release_0_5_kept_in_its_first_format_is_recorded() {
     cluster.run(1000);
     cluster.gather();
     assert_eq!(cluster.story(), story(&["+A -A clear"]));
-}
-
-/// A server that is cut off for good, as a removed one is, was the only one to hear the flood.
-#[test]
-#[should_panic(expected = "it is lost")]
-fn known_bug_a_flood_that_only_a_removed_server_kept_is_lost() {
-    let mut cluster = Cluster::calm();
-    cluster.cut_off(&[3]);
-    cluster.pulse(3, A, 500);
-    cluster.topology = revised_with(2, |parts| {
-        parts.servers.pop();
-        parts.cells.iter_mut().for_each(|cell| cell.judges.truncate(1));
-    });
-    (0..3).for_each(|host| cluster.restart(host));
-    cluster.run(20_000);
-    assert!(!cluster.history().is_empty(), "it is lost");
 }
 
 #[test]

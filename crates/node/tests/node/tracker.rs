@@ -25,7 +25,8 @@ pub struct Tracker {
 
 impl Tracker {
     pub fn adopt(&mut self, now: Mono, handover: Handover) {
-        self.adopted.entry((handover.victim.unwrap(), handover.group)).or_insert((handover, reading(now)));
+        let Some(victim) = handover.victim else { return };
+        self.adopted.entry((victim, handover.group)).or_insert((handover, reading(now)));
     }
 
     /// `stamp` is the time by the clock that dates the judge's floods.

@@ -57,17 +57,17 @@ pub(super) fn admits(context: &Context, groups: &mut Groups, run: &Run, last_see
     let is_out = |vantage| is_revoked(vantage) || is_absent(vantage);
 
     // The routers that the run does not list may be any of its group.
-    let is_listed = |vantage| run.witnesses.iter().any(|witness| witness.vantage == vantage);
-    let unlisted = (run.routers as usize).saturating_sub(run.witnesses.len());
-    let out = run.witnesses.iter().filter(|witness| is_out(witness.vantage)).count()
+    let is_listed = |vantage| run.entrances().iter().any(|witness| witness.vantage == vantage);
+    let unlisted = (run.routers as usize).saturating_sub(run.entrances().len());
+    let out = run.entrances().iter().filter(|witness| is_out(witness.vantage)).count()
         + doubtful.iter().filter(|&&vantage| is_out(vantage) && !is_listed(vantage)).take(unlisted).count();
     if out == 0 && known.config >= context.roster.routers_version() {
         return true;
     }
     let liars = context.roster.topology().tolerance().liars(members.len());
-    let trusted = run.witnesses.iter().filter(|witness| !is_revoked(witness.vantage));
-    unlisted + run.witnesses.len() - out > liars
-        && trimmed_pps(trusted, liars) >= trimmed_pps(run.witnesses.iter(), liars) / 2
+    let trusted = run.entrances().iter().filter(|witness| !is_revoked(witness.vantage));
+    unlisted + run.entrances().len() - out > liars
+        && trimmed_pps(trusted, liars) >= trimmed_pps(run.entrances().iter(), liars) / 2
 }
 
 fn revocation(context: &Context, vantage: VantageId) -> Option<(u64, UnixMs)> {

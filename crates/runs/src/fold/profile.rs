@@ -97,7 +97,7 @@ impl<'a> Parts<'a> {
         let is_among = |group: &[(&Run, Extent)], entrances: &[VantageId]| {
             group
                 .iter()
-                .flat_map(|(run, _)| &run.witnesses)
+                .flat_map(|(run, _)| run.entrances())
                 .any(|witness| entrances.contains(&witness.vantage))
         };
         profile.vectors.len() > recorded.vectors.len()
@@ -144,7 +144,7 @@ impl<'a> Parts<'a> {
         entrances.extend(recorded.iter().map(|&vantage| (usize::MAX, Reverse(0), vantage)));
         for run in self.runs() {
             entrances.extend(
-                run.witnesses.iter().enumerate().map(|(place, it)| (place, Reverse(it.pps), it.vantage)),
+                run.entrances().iter().enumerate().map(|(place, it)| (place, Reverse(it.pps), it.vantage)),
             );
         }
         entrances.sort_unstable_by_key(|&(.., vantage)| vantage);

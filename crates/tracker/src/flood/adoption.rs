@@ -9,7 +9,7 @@ use floodwatch_rule::tiers;
 use super::baseline::Baseline;
 use super::selector::{Mark, Selector};
 use super::track::Track;
-use super::witnesses::Witness;
+use super::witnesses::{LONGEST_TIMEOUT_MS, Witness};
 use super::{Flood, Scope};
 use crate::group::Group;
 use crate::key::Key;
@@ -70,6 +70,7 @@ impl Flood {
                     router: routers.index_of(listed.vantage)?,
                     pps: listed.pps as f32,
                     shown_at: now,
+                    cache_known_at: now + LONGEST_TIMEOUT_MS,
                     outlasts_fault: handover.outlasts_faults,
                 })
             };

@@ -22,6 +22,8 @@ pub const LISTED_MS: Ms = 4000;
 pub const GRACE_MS: Ms = 1000;
 /// The edges of a fault are known to within this.
 const FAULT_EDGE_MS: Ms = 500;
+/// A new owner does not know a cache's timeout, and may have missed the last records of a flood's long flows.
+pub const LONGEST_TIMEOUT_MS: Ms = 62_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Witness {
@@ -30,15 +32,20 @@ pub struct Witness {
     pub shown_at: Ms,
     /// Whether it has shown the flood since some of its records became unreadable. Those then hide nothing.
     pub outlasts_fault: bool,
+    /// If it has a flow cache, it counts as silent until then.
+    pub cache_known_at: Ms,
 }
 
 impl Witness {
     pub fn new(router: RouterIndex, pps: f32, shown_at: Ms) -> Self {
-        Self { router, pps, shown_at, outlasts_fault: false }
+        Self { router, pps, shown_at, outlasts_fault: false, cache_known_at: LONG_AGO }
     }
 
     /// The part of a span in which the flood cannot have gone on in records that were not read.
     fn readable(&self, scope: &Scope, span: Range<Ms>) -> Range<Ms> {
+        if scope.now < self.cache_known_at && scope.routers[self.router].is_slow {
+            return span.end..span.end;
+        }
         let unread_until = scope.routers[self.router].coverage.unread.end + FAULT_EDGE_MS;
         if self.outlasts_fault { span } else { span.start.max(unread_until)..span.end }
     }

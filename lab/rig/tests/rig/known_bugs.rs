@@ -2,7 +2,7 @@
 
 use floodwatch_rig::prelude::*;
 
-use crate::forwarding::{HOST, gre_hub};
+use crate::forwarding::gre_hub;
 
 /// A service moves from the first three routers to three others.
 fn failover() -> Scene {
@@ -16,15 +16,4 @@ fn failover() -> Scene {
 fn known_bug_a_service_that_fails_over_between_lone_vantages_is_an_attack() {
     let outcome = failover().layout(Layout::Lone).run();
     assert!(outcome.attacks().is_empty(), "the service is named: {outcome}");
-}
-
-#[test]
-#[should_panic(expected = "the region does not read clear")]
-fn known_bug_exempt_traffic_is_an_attack_on_whole_links() {
-    let mut exempt = listing("10.1.2.3/32");
-    exempt.limits.is_exempt = true;
-    let scene = Scene::new(40.0).servers(1).listing([listing("0.0.0.0/0"), exempt]);
-    let outcome = scene.with(flood(Vector::Ntp, HOST, 3e7).during(WARM..40.0)).run();
-    assert_eq!(outcome.clear_s(25.0..WARM), 5.0);
-    assert_eq!(outcome.clear_s(WARM..40.0), 10.0, "the region does not read clear");
 }

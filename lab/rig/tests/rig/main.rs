@@ -6,6 +6,7 @@ mod faults;
 mod forwarding;
 mod hearing;
 mod known_bugs;
+mod links;
 mod scenarios;
 mod scorer;
 mod shapes;

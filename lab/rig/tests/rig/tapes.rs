@@ -211,18 +211,6 @@ fn known_bug_a_flood_is_lost_if_it_needs_a_tape_and_the_live_pages_of_another_se
 }
 
 #[test]
-#[should_panic(expected = "left: [1, 0]")]
-fn known_bug_a_flood_on_whole_links_is_lost_if_no_judge_hears_it() {
-    let scene = Scene::new(60.0)
-        .servers(1)
-        .layout(Layout::Lone)
-        .with(flood(Vector::Syn, HOST, 2e7).during(WARM..35.0));
-    let scene = scene.fault(29.0..60.0, Fault::OnlyLinks);
-    let scenes = [scene.clone(), scene.fault(28.0..50.0, Fault::Kill(Servers(0..1)))];
-    assert_eq!(scenes.map(|scene| scene.run().history.attacks.len()), [1, 1]);
-}
-
-#[test]
 fn collectors_of_two_cells_deliver_both_tapes_of_a_guard_long_after_its_flood() {
     let guarded = Listing { guards: vec![guard([0, 1, 4, 5])], ..listing("10.1.0.0/16") };
     let scene = Scene::new(72.0).servers(1).listing([guarded]);

@@ -177,6 +177,7 @@ impl Link {
         Counts {
             samples: counts[Axis::Packets as usize],
             packets: (f32x8::new(counts) * self.sampling).into(),
+            ..Counts::default()
         }
     }
 
@@ -290,6 +291,7 @@ mod tests {
             let tick = |slots: &[Counts]| Counts {
                 samples: 0.0,
                 packets: [slots.iter().map(|slot| slot.on(Axis::Packets)).sum(); AXES],
+                ..Counts::default()
             };
             (spread(&slots.chunks(5).map(tick).collect::<Vec<_>>(), 1), samples.len() as f64)
         });

@@ -128,3 +128,19 @@ fn unlike_timeouts_do_not_stretch_a_burst_into_a_flood() {
     };
     unlike_caches(135.0).with_all((1..=10).map(burst)).run().assert_victims([]);
 }
+
+#[test]
+fn a_cache_is_silent_for_its_timeout_after_a_restart_a_lost_disk_or_a_move() {
+    for timeout_s in [20.0, 60.0] {
+        let (at_s, end_s) = (WARM + 2.0 * timeout_s - 1.0, WARM + 4.5 * timeout_s);
+        let scene =
+            scene(end_s + timeout_s + 20.0).exporting(0..8, Format::Ipfix, timeout_s).checked_every(9999);
+        let scene = scene.inactive_timeout(0..8, 2.0).with(long_flows(20, 1e6, WARM..end_s));
+        let restarts =
+            [Fault::Kill, Fault::Wipe].map(|it| scene.clone().fault(at_s..at_s + 4.0, it(Collectors(0..1))));
+        let moved = scene.change(at_s + 4.0, Change::Move { routers: 0..8, collectors: vec![1] });
+        for scene in restarts.into_iter().chain([moved]) {
+            scene.run().assert_one(HOST, WARM..at_s, end_s..end_s + timeout_s + 20.0);
+        }
+    }
+}

@@ -101,3 +101,15 @@ fn known_bug_an_adopted_flood_ignores_samples_that_are_dated_before_its_adoption
     let outcome = scene.fault(38.0..41.0, Fault::Kill(Collectors(0..1))).run();
     assert_true_to(outcome.attacks()[0], 4e6, WARM..40.0);
 }
+
+#[test]
+fn witnesses_whose_records_become_late_or_are_nearly_all_lost_end_no_attack() {
+    for format in [Format::Sflow, Format::IpfixPackets, Format::Netflow9] {
+        for (loss, delay_s) in [(0.0, 2.5), (0.0, 8.0), (0.0, 25.0), (0.9, 0.0), (0.99, 0.0)] {
+            let scene = scene(110.0).exporting(0..8, format, 5.0).with(forged(1e5, WARM..75.0).through(0..3));
+            let outcome = scene.fault(45.0..110.0, Fault::Exports { routers: 0..3, loss, delay_s }).run();
+            let attack = outcome.assert_victims([HOST]).attacks()[0];
+            assert!(attack.shown.end > 75.0, "{format:?}, {loss}, {delay_s}: {outcome}");
+        }
+    }
+}

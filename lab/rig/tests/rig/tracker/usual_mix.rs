@@ -64,12 +64,3 @@ fn traffic_that_is_no_attack_raises_none_on_whole_links_through_a_few_routers() 
         scene.with(syn(9e5, WARM..38.0).through(0..3)).run().assert_calm();
     }
 }
-
-#[test]
-fn links_whose_baselines_are_all_lost_in_a_flood_learn_anew_after_ten_minutes() {
-    let more = flood(Vector::Volume, "12.0.0.0/6", 4e6).during(WARM..40.0);
-    let scene = scene(660.0).layout(Layout::Single).servers(1).checked_every(9999).with(more);
-    let scene = scene.fault(0.0..660.0, Fault::NoDeposits).fault(38.0..42.0, Fault::Wipe(ALL_SENDERS));
-    let unknown_s = scene.fault(38.0..42.0, Fault::Kill(Servers(0..1))).run().unknown_s(42.0..660.0);
-    assert!((590.0..610.0).contains(&unknown_s), "{unknown_s}");
-}

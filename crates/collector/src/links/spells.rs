@@ -1,0 +1,117 @@
+//! The times in which links showed a flood that no judge may have recorded.
+//!
+//! A spell is kept if the notes of judges with a quorum paused while it lasted, and none of them told of an alarm.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+use std::time::Duration;
+
+use floodwatch_model::link::{AXES, Alarm};
+use floodwatch_model::names::VantageId;
+use floodwatch_model::run::{OwnerClock, Period};
+use floodwatch_model::time::{LEASE, Mono, TICK};
+use floodwatch_model::wire::note::Note;
+use floodwatch_model::wire::spells::{MAX_SPELLS, Spell, SpellsPage, most_pages};
+use rustc_hash::FxBuildHasher;
+
+/// A shorter calm is only a flood that hovers around its limit.
+const LULL: Duration = Duration::from_millis(250);
+/// Older pages are given up. Their floods are beyond the memory in which the fold finds a flood that it has recorded,
+/// and soon beyond the reach of a judge's clock.
+const LONGEST_KEPT: Duration = Duration::from_secs(23 * 3600);
+
+pub(crate) struct Spells {
+    clock: OwnerClock,
+    /// The latest of each link and axis, until it can no longer go on.
+    open: BTreeMap<(VantageId, u8), (Period, Hearing)>,
+    /// Those that have ended since the last note.
+    ended: Vec<(Spell, Hearing)>,
+    pages: Vec<SpellsPage>,
+    /// When a judge with a quorum last answered.
+    noted_at: Option<Mono>,
+    /// How many pages have yet to go in this round, and when the next may begin.
+    unsent: usize,
+    next_round: Mono,
+    next_page: Mono,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Hearing {
+    /// The judges have heard all of it, as far as is known.
+    Unbroken,
+    Broken,
+    /// They have raised its alarm.
+    Alarmed,
+}
+
+impl Spells {
+    pub fn new(clock: OwnerClock) -> Self {
+        let (open, ended, pages, noted_at, unsent, next_round, next_page) = Default::default();
+        Self { clock, open, ended, pages, noted_at, unsent, next_round, next_page }
+    }
+
+    /// The link shows a flood on these `axes`. Its sender has so many `routers`.
+    pub fn on_flooded(&mut self, at: Mono, vantage: VantageId, axes: u8, was_flooded: u8, routers: usize) {
+        let at = self.clock.date(at);
+        let new = (Period { from: at, until: at }, Hearing::Unbroken);
+        for axis in (0..AXES as u8).filter(|axis| axes >> axis & 1 != 0) {
+            let open = self.open.entry((vantage, axis)).or_insert(new);
+            if at > open.0.until + if was_flooded >> axis & 1 != 0 { 2 * LEASE } else { LULL } {
+                let (period, hearing) = std::mem::replace(open, new);
+                let has_room = self.ended.len() < most_pages(routers) * MAX_SPELLS;
+                self.ended.extend(has_room.then_some((Spell { period, vantage, axis }, hearing)));
+            }
+            open.0.until = open.0.until.max(at);
+        }
+    }
+
+    /// From a judge with a quorum. Such notes are due `every` so often.
+    pub fn on_note(&mut self, now: Mono, note: &Note, every: Duration, routers: usize) {
+        let has_paused = self.noted_at.replace(now).is_none_or(|last| now.since(last) > 2 * every);
+        let (date, hearing) =
+            (self.clock.date(now), if has_paused { Hearing::Broken } else { Hearing::Unbroken });
+        for (period, own) in self.open.values_mut() {
+            let is_alarmed = note.alarm > Some(Alarm::Closed) && date < period.until + LEASE;
+            *own = if is_alarmed { Hearing::Alarmed } else { hearing.max(*own) };
+        }
+        let over = self.open.extract_if(.., |_, (period, _)| date > period.until + 2 * LEASE);
+        let over = over.map(|((vantage, axis), (period, own))| (Spell { period, vantage, axis }, own));
+        let kept = self.ended.drain(..).chain(over).filter(|&(_, own)| hearing.max(own) == Hearing::Broken);
+        self.pages.extend(pages_of(kept.map(|(spell, _)| spell).collect()));
+        self.pages.retain(|page| !note.settled.contains(&page.id) && date < page.sent_at + LONGEST_KEPT);
+        self.pages.drain(..self.pages.len().saturating_sub(most_pages(routers)));
+        if self.unsent == 0 && now >= self.next_round {
+            (self.unsent, self.next_round) = (self.pages.len(), now + LEASE);
+        }
+    }
+
+    pub fn next_page(&mut self, now: Mono) -> Option<SpellsPage> {
+        self.unsent = self.unsent.min(self.pages.len());
+        self.unsent = self.unsent.checked_sub(1).filter(|_| now >= self.next_page)?;
+        self.next_page = now + TICK / 4;
+        Some(SpellsPage { sent_at: self.clock.date(now), ..self.pages[self.unsent].clone() })
+    }
+
+    /// All that a restart would leave unheard.
+    pub fn save(&self) -> Vec<SpellsPage> {
+        let open =
+            self.open.iter().map(|(&(vantage, axis), &(period, own))| (Spell { period, vantage, axis }, own));
+        let unsure = self.ended.iter().copied().chain(open).filter(|&(_, own)| own != Hearing::Alarmed);
+        self.pages.iter().cloned().chain(pages_of(unsure.map(|(spell, _)| spell).collect())).collect()
+    }
+
+    pub fn restore(&mut self, page: SpellsPage) {
+        self.pages.push(page);
+    }
+}
+
+/// In the order of time, so that one flood's spells travel together. Until it is sent, a page has the date of its first.
+fn pages_of(mut spells: Vec<Spell>) -> Vec<SpellsPage> {
+    spells.sort_unstable();
+    let page = |spells: &[Spell]| SpellsPage {
+        id: FxBuildHasher.hash_one(spells) as u32,
+        sent_at: spells[0].period.from,
+        spells: spells.into(),
+    };
+    spells.chunks(MAX_SPELLS).map(page).collect()
+}

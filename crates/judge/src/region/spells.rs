@@ -1,0 +1,155 @@
+//! Floods on whole links that were over before this judge could hear of them.
+//!
+//! Senders repeat their pages of spells until a note says that the ledger holds what those show. The judge keeps the
+//! pages for longer, so that those of a sender which returns later still meet them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use floodwatch_model::attack::Rate;
+use floodwatch_model::link::Axis;
+use floodwatch_model::run::{GroupId, Period, Run, RunIds, RunState, TrackerNews, Versions};
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, Now};
+use floodwatch_model::wire::DropReason;
+use floodwatch_model::wire::note::MAX_SETTLED;
+use floodwatch_model::wire::spells::{Spell, SpellsPage, most_pages};
+
+use super::RegionJudge;
+use crate::Verified;
+use crate::links::PastFlood;
+
+/// A page waits this long for those of the other senders, and for the tapes of the victims that may explain it.
+const GATHER_FOR: Duration = Duration::from_secs(10);
+
+/// One sender's, the oldest first.
+#[derive(Default)]
+pub(super) struct Pages(VecDeque<Page>);
+
+struct Page {
+    id: u32,
+    /// By [`TrackerNews::clock`].
+    spells: Vec<Spell>,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Gathering {
+        until: Mono,
+    },
+    Weighed {
+        at: Mono,
+    },
+    Recorded,
+    /// Its sender has been told so.
+    Settled,
+}
+
+#[derive(Default)]
+pub(super) struct Past {
+    pub ids: Option<RunIds>,
+    /// Set while any page is not recorded.
+    next_turn: Option<Mono>,
+    /// The floods that the pages show, and that have become runs. Each has its cell's place.
+    given: Vec<(usize, Period)>,
+}
+
+impl Pages {
+    pub fn take_settled(&mut self) -> Vec<u32> {
+        let settle = |page: &mut Page| {
+            page.stage = Stage::Settled;
+            page.id
+        };
+        self.0.iter_mut().filter(|page| page.stage == Stage::Recorded).take(MAX_SETTLED).map(settle).collect()
+    }
+}
+
+impl RegionJudge {
+    pub(super) fn on_spells(&mut self, now: Now, page: &Verified) -> Result<(), DropReason> {
+        let SpellsPage { id, sent_at, mut spells } = SpellsPage::read(page.body)?;
+        let written = TrackerNews::clock().date(now.mono) - now.wall.since(self.admit(now, page)?);
+        let place = page.holder.source as usize;
+        let (own, Pages(pages)) = (&self.assignment.sources[place].vantages, &mut self.sources[place].spells);
+        match pages.iter_mut().find(|page| page.id == id) {
+            Some(Page { stage: stage @ Stage::Settled, .. }) => *stage = Stage::Recorded,
+            None if !self.is_cut_off => {
+                spells.retain(|spell| own.binary_search(&spell.vantage).is_ok());
+                spells.iter_mut().for_each(|it| it.period = it.period.map(|at| written - sent_at.since(at)));
+                pages.drain(..usize::from(pages.len() >= most_pages(own.len())));
+                pages.push_back(Page {
+                    id,
+                    spells,
+                    stage: Stage::Gathering { until: now.mono + GATHER_FOR },
+                });
+                self.past.next_turn.get_or_insert(now.mono);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Adds the runs of the pages that have gathered, and asks for a receipt.
+    pub(super) fn weigh_spells(&mut self, now: Mono, news: &mut TrackerNews) {
+        if self.past.next_turn.take_if(|due| *due <= now).is_none() {
+            return;
+        }
+        let mut due = vec![false; self.links.len()];
+        for (source, state) in self.assignment.sources.iter().zip(&mut self.sources) {
+            for Page { stage, .. } in &mut state.spells.0 {
+                match *stage {
+                    Stage::Gathering { .. } if self.is_cut_off => {
+                        *stage = Stage::Gathering { until: now + GATHER_FOR }
+                    }
+                    Stage::Gathering { until } if until <= now && self.links[source.cell].is_clear() => {
+                        (*stage, due[source.cell]) = (Stage::Weighed { at: now }, true)
+                    }
+                    Stage::Gathering { .. } => {}
+                    Stage::Weighed { .. } => _ = news.played_at_ms.get_or_insert(now.0.as_millis() as u64),
+                    Stage::Recorded | Stage::Settled => continue,
+                }
+                self.past.next_turn = Some(now + LEASE);
+            }
+        }
+        for cell in (0..due.len()).filter(|&cell| due[cell]) {
+            let floods = self.new_floods(cell);
+            news.runs.extend(floods.into_iter().filter_map(|flood| self.run_of(cell, flood)));
+        }
+    }
+
+    fn new_floods(&mut self, cell: usize) -> Vec<PastFlood> {
+        let sources = self.assignment.sources.iter().zip(&self.sources).filter(|(it, _)| it.cell == cell);
+        let spells = sources.flat_map(|(_, state)| &state.spells.0).flat_map(|page| &page.spells);
+        let mut floods = self.links[cell].past_floods(spells.copied());
+        let given: Vec<_> = self.past.given.extract_if(.., |(own, _)| *own == cell).collect();
+        self.past.given.extend(floods.iter().map(|flood| (cell, flood.period)));
+        floods.retain(|flood| given.binary_search(&(cell, flood.period)).is_err());
+        floods
+    }
+
+    fn run_of(&mut self, cell: usize, PastFlood { period, axes, witnesses }: PastFlood) -> Option<Run> {
+        // A flood of one class triples all packets too.
+        let shown = Axis::ALL.into_iter().skip(usize::from(axes != Axis::Packets.bit()));
+        let (id, group) = (self.past.ids.as_mut()?.next_id(), GroupId::Cell(self.assignment.cell_ids[cell]));
+        Some(Run {
+            last_seen_at: period.until,
+            vectors: shown.filter(|axis| axes & axis.bit() != 0).map(|axis| axis.kind().vector()).collect(),
+            state: RunState::Closed {
+                calm: Period { from: period.until, until: period.until + CALM_BEFORE_CLEAR },
+            },
+            routers: witnesses as u32,
+            baseline: Some(Rate::default()),
+            is_group_calm: true,
+            judged_under: Versions { config: self.assignment.version, maintenance: 0 },
+            ..Run::new(id, group, None, period.from)
+        })
+    }
+
+    /// The ledger holds the runs that were given out by then.
+    pub(super) fn on_spells_recorded(&mut self, until: Mono) {
+        for page in self.sources.iter_mut().flat_map(|state| &mut state.spells.0) {
+            if matches!(page.stage, Stage::Weighed { at } if at < until) {
+                page.stage = Stage::Recorded;
+            }
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Floods on whole links.
+
+use floodwatch_rig::Machines;
+use floodwatch_rig::prelude::*;
+
+/// Too wide for any victim to be named.
+const EVERYWHERE: &str = "32.0.0.0/3";
+const EXEMPT: &str = "10.1.2.3/32";
+const OUTSIDE: &str = "198.51.100.7/32";
+
+/// Each of its eight links has about 100,000 packets a second.
+fn scene(until_s: f64) -> Scene {
+    let mut exempt = listing(EXEMPT);
+    exempt.limits.is_exempt = true;
+    Scene::new(until_s).servers(1).checked_every(499).listing([
+        listing("10.0.0.0/8"),
+        listing(EVERYWHERE),
+        exempt,
+    ])
+}
+
+#[track_caller]
+fn assert_floods(outcome: &Outcome, spans: &[[f64; 2]]) {
+    let attacks = &outcome.history.attacks;
+    let dates = attacks.iter().flat_map(|it| [it.dated.start, it.dated.end]);
+    let is_dated = dates.zip(spans.concat()).all(|(date, truth)| (date - truth).abs() < 0.7);
+    assert!(attacks.len() == spans.len() && is_dated && outcome.victims().is_empty(), "{outcome}");
+}
+
+#[test]
+fn traffic_to_an_exempt_or_unlisted_address_is_no_attack_and_leaves_the_region_clear() {
+    for (vector, address) in [(Vector::Ntp, EXEMPT), (Vector::Syn, OUTSIDE), (Vector::Volume, OUTSIDE)] {
+        let outcome = scene(40.0).with(flood(vector, address, 3e7).during(WARM..40.0)).run();
+        assert_eq!(outcome.assert_calm().clear_s(25.0..40.0), 15.0);
+    }
+}
+
+#[test]
+fn such_traffic_hides_no_flood_and_makes_none_of_a_crowd() {
+    for (vector, pps, is_flood) in
+        [(Vector::Syn, 8e5, true), (Vector::Volume, 2.4e6, true), (Vector::Volume, 8e5, false)]
+    {
+        let outbound = flood(vector, OUTSIDE, 1e7).during(WARM..50.0);
+        let outcome =
+            scene(50.0).with(outbound).with(flood(vector, EVERYWHERE, pps).during(38.0..45.0)).run();
+        assert_floods(&outcome, &[[38.0, 45.0]][..usize::from(is_flood)]);
+    }
+}
+
+#[test]
+fn listing_most_of_the_links_traffic_is_no_rise() {
+    let scene = scene(40.0).listing([listing("10.9.9.0/24")]);
+    scene.change(WARM, Change::Relist(Vec::new())).run().assert_calm();
+}
+
+#[test]
+fn a_hostile_class_needs_only_the_margin_beyond_the_liars() {
+    for (entrances, floods) in [(0..4, 0), (0..5, 1)] {
+        let syns = flood(Vector::Syn, EVERYWHERE, 6e5).through(entrances).during(WARM..33.0);
+        assert_floods(&scene(37.0).routers(40).with(syns).run(), &[[WARM, 33.0]][..floods]);
+    }
+}
+
+const LAYOUTS: [Layout; 3] = [Layout::Twins, Layout::Split, Layout::Lone];
+const ALL_SENDERS: Machines = Collectors(0..usize::MAX);
+
+fn pulses() -> [Traffic; 2] {
+    [
+        flood(Vector::Syn, EVERYWHERE, 2e6).during(WARM..33.0),
+        flood(Vector::Volume, EVERYWHERE, 4e6).during(37.0..41.0),
+    ]
+}
+
+#[test]
+fn floods_that_end_while_no_judge_can_record_them_are_recorded_once() {
+    let all = || Servers(0..3);
+    let outages =
+        [Fault::Kill(all()), Fault::Pause(all()), Fault::Lossy(all(), 1.0), Fault::Kill(Servers(0..2))];
+    for (outage, layout) in outages.iter().flat_map(|it| LAYOUTS.map(|layout| (it.clone(), layout))) {
+        let scene = scene(68.0).servers(3).layout(layout).with_all(pulses());
+        assert_floods(&scene.fault(28.0..48.0, outage).run(), &[[WARM, 33.0], [37.0, 41.0]]);
+    }
+}
+
+#[test]
+fn they_outlast_a_restart_of_their_senders_and_a_judge_that_dies_again() {
+    for layout in LAYOUTS {
+        let scene = scene(78.0).layout(layout).with_all(pulses()).fault(48.0..49.0, Fault::Kill(ALL_SENDERS));
+        let kill = |scene: Scene, span| scene.fault(span, Fault::Kill(Servers(0..1)));
+        let outcome = [28.0..52.0, 58.0..60.0].into_iter().fold(scene, kill).run();
+        assert_floods(&outcome, &[[WARM, 33.0], [37.0, 41.0]]);
+    }
+}
+
+#[test]
+fn an_outage_makes_no_flood_on_whole_links_of_a_victims_or_of_too_few_links() {
+    for layout in LAYOUTS {
+        let few = flood(Vector::Syn, EVERYWHERE, 1e6).through(0..2).during(42.0..45.0);
+        let scene =
+            scene(68.0).layout(layout).with(few).with(flood(Vector::Syn, "10.5.5.5", 4e6).during(WARM..35.0));
+        let outcome = scene.fault(28.0..48.0, Fault::Kill(Servers(0..1))).run();
+        assert_eq!(outcome.assert_victims(["10.5.5.5"]).history.attacks.len(), 1, "{outcome}");
+    }
+}
+
+#[test]
+fn floods_that_only_a_server_which_never_returns_has_heard_are_recorded() {
+    for layout in LAYOUTS {
+        let host = flood(Vector::Ntp, "10.5.5.5", 2e5).through(0..4).during(41.0..44.0);
+        let scene = scene(68.0).servers(3).layout(layout).with(pulses()[0].clone()).with(host);
+        let scene = scene.fault(28.0..48.0, Fault::Cut(Servers(0..2), ALL_SENDERS));
+        let scene = scene.fault(28.0..48.0, Fault::Cut(Servers(0..2), Servers(2..3)));
+        let outcome = scene.fault(47.0..99.0, Fault::Kill(Servers(2..3))).run();
+        assert_eq!(outcome.assert_victims(["10.5.5.5"]).history.attacks.len(), 2, "{outcome}");
+    }
+}
+
+/// No collector or judge knows what is normal afterwards.
+fn with_baselines_lost(scene: Scene) -> Scene {
+    let scene = scene.fault(0.0..999.0, Fault::NoDeposits).fault(38.0..42.0, Fault::Wipe(ALL_SENDERS));
+    scene.fault(38.0..42.0, Fault::Kill(Servers(0..1)))
+}
+
+#[test]
+fn links_whose_baselines_are_all_lost_can_tell_that_their_flood_has_ended() {
+    for routers in [8, 60] {
+        let more = flood(Vector::Volume, EVERYWHERE, 5e5 * routers as f64).during(WARM..40.0);
+        let outcome =
+            with_baselines_lost(scene(64.0).routers(routers).layout(Layout::Single).with(more)).run();
+        assert_eq!(outcome.clear_s(60.0..64.0), 4.0, "{outcome}");
+    }
+}
+
+#[test]
+fn they_do_not_learn_a_flood_that_the_ledger_has() {
+    let floods = [
+        (Vector::Volume, EVERYWHERE),
+        (Vector::Syn, EVERYWHERE),
+        (Vector::Icmp, EVERYWHERE),
+        (Vector::Syn, "10.5.5.5"),
+        (Vector::Volume, "10.5.5.5"),
+    ];
+    for ((vector, address), layout) in floods.into_iter().flat_map(|it| LAYOUTS.map(|layout| (it, layout))) {
+        let floods = [
+            flood(vector, address, 6e6).during(WARM..60.0),
+            flood(vector, EVERYWHERE, 6e6).during(80.0..83.0),
+        ];
+        let outcome = with_baselines_lost(scene(83.0).layout(layout).with_all(floods)).run();
+        let clear_s = [31.0..60.0, 78.0..80.0, 81.0..83.0].map(|span| outcome.clear_s(span));
+        assert_eq!(clear_s, [0.0, 2.0, 0.0], "{vector:?} to {address}: {outcome}");
+    }
+}
+
+#[test]
+fn a_hostile_class_that_fills_a_cells_links_from_the_start_is_an_attack_and_one_links_is_normal() {
+    let syns = flood(Vector::Syn, EVERYWHERE, 2e6).during(0.0..40.0);
+    let outcome = scene(45.0).with(syns.clone()).run();
+    assert_eq!([0.0..40.0, 43.0..45.0].map(|span| outcome.clear_s(span)), [0.0, 2.0], "{outcome}");
+    assert_eq!(scene(40.0).with(syns.through(0..2)).run().assert_calm().clear_s(WARM..40.0), 10.0);
+}
