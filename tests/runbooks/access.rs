@@ -7,6 +7,7 @@ use floodwatch_config::{ClientFile, Role};
 use floodwatch_model::listed::PrefixPage;
 use floodwatch_model::status::Status;
 use floodwatch_store::SavedVersions;
+use nix::sys::signal::Signal;
 use reqwest::Method;
 use reqwest::blocking::RequestBuilder;
 
@@ -114,6 +115,18 @@ fn a_server_with_an_empty_disk_shows_a_revoked_admin_token_no_changes() {
         Some(answer.status().as_u16()).filter(|&status| status != 503)
     });
     assert_eq!(answer, 401);
+    for _ in 0..3 {
+        site.wipe(&[0]);
+        site.signal(&[1, 2], Signal::SIGSTOP);
+        site.start(&[0]);
+        wait_for("its start", || site.get(0, "/healthz").is_some());
+        let asked = request(&site, &old, Method::GET, "v1/prefixes");
+        let waiting = std::thread::spawn(|| status(asked));
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        site.signal(&[1, 2], Signal::SIGCONT);
+        assert_ne!(waiting.join().unwrap(), 200);
+        wait_for("its tokens", || status(request(&site, &old, Method::GET, "v1/prefixes")) == 401);
+    }
 }
 
 #[test]

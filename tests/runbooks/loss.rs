@@ -40,6 +40,24 @@ fn a_lost_majority_waits_for_an_operator_and_takes_what_another_server_holds() {
 }
 
 #[test]
+fn members_that_all_lose_their_journals_wait_for_an_operator_too() {
+    let (mut site, past) = Site::with_history();
+    TRIO.iter().for_each(|&k| {
+        crate::support::wait_for("the upkeep", || site.data(k).join("log/checkpoint").exists())
+    });
+    site.kill(&TRIO);
+    TRIO.iter().for_each(|&k| std::fs::remove_file(site.data(k).join("log/journal-a")).unwrap());
+    for _ in 0..2 {
+        site.start(&TRIO);
+        TRIO.iter().for_each(|&k| site.wait_for_reason(k, "lost their disks"));
+        site.kill(&TRIO);
+    }
+    site.ledger(0, "recover --accept-risk", 0);
+    site.start(&TRIO);
+    site.alarm_after(&past);
+}
+
+#[test]
 fn a_server_that_outlived_a_recovery_serves_nothing_of_the_history_that_was_given_up() {
     let (mut site, past) = Site::with_history();
     site.kill(&[0]);

@@ -6,8 +6,10 @@ use std::net::{Shutdown, TcpStream};
 use std::thread::{scope, sleep};
 use std::time::Duration;
 
+use floodwatch_config::Configuration;
 use floodwatch_config::{ClientFile, ServerEntry};
 use floodwatch_model::status::Status;
+use floodwatch_store::{Folder, SavedVersions, Store};
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
@@ -395,6 +397,7 @@ fn a_restore_keeps_the_rows_of_the_api_and_names_the_tokens_that_it_brings_back(
         fs::write(site.path("cluster.toml"), file).unwrap();
         let said = site.ledger(0, "restore early.backup", 0);
         assert_eq!(said.contains("alice (operator)"), has_alice, "{said}");
+        assert!(has_alice || said.contains("differs, for the prefixes 10.1.0.0/24"), "{said}");
         site.start(&TRIO);
         site.wait_until_reading(Status::Clear);
         assert_eq!(listed(&site, 1), ["10.0.0.0/24", "10.1.0.0/24"]);
@@ -504,4 +507,36 @@ fn a_list_may_lack_an_exported_row_once_the_api_has_removed_it() {
     assert!(site.apply(2).contains("undoes what the API or another folder has set"));
     admin(&site, "prefixes remove 10.1.0.0/24", 0);
     site.apply(0);
+}
+
+#[test]
+fn a_request_that_changes_nothing_takes_the_number_of_a_version_that_is_under_way() {
+    let mut site = with_a_prefix();
+    add(&site, 0, "10.1.0.0/24", "acme");
+    let again = |site: &Site| admin(site, "prefixes add 10.1.0.0/24 customer=acme", 0);
+    assert!(again(&site).contains("says so already"));
+    let saved = |k| SavedVersions::peek(&site.data(k)).filter(|it| it.in_force().prefixes.len() == 2);
+    let [last, ..] = TRIO.map(|k| eventually("the saved version", || saved(k)));
+    site.kill(&TRIO);
+    let under_way = Configuration::of_file(last.version() + 1, last.applied().to_file()).unwrap();
+    for k in [1, 2] {
+        let folder = Folder::writable(&site.data(k)).unwrap();
+        let (store, _) = Store::open(folder, &"floodwatch".parse().unwrap()).unwrap();
+        SavedVersions::open(&store).hold(&under_way).unwrap();
+    }
+    site.start(&TRIO);
+    site.wait_until_reading(Status::Clear);
+    assert!(again(&site).contains(&format!("version {} ", under_way.version())));
+}
+
+#[test]
+fn a_folder_forgets_the_revision_that_an_export_has_dropped() {
+    let site = with_a_prefix();
+    site.apply(0);
+    site.run("token add . alice --role read", 0);
+    site.copy_folder("copy");
+    admin(&site, "export copy --force", 0);
+    site.apply(0);
+    (0..2).for_each(|n| _ = site.run(&format!("token add copy user{n} --role read"), 0));
+    assert!(admin(&site, "apply copy", 2).contains("this folder never had it"));
 }

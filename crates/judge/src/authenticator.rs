@@ -2,6 +2,7 @@
 
 use floodwatch_model::keys::{FleetSecret, Sender, SenderKey};
 use floodwatch_model::time::UnixMs;
+use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::{CellTag, DropReason, Envelope, Header, Kind, MAX_LEN};
 use rustc_hash::FxHashMap;
 
@@ -95,6 +96,18 @@ impl Authenticator {
             }
         }
         Self { holders, judges_seed: secret.judges_seed() }
+    }
+
+    /// Forgets the keys that a later revision has taken from their senders.
+    pub fn withdraw_keys(&mut self, later: &Topology) {
+        let collectors = FxHashMap::from_iter(later.collectors().iter().map(|it| (it.id, &it.keys)));
+        self.holders.retain(|(sender, generation, _), _| {
+            let keys = match sender {
+                Sender::Vantage(vantage) => later.seat(*vantage).map(|(_, seat)| &seat.keys),
+                Sender::Collector(collector) => collectors.get(collector).copied(),
+            };
+            keys.is_none_or(|keys| keys.contains(generation))
+        });
     }
 
     pub fn open<'a>(&'a self, datagram: &'a [u8]) -> Result<Verified<'a>, DropReason> {

@@ -72,11 +72,13 @@ impl Known {
         let sides = Sides { base: last.applied(), in_force: last.in_force(), folder: file };
         // The file may have these rows from an export, and the API may have changed them since.
         let mut kept = differing_among(&last.taken_back().rows(), last.in_force(), file);
-        kept.extend(sides.conflicts());
-        if let Some(rows) = name_all(&kept) {
-            println!("What the API had set stays, though cluster.toml differs, for {rows}.");
-        }
+        // Nor does it say whether its folder lacked a change by the API, or has undone that since.
         kept.extend(sides.only_in_force());
+        if let Some(rows) = name_all(&kept) {
+            println!(
+                "What the API had set stays, though cluster.toml differs, for {rows}. If the file is right, run `floodwatch apply --replace`."
+            );
+        }
         let mut merged = sides.keeping(&kept)?;
         merged
             .inherit_revocations(last.in_force())

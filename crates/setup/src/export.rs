@@ -4,7 +4,8 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use floodwatch_config::{
-    Base, ClusterFile, Outline, make_private_folder, parse_toml, read_text, read_toml, replace_durably,
+    Base, ClusterFile, Lineage, Outline, make_private_folder, parse_toml, read_text, read_toml,
+    replace_durably,
 };
 
 use crate::comments::with_comments_of;
@@ -42,6 +43,7 @@ pub fn export(dir: &Path, text: &str, ledger: &str, force: bool) -> Result<Expor
     // The base comes last. Without it the folder seems to have made the API's changes itself, which does no harm.
     replace_durably(&path, commented.as_deref().unwrap_or(text).as_bytes())?;
     replace_durably(&dir.join(ISSUED), text.as_bytes())?;
+    Lineage::default().note(dir)?;
     Provisioned::on_export(dir, from_api)?;
     Base::note(dir, text, Some(ledger))?;
     match deployment {

@@ -12,7 +12,7 @@ use floodwatch_ledger::{Checkpoint, Gap, LedgerId, Meta, Slot, Stored, Write};
 use floodwatch_model::names::ClusterName;
 use parking_lot::Mutex;
 
-use crate::archive::Archive;
+use crate::archive::{Archive, Reading};
 use crate::contents;
 use crate::damage::Damage;
 use crate::error::{Result, StoreError};
@@ -110,7 +110,8 @@ impl Store {
             store.damage().count(format_args!("the journal is lost, so this disk counts as an empty one"));
         }
         let checkpoint = store.checkpoint().inspect(|found| store.0.checkpoints.on_durable(found));
-        let tail = checkpoint.as_ref().map(|checkpoint| store.tail(checkpoint)).unwrap_or_default();
+        let tail =
+            checkpoint.as_ref().map(|checkpoint| store.tail(checkpoint, meta.is_some())).unwrap_or_default();
         Ok((store, Stored { meta, checkpoint, tail }))
     }
 
@@ -120,9 +121,18 @@ impl Store {
         unsettled.map(|(_, checkpoint)| checkpoint).or_else(|| self.0.folder.load(CHECKPOINT))
     }
 
-    fn tail(&self, checkpoint: &Checkpoint) -> Vec<Slot> {
-        let mut tail = Vec::new();
-        while let Ok(page) = self.slots(checkpoint.link.number + tail.len() as u64)
+    /// With no journal to name the head, the stored slots still show that the ledger has a history.
+    fn tail(&self, checkpoint: &Checkpoint, has_journal: bool) -> Vec<Slot> {
+        let (archive, mut tail) = (&self.0.archive, Vec::new());
+        let after = |last: u64| match has_journal {
+            true => self.slots(last),
+            false => Ok(archive
+                .page(last + 1..archive.end()?, Reading::Forwards)
+                .into_iter()
+                .map_while(|it| it)
+                .collect()),
+        };
+        while let Ok(page) = after(checkpoint.link.number + tail.len() as u64)
             && !page.is_empty()
         {
             tail.extend(page);

@@ -44,10 +44,12 @@ impl Copy {
     /// The slots after the last that can be read are copied again.
     pub fn open(stored: &Stored) -> Self {
         let (mut mirror, mut is_unreadable, mut weight_to_checkpoint) = (Mirror::default(), false, 0);
+        // Without its journal the store serves none of these, so they are copied again.
+        let tail = if stored.meta.is_some() { &stored.tail[..] } else { &[] };
         if let Some(Checkpoint { link, members, state }) = &stored.checkpoint {
             let members = stored.meta.as_ref().and_then(|meta| meta.members()).unwrap_or(members);
             mirror.ledger = Some(members.ledger);
-            is_unreadable = mirror.restore(*link, state).is_err() || !apply(&mut mirror, &stored.tail);
+            is_unreadable = mirror.restore(*link, state).is_err() || !apply(&mut mirror, tail);
             weight_to_checkpoint = CHECKPOINT_WEIGHT.max(state.len());
         }
         let holes = stored.meta.iter().flat_map(|meta| meta.missing()).copied();
@@ -62,7 +64,7 @@ impl Copy {
             unwritten_weight: 0,
             mended: Vec::new(),
             writing: None,
-            weight_to_checkpoint: weight_to_checkpoint.saturating_sub(stored.tail.iter().map(weight).sum()),
+            weight_to_checkpoint: weight_to_checkpoint.saturating_sub(tail.iter().map(weight).sum()),
         }
     }
 

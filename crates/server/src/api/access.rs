@@ -4,6 +4,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header};
@@ -22,7 +23,7 @@ use tracing::{info, warn};
 use super::callers::{Bearer, Caller, Callers, is_loopback};
 use super::error::{Answer, Refusal};
 use super::room::Place;
-use super::{apply, prefixes, provision, replica};
+use super::{Api, apply, prefixes, provision, replica};
 
 pub const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
 /// Unix milliseconds after which a hub no longer waits for a change. TCP may deliver the request when a cut has healed,
@@ -147,6 +148,23 @@ pub async fn guard(
         Some(revoked) => response.map(|body| Body::from_stream(body.into_data_stream().take_until(revoked))),
         None => response,
     })
+}
+
+/// A server that starts lets a reader in by old tokens, and may catch up before it answers. So it asks again then.
+pub(super) async fn check_after_catching_up(
+    State(api): State<Arc<Api>>,
+    Extension(permit): Extension<Permit>,
+    request: Request,
+    next: Next,
+) -> Answer<Response> {
+    let confirmed = || api.node.feeds.borrow().clone().filter(|feed| feed.is_confirmed());
+    let was_behind = confirmed().is_none() || api.callers.borrow().version == 0;
+    let response = next.run(request).await;
+    match confirmed().filter(|_| was_behind) {
+        Some(feed) => permit.caller_in(&feed).await,
+        None => permit.caller(),
+    }?;
+    Ok(response)
 }
 
 /// A copy of what may name a caller. The request's own values would keep its whole buffer for as long as a stream lasts.

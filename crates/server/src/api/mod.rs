@@ -168,6 +168,7 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route("/v1/release-preview", get(release::preview))
         .route("/v1/orders", get(orders::list))
         .route("/metrics", get(state::metrics))
+        .route_layer(from_fn_with_state(api.clone(), access::check_after_catching_up))
         .route_layer(only(Role::Read));
     let report = Router::new()
         .route("/v1/controllers", get(reports::list))

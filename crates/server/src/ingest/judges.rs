@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use floodwatch_config::ServerConfig;
 use floodwatch_judge::{Assignment, Authenticator, Entrances, RegionJudge, Verified};
+use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, VantageId};
 use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::DropReason;
 use floodwatch_model::wire::note::Relearn;
 use floodwatch_model::wire::runs::ReceiptPage;
@@ -37,6 +39,7 @@ const JOINING: Duration = Duration::from_secs(600);
 
 pub struct Judges {
     pub current: Revision,
+    topology: Topology,
     /// Those of recent revisions, and when each has had its time.
     pub former: Vec<(Mono, Revision)>,
     /// Every vantage of the revision, and for those that were added lately, until when they are joining.
@@ -80,12 +83,22 @@ impl Judges {
         let mut assignments = Assignment::all(&config.topology, &config.name);
         // The server's own file may never have been applied, so it judges only by a version of the ledger.
         assignments.retain(|_| config.configuration.is_some());
-        let authenticator = Authenticator::new(&assignments, &config.fleet_secret);
-        let outgoing = config.former_secret.as_ref().map(|secret| Authenticator::new(&assignments, secret));
+        Self::of(&config.topology, assignments, &config.fleet_secret, config.former_secret.as_ref())
+    }
+
+    fn of(
+        topology: &Topology,
+        assignments: Vec<Assignment>,
+        secret: &FleetSecret,
+        former_secret: Option<&FleetSecret>,
+    ) -> Self {
+        let authenticator = Authenticator::new(&assignments, secret);
+        let outgoing = former_secret.map(|secret| Authenticator::new(&assignments, secret));
         let regions = assignments.into_iter().map(|it| Some(Mutex::new(RegionJudge::new(it)))).collect();
-        let seats = config.topology.cells().iter().flat_map(|cell| &cell.roster);
+        let seats = topology.cells().iter().flat_map(|cell| &cell.roster);
         Self {
             current: Revision { authenticator, outgoing, regions },
+            topology: topology.clone(),
             former: Vec::new(),
             vantages: seats.map(|seat| (seat.vantage, None)).collect(),
             alarms: HashMap::new(),
@@ -162,5 +175,39 @@ impl Judges {
             Some(_) => self.former.push((now + OVERLAP, former)),
             None => self.former.clear(),
         }
+        self.topology = next.topology;
+        for (_, Revision { authenticator, outgoing, .. }) in &mut self.former {
+            outgoing.iter_mut().chain([authenticator]).for_each(|it| it.withdraw_keys(&self.topology));
+        }
     }
+}
+
+#[test]
+fn a_key_that_a_later_revision_withdraws_opens_nothing() {
+    use floodwatch_model::wire::{Header, Kind, MAX_LEN};
+
+    let secret = FleetSecret([7; 32]);
+    let judges = |keys: &str| {
+        let server =
+            "{name = 's0', reports = '[::1]:1', peer = '[::1]:2', api = 'http://[::1]:3', member = true}";
+        let cell = "{name = 'c', region = 'r', vantages = '1-4', judges = ['s0']}";
+        let text = format!("name = 'x'\nrevision = 1\nserver = [{server}]\ncell = [{cell}]\n{keys}");
+        let topology = floodwatch_config::parse_toml::<floodwatch_config::ClusterFile>(&text)
+            .unwrap()
+            .topology()
+            .unwrap();
+        Judges::of(&topology, Assignment::all(&topology, &"s0".parse().unwrap()), &secret, None)
+    };
+    let mut both = judges("");
+    both.revise(Mono::default(), judges("key = [{vantage = 1, generations = [1]}]"), Some(Duration::ZERO));
+    let opens = |vantage| {
+        let (cell, stamp, sequence, is_urgent, asks_for_note) = Default::default();
+        let (header, mut page) =
+            (Header { kind: Kind::Links, cell, stamp, sequence, is_urgent, asks_for_note }, [0; MAX_LEN]);
+        both.former[0]
+            .1
+            .open(header.seal(&secret.key(VantageId(vantage), 0).into(), &mut page, |_| 0))
+            .is_ok()
+    };
+    assert_eq!([1, 2].map(opens), [false, true]);
 }

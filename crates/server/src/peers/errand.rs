@@ -34,6 +34,8 @@ pub enum Errand {
     FetchLastReport(BTreeMap<String, UnixMs>),
     /// Say whether a large part of the ledger or the configuration is on its way to you.
     CheckDownloads,
+    /// Say which is the highest version that you hold, whether or not the log has named it.
+    NameHighestVersion,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -50,6 +52,7 @@ pub enum Outcome {
     /// As JSON, like a verdict.
     LastReport(Option<String>),
     Downloading(bool),
+    HighestVersion(u64),
 }
 
 /// A refusal is in words for the operator.

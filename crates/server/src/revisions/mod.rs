@@ -274,6 +274,10 @@ impl Revisions {
         config.configuration.iter().chain(later).cloned().collect()
     }
 
+    pub fn highest_version(&self) -> u64 {
+        self.present_versions().iter().map(Configuration::version).max().unwrap_or(0)
+    }
+
     /// What a parcel for this server may leave out.
     pub fn inventory(&self) -> Inventory {
         Inventory::of(self.present_versions().iter().flat_map(Configuration::blobs))

@@ -31,6 +31,8 @@ pub struct Surroundings<'a> {
     /// The revision by which this server meets its peers.
     pub linked_by: u64,
     pub trail: &'a Mutex<Trail>,
+    /// Whether a request that changes nothing takes the next number too, so that no earlier draft can.
+    pub must_take_number: bool,
     pub is_revision_recovered: bool,
     pub in_maintenance: BTreeSet<VantageId>,
 }
@@ -87,7 +89,12 @@ impl Draft {
         let is_same = (&state.in_force, &state.applied) == (last.in_force(), last.applied());
         let (revision, wanted) =
             (state.in_force.revision, BTreeSet::from_iter(state.topology.members().cloned()));
-        let version = if last.version() == 0 { revision } else { last.version() + u64::from(!is_same) };
+        let version = if last.version() == 0 {
+            revision
+        } else {
+            last.version()
+                + u64::from(!is_same || around.must_take_number && changes.iter().any(Result::is_ok))
+        };
         let done = |change: ConfigChange| Done {
             revision,
             version,

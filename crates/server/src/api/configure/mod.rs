@@ -26,6 +26,7 @@ use utoipa::IntoParams;
 
 pub use self::draft::Done;
 use self::draft::{Draft, Proposal, Surroundings};
+use self::hand_out::may_be_under_way;
 pub use self::request::{Origin, Request, Wish};
 pub use self::succession::{Export, WholeFile};
 use super::Api;
@@ -80,7 +81,7 @@ impl Queue {
 /// Unless it is a dry run, it succeeds once the change is durable.
 pub async fn submit(api: &Arc<Api>, request: Request, dry_run: bool) -> Answer<Done> {
     if dry_run {
-        return draft(api, [request].into()).await?.outcomes.remove(0);
+        return draft(api, [request].into(), false).await?.outcomes.remove(0);
     }
     let ((reply, outcome), own) = (oneshot::channel(), api.clone());
     api.changes.waiting.lock().push_back(Waiting { request, reply });
@@ -127,13 +128,23 @@ async fn ask_to_yield(api: &Api, time: Duration) {
     _ = timeout(YIELD_WAIT, join_all(asked)).await;
 }
 
-/// None if another server's version took the number.
+/// None if another server's version took the number, or a client has given up.
 async fn attempt(api: &Api, requests: Arc<[Request]>) -> Answer<Option<Vec<Answer<Done>>>> {
-    let Draft { outcomes, proposal } = draft(api, requests).await?;
+    let mut drafted = draft(api, requests.clone(), false).await?;
+    if let (None, Some(done)) = (&drafted.proposal, drafted.outcomes.iter().flatten().next())
+        && may_be_under_way(api, done.version + 1).await
+    {
+        drafted = draft(api, requests.clone(), true).await?;
+    }
+    let Draft { outcomes, proposal } = drafted;
     let Some(Proposal { entry, handout }) = proposal else { return Ok(Some(outcomes)) };
     let (number, digest, mut logged) = (entry.number, entry.revision.digest, api.revisions.logged());
     let propose = async {
         handout.carry_out(api).await?;
+        // Whatever a client does after it has hung up from now on finds this version at a majority.
+        if requests.iter().zip(&outcomes).any(|(request, done)| done.is_ok() && request.is_given_up()) {
+            return Ok(None);
+        }
         api.call(move |node, _| node.propose_version(entry)).await?;
         tokio::time::sleep(PATIENCE).await;
         Err(Refusal::unavailable("the ledger has not yet recorded the change, and still may"))
@@ -142,7 +153,7 @@ async fn attempt(api: &Api, requests: Arc<[Request]>) -> Answer<Option<Vec<Answe
         failed = propose => failed,
         true = async { logged.wait_for(|now| now.version >= number).await.is_ok() } => {
             match api.revisions.named.lock().fate_of(number, &digest) {
-                Fate::Won => Ok(Some(outcomes)),
+                Fate::Won => Ok(Some(outcomes.clone())),
                 Fate::Lost => Ok(None),
                 Fate::Unknown => Err(Refusal::unavailable("this server fell behind, and the change may have been made")),
             }
@@ -150,7 +161,7 @@ async fn attempt(api: &Api, requests: Arc<[Request]>) -> Answer<Option<Vec<Answe
     }
 }
 
-async fn draft(api: &Api, requests: Arc<[Request]>) -> Answer<Draft> {
+async fn draft(api: &Api, requests: Arc<[Request]>, must_take_number: bool) -> Answer<Draft> {
     let has_edits = requests.iter().any(|request| matches!(request.wish, Wish::Edit { .. }));
     if has_edits {
         api.config_from(1).await?;
@@ -175,6 +186,7 @@ async fn draft(api: &Api, requests: Arc<[Request]>) -> Answer<Draft> {
             trail: &revisions.trail,
             in_maintenance,
             is_revision_recovered,
+            must_take_number,
         };
         Draft::new(&own, &around, &requests)
     };

@@ -63,6 +63,10 @@ impl Request {
         }
     }
 
+    pub(super) fn is_given_up(&self) -> bool {
+        self.origin.connection.is_closed()
+    }
+
     /// `own` gives the rows that it would change.
     pub(super) fn ensure_unmoved(&self, trail: &Mutex<Trail>, own: impl FnOnce() -> Rows) -> Answer<()> {
         // These say themselves what they knew. Before the first version, nothing was changed.
