@@ -53,6 +53,7 @@ fn members_that_all_lose_their_journals_wait_for_an_operator_too() {
         site.kill(&TRIO);
     }
     site.ledger(0, "recover --accept-risk", 0);
+    site.wipe(&[1, 2]);
     site.start(&TRIO);
     site.alarm_after(&past);
 }
