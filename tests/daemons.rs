@@ -102,6 +102,15 @@ fn crowds_lock_out_neither_probes_nor_a_controller_and_take_bounded_memory() {
     let _idle = Vec::from_iter((0..600).map(|_| server.send("GET")));
     assert!(server.get("/healthz").contains(" 200 ") && server.get("/metrics").contains("subscribers 4096"));
     assert!(server.subscribe("Floodwatch-Role: controller\r\n").is_some());
+    let token =
+        floodwatch_config::ClientFile::load(&server.dir.path().join("admin.toml")).unwrap().token.unwrap();
+    let request =
+        format!("GET /v1/replica/stream HTTP/1.1\r\nAuthorization: Bearer {}\r\n\r\n", token.expose());
+    assert_eq!(
+        io::read_to_string(server.send(&request).take(12)).unwrap(),
+        "HTTP/1.1 200",
+        "a hub is locked out"
+    );
     server.until_logged("at its limit of event streams");
 }
 

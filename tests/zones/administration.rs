@@ -168,6 +168,7 @@ fn while_a_zone_is_cut_off_a_new_token_works_and_its_routes_stay_listed_also_aft
         wait_for("the new token", || status(&fleet, "tokens/alice.toml") == 202);
         assert_eq!(status(&fleet, "eu/tokens/local.toml"), 401, "one zone has let somebody into the hubs");
         assert_eq!(routes(&fleet), "203.0.113.0/24");
+        assert!(fleet.attempt("diversions").1.contains("NOT KNOWN since"), "its controller is called down");
         fleet.start_hub(1);
     }
 }

@@ -11,6 +11,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use floodwatch_config::{ClientFile, HubFile, read_toml, write_toml};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use reqwest::blocking::Client;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -32,6 +34,8 @@ pub struct Fleet {
     running: BTreeMap<String, Process>,
     floods: Arc<Floods>,
     pub link_to_us: Arc<relay::Link>,
+    /// From each hub to each zone.
+    pub links: [[Arc<relay::Link>; 2]; 2],
     pub http: Client,
     pub token: String,
     dir: TempDir,
@@ -45,6 +49,7 @@ impl Fleet {
             running: BTreeMap::new(),
             floods: Arc::default(),
             link_to_us: Arc::default(),
+            links: Default::default(),
             http: Client::builder().no_proxy().timeout(None).build().unwrap(),
             token: String::new(),
             dir: TempDir::new().unwrap(),
@@ -105,12 +110,15 @@ impl Fleet {
         });
     }
 
-    /// It reaches the zone `us` by a link that can be cut.
+    /// It reaches the zones by links that can be cut.
     pub fn start_hub(&mut self, hub: usize) {
         let mut file: HubFile = read_toml(&self.path(&format!("hub-h{hub}.toml"))).unwrap();
-        for url in &mut file.zones[1].servers {
-            let relay = relay::start(url.socket_addrs(|| None).unwrap()[0], self.link_to_us.clone());
-            url.set_port(Some(relay.port())).unwrap();
+        let [eu, us] = self.links[hub].clone();
+        for (zone, links) in file.zones.iter_mut().zip([vec![eu], vec![us, self.link_to_us.clone()]]) {
+            for url in &mut zone.servers {
+                let relay = relay::start(url.socket_addrs(|| None).unwrap()[0], links.clone());
+                url.set_port(Some(relay.port())).unwrap();
+            }
         }
         write_toml(&self.path(&format!("relayed-h{hub}.toml")), &file).unwrap();
         self.spawn(&format!("h{hub}"), &format!("hub --config relayed-h{hub}.toml"));
@@ -118,6 +126,25 @@ impl Fleet {
 
     pub fn cut_us(&self, is_cut: bool) {
         self.link_to_us.is_cut.store(is_cut, Ordering::Relaxed);
+    }
+
+    /// Returns once the hub has noticed.
+    pub fn cut(&self, hub: usize, zone: usize, is_cut: bool) {
+        self.links[hub][zone].is_cut.store(is_cut, Ordering::Relaxed);
+        wait_for("the hub to notice", || {
+            self.get(HUBS[hub], "/v1/cluster").1["zones"][zone]["trouble"].is_string() == is_cut
+        });
+    }
+
+    pub fn freeze(&self, name: &str) {
+        kill(Pid::from_raw(self.running[name].0.id() as i32), Signal::SIGSTOP).unwrap();
+    }
+
+    /// As an admin.
+    pub fn post(&self, base: &str, what: &str, body: Value) -> (u16, Value) {
+        let request = self.http.post(format!("{base}/v1/admin/{what}")).bearer_auth(&self.token);
+        let answer = request.json(&body).timeout(crate::support::PATIENCE).send().unwrap();
+        (answer.status().as_u16(), answer.json().unwrap())
     }
 
     pub fn flood(&self, region: &'static str, victim: &str) {

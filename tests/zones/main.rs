@@ -9,3 +9,4 @@ mod reading;
 mod relay;
 #[path = "../support/mod.rs"]
 mod support;
+mod uneven;

@@ -5,39 +5,49 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
+use std::time::Duration;
 
 use crate::support::PAUSE;
+
+const LONG_WAY: Duration = Duration::from_millis(40);
 
 #[derive(Default)]
 pub struct Link {
     pub is_cut: AtomicBool,
     /// It holds up each request for the configuration, as a long prefix list would.
     pub is_slow: AtomicBool,
+    /// Everything takes `LONG_WAY`.
+    pub is_far: AtomicBool,
 }
 
 /// Gives the address at which it stands in for `server`.
-pub fn start(server: SocketAddr, link: Arc<Link>) -> SocketAddr {
+pub fn start(server: SocketAddr, links: Vec<Arc<Link>>) -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     thread::spawn(move || {
         for near in listener.incoming().flatten() {
             let Ok(far) = TcpStream::connect(server) else { continue };
             for (from, to) in [(&near, &far), (&far, &near)] {
-                let (from, to, link) = (from.try_clone().unwrap(), to.try_clone().unwrap(), link.clone());
-                thread::spawn(move || carry(from, to, &link));
+                let (from, to, links) = (from.try_clone().unwrap(), to.try_clone().unwrap(), links.clone());
+                thread::spawn(move || carry(from, to, &links));
             }
         }
     });
     address
 }
 
-fn carry(mut from: TcpStream, mut to: TcpStream, link: &Link) {
+fn carry(mut from: TcpStream, mut to: TcpStream, links: &[Arc<Link>]) {
     let mut bytes = vec![0; 64 << 10];
     _ = to.set_nodelay(true);
     loop {
         let count = from.read(&mut bytes).unwrap_or(0);
         let is_long = bytes[..count].starts_with(b"POST /v1/replica/configuration");
-        while link.is_cut.load(Ordering::Relaxed) || is_long && link.is_slow.load(Ordering::Relaxed) {
+        let any =
+            |flag: fn(&Link) -> &AtomicBool| links.iter().any(|link| flag(link).load(Ordering::Relaxed));
+        if any(|link| &link.is_far) {
+            thread::sleep(LONG_WAY);
+        }
+        while any(|link| &link.is_cut) || is_long && any(|link| &link.is_slow) {
             thread::sleep(PAUSE);
         }
         if count == 0 || to.write_all(&bytes[..count]).is_err() {

@@ -1,5 +1,6 @@
 //! Single requests to a cluster.
 
+use std::collections::BTreeSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
@@ -9,7 +10,7 @@ use anyhow::{Context, anyhow};
 use floodwatch_config::{ClientFile, ClusterFile, MISSED_HEADER, Secret};
 use floodwatch_model::attack::{Attack, AttackPage};
 use floodwatch_model::names::{RegionName, ZoneName};
-use floodwatch_model::status::{Status, Statuses, VerdictPage};
+use floodwatch_model::status::{Heads, Status, Statuses, VerdictPage};
 use floodwatch_model::time::LEASE;
 use floodwatch_model::verdict::Verdict;
 use futures_util::StreamExt;
@@ -259,8 +260,14 @@ impl Client {
         answers
     }
 
+    /// A hub that is cut off from a zone may not know of its newest regions.
+    pub(crate) async fn regions_at_any_hub(&self) -> BTreeSet<RegionName> {
+        let answers = self.fetch_each::<Heads>("/v1/history", OTHER_HUB_WITHIN).await;
+        answers.into_iter().flat_map(|heads| heads.regions.into_keys()).collect()
+    }
+
     /// Servers race only until one begins to answer, so that a slow link carries the answer once.
-    async fn fetch_checked<T: DeserializeOwned>(
+    pub(crate) async fn fetch_checked<T: DeserializeOwned>(
         &self,
         path: &str,
         check: impl Fn(&T) -> anyhow::Result<()>,
@@ -438,7 +445,9 @@ impl Client {
             != Some(zones)
         {
             let zones = quoted(zones.as_bytes());
-            tracing::warn!("the hub cannot reach these zones, so what it lists of them may be old: {zones}");
+            tracing::warn!(
+                "the hub cannot reach these zones, or they lack a change, so its list may be old: {zones}"
+            );
         }
     }
 }

@@ -70,11 +70,11 @@ impl Client {
 pub fn take_newer(page: &mut DiversionPage, other: DiversionPage) {
     for controller in other.controllers {
         let name = controller.name.clone();
-        if page
-            .controllers
-            .iter()
-            .any(|own| own.name == name && (own.up || own.heard_ms >= controller.heard_ms))
-        {
+        if page.controllers.iter().any(|own| {
+            own.name == name
+                && (own.up
+                    || (own.heard_ms, !own.out_of_reach) >= (controller.heard_ms, !controller.out_of_reach))
+        }) {
             continue;
         }
         page.controllers.retain(|own| own.name != name);

@@ -68,13 +68,38 @@ impl StandingOrders {
         let counts =
             |zones: &BTreeMap<_, ZoneProgress>| Vec::from_iter(zones.values().map(|it| (it.given, it.ended)));
         let was_doubted = self.doubted.extract_if(.., |zone| !ahead.contains_key(zone)).count() > 0;
+        let held = self.orders.clone();
         if ahead.is_empty() {
             self.orders = told.orders.clone();
         } else if was_doubted || counts(&zones) != counts(&self.zones) {
             self.orders = joined(&self.orders, &told.orders, |zone| ahead.contains_key(zone));
         }
+        if told.is_of_zones() {
+            keep_ended(&held, &mut self.orders);
+        }
         (self.slot, self.zones) = (told.slot, zones);
         true
+    }
+}
+
+/// An order stays over, though the only zone that ended it may be removed, or forget it.
+fn keep_ended(held: &[Order], told: &mut Arc<[Order]>) {
+    let place = |list: &[Order], id| list.binary_search_by_key(&id, |order| order.id).ok();
+    for own in held {
+        // A repeat only takes its place.
+        let is_repeat =
+            |id| place(held, id).is_some_and(|at| (held[at].kind, held[at].prefix) == (own.kind, own.prefix));
+        let ended_by = own.ended_by.filter(|&id| id > own.id && !is_repeat(id));
+        let Some(at) = place(told, own.id) else { continue };
+        let now = &told[at];
+        let is_kept = |piece| now.released.iter().any(|it| it.contains(piece));
+        let replaced_by = own.replaced_by.filter(|&id| id > own.id).max(now.replaced_by);
+        let ended_by = ended_by.or(now.ended_by);
+        if (ended_by, replaced_by) != (now.ended_by, now.replaced_by) || !own.released.iter().all(is_kept) {
+            let order = &mut Arc::make_mut(told)[at];
+            (order.ended_by, order.replaced_by) = (ended_by, replaced_by);
+            own.released.iter().for_each(|&piece| add_released(&mut order.released, piece));
+        }
     }
 }
 

@@ -260,6 +260,9 @@ pub struct ControllerStatus {
     pub name: SmolStr,
     /// Whether it has reported in the last 5 s. The routes of one that is down stay as they were.
     pub up: bool,
+    /// At a hub, present and true if its zone has not answered. It may then be at work, though `up` is false.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub out_of_reach: bool,
     pub heard_ms: UnixMs,
     pub trouble: Option<String>,
     pub outputs: Vec<OutputStatus>,

@@ -171,6 +171,7 @@ interface Diversion {
 interface Controller {
   name: string;
   up: boolean;
+  out_of_reach?: boolean;
   heard_ms: number;
   trouble: string | null;
   outputs: ({ name: string; kind: string; error: string | null; session?: Session | null } & Record<"routes" | "max_routes" | "rules" | "max_rules" | "queued", number>)[];
@@ -183,7 +184,7 @@ interface Session {
 
 /** A hub names the zones whose news its answer may lack. */
 interface Listed {
-  missed?: string[];
+  missed?: string[] | undefined;
 }
 
 interface ReleasePreview extends Listed {
@@ -192,7 +193,7 @@ interface ReleasePreview extends Listed {
   unprotected: { id: string; victim: string; customer: string | null }[];
 }
 
-interface DiversionPage {
+interface DiversionPage extends Listed {
   diversions: Diversion[];
   waiting: Diversion[];
   past: Diversion[];

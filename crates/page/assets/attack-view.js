@@ -78,8 +78,8 @@ export class AttackView {
     if (!attack || !done) return [error || "Loading…"];
     const now = [...done.diversions, ...done.waiting];
     const flood = attack.ended_ms === null ? { id: attack.id, extent: extent(attack, now) } : undefined;
-    const isKnown = this.#isLive && done.controllers.length > 0;
-    const doubt = el("p", { class: "quiet" }, "Not known.", this.#isLive && " No controller has reported.");
+    const isKnown = this.#isLive && done.controllers.length > 0 && (!done.missed || now.length > 0);
+    const doubt = el("p", { class: "quiet" }, "Not known.", this.#isLive && (done.missed ? ` ${words.outOfReach(done.missed)}.` : " No controller has reported."));
     const mitigation = !isKnown ? doubt : now.length > 0 && diversionTable(this.#floor, now, flood, attack.customer);
     return [
       el("div", {}, error),

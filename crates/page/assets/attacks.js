@@ -13,6 +13,8 @@ export class Attacks {
   #sorted;
   /** @type {Verdict[]} those since the last request began, which its answer may lack */
   #recent = [];
+  /** @type {Set<string>} the regions of which some list has had the news */
+  #wasListed = new Set();
   #poll = new Poll();
   /** The servers' time less the page's. */
   offset = 0;
@@ -30,10 +32,15 @@ export class Attacks {
   /** @param {import("./cluster.js").Cluster} cluster */
   async poll(cluster) {
     this.#recent = [];
-    const all = await fetchOpen(cluster);
+    const first = await fetchOpen(cluster);
+    const all = first?.missed ? await completed(cluster, first) : first;
     if (all) {
-      [this.#open, this.#sorted] = [new Map(all.attacks.map((attack) => [attack.id, attack])), undefined];
       [this.missed, this.isMissed] = [all.missed, cluster.lacks(all)];
+      // A hub's last word on a zone may be older than what the page has had from the other.
+      const isKept = (/** @type {Attack} */ { region }) => this.isMissed(region) && this.#wasListed.has(region);
+      const attacks = [...all.attacks.filter((attack) => !isKept(attack)), ...[...this.#open.values()].filter(isKept)];
+      [this.#open, this.#sorted] = [new Map(attacks.map((attack) => [attack.id, attack])), undefined];
+      for (const region of cluster.view?.zones?.flatMap(({ regions }) => regions) ?? []) if (!this.isMissed(region)) this.#wasListed.add(region);
       this.#recent.forEach((verdict) => this.#apply(verdict));
     }
     await this.#poll.rest(all?.attacks.length);
@@ -77,14 +84,30 @@ export class Attacks {
 }
 
 /**
+ * Each hub may lack another zone, so those that a list lacks are asked for by themselves.
+ * @param {import("./cluster.js").Cluster} cluster
+ * @param {{attacks: Attack[]} & Listed} list
+ * @returns {Promise<{attacks: Attack[]} & Listed>}
+ */
+async function completed(cluster, { attacks, missed = [] }) {
+  for (const { name, regions } of cluster.view?.zones?.filter((zone) => missed.includes(zone.name)) ?? []) {
+    const lists = await Promise.all(regions.map((region) => fetchOpen(cluster, `&region=${region}`)));
+    if (!lists.length || lists.some((own) => !own || own.missed)) continue;
+    attacks = [...attacks.filter(({ region }) => !regions.includes(region)), ...lists.flatMap((own) => own?.attacks ?? [])];
+    missed = missed.filter((zone) => zone !== name);
+  }
+  return missed.length ? { attacks, missed } : { attacks };
+}
+
+/**
  * @param {import("./cluster.js").Cluster} cluster
  * @returns {Promise<{attacks: Attack[]} & Listed | undefined>} undefined unless every page came
  */
-async function fetchOpen(cluster) {
+async function fetchOpen(cluster, filter = "") {
   const pages = [];
   for (let rest = ""; ; ) {
     /** @type {{attacks: Attack[], next: string | null} & Listed | undefined} */
-    const page = await cluster.get(`/v1/attacks?open=true${rest}`);
+    const page = await cluster.get(`/v1/attacks?open=true${filter}${rest}`);
     if (!page) return undefined;
     pages.push(page);
     if (!page.next) return { ...pages.find(({ missed }) => missed), attacks: pages.flatMap(({ attacks }) => attacks) };

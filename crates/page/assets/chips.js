@@ -31,5 +31,6 @@ export function chips(floor, flood) {
   if (!mitigation.isKnown) return [el("span", { class: "quiet" }, "not known")];
   const about = { ...flood, extent: mitigation.extent(flood) };
   const all = new Map(mitigation.of(flood).map((done) => chip(floor, done, about)).map((own) => [own.textContent, own]));
-  return all.size ? [...all.values()] : [el("span", { class: "quiet" }, mitigation.pause ? "paused" : "none")];
+  const none = !mitigation.isKnownIn(flood.region ?? "") ? "not known" : mitigation.pause ? "paused" : "none";
+  return all.size ? [...all.values()] : [el("span", { class: "quiet" }, none)];
 }

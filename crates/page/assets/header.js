@@ -53,7 +53,8 @@ function unevenly(order) {
  */
 export function showAlerts({ mitigation }, view) {
   const { page, pause, orders, isFresh, isKnown, lacksOrders } = mitigation;
-  const troubles = page?.controllers.flatMap(({ name, up, heard_ms, trouble, outputs }) => {
+  const troubles = page?.controllers.flatMap(({ name, up, out_of_reach, heard_ms, trouble, outputs }) => {
+    if (out_of_reach) return `What controller ${name} has done since ${words.date(heard_ms)} UTC is not known.`;
     if (!up) return `Controller ${name} is down since ${words.date(heard_ms)} UTC. It sends and withdraws nothing.`;
     const failing = outputs.map((output) =>
       output.error ? `${output.name} fails: ${output.error}` : output.queued > 0 && `${output.name} is full, and ${words.number(output.queued)} wait`,

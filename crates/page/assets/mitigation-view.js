@@ -21,7 +21,7 @@ export class MitigationView {
   }
 
   draw() {
-    const { page, pause, orders: all, isFresh, isKnown } = this.#floor.mitigation;
+    const { page, pause, orders: all, isFresh } = this.#floor.mitigation;
     if (!page) return ["Waiting for a server…"];
     const state = [page, isFresh, all?.map(({ id }) => id).join()];
     if (state.every((part, k) => part === this.#drawn[k])) return undefined;
@@ -31,7 +31,9 @@ export class MitigationView {
     /** @param {string} title @param {number} count @param {boolean} isSure @param {() => Node} body */
     const section = (title, count, isSure, body) =>
       el("section", {}, el("h3", {}, `${title} (${isSure ? words.number(count) : "not known"})`), count > 0 && body());
-    const doubt = isFresh ? "No controller has reported. One that is down withdraws nothing." : "No server answers. This is what was last heard.";
+    const isKnown = this.#floor.mitigation.isKnown && !page.missed;
+    const lack = page.missed ? `${words.outOfReach(page.missed)}, so some routes may be missing.` : "No controller has reported. One that is down withdraws nothing.";
+    const doubt = isFresh ? lack : "No server answers. This is what was last heard.";
     return [
       el("p", { class: "actions" }, orderButton("divert"), orderButton("release"), (!all || !pause) && orderButton("pause"), (!all || pause) && orderButton("resume")),
       el("div", {}, !isKnown && el("p", { class: "advisory" }, doubt)),
@@ -49,8 +51,8 @@ export class MitigationView {
  * @param {boolean} isFresh
  */
 function controllers(all, time, isFresh) {
-  const rows = all.flatMap(({ name, up, heard_ms, trouble, outputs }) => {
-    const state = !isFresh ? "not known" : up ? (trouble ?? "up") : `down for ${words.age(time - heard_ms)}`;
+  const rows = all.flatMap(({ name, up, out_of_reach, heard_ms, trouble, outputs }) => {
+    const state = !isFresh || out_of_reach ? "not known" : up ? (trouble ?? "up") : `down for ${words.age(time - heard_ms)}`;
     const head = () => [name, el("span", { class: state === "up" ? "chip done" : "chip waits" }, state)];
     /** @param {number} used @param {number} most */
     const budget = (used, most) => (!most && !used ? "-" : most < 1e9 ? `${words.number(used)} of ${words.number(most)}` : words.number(used));

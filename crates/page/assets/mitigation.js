@@ -4,7 +4,7 @@ import { Poll } from "./poll.js";
 import { bits, isCovered, isHost } from "./prefixes.js";
 import { StandingOrders } from "./standing-orders.js";
 
-/** @typedef {{id?: string, victim: string | null}} Flood an unconfirmed one has no id */
+/** @typedef {{id?: string, region?: string, victim: string | null}} Flood an unconfirmed one has no id */
 
 /** @param {Diversion} diversion */
 export const isInForce = ({ state }) => ["announced", "held", "withdrawing"].includes(state);
@@ -25,11 +25,13 @@ export async function newestReports(cluster, query, controllers) {
   const [first] = pages;
   if (!first || pages.length === 1) return first;
   const heard = pages.flatMap((page) => page.controllers.map((controller) => ({ page, controller })));
+  heard.sort(({ controller: a }, { controller: b }) => Number(!a.out_of_reach) - Number(!b.out_of_reach));
   heard.sort(({ controller: a }, { controller: b }) => a.name.localeCompare(b.name) || Number(a.up) - Number(b.up) || a.heard_ms - b.heard_ms);
   const newest = [...new Map(heard.map((own) => [own.controller.name, own])).values()];
   /** @param {"diversions" | "waiting" | "past"} list */
   const rows = (list) => newest.flatMap(({ page, controller }) => page[list].filter((done) => done.controller === controller.name));
-  return { ...first, controllers: newest.map(({ controller }) => controller), diversions: rows("diversions"), waiting: rows("waiting"), past: rows("past") };
+  const missed = first.missed?.filter((zone) => pages.every((page) => page.missed?.includes(zone)));
+  return { ...first, missed: missed?.length ? missed : undefined, controllers: newest.map(({ controller }) => controller), diversions: rows("diversions"), waiting: rows("waiting"), past: rows("past") };
 }
 
 /**
@@ -59,6 +61,8 @@ export class Mitigation {
   #extents = new WeakMap();
   /** A server that lists fewer controllers may have missed the reports of one that is down, so the others are asked too. */
   #controllers = Infinity;
+  /** @type {(region: string) => boolean} */
+  #isMissed = () => false;
   #poll = new Poll();
 
   /** @param {import("./cluster.js").Cluster} cluster */
@@ -70,6 +74,7 @@ export class Mitigation {
       [this.page, this.#byAttack, this.#known] = [page, new Map(), new Map()];
       for (const done of all) for (const id of done.attacks) this.#byAttack.set(id, [...(this.#byAttack.get(id) ?? []), done]);
       this.#byPrefix = Map.groupBy(all.filter((done) => isRoute(done) && (isInForce(done) || !done.attacks.length)), ({ prefix }) => bits(prefix));
+      this.#isMissed = cluster.lacks(page);
       if (knowsServers) this.#controllers = Math.max(1, page.controllers.length);
     }
     await this.#poll.rest(page && page.diversions.length + page.waiting.length);
@@ -82,6 +87,14 @@ export class Mitigation {
   /** Whether a route that is not listed is known not to be out. A controller that is not heard withdraws nothing. */
   get isKnown() {
     return this.isFresh && Boolean(this.page?.controllers.length);
+  }
+
+  /**
+   * As `isKnown`, for one region. A zone that is out of reach goes on mitigating.
+   * @param {string} region
+   */
+  isKnownIn(region) {
+    return this.isKnown && !this.#isMissed(region);
   }
 
   /** Those that stand, oldest first. Undefined while no server vouches for them. */

@@ -40,8 +40,9 @@ export function showNotices({ mitigation }) {
 function outcomeOf({ kind, prefix, attack, by }, mitigation) {
   const { page, isKnown } = mitigation;
   if (kind === "acknowledge") return { look: "plain", text: "" };
-  if (!page || !isKnown) return { look: "waits", text: "What came of it is not known." };
-  if (!page.controllers.some(({ up }) => up)) return { look: "waits", text: "No controller is up to carry it out." };
+  const isAnyUp = page?.controllers.some(({ up }) => up);
+  if (!page || !isKnown || (page.missed && !isAnyUp)) return { look: "waits", text: "What came of it is not known." };
+  if (!isAnyUp) return { look: "waits", text: "No controller is up to carry it out." };
   const net = prefix ? bits(prefix) : "";
   /** @param {Diversion} done */
   const isInside = (done) => bits(done.prefix).startsWith(net);

@@ -45,7 +45,7 @@ function tile(reading, open, { attacks, mitigation, routers }, selected) {
     reason && el("span", { class: "note reason", title: reason }, reason),
     largest && el("span", { class: "note" }, `${words.count(open.length, "attack")}${size}`),
     largest && el("span", { class: "note largest" }, `${words.vectors(largest)} on ${words.victim(largest)}`),
-    largest && mitigation.isKnown && el("span", { class: "note" }, mitigated(open.map((attack) => mitigation.extent(attack)))),
+    largest && mitigation.isKnownIn(largest.region) && el("span", { class: "note" }, mitigated(open.map((attack) => mitigation.extent(attack)))),
     doubts && el("span", { class: "note doubt" }, look === "unconfirmed" ? `flood on ${doubts}` : `⚠ unconfirmed: ${doubts}`),
     coverage &&
       lost > 0 &&

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { SERVER_TIME } from "./scripted.js";
-import { ATTACK, ROUTE, limit, start } from "./stage.js";
+import { ATTACK, CONTROLLER, ROUTE, limit, start } from "./stage.js";
 
 const LACK = { incomplete: true, missed: ["west"] };
 const zones = [{ name: "west", regions: ["eu"], trouble: null }];
@@ -74,4 +74,31 @@ test("every column of the open attacks fits a laptop", limit, async (t) => {
   await page.setViewportSize({ width: 1280, height: 720 });
   await shows("#attacks tr", /sure.*sure.*proposed.*edge2/);
   assert.equal(await page.locator("#attacks").evaluate((list) => list.scrollWidth - list.clientWidth), 0);
+});
+
+test("each zone's attacks come from the hub that reaches it, and stay when none does", limit, async (t) => {
+  const [ended, live] = [ATTACK, { ...ATTACK, id: "eu-3-1", victim: "203.0.113.9/32" }];
+  let isReached = true;
+  const answer = ({ pathname, searchParams }, hub) => {
+    if (pathname !== "/v1/attacks") return undefined;
+    return hub && isReached && searchParams.has("region") ? { attacks: [live] } : { ...LACK, attacks: [ended] };
+  };
+  const { page, say, until, shows } = await start(t, { zones, attacks: [], answer });
+  const listed = (attack) => page.locator(`#attacks [data-key=${attack.id}]`).count();
+  await until(async () => {
+    for (const hub of [0, 1]) await say(hub, "attack", 3);
+    return listed(live);
+  });
+  isReached = false;
+  await shows("#attacks-title", "Zone west is out of reach");
+  assert.deepEqual([await listed(ended), await listed(live)], [0, 1]);
+});
+
+test("a controller in a zone that is out of reach is not called down", limit, async (t) => {
+  const { page, shows, go } = await start(t, { zones, ...LACK, controllers: [{ ...CONTROLLER, up: false, out_of_reach: true }] });
+  await shows("#alerts", "What controller ams has done");
+  await shows("#attacks", "203.0.113.7");
+  assert.doesNotMatch(await page.innerText("body"), /not mitigated|is down/);
+  await go("#/mitigation");
+  await shows("#view .chip", "not known");
 });

@@ -148,6 +148,8 @@ impl Orders {
                 needed.insert(kept.id);
             }
         }
+        let ended = self.kept.iter().rev().filter(|kept| kept.id <= last_old && kept.may_stand_elsewhere());
+        needed.extend(ended.take(MOST_STANDING).map(|kept| kept.id));
         self.kept.retain(|kept| kept.id > last_old || needed.contains(&kept.id));
     }
 
@@ -290,6 +292,13 @@ impl Kept {
 
     fn is_unended(&self) -> bool {
         self.ended_by.is_none() && !self.marks.has_expired && self.given.kind != Resume
+    }
+
+    /// Its end may have missed another zone, and then only this copy tells the hubs that it is over.
+    fn may_stand_elsewhere(&self) -> bool {
+        self.stamped.is_some()
+            && self.ended_by.is_some()
+            && (self.given.is_route() || self.given.kind == Pause)
     }
 
     fn stands(&self, now: UnixMs) -> bool {

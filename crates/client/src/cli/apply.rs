@@ -235,7 +235,7 @@ pub(super) async fn change<T: DeserializeOwned>(
 }
 
 /// Waits for the answer for as long as the server shows signs of life.
-pub(super) async fn patiently<T: DeserializeOwned>(
+async fn patiently<T: DeserializeOwned>(
     client: &Client,
     server: usize,
     request: RequestBuilder,

@@ -1,5 +1,6 @@
 //! `floodwatch attacks`.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
 use std::num::NonZeroUsize;
@@ -121,11 +122,40 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 }
 
 impl Args {
-    /// Joins the server's pages, which a search may leave short or empty. The cursor is the first one's.
+    /// Each hub may lack another zone. Then each region is asked for by itself, unless the list has further pages.
     async fn list(&self, client: &Client) -> anyhow::Result<AttackPage<Value>> {
+        let first = self.list_in(client, None).await?;
+        if !first.incomplete
+            || !client.has_missed_a_zone()
+            || first.next.is_some()
+            || self.search.region.is_some()
+        {
+            return Ok(first);
+        }
+        let (regions, mut attacks, mut unwatched) =
+            (client.regions_at_any_hub().await, Vec::new(), Vec::new());
+        for page in join_all(regions.iter().map(|region| self.list_in(client, Some(region)))).await {
+            let Ok(page @ AttackPage { incomplete: false, next: None, .. }) = page else { return Ok(first) };
+            attacks.extend(page.attacks);
+            unwatched.extend(page.unwatched);
+        }
+        if regions.is_empty() || self.limit.is_some_and(|most| attacks.len() > most.get()) {
+            return Ok(first);
+        }
+        attacks.sort_by_key(|attack| Reverse(attack["began_ms"].as_u64()));
+        Ok(AttackPage { attacks, unwatched, incomplete: false, ..first })
+    }
+
+    /// Joins the server's pages, which a search may leave short or empty. The cursor is the first one's.
+    async fn list_in(
+        &self,
+        client: &Client,
+        region: Option<&RegionName>,
+    ) -> anyhow::Result<AttackPage<Value>> {
         let mut parameters = self.search.parameters();
         let only_open = self.open || (parameters.is_empty() && !self.all);
         parameters.extend(only_open.then(|| ("open", "true".into())));
+        parameters.extend(region.map(|region| ("region", region.to_string())));
         let default = if only_open || self.csv { usize::MAX } else { DEFAULT_LIMIT };
         let limit = self.limit.map_or(default, NonZeroUsize::get);
         let fetch = async |before: Option<&AttackId>, limit: usize| {

@@ -68,6 +68,9 @@ pub(super) fn render(page: &DiversionPage) -> String {
     let mut parts = vec![match rows.peek() {
         Some(_) => columns(heading, rows.map(|diversion| row(diversion))),
         None if page.controllers.is_empty() => "It is not known what is diverted.\n".into(),
+        None if page.controllers.iter().any(|controller| controller.out_of_reach) => {
+            "Nothing was diverted at the last reports, but a controller is out of reach.\n".into()
+        }
         None if page.controllers.iter().any(|controller| !controller.up) => {
             "Nothing was diverted at the last reports, but a controller is down.\n".into()
         }
@@ -130,10 +133,15 @@ fn row(done: &Diversion) -> [String; 9] {
 
 fn output_row(controller: &ControllerStatus, output: &OutputStatus) -> [String; 8] {
     let share = |used, most| if most == 0 { "-".into() } else { format!("{used}/{most}") };
+    let silent = if controller.out_of_reach { "NOT KNOWN" } else { "DOWN" };
     let troubles: Vec<_> = [&controller.trouble, &output.error].into_iter().flatten().cloned().collect();
     [
         controller.name.to_string(),
-        if controller.up { "up".into() } else { format!("DOWN since {}", time(Some(controller.heard_ms))) },
+        if controller.up {
+            "up".into()
+        } else {
+            format!("{silent} since {}", time(Some(controller.heard_ms)))
+        },
         format!("{} ({})", output.name, output.kind),
         share(output.routes, output.max_routes),
         share(output.rules, output.max_rules),

@@ -50,13 +50,23 @@ struct Ends {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let client = args.cluster.client()?;
     let mut out = BufWriter::new(io::stdout().lock());
-    let Ends { heads: Heads { regions }, incomplete } = client.fetch("/v1/history").await?;
+    let Ends { heads: Heads { mut regions }, incomplete } = client.fetch("/v1/history").await?;
+    if incomplete {
+        client
+            .regions_at_any_hub()
+            .await
+            .into_iter()
+            .for_each(|region| _ = regions.entry(region).or_default());
+    }
     let heads = chosen(regions.into_iter().collect(), |(region, _)| region, &args.regions)?;
     if args.csv {
         writeln!(out, "{}", csv::VERDICT_HEADING)?;
     }
     let (mut lost, mut customers, mut unread) = (Vec::new(), Customers::default(), Vec::new());
-    for (region, head) in heads {
+    for (region, mut head) in heads {
+        if incomplete && let Err(error) = find_end(&client, &region, &mut head).await {
+            lost.push(format!("the history of {region} may go on: {error}"));
+        }
         let after = args.start(&client, &region, head).await?;
         unread.push(RegionHistory { region, after, head, page: VecDeque::new() });
     }
@@ -66,9 +76,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         for mut history in unread.drain(..) {
             if let Some(verdict) = history.next(&client, &mut lost).await? {
                 next.insert((verdict.epoch, verdict.region.clone()), (verdict, history));
-            // A hub gives the empty page at the end only of a zone that it reaches.
-            } else if incomplete && let Err(error) = client.page(&history.region, u64::MAX, 1).await {
-                lost.push(format!("the history of {} may go on: {error}", history.region));
             }
         }
         let Some((_, (verdict, history))) = next.pop_first() else { break };
@@ -82,6 +89,16 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     out.flush()?;
     ensure!(lost.is_empty(), lost.join("\n"));
     Ok(())
+}
+
+/// Moves a `head` that may be old. A hub gives the empty page at the end only of a zone that it reaches.
+async fn find_end(client: &Client, region: &RegionName, head: &mut u64) -> Result<(), Error> {
+    loop {
+        let end = client.verdicts(region, *head).await?.end(*head);
+        if std::mem::replace(head, end) == end {
+            return Ok(());
+        }
+    }
 }
 
 /// One region's verdicts up to `head`, a page at a time.

@@ -204,7 +204,8 @@ fn are_all_outputs_down(page: &DiversionPage) -> bool {
     let works = page.controllers.iter().flat_map(|controller| {
         let outputs = controller.outputs.iter().filter(|output| output.max_routes.max(output.max_rules) > 0);
         outputs.map(|output| {
-            controller.up && output.session.map_or(output.error.is_none(), |own| own.established)
+            controller.out_of_reach
+                || controller.up && output.session.map_or(output.error.is_none(), |own| own.established)
         })
     });
     works.max() == Some(false)

@@ -12,7 +12,7 @@ use serde::Deserialize;
 use serde_json::{Map, Value};
 
 use super::admin::in_turn;
-use super::apply::{change, patiently};
+use super::apply::change;
 use super::{ClusterArgs, write_json_line};
 use crate::words::printable;
 
@@ -151,13 +151,24 @@ async fn list(customer: Option<String>, json: bool, cluster: &ClusterArgs) -> Re
     struct Page {
         prefixes: Vec<Map<String, Value>>,
         next: Option<String>,
+        #[serde(default)]
+        incomplete: bool,
     }
     let (client, mut out, mut from) = (cluster.client()?, io::BufWriter::new(io::stdout()), None);
+    let mut may_be_old = false;
     loop {
         let query = [("limit", Some(PAGE_ROWS.to_string())), ("customer", customer.clone()), ("from", from)];
-        let get = |server| client.request(server, Method::GET, "/v1/prefixes").query(&query);
-        let (_, Page { prefixes, next }) =
-            in_turn(&client, async |server| Ok(patiently(&client, server, get(server)).await?)).await?;
+        let given = query.into_iter().filter_map(|(name, value)| Some((name, value?)));
+        let query = form_urlencoded::Serializer::new(String::new()).extend_pairs(given).finish();
+        let path = format!("/v1/prefixes?{query}");
+        let is_whole = |page: &Page| (!page.incomplete || may_be_old).then_some(()).context("it may be old");
+        let Page { prefixes, next, incomplete } = match client.fetch_checked(&path, is_whole).await {
+            Ok(page) => page,
+            Err(_) => client.fetch(&path).await?,
+        };
+        if incomplete && !std::mem::replace(&mut may_be_old, true) {
+            eprintln!("warning: no server can vouch that this list is in force everywhere");
+        }
         for row in prefixes {
             if json { write_json_line(&mut out, &row) } else { write_row(&mut out, row) }?;
         }

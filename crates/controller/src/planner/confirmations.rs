@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use floodwatch_config::MAX_ZONES;
 use floodwatch_model::attack::Rate;
 use floodwatch_model::mitigation::{Action, Order};
 
@@ -23,7 +24,9 @@ impl Planner {
         let Some(attack) = self.victims.get(victim).map(|state| &state.latest) else { return };
         let id = attack.id.as_ref().filter(|_| !attack.is_of_old_ledger);
         let Some(order) = id.and_then(|id| self.orders.confirmation(victim.net, id)).cloned() else { return };
-        if attack.confirmation.as_ref().is_some_and(|given| given.order == order.id) {
+        // The rest of a hub's id only tells apart the orders that several zones have given one stamp, and may change.
+        let stamp = |id| if order.zones.is_empty() { id } else { id / MAX_ZONES as u64 };
+        if attack.confirmation.as_ref().is_some_and(|given| stamp(given.order) == stamp(order.id)) {
             return;
         }
         // What was saved without the order is older than it.

@@ -14,8 +14,10 @@ use floodwatch_server::shared::{
 };
 use floodwatch_store::Found;
 use futures_util::future::join_all;
+use serde::Deserialize;
+use serde::de::IgnoredAny;
 
-use super::{Hub, listed, search};
+use super::{Hub, LIST_WITHIN, listed, search};
 use crate::merge::{Reading, View};
 use crate::zone::{Reply, Request, Sizes};
 
@@ -67,14 +69,22 @@ pub async fn one(State(hub): State<Arc<Hub>>, id: Result<Path<AttackId>, PathRej
     Ok(listed(DatedAttack::from(attack), &reading.missed([zone])))
 }
 
-/// What lies beside the ledger, such as an attack's sizes over time.
-pub async fn part(
+/// Each server keeps the sizes that it has seen itself, so the fullest chart counts.
+pub async fn sizes(
     State(hub): State<Arc<Hub>>,
-    path: Result<Path<(AttackId, String)>, PathRejection>,
+    path: Result<Path<AttackId>, PathRejection>,
     parts: Parts,
 ) -> Answer<Reply> {
-    let zone = hub.zone_of(&path?.0.0.region)?;
-    hub.ask(zone, &Request::of_caller(&parts, Bytes::new())).await.ok_or_else(|| hub.out_of_reach(zone))
+    let zone = hub.zone_of(&path?.0.region)?;
+    #[derive(Deserialize)]
+    struct Chart {
+        step_ms: u64,
+        pps: Vec<Option<IgnoredAny>>,
+    }
+    let known_ms = |Chart { step_ms, pps }| step_ms * pps.iter().flatten().count() as u64;
+    let replies = hub.zones[zone].ask_each(&Request::of_caller(&parts, Bytes::new()), LIST_WITHIN).await;
+    let answers = replies.into_iter().flatten().filter(|reply| !reply.status.is_server_error());
+    answers.max_by_key(|reply| reply.json().map(known_ms)).ok_or_else(|| hub.out_of_reach(zone))
 }
 
 impl Hub {

@@ -1,4 +1,7 @@
 //! Changes that go to several zones. Each zone takes its part or fails by itself, and the answer names those that were missed.
+//!
+//! Two changes of one row can reach the zones in different orders. So a change succeeds only if all zones have its rows
+//! after its last write, and else it is made again. Whoever wrote last has then seen the zones agree.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,6 +28,7 @@ use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use super::{Hub, lists};
+use crate::merge::Reading;
 use crate::zone::{Known, Reply, Request};
 
 /// A zone refuses a change that arrives later than this. The hub waits at least as long before it calls the zone missed.
@@ -33,11 +37,35 @@ const ARRIVES_WITHIN: Duration = Duration::from_secs(2);
 const ANSWER_WITHIN: Duration = Duration::from_secs(4);
 const LARGE_ANSWER_WITHIN: Duration = Duration::from_secs(600);
 const CHECK_EVERY: Duration = Duration::from_millis(100);
+/// How often a change is made while others of its rows cross it.
+const MOST_ROUNDS: u32 = 8;
 
 /// What each zone has made of its part, with its index and name. An error says why it has not answered.
 pub struct Outcomes(Vec<(usize, ZoneName, Result<Reply, String>)>);
 
 impl Outcomes {
+    fn first_failed(&self) -> Option<usize> {
+        let failed = self.0.iter().find(|(.., it)| !it.as_ref().is_ok_and(|it| it.status.is_success()));
+        failed.map(|&(zone, ..)| zone)
+    }
+
+    /// `check` is a later dry run of the same edit. It fails each zone that may lack the rows by then, and says
+    /// whether any does.
+    fn is_overtaken_in(&mut self, check: Self) -> bool {
+        let mut is_overtaken = false;
+        for ((_, zone, outcome), (.., checked)) in self.0.iter_mut().zip(check.0) {
+            match checked.as_ref().ok().and_then(Reply::json) {
+                Some(Edited { changes, .. }) if changes.is_empty() => {}
+                Some(_) => {
+                    *outcome = Err(format!("zone {zone}: other changes of these rows keep coming"));
+                    is_overtaken = true;
+                }
+                None => *outcome = checked.and_then(|it| Err(format!("zone {zone}: {}", it.complaint()))),
+            }
+        }
+        is_overtaken
+    }
+
     /// The zones' answers, or else a refusal that says which zones have the change. An order has `keys`: its own,
     /// and the one for another try.
     pub fn all_done<T: DeserializeOwned>(
@@ -136,8 +164,8 @@ impl Hub {
     }
 
     /// It fails while a zone's roster is not known, since anything may be in that zone.
-    fn homes(&self) -> Answer<Homes> {
-        let view = self.view();
+    async fn homes(&self) -> Answer<Homes> {
+        let view = self.read_configurations().await.view;
         let zone = |index: usize| {
             let topology = self.known(index).ok_or_else(|| self.out_of_reach(index))?.topology.clone();
             let regions =
@@ -147,12 +175,14 @@ impl Hub {
         self.all_zones().into_iter().map(zone).collect::<Answer<_>>().map(Homes)
     }
 
-    /// The first zone whose configuration passes the test.
-    fn find(&self, has: impl Fn(&Known) -> bool, missing: Refusal) -> Answer<usize> {
+    /// A zone whose configuration passes the test. Only fresh copies of all can say that there is none.
+    fn find(&self, reading: &Reading, has: impl Fn(&Known) -> bool, missing: Refusal) -> Answer<usize> {
         let found =
-            self.all_zones().into_iter().find(|&zone| self.known(zone).is_some_and(|known| has(&known)));
-        let unknown = || self.all_zones().into_iter().find(|&zone| self.known(zone).is_none());
-        found.ok_or_else(|| unknown().map_or(missing, |zone| self.out_of_reach(zone)))
+            self.all_zones().into_iter().filter(|&zone| self.known(zone).is_some_and(|known| has(&known)));
+        let unknown = || reading.is_fresh.iter().position(|is_fresh| !is_fresh);
+        found
+            .min_by_key(|&zone| !reading.is_fresh[zone])
+            .ok_or_else(|| unknown().map_or(missing, |zone| self.out_of_reach(zone)))
     }
 }
 
@@ -164,13 +194,16 @@ pub async fn relearn(
     let Path(cell) = cell?;
     let missing =
         Refusal::new(StatusCode::NOT_FOUND, format!("there is no cell {cell}")).with_code("no-cell");
-    let zone = hub.find(|known| known.topology.cells().iter().any(|own| own.name == cell), missing)?;
+    let reading = hub.read_configurations().await;
+    let zone =
+        hub.find(&reading, |known| known.topology.cells().iter().any(|own| own.name == cell), missing)?;
     hub.change_one(&parts, zone, Request::of_caller(&parts, Bytes::new())).await
 }
 
 pub async fn maintenance(State(hub): State<Arc<Hub>>, parts: Parts, body: Bytes) -> Answer<Response> {
     let change = MaintenanceChange::read(&body)?;
-    let (mut shares, view) = (BTreeMap::<usize, Vec<VantageId>>::new(), hub.view());
+    let reading = hub.read_configurations().await;
+    let (mut shares, view) = (BTreeMap::<usize, Vec<VantageId>>::new(), &reading.view);
     for vantage in change.vantages.iter() {
         // A router that has left the roster may still have a window to end.
         let is_out = |zone: &usize| {
@@ -178,7 +211,7 @@ pub async fn maintenance(State(hub): State<Arc<Hub>>, parts: Parts, body: Bytes)
         };
         let missing = Refusal::new(StatusCode::NOT_FOUND, format!("there is no vantage {vantage}"))
             .with_code("no-vantage");
-        let seated = hub.find(|known| known.topology.seat(vantage).is_some(), missing);
+        let seated = hub.find(&reading, |known| known.topology.seat(vantage).is_some(), missing);
         shares
             .entry(seated.or_else(|why| hub.all_zones().into_iter().find(is_out).ok_or(why))?)
             .or_default()
@@ -203,7 +236,7 @@ pub async fn prefixes(
     parts: Parts,
     body: Body,
 ) -> Answer<Response> {
-    let (homes, headers) = (hub.homes()?, parts.headers.clone());
+    let (homes, headers) = (hub.homes().await?, parts.headers.clone());
     let split = move |text: &str| {
         let of_csv = |text: &str| EditRequest::of_prefix_file(text, |it| homes.of_vantage(it).is_some());
         let (request, unread) = edit_request(&headers, text, of_csv)?;
@@ -218,7 +251,7 @@ pub async fn routers(
     parts: Parts,
     body: Body,
 ) -> Answer<Response> {
-    let (homes, headers) = (hub.homes()?, parts.headers.clone());
+    let (homes, headers) = (hub.homes().await?, parts.headers.clone());
     let split = move |text: &str| {
         let (request, unread) = edit_request(&headers, text, EditRequest::of_roster_file)?;
         Ok((homes.split_routers(&request)?, unread))
@@ -260,10 +293,16 @@ async fn edit(
         return Ok(refusal.into_response());
     }
     if !options.dry_run {
-        outcomes = send(false).await?;
-    } else if let Some(&(zone, ..)) =
-        outcomes.0.iter().find(|(.., it)| !it.as_ref().is_ok_and(|it| it.status.is_success()))
-    {
+        for round in 1..=MOST_ROUNDS {
+            let began = clock::now().mono;
+            outcomes = send(false).await?;
+            if outcomes.first_failed().is_some() || !outcomes.is_overtaken_in(send(true).await?) {
+                break;
+            }
+            // The other change may be made again too.
+            sleep((clock::now().mono.since(began) * round).mul_f64(rand::random())).await;
+        }
+    } else if let Some(zone) = outcomes.first_failed() {
         return Err(hub.out_of_reach(zone));
     }
     Ok(outcomes

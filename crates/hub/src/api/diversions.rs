@@ -101,7 +101,7 @@ impl LastLists {
         let last = lists.entry(zone).or_default();
         let Some(page) = answer else { return last.clone() };
         *last = DiversionPage { past: Vec::new(), ..page.clone() };
-        last.controllers.iter_mut().for_each(|controller| controller.up = false);
+        last.controllers.iter_mut().for_each(|it| (it.up, it.out_of_reach) = (false, true));
         page
     }
 }

@@ -25,6 +25,7 @@ use axum::{Json, Router};
 use floodwatch_client::clock;
 use floodwatch_config::{HubFile, MISSED_HEADER, OWED_ORDERS_PATH, OWED_TOKENS_PATH, Role};
 use floodwatch_model::names::{RegionName, ZoneName, list};
+use floodwatch_node::REVISION_GRACE;
 use floodwatch_server::shared::{
     Admission, Answer, Callers, Computing, Refusal, cors_for, guard, no_parameters, region_among,
     with_common_routes,
@@ -99,7 +100,7 @@ impl Hub {
             .route("/v1/cluster", get(state::cluster))
             .route("/v1/maintenance", get(lists::maintenance))
             .route_layer(map_request(no_parameters))
-            .route("/v1/attacks/{id}/{part}", get(attacks::part))
+            .route("/v1/attacks/{id}/sizes", get(attacks::sizes))
             .route("/v1/regions/{region}/verdicts", get(regions::verdicts))
             .route("/v1/stream", get(stream::stream))
             .route("/v1/attacks", get(attacks::list))
@@ -194,6 +195,17 @@ impl Hub {
         let is_fresh =
             is_fresh.into_iter().zip(&view.zones).map(|(fresh, zone)| fresh && zone.trouble.is_none());
         Reading { is_fresh: is_fresh.collect(), view, began }
+    }
+
+    /// As [`Self::read`] of all zones, but a zone is fresh only if the hub has its newest configuration too.
+    async fn read_configurations(&self) -> Reading {
+        let mut reading = self.read(&self.all_zones()).await;
+        let fetched = async |zone: usize| {
+            let has_it = self.zones[zone].known_by_now(&reading.view.zones[zone]);
+            reading.is_fresh[zone] && timeout(REVISION_GRACE, has_it).await.is_ok()
+        };
+        reading.is_fresh = join_all(self.all_zones().into_iter().map(fetched)).await;
+        reading
     }
 
     /// None for a zone that is out of reach, or has not answered in time.

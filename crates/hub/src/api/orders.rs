@@ -79,7 +79,7 @@ pub async fn pass_to_new_zone(State(hub): State<Arc<Hub>>, name: Named, parts: P
         let (attack, for_s, key, up_to) =
             (None, None, None, (kind == OrderKind::Release).then(Default::default));
         let mut order = NewOrder { kind, prefix, attack, for_s, by: Some(by.into()), note, key, up_to };
-        order.key = Some(FirstTry { nonce, stamp }.key_for(&order));
+        order.key = Some(FirstTry { nonce, stamp, for_s }.key_for(&order));
         if let Err(refusal) = hub.give_stamped(&parts, &order, &[zone]).await?.0.all_done::<Order>(None) {
             return Ok(refusal);
         }
@@ -105,8 +105,14 @@ impl Hub {
         let Reading { view, is_fresh, .. } = self.read_within(&self.all_zones(), FRESH_WITHIN).await;
         let now = clock::now();
         let first_try = view.first_try(order, view.time(now));
-        let (stamp, expires) =
-            first_try.unwrap_or_else(|| (self.stamps.next(view.least_stamp(view.time(now))), None));
+        let stamp =
+            first_try.map_or_else(|| self.stamps.next(view.least_stamp(view.time(now))), |it| it.stamp);
+        let expires = first_try.and_then(|it| it.expires);
+        // A zone dates the first try by its end and its length, whatever length this try states.
+        let for_s = first_try.map_or(order.for_s, |first| {
+            Some(first.expires?.since(first.given).as_secs().clamp(1, u32::MAX.into()) as u32)
+        });
+        let order = &NewOrder { for_s, ..order.clone() };
         let stamped = |zone: usize| {
             let in_zone =
                 expires.map(|end| (end.0 + view.zones[zone].time(now).0).saturating_sub(view.time(now).0));
@@ -118,7 +124,7 @@ impl Hub {
             (zone, request)
         };
         let outcomes = self.change(parts, zones.iter().copied().map(stamped).collect()).await?;
-        Ok((outcomes, FirstTry { nonce: order_nonce(order), stamp }.key_for(order)))
+        Ok((outcomes, FirstTry { nonce: order_nonce(order), stamp, for_s }.key_for(order)))
     }
 }
 

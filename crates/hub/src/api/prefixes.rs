@@ -6,19 +6,37 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::response::{IntoResponse, Response};
 use floodwatch_model::groups::{PrefixList, Terms};
-use floodwatch_node::REVISION_GRACE;
 use floodwatch_server::shared::{Answer, Lists, PrefixSelection, Refusal};
 use floodwatch_tables::{Difference, Digest};
-use futures_util::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::timeout;
 
 use super::{Hub, missed_header};
 
 pub struct Joined {
-    /// The digests of the zones' lists, and what those add up to.
-    last: Mutex<(Vec<Digest>, PrefixList)>,
+    last: Mutex<Sum>,
     lists: Mutex<Lists>,
+}
+
+/// What the zones' lists add up to.
+#[derive(Default)]
+struct Sum {
+    digests: Vec<Digest>,
+    list: PrefixList,
+    /// For each zone, whether it lacks a row, or has one with other terms. It does not protect that as listed.
+    differs: Vec<bool>,
+}
+
+impl Sum {
+    fn of(lists: &[&PrefixList]) -> Self {
+        let list = lists[1..].iter().copied().fold(lists[0].clone(), union);
+        let differs = |own: &&PrefixList| {
+            own.diff(&list).into_iter().any(|Difference { old, new, .. }| {
+                old.map(|it| (&it.customer, it.limits)) != new.map(|it| (&it.customer, it.limits))
+            })
+        };
+        let differs = lists.iter().map(differs).collect();
+        Self { digests: lists.iter().map(|list| list.digest()).collect(), differs, list }
+    }
 }
 
 impl Default for Joined {
@@ -34,12 +52,7 @@ pub async fn list(
 ) -> Answer<Response> {
     let Query(mut selection) = query?;
     selection.check()?;
-    let mut reading = hub.read(&hub.all_zones()).await;
-    let fetched = async |zone: usize| {
-        let has_it = hub.zones[zone].known_by_now(&reading.view.zones[zone]);
-        reading.is_fresh[zone] && timeout(REVISION_GRACE, has_it).await.is_ok()
-    };
-    reading.is_fresh = join_all(hub.all_zones().into_iter().map(fetched)).await;
+    let reading = hub.read_configurations().await;
     let (names, known): (Vec<_>, Vec<_>) =
         hub.zones.iter().filter_map(|zone| Some((zone.name.clone(), hub.known(zone.index)?))).unzip();
     if known.is_empty() {
@@ -49,22 +62,21 @@ pub async fn list(
     let computing = hub.computing.clone();
     hub.compute(move || {
         let version = known.iter().map(|known| known.configuration.version()).sum();
-        if missed.is_empty() {
-            selection.forget_later_than(version);
-        }
         let lists: Vec<_> = known.iter().map(|known| &**known.topology.prefixes()).collect();
-        let (digests, mut last) =
-            (Vec::from_iter(lists.iter().map(|list| list.digest())), joined.last.lock());
-        if last.0 != digests {
-            *last = (digests, lists[1..].iter().copied().fold(lists[0].clone(), union));
+        let mut last = joined.last.lock();
+        if last.digests != Vec::from_iter(lists.iter().map(|list| list.digest())) {
+            *last = Sum::of(&lists);
         }
-        // A zone that lacks a row does not protect it.
-        let lacking = names.into_iter().zip(lists).filter(|(_, list)| list.len() < last.1.len());
-        missed.extend(lacking.map(|(name, _)| name));
+        if missed.is_empty() {
+            selection.forget_unless_of(version, &last.list);
+        }
+        missed.extend(
+            names.into_iter().zip(&last.differs).filter_map(|(name, differs)| differs.then_some(name)),
+        );
         missed.sort();
         missed.dedup();
-        (missed_header(&missed), selection.answer(version, &last.1, &joined.lists, missed, &computing))
-            .into_response()
+        let (header, missed) = (missed_header(&missed), Some(missed).filter(|it| !it.is_empty()));
+        (header, selection.answer(version, &last.list, &joined.lists, missed, &computing)).into_response()
     })
     .await
 }

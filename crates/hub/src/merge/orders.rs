@@ -69,6 +69,14 @@ pub struct OrderBook {
     pub standing: Arc<StandingOrders>,
 }
 
+/// What an order that is sent again keeps of its first try.
+#[derive(Clone, Copy)]
+pub struct Dates {
+    pub stamp: u64,
+    pub given: UnixMs,
+    pub expires: Option<UnixMs>,
+}
+
 /// One order, as each zone that has it keeps it.
 struct Copies<'a>(Vec<(usize, &'a Kept)>);
 
@@ -137,13 +145,14 @@ impl View {
         earlier.map(|kept| kept.rank.stamp + 1).fold(now.0, u64::max)
     }
 
-    /// The stamp and the end of an order that is sent again. One that is over in one zone must not begin in another.
-    pub fn first_try(&self, resent: &NewOrder, now: UnixMs) -> Option<(u64, Option<UnixMs>)> {
+    /// None unless the order is sent again. One that is over in one zone must not begin in another.
+    pub fn first_try(&self, resent: &NewOrder, now: UnixMs) -> Option<Dates> {
         let nonce = order_nonce(resent);
         let Some(Kept { rank, order, .. }) = self.orders.all.values().find(|it| it.rank.nonce == nonce)
         else {
-            let stamp = FirstTry::of(resent)?.stamp;
-            return Some((stamp, order_lasts(resent).map(|lasts| UnixMs(stamp).min(now) + lasts)));
+            let FirstTry { stamp, for_s, .. } = FirstTry::of(resent)?;
+            let (given, lasts) = (UnixMs(stamp).min(now), order_lasts(&NewOrder { for_s, ..resent.clone() }));
+            return Some(Dates { stamp, given, expires: lasts.map(|lasts| given + lasts) });
         };
         // A repeat ends the order only by taking its place, and may have missed the same zones.
         let repeat = |it: &Order| {
@@ -153,7 +162,8 @@ impl View {
         let last = std::iter::successors(repeat(order), |it| repeat(it)).last().unwrap_or(order);
         let over = last.ended_by.or(last.replaced_by).or(order.replaced_by);
         let ended = over.map(|_| order.given_ms.min(now - LEASE));
-        Some((rank.stamp, ended.or(order.expires_ms.into_iter().chain(last.expires_ms).min())))
+        let expires = ended.or(order.expires_ms.into_iter().chain(last.expires_ms).min());
+        Some(Dates { stamp: rank.stamp, given: order.given_ms, expires })
     }
 }
 
@@ -176,10 +186,11 @@ impl Copies<'_> {
         stamped.min().unwrap_or(self.0[0].1.rank)
     }
 
-    /// Orders with one stamp seldom share it, so an order's id seldom depends on which others a hub knows.
+    /// Orders with one stamp seldom share it, so an order's id seldom depends on which others a hub knows. It does
+    /// not depend on which zones there are.
     fn least_id(&self) -> u64 {
-        let OrderRank { stamp, is_from_hub, nonce } = self.rank();
-        let low = if is_from_hub { usize::from(nonce[0]) * MAX_ZONES / 256 } else { self.0[0].0 };
+        let OrderRank { stamp, nonce, .. } = self.rank();
+        let low = usize::from(nonce[0]) * MAX_ZONES / 256;
         stamp * MAX_ZONES as u64 + low as u64
     }
 

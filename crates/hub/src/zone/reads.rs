@@ -29,13 +29,17 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
 pub struct Contact {
     answered_at: Vec<Option<Mono>>,
     round_trips: Vec<Duration>,
-    /// When any last replied, even with a refusal.
-    heard_at: Option<Mono>,
+    /// When each last replied, even with a refusal.
+    heard_at: Vec<Option<Mono>>,
 }
 
 impl Contact {
     pub fn new(servers: usize) -> Self {
-        Self { answered_at: vec![None; servers], round_trips: vec![Duration::ZERO; servers], heard_at: None }
+        Self {
+            answered_at: vec![None; servers],
+            round_trips: vec![Duration::ZERO; servers],
+            heard_at: vec![None; servers],
+        }
     }
 
     /// Those with a quorum come first. The order changes only with a failure, so that one caller stays with one server.
@@ -43,6 +47,10 @@ impl Contact {
         let mut servers: Vec<_> = (0..self.answered_at.len()).collect();
         servers.sort_by_key(|&server| self.answered_at[server].is_none_or(|at| now.since(at) > LEASE));
         servers
+    }
+
+    pub fn is_heard(&self, server: usize, now: Mono) -> bool {
+        self.heard_at[server].is_some_and(|at| now.since(at) <= LEASE)
     }
 
     pub fn round_trip(&self, now: Mono) -> Duration {
@@ -59,7 +67,8 @@ impl Zone {
 
     /// Whether some server answers at all. Many lists need no quorum.
     pub fn is_answering(&self) -> bool {
-        self.route().contact.lock().heard_at.is_some_and(|at| clock::now().mono.since(at) <= LEASE)
+        let route = self.route();
+        (0..route.rooms.len()).any(|server| route.contact.lock().is_heard(server, clock::now().mono))
     }
 
     pub fn is_fresh(&self, began: Mono) -> bool {
@@ -89,7 +98,7 @@ impl Zone {
         let request = route.client.request(server, Method::GET, &path).bearer_auth(route.token());
         let ask = async {
             let response = request.timeout(GIVE_UP_AFTER).send().await?;
-            route.contact.lock().heard_at = Some(clock::now().mono);
+            route.contact.lock().heard_at[server] = Some(clock::now().mono);
             response.error_for_status()?.json::<Head>().await
         };
         let answer = ask.await;

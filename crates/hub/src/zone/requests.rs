@@ -11,7 +11,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use serde::de::DeserializeOwned;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Zone;
 use super::route::Route;
@@ -113,12 +113,13 @@ impl Zone {
         timeout(within, race).await.ok().flatten()
     }
 
-    /// For a change. It goes on to the next server only when one has failed, and gives the last failure's reply, if any.
+    /// For a change. It goes on to the next server only when one has failed or stands still, and gives the last
+    /// failure's reply, if any.
     pub async fn ask_in_turn(&self, request: &Request) -> Option<Reply> {
         let route = self.route();
         let (servers, mut failure) = (route.contact.lock().in_turn(clock::now().mono), None);
         for server in servers {
-            match route.ask(server, request).await {
+            match self.ask_while_heard(&route, server, request).await {
                 Some(reply) if !reply.status.is_server_error() => return Some(reply),
                 reply => failure = reply.or(failure),
             }
@@ -126,10 +127,32 @@ impl Zone {
         failure
     }
 
+    /// A server that is silent while others answer is left, and finds its connection closed if it wakes.
+    async fn ask_while_heard(&self, route: &Route, server: usize, request: &Request) -> Option<Reply> {
+        let silence = async {
+            // After a stall of the link, the servers are not all heard again at the same moment.
+            let is_alone =
+                || self.is_answering() && !route.contact.lock().is_heard(server, clock::now().mono);
+            loop {
+                let was_alone = is_alone();
+                sleep(HEAD_START).await;
+                if was_alone && is_alone() {
+                    return;
+                }
+            }
+        };
+        tokio::select! {
+            reply = route.ask(server, request) => reply,
+            () = silence => None,
+        }
+    }
+
     /// For what each server keeps by itself.
     pub async fn ask_each(&self, request: &Request, within: Duration) -> Vec<Option<Reply>> {
         let route = self.route();
-        let ask = async |server| timeout(within, route.ask(server, request)).await.ok().flatten();
+        let ask = async |server| {
+            timeout(within, self.ask_while_heard(&route, server, request)).await.ok().flatten()
+        };
         join_all((0..route.rooms.len()).map(ask)).await
     }
 }

@@ -90,6 +90,7 @@ impl Heard {
         ControllerStatus {
             name: name.into(),
             up: self.is_up(),
+            out_of_reach: false,
             heard_ms: self.at_ms,
             trouble: trouble.or(cut),
             outputs,

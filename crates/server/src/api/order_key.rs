@@ -7,19 +7,24 @@ use floodwatch_model::mitigation::NewOrder;
 pub struct FirstTry {
     pub nonce: [u8; 16],
     pub stamp: u64,
+    pub for_s: Option<u32>,
 }
 
 impl FirstTry {
     pub fn key_for(self, order: &NewOrder) -> String {
-        format!("{}-{}-{}", self.stamp, hex::encode(self.nonce), hex::encode(&digest(order, "")[..4]))
+        let for_s = self.for_s.unwrap_or(0);
+        format!("{}-{}-{for_s}-{}", self.stamp, hex::encode(self.nonce), hex::encode(&digest(order, "")[..4]))
     }
 
     /// None if the key is any other text, or was made for another order.
     pub fn of(order: &NewOrder) -> Option<Self> {
         let key = order.key.as_deref()?;
         let mut parts = key.split('-');
-        let own =
-            Self { stamp: parts.next()?.parse().ok()?, nonce: hex::FromHex::from_hex(parts.next()?).ok()? };
+        let own = Self {
+            stamp: parts.next()?.parse().ok()?,
+            nonce: hex::FromHex::from_hex(parts.next()?).ok()?,
+            for_s: parts.next()?.parse().ok().filter(|&for_s| for_s > 0),
+        };
         (own.key_for(order) == key).then_some(own)
     }
 }

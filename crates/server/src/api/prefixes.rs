@@ -62,7 +62,7 @@ pub struct Page {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     next: Option<IpNet>,
-    /// At a hub, present and true if the list may lack the changes of the `missed` zones.
+    /// Present and true if the list may be old: at a server with no quorum, or at a hub for the `missed` zones.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     incomplete: bool,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -102,19 +102,21 @@ pub async fn list(
 ) -> Answer<Response> {
     let Query(selection) = query?;
     selection.check()?;
-    let config = api.config_from(api.read().await?.config_version().max(1)).await?;
+    let feed = api.read().await?;
+    let (config, is_whole) = (api.config_from(feed.config_version().max(1)).await?, feed.is_confirmed());
     let shared = api.clone();
     api.compute(move || {
         let (version, list) = (config.topology.version(), config.topology.prefixes());
-        selection.answer(version, list, shared.ingest.lists(), Vec::new(), &shared.computing)
+        selection.answer(version, list, shared.ingest.lists(), (!is_whole).then(Vec::new), &shared.computing)
     })
     .await
 }
 
 impl Selection {
-    /// For a `version` that is known to be the latest. A caller that names a higher one has another list.
-    pub fn forget_later_than(&mut self, version: u64) {
-        self.after.take_if(|after| *after > version);
+    /// For a `version` that is known to be the latest. A caller that names a higher one, or another digest, has another list.
+    pub fn forget_unless_of(&mut self, version: u64, list: &PrefixList) {
+        self.after
+            .take_if(|after| *after > version || self.since.is_some_and(|held| held.0 != list.digest()));
     }
 
     pub fn check(&self) -> Answer<()> {
@@ -127,12 +129,13 @@ impl Selection {
         Ok(())
     }
 
+    /// `missed` is None unless the list may be old.
     pub fn answer(
         self,
         version: u64,
         list: &PrefixList,
         lists: &Mutex<Lists>,
-        missed: Vec<ZoneName>,
+        missed: Option<Vec<ZoneName>>,
         computing: &Computing,
     ) -> Response {
         let digest = ListDigest(list.digest());
@@ -142,8 +145,8 @@ impl Selection {
             prefixes: None,
             removed: None,
             next: None,
-            incomplete: !missed.is_empty(),
-            missed,
+            incomplete: missed.is_some(),
+            missed: missed.unwrap_or_default(),
         };
         let patch = {
             let mut lists = lists.lock();
@@ -251,7 +254,7 @@ async fn a_long_list_comes_in_short_pieces_that_make_up_one_page() {
         (json!({"customer": "nobody"}), (0..0).step_by(1), None),
     ] {
         let (selection, lists) = (Selection::deserialize(query).unwrap(), Lists::new(list.clone()).into());
-        let body = selection.answer(3, &list, &lists, Vec::new(), &Computing::new(1)).into_body();
+        let body = selection.answer(3, &list, &lists, None, &Computing::new(1)).into_body();
         let pieces: Vec<_> = body.into_data_stream().try_collect().await.unwrap();
         assert!(pieces.iter().all(|piece| piece.len() < 64 << 10));
         let page: Value = serde_json::from_slice(&pieces.concat()).unwrap();

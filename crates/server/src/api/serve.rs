@@ -115,14 +115,15 @@ async fn answer(
     request.extensions_mut().insert(place.clone());
     let is_controller = request.headers().get(ROLE).is_some_and(|role| role == "controller");
     // The answer to a change must not be lost, and all of a hub's readers depend on its copy.
-    let may_wait = request.method() == Method::GET && !request.uri().path().starts_with(replica::PREFIX);
+    let is_hub = request.uri().path().starts_with(replica::PREFIX);
+    let may_wait = request.method() == Method::GET && !is_hub;
     let wants_copies = request.headers().contains_key(floodwatch_copies::HEADER);
     let stamp = request.uri().path().ends_with("/healthz").then(stamp);
     let mut response = TowerToHyperService::new(router).call(request).await?;
     stamp.map(|stamp| response.headers_mut().insert(STAMP_HEADER, stamp));
     let is_stream =
         response.headers().get(header::CONTENT_TYPE).is_some_and(|kind| kind == "text/event-stream");
-    if is_stream && !place.begin_stream(is_controller) {
+    if is_stream && !place.begin_stream(is_controller || is_hub) {
         response = Refusal::unavailable("this server has all the streams that it can take: ask another")
             .into_response();
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));

@@ -51,7 +51,8 @@ impl Homes {
         Ok(shares)
     }
 
-    /// A row goes to the zone of its region. A router that was in another zone is removed there.
+    /// A row goes to the zone of its region. Its router is removed in all others, whose rosters may have changed since
+    /// they were read.
     pub fn split_routers(&self, request: &EditRequest) -> Result<Vec<EditRequest>> {
         let Edit::Routers(edits, _) = Edit::of_routers(request)? else { unreachable!("these are routers") };
         let mut shares: Vec<_> = self.0.iter().map(|_| EditRequest::default()).collect();
@@ -67,8 +68,8 @@ impl Homes {
         }
         let homes: BTreeSet<_> = homes.into_iter().collect();
         for vantage in edits.into_keys() {
-            if let Some(old) = self.of_vantage(vantage).filter(|&old| !homes.contains(&(vantage, old))) {
-                shares[old].remove.push(vantage.0.into());
+            for other in (0..shares.len()).filter(|&zone| !homes.contains(&(vantage, zone))) {
+                shares[other].remove.push(vantage.0.into());
             }
         }
         Ok(shares)

@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 
 use floodwatch_client::StandingOrders;
+use floodwatch_hub::merge::View;
 use floodwatch_model::mitigation::NewOrder;
 use floodwatch_model::mitigation::OrderKind::{Blackhole, Divert, Pause, Release, Resume};
 use floodwatch_model::mitigation::{Order, OrderKind, OrderPage};
@@ -65,12 +66,13 @@ impl Scene {
             serde_json::from_value(json!({"kind": given.kind, "prefix": given.prefix})).unwrap();
         let first = self.logs.iter().flatten().find_map(|entry| match entry {
             &Entry::StampedOrder(Given { nonce, .. }, stamp) if nonce == given.nonce => {
-                Some(FirstTry { nonce, stamp })
+                Some(FirstTry { nonce, stamp, for_s: None })
             }
             _ => None,
         });
         resent.key = first.map(|first| first.key_for(&resent));
-        let (stamp, end) = view.first_try(&resent, at).unwrap_or((view.least_stamp(at), None));
+        let (stamp, end) =
+            view.first_try(&resent, at).map_or((view.least_stamp(at), None), |it| (it.stamp, it.expires));
         (stamp, Entry::StampedOrder(Given { at, expires: end.or(given.expires), ..given.clone() }, stamp))
     }
 
@@ -232,4 +234,47 @@ fn a_hub_that_never_copied_an_orders_first_try_ranks_the_second_by_its_key() {
     scene.give(1, &order(2, Release, PREFIXES[0]), &[1]);
     scene.give(1, &blackhole, &[1]);
     assert!(in_force(&standing_after(&scene.logs[1]), scene.world.now.wall).is_empty(), "it stays released");
+}
+
+/// What a hub tells once the first zone is removed.
+fn without_first_zone(scene: &Scene) -> StandingOrders {
+    let zones = &scene.world.hubs[0].process.as_ref().unwrap().view.zones[1..];
+    let view = View::new(scene.world.now, zones.iter().map(|zone| (**zone).clone()).collect());
+    let mut told = StandingOrders::default();
+    told.apply(view.orders.standing.tell(&mut None).unwrap());
+    told
+}
+
+#[test]
+fn an_order_to_one_zone_keeps_its_id_when_another_zone_is_removed() {
+    let mut scene = Scene::new();
+    scene.deliver(2, Entry::Order(order(1, Blackhole, PREFIXES[0])));
+    scene.world.run_for(300);
+    assert_eq!(without_first_zone(&scene).orders[0].id, scene.list(0).orders[0].id);
+}
+
+#[test]
+fn a_blackhole_stays_released_when_the_only_zone_that_knew_is_removed_but_outlasts_its_repeat() {
+    for (kind, prefix) in [(Release, 0), (Release, 1), (Blackhole, 0)] {
+        let mut scene = Scene::new();
+        scene.give(0, &order(1, Blackhole, PREFIXES[0]), &[0, 1, 2]);
+        scene.give(0, &order(2, kind, PREFIXES[prefix]), &[0]);
+        scene.hear(0);
+        let mut restarted = StandingOrders::remembered(&scene.reader.orders);
+        restarted.join(&without_first_zone(&scene));
+        let [before, after] = [&scene.reader, &restarted].map(|reader| {
+            Vec::from_iter(in_force(&reader.orders, scene.world.now.wall).into_iter().map(|it| it.1))
+        });
+        assert_eq!(after, before, "{kind:?}");
+    }
+}
+
+#[test]
+fn a_zone_still_knows_of_a_release_after_thousands_of_other_orders() {
+    let mut state = State::default();
+    let first = Entry::StampedOrder(order(1, Blackhole, PREFIXES[1]), 1);
+    let other = |k: u128| Entry::Order(Given { nonce: k.to_le_bytes(), ..order(3, Release, PREFIXES[2]) });
+    let entries = [Entry::Format3, first, Entry::Order(order(2, Release, PREFIXES[1]))];
+    entries.into_iter().chain((0..4_100).map(other)).for_each(|entry| state.apply(&entry));
+    assert_eq!(state.orders().with_nonce([4; 16]).and_then(|it| it.ended_by), Some(2));
 }

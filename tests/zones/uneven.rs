@@ -1,0 +1,139 @@
+//! Hubs that reach different zones, or reach them at different times, and zones whose servers differ.
+
+use std::sync::atomic::Ordering;
+use std::thread;
+
+use serde_json::{Value, json};
+
+use crate::fleet::{EU, Fleet, HUBS, US, column};
+use crate::support::{eventually, wait_for};
+
+fn row(customer: &str) -> Value {
+    json!({"add": [{"prefix": "192.0.2.0/24", "customer": customer}]})
+}
+
+#[test]
+fn changes_of_one_row_that_cross_leave_the_zones_alike() {
+    let fleet = Fleet::start();
+    (0..2).for_each(|hub| fleet.links[hub][1 - hub].is_far.store(true, Ordering::Relaxed));
+    let change = |hub: usize, body: Value| {
+        wait_for("the change", || fleet.post(HUBS[hub], "prefixes", body.clone()).0 == 200)
+    };
+    for other in [row("b"), json!({"remove": ["192.0.2.0/24"]}), row("c")] {
+        change(0, row("old"));
+        thread::scope(|scope| {
+            scope.spawn(|| change(0, row("a")));
+            change(1, other);
+        });
+        let [eu, us] = [EU, US].map(|zone| column(&fleet.list(zone, "/v1/prefixes")["prefixes"], "customer"));
+        assert_eq!(eu, us);
+    }
+}
+
+#[test]
+fn a_prefix_list_says_so_if_a_zone_has_other_terms_or_no_quorum() {
+    let mut fleet = Fleet::start();
+    for (zone, customer) in [(EU, "a"), (US, "b")] {
+        wait_for("the change", || fleet.post(zone, "prefixes", row(customer)).0 == 200);
+    }
+    let page = eventually("a word of the difference", || {
+        Some(fleet.get(HUBS[0], "/v1/prefixes").1).filter(|page| page["missed"] == json!(["us"]))
+    });
+    // So it is for a reader that had the same revision before a zone was removed.
+    let other = fleet.list(US, "/v1/prefixes")["digest"].as_str().unwrap().to_owned();
+    let path = format!("/v1/prefixes?after={}&since={other}", page["revision"]);
+    wait_for("the list", || fleet.get(HUBS[0], &path).1["prefixes"].is_array());
+
+    ["us-s1", "us-s2"].into_iter().for_each(|server| fleet.kill(server));
+    assert!(fleet.insist("prefixes list --config us/reader.toml").contains("no server can vouch"));
+}
+
+#[test]
+fn a_hub_with_an_old_roster_drops_no_removal_and_lists_no_removed_prefix() {
+    let fleet = Fleet::start();
+    let homes = |wanted: [bool; 2]| {
+        let has = |zone| column(&fleet.list(zone, "/v1/vantages")["vantages"], "vantage").contains("20");
+        wait_for("the router's place", || [EU, US].map(has) == wanted);
+    };
+    fleet.cut(0, 1, true);
+    for (command, after) in [("add 20 region=sfo zone=us", [false, true]), ("remove 20", [false; 2])] {
+        fleet.insist(&format!("routers {command}"));
+        homes(after);
+    }
+    fleet.insist("routers add 20 region=sfo zone=us");
+    fleet.insist("routers add 20 region=par zone=eu");
+    homes([true, false]);
+    fleet.insist("prefixes remove 198.51.100.0/24");
+    wait_for("the other hub's list", || !fleet.insist("prefixes list").contains("198.51.100.0"));
+}
+
+#[test]
+fn commands_take_each_zone_from_the_hub_that_reaches_it() {
+    let fleet = Fleet::start();
+    (0..2).for_each(|hub| fleet.cut(hub, 1 - hub, true));
+    let victims = ["203.0.113.1", "203.0.113.2"];
+    fleet.flood("ams", victims[0]);
+    fleet.flood("nyc", victims[1]);
+    for hub in HUBS {
+        wait_for("the attack", || {
+            fleet.get(hub, "/v1/attacks?open=true").1["attacks"][0]["victim"].is_string()
+        });
+    }
+    let has_both = |command| {
+        let text = fleet.insist(command);
+        victims.iter().all(|victim| text.contains(victim))
+    };
+    assert!(has_both("history"));
+    wait_for("both attacks", || has_both("attacks") && has_both("attacks --all"));
+}
+
+#[test]
+fn a_change_passes_a_server_that_stands_still() {
+    let fleet = Fleet::start();
+    fleet.freeze("us-s0");
+    wait_for("the change", || fleet.post(HUBS[0], "prefixes", row("a")).0 == 200);
+}
+
+#[test]
+fn a_chart_comes_from_a_server_that_has_it() {
+    let mut fleet = Fleet::start();
+    fleet.kill("us-s0");
+    fleet.flood("nyc", "203.0.113.1");
+    fleet.until_reading(HUBS[0], "clear clear attack");
+    let id = fleet.list(HUBS[0], "/v1/attacks")["attacks"][0]["id"].clone();
+    let path = format!("/v1/attacks/{}/sizes", id.as_str().unwrap());
+    let has_chart = |fleet: &Fleet| fleet.list(HUBS[0], &path)["pps"] != json!([]);
+    wait_for("a chart", || has_chart(&fleet));
+    fleet.calm();
+    fleet.until_reading(HUBS[0], "clear clear clear");
+    fleet.spawn("us-s0", "server --config us/server-s0.toml");
+    fleet.until_reading(US, "clear");
+    // The hub then knows that the server is back.
+    (0..3).for_each(|_| _ = fleet.list(HUBS[0], "/v1/history"));
+    wait_for("the chart again", || has_chart(&fleet));
+}
+
+#[test]
+fn a_release_that_is_sent_again_keeps_the_length_and_the_attacks_of_its_first_try() {
+    let fleet = Fleet::start();
+    // The second hub never copies the first try.
+    fleet.cut(1, 0, true);
+    for (hub, victim) in HUBS.into_iter().zip(["203.0.113.1", "203.0.113.2"]) {
+        fleet.flood("nyc", victim);
+        wait_for("the attack", || {
+            column(&fleet.list(US, "/v1/attacks")["attacks"], "victim").contains(victim)
+        });
+        fleet.cut(0, 1, true);
+        let first = json!({"kind": "release", "prefix": victim, "for_s": 900});
+        let key = fleet.post(HUBS[0], "orders", first).1["resend_key"].clone();
+        fleet.cut(0, 1, false);
+        let again = json!({"kind": "release", "prefix": victim, "key": key});
+        wait_for("the second try", || {
+            fleet.post(hub, "orders", again.clone());
+            column(&fleet.list(US, "/v1/orders")["orders"], "prefix").contains(victim)
+        });
+        let order = fleet.list(US, "/v1/orders")["orders"].as_array().unwrap().last().unwrap().clone();
+        let [given, end] = ["given_ms", "expires_ms"].map(|field| order[field].as_u64().unwrap());
+        assert!(end - given < 1_000_000 && order["up_to"]["nyc"].as_u64() > Some(0), "{order}");
+    }
+}
