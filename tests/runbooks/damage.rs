@@ -227,3 +227,13 @@ fn a_server_that_starts_on_a_full_disk_can_be_stopped() {
     kill(Pid::from_raw(server.0.id() as i32), Signal::SIGTERM).unwrap();
     assert!(eventually("it to exit", || server.0.try_wait().unwrap()).success());
 }
+
+#[test]
+fn a_disk_that_has_lost_its_configuration_says_so() {
+    let (site, _) = settled();
+    let files = fs::read_dir(site.data(0).join("log")).unwrap().flatten();
+    let versions = files.filter(|file| file.file_name().to_string_lossy().starts_with("revision-"));
+    versions.for_each(|file| fs::remove_file(file.path()).unwrap());
+    assert!(site.ledger(0, "show", 0).contains("HOLE: the last version of the configuration"));
+    assert!(!site.ledger(1, "show", 0).contains("HOLE"));
+}

@@ -67,7 +67,7 @@ impl From<Version> for u32 {
     }
 }
 
-/// Reads a UTF-8 file of at most 128 MiB.
+/// Reads a UTF-8 file of at most 128 MiB, without its byte order mark.
 pub fn read_text(path: &Path) -> Result<String> {
     let mut bytes = Vec::new();
     File::open(path)
@@ -78,6 +78,9 @@ pub fn read_text(path: &Path) -> Result<String> {
         "{} is over the limit of {MAX_FILE_MIB} MiB",
         path.display()
     );
+    if bytes.starts_with("\u{feff}".as_bytes()) {
+        bytes.drain(..3);
+    }
     String::from_utf8(bytes)
         .with_context(|| format!("{} is not UTF-8 text: save it as UTF-8", path.display()))
 }
@@ -104,4 +107,11 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
 /// Writes as `replace` does.
 pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
     replace(path, toml::to_string(value)?.as_bytes())
+}
+
+#[test]
+fn a_byte_order_mark_is_no_part_of_the_text() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "\u{feff}-----BEGIN").unwrap();
+    assert_eq!(read_text(file.path()).unwrap(), "-----BEGIN");
 }

@@ -69,7 +69,6 @@ impl Base {
     /// `text` is that of a `cluster.toml`.
     pub fn note(deployment: &Path, text: &str, exported_from: Option<&str>) -> Result<()> {
         let heading = exported_from.map_or("# Applied".into(), |ledger| format!("{EXPORTED}{ledger}"));
-        let text = text.trim_start_matches('\u{feff}');
         replace_durably(&deployment.join(IN_FORCE), format!("{heading}\n{text}").as_bytes())
     }
 }

@@ -11,7 +11,8 @@ use floodwatch_migrate::ledger::OldLedger;
 use floodwatch_model::names::{RegionName, list};
 use floodwatch_model::time::Epoch;
 use floodwatch_model::verdict::{Deviations, FloodKind, Ruling, Verdict};
-use floodwatch_store::{Backup, Founding, Store};
+use floodwatch_record::Revision;
+use floodwatch_store::{Backup, Founding, SavedVersions, Store};
 use serde::Serialize;
 
 use crate::disk::{Disk, Holds};
@@ -55,6 +56,10 @@ pub fn print_what_is_left(store: &Store, stored: &Stored) -> Result<()> {
         println!("HOLE: slots {first} to {} are not on this disk. {MEND}", last.number);
     }
     print_skipped(&left);
+    let is_saved = |named: &Revision| SavedVersions::open(store).all().any(|it| it.digest() == named.digest);
+    if !left.state().revision().is_none_or(is_saved) {
+        println!("HOLE: the last version of the configuration is not on this disk. {MEND}");
+    }
     if readable < last {
         println!("DAMAGE hides every slot after {readable}, up to {last}. {MEND}");
     }

@@ -75,7 +75,7 @@ fn socket_for(settings: &PeerSettings) -> Result<TcpSocket> {
 /// The file is read for each connection, so a new password needs no restart.
 pub fn read_key(file: &Path, peer: SocketAddr) -> Result<Md5Key> {
     let text = floodwatch_config::read_text(file)?;
-    let (password, mut key) = (text.trim_start_matches('\u{feff}').trim(), [0; libc::TCP_MD5SIG_MAXKEYLEN]);
+    let (password, mut key) = (text.trim(), [0; libc::TCP_MD5SIG_MAXKEYLEN]);
     ensure!(
         password.lines().count() == 1 && password.len() <= key.len(),
         "{} must hold one line with a password of 1 to {} bytes",

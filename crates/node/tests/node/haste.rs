@@ -16,13 +16,13 @@ fn distant() -> Cluster {
 
 #[test]
 fn a_flood_that_soon_follows_another_is_recorded_in_one_round_trip() {
-    // Two ballots cross in the first slot, which may cost it a third crossing.
-    for after_ms in (30..150).step_by(10) {
+    // Two ballots cross in the first slot, which may cost it a third crossing. The next cannot begin before those 30 ms.
+    for after_ms in (25..150).step_by(5) {
         let mut cluster = distant();
         [0, 2, 3].into_iter().for_each(|judge| cluster.find(judge, "e1", Some(Attack)));
         cluster.run(after_ms);
         cluster.find(0, "w1", Some(Attack));
-        cluster.run(20);
+        cluster.run(20 + 30_u64.saturating_sub(after_ms));
         assert_eq!(cluster.feed(0).head(&region_of("w1")), 2, "{after_ms} ms after the first");
     }
 }

@@ -153,10 +153,10 @@ fn for_syslog(message: &Message) -> String {
     }
 }
 
-/// As read from a file, it may come with a byte-order mark and a line ending.
+/// As read from a file, it may come with a line ending.
 fn read_secret(path: &Path) -> Result<String> {
     let text = read_text(path)?;
-    let secret = text.trim_start_matches('\u{feff}').trim_end_matches(['\r', '\n']);
+    let secret = text.trim_end_matches(['\r', '\n']);
     ensure!(!secret.is_empty() && !secret.contains('\n'), "{} must hold one line", path.display());
     Ok(secret.into())
 }

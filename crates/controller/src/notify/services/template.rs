@@ -89,6 +89,6 @@ fn compile(path: &Path, escape: AutoEscape) -> Result<Environment<'static>> {
             Ok(out.write_str(&if value.is_safe() { text } else { urlencode(&text.into())? })?)
         });
     }
-    environment.add_template_owned(NAME, read_text(path)?.trim_start_matches('\u{feff}').to_owned())?;
+    environment.add_template_owned(NAME, read_text(path)?)?;
     Ok(environment)
 }
