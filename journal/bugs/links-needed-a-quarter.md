@@ -8,8 +8,8 @@
 
 **Fix.** [That is cured](unprotected-traffic-flooded-links.md), so a hostile class now needs f + e + 1 witnesses.
 
-**What did not work.** Short UDP and the usual mix keep their counts, since a game or a failover gives the same samples on fewer links.
+**What did not work.** With the usual wait of 40 ms, 17 of 18 carpets through 3 of 8 routers first raised an attack with no victim. Their names came up to 250 ms later, so such an alarm waits 500 ms, and misses the deadline. Short UDP and the usual mix keep their counts, since a game or a failover gives the same samples on fewer links.
 
 **Cost.** A hostile class that a service raises sharply on so few links is now an attack.
 
-**Test.** `a_hostile_class_needs_only_the_margin_beyond_the_liars` in `lab/rig/tests/rig/links.rs`. Two tests in `crates/judge/tests/links.rs` had pinned the old count for SYNs. One now has the new count, and the other pins the old one for short UDP.
+**Test.** `a_hostile_class_needs_only_the_margin_beyond_the_liars` in `lab/rig/tests/rig/links.rs`. Two tests in `crates/judge/tests/links.rs` had pinned the old count for SYNs. Both now pin it for short UDP.

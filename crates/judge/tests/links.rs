@@ -82,10 +82,16 @@ fn a_clear_needs_its_quorum_and_lapses_with_the_oldest_report_in_it() {
 fn the_last_witness_raises_the_alarm_after_the_wait_for_a_victim() {
     let mut court = Court::of(100, Tolerance { most: Some(1), ..QUARTER });
     court.hear(0..100, CALM).ruling();
-    assert_eq!(court.hear(0..8, witness(Axis::Syn)).hear(32..40, witness(Axis::Rst)).after(ms(1)), None);
-    let finding = court.hear(40..41, witness(Axis::Syn)).after(ms(1)).unwrap();
-    assert_eq!((finding.ruling, finding.evidence.kind), (Ruling::Attack, Some(FloodKind::Syn)));
-    assert_eq!((court.judge.alarm(court.now), court.now), (Alarm::Class, START + TICK + ms(2) + VICTIM_WAIT));
+    assert_eq!(
+        court.hear(0..32, witness(Axis::SmallUdp)).hear(32..40, witness(Axis::Rst)).after(ms(1)),
+        None
+    );
+    let finding = court.hear(40..41, witness(Axis::SmallUdp)).after(ms(1)).unwrap();
+    assert_eq!((finding.ruling, finding.evidence.kind), (Ruling::Attack, Some(FloodKind::Udp)));
+    assert_eq!(
+        (court.judge.alarm(court.now), court.now),
+        (Alarm::SmallUdp, START + TICK + ms(2) + VICTIM_WAIT)
+    );
     assert_eq!((finding.since, court.ruling()), (START.wall + TICK + ms(1), Some(Ruling::Attack)));
 }
 
@@ -350,14 +356,23 @@ fn a_ramp_that_wavers_keeps_its_alarm_and_a_flood_that_ends_in_a_crowd_does_not(
     }
 }
 
-/// One liar is tolerated, and the margin is seven.
+/// One liar is tolerated, and the margin is seven. The witnesses may grow after two ticks.
 #[test]
-fn a_hostile_class_needs_no_quarter_of_the_links_where_fewer_may_lie() {
-    for (class, witnesses, ruling) in
-        [(Axis::Syn, 9, Ruling::Attack), (Axis::Syn, 8, Ruling::Clear), (Axis::SmallUdp, 20, Ruling::Clear)]
-    {
+fn a_hostile_class_needs_no_quarter_of_the_links_where_fewer_may_lie_but_then_waits_longer() {
+    for (class, witnesses, first) in [
+        (Axis::Syn, [9, 9], (10, Ruling::Attack)),
+        (Axis::Syn, [9, 0], (10, Ruling::Attack)),
+        (Axis::Syn, [9, 33], (3, Ruling::Attack)),
+        (Axis::Syn, [8, 8], (0, Ruling::Clear)),
+        (Axis::SmallUdp, [20, 20], (0, Ruling::Clear)),
+    ] {
         let mut court = Court::of(100, Tolerance { most: Some(1), ..QUARTER });
-        court.hear(0..witnesses, witness(class)).hear(witnesses..100, CALM);
-        assert_eq!(court.ruling(), Some(ruling));
+        let found = (0..20).find_map(|tick| {
+            let witnesses = witnesses[usize::from(tick >= 2)];
+            court.now = court.now + TICK;
+            court.hear(0..witnesses, witness(class)).hear(witnesses..100, CALM);
+            Some((tick, court.judge.poll(court.now)?.ruling))
+        });
+        assert_eq!(found, Some(first));
     }
 }

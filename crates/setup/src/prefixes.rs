@@ -116,8 +116,15 @@ fn listing(fields: &[String; 8]) -> Result<Listing> {
             _ => bail!("exempt is {exempt:?}: write yes or no"),
         },
     };
+    let net = net(prefix)?;
+    let plain = net.addr().to_canonical();
+    ensure!(
+        plain == net.addr() || net.prefix_len() < 96,
+        "{net} is an IPv4 prefix in IPv6's form: write {plain}/{}",
+        net.prefix_len() - 96
+    );
     Ok(Listing {
-        net: net(prefix)?,
+        net,
         customer: optional(customer, |name| Ok(check_label(name).map(|()| name.into())?))?,
         guards: vec![guard.map_err(Error::msg).context("vantages")?],
         limits,
@@ -223,6 +230,7 @@ mod tests {
             ("prefix,ceiling_pps\n10.0.0.0/8,0\n", "a ceiling of 0"),
             ("prefix,floor_bps,ceiling_bps\n10.0.0.0/8,2G,1G\n", "a floor above its ceiling"),
             ("prefix,exempt\n10.0.0.0/8,maybe\n", "write yes or no"),
+            ("prefix\n::ffff:198.51.100.0/120\n", "write 198.51.100.0/24"),
             ("Our list\n10.0.0.0/8,acme\nprefix,customer\n11.0.0.0/8,zed\n", "line 2: this row stands above"),
             ("prefix,vantages,ceiling_bps,exempt\n10.0.0.0/8,3,4,,\n", "line 2: it has more fields"),
             (

@@ -117,12 +117,15 @@ fn is_one_number(first: &str, rest: &str) -> bool {
     first.len() <= 3 && is_digits(first) && rest.len() == 3 && is_digits(rest) && rest.starts_with('0')
 }
 
+/// A coarser rate can only be a slip, and would make one sample a flood of billions of packets.
+const MAX_SAMPLING_RATE: u32 = 1 << 24;
+
 /// Routers print a rate as `1000`, `1:1000`, `1/1000` or `1 in 1000`.
 fn sampling_rate(field: &str) -> Result<NonZeroU32> {
     let packed = field.to_lowercase().replace(' ', "");
     let rate = ["1:", "1/", "1in"].iter().find_map(|one_in| packed.strip_prefix(one_in)).unwrap_or(field);
-    whole(rate).parse().ok().with_context(|| {
-        format!("sampling_rate is {field:?}: for 1 packet in 1000 write 1000, and for every packet 1")
+    whole(rate).parse().ok().filter(|rate: &NonZeroU32| rate.get() <= MAX_SAMPLING_RATE).with_context(|| {
+        format!("sampling_rate is {field:?}: for 1 packet in 1000 write 1000, for every packet 1, and at most {MAX_SAMPLING_RATE}")
     })
 }
 
@@ -391,6 +394,7 @@ mod tests {
             ),
             ("vantage,region,name\n1,eu,a\u{1b}[2J\n", "no control character"),
             ("vantage,region,sampling_rate\n1,eu,0\n", "line 2: sampling_rate is \"0\""),
+            ("vantage,region,sampling_rate\n1,eu,4000000000\n", "at most 16777216"),
             ("vantage,region,sampling_rate\n1,eu,1.000\n", "line 2: sampling_rate is \"1.000\""),
             ("vantage,region,sampling_rate\n1,eu,0.001\n", "for 1 packet in 1000 write 1000"),
             ("vantage,region,sampling_rate,active_timeout_s\n1,eu,1,024\n", "line 2: "),

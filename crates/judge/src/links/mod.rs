@@ -38,6 +38,9 @@ pub const MAX_CLOCK_SKEW: Duration = Duration::from_millis(100);
 /// A new flood is held back this long. Most have a victim, and a verdict that names it is the better
 /// one. The test for victims is seldom 30 ms behind.
 const VICTIM_WAIT: Duration = Duration::from_millis(40);
+/// One on under a quarter of the links is nearly always a victim's, and gives so few samples that a carpet's name can
+/// take 300 ms more. No lease on calm is renewed meanwhile.
+const NARROW_WAIT: Duration = Duration::from_millis(500);
 /// A flood that may have the normal mix often has no victim, and its test is the slower one.
 const VOLUME_WAIT: Duration = Duration::from_millis(20);
 /// With more, nothing is held back. A victim must then show at more routers than may lie, both as its flood begins
@@ -192,17 +195,30 @@ impl Judge {
     /// Call after each batch of reports, and at [`Self::next_poll`]. Gives a finding in each tick in
     /// which a rule holds, and the first of a flood as soon as it is due. Between those it costs next to nothing.
     pub fn poll(&mut self, now: Now) -> Option<Finding> {
-        if let Some((due, _)) = self.held {
-            return self.held.take_if(|_| due <= now.mono).map(|(_, finding)| finding);
+        if self.held.as_ref().is_none_or(|&(due, _)| due > now.mono + VICTIM_WAIT) {
+            let is_new = self.held.is_some() || self.alarm(now) == Alarm::Closed;
+            match self.judge(now)? {
+                finding if is_new && finding.ruling == Ruling::Attack => {
+                    let due =
+                        self.held.iter().map(|&(due, _)| due).fold(now.mono + self.wait(now), Mono::min);
+                    self.held = Some((due, finding));
+                }
+                finding => return self.held.is_none().then_some(finding),
+            }
         }
-        let is_new = self.alarm(now) == Alarm::Closed;
-        let finding = self.judge(now)?;
-        if is_new && self.bounds.liars <= FEW_LIARS && finding.ruling == Ruling::Attack {
-            let wait = if self.alarm(now) == Alarm::Volume { VOLUME_WAIT } else { VICTIM_WAIT };
-            self.held = Some((now.mono + wait, finding));
-            return None;
+        self.held.take_if(|(due, _)| *due <= now.mono).map(|(_, finding)| finding)
+    }
+
+    /// For how long a new flood's victim is awaited.
+    fn wait(&self, now: Now) -> Duration {
+        match self.alarm(now) {
+            _ if self.count.most_witnesses().max(self.count.outlying) < self.bounds.witnesses_needed => {
+                NARROW_WAIT
+            }
+            _ if self.bounds.liars > FEW_LIARS => Duration::ZERO,
+            Alarm::Volume => VOLUME_WAIT,
+            _ => VICTIM_WAIT,
         }
-        Some(finding)
     }
 
     fn judge(&mut self, now: Now) -> Option<Finding> {
@@ -232,7 +248,11 @@ impl Judge {
 
     /// When `poll` has work even if no report comes.
     pub fn next_poll(&self) -> Mono {
-        self.held.as_ref().map_or(self.next_tick, |&(due, _)| due)
+        self.held
+            .as_ref()
+            .map(|&(due, _)| due)
+            .filter(|&due| due <= self.next_tick + VICTIM_WAIT)
+            .unwrap_or(self.next_tick)
     }
 
     /// Links that are silent, or have lost their normals, may be the flooded ones.

@@ -158,3 +158,33 @@ fn a_hostile_class_that_fills_a_cells_links_from_the_start_is_an_attack_and_one_
     assert_eq!([0.0..40.0, 43.0..45.0].map(|span| outcome.clear_s(span)), [0.0, 2.0], "{outcome}");
     assert_eq!(scene(40.0).with(syns.through(0..2)).run().assert_calm().clear_s(WARM..40.0), 10.0);
 }
+
+fn assert_only_the_carpet(scene: Scene, pps: f64, entrances: usize) {
+    let carpet = flood(Vector::Ntp, "10.16.0.0/20", pps).through(0..entrances).during(WARM..32.0);
+    let outcome = scene.with(carpet).run();
+    assert!(outcome.history.attacks.len() == 1, "it is recorded on whole links too: {outcome}");
+}
+
+#[test]
+fn a_carpet_through_a_few_routers_is_named_before_their_links_raise_an_alarm() {
+    LAYOUTS.into_iter().for_each(|layout| assert_only_the_carpet(scene(33.0).layout(layout), 1e6, 3));
+}
+
+#[test]
+#[should_panic(expected = "on whole links too")]
+fn known_bug_an_alarm_that_comes_before_its_carpets_name_stays_on_record() {
+    assert_only_the_carpet(scene(33.0), 1e6, 4);
+}
+
+#[test]
+fn a_short_flood_on_a_few_links_is_recorded() {
+    let syns = flood(Vector::Syn, EVERYWHERE, 1e6).through(0..3).during(WARM..30.25);
+    assert_floods(&scene(35.0).with(syns).run(), &[[WARM, 30.25]]);
+}
+
+#[test]
+#[should_panic(expected = "1 attacks")]
+fn known_bug_a_flood_on_whole_links_lacks_the_part_before_its_judges_returned() {
+    let scene = scene(60.0).with(flood(Vector::Syn, EVERYWHERE, 2e6).during(WARM..45.0));
+    assert_floods(&scene.fault(28.0..40.0, Fault::Kill(Servers(0..1))).run(), &[[WARM, 45.0]]);
+}
