@@ -28,6 +28,8 @@ So a tunnel has one try at 40, in its first samples. We started 600 VPNs of 150,
 
 The price falls on a flood with a few other sizes. At 1 in 24,000, 492 of those with 97% are named, where 559 were.
 
+The 2% at 88% remain. One try at 40 explains only 0.6%. The rest pass 192, since the test has no drift at 8 in 9. Letting each other size explain 16 would move that point to 94%, but would hide every flood with 6 to 11% of other sizes. We did not build it.
+
 ## Slow ramps
 
 The gate's stories had shown 2 moved intervals in 459 addresses, so we took the fault for rare. But few of their floods are slow ramps. We played 360 that start at 5,000 packets a second and double every 20 to 90 s,

@@ -5,15 +5,17 @@
 **The matches go by names, and by the bodies of a dozen.** They show that a scene is still played, not that its bounds are as strict. [The switch](the-switch.md#ports-that-are-looser-than-their-originals) lists the ports that are known to be looser.
 Most of the regressions that independent tests found were in scenes that no old test had played either.
 
-## No port yet
+## Ported last
 
-- `an_overrun_router_vouches_for_no_calm_beside_a_flood_that_could_be_a_service`
-- `one_prefixs_low_floor_gets_no_other_prefixs_hosts_followed`
-- `nor_are_the_first_records_of_a_router_that_turns_out_to_have_no_cache`
-- `the_eldest_router_cannot_make_the_others_cold`
-- `headers_that_could_not_be_read_were_no_lull`
-- `nor_do_they_beside_twice_as_many_decoys_as_there_is_room_for`
-- `a_storm_on_100_000_hosts_is_not_all_shown_in_five_seconds`
+| 0.6.0 | now |
+|---|---|
+| `an_overrun_router_vouches_for_no_calm_beside_a_flood_that_could_be_a_service` | `they_vouch_for_no_calm_beside_a_flood_that_could_be_a_service`, and at its size `also_with_room_for_16_640_keys` |
+| `one_prefixs_low_floor_gets_no_other_prefixs_hosts_followed` | The same |
+| `nor_are_the_first_records_of_a_router_that_turns_out_to_have_no_cache` | `the_first_records_of_a_router_that_turns_out_to_have_no_cache_are_not_played_for_a_minute` |
+| `the_eldest_router_cannot_make_the_others_cold` | The same, with UDP of one size, since a slow ramp of SYNs is now named |
+| `headers_that_could_not_be_read_were_no_lull` | The same. The decoder now tells the tracker which time it could not read, and the test gives that word itself |
+| `nor_do_they_beside_twice_as_many_decoys_as_there_is_room_for` | `nor_do_they_beside_more_decoys_than_there_is_room_for` |
+| `a_storm_on_100_000_hosts_is_not_all_shown_in_five_seconds` | The same. It takes minutes, so it is ignored by default |
 
 ## Of code that is gone
 

@@ -66,6 +66,13 @@ pub enum Payer {
     OutOfTurn(RouterIndex),
 }
 
+impl Payer {
+    #[inline]
+    pub fn is_loan(self) -> bool {
+        matches!(self, Self::Reserve(_) | Self::OutOfTurn(_))
+    }
+}
+
 /// A victim has only just become busy.
 #[derive(Clone, Copy)]
 pub enum Urgency {
@@ -74,10 +81,18 @@ pub enum Urgency {
     /// It has lately had `count` times the samples that pick a key.
     SuddenHost {
         count: f32,
+        /// If not, it may only seem sudden, as every busy host does after a start.
+        was_watched: bool,
     },
 }
 
-/// When a key was last refused in each /16 or /32. If those are too many, the whole address space stands for them.
+impl Urgency {
+    fn is_surely_new(self) -> bool {
+        matches!(self, Self::SuddenBlock | Self::SuddenHost { was_watched: true, .. })
+    }
+}
+
+/// When a key that may be old was last refused in each /16 or /32. If those are too many, the whole address space stands for them.
 #[derive(Default)]
 struct RefusedBlocks(BTreeMap<Prefix, Ms>);
 
@@ -193,16 +208,21 @@ impl Room {
         let payer = match (keys / third, urgency) {
             (0, _) => Some(Payer::Router(router)),
             (_, Urgency::Standing) | (2.., Urgency::SuddenBlock) => None,
-            (1, _) => Some(Payer::Reserve(router)),
+            (1, Urgency::SuddenBlock | Urgency::SuddenHost { was_watched: true, .. }) => {
+                Some(Payer::Reserve(router))
+            }
             _ if has_last_third && self.is_turn_of(now, place, third) => Some(Payer::Reserve(router)),
-            (_, Urgency::SuddenHost { count }) => {
+            (_, Urgency::SuddenHost { count, .. }) => {
                 let needed = FIRST_OUT_OF_TURN * (self.out_of_turn[place] as f32).exp2();
                 (count >= needed).then_some(Payer::OutOfTurn(router))
             }
         };
         if payer.is_none() {
             self.refused_at[place] = now;
-            self.refused_blocks.note(now, key.widest_block());
+            // A victim that waits for its turn must not pass for a service that had no room.
+            if !urgency.is_surely_new() {
+                self.refused_blocks.note(now, key.widest_block());
+            }
         }
         payer.map(|payer| self.hold_key(payer))
     }

@@ -75,8 +75,8 @@ pub struct Facts {
     /// A flood of unknown shape takes more than its own kind of packet, whose baseline was at most this.
     most_baseline_pps: f32,
     specimens: Specimens,
-    /// Whether it may have turned into another flood, which has yet to be named. Its end waits for that.
-    pub may_have_changed: bool,
+    /// If it may have turned into another flood, that will have been named by then. Its end waits for that.
+    pub successor_named_by: Ms,
     /// A part of an attack is followed only as far as the floods that it came with have been seen.
     pub followed_until: Ms,
     /// Its samples up to here have waited in an overfull log, which may have kept none for seconds.
@@ -203,7 +203,7 @@ impl Flood {
             limits: FloodLimits::default(),
             named_pps: f32::INFINITY,
             most_baseline_pps: f32::INFINITY,
-            may_have_changed: false,
+            successor_named_by: LONG_AGO,
             packet_bits,
             policy,
             groups,
@@ -308,6 +308,14 @@ impl Flood {
 
     pub fn last_seen(&self) -> Ms {
         self.tracks.iter().map(|track| track.last_seen).max().unwrap_or(LONG_AGO)
+    }
+
+    /// Up to when its witnesses have told of their traffic. Flow caches do so seconds late.
+    pub fn complete_until(&self, now: Ms, routers: &Routers) -> Ms {
+        let following = self.tracks.iter().enumerate().filter(|(_, track)| !track.is_quiet());
+        let marks =
+            following.map(|(place, it)| it.complete_until(&Scope::new(now, routers, &self.facts, place)));
+        marks.max().unwrap_or(now).min(now)
     }
 
     /// None unless it has a shape, a baseline, and a run.

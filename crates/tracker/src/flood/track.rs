@@ -95,6 +95,10 @@ impl Track {
         matches!(self.state, State::Adopted(_)) && now < self.last_seen + LEAST_CALM_MS
     }
 
+    pub fn complete_until(&self, scope: &Scope) -> Ms {
+        self.witnesses.complete_until(scope)
+    }
+
     pub fn recent_rate(&self, scope: &Scope) -> RecentRate {
         let pps = trimmed(self.witnesses.rates().map(|(_, pps)| pps), scope.liars);
         let samples = pps * seconds(LISTED_MS) / self.witnesses.typical_weight(scope);
@@ -291,11 +295,12 @@ impl Track {
                 self.abandon(scope, reporter);
             }
             Decision::Seen => {
+                let heard = self.heard_part(span.clone());
                 let seen_at = find_edge(
                     Edge::Last,
                     scope,
-                    self.heard_part(span.clone()),
-                    tallies(),
+                    heard.clone(),
+                    tallies().filter(|tally| tally.is_in(&heard)),
                     trimmed.excess_pps,
                     loudest,
                 );
@@ -352,9 +357,7 @@ impl Track {
     /// Caches that are no witnesses yet may hold most of a short flood. And the rule can take a longest window to name
     /// what the flood has turned into.
     fn earliest_end(&self, scope: &Scope) -> Ms {
-        let named_at =
-            if scope.facts.may_have_changed { self.last_seen + LONGEST_WINDOW_MS } else { LONG_AGO };
-        self.exported_at(scope).max(named_at)
+        self.exported_at(scope).max(scope.facts.successor_named_by)
     }
 
     /// When all but f of the group's caches will have exported enough of the flood to size it.

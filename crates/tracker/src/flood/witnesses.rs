@@ -193,8 +193,10 @@ impl Witnesses {
         let mut each: Vec<_> = routers.iter().map(heard_ms_of).collect();
         let heard_ms = without_lowest(&mut each, scope.liars).unwrap_or(span.end - span.start);
         let covered_ms = self.covered_ms(scope, span.clone()).unwrap_or(heard_ms);
-        let unbroken =
-            |it: &Witness| span.end - span.start - scope.routers[it.router].coverage.silent_ms(span.clone());
+        let unbroken = |it: &Witness| {
+            let span = readable(it).start.min(span.end)..span.end;
+            span.end - span.start - scope.routers[it.router].coverage.silent_ms(span)
+        };
         let unbroken_ms = without_lowest(&mut Vec::from_iter(routers.iter().map(unbroken)), scope.liars)
             .unwrap_or(heard_ms);
         let is_silent = |it: &Witness| {

@@ -119,6 +119,8 @@ pub struct Key {
     pub parted_at: Ms,
     /// Since when it is known to lie outside the list.
     pub unlisted_at: Option<Ms>,
+    /// When its log last had no room for a sample.
+    pub thinned_at: Ms,
     /// When a block has logged its samples as finely as a host does.
     pub fine: Range<Ms>,
 }
@@ -141,6 +143,7 @@ impl Key {
             annexes: Vec::new(),
             parted_at: LONG_AGO,
             unlisted_at: None,
+            thinned_at: LONG_AGO,
             fine: LONG_AGO..LONG_AGO,
         }
     }

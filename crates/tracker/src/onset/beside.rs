@@ -25,9 +25,9 @@ pub struct OtherTraffic<'a> {
 }
 
 impl OtherTraffic<'_> {
-    fn gather(&self, length_ms: Ms) -> Vec<Entry> {
+    fn gather(&self, until: Ms, length_ms: Ms) -> Vec<Entry> {
         let Weighing { now, key, .. } = self.weighing;
-        let mut gathered = self.weighing.gather(&Anchor::at(now), length_ms);
+        let mut gathered = self.weighing.gather(&Anchor::at(until), length_ms);
         gathered.retain(|entry| {
             self.victim.has(entry.destination)
                 && !self.carpet.is_some_and(|it| it.has_released(now, entry.destination))
@@ -38,7 +38,7 @@ impl OtherTraffic<'_> {
 
     /// How many packets a second of a shape its rise would bring, if it were a service.
     pub fn explained_pps(&self, shape: Shape) -> f32 {
-        let gathered = self.gather(WINDOWS_MS[1]);
+        let gathered = self.gather(self.weighing.now, WINDOWS_MS[1]);
         let window = self.weighing.window(&Group::Cell, &gathered, WINDOWS_MS[1]);
         match shape.is_amplified() {
             true => self.large_answers_pps(&window),
@@ -61,9 +61,9 @@ impl OtherTraffic<'_> {
         (LARGE_FOR_EACH_PLAIN * plain_pps).min(if_new_pps.max(LARGE_FOR_EACH_PLAIN * MOST_GROWTH * usual_pps))
     }
 
-    /// Whether it has a rise that the rule is likely to name once it has a longest window of it.
-    pub fn may_become_a_flood(&self) -> bool {
-        let gathered = self.gather(WINDOWS_MS[2]);
+    /// Whether it has a rise up to then that the rule is likely to name once it has a longest window of it.
+    pub fn may_become_a_flood(&self, until: Ms) -> bool {
+        let gathered = self.gather(until, WINDOWS_MS[2]);
         self.weighing.terms.groups.iter().any(|group| {
             let window = self.weighing.window(group, &gathered, WINDOWS_MS[2]);
             window

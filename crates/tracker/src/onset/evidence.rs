@@ -304,8 +304,9 @@ impl<'a> Evidence<'a> {
                     / weight_of(self.class());
             }
         }
-        let finer =
-            weight_of(self.class()) / self.window.weight_of(self.class(), weighing.routers.typical_weight);
+        let finer = weight_of(self.class())
+            / self.window.weight_of(self.class(), weighing.routers.typical_weight)
+            * self.logged_share();
         self.shared_expected = finer
             * self.window.expected(expected_per_s + self.rare_share() * credit_per_s)
             + self.doubt_per_s() * self.window.seconds();
@@ -318,6 +319,17 @@ impl<'a> Evidence<'a> {
         // The shared baseline of other traffic can only cancel other traffic that is there.
         let explained = trimmed(self.routers.iter().map(|router| router.explained.max(0.0)), liars);
         self.shared_credit = (finer * self.window.expected(credit_per_s)).min(explained);
+    }
+
+    /// A log that is short of room keeps only this share of its routers' samples, and so also of the usual ones.
+    fn logged_share(&self) -> f32 {
+        let Window { of: weighing, liars, .. } = *self.window;
+        if weighing.key.thinned_at < self.window.ends_at - self.window.length_ms {
+            return 1.0;
+        }
+        let taken =
+            self.sum(liars, |it| it.packets / self.window.weight_of(self.class(), it.own.router.weight));
+        (self.sum(liars, |router| router.samples) / taken).min(1.0)
     }
 
     /// How far the baselines may be short. The shape's own routers may have been silent for most of the key's history.

@@ -15,11 +15,11 @@ use crate::intake::{Entry, Observation};
 use crate::key::Key;
 use crate::key::baselines::{Baselines, Relearning};
 use crate::key::gauges::Arrival;
-use crate::key::learning::YOUNG_MS;
 use crate::listings::Listed;
 use crate::onset::timing::BURST_MS;
 use crate::prefix::Prefix;
-use crate::room::Urgency;
+use crate::room::{Payer, Urgency};
+use crate::routers::PICKING_MS;
 use crate::sampling::SamplingPolicy;
 use crate::time::PROMPT_MS;
 
@@ -28,6 +28,8 @@ const SUDDEN: f32 = 3.0;
 /// While a flooded block waits to be weighed, its hosts need this many times the count that picks a key. It may be a
 /// carpet, and keys for all of its hosts would cost several times as much as its name.
 const COUNT_IN_WAITING_BLOCK: f32 = 8.0;
+/// A key is lent its room so that it can show a flood. So many samples name most floods, and are never thinned.
+const SPARED_LOG: usize = 32;
 
 /// One sample on its way to one key.
 pub struct Step {
@@ -202,7 +204,20 @@ impl Shard {
         if key.listed.has_ceiling() && key.prefix.is_host() {
             has_risen |= key.gauges.add_volume(now, &entry, key.listed.volume_ceiling);
         }
-        let Some(weight) = self.room.admit(now, digest, &entry, key.log.len()) else { return };
+        let is_on_loan = key.charged_to.is_some_and(Payer::is_loan);
+        // Its counters must have no gap when the loan is recalled.
+        if is_on_loan {
+            self.picker.add(
+                digest,
+                entry.class,
+                key.policy().pick_share(entry.class, entry.weight, entry.length),
+            );
+        }
+        let spared = (is_on_loan && key.log.len() < SPARED_LOG).then_some(entry.weight);
+        let Some(weight) = spared.or_else(|| self.room.admit(now, digest, &entry, key.log.len())) else {
+            key.thinned_at = now;
+            return;
+        };
         let entry = Entry { weight, ..entry };
         key.log.push(entry, is_late, &mut self.room);
         if has_risen {
@@ -281,10 +296,12 @@ impl Shard {
             return None;
         }
         let usual_per_s = self.picker.usual_counts_per_s(self.keys.digester.of(prefix), entry.class);
-        let urgency = match count / RECENT_S > SUDDEN * usual_per_s {
-            true if prefix.is_host() => Urgency::SuddenHost { count },
-            true => Urgency::SuddenBlock,
-            false => Urgency::Standing,
+        let was_watched = self.unwatched.exposure_ms(prefix, context.routers) > 0;
+        let was_quiet = was_watched && !self.room.may_have_refused(context.now, prefix, 0);
+        let urgency = match was_quiet || count / RECENT_S > SUDDEN * usual_per_s {
+            true if prefix.is_host() => Urgency::SuddenHost { count, was_watched },
+            true if was_watched => Urgency::SuddenBlock,
+            _ => Urgency::Standing,
         };
         let payer = self.room.ask_for_key(context.now, entry.router, prefix, urgency)?;
         let id = self.follow(context, prefix, listed);
@@ -338,8 +355,8 @@ impl Shard {
         // Under lowered limits its prior is only a bound, which the first samples that it learns must replace.
         let exposure_ms = (self.unwatched.exposure_ms(prefix, context.routers))
             .min(self.refined.exposure_ms(prefix, context.routers).max(1));
-        // Only the counters know a key that may have been refused, and young ones read too low.
-        let is_unknown = exposure_ms < YOUNG_MS
+        // Only the counters know a key that may have been refused, and young ones are mostly noise.
+        let is_unknown = exposure_ms < PICKING_MS
             && self.room.may_have_refused(context.now, prefix, context.routers.liars());
         let exposure_ms = if is_unknown { 0 } else { exposure_ms };
         let watched_from = self.unwatched.watched_from(prefix, context.routers);
@@ -378,8 +395,8 @@ impl Shard {
         }
         let counted = self.picker.usual_counts_per_s(self.keys.digester.of(key.prefix), class) / share;
         let picking = (RECENT_S * share).recip();
-        if counted <= picking || !self.room.may_have_refused(now, key.prefix, routers.liars()) {
-            return counted.min(picking);
+        if counted <= picking {
+            return counted;
         }
         let of_block = |block: KeyId| {
             let [own, blocks] =
@@ -388,6 +405,11 @@ impl Shard {
         };
         let block =
             self.keys.around(key.prefix, key.listed.length).find(|&it| self.keys[it].baselines.is_warm());
-        counted.min(block.map_or(f32::MAX, of_block).max(picking))
+        let of_block = block.map_or(f32::MAX, of_block);
+        match self.room.may_have_refused(now, key.prefix, routers.liars()) {
+            true => counted.min(of_block.max(picking)),
+            // It shares its counter with a busier key.
+            false => picking.min(of_block),
+        }
     }
 }

@@ -20,7 +20,12 @@ impl Shard {
             let listed = context.listings.listed(prefix)?;
             let is_key = prefix.narrowest_key(listed.length) == Some(prefix);
             let payer = is_key.then(|| {
-                self.room.ask_for_key(context.now, router, prefix, Urgency::SuddenHost { count: 1.0 })
+                self.room.ask_for_key(
+                    context.now,
+                    router,
+                    prefix,
+                    Urgency::SuddenHost { count: 1.0, was_watched: true },
+                )
             });
             payer.flatten().map(|payer| {
                 let id = self.follow(context, prefix, listed);

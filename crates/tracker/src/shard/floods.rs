@@ -269,10 +269,16 @@ impl Shard {
         let others = weighing.map(|weighing| OtherTraffic { weighing, victim, carpet });
         let explaining = others.as_ref().filter(|_| flood.can_be_explained());
         let unlearned_pps = explaining.map_or(0.0, |others| others.explained_pps(flood.facts.shape));
-        flood.facts.may_have_changed = (LEAST_CALM_MS..LONGEST_WINDOW_MS)
-            .contains(&(now - flood.last_seen()))
-            && !key.rise.is_over(now)
-            && others.is_some_and(|others| others.may_become_a_flood());
+        flood.facts.successor_named_by = LONG_AGO;
+        if let Some(others) =
+            others.filter(|_| now >= flood.last_seen() + LEAST_CALM_MS && !key.rise.is_over(now))
+        {
+            let complete_until = flood.complete_until(now, routers);
+            let left_ms = flood.last_seen() + LONGEST_WINDOW_MS - complete_until;
+            if (1..LONGEST_WINDOW_MS).contains(&left_ms) && others.may_become_a_flood(complete_until) {
+                flood.facts.successor_named_by = now + left_ms;
+            }
+        }
         flood.excuse(now, key, unlearned_pps, carpets_pps, routers);
         let work = ADVANCE_WORK + WORK_PER_TALLY * flood.tallies();
         flood.advance(now, routers, self.was_behind && now > due + GIVES_WAY_MS, reporter);

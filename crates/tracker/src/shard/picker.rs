@@ -181,9 +181,11 @@ impl Picker {
         *lasting = lasting.max(remembered * table.unit.lasting);
     }
 
-    /// How much time the lasting counts stand for.
+    /// How much more time the lasting counts stand for than the recent ones.
     fn watched_s(&self) -> f32 {
-        -LASTING_S * (-(self.second as f32 + 1.0) / LASTING_S).exp_m1()
+        let [lasting_s, recent_s] =
+            [LASTING_S, RECENT_S].map(|fade_s| -fade_s * (-(self.second as f32 + 1.0) / fade_s).exp_m1());
+        lasting_s - recent_s
     }
 }
 

@@ -3,6 +3,7 @@
 use std::net::Ipv4Addr;
 use std::ops::Range;
 
+use floodwatch_model::groups::{Listing, PrefixList};
 use floodwatch_model::sample::Sample;
 
 use crate::cell::{ALWAYS, Cell, Stream, gre, host};
@@ -88,12 +89,38 @@ fn overrun_routers_name_a_flood_whether_it_is_larger_or_smaller_than_their_servi
 }
 
 #[test]
+fn they_vouch_for_no_calm_beside_a_flood_that_could_be_a_service() {
+    let mut cell = Cell::new([services(1.6e4, ALWAYS), gre(HOST, 2e5, 30.0..40.0)]);
+    assert!(cell.run(29.0).tracker.calm_until().is_some());
+    for second in 32..40 {
+        let is_named = cell.run(second.into()).runs().iter().map(|run| run.0).eq([host(HOST)]);
+        assert!(is_named || cell.tracker.calm_until().is_none(), "at {second} s");
+    }
+}
+
+#[test]
 fn and_one_on_such_a_service_which_ends_with_its_flood() {
     for place in (0..MANY).step_by(200) {
         let victim = Ipv4Addr::from_bits(FIRST_SERVICE.to_bits() + 256 * place);
         let mut cell = Cell::new([services(1.6e4, ALWAYS), gre(victim, 2e5, 30.0..40.0)]);
         cell.run(56.0).assert_one(victim, 30.0..34.0, 41.0..56.0);
     }
+}
+
+#[test]
+fn also_if_the_logs_are_thinned() {
+    let victim = Ipv4Addr::from_bits(FIRST_SERVICE.to_bits() + 256 * 1600);
+    let streams = [Stream { hosts: 3328, ..services(1.6e4, ALWAYS) }, gre(victim, 2e5, 30.0..40.0)];
+    Cell::of(8, 16 << 20, streams).run(56.0).assert_one(victim, 30.0..34.0, 41.0..56.0);
+}
+
+#[test]
+fn also_with_room_for_16_640_keys() {
+    let victim = Ipv4Addr::from_bits(FIRST_SERVICE.to_bits() + 256 * 16_000);
+    let services = Stream { hosts: 32_768, weight: 8192, ..services(1.6e4, ALWAYS) };
+    let mut cell = Cell::of(8, 160 << 20, [services, gre(victim, 2e5, 30.0..40.0)]);
+    assert!(cell.run(29.0).tracker.calm_until().is_some());
+    cell.run(46.0).assert_one(victim, 30.0..34.0, 41.0..46.0);
 }
 
 #[test]
@@ -117,9 +144,24 @@ fn known_bug_a_flood_that_begins_as_its_routers_run_out_of_room_has_no_name() {
 }
 
 #[test]
-#[should_panic(expected = "some have no name")]
-fn known_bug_overrun_routers_miss_floods_of_under_twice_their_services() {
-    let floods = Stream { hosts: 64, ..gre(HOST, 2.4e4, 22.0..f64::MAX) };
-    let named = Cell::new([services(1.6e4, ALWAYS), floods]).run(40.0).runs().len();
-    assert_eq!(named, 64, "some have no name");
+fn overrun_routers_name_floods_of_under_twice_their_services() {
+    for from_s in [17.0, 22.0] {
+        let floods = Stream { hosts: 64, ..gre(HOST, 2.4e4, from_s..f64::MAX) };
+        assert_eq!(Cell::new([services(1.6e4, ALWAYS), floods]).run(40.0).runs().len(), 64);
+    }
+}
+
+#[test]
+fn one_prefixs_low_floor_gets_no_other_prefixs_hosts_followed() {
+    let saved_bytes = |floor_pps| {
+        let mut rows = ["10.64.0.0/10", "10.2.0.0/24"]
+            .map(|it| Listing { net: it.parse().unwrap(), ..Listing::default() });
+        rows[1].limits.floor_pps = floor_pps;
+        let games =
+            Stream { hosts: 1024, protocol: Sample::UDP, length: 120, weight: 1024, ..services(1e3, ALWAYS) };
+        let mut cell = Cell::new([games]);
+        cell.tracker.set_prefixes(Default::default(), PrefixList::new(rows.into()).unwrap().into());
+        cell.run(30.0).tracker.snapshot().to_bytes().len()
+    };
+    assert!(saved_bytes(Some(1000)) < 2 * saved_bytes(None));
 }

@@ -74,6 +74,8 @@ pub struct Cell {
     sent_until: Vec<Mono>,
     /// Whether a router's datagrams are held up at that second.
     pub is_stalled: fn(usize, f64) -> bool,
+    /// The share of its traffic that its decoder vouches for then.
+    pub heard_share: fn(usize, f64) -> f32,
     pub overload: Option<Overload>,
     intake: Intake,
     ids: RunIds,
@@ -91,6 +93,7 @@ impl Cell {
             tracker: new_tracker(routers, memory_bytes),
             sent_until: vec![Mono::default(); routers],
             is_stalled: |_, _| false,
+            heard_share: |_, _| 1.0,
             overload: None,
             intake: Intake::new(Default::default(), 1),
             runs: BTreeMap::new(),
@@ -133,7 +136,12 @@ impl Cell {
                 }
                 self.tracker.on_coverage(
                     router,
-                    Coverage { from, complete_until: to, share: 1.0, ..Coverage::default() },
+                    Coverage {
+                        from,
+                        complete_until: to,
+                        share: (self.heard_share)(router, at_s),
+                        ..Coverage::default()
+                    },
                 );
             }
         }
@@ -152,6 +160,14 @@ impl Cell {
             }
         }
         self.now = now;
+    }
+
+    /// Each of the routers' caches exports these samples of the last seconds.
+    pub fn export(&mut self, routers: Range<usize>, span_s: f64, samples: &[Sample]) -> &mut Self {
+        let from = Mono(self.now.0 - Duration::from_secs_f64(span_s));
+        let delivery = Delivery { from, to: self.now, samples, is_slow: true };
+        routers.for_each(|router| self.tracker.on_delivery(self.now, router, &delivery));
+        self
     }
 
     pub fn restart(&mut self) -> &mut Self {

@@ -1,6 +1,7 @@
 //! What only a tracker by itself can show: its bounds, and its saved baselines. `lab/rig` tests all the rest.
 
 mod bounds;
+mod caches;
 mod cell;
 mod overload;
 mod snapshots;

@@ -131,3 +131,31 @@ fn a_liar_that_is_made_cold_hides_no_flood() {
     cell.run(40.0).tracker.make_cold(0);
     cell.run(50.0).assert_one(HOST, 41.0..42.0, 46.5..48.0);
 }
+
+#[test]
+fn the_eldest_router_cannot_make_the_others_cold() {
+    for is_by_cache in [false, true] {
+        // It grows too slowly to be a flood, to a size that a cold tracker would name.
+        let service = |pps, from_s| Stream { routers: 1..8, ..udp(1000, pps, from_s..f64::MAX) };
+        let steps = (0..40).map(|step| service(1e4, 1.5 * f64::from(step)));
+        let forged = Stream { routers: 0..1, ..service(1e6, 70.0) };
+        let mut cell = Cell::new(steps.chain([service(2e5, 0.0), forged]));
+        (1..8).for_each(|router| cell.run(1.0).tracker.make_cold(router));
+        if is_by_cache {
+            cell.run(70.03).export(0..1, 0.0, &[]).is_stalled = |router, _| router == 0;
+        } else {
+            cell.run(70.03).tracker.make_cold(0);
+        }
+        cell.run(75.0).assert_calm();
+    }
+}
+
+#[test]
+fn headers_that_could_not_be_read_were_no_lull() {
+    for from_s in [0.0, 30.0] {
+        let service = |seconds| Stream { pps: 1e5, routers: 1..4, seconds, ..hub() };
+        let mut cell = Cell::new([service(0.0..from_s), service(150.0..f64::MAX)]);
+        cell.run(from_s).heard_share = |router, at_s| f32::from(!(1..4).contains(&router) || at_s >= 150.0);
+        cell.run(180.0).assert_calm();
+    }
+}

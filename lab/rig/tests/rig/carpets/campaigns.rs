@@ -85,3 +85,10 @@ fn a_storm_on_500_networks() {
 fn a_storm_on_10_000_hosts() {
     assert_storm("11.0.0.0/11", 32, 10_000, 1e9, 4096, 3.0);
 }
+
+#[test]
+#[ignore = "it takes minutes"]
+#[should_panic(expected = "some are late")]
+fn known_bug_a_storm_on_100_000_hosts_is_not_all_shown_in_five_seconds() {
+    assert_storm("11.0.0.0/11", 32, 100_000, 1.4e10, 8192, 5.0);
+}

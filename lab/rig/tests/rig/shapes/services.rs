@@ -129,3 +129,14 @@ fn known_bug_caches_that_start_as_a_neighbour_stops_pass_for_a_carpet_of_acks() 
     let before = traffic("10.1.2.3", FORGED, &web(1e5)).during(0.0..40.0);
     scene(55.0).with_all([before, caches("10.1.2.128/29").during(40.0..55.0)]).run().assert_victims([]);
 }
+
+#[test]
+#[should_panic = "the victims are not"]
+fn known_bug_a_new_vpn_with_88_per_cent_of_full_packets_is_now_and_then_named() {
+    let shapes = [(0.88, [1432; 2]), (0.12, [82, 1382])]
+        .map(|(share, bytes)| (1.5e5 * share, udp(Any, Is(1194), bytes)));
+    for seed in 0..100 {
+        let vpns = (0..20).map(|case| traffic(&host(case), 2000.0, &shapes).during(WARM..50.0));
+        scene(50.0).seed(seed).tolerating(0).sampling(0..8, 4096).with_all(vpns).run().assert_victims([]);
+    }
+}

@@ -135,3 +135,16 @@ fn a_reflection_that_follows_scattered_udp_gets_its_vector() {
         assert!(attack.vectors.contains(&Vector::Reflection), "{attack}");
     }
 }
+
+#[test]
+fn behind_flow_caches_a_flood_that_turns_to_a_slow_shape_is_one_attack_too() {
+    for timeout_s in [5.0, 15.0, 60.0] {
+        let floods = [spray(HOST, 4e4, 100.0..130.0), scatter(HOST, 4e4, 130.0..170.0)];
+        let scene = scene(200.0).checked_every(199).exporting(0..8, Format::Ipfix, timeout_s);
+        assert_dated(
+            run(scene.with_all(floods)).assert_one(HOST, 100.0..117.0, 170.0..190.0),
+            100.0..170.0,
+            1.0,
+        );
+    }
+}

@@ -62,3 +62,26 @@ fn known_bug_a_carpet_that_ended_unheard_takes_the_first_samples_of_a_flood_on_o
         assert!(!(37.0..38.0).contains(&ended_s), "its end is dated at the return: {outcome}");
     }
 }
+
+fn ten_pulses(seed: u32) -> Scene {
+    let scene = scene(110.0).seed(seed.into()).layout(Layout::Twins).checked_every(199);
+    scene.with(syn(1e6, WARM..100.0).pulsed(3.5, 3.5))
+}
+
+#[test]
+fn a_twin_that_is_deaf_at_times_adds_no_attack() {
+    for seed in 0..12 {
+        let deaf_from = [31.0, 46.0, 61.0, 76.0].map(|at_s| at_s + 0.3 * f64::from(seed));
+        let deafen = |scene: Scene, at_s| scene.fault(at_s..at_s + 10.0, Fault::Lossy(Collectors(0..1), 1.0));
+        run(deaf_from.into_iter().fold(ten_pulses(seed), deafen)).assert_victims([HOST; 10]);
+    }
+}
+
+#[test]
+#[should_panic = "the victims are not"]
+fn known_bug_a_twin_that_loses_nearly_all_can_join_two_pulses() {
+    for seed in 7..100 {
+        run(ten_pulses(seed).fault(25.0..110.0, Fault::Lossy(Collectors(0..1), 0.95)))
+            .assert_victims([HOST; 10]);
+    }
+}

@@ -82,7 +82,7 @@ fn one_lost_datagram_of_long_flows_ends_no_attack_and_losses_do_not_keep_it_open
     let always_lossy =
         scene.clone().fault(0.0..180.0, Fault::Exports { routers: 0..8, loss: 0.035, delay_s: 0.0 });
     for scene in [sweep_lost(scene), always_lossy.clone(), sweep_lost(always_lossy)] {
-        run(scene).assert_one(HOST, 80.0..92.0, 150.0..176.0);
+        run(scene).assert_one(HOST, 80.0..92.0, 150.0..175.0);
     }
 }
 

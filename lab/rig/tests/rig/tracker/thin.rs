@@ -19,9 +19,10 @@ fn a_thin_flood_on_a_host_is_named_before_its_carpet_has_ended() {
 
 #[test]
 fn a_thin_flood_is_never_shown_open_for_long_after_its_last_samples() {
-    for until_s in (320..400).step_by(3).map(|tenths| f64::from(tenths) / 10.0) {
+    for until_s in (320..400).map(|tenths| f64::from(tenths) / 10.0) {
         let outcome = run(scene(42.0).checked_every(199).with(acks(HOST, 1.1e5, WARM..until_s)));
-        assert!(outcome.attacks().iter().all(|it| it.shown.start < until_s + 0.2), "it was over: {outcome}");
+        assert!(outcome.attacks().iter().all(|it| it.shown.start < until_s + 0.15), "it was over: {outcome}");
+        assert!(until_s < 36.0 || outcome.victims() == [net(HOST)], "it has no name: {outcome}");
     }
 }
 

@@ -61,13 +61,13 @@ fn but_one_that_held_an_attack_before_a_restart_still_does() {
     let [scene, ..] = ipfix(90.0);
     let scene = scene.with(ntp(1e6, WARM..40.0)).fault(40.0..79.0, ALL);
     let scene = restart(restart(scene, 59.0, Fault::Kill), 61.0, Fault::Kill);
-    run(scene).assert_one(HOST, WARM..30.15, 79.0..83.2);
+    run(scene).assert_one(HOST, WARM..30.15, 81.0..82.1);
 }
 
 #[test]
 fn only_the_routers_that_show_a_flood_through_their_fault_vouch_for_its_end() {
     // Three routers' part of it stops with their fault, or well before.
-    for (stopped_s, ended) in [(40.0, 59.0..63.2), (33.0, 47.0..48.0)] {
+    for (stopped_s, ended) in [(40.0, 61.0..62.0), (33.0, 47.0..48.0)] {
         for scene in ipfix(70.0) {
             let floods = [ntp(1e6, WARM..stopped_s).through(0..3), ntp(4e5, WARM..45.0).through(3..8)];
             let outcome = run(scene.with_all(floods).fault(40.0..59.0, Fault::Unreadable(0..3)));
