@@ -12,6 +12,7 @@ use floodwatch_rule::trim::honest_most;
 use rustc_hash::FxHashMap;
 
 use crate::Assignment;
+use crate::run_lease::RunLease;
 use crate::weighing::Advance;
 
 /// Every link report looks its router up, and a page lists routers in order. So this many lie together in memory.
@@ -28,6 +29,7 @@ pub(crate) struct Reach {
     guards: Option<(Arc<PrefixList>, BTreeSet<Guard>)>,
     /// When the judge last looked at which rises it lacks, and since when those were too many.
     pub lack: (Mono, Option<UnixMs>),
+    pub lease: Box<RunLease>,
 }
 
 #[derive(Default)]

@@ -150,6 +150,13 @@ impl Trackers {
         self.ids.another_series()
     }
 
+    /// The next poll gives every active run as unheard.
+    pub fn abandon(&mut self, now: Mono) {
+        for assembler in self.all.values_mut() {
+            assembler.tracker.abandon(now, &mut self.ids, |report| self.reports.push(report));
+        }
+    }
+
     pub fn has_backlog(&self) -> bool {
         self.all.values().any(|assembler| assembler.tracker.has_backlog())
     }

@@ -48,6 +48,8 @@ pub struct Cluster {
 /// The CPU time that the programs took in one tick of virtual time. It alone does not follow from the seed.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Work {
+    /// The pages of samples that judges have admitted.
+    pub sample_pages: usize,
     pub collectors: Duration,
     pub servers: Duration,
     /// Whether a server wrote to its ledger.
@@ -198,7 +200,11 @@ impl Cluster {
         self.network.faults = in_force.cloned().collect();
         self.config.are_disks_stuck = self.network.faults.contains(&Fault::StuckDisks);
         self.config.maintenance.clear();
+        self.config.overloads.clear();
         for fault in &self.network.faults {
+            if let Fault::Overloaded(servers, pages_per_s) = fault {
+                self.config.overloads.push((servers.clone(), *pages_per_s));
+            }
             if let Fault::Maintenance(routers) = fault {
                 self.config
                     .maintenance
@@ -291,6 +297,7 @@ fn config(deployment: &Deployment, revision: u64) -> Config {
         tunnel_ends: Arc::new(TunnelEnds::new(deployment.tunnel_ends.iter().copied())),
         maintenance: Default::default(),
         are_disks_stuck: false,
+        overloads: Vec::new(),
     }
 }
 

@@ -28,6 +28,8 @@ pub enum Fault {
     Pause(Machines),
     /// No server's disk finishes a write.
     StuckDisks,
+    /// These servers weigh only so many pages of samples a second. At zero their trackers stand still.
+    Overloaded(Machines, f64),
     /// They reach no other server or collector. A collector still hears its routers.
     Isolate(Machines),
     /// Nothing passes between the two sets of machines.

@@ -19,6 +19,7 @@ use floodwatch_model::wire::CellTag;
 pub(crate) use self::collector::Collector;
 pub(crate) use self::server::Server;
 use crate::Work;
+use crate::fault::Machines;
 use crate::history::Reader;
 
 pub(crate) const SECRET: FleetSecret = FleetSecret([7; 32]);
@@ -57,6 +58,8 @@ pub(crate) struct Config {
     /// The vantages that an operator wants out of service.
     pub maintenance: BTreeSet<VantageId>,
     pub are_disks_stuck: bool,
+    /// As in [`crate::Fault::Overloaded`].
+    pub overloads: Vec<(Machines, f64)>,
 }
 
 /// One sender's part of one cell.

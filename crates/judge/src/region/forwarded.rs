@@ -84,6 +84,7 @@ impl RegionJudge {
             routers: source.vantages.clone(),
             body: page.body.into(),
             is_cut_off: self.is_cut_off,
+            is_busy: false,
             asks: page.header.asks_for_note,
             reply: page.reply(),
         }))
@@ -139,7 +140,7 @@ impl RegionJudge {
 
     /// For a shell with one thread. Call it just before each [`Self::poll`].
     pub fn poll_trackers(&mut self, now: Now) -> Option<TrackerNews> {
-        self.on_weighed(now, self.turn()?.weigh(now.mono))
+        self.on_weighed(now, self.turn()?.weigh(now.mono, Some(now.mono)))
     }
 
     /// Take one after urgent samples, and at least every 10 ms.
@@ -154,7 +155,7 @@ impl RegionJudge {
     }
 
     pub fn on_weighed(&mut self, now: Now, weighed: Weighed) -> Option<TrackerNews> {
-        let Weighed { mut news, unconfirmed, advances, .. } = weighed;
+        let Weighed { current_until, mut news, unconfirmed, advances, .. } = weighed;
         self.tracking.reach_mut()?.follow(advances);
         self.unconfirmed.add(
             now,
@@ -163,7 +164,18 @@ impl RegionJudge {
         );
         self.weigh_spells(now.mono, &mut news);
         let has_news = !(news.runs.is_empty() && news.sizes.is_empty() && news.played_at_ms.is_none());
-        has_news.then(|| TrackerNews { stamp: self.heard_until(), ..news })
+        self.tracking.reach_mut()?.lease.renew(&news);
+        has_news.then(|| TrackerNews {
+            stamp: self.heard_until().min(now.wall - now.mono.since(current_until)),
+            ..news
+        })
+    }
+
+    /// For a shell that weighs on another thread. Call it with each [`Self::poll`]. If the trackers have had no turn for a
+    /// lease, it gives their active runs as unheard.
+    pub fn poll_lease(&mut self, now: Mono) -> Option<TrackerNews> {
+        let Tracking::Active(trackers, reach) = &mut self.tracking else { return None };
+        reach.lease.poll(now).inspect(|_| trackers.lapse())
     }
 
     /// The newest stamp that more of a cell's routers have reached than may lie. So no liar can renew a lease.
@@ -193,6 +205,10 @@ impl RegionJudge {
         }
         drop(trackers);
         recorded_until.into_iter().for_each(|until| self.on_spells_recorded(until));
+        let Some(trackers) = self.tracking.trackers() else { return };
+        let mut page = page.clone();
+        page.handovers.retain(|_| self.acquainted.is_some_and(|at| at <= now));
+        trackers.post(page);
     }
 
     /// Panics if one is broken. It looks at everything, so it is for simulations.

@@ -56,6 +56,7 @@ pub struct Revision {
     outgoing: Option<Authenticator>,
     /// In the authenticator's order. None for a judge that the next revision has kept.
     regions: Vec<Option<Mutex<RegionJudge>>>,
+    places: HashMap<RegionName, usize>,
 }
 
 impl Revision {
@@ -94,10 +95,11 @@ impl Judges {
     ) -> Self {
         let authenticator = Authenticator::new(&assignments, secret);
         let outgoing = former_secret.map(|secret| Authenticator::new(&assignments, secret));
+        let places = assignments.iter().map(|it| it.region.clone()).zip(0..).collect();
         let regions = assignments.into_iter().map(|it| Some(Mutex::new(RegionJudge::new(it)))).collect();
         let seats = topology.cells().iter().flat_map(|cell| &cell.roster);
         Self {
-            current: Revision { authenticator, outgoing, regions },
+            current: Revision { authenticator, outgoing, regions, places },
             topology: topology.clone(),
             former: Vec::new(),
             vantages: seats.map(|seat| (seat.vantage, None)).collect(),
@@ -137,8 +139,10 @@ impl Judges {
         }
     }
 
-    fn judges_of(&self, region: &RegionName) -> impl Iterator<Item = MutexGuard<'_, RegionJudge>> {
-        self.all().map(Mutex::lock).filter(move |judge| judge.assignment().region == *region)
+    /// It waits for no other region's.
+    pub fn judges_of(&self, region: &RegionName) -> impl Iterator<Item = MutexGuard<'_, RegionJudge>> {
+        let revisions = [&self.current].into_iter().chain(self.former.iter().map(|(_, former)| former));
+        revisions.filter_map(move |it| it.region(*it.places.get(region)?)).map(Mutex::lock)
     }
 
     /// Goes on to the revision of `next`. A region whose cells and senders are the same keeps its judge.

@@ -70,20 +70,19 @@ impl Ingest {
         let judges = RwLock::new(Judges::new(config));
         // Half the cores stay free for verdicts, and for the kernel's share of the work.
         let readers = (thread::available_parallelism()?.get() / 2).clamp(1, sorter::TURNS);
-        let (weighers, queues) = Weighers::new(readers);
         let shared = Arc::new(Shared {
             port,
             parts,
             judges,
             owners: Owners::default(),
-            weighers,
+            weighers: Weighers::default(),
             orders: Mutex::default(),
             clock,
             inputs,
             unconfirmed,
             metrics,
         });
-        queues.start(&shared)?;
+        shared.start_weighers(readers)?;
         floodwatch_udp::start(
             &shared.port,
             RHYTHM,

@@ -152,6 +152,7 @@ impl floodwatch_udp::Reader for Reader {
         }
         let judges = shared.judges.read();
         self.due = judges.all().map(|judge| shared.poll(&mut judge.lock())).min();
+        shared.weighers.set_turns(judges.all().filter_map(|judge| judge.lock().turn()).collect());
         if now.mono < self.views_due {
             return;
         }
@@ -194,9 +195,10 @@ impl Shared {
     ) -> Result<Option<RunsPage>, DropReason> {
         let region = judge.assignment().region.clone();
         if page.has_samples() {
-            let job = |samples| Job { region, samples, is_urgent: page.is_urgent(), answer_to };
-            let queued = judge.admit_samples(now, page)?.map(|samples| self.weighers.queue(job(samples)));
-            return queued.transpose().map(|_| None);
+            if let Some(samples) = judge.admit_samples(now, page)? {
+                self.queue(now.mono, Job { region, samples, is_urgent: page.is_urgent(), answer_to });
+            }
+            return Ok(None);
         }
         let held = self.owners.held.lock().clone();
         let answer = |note: &[u8]| self.answer(answer_to, note);
@@ -221,6 +223,9 @@ impl Shared {
                 Output::Unconfirmed(region, list) => Input::Unconfirmed(region, list),
             });
         });
+        if let Some(news) = judge.poll_lease(now.mono) {
+            _ = self.inputs.blocking_send(Input::Tracked(news));
+        }
         instant + judge.next_poll().since(now.mono)
     }
 }

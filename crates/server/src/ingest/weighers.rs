@@ -1,26 +1,25 @@
 //! The threads that run the judges' own trackers. Weighing a large cell takes many milliseconds, and neither its links nor
 //! any collector's runs may wait for that.
+//!
+//! Each region has its own queue, and any free thread takes the region that has been due longest. One thread has a region
+//! at a time, so its runs reach the node in order.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, SyncSender};
-use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use floodwatch_judge::Samples;
+use floodwatch_judge::{SampleQueue, Samples, Turn};
 use floodwatch_model::names::RegionName;
+use floodwatch_model::time::Mono;
 use floodwatch_model::wire::DropReason;
 use floodwatch_udp::Origin;
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 
 use super::RHYTHM;
 use super::reader::Shared;
 use crate::input::Input;
 
-/// Some tenths of a second of work. Senders repeat what is dropped.
-const QUEUED_PAGES: usize = 8192;
-/// So many pages are taken between two turns at most.
-const PAGES_PER_TURN: usize = 2048;
+type Pages = Mutex<SampleQueue<Option<Origin>>>;
 
 pub struct Job {
     pub region: RegionName,
@@ -29,85 +28,117 @@ pub struct Job {
     pub answer_to: Option<Origin>,
 }
 
-/// A region is always weighed by the same thread, so that its runs reach the node in order.
-pub struct Weighers(Vec<(SyncSender<Box<Job>>, SyncSender<()>)>);
+#[derive(Default)]
+pub struct Weighers {
+    regions: Mutex<HashMap<RegionName, RegionWork>>,
+    calls: Condvar,
+}
 
-/// Each thread's pages, and the calls that wake it before its next step.
-pub struct Queues(Vec<(Receiver<Box<Job>>, Receiver<()>)>);
+#[derive(Default)]
+struct RegionWork {
+    pages: Arc<Pages>,
+    /// None until a reader's step has found its judge.
+    turn: Option<Turn>,
+    due: Mono,
+    /// A large cell's turn costs much the same for one page as for many, so pages gather for as long as the last took.
+    rests_until: Mono,
+    is_taken: bool,
+}
 
-impl Weighers {
-    pub fn new(count: usize) -> (Self, Queues) {
-        let channels = |_| {
-            let ((queue, jobs), (call, calls)) = (mpsc::sync_channel(QUEUED_PAGES), mpsc::sync_channel(1));
-            ((queue, call), (jobs, calls))
-        };
-        let (senders, receivers) = (0..count).map(channels).unzip();
-        (Self(senders), Queues(receivers))
-    }
-
-    pub fn queue(&self, job: Job) -> Result<(), DropReason> {
-        let ((queue, call), is_urgent) = (&self.0[self.rank_of(&job.region)], job.is_urgent);
-        queue.try_send(job.into()).or(Err(DropReason::Excess))?;
-        if is_urgent {
-            _ = call.try_send(());
-        }
-        Ok(())
-    }
-
-    fn rank_of(&self, region: &RegionName) -> usize {
-        BuildHasherDefault::<DefaultHasher>::new().hash_one(region) as usize % self.0.len()
+impl RegionWork {
+    fn next_turn(&self) -> Option<Mono> {
+        (self.turn.is_some() && !self.is_taken).then_some(self.due.max(self.rests_until))
     }
 }
 
-impl Queues {
-    pub fn start(self, shared: &Arc<Shared>) -> io::Result<()> {
-        self.0.into_iter().enumerate().try_for_each(|(rank, (jobs, calls))| {
-            let (shared, builder) = (shared.clone(), thread::Builder::new().name(format!("weigher-{rank}")));
-            builder.spawn(move || shared.keep_weighing(rank, &jobs, &calls)).map(drop)
-        })
+impl Weighers {
+    /// From now on these are the trackers to be weighed. Of two for one region, the first counts.
+    pub fn set_turns(&self, turns: Vec<Turn>) {
+        let mut regions = self.regions.lock();
+        regions.values_mut().for_each(|work| work.turn = None);
+        for turn in turns {
+            let work = regions.entry(turn.region().clone()).or_default();
+            work.turn.get_or_insert(turn);
+        }
+        regions.retain(|_, work| work.turn.is_some() || work.is_taken);
     }
 }
 
 impl Shared {
-    fn keep_weighing(&self, rank: usize, jobs: &Receiver<Box<Job>>, calls: &Receiver<()>) {
-        let (mut next_step, mut pressed) = (Instant::now(), Vec::new());
+    pub fn start_weighers(self: &Arc<Self>, count: usize) -> io::Result<()> {
+        (0..count).try_for_each(|rank| {
+            let (shared, builder) = (self.clone(), thread::Builder::new().name(format!("weigher-{rank}")));
+            builder.spawn(move || shared.keep_weighing()).map(drop)
+        })
+    }
+
+    pub fn queue(&self, now: Mono, Job { region, samples, is_urgent, answer_to }: Job) {
+        let pages = self.weighers.regions.lock().entry(region.clone()).or_default().pages.clone();
+        let dropped = pages.lock().push(now, samples, answer_to, |busy| self.answer(answer_to, busy));
+        self.metrics.dropped[DropReason::Excess as usize].inc_by(dropped as u64);
+        if is_urgent
+            && let Some(work) = self.weighers.regions.lock().get_mut(&region).filter(|it| it.due > now)
+        {
+            work.due = now;
+            work.next_turn().inspect(|_| _ = self.weighers.calls.notify_one());
+        }
+    }
+
+    fn keep_weighing(&self) {
+        let mut regions = self.weighers.regions.lock();
         loop {
-            let wait =
-                if pressed.is_empty() { next_step.duration_since(Instant::now()) } else { Duration::ZERO };
-            _ = calls.recv_timeout(wait);
-            let began = Instant::now();
-            for job in jobs.try_iter().take(PAGES_PER_TURN) {
-                let answer = |answer: &[u8]| self.answer(job.answer_to, answer);
-                if let Err(reason) = job.samples.deliver(self.clock.now().mono, answer) {
-                    self.metrics.dropped[reason as usize].inc();
-                }
-                pressed.extend((job.is_urgent && !pressed.contains(&job.region)).then_some(job.region));
-            }
-            let (is_step, turn_at) = (began >= next_step, Instant::now());
-            next_step = if is_step { began + RHYTHM.step } else { next_step };
-            pressed = self.weigh(|it| pressed.contains(it) || is_step && self.weighers.rank_of(it) == rank);
-            // A large cell's turn costs much the same for one page as for many, so pages gather for as long as it took.
-            if pressed.is_empty() {
-                thread::sleep(turn_at.elapsed().clamp(RHYTHM.gather / 4, RHYTHM.step));
+            let now = self.clock.now().mono;
+            let next =
+                regions.values_mut().filter_map(|it| Some((it.next_turn()?, it))).min_by_key(|it| it.0);
+            let due = next.as_ref().map_or(now + RHYTHM.step, |(due, _)| *due);
+            let Some((_, work)) = next.filter(|_| due <= now) else {
+                self.weighers.calls.wait_for(&mut regions, due.since(now));
+                continue;
+            };
+            (work.is_taken, work.due) = (true, next_step(now));
+            let (pages, turn) = (work.pages.clone(), work.turn.clone().expect("it is due"));
+            drop(regions);
+            let region = turn.region().clone();
+            self.deliver(&pages, now);
+            let (began, has_backlog, ended) =
+                (self.clock.now().mono, self.weigh(turn, &pages), self.clock.now().mono);
+            regions = self.weighers.regions.lock();
+            let work = regions.get_mut(&region).expect("a region is kept while it is taken");
+            work.is_taken = false;
+            match has_backlog {
+                true => work.due = ended,
+                false => work.rests_until = ended + ended.since(began).clamp(RHYTHM.gather / 4, RHYTHM.step),
             }
         }
     }
 
-    /// It holds no judge's lock while a tracker works. Gives the regions that have work left.
-    fn weigh(&self, is_due: impl Fn(&RegionName) -> bool) -> Vec<RegionName> {
-        let judges = self.judges.read();
-        let due = judges.all().map(Mutex::lock).filter(|judge| is_due(&judge.assignment().region));
-        let (turns, mut behind) = (Vec::from_iter(due.filter_map(|judge| judge.turn())), Vec::new());
-        drop(judges);
-        for turn in turns {
-            let (weighed, judges) = (turn.weigh(self.clock.now().mono), self.judges.read());
-            if let Some(mut judge) = judges.all().map(Mutex::lock).find(|judge| judge.awaits(&weighed)) {
-                behind.extend(weighed.has_backlog.then(|| judge.assignment().region.clone()));
-                if let Some(news) = judge.on_weighed(self.clock.now(), weighed) {
-                    _ = self.inputs.blocking_send(Input::Tracked(news));
-                }
+    fn deliver(&self, pages: &Pages, came_by: Mono) {
+        loop {
+            let now = self.clock.now().mono;
+            let Some((samples, answer_to)) = pages.lock().pop(now, came_by) else { return };
+            if let Err(reason) = samples.deliver(now, |answer| self.answer(answer_to, answer)) {
+                self.metrics.dropped[reason as usize].inc();
             }
         }
-        behind
     }
+
+    /// It holds no judge's lock while the trackers work. Says whether they have work left.
+    fn weigh(&self, turn: Turn, pages: &Pages) -> bool {
+        let now = self.clock.now().mono;
+        let taken_until = pages.lock().taken_until(now);
+        let (weighed, judges) = (turn.weigh(now, taken_until), self.judges.read());
+        let has_backlog = weighed.has_backlog;
+        let judge = judges.judges_of(weighed.region()).find(|judge| judge.awaits(&weighed));
+        if let Some(mut judge) = judge
+            && let Some(news) = judge.on_weighed(self.clock.now(), weighed)
+        {
+            _ = self.inputs.blocking_send(Input::Tracked(news));
+        }
+        has_backlog
+    }
+}
+
+/// All regions' steps fall together, so that they share a wake-up.
+fn next_step(now: Mono) -> Mono {
+    now + (RHYTHM.step - std::time::Duration::from_nanos((now.0.as_nanos() % RHYTHM.step.as_nanos()) as u64))
 }

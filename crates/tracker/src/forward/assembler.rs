@@ -11,7 +11,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::carriers::Questions;
 use super::forwarder::{TAIL_MS, is_unhurried};
 use super::holdings::{Holding, Holdings, TAKEOVER_MS};
-use super::order::{Arrival, Order};
+use super::order::{Arrival, Order, Patience};
 use super::page::{
     Excerpt, FloodSelector, Item, Judgment, KeyBaseline, Progress, SamplesPage, Weighed, WeighedPage,
 };
@@ -34,14 +34,23 @@ const DRIFT_MS: Ms = 1000;
 const DEAF_MS: Ms = 1200;
 /// A router's excerpts beyond this are refused, and its watermark then stands still.
 const MOST_EXCERPTS: usize = 1 << 16;
+/// Once all routers together have this many, each has room only for its even share of them.
+const SHARED_EXCERPTS: usize = 1 << 20;
 /// So many floods are remembered for an excerpt's next answer.
 const MOST_FLOODS: usize = 8;
+
+/// How many excerpts one of so many `routers` may have, while all have `held`.
+fn room_for_excerpts(held: usize, routers: usize) -> usize {
+    MOST_EXCERPTS.min(SHARED_EXCERPTS / if held < SHARED_EXCERPTS { 1 } else { routers })
+}
 
 /// A tracker that is fed by forwarders.
 pub struct Assembler {
     pub tracker: Tracker,
     keys: FxHashMap<Digest, BTreeMap<RouterIndex, Received>>,
     routers: Vec<Holdings>,
+    /// How many those hold.
+    excerpts: usize,
     orders: BTreeMap<Source, Order>,
     /// The senders that have pages waiting for earlier ones.
     disordered: BTreeSet<Source>,
@@ -73,6 +82,7 @@ impl Assembler {
             tracker,
             keys,
             routers: Vec::new(),
+            excerpts: 0,
             orders: BTreeMap::new(),
             disordered: BTreeSet::new(),
             revised,
@@ -104,14 +114,21 @@ impl Assembler {
             page,
         ) {
             Arrival::InOrder => self.take_in_order(now, origin, page),
-            // No sample waits for an earlier page.
+            Arrival::Early if self.is_unhurried(sender) => {}
+            // No other sender's sample waits for an earlier page.
             arrival => page.excerpts().for_each(|excerpt| _ = self.on_excerpt(now, origin, arrival, excerpt)),
         }
         self.take_waiting(now, source);
     }
 
+    fn is_unhurried(&self, sender: Sender) -> bool {
+        is_unhurried(self.tracker.routers()) && matches!(sender, Sender::Collector(_))
+    }
+
     fn take_waiting(&mut self, now: Mono, source: Source) {
-        while let Some((origin, page)) = self.orders.get_mut(&source).and_then(|it| it.take_due(millis(now)))
+        let patience = if self.is_unhurried(source.0) { Patience::UNHURRIED } else { Patience::USUAL };
+        while let Some((origin, page)) =
+            self.orders.get_mut(&source).and_then(|it| it.take_due(millis(now), patience))
         {
             self.take_in_order(now, origin, &page);
         }
@@ -120,7 +137,7 @@ impl Assembler {
 
     pub(super) fn take_in_order(&mut self, now: Mono, origin: Origin, page: &SamplesPage) {
         self.routers.resize_with(self.tracker.routers_mut(now).len(), Holdings::default);
-        for item in &page.items {
+        for item in page.items.iter() {
             match item {
                 Item::Excerpt(excerpt) => _ = self.on_excerpt(now, origin, Arrival::InOrder, excerpt),
                 Item::Progress(progress) => self.on_progress(now, origin, *progress),
@@ -173,8 +190,9 @@ impl Assembler {
             Some(last) => {
                 origin.unseen_since(last, state.kept_up_until(last.at, digest) + state.takeover_ms())?
             }
-            None => (excerpt.baseline.is_some() && state.excerpts.len() < MOST_EXCERPTS)
-                .then_some(Unseen::After(LONG_AGO))?,
+            None => (excerpt.baseline.is_some()
+                && state.excerpts.len() < room_for_excerpts(self.excerpts, context.routers.len()))
+            .then_some(Unseen::After(LONG_AGO))?,
         };
         let first =
             || Received { origin, ahead: Vec::new(), baseline: KeyBaseline::default(), floods: Vec::new() };
@@ -183,7 +201,7 @@ impl Assembler {
         if excerpt.baseline.is_some()
             || arrival == Arrival::InOrder && state.is_continued_by(received.origin.at, digest, holding)
         {
-            state.excerpts.remove(&(received.origin.at, digest));
+            self.excerpts += usize::from(state.excerpts.remove(&(received.origin.at, digest)).is_none());
             state.excerpts.insert((origin.at, digest), holding);
             received.origin = origin;
             received.ahead.retain(|page| page.at > origin.at);
@@ -256,7 +274,7 @@ impl Assembler {
     /// Adds the questions for the routers whose progress the page gives, and what is lacking of those or of a tape.
     pub fn ask(&self, now: Mono, source @ (sender, _): Source, page: &SamplesPage, answer: &mut WeighedPage) {
         answer.written_at = page.written_at;
-        for item in &page.items {
+        for item in page.items.iter() {
             if let Item::Tape(piece) = item {
                 let stage = (piece.tape, self.deck.stage(source, piece));
                 answer.tape = Some(answer.tape.map_or(stage, |other| other.min(stage)));
@@ -428,6 +446,7 @@ impl Assembler {
             for ((_, digest), _) in state.excerpts.extract_if(..(until, 0), |_, _| true) {
                 let key = self.keys.get_mut(&digest).expect("each excerpt is held by its key");
                 key.remove(&index);
+                self.excerpts -= 1;
                 let can_wait = state.is_unhurried && !key.is_empty();
                 if key.is_empty() {
                     self.keys.remove(&digest);
@@ -441,6 +460,7 @@ impl Assembler {
     pub fn check_invariants(&self) {
         self.tracker.check_invariants();
         let by_router: usize = self.routers.iter().map(|state| state.excerpts.len()).sum();
+        assert_eq!(self.excerpts, by_router, "each excerpt is counted");
         assert_eq!(
             self.keys.values().map(BTreeMap::len).sum::<usize>(),
             by_router,

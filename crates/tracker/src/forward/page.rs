@@ -1,6 +1,6 @@
 //! The bodies of the datagrams. Each is in postcard's encoding.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use floodwatch_model::names::VantageId;
 use floodwatch_model::shape::Class;
@@ -33,7 +33,7 @@ pub struct SamplesPage {
     pub(super) written_at: u32,
     /// It counts the sender's pages of samples, and wraps.
     pub(super) number: u32,
-    pub(super) items: Vec<Item>,
+    pub(super) items: Arc<Vec<Item>>,
     /// Those that its sender speaks for, if it tells of tapes.
     pub(super) routers: Vec<VantageId>,
 }
@@ -241,7 +241,7 @@ impl SamplesPage {
         Ok(Self {
             written_at: u32::from_le_bytes(written_at),
             number: u32::from_le_bytes(number),
-            items,
+            items: items.into(),
             routers,
         })
     }
@@ -270,6 +270,8 @@ pub struct WeighedPage {
     pub(super) tape: Option<(u32, Stage)>,
     /// The judge's server has no quorum, so what it has heard may never be recorded.
     pub is_cut_off: bool,
+    /// The judge is short of time, so no repeat would help it.
+    pub(super) is_busy: bool,
     /// As in the page that it answers.
     pub(super) written_at: u32,
 }
@@ -308,6 +310,11 @@ impl WeighedPage {
             written_at: page.written_at,
             ..Self::default()
         }
+    }
+
+    /// A judge that is short of time asks for nothing.
+    pub fn into_busy(self) -> Self {
+        Self { is_busy: true, lacking: Vec::new(), questions: Vec::new(), ..self }
     }
 
     /// It is then worth sending although the page did not ask for it.

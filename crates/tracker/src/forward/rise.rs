@@ -25,6 +25,8 @@ const REPEATS_PER_MS: usize = 16;
 pub const ASK_MS: Ms = 480;
 pub const ANSWER_LASTS_MS: Ms = 2000;
 pub const IN_VAIN_AFTER_MS: Ms = ANSWER_LASTS_MS - ASK_MS;
+/// A judge that is still busy has said so again by then.
+pub const BUSY_LASTS_MS: Ms = 2 * ASK_MS;
 /// An excerpt goes whole after this long, so that its baseline stays fresh and no judge forgets it.
 pub const WHOLE_AFTER_MS: Ms = LONGEST_WINDOW_MS * 3 / 4;
 

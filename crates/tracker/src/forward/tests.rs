@@ -98,8 +98,8 @@ fn the_longest_excerpt_fits_a_page_and_is_read_back_only_for_its_own_router() {
         let items = vec![Item::Excerpt(excerpt(key, Class::Other, most, |most| most))];
         let body = body(7, &items);
         assert!(body.len() <= MAX_BODY, "{key}: {} bytes", body.len());
-        assert_eq!(SamplesPage::read(&body, &[VantageId(u32::MAX)]).unwrap().items, items);
-        assert_eq!(SamplesPage::read(&body, &[VantageId(1)]).unwrap().items, []);
+        assert_eq!(*SamplesPage::read(&body, &[VantageId(u32::MAX)]).unwrap().items, items);
+        assert_eq!(*SamplesPage::read(&body, &[VantageId(1)]).unwrap().items, []);
     }
 }
 
@@ -303,7 +303,7 @@ fn the_luckiest_of_many_lone_vantages_do_not_add_up_to_a_rise() {
                 let page = SamplesPage {
                     written_at: now as u32,
                     number: now as u32 / 500,
-                    items: vec![item],
+                    items: vec![item].into(),
                     routers: Vec::new(),
                 };
                 assembler.on_page(

@@ -81,8 +81,9 @@ fn a_loss_is_repaired_once() {
 
 #[test]
 fn a_judge_that_gets_only_the_routers_progress_falls_behind() {
-    let drop_excerpts =
-        |page: &mut SamplesPage| page.items.retain(|it| !matches!(it, super::page::Item::Excerpt(_)));
+    let drop_excerpts = |page: &mut SamplesPage| {
+        std::sync::Arc::make_mut(&mut page.items).retain(|it| !matches!(it, super::page::Item::Excerpt(_)))
+    };
     let (_, behind_ms) = play(|now, pages| pages.iter_mut().filter(|_| now >= 4000).for_each(drop_excerpts));
     assert!(behind_ms >= 1000, "{behind_ms} ms behind");
 }

@@ -30,10 +30,15 @@ pub const RETEST_MS: Ms = 1000;
 
 /// So many of a block's latest samples show whether a host stands apart from the carpet on it.
 const TELLING_SAMPLES: usize = 1024;
-/// So many show whether one host has most of them.
+/// So many show whether a host is loud: whether it has more of them than each of `LOUD_HOSTS` equal ones would.
 const VOTING_SAMPLES: usize = 64;
+const LOUD_HOSTS: usize = 8;
 /// Each key costs an excerpt for each router. With so many, a flood's three keys would take a large part of a judge's core.
 const MANY_ROUTERS: usize = 256;
+/// With so many of a block's latest samples for each router, most routers have one.
+const SAMPLES_PER_VOTE: usize = 3;
+/// Twice what each sixteenth of a block has of an even carpet.
+const EVEN_PART: f32 = 0.125;
 
 pub enum Tapped {
     Risen {
@@ -61,7 +66,7 @@ impl Shard {
         terms: &Terms,
         windows: usize,
     ) -> usize {
-        let hosts_work = self.leave_to_loudest_host(context, id, windows).unwrap_or(0);
+        let hosts_work = self.leave_to_loud_hosts(context, id, windows);
         let (Context { now, routers, .. }, key) = (context, &self.keys[id]);
         let (passed_at, passed) = key.rise.forwarded;
         let passed = if now < passed_at + RETEST_MS { passed } else { ClassSet::default() };
@@ -75,7 +80,7 @@ impl Shard {
             (classes, work) = (rest.0, work + rest.1);
             self.keys[id].log.take(&mut self.room, |entry| carpets.iter().any(|it| it.selects(entry)));
         }
-        if classes.is_empty() {
+        if classes.is_empty() || self.leave_to_wider_block(context, id, classes) {
             return work;
         }
         let (digest, key) = (self.keys.digester.of(self.keys[id].prefix), &mut self.keys[id]);
@@ -91,20 +96,29 @@ impl Shard {
         work
     }
 
-    /// Takes a forwarded host's rise out of the block in which it has most samples, so that the blocks around a victim
-    /// do not send its flood again. Returns the work of testing that host.
-    fn leave_to_loudest_host(&mut self, context: Context, block: KeyId, windows: usize) -> Option<usize> {
+    /// Takes the rises of loud hosts that are forwarded out of their block, so that the blocks around a few victims do not
+    /// send their floods again. Returns the work of testing those hosts.
+    fn leave_to_loud_hosts(&mut self, context: Context, block: KeyId, windows: usize) -> usize {
         let key = &self.keys[block];
         if key.prefix.is_host()
             || context.routers.len() < MANY_ROUTERS
             || context.listings.duty.names_floods()
         {
-            return None;
+            return 0;
         }
         let mut latest = Vec::from_iter(key.log.latest(VOTING_SAMPLES).map(|entry| entry.destination));
         latest.sort_unstable();
-        let most = latest.chunk_by(u128::eq).find(|same| 2 * same.len() > VOTING_SAMPLES)?;
-        let host = Prefix::host(most[0]);
+        let loud = latest.chunk_by(u128::eq).filter(|same| LOUD_HOSTS * same.len() > VOTING_SAMPLES);
+        loud.filter_map(|same| self.leave_to_host(context, block, Prefix::host(same[0]), windows)).sum()
+    }
+
+    fn leave_to_host(
+        &mut self,
+        context: Context,
+        block: KeyId,
+        host: Prefix,
+        windows: usize,
+    ) -> Option<usize> {
         let id = self.keys.find(host)?;
         let work = self.tap_if_risen(context, id, &context.listings.terms(host)?, windows);
         let (passed_at, classes) = self.keys[id].rise.forwarded;
@@ -112,6 +126,40 @@ impl Shard {
             self.keys[block].log.take(&mut self.room, |it| host.has(it.destination) && classes.has(it.class));
         }
         Some(work)
+    }
+
+    /// Where hundreds may lie, each of a carpet's blocks would cost hundreds of excerpts, and those would delay its name. So
+    /// an even part of a forwarded block waits while that may yet be named, and for as long as it is.
+    fn leave_to_wider_block(
+        &mut self,
+        Context { now, routers, .. }: Context,
+        id: KeyId,
+        risen: ClassSet,
+    ) -> bool {
+        let key = &self.keys[id];
+        if !routers.has_many_liars() || !routers.are_forwarded || key.prefix.is_host() || key.is_forwarded {
+            return false;
+        }
+        let wider = self.keys.narrowest_around(key.prefix, key.listed.length).map(|it| &self.keys[it]);
+        let Some(wider) = wider.filter(|it| it.is_forwarded) else { return false };
+        // Each router has one vote, however loud it is.
+        let mut votes = vec![None; routers.len()];
+        let latest = wider.log.latest(SAMPLES_PER_VOTE * routers.len());
+        for entry in latest.filter(|it| risen.has(it.class) && now < it.at + WINDOWS_MS[2]) {
+            votes[usize::from(entry.router)] = Some(key.prefix.has(entry.destination));
+        }
+        let [others, own] =
+            [false, true].map(|side| votes.iter().filter(|&&it| it == Some(side)).count() as f32);
+        if others <= 2.0 * key.policy().share * routers.liars() as f32 || own > EVEN_PART * (own + others) {
+            return false;
+        }
+        let claims = self.keys.around(key.prefix, key.listed.length).flat_map(|it| &self.keys[it].claims);
+        let explains = |it: &Selector| it.victim.contains(key.prefix) && (risen - it.classes).is_empty();
+        let Some(carpet) = claims.map(|claim| claim.selector).find(explains) else {
+            return !key.rise.is_old(now);
+        };
+        self.keys[id].log.take(&mut self.room, |entry| carpet.selects(entry));
+        true
     }
 
     /// The named carpets of which a host has no more than its even share. Their own keys forward those samples, and

@@ -1,6 +1,7 @@
 //! A server: the real judges, node and ledger.
 
 mod owners;
+mod weigher;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,6 +23,7 @@ const VIEWS_EVERY: Duration = Duration::from_millis(400);
 pub(crate) struct Server {
     node: Node,
     judges: Judges,
+    weigher: weigher::Weigher,
     /// When the monotonic clock read zero, by a majority's clocks. The judges go by it.
     origin: Option<UnixMs>,
     polled_at: Mono,
@@ -55,6 +57,7 @@ impl Server {
         Self {
             node,
             judges: Judges::new(topology, name, &SECRET),
+            weigher: Default::default(),
             origin: None,
             polled_at: Mono::default(),
             views_due: Mono::default(),
@@ -72,9 +75,6 @@ impl Server {
 
     fn poll_judges(&mut self, own: Now) {
         let now = self.judges_clock(own);
-        for news in self.judges.regions().iter_mut().filter_map(|judge| judge.poll_trackers(now)) {
-            self.node.on_tracked(own, news);
-        }
         self.judges.poll(now, |output| match output {
             Output::Finding(finding) => self.node.on_finding(own, finding),
             Output::Unconfirmed(region, list) => self.node.on_unconfirmed(own, region, list),
@@ -156,6 +156,7 @@ impl Program for Server {
 
     fn poll(&mut self, shell: &mut Shell) {
         if std::mem::replace(&mut self.polled_at, shell.now.mono) != shell.now.mono {
+            self.weigh(shell);
             self.poll_judges(shell.now);
             self.follow_maintenance(shell);
         }

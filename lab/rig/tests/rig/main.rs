@@ -7,6 +7,7 @@ mod forwarding;
 mod hearing;
 mod known_bugs;
 mod links;
+mod overload;
 mod scenarios;
 mod scorer;
 mod shapes;

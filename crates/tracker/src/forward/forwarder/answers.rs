@@ -6,7 +6,7 @@ use super::{Forwarder, SWEEP_MS};
 use crate::chance::Digest;
 use crate::flood::selector::Selector;
 use crate::forward::page::{Judgment, WeighedPage};
-use crate::forward::rise::{ANSWER_LASTS_MS, REPEAT_MS, Rise, next_multiple};
+use crate::forward::rise::{ANSWER_LASTS_MS, BUSY_LASTS_MS, REPEAT_MS, Rise, next_multiple};
 use crate::routers::RouterIndex;
 use crate::shard::Shard;
 use crate::time::Ms;
@@ -17,7 +17,9 @@ impl Forwarder {
         let (context, shards) = tracker.shards();
         let now = context.now;
         self.loss.on_answered();
-        if !answer.is_cut_off {
+        if answer.is_busy {
+            self.judges_busy_until = now + BUSY_LASTS_MS;
+        } else if !answer.is_cut_off {
             self.asked_at = None;
             self.recorder.on_answer(now, self.page_number, answer.tape, context.routers);
         }

@@ -70,6 +70,8 @@ pub struct Forwarder {
     news_at: Ms,
     /// When it first asked since any judge last answered.
     asked_at: Option<Ms>,
+    /// Until then, a missing answer is no sign of loss.
+    judges_busy_until: Ms,
     recorder: Recorder,
     backlog: Option<Backlog>,
     taped_until: Ms,
@@ -101,6 +103,7 @@ impl Forwarder {
             live_until: LONG_AGO,
             news_at: LONG_AGO,
             asked_at: None,
+            judges_busy_until: LONG_AGO,
             recorder: Recorder::default(),
             backlog: None,
             taped_until: LONG_AGO,
@@ -254,7 +257,7 @@ impl Forwarder {
             rise.packets = 0.0;
             let is_key_warm = shards.key(key).is_some_and(|key| key.is_warm(routers));
             let has_turned = std::mem::replace(&mut rise.was_key_warm, is_key_warm) != is_key_warm;
-            let is_blind = self.is_lossy || rise.has_asked_in_vain(now);
+            let is_blind = now >= self.judges_busy_until && (self.is_lossy || rise.has_asked_in_vain(now));
             for (&router, forwarded) in &mut rise.routers {
                 let line = &mut self.lines[usize::from(router)];
                 if now >= rise.live_until {

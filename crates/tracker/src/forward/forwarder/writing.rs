@@ -85,7 +85,8 @@ impl Forwarder {
             key.distrust(index, now);
         }
         let forwarded = rise.routers.get(&index)?;
-        let (asks, is_blind) = (now >= forwarded.answered_at + ASK_MS, self.is_lossy || !rise.is_heard(now));
+        let asks = now >= forwarded.answered_at + ASK_MS;
+        let is_blind = now >= self.judges_busy_until && (self.is_lossy || !rise.is_heard(now));
         let is_behind = line.behind_since(now).is_some();
         // A slow answer may be the first sign of loss, and what may yet name a flood must not wait for more.
         let is_whole = is_blind

@@ -49,7 +49,8 @@ impl Reel {
         let body = take_page(&mut rest)?;
         self.played_bytes = self.bytes.len() - rest.len();
         let page = self.next.insert(SamplesPage::read(body, &self.routers).ok()?);
-        page.items.retain(|item| !matches!(item, Item::Tape(_) | Item::Stock(_)));
+        std::sync::Arc::make_mut(&mut page.items)
+            .retain(|item| !matches!(item, Item::Tape(_) | Item::Stock(_)));
         Some(self.anchor.at - Ms::from(self.anchor.written_at.wrapping_sub(page.written_at)))
     }
 }

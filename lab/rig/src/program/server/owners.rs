@@ -26,6 +26,12 @@ impl Server {
         let now = self.judges_clock(shell.now);
         let (page, judge) = self.judges.open(bytes)?;
         let region = judge.assignment().region.clone();
+        if page.has_samples() {
+            if let Some(samples) = judge.admit_samples(now, &page)? {
+                self.weigher.take(shell, from, samples);
+            }
+            return Ok(());
+        }
         let is_held = |batch| self.node.holds(&region, batch);
         if let Some(runs) = judge.on_page(now, &page, is_held, |note| shell.answer(from, note))? {
             self.node.on_runs(shell.now, page.stamp(), runs);

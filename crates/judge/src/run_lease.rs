@@ -1,0 +1,41 @@
+//! A server's heartbeats say that its trackers' active runs go on. That is true only while those trackers have turns.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use floodwatch_model::run::{Run, RunState, TrackerNews};
+use floodwatch_model::time::{LEASE, Mono, TICK};
+
+#[derive(Default)]
+pub(crate) struct RunLease {
+    /// By their numbers.
+    active: BTreeMap<u64, Run>,
+    /// The trackers' last news, with nothing in it.
+    blank: Option<TrackerNews>,
+    /// Since that news. A pause of the whole server does not count, since it sends no heartbeat either.
+    waited: Duration,
+    polled_at: Mono,
+}
+
+impl RunLease {
+    pub fn renew(&mut self, news: &TrackerNews) {
+        for run in &news.runs {
+            match run.is_active() {
+                true => self.active.insert(run.id.number, run.clone()),
+                false => self.active.remove(&run.id.number),
+            };
+        }
+        let region = news.region.clone();
+        self.blank =
+            Some(TrackerNews { region, runs: Vec::new(), sizes: Vec::new(), played_at_ms: None, ..*news });
+        self.waited = Duration::ZERO;
+    }
+
+    /// Gives the active runs as unheard, once the lease has run out.
+    pub fn poll(&mut self, now: Mono) -> Option<TrackerNews> {
+        self.waited += now.since(std::mem::replace(&mut self.polled_at, now)).min(TICK);
+        let blank = self.blank.take_if(|_| self.waited >= LEASE && !self.active.is_empty())?;
+        let runs = std::mem::take(&mut self.active).into_values();
+        Some(TrackerNews { runs: runs.map(|run| Run { state: RunState::Unheard, ..run }).collect(), ..blank })
+    }
+}
