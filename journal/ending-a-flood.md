@@ -43,3 +43,7 @@ A collector that was paused gets several pulses at once. The search for a flood'
 One GRE flood on a busy tunnel, whose routers lost 60% of their datagrams, stayed open for 13 s in `coarse`. The old code kept it open for 28 s. It has not been traced.
 
 Of 800 floods from an outside generator, one mix of four vectors stayed open for 12 s, though its end had the right date. We guessed that a thin vector had been named only after the others had ended, and so took its own time. Letting such a track end with the rest changed nothing, so that was undone.
+
+A GRE flood on a busy tunnel, at 1 in 16,384 with 60% loss, later stayed open for 5 to 12 s in eight scenes, with ends dated within 0.8 s. That is within the 15 s that a thin flood may take.
+
+A host at 280,000 packets a second got 100,000 more, over a ceiling of 300,000. Its size read 367,000, since a flood that is mostly usual traffic drops its baseline. Keeping the baseline dated the end rightly, but read 45,000 to 55,000: few routers had the 1.5 times their baseline that makes a witness. A smaller rise would have had none, so we undid that.

@@ -14,6 +14,9 @@ use crate::tiers::{BEYOND_AN_UPLOAD, Demand};
 const MORE_FOR_PREFIXES: f32 = 8.0;
 /// More clients than a test of bandwidth has at once. A real flood of one size came from ten.
 const TESTERS: f32 = 8.0;
+/// A shape comes alone if it has so many times the unexplained samples that it needs, and those are this share of it.
+const ALONE_TIMES: f32 = 3.0;
+const ALONE_SHARE: f32 = 0.75;
 /// More far ends than one site's tunnels have, spares included.
 const TUNNEL_ENDS: f32 = 6.0;
 /// More connections than a few servers' transfers open.
@@ -30,6 +33,10 @@ pub struct Traffic {
     pub lone_connections: f32,
     /// How many of its samples no other traffic explains.
     pub unexplained: f32,
+    /// How many lie above its baseline.
+    pub risen: f32,
+    /// Whether most of them go to one port. Feeds of video each have their own.
+    pub is_to_one_port: bool,
     /// Whether most of them [are like early QUIC](is_like_early_quic).
     pub is_like_quic: bool,
 }
@@ -53,9 +60,11 @@ impl Traffic {
         match senders(self.shape) {
             _ if demand.is_certain && self.is_to_host && self.ceilings >= 1.0 => 0.0,
             // Nobody scans or tests a host with SYN-ACKs, and one reflector can send all of a flood.
-            _ if self.shape == Shape::Only(SynAck) && self.is_to_host => 0.0,
+            _ if self.shape == Shape::Only(SynAck) && self.is_to_host && self.comes_alone(demand) => 0.0,
             Senders::Probe if self.is_like_quic => fewer,
-            Senders::Probe if self.is_to_host && matches!(self.shape, Shape::OneSize(Udp, _)) => {
+            Senders::Probe
+                if self.is_to_host && self.is_to_one_port && matches!(self.shape, Shape::OneSize(Udp, _)) =>
+            {
                 fewer.min(TESTERS)
             }
             Senders::Probe => fewer,
@@ -67,6 +76,12 @@ impl Traffic {
             }
             Senders::Upload | Senders::Download => many,
         }
+    }
+
+    /// Whether hardly any other traffic has come with it. A proxy's short connections leave a few samples unexplained
+    /// by chance.
+    fn comes_alone(&self, demand: Demand) -> bool {
+        self.unexplained >= f32::max(ALONE_TIMES * demand.samples, ALONE_SHARE * self.risen)
     }
 
     /// A transfer over very many connections shows only by its pushes, and its first samples may lack those by chance.

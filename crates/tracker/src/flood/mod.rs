@@ -360,7 +360,7 @@ impl Flood {
         let rates =
             following.map(|(place, it)| it.recent_rate(&Scope::new(now, routers, &self.facts, place)));
         if let Some(rate) = rates.max_by(|one, other| one.sure_pps.total_cmp(&other.sure_pps)) {
-            self.excuse.follow(unlearned_pps + learned_pps.max(0.0), rate);
+            self.excuse.follow(unlearned_pps + learned_pps.max(0.0), rate, self.facts.shape);
         }
         let is_excused = self.excuse.pps > 0.0 && !self.has_other_amplifiers_than_dns(now, routers);
         self.facts.excused_pps = f32::from(is_excused) * self.excuse.pps + carpets_pps;

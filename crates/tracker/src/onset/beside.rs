@@ -36,9 +36,9 @@ impl OtherTraffic<'_> {
         gathered
     }
 
-    /// How many packets a second of a shape its rise would bring, if it were a service.
-    pub fn explained_pps(&self, shape: Shape) -> f32 {
-        let gathered = self.gather(self.weighing.now, WINDOWS_MS[1]);
+    /// How many packets a second of a shape its rise up to then would bring, if it were a service.
+    pub fn explained_pps(&self, shape: Shape, until: Ms) -> f32 {
+        let gathered = self.gather(until, WINDOWS_MS[1]);
         let window = self.weighing.window(&Group::Cell, &gathered, WINDOWS_MS[1]);
         match shape.is_amplified() {
             true => self.large_answers_pps(&window),

@@ -3,7 +3,7 @@
 //! Every figure is trimmed by its own size, so a liar gains nothing by being loud in one and quiet in another.
 
 use floodwatch_model::attack::Vector;
-use floodwatch_model::shape::Size;
+use floodwatch_model::shape::{Shape, Size};
 use floodwatch_rule::poisson::{difference_nats, sure_share};
 use floodwatch_rule::sources::{Traffic, is_like_early_quic};
 use floodwatch_rule::tiers::{self, Demand};
@@ -98,11 +98,30 @@ impl Evidence<'_> {
         let could_be_upload = is_to_host && tiers::vector(shape) == Vector::Ack;
         let lone_connections = if could_be_upload { self.lone_connections(trust.loudest) } else { 0.0 };
         let ceilings = ceilings * sure_share(noise, SURE_DEVIATIONS);
-        let is_like_quic = 2.0 * self.count(trust.loudest, |entry| is_like_early_quic(&entry.header()))
-            > self.sum(trust.loudest, |router| router.samples);
-        let sources_needed =
-            Traffic { shape, is_to_host, ceilings, lone_connections, unexplained, is_like_quic }
-                .sources_needed(*demand);
+        let is_most = |count: f32| 2.0 * count > self.sum(trust.loudest, |router| router.samples);
+        let is_like_quic = is_most(self.count(trust.loudest, |entry| is_like_early_quic(&entry.header())));
+        let is_to_one_port =
+            matches!(shape, Shape::OneSize(..)) && {
+                let mut ports = Vec::from_iter(
+                    self.routers.iter().filter_map(|it| Some(self.shaped(it).next()?.destination_port)),
+                );
+                ports.sort_unstable();
+                is_most(self.count(trust.loudest, |entry| {
+                    Some(&entry.destination_port) == ports.get(ports.len() / 2)
+                }))
+            };
+        let risen = self.sum(trust.loudest, |router| router.excess()) - self.shared_expected;
+        let sources_needed = Traffic {
+            shape,
+            is_to_host,
+            ceilings,
+            lone_connections,
+            unexplained,
+            risen,
+            is_to_one_port,
+            is_like_quic,
+        }
+        .sources_needed(*demand);
         match sources_needed == 0.0 || self.sources(trust.loudest, unexplained) >= sources_needed {
             true => Verdict::Flood(timing),
             false => Verdict::NoFlood,

@@ -268,7 +268,9 @@ impl Shard {
         });
         let others = weighing.map(|weighing| OtherTraffic { weighing, victim, carpet });
         let explaining = others.as_ref().filter(|_| flood.can_be_explained());
-        let unlearned_pps = explaining.map_or(0.0, |others| others.explained_pps(flood.facts.shape));
+        let unlearned_pps = explaining.map_or(0.0, |others| {
+            others.explained_pps(flood.facts.shape, flood.complete_until(now, routers))
+        });
         flood.facts.successor_named_by = LONG_AGO;
         if let Some(others) =
             others.filter(|_| now >= flood.last_seen() + LEAST_CALM_MS && !key.rise.is_over(now))

@@ -46,6 +46,21 @@ fn a_few_caches_that_send_quic_from_port_80_are_no_attack_but_a_botnet_is() {
 }
 
 #[test]
+fn a_proxys_short_connections_to_two_origins_are_no_attack() {
+    let packets = [(SYN | ACK, 60), (ACK, 52), (ACK | PSH, 1500), (ACK | FIN, 52)];
+    let shapes = packets.map(|(flags, bytes)| (3e4, tcp(flags, Is(443), Any, [bytes; 2])));
+    let proxies = (0..3).map(|case| traffic(&host(case), 2.0, &shapes).during(WARM..90.0));
+    scene(90.0).with_all(proxies).run().assert_victims([]);
+}
+
+#[test]
+fn ten_video_feeds_that_keep_their_ports_are_no_attack() {
+    let feed =
+        |place: u16| traffic(HOST, 1.0, &[(2e3, udp(Is(40_000 + place), Is(5000 + 2 * place), [1356; 2]))]);
+    scene(50.0).with_all((0..10).map(|place| feed(place).during(WARM..50.0))).run().assert_victims([]);
+}
+
+#[test]
 fn a_scan_does_not_borrow_the_sources_of_calm_traffic() {
     let (calm, scan) =
         (traffic("10.1.0.0/16", FORGED, &[(3e4, syn())]), |pps| traffic("10.1.0.0/16", 3.0, &[(pps, syn())]));

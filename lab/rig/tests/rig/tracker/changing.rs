@@ -148,3 +148,42 @@ fn behind_flow_caches_a_flood_that_turns_to_a_slow_shape_is_one_attack_too() {
         );
     }
 }
+
+#[test]
+fn a_crowd_holds_no_flood_open_behind_caches_or_coarse_routers() {
+    for seed in 1..4 {
+        let scene = scene(130.0).seed(seed).checked_every(1999);
+        let scene = scene.with_all([syn(2e5, 60.0..100.0), web(HOST, 6e5).during(80.0..130.0)]);
+        for scene in [
+            scene.clone().sampling(0..8, 32_768),
+            scene.sampling(0..8, 8192).exporting(0..8, Format::Ipfix, 5.0),
+        ] {
+            run(scene).assert_one(HOST, 60.0..70.0, 100.0..125.0);
+        }
+    }
+}
+
+#[test]
+fn a_resolver_that_starts_just_as_a_flood_stops_does_not_hold_it() {
+    for from_s in [48.0, 49.0, 50.0, 51.0] {
+        let flood = ntp(1.2e4, WARM..50.0).source_port(53).bytes(1400..=1400);
+        let scene = scene(75.0).checked_every(199).with_all([flood, resolver(2.5e5).during(from_s..75.0)]);
+        assert_lasts_until(scene, HOST, 50.0);
+    }
+}
+
+#[test]
+#[should_panic = "it was not shown from"]
+fn known_bug_a_crowd_whose_syns_replace_a_floods_holds_it_open() {
+    let traffic = [syn(3e4, WARM..50.0), web(HOST, 4e5).during(50.0..75.0)];
+    assert_lasts_until(scene(75.0).checked_every(199).with_all(traffic), HOST, 50.0);
+}
+
+#[test]
+#[should_panic = "and not 100000"]
+fn known_bug_a_small_rise_over_a_ceiling_is_sized_with_the_usual_traffic() {
+    let ceiling = Limits { ceiling_pps: Some(300_000), ..Limits::default() };
+    let scene = scene(70.0).checked_every(199).listing([limited("10.1.0.0/16", ceiling)]);
+    let outcome = run(scene.with_all([game(HOST, 2.8e5), game(HOST, 1e5).during(45.0..55.0)]));
+    assert_peak(outcome.attacks()[0], 1e5, 0.5);
+}
