@@ -76,6 +76,8 @@ pub struct Released {
     pub prefix: Prefix,
     pub classes: ClassSet,
     pub share: Share,
+    /// Whether the carpet has no baseline. It has then kept its classes from being learned here too.
+    pub is_cold: bool,
 }
 
 /// What an open carpet gives each of the addresses that it keeps, without the loudest routers.
@@ -139,9 +141,13 @@ impl Naming {
 
     /// How much of the shape each address gets from a carpet around it. None unless that has released the victim.
     pub fn share_of_carpet(&self, shape: Shape, victim: Prefix) -> Option<Share> {
+        self.release_of(shape, victim).map(|it| it.share)
+    }
+
+    pub fn release_of(&self, shape: Shape, victim: Prefix) -> Option<&Released> {
         let is_around =
             |it: &&Released| it.prefix.contains(victim) && it.classes.has(sieve::classes(shape)[0]);
-        self.released.iter().find(is_around).map(|it| it.share)
+        self.released.iter().find(is_around)
     }
 
     /// That for all of the victim's addresses, as of the last review.

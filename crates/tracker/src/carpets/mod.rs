@@ -1,5 +1,7 @@
 //! Floods that are spread over the addresses of a block. This joins [`crate::names`] to the rule and the floods.
 
+mod company;
+mod leftover;
 mod memory;
 pub mod open;
 
@@ -70,7 +72,7 @@ fn part_of<'a>(whole: &Evidence<'a>, part: Prefix) -> Evidence<'a> {
 /// Names that fit a narrower key are left to that one, which has the closer baseline.
 ///
 /// A shape that no service has is explained only by traffic to the same addresses, as a handshake is by its data. So a
-/// crowd in one place excuses no such flood in another.
+/// crowd in one place excuses no such flood in another. It excuses other shapes only if they have risen with it.
 fn divide<'a>(whole: &Evidence<'a>, demand: &Demand) -> Division<'a> {
     let is_local = demand.is_certain
         || matches!(
@@ -78,14 +80,16 @@ fn divide<'a>(whole: &Evidence<'a>, demand: &Demand) -> Division<'a> {
             Shape::Only(Class::Icmp | Class::Gre) | Shape::Fragments | Shape::Spray(_)
         );
     // With no baseline, the handshakes of every busy block would have to be divided.
-    let unexcused = (is_local && whole.window.of.is_warm()).then(|| whole.clone().unexcused());
+    let unexcused =
+        (!tiers::is_service(whole.shape()) && whole.window.of.is_warm()).then(|| whole.clone().unexcused());
     let block = unexcused.as_ref().unwrap_or(whole);
     if !block.could_stand(demand) {
         return Division::default();
     }
     let (window, key) = (block.window, block.window.of.key);
     // Where nothing can be confirmed, the loudest routers may name what is listed as unconfirmed.
-    let loudest = match block.stands(Trust { loudest: window.liars, liars: window.liars }, demand) {
+    let trust = Trust { loudest: window.liars, liars: window.liars };
+    let loudest = match block.stands(trust, demand) {
         true => window.liars,
         false if window.of.seeks_unconfirmed && block.stands(block.full_trust(), demand) => 0,
         false => return Division::default(),
@@ -114,32 +118,47 @@ fn divide<'a>(whole: &Evidence<'a>, demand: &Demand) -> Division<'a> {
     let mut hosts: Vec<_> = names.victims.iter().copied().filter(|it| it.is_host()).collect();
     hosts.sort_unstable();
     let hosts_in = |name: Prefix| hosts.iter().copied().filter(|&host| name.contains(host)).collect();
-    let own = names.victims.iter().copied().filter(is_own).map(|name| match is_local {
-        true => part_of(whole, name).explained_in_place(hosts_in(name)),
-        false => part_of(whole, name),
+    let own = names.victims.iter().copied().filter(is_own).map(|name| {
+        let part = part_of(whole, name);
+        let in_place = part.clone().explained_in_place(hosts_in(name));
+        let is_promising = || in_place.could_stand(demand) || in_place.is_worth_finer_samples(demand);
+        if is_local || unexcused.is_some() && is_promising() && company::rose_apart(&part) {
+            in_place
+        } else {
+            part
+        }
     });
-    // A carpet's last few samples can fall unevenly, so a part must also have lasted longer than it has been gone.
+    // A carpet's last few samples can fall unevenly, so each half of a part must also go on.
     let stands_out = |part: &Evidence| {
         let share_pps = key.rise.naming.share_of_carpet_pps(part.shape(), part.victim)?;
-        let own = Timing::of(part, window.liars)?;
-        let marks = part
-            .routers
-            .iter()
-            .filter(|it| it.samples > 0.0)
-            .map(|it| it.own.router.coverage.complete_until());
-        let gone_ms = honest_most(marks, window.liars)? - window.ends_at + own.latest_ms;
-        Some(
-            own.rate(part, window.liars).pps >= (RISE - 1.0) * share_pps
-                && gone_ms < own.first_ms - own.latest_ms,
-        )
+        let pps = Timing::of(part, window.liars)?.rate(part, window.liars).pps;
+        let halves =
+            [part.victim.first(), part.victim.last()].map(|it| Prefix::new(it, part.victim.length() + 1));
+        Some(pps >= (RISE - 1.0) * share_pps && halves.into_iter().all(|half| goes_on(&part_of(whole, half))))
     };
     let has_onset = timing.first_ms < window.length_ms * 3 / 4 || window.length_ms == LONGEST_WINDOW_MS;
+    // A part can stand where its block does not. Liars must have had no say in its name then.
+    let trusted = |part: Evidence<'a>| match loudest < window.liars && part.stands(trust, demand) {
+        true if part.victim == whole.victim => Vec::new(),
+        true => divide(&part, demand).carpets,
+        false => vec![part],
+    };
     Division {
-        carpets: own.filter(|part| stands_out(part) != Some(false)).collect(),
+        carpets: own.filter(|part| stands_out(part) != Some(false)).flat_map(trusted).collect(),
         is_close: loudest == window.liars && !names.undecided.is_empty(),
         undecided: (has_onset && loudest == window.liars)
             .then(|| undecided(block, timing, &scope, &hits, &names)),
     }
+}
+
+/// Whether it has lasted longer than it has been gone.
+fn goes_on(part: &Evidence) -> bool {
+    let window = part.window;
+    let showing = part.routers.iter().filter(|it| it.samples > 0.0);
+    let complete_until = honest_most(showing.map(|it| it.own.router.coverage.complete_until()), window.liars);
+    let has_lasted =
+        |(own, until): (Timing, Ms)| until - window.ends_at + own.latest_ms < own.first_ms - own.latest_ms;
+    Timing::of(part, window.liars).zip(complete_until).is_some_and(has_lasted)
 }
 
 fn undecided(block: &Evidence, timing: Timing, scope: &Scope, hits: &[Hit], names: &Names) -> Undecided {

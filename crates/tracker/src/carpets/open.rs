@@ -9,10 +9,12 @@
 //! each time that they have grown by half, and the tracks wait until the surge has had its time.
 
 use floodwatch_model::shape::Size;
+use floodwatch_rule::poisson::by_chance;
 use floodwatch_rule::trim::trimmed;
 use rustc_hash::FxHashMap;
 
 use super::Share;
+use super::leftover::Leftover;
 use crate::group::Group;
 use crate::intake::{Entry, Observation};
 use crate::key::baselines::RISE;
@@ -40,10 +42,15 @@ const SLICE_MS: Ms = 2500;
 pub struct OpenCarpet {
     held: Vec<Observation>,
     reviewed_at: Ms,
+    /// The samples a second of that review.
+    reviewed_per_s: f32,
     pace: Pace,
     pub share: Share,
     /// A thin carpet's hits, which are reviewed again when they span the longest window.
     earlier: Reviewed,
+    /// Whether those came after the rate had halved. They may all be for a part, so they are reviewed each time.
+    has_fallen: bool,
+    pub leftover: Leftover,
     /// Sorted, and none lies in another.
     released: Vec<Release>,
 }
@@ -101,9 +108,12 @@ impl OpenCarpet {
         Self {
             held: Vec::new(),
             reviewed_at: now,
+            reviewed_per_s: 0.0,
             pace: Pace::Steady { samples_per_s, excess: 0.0, at: now },
             share: Share::default(),
             earlier: Reviewed::default(),
+            has_fallen: false,
+            leftover: Leftover::default(),
             released: Vec::new(),
         }
     }
@@ -167,13 +177,20 @@ impl OpenCarpet {
             self.held = held;
             return released;
         }
-        if latest.samples >= THIN_SAMPLES || !apart.is_empty() {
+        if self.falls_to(&latest) {
+            (self.earlier, self.has_fallen) = (Reviewed::default(), true);
+        }
+        let is_thin = latest.samples < THIN_SAMPLES;
+        if !is_thin || !apart.is_empty() {
             self.earlier = Reviewed::default();
         } else {
             self.earlier.append(latest);
         }
         if self.earlier.seconds >= seconds(LONGEST_WINDOW_MS) || self.earlier.samples >= THIN_SAMPLES {
             apart.extend(std::mem::take(&mut self.earlier).apart(review));
+            self.has_fallen = false;
+        } else if self.has_fallen {
+            apart.extend(self.earlier.apart(review));
         }
         self.release(review.now, apart);
         let own = self.held.iter().filter(|it| !self.has_released(review.now, it.entry.destination)).count();
@@ -186,7 +203,19 @@ impl OpenCarpet {
             let is_young = |entry: &Entry| entry.destination == host && entry.at > review.now - SURGE_MS;
             next.extend(self.held.extract_if(.., |it| is_young(&it.entry)));
         }
-        std::mem::replace(&mut self.held, next)
+        let held = std::mem::replace(&mut self.held, next);
+        for Observation { entry, .. } in held.iter().take_while(|_| is_thin) {
+            if !self.has_released(review.now, entry.destination) {
+                self.leftover.add(entry);
+            }
+        }
+        held
+    }
+
+    /// Whether the `latest` samples are surely under half of what the last review had.
+    fn falls_to(&mut self, latest: &Reviewed) -> bool {
+        let per_s = std::mem::replace(&mut self.reviewed_per_s, latest.samples / latest.seconds);
+        per_s * latest.seconds > 2.0 * by_chance(latest.samples + 1.0)
     }
 
     /// A host with most of the held samples, but too few to stand apart. They may be the first of its own flood, and

@@ -17,6 +17,7 @@ use super::stretch::{Edge, Stretch, find_edge};
 use super::tallies::{Tallies, Tally, last_bin_end};
 use super::witnesses::{GRACE_MS, LISTED_MS, SILENCE_HOLDS_MS, Witness, Witnesses};
 use super::{KEEN_MS, LASTING_SHARE_OF_FLOOR, Onset, Scope};
+use crate::names::open::stands_out;
 use crate::onset::timing::BURST_MS;
 use crate::report::{Report, Reporter};
 use crate::time::{LATEST_MS, LONG_AGO, LONGEST_WINDOW_MS, Ms, seconds};
@@ -281,6 +282,11 @@ impl Track {
             Decision::Seen
                 if matches!(self.state, State::Unheard { .. })
                     && trimmed.excess_samples < Demand::of(scope.facts.shape).samples => {}
+            // So few may all be for one host, and have yet to stand apart from a carpet that is over.
+            Decision::Seen
+                if matches!(self.state, State::Adopted(_))
+                    && !scope.facts.kind.selector.victim.is_host()
+                    && !stands_out(trimmed.excess_samples / 2.0, 0.0) => {}
             // The samples are from the silence or before it. They lengthen no run across a gap, in which another owner
             // may have heard calm.
             Decision::Seen if matches!(self.state, State::Unheard { heard_from, .. } if is_old(heard_from)) =>

@@ -3,8 +3,8 @@
 use floodwatch_model::shape::Class;
 
 use super::page::{
-    Amount, ClassBaseline, Compact, Excerpt, KeyBaseline, LISTED_LENGTHS, LONGEST_SPAN_MS, LengthLevel,
-    Progress, Rough,
+    Amount, ClassBaseline, Compact, Detail, Excerpt, KeyBaseline, LISTED_LENGTHS, LONGEST_SPAN_MS,
+    LengthLevel, Progress, Rough,
 };
 use super::thinning::{Held, Lack, thin};
 use crate::chance::Dice;
@@ -236,14 +236,15 @@ pub fn baseline_of(
             (baselines.areas.of(class)?, pps_of(class, baselines.shared[class as usize].prior));
         let pps =
             |area: usize| (levels[area].usual() + surplus(Slot::Area(class, area as u8))) / sharing as f32;
-        Some((class, std::array::from_fn(|area| Rough::of(pps(area) + prior_pps))))
+        Some(Detail::Areas(class, std::array::from_fn(|area| Rough::of(pps(area) + prior_pps))))
     });
+    let cold: ClassSet = risen.iter().filter(|&it| baselines.is_relearning(it, router, routers)).collect();
     let exposure_s = (baselines.exposure_ms / 1000).clamp(1, u8::MAX.into()) as u8;
     KeyBaseline {
         exposure_s: if is_warm { exposure_s } else { 0 },
         classes: Class::ALL.into_iter().filter_map(of_class).collect(),
         lengths,
         other_lengths,
-        areas,
+        details: areas.into_iter().chain((!cold.is_empty()).then_some(Detail::Relearning(cold))).collect(),
     }
 }

@@ -20,7 +20,7 @@ use crate::time::{LATEST_MS, Ms};
 /// So many of a key's levels of length are listed. The rest are taken to be as high as the highest of those.
 pub const LISTED_LENGTHS: usize = 4;
 /// The most that a page takes with one excerpt that has no samples.
-const MOST_FIXED_BYTES: usize = 140 + Class::ALL.len();
+const MOST_FIXED_BYTES: usize = 129 + AREAS + Class::ALL.len();
 /// The most that a sample takes, apart from its destination.
 const MOST_SAMPLE_BYTES: usize = 21;
 /// A sample's span and lead take two bytes up to here.
@@ -115,8 +115,29 @@ pub struct KeyBaseline {
     pub classes: Vec<ClassBaseline>,
     pub lengths: Vec<LengthLevel>,
     pub other_lengths: Rough,
+    pub details: Vec<Detail>,
+}
+
+/// What few baselines have.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Detail {
     /// For one risen class of a block that has quiet areas. All of any other class may lie in each area.
-    pub areas: Option<(Class, [Rough; AREAS])>,
+    Areas(Class, [Rough; AREAS]),
+    /// These classes are cold, although the key is not.
+    Relearning(ClassSet),
+}
+
+impl KeyBaseline {
+    pub fn areas_of(&self, class: Class) -> Option<[Rough; AREAS]> {
+        self.details.iter().find_map(|&detail| match detail {
+            Detail::Areas(own, each) if own == class => Some(each),
+            _ => None,
+        })
+    }
+
+    pub fn is_relearning(&self, class: Class) -> bool {
+        self.details.iter().any(|detail| matches!(detail, Detail::Relearning(classes) if classes.has(class)))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

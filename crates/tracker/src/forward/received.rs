@@ -129,11 +129,14 @@ pub fn add_up(
         let mut add = |slot, figure: f32| shared.extend((figure > 0.0).then_some(((slot, router), figure)));
         sum.exposure_ms = sum.exposure_ms.max(1000 * Ms::from(baseline.exposure_s));
         sum.cold_routers.extend((baseline.exposure_s == 0).then_some(router));
+        sum.relearning_routers.extend(
+            Class::ALL.into_iter().filter(|&it| baseline.is_relearning(it)).map(|class| (router, class)),
+        );
         for own in &baseline.classes {
             if policy.breadth == Breadth::Block && policy.can_flood(own.class) {
-                match baseline.areas.filter(|&(class, _)| class == own.class) {
-                    Some((class, each)) => {
-                        (0..).zip(each).for_each(|(area, pps)| add(Slot::Area(class, area), pps.value()))
+                match baseline.areas_of(own.class) {
+                    Some(each) => {
+                        (0..).zip(each).for_each(|(area, pps)| add(Slot::Area(own.class, area), pps.value()))
                     }
                     None => add(Slot::AnyArea(own.class), own.usual.value()),
                 }

@@ -74,7 +74,10 @@ fn excerpt(key: &str, class: Class, samples: usize, mut figure: impl FnMut(u128)
             .into(),
         lengths: (0..LISTED_LENGTHS as u8).map(|place| LengthLevel { place, usual: rough() }).collect(),
         other_lengths: rough(),
-        areas: Some((class, std::array::from_fn(|_| rough()))),
+        details: vec![
+            Detail::Areas(class, std::array::from_fn(|_| rough())),
+            Detail::Relearning(ClassSet::ALL),
+        ],
     };
     Excerpt {
         vantage: VantageId(u32::MAX),

@@ -8,18 +8,19 @@ use serde::{Deserialize, Serialize};
 use super::level::Level;
 use crate::prefix::Prefix;
 
-const AREA_BITS: u8 = 4;
+/// An area of a /24 is then a /29, which is the narrowest carpet.
+const AREA_BITS: u8 = 5;
 pub const AREAS: usize = 1 << AREA_BITS;
 /// An area is quiet if it has under this share of the mean.
 const QUIET_SHARE: f32 = 0.25;
 
-/// The packets a second that each sixteenth of a block has, for the classes that it has at all.
+/// The packets a second that each area of a block has, for the classes that it has at all.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Areas(Vec<(Class, [Level; AREAS])>);
 
 /// A bit for each of a block's areas.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct AreaSet(u16);
+pub struct AreaSet(u32);
 
 #[inline]
 pub fn area_of(block: Prefix, address: u128) -> usize {

@@ -83,6 +83,8 @@ pub struct Baselines {
     pub watched_from: Option<Ms>,
     /// At a judge, the routers whose own senders are cold for this key. Sorted.
     pub cold_routers: Vec<RouterIndex>,
+    /// The same for single classes.
+    pub relearning_routers: Vec<(RouterIndex, Class)>,
     /// The second, by the routers' clock, up to which the key has learned or must never learn.
     pub learned_second: u32,
     /// The day that the first of each level's peaks is for.
@@ -119,9 +121,10 @@ impl Baselines {
 
     /// Whether the class is still cold at one router.
     pub fn is_relearning(&self, class: Class, router: RouterIndex, routers: &Routers) -> bool {
-        self.relearning.is_some_and(|it| {
-            it.classes.has(class) && self.learned_since(Some(it.from), router, routers) < LEAST_LEARNED_MS
-        })
+        self.relearning_routers.binary_search(&(router, class)).is_ok()
+            || self.relearning.is_some_and(|it| {
+                it.classes.has(class) && self.learned_since(Some(it.from), router, routers) < LEAST_LEARNED_MS
+            })
     }
 
     pub fn is_warm(&self) -> bool {

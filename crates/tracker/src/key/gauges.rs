@@ -56,8 +56,7 @@ struct ClassGauges {
     /// The class's baseline in samples a second, but for the loud routers'.
     baseline_per_s: f32,
     has_loud_routers: bool,
-    /// Empty if it has none.
-    quiet_areas: AreaSet,
+    has_quiet_areas: bool,
     prompt: Bucket,
     late: Bucket,
     /// In seconds at the floor.
@@ -75,6 +74,7 @@ struct LoudRouter {
 #[derive(Clone, Copy)]
 struct QuietAreas {
     class: Class,
+    areas: AreaSet,
     baseline_pps: f32,
     bucket: Bucket,
     risen_at: Ms,
@@ -168,10 +168,13 @@ impl Gauges {
         block: Prefix,
         surpluses: &Surpluses,
     ) -> bool {
-        let is_inside = self.classes[entry.class as usize].quiet_areas.has(block, entry.destination)
-            && !surpluses.has_area_of(block, entry);
-        let own = is_inside.then(|| self.quiet.iter_mut().find(|quiet| quiet.class == entry.class));
-        let Some(quiet) = own.flatten() else { return false };
+        let own = self.classes[entry.class as usize]
+            .has_quiet_areas
+            .then(|| self.quiet.iter_mut().find(|quiet| quiet.class == entry.class));
+        let is_inside = |quiet: &&mut QuietAreas| {
+            quiet.areas.has(block, entry.destination) && !surpluses.has_area_of(block, entry)
+        };
+        let Some(quiet) = own.flatten().filter(is_inside) else { return false };
         let per_s = DRAIN_BASELINES * (quiet.baseline_pps / entry.weight + doubt_per_s) + BUSY_MARK / 32.0;
         let leak = Leak { per_s, mark: BUSY_MARK, credit_s: if is_late { LUMP_S } else { 0.0 } };
         quiet.bucket.add(now, 1.0, leak).then(|| quiet.risen_at = now).is_some()
@@ -180,7 +183,7 @@ impl Gauges {
     /// A block's quiet areas, if the class has lately risen there.
     pub fn risen_areas(&self, now: Ms, class: Class) -> Option<AreaSet> {
         let mut risen = self.quiet.iter().filter(|quiet| now < quiet.risen_at + WINDOWS_MS[2]);
-        risen.find(|quiet| quiet.class == class).map(|_| self.classes[class as usize].quiet_areas)
+        risen.find(|quiet| quiet.class == class).map(|quiet| quiet.areas)
     }
 
     fn find_quiet_areas(&mut self, baselines: &Baselines, routers: &Routers, policy: SamplingPolicy) {
@@ -192,12 +195,13 @@ impl Gauges {
             let can_hide =
                 gauges.baseline_per_s * each_s >= policy.least_floor_s(class) || gauges.has_loud_routers;
             let quiet = can_hide.then(|| baselines.areas.quiet(class)).flatten();
-            gauges.quiet_areas = quiet.map(|(areas, _)| areas).unwrap_or_default();
+            gauges.has_quiet_areas = quiet.is_some();
             let before = before.iter().find(|it| it.class == class);
             let (bucket, risen_at) =
                 before.map_or((Bucket::default(), LONG_AGO), |it| (it.bucket, it.risen_at));
-            self.quiet.extend(quiet.map(|(_, baseline_pps)| QuietAreas {
+            self.quiet.extend(quiet.map(|(areas, baseline_pps)| QuietAreas {
                 class,
+                areas,
                 baseline_pps,
                 bucket,
                 risen_at,

@@ -4,7 +4,7 @@
 //! the carpet can have turned into scattered victims. Either way those addresses should get names of their own, and
 //! the carpet goes on only if it stands without them.
 
-use floodwatch_rule::poisson::by_chance;
+use floodwatch_rule::poisson::{by_chance, difference_nats};
 use floodwatch_rule::spread::Burden;
 use floodwatch_rule::trim::excess;
 
@@ -16,6 +16,8 @@ use crate::prefix::Prefix;
 const RISE: f32 = 3.0;
 /// And so many samples more, since it is picked from among thousands.
 const FEWEST_SAMPLES: f32 = 6.0;
+/// Equal halves differ by so much once in 70 times.
+const UNLIKE_NATS: f32 = 3.0;
 /// The carpet is cut into halves, quarters and so on, up to this many times.
 const CUTS: u8 = 4;
 /// One IPv6 network.
@@ -99,7 +101,8 @@ fn loud_nodes(scope: &Scope, hits: &[Hit], length: u8, counter: &mut Counter) ->
 /// Of a part that only just stands out, the luckier half does so first. If it were released alone, it would be named alone.
 fn with_loud_siblings(scope: &Scope, hits: &[Hit], mut node: Prefix, counter: &mut Counter) -> Prefix {
     while !node.is_host() && node.length() > scope.block.length() + 2 {
-        if 2.0 * counter.trimmed(within(hits, node.sibling())) <= counter.trimmed(within(hits, node)) {
+        let [own, other] = [node, node.sibling()].map(|half| counter.trimmed(within(hits, half)));
+        if 2.0 * other <= own && difference_nats(own, other, 1.0) >= UNLIKE_NATS {
             break;
         }
         node = Prefix::new(node.first(), node.length() - 1);

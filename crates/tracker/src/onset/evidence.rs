@@ -19,6 +19,8 @@ const AMONG_OTHERS: f32 = 1.0 / 12.0;
 const PROMISING_SAMPLES: f32 = 4.0;
 /// A resolver has a few large answers, even if none has been sampled yet: this share of what its others explain.
 const RARE_ANSWERS: f32 = 1.0 / 32.0;
+/// Traffic has surely risen once so much of it is new.
+const RISEN_SHARE: f32 = 0.5;
 
 #[derive(Clone, Copy)]
 pub struct RouterEvidence<'a> {
@@ -126,7 +128,51 @@ impl<'a> Evidence<'a> {
                 key.surplus_pps_in(self.victim, drawn_on.clone(), router.own.index) * self.window.seconds();
             router.expected = router.expected.min(share * router.expected + surplus / router.weight);
         }
+        self.explained_by_its_own_rise()
+    }
+
+    /// What has fallen elsewhere in the block takes nothing from what the rise in the victim's own areas explains.
+    fn explained_by_its_own_rise(mut self) -> Self {
+        let Window { of: weighing, liars, .. } = *self.window;
+        let (key, policy) = (weighing.key, weighing.key.policy());
+        let usual_packets = |pps_of: &dyn Fn(Class) -> f32| {
+            let classes = Class::ALL
+                .into_iter()
+                .filter(|&it| policy.can_flood(it) && self.sieve.explained_by(it) > 0.0);
+            classes.map(|it| pps_of(it) * self.sieve.explained_by(it) * self.window.seconds()).sum::<f32>()
+        };
+        let explains = |entry: &Entry| match self.sieve.sort(&entry.header()) {
+            Sorted::Explains(each) if policy.can_flood(entry.class) => entry.weight * each,
+            _ => 0.0,
+        };
+        let of_router = |router: &RouterEvidence| match self.samples_inside(router, explains) {
+            0.0 => 0.0,
+            samples => {
+                let surplus_pps =
+                    |class| key.surplus_pps_in(self.victim, [class].into_iter(), router.own.index);
+                (samples - usual_packets(&surplus_pps) / router.weight).max(0.0)
+            }
+        };
+        let each = Vec::from_iter(self.routers.iter().map(of_router));
+        let packets = trimmed(self.routers.iter().zip(&each).map(|(router, it)| it * router.weight), liars);
+        let risen_share =
+            1.0 - usual_packets(&|it| key.most_pps_in(self.victim, it, weighing.routers)) / packets;
+        if risen_share > RISEN_SHARE && risen_share * trimmed(each.iter().copied(), liars) > self.explained()
+        {
+            self.routers.iter_mut().zip(each).for_each(|(router, it)| router.explained = risen_share * it);
+            self.shared_credit = 0.0;
+        }
         self
+    }
+
+    /// As how many of the router's samples of the shape the `packets` of its samples in the victim count.
+    fn samples_inside(&self, router: &RouterEvidence, packets: impl Fn(&Entry) -> f32) -> f32 {
+        let inside = router.own.entries.iter().filter(|entry| self.victim.has(entry.destination));
+        inside.map(packets).sum::<f32>() / router.weight
+    }
+
+    fn explained(&self) -> f32 {
+        self.sum(self.window.liars, |router| router.explained) - self.shared_credit
     }
 
     /// Lets only the victim's own traffic explain the shape, and that of a host which stands `apart` only its own samples.
@@ -138,14 +184,9 @@ impl<'a> Evidence<'a> {
                 (Sorted::Shaped, true) => entry.weight,
                 _ => 0.0,
             };
-        let of_router = |router: &RouterEvidence| {
-            let inside = router.own.entries.iter().filter(|entry| self.victim.has(entry.destination));
-            inside.map(explains).sum::<f32>() / router.weight
-        };
         // No baseline is taken off these figures, so they are used only where they are the lower bound.
-        let each: Vec<_> = self.routers.iter().map(of_router).collect();
-        let by_rise = self.sum(self.window.liars, |router| router.explained) - self.shared_credit;
-        if trimmed(each.iter().copied(), self.window.liars) < by_rise {
+        let each: Vec<_> = self.routers.iter().map(|router| self.samples_inside(router, explains)).collect();
+        if trimmed(each.iter().copied(), self.window.liars) < self.explained() {
             self.routers.iter_mut().zip(each).for_each(|(router, explained)| router.explained = explained);
             self.shared_credit = 0.0;
         }
@@ -293,7 +334,7 @@ impl<'a> Evidence<'a> {
         let (with_pool, with_prior) = (f32::from(!group.is_guard()), f32::from(weighing.is_warm()));
         let [mut expected_per_s, mut credit_per_s] = [0.0; 2];
         for (class, shared) in Class::ALL.into_iter().zip(&weighing.key.baselines.shared) {
-            let mut others_per_s = shared.prior + with_pool * shared.pool.recent;
+            let mut others_per_s = self.prior_at_hand(class, shared.prior) + with_pool * shared.pool.recent;
             if self.sieve.draws_on(class) {
                 expected_per_s +=
                     with_prior * shared.prior + with_pool * shared.pool_baseline_for(self.shape()) * share;
@@ -304,9 +345,7 @@ impl<'a> Evidence<'a> {
                     / weight_of(self.class());
             }
         }
-        let finer = weight_of(self.class())
-            / self.window.weight_of(self.class(), weighing.routers.typical_weight)
-            * self.logged_share();
+        let finer = self.window.fineness(self.class()) * self.logged_share();
         self.shared_expected = finer
             * self.window.expected(expected_per_s + self.rare_share() * credit_per_s)
             + self.doubt_per_s() * self.window.seconds();
@@ -332,6 +371,18 @@ impl<'a> Evidence<'a> {
         (self.sum(liars, |router| router.samples) / taken).min(1.0)
     }
 
+    /// A class's prior [grows](crate::key::learning) while a flood takes its samples, to all that its other traffic could
+    /// explain. What never came of that must not cancel the other classes.
+    fn prior_at_hand(&self, class: Class, prior: f32) -> f32 {
+        let expected = self.window.expected(prior);
+        if expected < PROMISING_SAMPLES {
+            return prior;
+        }
+        let samples = self.window.routers.iter().flat_map(|own| own.entries).filter(|it| it.class == class);
+        let samples = samples.count() as f32 * self.window.strides[class as usize] as f32;
+        prior * (by_chance(samples + PROMISING_SAMPLES) / expected).min(1.0)
+    }
+
     /// How far the baselines may be short. The shape's own routers may have been silent for most of the key's history.
     fn doubt_per_s(&self) -> f32 {
         let Window { of: weighing, liars, .. } = *self.window;
@@ -349,6 +400,7 @@ impl<'a> Evidence<'a> {
         let of = self.window.of;
         !of.is_warm()
             || !router.own.is_warm
+            || of.key.rise.naming.release_of(self.shape(), self.victim).is_some_and(|it| it.is_cold)
             || of.key.baselines.is_relearning(self.class(), router.own.index, of.routers)
                 && of.key.former_pps_of(of.now, self.victim, self.shape()).is_none()
     }
@@ -386,6 +438,13 @@ impl<'a> Evidence<'a> {
 
     pub fn expected(&self, loudest: usize) -> f32 {
         self.shared_expected + self.sum(loudest, |router| router.expected)
+    }
+
+    /// A router's packets of the shape in a calm window, and those that its other traffic then explains. It has an even
+    /// part of what is shared.
+    pub fn usual_packets(&self, router: &RouterEvidence) -> [f32; 2] {
+        [(router.expected, self.shared_expected), (router.credit, self.shared_credit)]
+            .map(|(own, shared)| router.weight * (own + shared / self.routers.len() as f32))
     }
 
     pub fn rise_nats(&self, Trust { loudest, liars }: Trust) -> f32 {

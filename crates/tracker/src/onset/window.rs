@@ -73,6 +73,12 @@ impl Window<'_> {
         stride * weight / (1.0 + (weight / fine - 1.0) * seconds(fine_ms) / self.seconds())
     }
 
+    /// How many samples it has for each that the key's usual thinning would leave.
+    pub fn fineness(&self, class: Class) -> f32 {
+        let weight = self.of.routers.typical_weight;
+        self.of.key.policy().thinned(class, weight) / self.weight_of(class, weight)
+    }
+
     /// The most that one length can be of a class's baseline.
     pub fn share_of_length(&self, class: Class, length: u16) -> f32 {
         self.of.key.share_of_length(class, length, self.of.doubt_per_s(), self.of.routers)

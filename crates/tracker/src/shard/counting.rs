@@ -4,7 +4,7 @@
 use floodwatch_model::shape::Class;
 
 use super::picker::RECENT_S;
-use super::reviews::is_released;
+use super::reviews::lets_pass;
 use super::table::KeyId;
 use super::tap::Tapped;
 use super::trail::Trail;
@@ -138,7 +138,7 @@ impl Shard {
         let mut claims = path.iter().filter_map(|step| step.key).flat_map(|id| &self.keys[id].claims);
         if let Some(&claim) = claims.find(|claim| claim.takes(entry))
             && context.listings.duty.names_floods()
-            && !is_released(&self.carpets, context.now, &claim, entry)
+            && !lets_pass(&mut self.carpets, context.now, &claim, entry)
         {
             if let Some(flood) = claim.flood() {
                 self.give_to_flood(context, flood, observation);
@@ -175,7 +175,9 @@ impl Shard {
             let flood = narrower_flood.or(claim.map(|place| (place + 1) as u8));
             let tapped = |entry| Tapped::Sample { key: step.digest, entry, is_late, flood };
             let is_sent = |entry: &Entry| key.is_forwarded && !key.is_of_an_annex(entry, context.routers);
-            self.tapped.extend(step.entry(observation).filter(is_sent).map(tapped));
+            let entry =
+                if context.now < key.fine.end { Some(observation.entry) } else { step.entry(observation) };
+            self.tapped.extend(entry.filter(is_sent).map(tapped));
             narrower_flood = flood.and(Some(0));
         }
     }

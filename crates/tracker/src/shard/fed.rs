@@ -1,6 +1,6 @@
 //! A judge's keys. Each is [fed](crate::forward) its own samples and baselines, and learns nothing.
 
-use super::reviews::is_released;
+use super::reviews::{is_released, lets_pass};
 use super::table::KeyId;
 use super::{Context, Shard};
 use crate::classes::ClassSet;
@@ -47,8 +47,12 @@ impl Shard {
         let (now, prefix, listed) = (context.now, self.keys[id].prefix, self.keys[id].listed);
         let claims = self.keys.on_path(entry.destination, listed.length).flat_map(|it| &self.keys[it].claims);
         let claim = claims.copied().find(|claim| claim.takes(&entry));
-        let claim = claim.filter(|claim| !is_released(&self.carpets, now, claim, &entry));
-        if let Some(flood) = claim.and_then(|it| it.flood()).filter(|&it| self.floods[it].key == prefix) {
+        let own = claim.and_then(|it| it.flood()).filter(|&it| self.floods[it].key == prefix);
+        let claim = claim.filter(|claim| match own {
+            Some(_) => !lets_pass(&mut self.carpets, now, claim, &entry),
+            None => !is_released(&self.carpets, now, claim, &entry),
+        });
+        if let Some(flood) = claim.and(own) {
             let observation = Observation { entry, block_weight: entry.weight, listed, is_slow: is_late };
             self.give_to_flood(context, flood, &observation);
         }

@@ -96,6 +96,13 @@ impl Shard {
         flood.set_carriers(self.carriers(context, id, terms));
         flood.begin(context.now, finding, backlog_from.is_some(), &terms.limits, context.routers, reporter);
         self.install(context, id, flood, carpet);
+        // Once a part is released, its block's copies of the carpet's first samples would pass for a flood of that time.
+        if !selector.victim.is_host() {
+            for block in Vec::from_iter(self.keys.blocks_within(selector.victim).filter(|&block| block != id))
+            {
+                self.drop_claimed_samples(context.now, block);
+            }
+        }
     }
 
     /// The warm floods of a key, added up by victim. They are left out once no part can be added to them.
@@ -248,6 +255,7 @@ impl Shard {
         }
         // Half of an excuse counts against a flood that is open, so a host goes on with twice its share.
         let carpets_pps = 2.0 * (RISE - 1.0) * self.share_of_carpets_pps(&self.floods[id]);
+        let parts_named_by = self.parts_named_by(context, id);
         let flood = &mut self.floods[id];
         // A victim that is no longer protected gets no more samples, so its flood ends by itself.
         if self.relisted.remove(&id)
@@ -271,14 +279,14 @@ impl Shard {
         let unlearned_pps = explaining.map_or(0.0, |others| {
             others.explained_pps(flood.facts.shape, flood.complete_until(now, routers))
         });
-        flood.facts.successor_named_by = LONG_AGO;
+        flood.facts.successor_named_by = parts_named_by.unwrap_or(LONG_AGO);
         if let Some(others) =
             others.filter(|_| now >= flood.last_seen() + LEAST_CALM_MS && !key.rise.is_over(now))
         {
             let complete_until = flood.complete_until(now, routers);
             let left_ms = flood.last_seen() + LONGEST_WINDOW_MS - complete_until;
             if (1..LONGEST_WINDOW_MS).contains(&left_ms) && others.may_become_a_flood(complete_until) {
-                flood.facts.successor_named_by = now + left_ms;
+                flood.facts.successor_named_by = parts_named_by.unwrap_or(now + left_ms);
             }
         }
         flood.excuse(now, key, unlearned_pps, carpets_pps, routers);

@@ -78,6 +78,8 @@ pub struct Shard {
     carpets: Carpets,
     /// Until then some block logs the samples that blocks are usually spared.
     fine_until: Ms,
+    /// By then a key that can be forwarded will have learned again, if there still is one.
+    forwardable_until: Ms,
     /// Until then some block has an annex.
     annexes_until: Ms,
     /// The carpets that are due for an early review.
@@ -118,6 +120,7 @@ impl Shard {
             trail: Trail::new(memory_bytes / 32 / shards),
             carpets: Carpets::default(),
             fine_until: LONG_AGO,
+            forwardable_until: LONG_AGO,
             annexes_until: LONG_AGO,
             surging: Vec::new(),
             relisted: FxHashSet::default(),

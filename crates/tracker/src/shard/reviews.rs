@@ -8,13 +8,21 @@ use super::{Context, Shard};
 use crate::carpets::open::{OpenCarpet, Review};
 use crate::carpets::{BaselineAround, Released};
 use crate::classes::ClassSet;
+use crate::flood::ending::LEAST_CALM_MS;
 use crate::flood::{Flood, FloodId};
 use crate::intake::Entry;
 use crate::key::{Claim, Key};
 use crate::listings::Terms;
+use crate::onset::Weighing;
+use crate::onset::beside::OtherTraffic;
 use crate::onset::finding::Finding;
 use crate::prefix::Prefix;
-use crate::time::Ms;
+use crate::time::{LONGEST_WINDOW_MS, Ms};
+
+/// A part must first stand apart and get a key, and the rule can then take a longest window to name it.
+const NARROWING_MS: Ms = LONGEST_WINDOW_MS * 3 / 2;
+/// A few samples of a flood at its limit can read this low.
+const LEFT_SHARE_OF_LIMIT: f32 = 0.5;
 
 pub type Carpets = FxHashMap<FloodId, OpenCarpet>;
 
@@ -23,6 +31,13 @@ pub type Carpets = FxHashMap<FloodId, OpenCarpet>;
 pub fn is_released(carpets: &Carpets, now: Ms, claim: &Claim, entry: &Entry) -> bool {
     let carpet = claim.flood().and_then(|id| carpets.get(&id));
     carpet.is_some_and(|carpet| carpet.has_released(now, entry.destination))
+}
+
+/// The same for a new sample, which the carpet then notes as left over.
+#[inline]
+pub fn lets_pass(carpets: &mut Carpets, now: Ms, claim: &Claim, entry: &Entry) -> bool {
+    let carpet = claim.flood().and_then(|id| carpets.get_mut(&id));
+    carpet.filter(|it| it.has_released(now, entry.destination)).map(|it| it.leftover.add(entry)).is_some()
 }
 
 /// It has released what stands apart in the key's log.
@@ -64,7 +79,8 @@ impl Shard {
         let floods = blocks.into_iter().flatten().flat_map(|block| self.keys[block].floods());
         let mut around =
             floods.map(|flood| &self.floods[flood]).filter(|it| it.victim().contains(key.prefix));
-        let known = (!key.is_warm(context.routers)).then(|| around.find_map(BaselineAround::of));
+        let is_cold = !key.is_warm(context.routers) || !key.baselines.relearning_routers.is_empty();
+        let known = is_cold.then(|| around.find_map(BaselineAround::of));
         drop(around);
         self.keys[id].rise.naming.baseline_around = known.flatten();
     }
@@ -76,7 +92,13 @@ impl Shard {
         for flood in blocks.into_iter().flatten().flat_map(|block| self.keys[block].floods()) {
             let Some(carpet) = self.carpets.get(&flood) else { continue };
             let (classes, share) = (self.floods[flood].facts.kind.selector.classes, carpet.share);
-            released.extend(carpet.released_of(now, key).map(|prefix| Released { prefix, classes, share }));
+            let is_cold = self.floods[flood].is_cold();
+            released.extend(carpet.released_of(now, key).map(|prefix| Released {
+                prefix,
+                classes,
+                share,
+                is_cold,
+            }));
         }
         self.keys[id].rise.naming.released = released;
     }
@@ -94,6 +116,33 @@ impl Shard {
             Some(size.sure.pps as f32 / carpet.victim().addresses() as f32)
         };
         blocks.flat_map(|block| self.keys[block].floods()).filter_map(|id| share_pps(&self.floods[id])).sum()
+    }
+
+    /// If enough is left of a carpet for a part to get a name of its own, until when the carpet's end waits for that.
+    pub(super) fn parts_named_by(
+        &self,
+        Context { now, routers, listings, .. }: Context,
+        id: FloodId,
+    ) -> Option<Ms> {
+        let (carpet, flood) = (self.carpets.get(&id)?, &self.floods[id]);
+        let is_missing = now >= flood.last_seen() + LEAST_CALM_MS;
+        let left_ms =
+            is_missing.then(|| flood.last_seen() + NARROWING_MS - flood.complete_until(now, routers));
+        let left_ms = left_ms.filter(|it| (1..NARROWING_MS).contains(it))?;
+        let (victim, shape) = (flood.victim(), flood.facts.shape);
+        let (key, terms) = (&self.keys[self.keys.find(flood.key)?], &listings.terms(victim)?);
+        let is_named = |entry: &Entry| {
+            let keys = self.keys.on_path(entry.destination, terms.listed.length);
+            keys.flat_map(|id| &self.keys[id].claims).find(|it| it.takes(entry)).and_then(Claim::flood)
+                != Some(id)
+        };
+        let left = carpet.leftover.rate(flood, routers, is_named)?;
+        let weighing = Weighing { now, routers, key, terms, attacks: &[], seeks_unconfirmed: false };
+        let explained_pps = OtherTraffic { weighing, victim, carpet: None }
+            .explained_pps(shape, flood.complete_until(now, routers));
+        let limit = tiers::limit(shape, Prefix::host(victim.first()).into(), &terms.limits);
+        let share = (1.0 - explained_pps / left.pps) * f32::max(left.pps / limit.pps, left.bps / limit.bps);
+        (share >= LEFT_SHARE_OF_LIMIT).then_some(now + left_ms)
     }
 
     pub(super) fn review_next(&mut self, context: Context) -> Option<usize> {

@@ -12,6 +12,7 @@ use crate::classes::ClassSet;
 use crate::flood::selector::Selector;
 use crate::group::Group;
 use crate::intake::Entry;
+use crate::key::areas::AREAS;
 use crate::key::{Claim, Holder, Key};
 use crate::listings::Terms;
 use crate::onset::Weighing;
@@ -39,6 +40,8 @@ const MANY_ROUTERS: usize = 256;
 const SAMPLES_PER_VOTE: usize = 3;
 /// Twice what each sixteenth of a block has of an even carpet.
 const EVEN_PART: f32 = 0.125;
+/// With so many in the mean area, one is quiet by chance in every tenth block.
+const FEW_SAMPLES_PER_AREA: f32 = 8.0;
 
 pub enum Tapped {
     Risen {
@@ -213,6 +216,9 @@ impl Shard {
         let Some(listed) = context.listings.listed(selector.victim) else { return false };
         let Some(prefix) = selector.victim.narrowest_key(listed.length) else { return false };
         let id = self.keys.find(prefix).unwrap_or_else(|| self.follow(context, prefix, listed));
+        if !self.keys[id].has_baselines_of(selector.classes, context.routers) {
+            self.relearn(context, prefix, selector);
+        }
         let key = &mut self.keys[id];
         let holder = Holder::Ended { until: context.now };
         let known = key.claims.iter_mut().find(|claim| claim.selector == selector && claim.flood().is_none());
@@ -297,7 +303,7 @@ fn has_risen(window: &Window, class: Class) -> bool {
     let shared = key.baselines.shared[class as usize];
     let pooled_per_s = if window.group.is_guard() { 0.0 } else { shared.pool_baseline };
     let doubt_per_s = window.of.routers.doubt_per_s() * policy.share;
-    let expected = window.expected(shared.prior + pooled_per_s + doubt_per_s);
+    let expected = window.fineness(class) * window.expected(shared.prior + pooled_per_s + doubt_per_s);
     let counts = window.routers.iter().map(count);
     has_risen_in_quiet_areas(window, class)
         || policy.can_flood(class)
@@ -342,9 +348,16 @@ fn has_risen_in_quiet_areas(window: &Window, class: Class) -> bool {
     let samples =
         entries.filter(|it| it.class == class && areas.has(key.prefix, it.destination)).count() as f32;
     let pps = key.baselines.areas.quiet(class).map_or(0.0, |(_, pps)| pps);
-    let per_s = pps / key.policy().thinned(class, routers.typical_weight)
-        + 2.0 * areas.count() as f32 / learned_s(window);
-    rise_nats([Count { samples, expected: window.expected(per_s) }].into_iter(), 0.0, 0, 0) >= PROMISING_NATS
+    let weight = key.policy().thinned(class, routers.typical_weight);
+    let learned = key.baselines.areas.most_pps(key.prefix, key.prefix, class) / weight * learned_s(window);
+    let doubted = areas.count() as f32 * (FEW_SAMPLES_PER_AREA * AREAS as f32 / learned).min(1.0);
+    let per_s = pps / weight + 2.0 * doubted.max(1.0) / learned_s(window);
+    rise_nats(
+        [Count { samples, expected: window.fineness(class) * window.expected(per_s) }].into_iter(),
+        0.0,
+        0,
+        0,
+    ) >= PROMISING_NATS
 }
 
 fn learned_s(window: &Window) -> f32 {

@@ -71,6 +71,9 @@ impl Shard {
             self.forget_old_samples(context, id);
         } else if let Some(terms) = &terms {
             let held = key.log.len();
+            if terms.listed.forwarded_share.is_some() {
+                self.forwardable_until = now + 3 * LEARN_EVERY_MS;
+            }
             key.baselines.set_day(day);
             key.learn(now, routers, terms, claimed, &mut self.room);
             work += held - key.log.len() + key.baselines.rows.len();
@@ -91,6 +94,11 @@ impl Shard {
             false => self.schedule_learning(context, id),
         }
         Some(work)
+    }
+
+    /// Whether it follows any key that would be forwarded if it rose.
+    pub fn may_forward(&self, now: Ms) -> bool {
+        now < self.forwardable_until
     }
 
     fn give_up(&mut self, context: Context, id: KeyId) {

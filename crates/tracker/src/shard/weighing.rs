@@ -87,7 +87,22 @@ impl Shard {
             work += self.tap_if_risen(context, id, &terms, windows);
         }
         if !listings.duty.names_floods() {
-            self.conclude(context, id, windows, Outcome { work, ..Outcome::default() }, reporter);
+            let weighing = Weighing {
+                now,
+                routers,
+                key: &self.keys[id],
+                terms: &terms,
+                attacks: &[],
+                seeks_unconfirmed: false,
+            };
+            let wants_finer_samples = weighing.wants_finer_samples(windows);
+            self.conclude(
+                context,
+                id,
+                windows,
+                Outcome { work, wants_finer_samples, ..Outcome::default() },
+                reporter,
+            );
             return work;
         }
         self.note_carpets_within(id);

@@ -172,7 +172,7 @@ impl Forwarder {
             {
                 pager.push(&carriers::reply(context, shards, question), false, false);
             }
-            self.write_progress(context, &mut pager);
+            self.write_progress(context, shards, &mut pager);
             self.recorder.send(now, pages.div_ceil(ROUND_SHARE), &mut pager);
             if pager.finish() > 0 || is_unhurried {
                 let round_ms = if is_unhurried { UNHURRIED_ROUND_MS } else { ROUND_MS };

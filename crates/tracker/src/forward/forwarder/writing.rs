@@ -125,7 +125,12 @@ impl Forwarder {
         Some((excerpt, asks))
     }
 
-    pub(super) fn write_progress(&mut self, context: Context, pager: &mut Pager<impl FnMut(Outgoing)>) {
+    pub(super) fn write_progress(
+        &mut self,
+        context: Context,
+        shards: &Shards,
+        pager: &mut Pager<impl FnMut(Outgoing)>,
+    ) {
         let Context { now, routers, listings, .. } = context;
         // A judge whose answers were lost may still need calm time, to end a flood that is no longer forwarded.
         let is_recent = now < self.live_until + LONGEST_WINDOW_MS;
@@ -144,7 +149,9 @@ impl Forwarder {
         let is_needed = !listings.duty.names_floods()
             || self.recorder.stock() != Stock::Empty
             || is_recent
-            || now < self.is_needed_until;
+            || now < self.is_needed_until
+            // A judge can ask only those who speak whether they [carry](crate::forward::carriers) a victim.
+            || shards.all.iter().any(|shard| shard.may_forward(now));
         let rides_along = routers.len() <= FEW_ROUTERS && pager.has_begun_a_page();
         if !is_needed || !rides_along && now < next_multiple(self.progress_at, repeat_ms) {
             return;

@@ -210,10 +210,31 @@ fn a_crowd_elsewhere_in_its_block_hides_no_carpet_of_gre() {
 }
 
 #[test]
+fn a_busy_host_hides_no_carpet_on_the_addresses_next_to_it() {
+    let traffic =
+        [service(Role::Web, "10.1.2.1", 3e6), syn("10.1.2.8/29", 8e4).bytes(60..=60).during(90.0..100.0)];
+    for scene in layouts(100.0) {
+        run(&scene, traffic.clone()).assert_victims(["10.1.2.8/29"]);
+    }
+}
+
+#[test]
 #[should_panic = "the victims are not"]
-fn known_bug_a_busy_neighbour_in_the_same_sixteenth_hides_a_carpet() {
-    let traffic = [service(Role::Web, "10.1.2.1", 3e6), syn("10.1.2.8/29", 8e4).bytes(60..=60)];
-    run(&scene(40.0), traffic).assert_victims(["10.1.2.8/29"]);
+fn known_bug_a_busy_host_in_the_same_slash_53_hides_a_carpet() {
+    let traffic = [service(Role::Web, "2001:db9:7::1", 3e6), syn("2001:db9:7:100::/56", 1.2e5)];
+    run(&scene(40.0), traffic).assert_victims(["2001:db9:7:100::/56"]);
+}
+
+#[test]
+fn a_crowd_that_comes_before_or_after_it_hides_no_carpet_of_acks_or_of_udp_to_one_port() {
+    let carpet = "10.1.2.192/26";
+    let udp = flood(Vector::Udp, carpet, 6e4).packets(only(udp(Port::Any, Port::Is(80), [1382; 2])));
+    for (role, pps, flood) in [(Role::Web, 1e6, acks(carpet, 4e5)), (Role::Game, 3e5, udp)] {
+        for (scene, from_s) in scenes(44.0).flat_map(|scene| [WARM, 35.8].map(|it| (scene.clone(), it))) {
+            let crowd = service(role, "10.1.2.0/26", pps).during(from_s..44.0);
+            run(&scene, [crowd, flood.clone().during(34.0..44.0)]).assert_victims([carpet]);
+        }
+    }
 }
 
 #[test]
@@ -223,4 +244,22 @@ fn limit_a_carpet_lacks_what_enters_through_the_cell_of_a_denser_one_around_it()
     let inner = |pps| syn("10.1.2.0/25", pps).during(33.0..40.0);
     let traffic = [syn("10.1.2.0/24", 2e6).through(0..4), inner(6e5).through(0..4), inner(2e5).through(4..8)];
     assert!(attack_on(&run(&scene, traffic), "10.1.2.0/25").peak.pps > 400_000, "it is too small");
+}
+
+#[test]
+fn a_crowd_that_is_learned_beside_a_carpet_of_acks_is_no_attack() {
+    let traffic = [
+        service(Role::Web, "10.1.2.0/26", 1e6).during(34.0..60.0),
+        acks("10.1.2.192/26", 6e5).during(WARM..60.0),
+    ];
+    for seed in seeds(3) {
+        run(&scene(60.0).seed(seed), traffic.clone()).assert_victims(["10.1.2.192/26"]);
+    }
+}
+
+#[test]
+#[should_panic = "the victims are not"]
+fn known_bug_a_carpet_around_a_busier_host_is_named_in_pieces() {
+    run(&scene(40.0), [service(Role::Web, "10.1.2.9", 3e6), syn("10.1.2.0/24", 4e5)])
+        .assert_victims(["10.1.2.0/24"]);
 }

@@ -74,3 +74,15 @@ fn liars_that_claim_downloads_hide_no_short_carpet() {
         run(&scene, traffic.clone()).assert_victims(carpets.iter().map(String::as_str));
     }
 }
+
+#[test]
+fn a_liar_widens_no_carpet_beside_a_busy_neighbour() {
+    let traffic = [
+        service(Role::Web, "10.1.2.1", 3e6).through(1..8),
+        syn("10.1.2.192/26", 1.5e5).through(1..8).during(50.0..56.0),
+        service(Role::Web, "10.1.2.128/25", 4e6).through(0..1).during(49.0..56.0),
+    ];
+    for scene in layouts(56.0) {
+        run(&scene.sampling(0..8, 2048), traffic.clone()).assert_victims(["10.1.2.192/26"]);
+    }
+}

@@ -55,6 +55,11 @@ fn ntp(victim: &str, pps: f64) -> Traffic {
         .during(WARM..40.0)
 }
 
+fn acks(victim: &str, pps: f64) -> Traffic {
+    let packets = only(tcp(packet::ACK, Port::Any, Port::Is(443), [40; 2]));
+    flood(Vector::Ack, victim, pps).packets(packets).during(WARM..40.0)
+}
+
 /// UDP of one size to any port.
 fn spray(victim: &str, pps: f64) -> Traffic {
     flood(Vector::Udp, victim, pps).packets(only(udp(Port::Any, Port::Any, [1382; 2]))).during(WARM..40.0)

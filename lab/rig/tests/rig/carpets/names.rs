@@ -107,6 +107,27 @@ fn a_carpet_that_narrows_ends_and_what_is_left_has_its_names_before_that() {
 }
 
 #[test]
+fn so_has_a_flood_that_is_left_of_it_and_takes_seconds_to_name() {
+    let cases = [
+        (ntp as fn(&str, f64) -> _, "0.0/16", "0.9", 2e4),
+        (syn, "0.0/20", "2.0/24", 9e4),
+        (acks, "0.0/22", "0.9", 2e5),
+    ];
+    for scene in layouts(42.0) {
+        for (flood, wide, left, pps) in cases {
+            let (carpets, parts) = (prefixes(8, wide), prefixes(8, left));
+            let traffic = carpets.iter().zip(&parts).zip(0..).flat_map(|((carpet, part), place)| {
+                let at_s = 27.0 + 0.13 * f64::from(place);
+                [flood(carpet, 2e6).during(22.0..at_s), flood(part, pps).during(at_s..42.0)]
+            });
+            let outcome = run(&scene.clone().sampling(0..8, 4096), traffic);
+            parts.iter().for_each(|part| assert_covered(&outcome, part, 25..42));
+            assert_eq!(still_open(&outcome), Vec::from_iter(parts.iter().map(|it| net(it))), "{outcome}");
+        }
+    }
+}
+
+#[test]
 fn a_carpet_on_any_run_of_addresses_is_named_throughout() {
     for (scene, seed) in seeds(12).map(|seed| scene(45.0).seed(seed)).zip(0u32..) {
         let first = 0x0a01_1000 + (108 + 331 * seed) % 1024;
@@ -200,12 +221,23 @@ fn known_bug_a_carpet_on_a_slash_12_that_is_under_the_floor_of_each_slash_16_has
     run(&scene, [syn("11.16.0.0/12", 6e5)]).assert_one("11.16.0.0/12", WARM..36.0, 42.0..46.0);
 }
 
+fn among_web_servers(layout: Layout, carpet: &str, pps: f64) -> Outcome {
+    run(
+        &scene(50.0).layout(layout),
+        [service(Role::Web, "10.1.0.0/16", 2e5), acks(carpet, pps).during(WARM..45.0)],
+    )
+}
+
 #[test]
 fn a_carpet_of_bare_acks_is_not_thinned_away() {
-    let acks = only(tcp(packet::ACK, Port::Any, Port::Is(443), [40; 2]));
     for (carpet, pps) in [("10.1.2.0/24", 2.8e5), ("10.1.2.0/24", 1e5), ("10.1.16.0/20", 1.5e5)] {
-        let flood = flood(Vector::Ack, carpet, pps).packets(acks.clone()).during(WARM..45.0);
-        let traffic = [service(Role::Web, "10.1.0.0/16", 2e5), flood];
-        run(&scene(50.0), traffic).assert_one(carpet, WARM..44.0, 47.0..49.0);
+        among_web_servers(Layout::Single, carpet, pps).assert_one(carpet, WARM..44.0, 47.0..49.0);
+        among_web_servers(Layout::Split, carpet, pps).assert_one(carpet, WARM..44.0, 46.5..49.0);
     }
+}
+
+#[test]
+#[should_panic = "the victims are not"]
+fn known_bug_lone_vantages_thin_a_carpet_of_bare_acks_away() {
+    among_web_servers(Layout::Lone, "10.1.2.0/24", 1e5).assert_victims(["10.1.2.0/24"]);
 }

@@ -73,3 +73,18 @@ fn a_short_flood_on_a_host_does_not_revive_its_carpet_in_a_long_backlog() {
     let outcome = scene.fault(40.0..100.0, Fault::Pause(Collectors(1..2))).run();
     outcome.assert_right().assert_victims([carpet, host]);
 }
+
+#[test]
+fn a_carpet_that_outlasts_a_wider_one_gets_one_attack_and_its_own_name() {
+    let (carpets, parts) = (prefixes(40, "0.0/22"), prefixes(40, "1.0/24"));
+    let floods = carpets.iter().zip(&parts).zip(0..).flat_map(|((carpet, part), place)| {
+        [
+            ntp(carpet, 1e6).during(22.0..27.0 + 0.13 * f64::from(place % 16)),
+            ntp(part, 3e5).during(24.0..33.0),
+        ]
+    });
+    for scene in layouts(33.0) {
+        run(&scene.sampling(0..8, 2048).checked_every(999), floods.clone())
+            .assert_victims(carpets.iter().chain(&parts).map(String::as_str));
+    }
+}

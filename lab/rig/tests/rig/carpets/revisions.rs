@@ -92,3 +92,15 @@ fn a_cold_start_in_a_carpet_names_the_host_to_which_it_narrows() {
         assert_eq!(still_open(&outcome), [net("10.1.2.3")], "{outcome}");
     }
 }
+
+#[test]
+fn a_carpet_that_begins_in_a_cold_start_leaves_no_attack_on_a_service_inside_it() {
+    for scene in layouts(95.0) {
+        let traffic = [service(Role::Web, "10.1.2.0/28", 1e6), syn("10.1.2.0/24", 9e5).during(36.5..70.0)];
+        run(&cold_start(scene).sampling(0..8, 2048), traffic).assert_one(
+            "10.1.2.0/24",
+            36.5..38.0,
+            72.0..87.0,
+        );
+    }
+}

@@ -137,8 +137,7 @@ fn a_vpn_that_has_shown_its_other_sizes_is_not_named_for_a_run_of_full_packets()
 }
 
 #[test]
-#[should_panic = "the victims are not"]
-fn known_bug_caches_that_start_as_a_neighbour_stops_pass_for_a_carpet_of_acks() {
+fn caches_that_start_as_a_neighbour_stops_are_no_carpet_of_acks() {
     let caches =
         |to| traffic(to, FORGED, &[(4e5, to_web(ACK, [46, 80])), (8e3, to_web(ACK | PSH, [132, 881]))]);
     let before = traffic("10.1.2.3", FORGED, &web(1e5)).during(0.0..40.0);

@@ -137,10 +137,11 @@ fn known_bug_a_trickle_in_another_cell_holds_a_guards_attack_open() {
 }
 
 #[test]
-#[should_panic = "and not 1000000"]
-fn known_bug_a_hiding_router_of_a_guard_across_cells_passes_for_a_standby() {
+fn a_hiding_router_of_a_guard_across_cells_does_not_pass_for_a_standby() {
     let listing = Listing { guards: vec![guard(3..7)], ..listing("10.1.2.0/24") };
-    let traffic = [web(HOST, 1e5).through(3..7), syn(7.5e5, 60.0..64.0).through(4..7)];
-    let outcome = run(two_cells(68.0).listing([listing]).with_all(traffic));
-    assert_peak(outcome.assert_victims([HOST]).attacks()[0], 1e6, 0.12);
+    for (carriers, pps) in [(3..7, 1e6), (4..7, 7.5e5)] {
+        let traffic = [web(HOST, 1e5).through(carriers), syn(7.5e5, 60.0..68.0).through(4..7)];
+        let outcome = run(two_cells(72.0).listing([listing.clone()]).with_all(traffic));
+        assert_peak(outcome.assert_victims([HOST]).attacks()[0], pps, 0.12);
+    }
 }

@@ -50,8 +50,7 @@ fn samples_from_before_a_silence_do_not_date_an_end_after_it() {
 }
 
 #[test]
-#[should_panic = "its end is dated at the return"]
-fn known_bug_a_carpet_that_ended_unheard_takes_the_first_samples_of_a_flood_on_one_of_its_hosts() {
+fn a_carpet_that_ended_unheard_is_not_revived_by_the_first_samples_of_a_flood_on_one_of_its_hosts() {
     let guarded = Listing { guards: vec![guard(0..6)], ..listing("10.0.0.0/8") };
     let carpet = flood(Vector::Memcached, "10.1.0.0/20", 2e6).during(WARM..34.0);
     let scene = scene(42.0).listing([guarded]).checked_every(199).fault(32.0..37.0, Fault::Kill(ALL_SENDERS));
