@@ -33,16 +33,16 @@ impl Cluster {
             return false;
         }
         let ailment = self.unhealed();
+        // Only a healed cluster gets the longer calm. Each further slot then needs a moment to reach every disk and stream.
+        if ailment.is_none() {
+            self.lingered = self.now;
+        }
         let Some(what) = ailment.clone().or_else(|| self.open_attack()) else {
             // A flood that was only just told of has yet to be recorded.
             let sighted = self.insider.last_sighting().min(self.plan.run.end + LONGEST_HEALING);
             return self.now >= sighted.max(*self.healed_since.get_or_insert(self.now)) + PROBATION;
         };
         self.healed_since = None;
-        // Only an open attack gets the longer calm. Its end then needs a moment to reach every disk and stream.
-        if ailment.is_none() {
-            self.lingered = self.now;
-        }
         let due = self.plan.run.end + LONGEST_HEALING;
         let is_late =
             self.now >= (self.lingered + PROBATION).clamp(due, due + self.plan.longer_calm(&self.faults));
