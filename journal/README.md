@@ -43,6 +43,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [names-from-the-tree](names-from-the-tree.md) | Names from the address tree |
 | [parts-of-a-carpet](parts-of-a-carpet.md) | Parts of a carpet that got names of their own |
 | [rare-false-attacks](rare-false-attacks.md) | False attacks that take days to show |
+| [carpets-still-open](carpets-still-open.md) | What was tried for the faults of carpets that remain |
 | [naming-carpets](naming-carpets.md) | A name is as narrow as its flood |
 | [one-configuration](one-configuration.md) | One configuration, kept by the ledger |
 | [one-rig](one-rig.md) | One rig, and the gate between claims and runs |

@@ -3,7 +3,7 @@
 use floodwatch_model::shape::Class;
 use rustc_hash::FxHashMap;
 
-use crate::trim::{share_out, trimmed};
+use crate::trim::{honest_most, share_out, trimmed};
 
 /// Each router has this many votes on which length or port is the commonest.
 const VOTES: usize = 8;
@@ -13,6 +13,8 @@ const VOTES_ON_SHARING: usize = 256;
 /// A port that this many sources send from was not drawn at random by each. Among 256 clients with 16,384 ports to
 /// choose from, four agree once in 25,000 times.
 const SHARING_SOURCES: usize = 4;
+/// A router may have this many times the samples of the loudest one that cannot be a liar.
+const UNEVEN: usize = 4;
 
 /// What the shapes need to know about one sampled packet.
 #[derive(Clone, Copy, Debug)]
@@ -76,26 +78,32 @@ pub trait Survey {
 
     /// How often each destination port of plain UDP comes up.
     ///
-    /// This is not trimmed, since two samples are too few for that. Each sample of a liar can change one port, and it
-    /// cannot know which packets the other routers will sample.
+    /// Two samples are too few to trim. A liar cannot know which packets the other routers will sample, but it could claim
+    /// every port. So what a router has beyond a few times an honest one's samples says nothing of the others' ports.
     fn destination_ports(&self) -> FxHashMap<u16, Recurrence> {
-        let mut ports = FxHashMap::default();
-        for header in self.routers().flatten().filter(|header| header.class == Class::Udp) {
-            let once_more = |seen: &mut Recurrence| {
-                *seen = match *seen {
-                    Recurrence::Once { source } => {
-                        Recurrence::Twice { is_one_source: source == header.source }
-                    }
-                    Recurrence::Twice { .. } | Recurrence::Often => Recurrence::Often,
-                }
-            };
-            ports
-                .entry(header.destination_port)
-                .and_modify(once_more)
-                .or_insert(Recurrence::Once { source: header.source });
-        }
+        let each = || self.routers().map(|own| own.filter(|header| header.class == Class::Udp));
+        let most = honest_most(each().map(Iterator::count), self.liars()).map_or(0, |count| UNEVEN * count);
+        let mut ports = recurrences(each().flat_map(|own| own.skip(most)));
+        ports.extend(recurrences(each().flat_map(|own| own.take(most))));
         ports
     }
+}
+
+fn recurrences(headers: impl Iterator<Item = Header>) -> FxHashMap<u16, Recurrence> {
+    let mut ports = FxHashMap::default();
+    for header in headers {
+        let once_more = |seen: &mut Recurrence| {
+            *seen = match *seen {
+                Recurrence::Once { source } => Recurrence::Twice { is_one_source: source == header.source },
+                Recurrence::Twice { .. } | Recurrence::Often => Recurrence::Often,
+            }
+        };
+        ports
+            .entry(header.destination_port)
+            .and_modify(once_more)
+            .or_insert(Recurrence::Once { source: header.source });
+    }
+    ports
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -134,7 +134,8 @@ impl Baseline {
             .signature
             .filter(|it| Selector::of_shape(selector.victim, it.shape, it.mark) == *selector);
         let pps = alike.map_or(whole.pps, |it| it.baseline_pps);
-        let prior_pps = (pps as f32 - rows.iter().map(|row| row.pps).sum::<f32>()).max(0.0);
+        let most = honest_most_pps(&rows, routers.liars());
+        let prior_pps = (pps as f32 - rows.iter().map(|row| row.pps.min(most)).sum::<f32>()).max(0.0);
         Some(Self { rows, prior_pps, for_run: Some(whole), holds_from: now, ..Self::none(weight) })
     }
 
@@ -148,13 +149,15 @@ impl Baseline {
 
     /// The whole cell's, with no router counted as more than the largest that cannot be a liar.
     pub fn sure_pps(&self, liars: usize) -> f32 {
-        let most =
-            honest_most(self.rows.iter().map(|row| row.pps.to_bits()), liars).map_or(0.0, f32::from_bits);
-        self.trimmed_pps(liars) + liars as f32 * most
+        self.trimmed_pps(liars) + liars as f32 * honest_most_pps(&self.rows, liars)
     }
 
     /// The whole cell's, without the routers that have the most.
     pub fn trimmed_pps(&self, loudest: usize) -> f32 {
         trimmed(self.rows.iter().map(|row| row.pps), loudest) + self.shared_pps(&Group::Cell)
     }
+}
+
+fn honest_most_pps(rows: &[RouterBaseline], liars: usize) -> f32 {
+    honest_most(rows.iter().map(|row| row.pps.to_bits()), liars).map_or(0.0, f32::from_bits)
 }

@@ -111,7 +111,7 @@ fn so_has_a_flood_that_is_left_of_it_and_takes_seconds_to_name() {
     let cases = [
         (ntp as fn(&str, f64) -> _, "0.0/16", "0.9", 2e4),
         (syn, "0.0/20", "2.0/24", 9e4),
-        (acks, "0.0/22", "0.9", 2e5),
+        (acks, "0.0/22", "0.9", 1.2e5),
     ];
     for scene in layouts(42.0) {
         for (flood, wide, left, pps) in cases {
@@ -147,16 +147,26 @@ fn a_carpet_on_any_run_of_addresses_is_named_throughout() {
     }
 }
 
-#[test]
-fn a_carpet_among_downloads_has_its_name_at_once_in_any_layout() {
+fn assert_named_among_downloads(within_s: f64) {
     for scene in layouts(38.0) {
         for carpet in
             ["10.1.2.64/26", "10.1.2.0/24", "10.1.4.0/22", "10.1.16.0/20", "10.1.0.0/16", "2001:db8:5::/48"]
         {
             let traffic = [service(Role::NatPool, "10.1.0.0/16", 2e6), ntp(carpet, 2e6).during(WARM..34.0)];
-            run(&scene, traffic).assert_one(carpet, WARM..30.5, 36.0..37.0);
+            run(&scene, traffic).assert_one(carpet, WARM..WARM + within_s, 36.0..37.0);
         }
     }
+}
+
+#[test]
+fn a_carpet_among_downloads_has_its_name_at_once_in_any_layout() {
+    assert_named_among_downloads(0.5);
+}
+
+#[test]
+#[should_panic = "it was not shown from"]
+fn known_bug_a_wide_carpet_takes_longer_to_name_than_in_0_6() {
+    assert_named_among_downloads(0.3);
 }
 
 #[test]

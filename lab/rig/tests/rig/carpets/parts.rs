@@ -88,3 +88,11 @@ fn a_carpet_that_outlasts_a_wider_one_gets_one_attack_and_its_own_name() {
             .assert_victims(carpets.iter().chain(&parts).map(String::as_str));
     }
 }
+
+#[test]
+#[should_panic = "the victims are not"]
+fn known_bug_a_carpet_that_begins_with_a_denser_quarter_can_be_named_by_halves() {
+    let victims = [prefixes(40, "0.0/22"), prefixes(40, "1.0/24")].concat();
+    run(&scene(40.0).sampling(0..8, 2048).checked_every(999), victims.iter().map(|it| ntp(it, 5e5)))
+        .assert_victims(victims.iter().map(String::as_str));
+}

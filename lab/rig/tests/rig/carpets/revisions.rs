@@ -32,8 +32,7 @@ fn a_carpet_whose_prefix_is_listed_in_parts_stays_an_attack() {
     }
 }
 
-#[test]
-fn a_part_that_is_listed_in_a_carpet_is_an_attack_for_just_as_long() {
+fn assert_listed_parts_end(within_s: f64) {
     let cases = [
         ("10.1.4.0/24", "10.1.4.0/24", 8e5, "10.1.4.0/25"),
         ("10.1.4.0/27", "10.1.4.0/24", 1.6e6, "10.1.4.0/27"),
@@ -48,9 +47,23 @@ fn a_part_that_is_listed_in_a_carpet_is_an_attack_for_just_as_long() {
             let scene = scene.change(35.0, Change::Relist(listed(&["10.1.0.0/16", part])));
             let outcome = run(&scene, [sprayed(served, 8e4), spray(flooded, pps).during(WARM..55.0)]);
             assert_eq!(covered(&outcome, net(part), 54.0), 1.0, "{part} of {flooded}: {outcome}");
-            assert!(outcome.attacks().iter().all(|it| it.shown.end < 73.0), "{part} of {flooded}: {outcome}");
+            assert!(
+                outcome.attacks().iter().all(|it| it.shown.end < 55.0 + within_s),
+                "{part} of {flooded}: {outcome}"
+            );
         }
     }
+}
+
+#[test]
+fn a_part_that_is_listed_in_a_carpet_is_an_attack_for_just_as_long() {
+    assert_listed_parts_end(18.0);
+}
+
+#[test]
+#[should_panic = "10.1.4.0/27 of 10.1.4.0/24"]
+fn known_bug_a_listed_part_with_a_busy_service_is_named_as_its_hosts_which_end_late() {
+    assert_listed_parts_end(17.0);
 }
 
 #[test]

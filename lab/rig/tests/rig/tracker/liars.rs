@@ -245,3 +245,19 @@ fn liars_that_fill_a_runs_list_of_witnesses_do_not_end_its_attack_at_a_restart()
     let scene = scene.fault(35.0..55.0, Fault::Silence(25..70)).fault(42.0..42.5, Fault::Kill(ALL_SENDERS));
     run(scene).assert_one(HOST, WARM..31.0, 56.0..62.0);
 }
+
+#[test]
+fn a_liars_baseline_takes_nothing_from_the_one_that_is_handed_over() {
+    let gre = |pps| flood(Vector::Gre, HOST, pps).during(WARM..50.0);
+    let lies = [gre_hub(HOST, 6e5), forged(Vector::Gre, HOST, 3e6, WARM..50.0)].map(|it| it.through(0..1));
+    let scene = scene(66.0).checked_every(199).with_all(lies).with(gre_hub(HOST, 2e5).through(4..8));
+    let scene = scene.fault(35.0..35.1, Fault::Wipe(ALL_SENDERS)).fault(0.0..66.0, Fault::NoDeposits);
+    run(scene.with(gre(3e6).through(1..4))).assert_one(HOST, WARM..30.5, 52.0..54.0);
+}
+
+#[test]
+fn liars_that_claim_every_port_hide_no_flood_to_scattered_ones() {
+    let lie = service(Role::Game, HOST, 2e8).packets(only(udp(Port::Any, Port::Any, [100; 2])));
+    let traffic = [scatter(HOST, 3e5, WARM..36.0).through(3..12), lie.through(0..3).during(29.0..36.0)];
+    run(scene(36.0).routers(12).tolerating(3).checked_every(999).with_all(traffic)).assert_victims([HOST]);
+}
