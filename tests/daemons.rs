@@ -104,8 +104,10 @@ fn crowds_lock_out_neither_probes_nor_a_controller_and_take_bounded_memory() {
     assert!(server.subscribe("Floodwatch-Role: controller\r\n").is_some());
     let token =
         floodwatch_config::ClientFile::load(&server.dir.path().join("admin.toml")).unwrap().token.unwrap();
-    let request =
-        format!("GET /v1/replica/stream HTTP/1.1\r\nAuthorization: Bearer {}\r\n\r\n", token.expose());
+    let request = format!(
+        "GET /v1/replica/stream HTTP/1.1\r\nLast-Event-ID: test~0\r\nAuthorization: Bearer {}\r\n\r\n",
+        token.expose()
+    );
     assert_eq!(
         io::read_to_string(server.send(&request).take(12)).unwrap(),
         "HTTP/1.1 200",

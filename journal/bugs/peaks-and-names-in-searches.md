@@ -7,5 +7,3 @@
 **Fix.** Such a sum reads "up to". An empty search warns if the list has no such customer.
 
 **Test.** "a victim in two regions is one row with the reported total, and the sure size beside it", and `a_search_for_a_misspelt_customer_says_so`.
-
-**Still open.** An open attack's peak can be a fifth under the one at its end. No size above the recorded peak is shown, so that no restart lowers one, and growth under a quarter is recorded ever more seldom, to spare the ledger.

@@ -2,7 +2,10 @@
 
 use std::sync::atomic::Ordering;
 use std::thread;
+use std::time::Duration;
 
+use floodwatch_model::attack::AttackId;
+use floodwatch_model::verdict::Verdict;
 use serde_json::{Value, json};
 
 use crate::fleet::{EU, Fleet, HUBS, US, column};
@@ -85,6 +88,11 @@ fn commands_take_each_zone_from_the_hub_that_reaches_it() {
     };
     assert!(has_both("history"));
     wait_for("both attacks", || has_both("attacks") && has_both("attacks --all"));
+
+    // Both hubs give an order one rank, and so one key.
+    let text = fleet.run("divert 203.0.113.0/24", 2);
+    let keys = Vec::from_iter(text.split("with the key ").skip(1).map(|rest| rest.split(':').next()));
+    assert!(keys.len() == 2 && keys[0] == keys[1], "{text}");
 }
 
 #[test]
@@ -135,5 +143,36 @@ fn a_release_that_is_sent_again_keeps_the_length_and_the_attacks_of_its_first_tr
         let order = fleet.list(US, "/v1/orders")["orders"].as_array().unwrap().last().unwrap().clone();
         let [given, end] = ["given_ms", "expires_ms"].map(|field| order[field].as_u64().unwrap());
         assert!(end - given < 1_000_000 && order["up_to"]["nyc"].as_u64() > Some(0), "{order}");
+    }
+}
+
+#[test]
+fn a_release_that_is_sent_again_covers_only_the_attacks_that_were_named_at_its_first_try() {
+    let mut fleet = Fleet::start();
+    fleet.kill("us-s");
+    fleet.flood("nyc", "203.0.113.1");
+    thread::sleep(Duration::from_secs(2));
+    fleet.start_servers("us");
+    fleet.until_reading(US, "attack");
+    let attack = fleet.list(US, "/v1/attacks?open=true")["attacks"][0].clone();
+    let id: AttackId = serde_json::from_value(attack["id"].clone()).unwrap();
+    let verdict: Verdict =
+        serde_json::from_value(fleet.history(US, "nyc").remove(id.seq as usize - 1)).unwrap();
+    let (began, named) = (attack["began_ms"].as_u64().unwrap(), verdict.epoch.start().0);
+    for (first_try, covers) in [(began - 2000, false), (named - 200, false), (named, true)] {
+        let order = json!({"kind": "release", "prefix": "203.0.113.1", "for_s": 900});
+        let given: Value = eventually("the order", || {
+            let request =
+                fleet.http.post(format!("{US}/v1/admin/orders")).bearer_auth(&fleet.token).json(&order);
+            request
+                .header("floodwatch-order-expires", first_try + 900_000)
+                .send()
+                .ok()?
+                .error_for_status()
+                .ok()?
+                .json()
+                .ok()
+        });
+        assert_eq!(given["up_to"]["nyc"].as_u64() >= Some(id.seq), covers, "{given}");
     }
 }

@@ -15,6 +15,9 @@ pub enum Error {
     /// No usable answer, this time.
     #[error("{server}: {why}")]
     Unavailable { server: String, why: String },
+    /// A hub has not reached every zone with an order. Any further try must have this key.
+    #[error("{server}: {why}")]
+    ZonesMissed { server: String, why: String, resend_key: String },
     #[error("{}", summary(.0))]
     AllFailed(Vec<Error>),
     /// The history goes on after them.
@@ -53,7 +56,9 @@ impl Error {
         match self {
             Self::Refused { status, .. } => statuses.contains(&status.as_u16()),
             Self::AllFailed(errors) => errors.iter().any(|error| error.is_refused_with(statuses)),
-            Self::Settings(_) | Self::Unavailable { .. } | Self::Lost { .. } => false,
+            Self::Settings(_) | Self::Unavailable { .. } | Self::ZonesMissed { .. } | Self::Lost { .. } => {
+                false
+            }
         }
     }
 
@@ -61,7 +66,7 @@ impl Error {
     pub fn is_transient(&self) -> bool {
         match self {
             Self::Settings(_) | Self::Refused { .. } | Self::Lost { .. } => false,
-            Self::Unavailable { .. } => true,
+            Self::Unavailable { .. } | Self::ZonesMissed { .. } => true,
             Self::AllFailed(errors) => errors.iter().all(Self::is_transient),
         }
     }

@@ -433,7 +433,13 @@ impl Client {
         if status.is_success() {
             return Ok(response);
         }
-        let message = quoted(&bounded_body(response).await.unwrap_or_default());
+        let body = bounded_body(response).await.unwrap_or_default();
+        let (message, refusal) =
+            (quoted(&body), serde_json::from_slice::<serde_json::Value>(&body).unwrap_or_default());
+        if let Some(key) = refusal["resend_key"].as_str().filter(|_| status.is_server_error()) {
+            let why = format!("{status}: {message}");
+            return Err(Error::ZonesMissed { server: server.clone(), why, resend_key: key.into() });
+        }
         if status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS {
             return Err(Error::unavailable(server, anyhow!("{status}: {message}")));
         }

@@ -18,14 +18,22 @@ pub(crate) fn has_recent_gap(log: &WatchLog, now: UnixMs) -> bool {
 }
 
 /// Oldest first. Gaps of several cells are one if they overlap. None lies before a cell was first watched.
-pub(crate) fn gaps(topology: &Topology, region: &RegionName, log: &WatchLog, now: UnixMs) -> Vec<Unwatched> {
+/// No idle owner is waited for in a cell that `is_unheard`.
+pub(crate) fn gaps(
+    topology: &Topology,
+    region: &RegionName,
+    log: &WatchLog,
+    now: UnixMs,
+    is_unheard: impl Fn(&CellName) -> bool,
+) -> Vec<Unwatched> {
     let mut of_cells: Vec<(UnixMs, Option<UnixMs>, &CellName)> = Vec::new();
     for cell in topology.cells_of(region) {
         let id = topology.cell_id(&cell.name);
         let unfilled = log.gaps(id).filter(|gap| now.since(gap.until) > LIVE_FOR);
         of_cells.extend(unfilled.map(|gap| (gap.from, Some(gap.until), &cell.name)));
+        let patience = if is_unheard(&cell.name) { LIVE_FOR } else { SILENCE };
         let silent_since =
-            log.extent(id).map(|extent| extent.until).filter(|&until| now.since(until) > SILENCE);
+            log.extent(id).map(|extent| extent.until).filter(|&until| now.since(until) > patience);
         of_cells.extend(silent_since.map(|since| (since, None, &cell.name)));
     }
     of_cells.sort_unstable();

@@ -86,6 +86,8 @@ export class Cluster {
         return (second.missed?.length ?? 0) < answer.missed?.length ? second : answer;
       } catch (error) {
         if (!(failure instanceof Refusal || failure instanceof ZonesMissed)) failure = error;
+        // The next hub may not have copied any zone that took this try.
+        if (post && error instanceof ZonesMissed && error.cause) post = { ...post, body: JSON.stringify({ ...JSON.parse(post.body), key: error.cause }) };
         // A token may be changing, one server at a time.
         if (error instanceof Refusal && error.status !== 401) break;
       }

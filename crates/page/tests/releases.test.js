@@ -107,3 +107,8 @@ test("on a phone a release's warning and its buttons are in view, and no time is
   }
   assert.deepEqual(await page.locator("#order-for option").allTextContents(), ["1 h", "15 min", "4 h", "24 h"]);
 });
+
+test("a route that was ordered by hand names its customer", limit, async (t) => {
+  const { shows } = await startAtRoutes(t, { diversions: [{ ...ROUTE, by: "noc", customer: "acme" }] });
+  await shows("#view tr", /acme.*noc/);
+});

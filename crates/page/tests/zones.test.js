@@ -1,5 +1,6 @@
 // What the page says at a hub, against scripted servers.
 
+import assert from "node:assert/strict";
 import { test } from "node:test";
 import { open } from "./scripted.js";
 
@@ -17,7 +18,9 @@ test("a zone out of reach, and an order that has missed one, are named", limit, 
   await shows("#alerts", "blackhole 203.0.113.0/24 has ended only in zone eu");
   await shows("#alerts", "release 203.0.113.0/24 does not stand in zone us");
 
-  const missed = { code: "zones-missed", error: "it is in force in eu, but it has not reached us" };
+  const missed = { code: "zones-missed", error: "it is in force in eu, but it has not reached us", resend_key: "first" };
+  const keys = [];
+  page.on("request", (request) => request.method() === "POST" && keys.push(request.postDataJSON().key));
   world.answer = (url, hub) => (url.pathname === "/v1/admin/orders" ? [missed, 503][hub] : undefined);
   await page.evaluate(() => (location.hash = "#/mitigation"));
   await until(() => page.locator('[data-order="divert"]').count());
@@ -26,4 +29,5 @@ test("a zone out of reach, and an order that has missed one, are named", limit, 
   await page.fill("#order-by", "noc");
   await page.click("#order-give");
   await shows("#order-error", "it has not reached us");
+  assert.deepEqual(keys.slice(1), ["first"]);
 });

@@ -2,7 +2,7 @@
 
 use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
@@ -158,7 +158,7 @@ pub async fn run(command: Command) -> Result<ExitCode> {
     let now_ns = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
     let key = giver.key.or(Some(format!("{now_ns:x}-{}", std::process::id())));
     let order = NewOrder { kind, prefix, attack, for_s, by, note: giver.note, key, up_to };
-    let (_, order) = in_turn(&client, async |server| Ok(client.give(server, &order).await?)).await?;
+    let order = give(&client, order).await?;
     if giver.json {
         write_json_line(&mut io::stdout(), &order)?;
         return Ok(ExitCode::SUCCESS);
@@ -181,6 +181,20 @@ pub async fn run(command: Command) -> Result<ExitCode> {
         return Ok(NOT_CARRIED_OUT.into());
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// The next hub may not have copied any zone that took the first try, so it gets that try's rank.
+async fn give(client: &Client, order: NewOrder) -> Result<Order> {
+    let first_try = OnceLock::new();
+    let ask = async |server| {
+        let key = first_try.get().or(order.key.as_ref()).cloned();
+        let outcome = client.give(server, &NewOrder { key, ..order.clone() }).await;
+        if let Err(crate::Error::ZonesMissed { resend_key, .. }) = &outcome {
+            first_try.get_or_init(|| resend_key.clone());
+        }
+        Ok(outcome?)
+    };
+    Ok(in_turn(client, ask).await?.1)
 }
 
 fn confirm_width(prefix: IpNet, asks: bool) -> Result<()> {

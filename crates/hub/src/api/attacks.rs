@@ -5,19 +5,19 @@ use std::sync::Arc;
 use axum::body::Bytes;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
-use axum::http::StatusCode;
 use axum::http::request::Parts;
+use axum::http::{Method, StatusCode};
 use axum::response::Response;
-use floodwatch_model::attack::{Attack, AttackId, AttackPage};
+use floodwatch_model::attack::{Attack, AttackId, AttackPage, Unwatched};
 use floodwatch_server::shared::{
-    Answer, AttackSelection, DatedAttack, Refusal, as_of, newest_gaps, search_open,
+    Answer, AttackSelection, DatedAttack, Refusal, as_of, newest_gaps, replica, search_open,
 };
 use floodwatch_store::Found;
 use futures_util::future::join_all;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
-use super::{Hub, LIST_WITHIN, listed, search};
+use super::{Hub, LIST_WITHIN, READ_WITHIN, listed, search};
 use crate::merge::{Reading, View};
 use crate::zone::{Reply, Request, Sizes};
 
@@ -34,9 +34,9 @@ pub async fn list(
         Some(id) => Some(hub.attack(&reading, id).await?),
         None => None,
     };
-    let gaps = zones.iter().flat_map(|&zone| reading.view.zones[zone].unwatched.iter().cloned());
+    let searched = zones.iter().filter(|_| !selection.open && before.is_none());
     let unwatched =
-        if selection.open || before.is_some() { Vec::new() } else { newest_gaps(gaps.collect(), &search) };
+        newest_gaps(join_all(searched.map(|&zone| hub.unwatched(&reading, zone))).await.concat(), &search);
     let (view, missed) = (reading.view.clone(), reading.missed(zones.clone()));
     let write = move |Found { attacks, next, is_incomplete }| {
         let attacks =
@@ -88,6 +88,13 @@ pub async fn sizes(
 }
 
 impl Hub {
+    async fn unwatched(&self, reading: &Reading, zone: usize) -> Vec<Unwatched> {
+        let request = self.zones[zone].own_request(Method::GET, replica::UNWATCHED, Bytes::new());
+        let reply =
+            if reading.is_fresh[zone] { self.zones[zone].ask_any(&request, READ_WITHIN).await } else { None };
+        reply.and_then(|reply| reply.json()).unwrap_or_else(|| reading.view.zones[zone].unwatched.to_vec())
+    }
+
     /// Only a fresh copy can say that there is no such attack.
     async fn attack(&self, reading: &Reading, id: &AttackId) -> Answer<Attack> {
         let zone = self.zone_of(&id.region)?;

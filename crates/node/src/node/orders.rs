@@ -5,7 +5,7 @@ use std::time::Duration;
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::{Order, OrderKind, OrderPage};
 use floodwatch_model::time::{Now, UnixMs};
-use floodwatch_record::{Given, Key, MOST_ROUTES, MOST_STANDING, Orders, RegionState};
+use floodwatch_record::{Given, Key, MOST_ROUTES, MOST_STANDING, Orders};
 
 use super::Node;
 
@@ -44,7 +44,6 @@ impl Node {
         }
         let time = self.time(now);
         given.at = time.best;
-        let first_try_at = given.expires.zip(lasts).map(|(end, lasts)| end - lasts);
         // It must not run out early, whichever of the clocks turns out to be right.
         given.expires = given.expires.or(lasts.map(|lasts| time.at_most() + lasts));
         if let Some(id) = &given.attack {
@@ -57,18 +56,9 @@ impl Node {
         if let (OrderKind::Release, Some(prefix)) = (given.kind, given.prefix) {
             let attacked = (self.state.regions())
                 .filter(|(_, region)| region.covering(prefix).chain(region.inside(prefix)).next().is_some());
-            // A release that is sent again is not about the attacks that have begun since.
-            let in_view = |region: &RegionState| {
-                let later = region
-                    .open()
-                    .iter()
-                    .filter(|(_, begin)| first_try_at.is_some_and(|at| at < begin.began))
-                    .map(|(key, _)| key.seq - 1);
-                later.min().or(region.head().map(|head| head.seq))
-            };
             let most = |name| given.up_to.get(name).copied().unwrap_or(u64::MAX);
             given.up_to = attacked
-                .filter_map(|(name, region)| Some((name.clone(), in_view(region)?.min(most(name)))))
+                .filter_map(|(name, region)| Some((name.clone(), region.head()?.seq.min(most(name)))))
                 .collect();
         }
         self.want_order((given.clone(), stamp));

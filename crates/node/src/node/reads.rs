@@ -66,8 +66,15 @@ impl Node {
     /// The times in which nobody watched a cell, region by region.
     pub fn unwatched(&mut self, now: Now) -> Vec<Unwatched> {
         let time = self.time(now).best;
-        let gaps =
-            |name| unwatched::gaps(&self.topology, name, self.state.region(name).folds().watched(), time);
+        let is_unheard = |cell: &_| {
+            self.views.view(now.mono, cell).is_some_and(|view| {
+                let abstaining = view.abstaining.as_ref().map_or(0, |it| it.count);
+                !view.calm_or_cached && view.silent.saturating_sub(abstaining) > view.roster / 2
+            })
+        };
+        let gaps = |name| {
+            unwatched::gaps(&self.topology, name, self.state.region(name).folds().watched(), time, is_unheard)
+        };
         self.topology.regions().iter().flat_map(gaps).collect()
     }
 

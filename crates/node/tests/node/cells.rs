@@ -176,3 +176,20 @@ fn a_flood_on_whole_links_just_after_a_victims_attack_has_ended_is_its_own() {
     cluster.run(4000);
     assert_eq!(cluster.story().join(" "), story(&["+A -A clear +links -links clear"])[0]);
 }
+
+#[test]
+fn a_cell_whose_routers_are_silent_is_named_as_unwatched_at_once() {
+    for is_silent in [false, true] {
+        let mut cluster = Cluster::calm();
+        cluster.find(0, "e2", None);
+        cluster.run(6000);
+        let (now, mut view) = (cluster.now(0), abstaining("e2", Abstention::Slow, false));
+        view.abstaining.take_if(|_| is_silent);
+        cluster.hosts[0].node.on_view(now, view);
+        let gaps = cluster.hosts[0].node.unwatched(now);
+        assert!(
+            gaps.iter().map(|gap| (gap.cells.len(), gap.until_ms)).eq(is_silent.then_some((1, None))),
+            "{gaps:?}"
+        );
+    }
+}

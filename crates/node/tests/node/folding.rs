@@ -574,3 +574,22 @@ fn a_campaign_is_recorded_on_though_the_server_that_folds_it_is_cut_off() {
         assert_eq!(fleet.open(other).len(), 8000);
     }
 }
+
+#[test]
+#[should_panic(expected = "it reads unknown")]
+fn known_bug_a_region_reads_unknown_until_its_recorder_has_seen_an_end_that_had_waited() {
+    let mut fleet = Fleet::new();
+    let run = fleet.begin(0, net(A), 100_000);
+    fleet.play(5000);
+    let servers = std::mem::take(&mut fleet.trackers[0].servers);
+    fleet.close(0, run);
+    fleet.play(2000);
+    fleet.trackers[0].servers = servers;
+    while fleet.trackers[0].outbox.runs().len() > 0 {
+        fleet.play(5);
+    }
+    fleet.hosts[3].node.detach_recorder().unwrap();
+    fleet.play(2500);
+    assert_eq!(fleet.story(), story(&["+A", "-A clear"]));
+    assert_eq!(fleet.status(3), Status::Clear, "it reads unknown");
+}

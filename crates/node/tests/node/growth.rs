@@ -209,3 +209,15 @@ fn a_judge_writes_no_more_for_many_steady_floods_than_for_few() {
     });
     assert!(few > 0 && many == few, "{few} and {many} bytes");
 }
+
+#[test]
+fn the_open_attack_of_a_noisy_flood_has_the_peak_that_its_end_records() {
+    let mut cluster = Cluster::calm();
+    for (pps, millis) in
+        [(100_000, 2000), (60_000, 3000), (100_000, 5000), (60_000, 9000), (100_000, 1000), (120_000, 1500)]
+    {
+        cluster.flood(0, A, pps);
+        cluster.run(millis);
+    }
+    assert_eq!(open_on(&cluster, 2).peak_pps, 120_000);
+}

@@ -128,21 +128,3 @@ fn a_stream_tells_how_the_standing_orders_change_and_nothing_without_a_quorum() 
     let answer = cluster.read(3);
     assert_eq!(Subscriber::new(None, answer).unwrap().order_changes(&cluster.feed(3)), None);
 }
-
-#[test]
-fn a_release_that_is_sent_again_covers_only_the_attacks_of_its_first_try() {
-    let mut cluster = Cluster::calm();
-    let before = cluster.now(0).wall;
-    cluster.run(2000);
-    cluster.flood(0, A, 1000);
-    cluster.run(500);
-    let (attack, now, lasts) = (cluster.history()[0].began[0].clone(), cluster.now(0), ms(60_000));
-    for (key, first_try, covers) in [(1, before, false), (2, now.wall, true)] {
-        let (by, note, at, up_to) = Default::default();
-        let (nonce, kind, expires) = ([key; 16], OrderKind::Release, Some(first_try + lasts));
-        let release =
-            Given { nonce, kind, prefix: attack.victim, attack: None, by, note, at, expires, up_to };
-        let given = cluster.hosts[0].node.give(now, release, Some(lasts), Some(1)).unwrap();
-        assert_eq!(given.up_to[&attack.id.region] >= attack.id.seq, covers);
-    }
-}

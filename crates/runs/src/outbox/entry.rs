@@ -8,7 +8,8 @@ use floodwatch_model::time::{Mono, UnixMs};
 use super::sizes::SizeError;
 use crate::{DATING_ERROR, Priority};
 
-/// Growth by a quarter is sent this long after the last version.
+/// Growth by a quarter, or of the sure peak by a twentieth, is sent this long after the last version. A peak only rises, so
+/// noise brings few such versions.
 const GROWTH_EVERY: Duration = Duration::from_secs(1);
 /// Each minor change waits twice as long as the last, up to this many times. So a noisy flood of any length costs
 /// about nine versions, and then one in four minutes.
@@ -100,6 +101,7 @@ impl Sent {
         if new.nature != self.nature || sure(new.peak).exceeds(sure(self.peak), 100) {
             Some(Change::Urgent)
         } else if new.peak.exceeds(self.peak, 25)
+            || sure(new.peak).exceeds(sure(self.peak), 5)
             || self.is_outlasted_by(run)
             || new.routers.saturating_sub(self.routers) > self.routers / 4
         {

@@ -137,6 +137,7 @@ pub fn start(
         Rota::new(api.node.clone(), api.peers.clone()),
     ));
     runtime.spawn(controllers::drop_revoked(api.clone()));
+    runtime.spawn(unconfirmed::keep_confirming(api.clone()));
     runtime.spawn(sampler::keep_sampling(api.clone()));
     runtime.spawn(sizes::keep_saving(api.clone(), chart_file));
     serve(router(api, more_routes));
@@ -198,6 +199,7 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route(replica::HEAD, get(replica::head))
         .route(replica::CONFIGURATION, post(replica::configuration))
         .route(replica::SKIP, get(replica::skip))
+        .route(replica::UNWATCHED, get(replica::unwatched))
         .route(replica::SIZES, get(replica::sizes))
         .route_layer(only(Role::Hub));
     let routes = Router::new()

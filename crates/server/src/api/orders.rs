@@ -1,5 +1,6 @@
 //! Operators' orders to the controllers.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,9 +10,11 @@ use axum::extract::{Query, State};
 use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::{Extension, Json};
 use floodwatch_model::mitigation::{NewOrder, Order, OrderKind, OrderPage};
-use floodwatch_model::time::UnixMs;
+use floodwatch_model::names::RegionName;
+use floodwatch_model::time::{TICK, UnixMs};
 use floodwatch_node::OrderError;
 use floodwatch_record::Given;
+use ipnet::IpNet;
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 use utoipa::IntoParams;
@@ -88,6 +91,11 @@ pub async fn give(
     let stamp = time_in(&headers, &ORDER_STAMP)?;
     given.expires = time_in(&headers, &ORDER_EXPIRES)?.map(UnixMs);
     let caller = permit.caller_in(&*api.confirmed_read().await?).await?;
+    let first_try_at = given.expires.zip(lasts).map(|(end, lasts)| end - lasts);
+    let in_view = match given.prefix.zip(first_try_at).filter(|_| given.kind == OrderKind::Release) {
+        Some((prefix, at)) => api.verdicts_in_view(prefix, at).await?,
+        None => BTreeMap::new(),
+    };
     let refusal = |error| match error {
         OrderError::NotOpen(_) => Refusal::new(StatusCode::NOT_FOUND, error).with_code("no-attack"),
         OrderError::TooManyRoutes | OrderError::TooMany => Refusal::new(StatusCode::CONFLICT, error),
@@ -97,6 +105,9 @@ pub async fn give(
             given
                 .up_to
                 .extend(node.topology().regions().iter().map(|region| (region.clone(), 0)).chain(shown));
+        }
+        for (region, seq) in in_view {
+            given.up_to.entry(region).and_modify(|shown| *shown = seq.min(*shown)).or_insert(seq);
         }
         node.give(now, given, lasts, stamp)
     });
@@ -120,6 +131,35 @@ pub async fn give(
         order.kind
     );
     Ok(Json(order))
+}
+
+impl Api {
+    /// A release that is sent again is not about the attacks that were named after its first try. For each region that
+    /// has such an attack, it gives the verdict before the first.
+    async fn verdicts_in_view(
+        &self,
+        prefix: IpNet,
+        first_try_at: UnixMs,
+    ) -> Answer<BTreeMap<RegionName, u64>> {
+        let open = self.open_attacks(None).await?;
+        self.stored(move |store| {
+            let overlaps = |victim: IpNet| victim.contains(&prefix) || prefix.contains(&victim);
+            let attacks =
+                open.newest(None, usize::MAX).into_iter().filter(|it| it.victim.is_some_and(overlaps));
+            let mut in_view = BTreeMap::new();
+            let began = BTreeMap::from_iter(attacks.rev().map(|it| ((it.id.region, it.id.seq), it.began_ms)));
+            for ((region, seq), began) in began {
+                // No release waits for a disk.
+                let verdict = store.verdicts(&region, seq - 1, 1).unwrap_or_default().pop();
+                // Its epoch may be a tick ahead.
+                if verdict.map_or(began, |it| it.epoch.start() - TICK) > first_try_at {
+                    in_view.entry(region).or_insert(seq - 1);
+                }
+            }
+            Ok(in_view)
+        })
+        .await
+    }
 }
 
 pub fn read_order(body: &[u8]) -> Answer<NewOrder> {

@@ -59,10 +59,10 @@ pub async fn heads(State(api): State<Arc<Api>>) -> Answer<Json<Heads>> {
 #[into_params(parameter_in = Query)]
 pub struct Range {
     /// Start after this `seq`. By default, at the first verdict.
-    after: Option<u64>,
+    pub(super) after: Option<u64>,
     /// At most this many, and never over 1,000.
     #[param(value_type = Option<u64>, minimum = 1)]
-    limit: Option<std::num::NonZeroUsize>,
+    pub(super) limit: Option<std::num::NonZeroUsize>,
 }
 
 /// A page of a region's verdicts, oldest first

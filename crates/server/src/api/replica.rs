@@ -11,7 +11,7 @@ use axum::response::Response;
 use floodwatch_config::Inventory;
 use floodwatch_config::TokenEntry;
 use floodwatch_ledger::{Checkpoint, Gap, LedgerId, Link};
-use floodwatch_model::attack::{Attack, AttackId, Entrance};
+use floodwatch_model::attack::{Attack, AttackId, Entrance, Unwatched};
 use floodwatch_model::run::Size;
 use floodwatch_model::time::UnixMs;
 use floodwatch_node::{Feed, Shipment, Shipper, ShipperStep};
@@ -30,6 +30,7 @@ pub const HEAD: &str = "/v1/replica/head";
 pub const CONFIGURATION: &str = "/v1/replica/configuration";
 pub const SKIP: &str = "/v1/replica/skip";
 pub const SIZES: &str = "/v1/replica/sizes";
+pub const UNWATCHED: &str = "/v1/replica/unwatched";
 /// Room for the inventory of the largest configuration.
 const MAX_BODY_BYTES: usize = 8 << 20;
 
@@ -162,4 +163,10 @@ pub(super) async fn sizes(State(api): State<Arc<Api>>) -> Answer<Bytes> {
         |attack: Attack| LiveSize { size: attack.size(), id: attack.id, entrances: attack.entrance_rates };
     let encode = move || Blob::encode(&Vec::from_iter(open.newest(None, usize::MAX).into_iter().map(row)));
     Ok(api.compute(encode).await?.bytes().clone())
+}
+
+/// The ledger alone shows a gap that still lasts only after a minute.
+pub(super) async fn unwatched(State(api): State<Arc<Api>>) -> Answer<Json<Vec<Unwatched>>> {
+    api.confirmed_read().await?;
+    api.call(|node, now| node.unwatched(now)).await.map(Json)
 }

@@ -1,5 +1,6 @@
 //! Searches the unconfirmed floods.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,13 +9,16 @@ use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use floodwatch_model::names::{RegionName, VantageId};
-use floodwatch_model::time::UnixMs;
+use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_model::unconfirmed::{UnconfirmedFlood, UnconfirmedPage};
 use ipnet::IpNet;
 use serde::Deserialize;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 use utoipa::IntoParams;
 
 use super::error::{Answer, Refusal};
+use super::regions::{Range, page_of_verdicts};
 use super::{Api, parameters};
 use crate::unconfirmed::{Rank, Row};
 
@@ -85,6 +89,37 @@ pub async fn list(
     let next = last.map(|row| rank_text(&(row.first_seen_at, row.region.clone(), row.victim)));
     rows.truncate(limit);
     Ok(Json(UnconfirmedPage { unconfirmed: rows.into_iter().map(|row| shown(row, now)).collect(), next }))
+}
+
+/// Tells the history of each attack that is recorded from now on.
+pub(super) async fn keep_confirming(api: Arc<Api>) {
+    let mut read = BTreeMap::new();
+    loop {
+        sleep(LEASE).await;
+        let Some(feed) = api.node.feeds.borrow().clone().filter(|feed| feed.last_slot() > 0) else {
+            continue;
+        };
+        for (region, head) in feed.heads().regions {
+            let after = read.entry(region.clone()).or_insert(head);
+            *after = head.min(*after);
+            let range = Range { after: Some(*after), limit: None };
+            let Ok(page) = page_of_verdicts(&feed, &api.archive, region.clone(), &range).await else {
+                continue;
+            };
+            *after = page.end(*after);
+            let began = Vec::from_iter(
+                page.verdicts
+                    .iter()
+                    .flat_map(|verdict| &verdict.began)
+                    .filter_map(|it| Some((it.victim?, it.began_ms))),
+            );
+            if !began.is_empty() {
+                let history = api.unconfirmed.clone();
+                let note = move |(victim, at)| history.lock().on_recorded(&region, victim, at);
+                _ = spawn_blocking(|| began.into_iter().for_each(note)).await;
+            }
+        }
+    }
 }
 
 pub fn page_len(limit: Option<NonZeroUsize>) -> usize {

@@ -70,6 +70,7 @@ impl History {
                 last_seen_at,
                 entrances,
                 peak: reported,
+                confirmed_until: None,
             };
             self.on_own(now, row);
         }
@@ -104,6 +105,19 @@ impl History {
             let has_one_inside = next.is_some_and(|(own, net)| *own == region && victim.contains(net));
             !has_one_inside && !around.any(|net| victims.contains(&(region, net)))
         });
+    }
+
+    /// For an attack that may be recorded after the trial of its first moments, or even after its end.
+    pub fn on_recorded(&mut self, region: &RegionName, victim: IpNet, began: UnixMs) {
+        let is_its_onset =
+            |row: &Row| began <= row.first_seen_at + TRIAL && row.last_seen_at <= began + TRIAL;
+        let key = (region.clone(), victim);
+        self.on_trial.extract_if(key.clone()..=key, |_, (_, row)| is_its_onset(row)).for_each(drop);
+        for row in
+            Vec::from_iter(self.kept.overlapping(region, victim).filter(|row| is_its_onset(row)).cloned())
+        {
+            self.kept.add(&Row { confirmed_until: Some(row.last_seen_at), ..row });
+        }
     }
 
     pub fn end_trials(&mut self, now: UnixMs) {
@@ -150,7 +164,8 @@ impl History {
         let all = self.kept.after(0).map(|(_, row)| row).chain(on_trial);
         let is_before =
             |row: &&Row| before.is_none_or(|(at, region, victim)| rank(row) < (*at, region, *victim));
-        let mut found: Vec<_> = all.filter(is_before).filter(|row| is_wanted(row)).collect();
+        let mut found: Vec<_> =
+            all.filter(is_before).filter(|row| !row.is_confirmed() && is_wanted(row)).collect();
         found.sort_by_key(|row| Reverse(rank(row)));
         found.into_iter().take(most).cloned().collect()
     }

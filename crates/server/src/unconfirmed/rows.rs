@@ -29,9 +29,16 @@ pub struct Row {
     pub last_seen_at: UnixMs,
     pub entrances: Vec<VantageId>,
     pub peak: Rate,
+    /// Up to this sight it was the beginning of an attack. The row stays, or a copy would bring it back.
+    #[serde(default)]
+    pub confirmed_until: Option<UnixMs>,
 }
 
 impl Row {
+    pub fn is_confirmed(&self) -> bool {
+        self.confirmed_until >= Some(self.last_seen_at)
+    }
+
     /// For two rows on one victim.
     pub fn touches(&self, other: &Self) -> bool {
         self.first_seen_at <= other.last_seen_at + GAP && other.first_seen_at <= self.last_seen_at + GAP
@@ -40,6 +47,7 @@ impl Row {
     pub fn merge(&mut self, other: &Self) {
         self.first_seen_at = self.first_seen_at.min(other.first_seen_at);
         self.last_seen_at = self.last_seen_at.max(other.last_seen_at);
+        self.confirmed_until = self.confirmed_until.max(other.confirmed_until);
         self.peak = self.peak.at_least(other.peak);
         self.customer = self.customer.take().max(other.customer.clone());
         let entrances: BTreeSet<_> = self.entrances.iter().chain(&other.entrances).copied().collect();
@@ -93,6 +101,19 @@ impl Rows {
         self.touching(row).next().is_some()
     }
 
+    /// Those on this victim, inside it or around it.
+    pub fn overlapping(&self, region: &RegionName, victim: IpNet) -> impl Iterator<Item = &Row> {
+        let from = |net| {
+            self.by_victim
+                .range((region.clone(), net, UnixMs(0))..)
+                .take_while(|((own, ..), _)| *own == *region)
+        };
+        let around = std::iter::successors(victim.supernet(), IpNet::supernet)
+            .flat_map(move |net| from(net).take_while(move |((_, own, _), _)| *own == net));
+        let inside = from(victim).take_while(move |((_, own, _), _)| victim.contains(own));
+        around.chain(inside).map(|(_, number)| &self.rows[number])
+    }
+
     /// The rows that have changed since the one with that number did, in the order of their changes.
     pub fn after(&self, number: Number) -> impl Iterator<Item = (Number, &Row)> {
         self.rows.range(number.saturating_add(1)..).map(|(&number, row)| (number, row))
@@ -100,11 +121,13 @@ impl Rows {
 
     /// How many of the floods that were seen since then each router has shown.
     pub fn counts_since(&self, since: UnixMs) -> HashMap<VantageId, u32> {
-        let counts = self
-            .shares
-            .places
-            .iter()
-            .map(|(&router, places)| (router, places.range((since, 0)..).count() as u32));
+        let counts = self.shares.places.iter().map(|(&router, places)| {
+            (
+                router,
+                places.range((since, 0)..).filter(|(_, number)| !self.rows[number].is_confirmed()).count()
+                    as u32,
+            )
+        });
         counts.collect()
     }
 

@@ -22,6 +22,7 @@ fn row(host: u32, routers: &[u32], from_s: u64, until_s: u64) -> Row {
         last_seen_at: at(until_s),
         entrances: routers.iter().copied().map(VantageId).collect(),
         peak: Rate { pps: 1000, bps: 512_000 },
+        confirmed_until: None,
     }
 }
 
@@ -89,13 +90,27 @@ fn a_long_attack_stands_for_a_sighting_of_its_own_victim_alone() {
 }
 
 #[test]
-#[should_panic(expected = "it is listed as unconfirmed")]
-fn known_bug_the_first_moments_of_an_attack_that_is_recorded_late_are_kept() {
-    let mut history = History::new(1);
-    sight(&mut history, row(1, &[3], 0, 1));
-    history.end_trials(at(20));
-    history.on_attacks(&[attack("10.0.0.1/32", "r0", 0)]);
-    assert!(listed(&history).is_empty(), "it is listed as unconfirmed");
+fn the_first_moments_of_an_attack_that_is_recorded_late_are_listed_by_no_server() {
+    for (victim, began_s, is_kept) in [
+        ("10.0.0.1/32", 0, false),
+        ("10.0.0.0/24", 0, false),
+        ("10.0.0.2/32", 0, true),
+        ("10.0.0.1/32", 15, true),
+    ] {
+        let (mut history, mut peer) = (History::new(1), History::new(2));
+        sight(&mut history, row(1, &[3], 0, 1));
+        history.end_trials(at(20));
+        peer.add_copy(&row(1, &[3], 0, 1));
+        history.on_recorded(&"r0".parse().unwrap(), victim.parse().unwrap(), at(began_s));
+        history.add_copy(&row(1, &[3], 0, 1));
+        history.changes_for_peer(Mark::default()).rows.iter().for_each(|row| peer.add_copy(row));
+        for own in [history, peer] {
+            assert_eq!(
+                (listed(&own).len(), own.recent_counts(at(30))[&VantageId(3)]),
+                (is_kept.into(), is_kept.into())
+            );
+        }
+    }
 }
 
 #[test]
