@@ -7,6 +7,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
+use floodwatch_model::groups::PrefixList;
 use floodwatch_model::ids::{CellId, GroupId};
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::{RegionName, VantageId};
@@ -88,6 +89,14 @@ impl Trackers {
             tracker.set_prefixes(now, assignment.prefixes.clone());
             tracker.set_versions(Versions { config: assignment.version, maintenance: 0 });
         }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    pub fn take_prefixes(&mut self, prefixes: &Arc<PrefixList>) {
+        self.all.values_mut().for_each(|it| it.tracker.set_prefixes(Mono::default(), prefixes.clone()));
     }
 
     pub fn set_maintenance(&mut self, out: &BTreeSet<VantageId>) {

@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use floodwatch_model::groups::PrefixList;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::{RegionName, VantageId};
@@ -109,6 +110,16 @@ pub struct Turn {
 impl Turn {
     pub fn region(&self) -> &RegionName {
         &self.region
+    }
+
+    /// It waits for a weighing.
+    pub fn has_trackers(&self) -> bool {
+        !self.trackers.lock().is_empty()
+    }
+
+    /// For a list on the way to the next revision's. It waits for a weighing.
+    pub fn take_prefixes(&self, prefixes: &Arc<PrefixList>) {
+        self.trackers.lock().take_prefixes(prefixes);
     }
 
     /// Give the outcome to [`crate::RegionJudge::on_weighed`] before the next turn.

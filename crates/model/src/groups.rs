@@ -167,6 +167,9 @@ impl PrefixList {
         self.0.is_empty()
     }
 
+    /// A tracker takes so many in some milliseconds.
+    pub const ROWS_IN_A_STEP: usize = 5000;
+
     /// Lists that lead towards `next`, each `rows` rows from the last, and none if it is no further than that. On the way
     /// each address changes its terms once at most: rows come from the inside out, and then go from the outside in.
     pub fn steps_towards(&self, next: &Self, rows: usize) -> impl Iterator<Item = Self> + use<> {

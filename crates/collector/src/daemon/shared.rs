@@ -23,7 +23,6 @@ use super::weighers::Weighers;
 use crate::tracking::Collector;
 
 const MOST_STRANGERS: usize = 256;
-const ROWS_IN_A_STEP: usize = 5000;
 
 pub(super) struct Shared {
     /// Read for any long work on the cells. A revision waits for that here, where the readers do not queue behind it.
@@ -107,7 +106,7 @@ impl Shared {
     /// A tracker takes a microsecond for each row that changes, and weighs nothing meanwhile. So a long change is taken
     /// in steps, with as much time between them.
     pub(super) fn approach(&self, running: &Plan, prefixes: &PrefixList) {
-        for step in running.prefixes.steps_towards(prefixes, ROWS_IN_A_STEP) {
+        for step in running.prefixes.steps_towards(prefixes, PrefixList::ROWS_IN_A_STEP) {
             let began = Instant::now();
             self.cells_for_long().collector.take_prefixes(
                 || clock::now().mono,

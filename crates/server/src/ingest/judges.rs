@@ -39,7 +39,7 @@ const JOINING: Duration = Duration::from_secs(600);
 
 pub struct Judges {
     pub current: Revision,
-    topology: Topology,
+    pub topology: Topology,
     /// Those of recent revisions, and when each has had its time.
     pub former: Vec<(Mono, Revision)>,
     /// Every vantage of the revision, and for those that were added lately, until when they are joining.

@@ -132,6 +132,7 @@ impl Ingest {
     /// Blocks while it builds the judges of a new revision. Reports are read meanwhile. With no `age`, the routers
     /// that it adds may have been there for long.
     pub fn reconfigure(&self, config: &ServerConfig, age: Option<Duration>) {
+        self.0.approach(config.topology.prefixes());
         let next = Judges::new(config);
         self.0.judges.write().revise(self.0.clock.now().mono, next, age);
         self.0.parts.reconfigure(config);

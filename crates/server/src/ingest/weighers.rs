@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::{io, thread};
 
 use floodwatch_judge::{SampleQueue, Samples, Turn};
+use floodwatch_model::groups::PrefixList;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::Mono;
 use floodwatch_model::wire::DropReason;
@@ -81,6 +82,23 @@ impl Shared {
         {
             work.due = now;
             work.next_turn().inspect(|_| _ = self.weighers.calls.notify_one());
+        }
+    }
+
+    /// A revision stops all judges while their trackers take its prefixes. So most of a long change is taken before, in
+    /// steps with as much time between them.
+    pub fn approach(&self, prefixes: &PrefixList) {
+        let running = self.judges.read().topology.prefixes().clone();
+        let mut turns =
+            Vec::from_iter(self.weighers.regions.lock().values().filter_map(|it| it.turn.clone()));
+        turns.retain(Turn::has_trackers);
+        if turns.is_empty() {
+            return;
+        }
+        for step in running.steps_towards(prefixes, PrefixList::ROWS_IN_A_STEP).map(Arc::new) {
+            let began = self.clock.now().mono;
+            turns.iter().for_each(|turn| turn.take_prefixes(&step));
+            thread::sleep(self.clock.now().mono.since(began));
         }
     }
 

@@ -468,3 +468,9 @@ impl Assembler {
         );
     }
 }
+
+#[test]
+fn many_liars_share_a_bounded_room_and_leave_each_router_its_part() {
+    let held = (0..250).fold(0, |held, _| held + room_for_excerpts(held, 1000));
+    assert!(held < 2 * SHARED_EXCERPTS && room_for_excerpts(held, 1000) >= 1000, "{held}");
+}

@@ -94,3 +94,20 @@ fn a_sender_that_restarts_with_a_slightly_lower_number_is_followed_again() {
     let pages = [(0, 5000), (10, 4999), (20, 5001), (2000, 100), (2100, 101)];
     assert_eq!(pages.map(&mut is_in_order), [true, false, true, false, true]);
 }
+
+#[test]
+fn a_large_round_that_is_read_one_lane_after_another_loses_no_page() {
+    let page = |number| SamplesPage::read(&SamplesPage::head(0, number), &[]).unwrap();
+    let sender = floodwatch_model::keys::Sender::Collector(Default::default());
+    let origin = Origin { sender, cell: Default::default(), at: 0, written_at: 0 };
+    let lost = |patience| {
+        let mut order = Order::from(&page(0));
+        let is_lost = |&place: &u32| {
+            let now = Ms::from(place / 8);
+            while order.take_due(now, patience).is_some() {}
+            order.on_page(now, origin, &page(place % 100 * 4 + place / 100)) == Arrival::Overtaken
+        };
+        (0..400).filter(is_lost).count()
+    };
+    assert!(lost(Patience::UNHURRIED) == 0 && lost(Patience::USUAL) > 0);
+}

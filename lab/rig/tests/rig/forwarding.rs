@@ -231,7 +231,7 @@ fn a_liar_cannot_turn_its_collector_to_another_length_or_port() {
 }
 
 /// A quarter of its routers may lie.
-fn large_cell(routers: usize, layout: Layout) -> Scene {
+pub fn large_cell(routers: usize, layout: Layout) -> Scene {
     let scene = Scene::new(27.0).routers(routers).tolerating(routers as u32 / 4).layout(layout);
     scene.carrier(|routers| routers.median_gbps = 0.2).servers(1).checked_every(200)
 }

@@ -2,12 +2,16 @@
 
 use floodwatch_rig::prelude::*;
 
-use crate::forwarding::narrow_flood;
+use crate::forwarding::{large_cell, narrow_flood};
 
 const PULSES: [std::ops::Range<f64>; 2] = [30.0..35.0, 40.0..42.0];
 
 fn pulses(layout: Layout) -> Scene {
     PULSES.into_iter().fold(Scene::new(60.0).layout(layout), |it, span| it.with(narrow_flood().during(span)))
+}
+
+fn pages(outcome: &Outcome) -> usize {
+    outcome.work.iter().map(|it| it.sample_pages).sum()
 }
 
 #[track_caller]
@@ -31,7 +35,6 @@ fn a_live_server_whose_trackers_stand_still_holds_no_attack_open() {
 
 #[test]
 fn overloaded_judges_read_unknown_are_sent_little_more_and_record_the_floods_later() {
-    let pages = |outcome: &Outcome| outcome.work.iter().map(|it| it.sample_pages).sum::<usize>();
     for layout in [Layout::Split, Layout::Lone] {
         let usual = pages(&pulses(layout).run());
         for pages_per_s in [0.0, 10.0] {
@@ -42,6 +45,19 @@ fn overloaded_judges_read_unknown_are_sent_little_more_and_record_the_floods_lat
             assert_recorded_and_not_stale(&outcome);
         }
     }
+}
+
+#[test]
+fn a_large_cell_is_not_sent_each_part_of_a_wide_carpet_and_liars_hide_no_narrow_one_that_way() {
+    let carpet = |victim| flood(Vector::Syn, victim, 6e7).through(150..600).during(21.0..23.0);
+    let [wide, narrow] = ["10.1.16.0/20", "10.1.18.0/24"];
+    let pages = [wide, narrow].map(|victim| {
+        let outcome = large_cell(600, Layout::Split).with(carpet(victim)).run();
+        pages(outcome.assert_victims([victim]))
+    });
+    assert!(pages[0] <= pages[1], "{pages:?}");
+    let lie = forgery(Vector::Syn, wide, 6e8).through(0..150).during(20.8..23.0);
+    large_cell(600, Layout::Split).with_all([lie, carpet(narrow)]).run().assert_victims([narrow]);
 }
 
 #[test]
