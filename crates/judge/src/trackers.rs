@@ -166,6 +166,10 @@ impl Trackers {
         }
     }
 
+    pub fn set_busy(&mut self, is_busy: bool) {
+        self.all.values_mut().for_each(|assembler| assembler.set_busy(is_busy));
+    }
+
     pub fn has_backlog(&self) -> bool {
         self.all.values().any(|assembler| assembler.tracker.has_backlog())
     }

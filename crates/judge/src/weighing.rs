@@ -134,6 +134,7 @@ impl Turn {
         if self.trackers.0.has_lapsed.swap(false, Relaxed) {
             trackers.abandon(now);
         }
+        trackers.set_busy(taken_until.is_none());
         let (news, unconfirmed) = trackers.poll(now, &self.region);
         let (mut advances, has_backlog) = (trackers.take_advances(), trackers.has_backlog());
         drop(trackers);

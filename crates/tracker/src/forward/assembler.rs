@@ -17,6 +17,7 @@ use super::page::{
 };
 use super::received::{Origin, Received, Source, Unseen, add_up};
 use super::tape::Deck;
+use super::withheld::Withheld;
 use crate::chance::Digest;
 use crate::flood::selector::Selector;
 use crate::prefix::Prefix;
@@ -68,6 +69,7 @@ pub struct Assembler {
     /// Runs whose floods had stopped before they were found, by number, each with the time of that. Live pages reach only
     /// a window back, so these wait for the tapes.
     bygone: BTreeMap<u64, (Ms, Run)>,
+    withheld: Withheld,
     next_upkeep_at: Ms,
     rests_until: Ms,
     last_page_at: Ms,
@@ -93,6 +95,7 @@ impl Assembler {
             deck: Deck::default(),
             unheard_ends: Vec::new(),
             bygone: BTreeMap::new(),
+            withheld: Withheld::default(),
             next_upkeep_at: LONG_AGO,
             rests_until: LONG_AGO,
             last_page_at: LONG_AGO,
@@ -344,6 +347,11 @@ impl Assembler {
         self.deck.on_recorded(millis(played_at));
     }
 
+    /// Whether the judge drops pages for lack of time.
+    pub fn set_busy(&mut self, is_busy: bool) {
+        self.withheld.is_busy = is_busy;
+    }
+
     /// In place of [`Tracker::poll`].
     pub fn poll(&mut self, now: Mono, ids: &mut RunIds, mut emit: impl FnMut(Report)) {
         if millis(now) < self.rests_until && !self.tracker.has_backlog() {
@@ -353,6 +361,7 @@ impl Assembler {
         let mut unheard_ends = std::mem::take(&mut self.unheard_ends);
         let mut reports = Vec::new();
         self.weigh(now, ids, &mut |report| reports.push(report));
+        self.withheld.sift(millis(now), &self.deck, &mut reports);
         self.hold_bygone_runs(millis(now), &mut reports);
         reports.into_iter().for_each(|report| match report {
             Report::Run(run) if run.calm().is_some_and(|calm| run.last_seen_at < calm.from) => {

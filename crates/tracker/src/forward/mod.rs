@@ -32,6 +32,7 @@ mod tests;
 mod thinning;
 #[cfg(test)]
 mod traffic_tests;
+mod withheld;
 
 pub use self::assembler::Assembler;
 pub use self::forwarder::Forwarder;
