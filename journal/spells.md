@@ -15,6 +15,11 @@ Only judges find a flood on whole links, from reports that count for a second. O
 A sender drops a spell if a judge with a quorum told of an alarm while it lasted. Otherwise a flood that straddles an outage would become two attacks, which [tapes](tapes.md) tried and took back.
 A page waits 10 s at the judge, so that a victim's tape is recorded first and explains it. That time is a guess. It delays the record, and releases nothing: only the ledger's receipt does.
 
+## What failed
+
+Of 27 further scenes with faults, five showed two mistakes. A split cell lost a flood when only one half was cut off, since the other was answered and kept nothing. Notes now say when too few links are heard.
+And a restart after a step of the clock recorded floods again under wrong dates. Saved pages now go by the monotonic clock, until their machine reboots. No test covers that, since the rig takes each start for a reboot.
+
 ## What is left
 
 A flood that straddles an outage lacks the unheard part. Pages are given up after 23 hours, since a judge's clock reaches back only a day.

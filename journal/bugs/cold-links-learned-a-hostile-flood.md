@@ -12,4 +12,4 @@
 
 **Cost.** A cell with f + e + 1 such links raises an alarm at its first start, until `relearn --force`.
 
-**Test.** The last two tests of `lab/rig/tests/rig/links.rs`. The older test in `crates/score/tests/link.rs` now gives the judges' answer.
+**Test.** `a_hostile_class_that_fills_a_cells_links_from_the_start_is_an_attack_and_one_links_is_normal` and `they_do_not_learn_a_flood_that_the_ledger_has`, in `lab/rig/tests/rig/links.rs`. The older test in `crates/score/tests/link.rs` now gives the judges' answer.

@@ -193,7 +193,17 @@ impl RegionJudge {
         let is_cut_off = self.is_cut_off || alarm.is_none();
         let (median, settled) =
             (self.links[cell].median_level(now.mono), self.sources[source].spells.take_settled());
-        let mut note = Note { alarm, relearn, is_cut_off, maintenance, levels: Vec::new(), median, settled };
+        let hears_too_few = self.links[cell].hears_too_few();
+        let mut note = Note {
+            alarm,
+            relearn,
+            is_cut_off,
+            hears_too_few,
+            maintenance,
+            levels: Vec::new(),
+            median,
+            settled,
+        };
         if alarm == Some(Alarm::Volume) {
             let (vantages, from) =
                 (&self.assignment.sources[source].vantages, &mut self.sources[source].levels_from);

@@ -367,6 +367,7 @@ fn a_hostile_class_needs_no_quarter_of_the_links_where_fewer_may_lie_but_then_wa
         (Axis::SmallUdp, [20, 20], (0, Ruling::Clear)),
     ] {
         let mut court = Court::of(100, Tolerance { most: Some(1), ..QUARTER });
+        (0..100).for_each(|it| court.judge.on_level(VantageId(it), floodwatch_model::link::Level::of(1e6)));
         let found = (0..20).find_map(|tick| {
             let witnesses = witnesses[usize::from(tick >= 2)];
             court.now = court.now + TICK;

@@ -71,6 +71,7 @@ fn the_fullest_note_fits() {
         alarm: Some(Alarm::Volume),
         relearn: Some(Relearn { at: UnixMs(u64::MAX), is_forced: true }),
         is_cut_off: true,
+        hears_too_few: true,
         median: Some(floodwatch_model::link::Level(u8::MAX)),
         settled: vec![u32::MAX; wire::note::MAX_SETTLED],
         levels: vec![(VantageId(u32::MAX), floodwatch_model::link::Level(u8::MAX)); MAX_LEVELS],

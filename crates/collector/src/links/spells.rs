@@ -1,6 +1,7 @@
 //! The times in which links showed a flood that no judge may have recorded.
 //!
-//! A spell is kept if the notes of judges with a quorum paused while it lasted, and none of them told of an alarm.
+//! A spell is kept if the notes of judges with a quorum paused while it lasted, or said that they heard too few links.
+//! It is not if any of them told of an alarm.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
@@ -68,8 +69,10 @@ impl Spells {
     /// From a judge with a quorum. Such notes are due `every` so often.
     pub fn on_note(&mut self, now: Mono, note: &Note, every: Duration, routers: usize) {
         let has_paused = self.noted_at.replace(now).is_none_or(|last| now.since(last) > 2 * every);
-        let (date, hearing) =
-            (self.clock.date(now), if has_paused { Hearing::Broken } else { Hearing::Unbroken });
+        let (date, hearing) = (
+            self.clock.date(now),
+            if has_paused || note.hears_too_few { Hearing::Broken } else { Hearing::Unbroken },
+        );
         for (period, own) in self.open.values_mut() {
             let is_alarmed = note.alarm > Some(Alarm::Closed) && date < period.until + LEASE;
             *own = if is_alarmed { Hearing::Alarmed } else { hearing.max(*own) };

@@ -10,6 +10,7 @@ use floodwatch_model::ids::CellId;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{LEASE, Mono, UnixMs};
 use floodwatch_model::wire::spells::SpellsPage;
+use floodwatch_runs::MachineBoot;
 use floodwatch_score::Baseline;
 use floodwatch_tracker::Snapshot;
 use parking_lot::MutexGuard;
@@ -70,7 +71,16 @@ pub struct Saved {
     pub baselines: Vec<Baselines>,
     /// Each router's templates and sampling rates, as its decoder keeps them.
     pub(crate) templates: Vec<(VantageId, Vec<u8>)>,
-    pub(crate) spells: Vec<SpellsPage>,
+    pub(crate) spells: Vec<SavedSpells>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SavedSpells {
+    page: SpellsPage,
+    /// Until this machine starts again, its monotonic clock dates them. The wall clock may have been stepped.
+    machine: Option<MachineBoot>,
+    /// The date of that clock's zero, by the clock of the spells.
+    booted_at: UnixMs,
 }
 
 /// Whether others may know more of a router.
@@ -94,7 +104,9 @@ impl Collector {
         let mut saved = Saved { at: self.clock.date(now), ..Saved::default() };
         for cell in &self.cells {
             saved.baselines.push(cell.baselines(now));
-            saved.spells.extend(cell.feeds.lock().links.spells.save());
+            let (machine, booted_at) = (self.machine, self.clock.date(Mono::default()));
+            let pages = cell.feeds.lock().links.spells.save();
+            saved.spells.extend(pages.into_iter().map(|page| SavedSpells { page, machine, booted_at }));
             let exporters = cell.feeds.lock().exporters.clone();
             for (&vantage, exporter) in cell.plan.routers.iter().zip(&*exporters) {
                 saved.templates.extend(exporter.lock().decoder.save().map(|templates| (vantage, templates)));
@@ -106,9 +118,14 @@ impl Collector {
     /// Call it before any traffic.
     pub fn restore(&self, now: Mono, saved: &Saved) {
         self.offer(now, &saved.baselines);
-        for page in &saved.spells {
+        for SavedSpells { mut page, machine, booted_at } in saved.spells.iter().cloned() {
+            if machine.is_some() && machine == self.machine {
+                let redate = |at: UnixMs| self.clock.date(Mono(at.since(booted_at)));
+                page.spells.iter_mut().for_each(|spell| spell.period = spell.period.map(redate));
+                page.sent_at = redate(page.sent_at);
+            }
             if let Some((cell, _)) = page.spells.iter().find_map(|spell| self.place_of(spell.vantage)) {
-                self.cells[cell].feeds.lock().links.spells.restore(page.clone());
+                self.cells[cell].feeds.lock().links.spells.restore(page);
             }
         }
         if self.clock.date(now).since(saved.at) <= Baseline::SHELF_LIFE {

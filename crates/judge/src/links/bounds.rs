@@ -46,7 +46,7 @@ impl Bounds {
         }
     }
 
-    /// No service fills a link with a hostile class, so that needs only more than f + e.
+    /// A hostile class needs only more than f + e, if those pass the cell's floor together.
     pub fn witnesses_needed_on(&self, class: Axis) -> usize {
         if class.is_hostile() { self.liars + self.margin + 1 } else { self.witnesses_needed }
     }

@@ -319,7 +319,9 @@ impl Judge {
         if self.alarm(now) == Alarm::Closed {
             self.peak_distance = 0.0;
         }
-        if witnesses >= bounds.witnesses_needed_on(class) {
+        if witnesses >= bounds.witnesses_needed
+            || witnesses >= bounds.witnesses_needed_on(class) && self.passes_cells_floor(now, class)
+        {
             self.peak_distance = f32::MAX;
             Some(Ground::Witnesses(class))
         } else if let Some(distance) = self.flooded_distance(now) {

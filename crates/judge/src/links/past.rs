@@ -1,6 +1,7 @@
 //! The same tests, for a time in which this judge heard nothing.
 //!
 //! A spell has no scores, so the distance test is taken in its plainest case: most links have about tripled.
+//! Nor does it show how far its link rose, so every class needs its quarter of the links.
 
 use floodwatch_model::link::{AXES, Axis};
 use floodwatch_model::run::Period;
@@ -29,7 +30,7 @@ impl Judge {
         edges.sort_unstable();
         let needed = |axis| match axis {
             Axis::Packets => self.bounds.witnesses_needed.max(self.count.serving / 2 + 1),
-            class => self.bounds.witnesses_needed_on(class),
+            _ => self.bounds.witnesses_needed,
         };
         let (mut depths, mut witnesses) = (vec![[0_u32; AXES]; self.seats.len()], [0; AXES]);
         let (mut floods, mut axes) = (Vec::<PastFlood>::new(), 0);
@@ -51,6 +52,10 @@ impl Judge {
             }
         }
         floods
+    }
+
+    pub(crate) fn hears_too_few(&self) -> bool {
+        self.count.heard() < self.bounds.clear_quorum
     }
 
     /// Whether a quorum of its links is calm, and the ledger holds the victims that their senders have found.

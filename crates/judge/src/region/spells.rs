@@ -97,7 +97,7 @@ impl RegionJudge {
         for (source, state) in self.assignment.sources.iter().zip(&mut self.sources) {
             for Page { stage, .. } in &mut state.spells.0 {
                 match *stage {
-                    Stage::Gathering { .. } if self.is_cut_off => {
+                    Stage::Gathering { .. } if self.is_cut_off || self.links[source.cell].hears_too_few() => {
                         *stage = Stage::Gathering { until: now + GATHER_FOR }
                     }
                     Stage::Gathering { until } if until <= now && self.links[source.cell].is_clear() => {

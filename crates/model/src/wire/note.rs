@@ -24,6 +24,8 @@ pub struct Note {
     pub relearn: Option<Relearn>,
     /// Whether its server has no quorum. Its maintenance may then be long out of date.
     pub is_cut_off: bool,
+    /// Whether too few of the cell's links are heard for every flood to show.
+    pub hears_too_few: bool,
     pub maintenance: Maintenance,
     /// In a flood of the usual mix: the normals that the sender's links last had, in turn.
     pub levels: Vec<(VantageId, Level)>,

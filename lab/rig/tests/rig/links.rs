@@ -55,8 +55,8 @@ fn listing_most_of_the_links_traffic_is_no_rise() {
 
 #[test]
 fn a_hostile_class_needs_only_the_margin_beyond_the_liars() {
-    for (entrances, floods) in [(0..4, 0), (0..5, 1)] {
-        let syns = flood(Vector::Syn, EVERYWHERE, 6e5).through(entrances).during(WARM..33.0);
+    for (entrances, pps, floods) in [(0..4, 2e6, 0), (0..5, 2e6, 1), (0..6, 3.6e5, 0)] {
+        let syns = flood(Vector::Syn, EVERYWHERE, pps).through(entrances).during(WARM..33.0);
         assert_floods(&scene(37.0).routers(40).with(syns).run(), &[[WARM, 33.0]][..floods]);
     }
 }
@@ -113,6 +113,24 @@ fn floods_that_only_a_server_which_never_returns_has_heard_are_recorded() {
         let outcome = scene.fault(47.0..99.0, Fault::Kill(Servers(2..3))).run();
         assert_eq!(outcome.assert_victims(["10.5.5.5"]).history.attacks.len(), 2, "{outcome}");
     }
+}
+
+#[test]
+fn a_flood_that_needs_both_a_heard_sender_and_one_that_is_cut_off_is_recorded() {
+    let scene = scene(64.0).layout(Layout::Split).with(pulses()[1].clone());
+    let outcome = scene.fault(29.0..48.0, Fault::Isolate(Collectors(0..1))).run();
+    assert_floods(&outcome, &[[37.0, 41.0]]);
+}
+
+/// The rig's collectors take each start for their machine's.
+#[test]
+#[should_panic(expected = "whole links")]
+fn known_bug_a_twin_that_reboots_after_a_step_of_its_clock_records_floods_again() {
+    let twin = || Collectors(0..1);
+    let scene = scene(72.0).with_all(pulses()).fault(28.0..56.0, Fault::Isolate(twin()));
+    let outcome =
+        scene.fault(44.0..56.0, Fault::Clock(twin(), -9.0)).fault(53.0..54.0, Fault::Kill(twin())).run();
+    assert_floods(&outcome, &[[WARM, 33.0], [37.0, 41.0]]);
 }
 
 /// No collector or judge knows what is normal afterwards.
