@@ -15,3 +15,16 @@ One gap is left. An action that is first proposed between the operator's look an
 ## The reference model
 
 The plan's reference model had the old rules for confirmations, refused orders, missed releases and holds at a start, so it changed with them. Its seeds and steps did not. It found two faults in the recovery of approvals from the last report, at seeds 812 and 1683.
+
+## The second round
+
+The chosen option [failed](bugs/old-confirmation-approved-a-later-policy.md): a controller with no record of the order's time took its present rules for those of then. So the first option was built after all, and the 2 s rule and the marks in the report were deleted.
+
+| the order holds | outcome |
+|---|---|
+| Only the proposals | Argued. A confirmation while the controller is down, or just before its report, would approve nothing, where 0.6.0 carried it out |
+| The proposals, and a digest of each controller's policies | Chosen. Under those policies it also approves what they ask at any size |
+
+The page sends the proposals that its dialog has shown, which closes the gap there. The command cannot know what its user has read. The approval is a new variant of the stored kind, so old orders keep their bytes. They name no policies, and count under any.
+
+The reference model now approves no blackhole with a threshold that a release or pause had kept from being proposed. Its seeds and steps are the same.

@@ -10,6 +10,6 @@
 
 **What did not work** Nothing else was tried.
 
-**Cost** A controller counts as up for 5 s after its last report, so the first seconds still exit 0.
+**Cost** A controller counts as up for 5 s after its last report, so at first those seconds still exited 0. The command now waits, for up to 5 s, for a report that is later than its order.
 
 **Test** `an_order_is_not_carried_out_by_a_dead_controller_or_speaker`.

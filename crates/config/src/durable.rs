@@ -35,6 +35,19 @@ pub fn replace_durably(path: &Path, contents: &[u8]) -> Result<()> {
     replace().with_context(|| format!("cannot write {}", path.display()))
 }
 
+/// Like `replace_durably`, but it ends the text with spaces, so that on a full disk the next text can be written in place.
+/// A power loss in just that moment can tear the file.
+pub fn replace_with_reserve(path: &Path, text: &[u8]) -> Result<()> {
+    const RESERVE_BYTES: usize = 64 << 10;
+    let padded = |spaces| [text, &vec![b' '; spaces]].concat();
+    let in_place = || {
+        let mut file = std::fs::File::options().write(true).open(path).ok()?;
+        let spaces = usize::try_from(file.metadata().ok()?.len()).ok()?.checked_sub(text.len())?;
+        file.write_all(&padded(spaces)).and_then(|()| file.sync_data()).ok()
+    };
+    replace_durably(path, &padded(RESERVE_BYTES)).or_else(|error| in_place().ok_or(error))
+}
+
 /// A file that takes its name only when it is whole. Dropped before that, it leaves nothing. If its
 /// process is killed, the next one that writes in the folder removes it.
 pub struct Draft<'a> {

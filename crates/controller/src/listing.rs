@@ -31,9 +31,12 @@ pub struct Memo {
     /// Whether the controller's own speaker has it, which is found again without the rules.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_at_peer: bool,
-    /// Whether a policy has proposed it, and a person has confirmed it.
+    /// Whether the controller has read the ledger and wants it in force, though its session may be down.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_confirmed: bool,
+    pub is_wanted: bool,
+    /// Whether only an order keeps it, whichever attacks it has served before.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_only_ordered: bool,
 }
 
 impl Memo {
@@ -44,7 +47,8 @@ impl Memo {
             cause: cause.clone(),
             held_until: None,
             is_at_peer: false,
-            is_confirmed: false,
+            is_wanted: false,
+            is_only_ordered: false,
         }
     }
 }
@@ -60,7 +64,8 @@ pub struct ReportedRoute {
     pub since_ms: UnixMs,
     pub held_until: Option<UnixMs>,
     pub needs_address: bool,
-    pub is_confirmed: bool,
+    pub is_only_ordered: bool,
+    pub is_wanted: bool,
 }
 
 /// By receiver, the oldest controller that is up, unless that is this one.
@@ -73,6 +78,8 @@ pub struct Senior {
     /// Its notifier to that receiver, and the regions that this hears of.
     pub notifying: Option<(Notifying, BTreeSet<RegionName>)>,
     pub heard_ms: UnixMs,
+    /// What its notifier with that digest has left open.
+    pub incidents: Option<Arc<str>>,
     /// What it has there. They are read only while a budget is full.
     pub routes: Option<Vec<ReportedRoute>>,
 }
@@ -80,7 +87,7 @@ pub struct Senior {
 impl ReportedRoute {
     /// `receivers` are that report's.
     pub fn of(row: &ListRow, receivers: &BTreeMap<SmolStr, SmolStr>) -> Option<Self> {
-        let Memo { filter, rate_bps, cause, held_until, is_at_peer, is_confirmed } =
+        let Memo { filter, rate_bps, cause, held_until, is_at_peer, is_wanted, is_only_ordered } =
             serde_json::from_str(row.memo.as_ref()?).ok()?;
         let Diversion { prefix, action, state, output, attacks, customer, by, since_ms, .. } =
             Diversion::clone(&row.diversion);
@@ -90,7 +97,8 @@ impl ReportedRoute {
             receiver: receivers.get(output.as_ref()?)?.clone(),
             output: output?,
             needs_address: !is_at_peer,
-            is_confirmed,
+            is_only_ordered: is_only_ordered || route.by.is_some() && route.attacks.is_empty(),
+            is_wanted,
             route,
             state,
             since_ms: since_ms?,

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use utoipa::ToSchema;
@@ -39,6 +40,16 @@ pub struct ControllerReport {
     #[serde(default)]
     #[schema(value_type = BTreeMap<String, BTreeMap<String, Delivered>>)]
     pub delivered: Deliveries,
+    /// A digest of its policies, which goes into each confirmation.
+    #[serde(default)]
+    #[schema(value_type = Option<String>)]
+    pub policies: Option<SmolStr>,
+    #[serde(default)]
+    pub refusals: Vec<RefusedOrder>,
+    /// By a digest of each notifier, the incidents that it has left open. A server only keeps them.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub incidents: Incidents,
     /// Names the list as it is after this report.
     pub revision: u64,
     /// The whole list.
@@ -46,6 +57,17 @@ pub struct ControllerReport {
     pub diversions: Option<Vec<Arc<Diversion>>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub changes: Option<ListChanges>,
+}
+
+pub type Incidents = BTreeMap<SmolStr, Arc<str>>;
+
+/// The parts of a standing order that the controller's rules refused when it arrived.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RefusedOrder {
+    pub id: u64,
+    pub given_ms: UnixMs,
+    #[schema(value_type = Vec<String>)]
+    pub parts: Vec<IpNet>,
 }
 
 /// By receiver. With these, a run that has lost its state folder goes on where the last one stopped.

@@ -1,6 +1,6 @@
 //! Operators' orders, and what controllers report that they have done.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -43,7 +43,6 @@ impl fmt::Display for Action {
     }
 }
 
-/// Stored by its place in this list, so new ones go last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum OrderKind {
@@ -80,6 +79,8 @@ pub struct NewOrder {
     /// For a release: the `up_to` of its preview. An attack that has been recorded since then is not released.
     #[schema(value_type = Option<BTreeMap<String, u64>>)]
     pub up_to: Option<BTreeMap<RegionName, u64>>,
+    /// For a confirmation: the proposals that its giver has read. By default, those that are listed when it arrives.
+    pub proposals: Option<BTreeSet<Proposal>>,
 }
 
 fn typed_prefix<'de, D: Deserializer<'de>>(from: D) -> Result<Option<IpNet>, D::Error> {
@@ -116,6 +117,13 @@ pub struct Order {
     /// A release is about the open attacks that began up to these verdicts.
     #[schema(value_type = BTreeMap<String, u64>)]
     pub up_to: BTreeMap<RegionName, u64>,
+    /// What a confirmation approves. Absent for other orders, and for those that were given before 0.7.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub approves: Option<Approval>,
+    /// Only in a controller's own copy: the parts that its rules refused when the order arrived.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(ignore, value_type = Vec<String>)]
+    pub refused: Vec<IpNet>,
     /// In a zone: the orders with lower ids that were given after it, and arrived first. Absent if there is none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub arrived_after: Vec<u64>,
@@ -126,6 +134,35 @@ pub struct Order {
     /// At a hub: the zones in which it does not stand, though it does in others. Absent if there is none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub missed: Vec<ZoneName>,
+}
+
+/// What the controllers had last reported when a confirmation was given.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Approval {
+    pub proposals: BTreeSet<Proposal>,
+    /// Digests of their policies. What those ask of the attack at any size is approved too, though it may not be listed yet.
+    #[schema(value_type = Vec<String>)]
+    pub policies: BTreeSet<SmolStr>,
+}
+
+/// A route or rule that is listed as `proposed`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+pub struct Proposal {
+    #[schema(value_type = String)]
+    pub prefix: IpNet,
+    pub action: Action,
+    pub rule: Option<String>,
+}
+
+impl Proposal {
+    /// None unless the row is proposed for that attack.
+    pub fn of(row: &Diversion, attack: &AttackId) -> Option<Self> {
+        (row.state == DiversionState::Proposed && row.attacks.contains(attack)).then(|| Self {
+            prefix: row.prefix,
+            action: row.action,
+            rule: row.rule.clone(),
+        })
+    }
 }
 
 /// The answer to `GET /v1/orders`, oldest first.

@@ -35,7 +35,7 @@ pub struct RegionStatus {
     /// Whether it is unknown only because its routers export cached flows. They would show a flood, but late.
     #[serde(default)]
     pub cached_only: bool,
-    /// Whether it reads `attack` while too few routers are heard to be sure of seeing another flood.
+    /// Whether it reads `attack` while too few routers are heard to be sure of seeing another flood, or one is not recorded yet.
     #[serde(default)]
     pub partly_watched: bool,
     /// The best-supported floods that too few routers show to confirm them. Never scrub on one.

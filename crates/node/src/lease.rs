@@ -60,6 +60,19 @@ impl Grounds {
         [self.owed_since, self.in_round_since, self.waiting_since].into_iter().flatten().min()
     }
 
+    /// Until when a flood that is owed to the ledger may pass unmentioned.
+    fn recording_grace(&self, time: Time, in_touch_since: Option<Mono>) -> Option<UnixMs> {
+        let owed = self.owed_since()?;
+        // To a server that has just come back, the flood may be as old as its absence.
+        let saw_onset = in_touch_since.is_some_and(|since| owed.since(since) >= LEASE);
+        saw_onset.then(|| time.earliest + RECORDING_GRACE - time.mono.since(owed))
+    }
+
+    /// Whether an unrecorded flood would make the region unknown, if it had no other.
+    pub(crate) fn is_overdue(&self, time: Time, in_touch_since: Option<Mono>) -> bool {
+        self.owed_since().is_some() && self.recording_grace(time, in_touch_since) <= Some(time.latest)
+    }
+
     /// The ledger's majority vouches for the head for `confirmed_for`. An open alarm stands on calm findings too, until
     /// its clear is recorded.
     pub(crate) fn lease(
@@ -81,10 +94,8 @@ impl Grounds {
                 Some(flooded) => flooded.max(calm.unwrap_or(flooded)),
                 None => calm.map_err(explain)?,
             }
-        } else if let Some(owed) = self.owed_since() {
-            // To a server that has just come back, the flood may be as old as its absence.
-            let saw_onset = in_touch_since.is_some_and(|since| owed.since(since) >= LEASE);
-            let grace = saw_onset.then(|| time.earliest + RECORDING_GRACE - time.mono.since(owed));
+        } else if self.owed_since().is_some() {
+            let grace = self.recording_grace(time, in_touch_since);
             calm.ok().min(grace).filter(|&until| until > time.latest).ok_or(Reason::AlarmPending)?
         } else {
             calm.map_err(explain)?

@@ -9,7 +9,7 @@ import * as words from "./words.js";
 /** @type {Record<OrderKind, {verb: string, effect: string, needs?: "prefix" | "attack", lasts?: string}>} */
 const KINDS = {
   acknowledge: { verb: "Acknowledge", needs: "attack", effect: "Tells the floor that you are looking at this attack. It changes no route." },
-  confirm: { verb: "Confirm", needs: "attack", effect: "The controllers carry out what their policy proposes for this attack, and whatever more it proposes as it grows, even a blackhole." },
+  confirm: { verb: "Confirm", needs: "attack", effect: "The controllers carry out what their policy proposes for this attack now. Whatever more it proposes later needs another confirmation." },
   divert: { verb: "Divert", needs: "prefix", lasts: "until released", effect: "Every controller diverts this prefix, as far as its rules allow." },
   blackhole: { verb: "Blackhole", needs: "prefix", lasts: "until released", effect: "All traffic to this prefix is dropped, the customer's own too." },
   release: {
@@ -74,7 +74,7 @@ export function takeOrders(cluster, { mitigation }) {
   /**
    * Its `doubts` are the orders that it has sent with no answer. They are told of if the dialog closes.
    * The ledger takes only one try at each, so `spans` has the times that they asked for. `warned` has the losses that it has shown.
-   * @type {{kind: OrderKind, attack: string | undefined, from: string, meant: string, warned: Set<string>, key: string, closed: AbortController, doubts: Map<string, string>, spans: Map<string, Set<number | undefined>>, resendKeys: Map<string, unknown>} | undefined}
+   * @type {{kind: OrderKind, attack: string | undefined, proposals: object[] | undefined, from: string, meant: string, warned: Set<string>, key: string, closed: AbortController, doubts: Map<string, string>, spans: Map<string, Set<number | undefined>>, resendKeys: Map<string, unknown>} | undefined}
    */
   let draft;
 
@@ -86,7 +86,8 @@ export function takeOrders(cluster, { mitigation }) {
     // The key makes an order count once, to however many servers it must be sent.
     const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
     draft?.closed.abort();
-    draft = { kind, key, from: attack, meant, warned: new Set(), attack: needs === "attack" ? attack : undefined, closed: new AbortController(), doubts: new Map(), spans: new Map(), resendKeys: new Map() };
+    const proposals = kind === "confirm" ? mitigation.proposals(attack).map(({ prefix, action, rule }) => ({ prefix, action, rule })) : undefined;
+    draft = { kind, key, proposals, from: attack, meant, warned: new Set(), attack: needs === "attack" ? attack : undefined, closed: new AbortController(), doubts: new Map(), spans: new Map(), resendKeys: new Map() };
     const { closed, doubts } = draft;
     closed.signal.onabort = () => doubts.forEach((what, id) => notify(id, `${what}: no server has confirmed the order, though it may have been given.`));
     show(byId("order-title"), needs === "attack" ? `${verb} ${attack} on ${words.victim({ victim: prefix || null })}` : verb);
@@ -122,7 +123,7 @@ export function takeOrders(cluster, { mitigation }) {
     if (!draft || field("give").ariaDisabled) return;
     /** @param {string} name */
     const given = (name) => (!field(name).disabled && field(name).value.trim()) || undefined;
-    const { kind, attack, from, meant, warned, key, closed, doubts, spans, resendKeys } = draft;
+    const { kind, attack, proposals, from, meant, warned, key, closed, doubts, spans, resendKeys } = draft;
     const prefix = given("prefix");
     let up_to;
     if (kind === "release" && prefix) {
@@ -140,7 +141,7 @@ export function takeOrders(cluster, { mitigation }) {
       }
     }
     const id = `${key} ${prefix}`;
-    const order = { kind, attack, key: resendKeys.get(id) ?? key, prefix, up_to, for_s: Number(given("for")) || undefined, by: given("by"), note: given("note") };
+    const order = { kind, attack, key: resendKeys.get(id) ?? key, prefix, up_to, proposals, for_s: Number(given("for")) || undefined, by: given("by"), note: given("note") };
     const what = [KINDS[kind].verb, attack ?? prefix].filter(Boolean).join(" ");
     // The tab keeps the token that it reads with, so anybody who sits down at it could order with that.
     const post = { token: given("token") ?? "", body: JSON.stringify(order), cancelled: closed.signal };

@@ -183,13 +183,13 @@ async function startAtAttack(t, attack, more) {
   return stage;
 }
 
-test("an attack's page confirms only its own proposal, and says that this holds as it grows", limit, async (t) => {
+test("an attack's page confirms only its own proposal, and says that a later one is not covered", limit, async (t) => {
   const { page, world, shows } = await startAtAttack(t, ATTACK, { waiting: [{ ...ROUTE, state: "proposed", attacks: ["us-1-1"] }] });
   assert.equal(await page.locator(".actions [data-order=confirm]").count(), 0);
   world.waiting.push({ ...world.waiting[0], attacks: [ATTACK.id] });
   await shows(".actions [data-order=confirm]", "Confirm");
   await page.click(".actions [data-order=confirm]");
-  assert.match(await page.innerText("#order-effect"), /as it grows, even a blackhole/);
+  assert.match(await page.innerText("#order-effect"), /proposes later needs another confirmation/);
 });
 
 test("an attack's Release reaches every piece of its route", limit, async (t) => {

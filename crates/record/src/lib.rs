@@ -11,6 +11,7 @@ mod orders;
 mod record;
 mod region;
 mod state;
+mod stored_order;
 mod targets;
 mod version;
 

@@ -7,13 +7,15 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::OrderKind::{Blackhole, Confirm, Divert, Pause, Resume};
-use floodwatch_model::mitigation::{Order, OrderKind, OrderPage};
+use floodwatch_model::mitigation::{Approval, Order, OrderKind, OrderPage};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::order_rule::{Effect, OrderTerms, add_released};
 use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
+
+use crate::stored_order::StoredOrder;
 
 /// How many of the last orders the state holds, beside those that stand. The log keeps all.
 const MOST_KEPT: usize = 4_000;
@@ -26,6 +28,7 @@ const MOST_REFUSED: usize = 1_024;
 
 /// The stored form of an [`Order`]. Its `id` follows from its place in the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredOrder", into = "StoredOrder")]
 pub struct Given {
     /// Any member may propose an order, and a client may send it again. Only the first with this counts.
     pub nonce: [u8; 16],
@@ -37,6 +40,7 @@ pub struct Given {
     pub at: UnixMs,
     pub expires: Option<UnixMs>,
     pub up_to: BTreeMap<RegionName, u64>,
+    pub approves: Option<Approval>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -319,7 +323,7 @@ impl Kept {
     }
 
     fn to_order(&self) -> Order {
-        let Given { kind, prefix, attack, by, note, at, expires, up_to, .. } = self.given.clone();
+        let Given { kind, prefix, attack, by, note, at, expires, up_to, approves, .. } = self.given.clone();
         let Marks { replaced_by, released, .. } = self.marks.clone();
         let (id, ended_by, given_ms, expires_ms) = (self.id, self.ended_by, at, expires);
         Order {
@@ -335,6 +339,8 @@ impl Kept {
             replaced_by,
             released,
             up_to,
+            approves,
+            refused: Vec::new(),
             arrived_after: self.stamped.iter().flat_map(|it| it.arrived_after.clone()).collect(),
             zones: BTreeMap::new(),
             missed: Vec::new(),

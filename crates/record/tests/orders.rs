@@ -58,6 +58,7 @@ impl Log {
             at: UnixMs(1_000),
             expires,
             up_to,
+            approves: None,
         };
         self.state.apply(&Entry::Order(given.clone()));
         given
@@ -211,6 +212,7 @@ fn the_stored_layout_does_not_change() {
         nonce: [0; 16],
         attack: "r3-8-1".parse().ok(),
         up_to: [("r3".parse().unwrap(), 8)].into(),
+        approves: None,
         ..Log::default().give(Confirm, "10.0.1.1/32", None)
     };
     let stored = [
@@ -218,5 +220,9 @@ fn the_stored_layout_does_not_change() {
         &[0; 16],
         b"\x03\x01\x00\x0a\x00\x01\x01\x20\x01\x06r3-8-1\x03noc\x00\xe8\x07\x00\x01\x02r3\x08",
     ];
+    for approves in [None, Some(Default::default())] {
+        let entry = Entry::Order(Given { kind: OrderKind::Confirm, approves, ..order.clone() });
+        assert_eq!(Entry::decode(&entry.encode()), Ok(entry));
+    }
     assert_eq!(Entry::Order(order).encode(), stored.concat());
 }

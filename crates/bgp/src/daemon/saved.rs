@@ -48,7 +48,7 @@ impl Saver {
         }
         let read = || {
             let text = std::fs::read_to_string(&self.path)?;
-            let (digest, json) = text.split_once('\n').unwrap_or_default();
+            let (digest, json) = text.trim_end().split_once('\n').unwrap_or_default();
             ensure!(blake3::hash(json.as_bytes()).to_hex().as_str() == digest, "it is damaged");
             let Contents { version, tables, peers } = serde_json::from_str(json)?;
             ensure!(version == VERSION, "it has format {version}, of a later release");
@@ -98,10 +98,10 @@ impl Saver {
         let path = self.path.clone();
         tokio::task::spawn_blocking(move || {
             let json = serde_json::to_string(&Contents { version: VERSION, tables, peers })?;
-            floodwatch_config::replace_durably(
-                &path,
-                format!("{}\n{json}", blake3::hash(json.as_bytes())).as_bytes(),
-            )
+            let text = format!("{}\n{json}", blake3::hash(json.as_bytes()));
+            // Tables that are known to be outdated would bring a released route back.
+            floodwatch_config::replace_with_reserve(&path, text.as_bytes())
+                .inspect_err(|_| _ = std::fs::remove_file(&path))
         })
     }
 }
@@ -130,6 +130,18 @@ mod tests {
         ];
         assert_eq!(Vec::from_iter(words), written);
         assert_eq!(peers[0].peer_as, 64_500);
+    }
+
+    #[tokio::test]
+    async fn tables_are_saved_where_no_new_file_can_be_made() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut saver = Saver::new(folder.path());
+        saver.write(Saved::default()).await.unwrap().unwrap();
+        let file = std::fs::File::open(&saver.path).unwrap();
+        saver.path = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&file)).into();
+        let saved = || Saved { tables: Tables::new(), peers: vec![settings()] };
+        saver.write(saved()).await.unwrap().unwrap();
+        assert_eq!(saver.load().unwrap(), saved());
     }
 
     #[tokio::test]

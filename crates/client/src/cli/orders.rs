@@ -11,6 +11,7 @@ use floodwatch_model::groups::prefix_or_address;
 use floodwatch_model::mitigation::{
     Action, DOWN_AFTER, Diversion, DiversionPage, DiversionState, NewOrder, Order, OrderKind,
 };
+use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use tokio::time::sleep;
 
@@ -157,7 +158,7 @@ pub async fn run(command: Command) -> Result<ExitCode> {
     let (client, by) = (giver.cluster.client()?, giver.by.filter(|by| !by.is_empty()));
     let now_ns = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
     let key = giver.key.or(Some(format!("{now_ns:x}-{}", std::process::id())));
-    let order = NewOrder { kind, prefix, attack, for_s, by, note: giver.note, key, up_to };
+    let order = NewOrder { kind, prefix, attack, for_s, by, note: giver.note, key, up_to, proposals: None };
     let order = give(&client, order).await?;
     if giver.json {
         write_json_line(&mut io::stdout(), &order)?;
@@ -176,7 +177,7 @@ pub async fn run(command: Command) -> Result<ExitCode> {
     };
     write!(io::stdout(), "\n{}", diversions::render(&page))?;
     ensure!(!is_refused(&order, &page), "every controller's rules refuse the order, so it does nothing");
-    if are_all_outputs_down(&page) {
+    if are_all_outputs_down(&page, UnixMs(0)) {
         writeln!(io::stderr(), "The order stands, but no controller can carry it out at present.")?;
         return Ok(NOT_CARRIED_OUT.into());
     }
@@ -213,13 +214,16 @@ pub(super) fn agrees(question: &str) -> Result<bool> {
     Ok(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()))
 }
 
-/// Whether there are outputs that take routes or rules, and each is failing or has a controller that is down.
-fn are_all_outputs_down(page: &DiversionPage) -> bool {
+/// Whether there are outputs that take routes or rules, and each is failing or has a controller that is down, or was
+/// not heard `after` that time.
+fn are_all_outputs_down(page: &DiversionPage, after: UnixMs) -> bool {
     let works = page.controllers.iter().flat_map(|controller| {
         let outputs = controller.outputs.iter().filter(|output| output.max_routes.max(output.max_rules) > 0);
         outputs.map(|output| {
             controller.out_of_reach
-                || controller.up && output.session.map_or(output.error.is_none(), |own| own.established)
+                || controller.up
+                    && controller.heard_ms > after
+                    && output.session.map_or(output.error.is_none(), |own| own.established)
         })
     });
     works.max() == Some(false)
@@ -247,10 +251,12 @@ async fn outcome(client: &Client, order: &Order) -> Result<DiversionPage> {
     let mut page = read().await.context("the order stands, but its outcome is not known")?;
     // An output gets as long to come back as a silent controller does.
     let gives_up_at = Instant::now() + DOWN_AFTER;
+    // A controller that has just died still reads as up, so only a later report shows that it has lived to obey.
+    let last_heard = page.controllers.iter().map(|own| own.heard_ms).fold(order.given_ms, UnixMs::max);
     while page.controllers.iter().any(|controller| controller.up) && Instant::now() < gives_up_at {
         sleep(OBEYED_WITHIN).await;
         page = read().await.unwrap_or(page);
-        if !are_all_outputs_down(&page) {
+        if !are_all_outputs_down(&page, last_heard) {
             break;
         }
     }
@@ -282,14 +288,17 @@ mod tests {
 
     #[test]
     fn an_order_is_not_carried_out_by_a_dead_controller_or_speaker() {
-        let is_down = |(up, established)| {
+        let is_down = |(up, established, heard_ms)| {
             let output = json!({"name": "edge", "kind": "bgp", "routes": 0, "max_routes": 1, "rules": 0, "max_rules": 0,
                 "queued": 0, "session": {"established": established}});
-            let controller = json!({"name": "ams", "up": up, "heard_ms": 1, "outputs": [output]});
+            let controller = json!({"name": "ams", "up": up, "heard_ms": heard_ms, "outputs": [output]});
             let page = json!({"controllers": [controller], "diversions": [], "waiting": [], "past": [], "orders": []});
-            are_all_outputs_down(&from_value(page).unwrap())
+            are_all_outputs_down(&from_value(page).unwrap(), UnixMs(1))
         };
-        assert_eq!([(true, true), (true, false), (false, true)].map(is_down), [false, true, true]);
+        assert_eq!(
+            [(true, true, 2), (true, false, 2), (false, true, 2), (true, true, 1)].map(is_down),
+            [false, true, true, true]
+        );
     }
 
     #[test]

@@ -41,7 +41,7 @@ pub enum Input {
     Feed(AttackUpdate),
     Past(Option<(OrderPage, Option<UnconfirmedPage>)>),
     Sizes(Option<GrowthPage>),
-    LastRun(Option<LastRun>),
+    LastRun(Option<Box<LastRun>>),
     Seniors(Seniors),
     Proof(Clocks, Option<Statuses>),
     /// The copy comes back, with what the policies need of it if it has changed, and when a read that worked began.
@@ -193,7 +193,7 @@ impl Intake {
             Input::LastRun(last) => {
                 self.is_reading_last_routes = false;
                 if let Some(last) = last {
-                    plan.on_last_report(last.routes, last.heard_at, &last.delivered);
+                    plan.on_last_report(last.routes, last.heard_at, &last.report);
                     return Ok(Some(Renewal::Reports));
                 }
             }
@@ -265,6 +265,7 @@ impl Intake {
         }
         if let Some(open) = self.feed.open()
             && knows_orders
+            && plan.has_orders()
             && self.has_seniors
             && (!plan.needs_last_report() || self.in_touch.elapsed() >= WAIT_FOR_SENIORS)
             && !statuses.is_empty()
@@ -391,7 +392,7 @@ impl Intake {
         if plan.needs_last_report() && !std::mem::replace(&mut self.is_reading_last_routes, true) {
             let (client, name) = (self.client.clone(), self.me.name.clone());
             self.tasks.spawn(async move {
-                let last = last_run(&client, &name).await.ok();
+                let last = last_run(&client, &name).await.ok().map(Box::new);
                 if last.is_none() {
                     sleep(PAUSE_AFTER_FAILED_READ).await;
                 }

@@ -221,7 +221,7 @@ impl Controller {
             match input.as_ref().zip(self.notifications.as_ref()) {
                 Some((Input::Seniors(seniors), notifications)) => notifications.on_seniors(seniors),
                 Some((Input::LastRun(Some(last)), notifications)) => {
-                    notifications.on_last_run(last.notified_until_ms)
+                    notifications.on_last_run(&last.report, last.heard_at)
                 }
                 _ => {}
             }
@@ -348,8 +348,8 @@ impl Controller {
             let misconfigured = || self.bad_rules.clone().or_else(|| self.intake.misnamed.clone());
             report.trouble =
                 self.intake.trouble().or(unsaved).or_else(misconfigured).or_else(|| self.plan.trouble());
-            (report.outputs, report.receivers) = (self.plan.outputs(), self.plan.receivers());
-            report.delivered = self.plan.delivered();
+            report.outputs = self.plan.outputs();
+            self.plan.add_to(report);
             self.notifications.iter().for_each(|own| own.add_to(report));
             (*at, *published) = (Some(Instant::now()), counts);
             deliveries.clone_from(&self.outputs.counts);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodwatch_client::{Client, Error};
-use floodwatch_model::controller_report::{ControllerPage, ControllerRoutes, Deliveries, LastReport};
+use floodwatch_model::controller_report::{ControllerPage, ControllerReport, ControllerRoutes, LastReport};
 use floodwatch_model::time::UnixMs;
 use smol_str::SmolStr;
 
@@ -24,19 +24,12 @@ fn routes_of(ControllerRoutes { last, rows }: &ControllerRoutes) -> impl Iterato
 pub struct LastRun {
     pub routes: Vec<ReportedRoute>,
     pub heard_at: UnixMs,
-    pub delivered: Deliveries,
-    pub notified_until_ms: Option<UnixMs>,
+    pub report: ControllerReport,
 }
 
 pub async fn last_run(client: &Client, name: &str) -> Result<LastRun, Error> {
     let Some(own) = client.last_report(name).await? else { return Ok(LastRun::default()) };
-    let (routes, report) = (routes_of(&own).collect(), own.last.report);
-    Ok(LastRun {
-        routes,
-        heard_at: own.last.heard_ms,
-        delivered: report.delivered,
-        notified_until_ms: report.notified_until_ms,
-    })
+    Ok(LastRun { routes: routes_of(&own).collect(), heard_at: own.last.heard_ms, report: own.last.report })
 }
 
 /// It reads their routes only at the `contested` receivers.
@@ -59,6 +52,7 @@ pub async fn read_seniors(
                 is_working: report.trouble.is_none() && output.is_some_and(|own| own.error.is_none()),
                 notifying: report.notifying.get(&receiver).map(|own| (*own, report.notified_regions.clone())),
                 heard_ms: *heard_ms,
+                incidents: report.incidents.get(&receiver).cloned(),
                 routes: list
                     .as_ref()
                     .map(|list| routes_of(list).filter(|own| own.receiver == receiver).collect()),
@@ -81,6 +75,7 @@ fn seniors(page: ControllerPage, me: &Identity) -> BTreeMap<String, BTreeSet<Smo
     let mut taken = BTreeSet::new();
     let leads = |(name, last): (_, LastReport)| {
         let receivers = last.report.receivers.into_values().chain(last.report.notifying.into_keys());
+        let receivers = receivers.chain(last.report.incidents.into_keys());
         (name, receivers.filter(|receiver| taken.insert(receiver.clone())).collect())
     };
     others.into_iter().map(leads).filter(|(_, receivers): &(_, BTreeSet<_>)| !receivers.is_empty()).collect()

@@ -196,13 +196,11 @@ impl Entry {
     }
 
     /// None unless the output may have a route.
-    pub fn memo(&self, is_at_peer: bool) -> Option<Memo> {
-        let route = &self.sent.as_ref().filter(|sent| !sent.is_refused)?.route;
+    pub fn memo(&self, stage: Stage, is_at_peer: bool) -> Option<Memo> {
+        let &Sent { ref route, is_only_ordered, .. } = self.sent.as_ref().filter(|sent| !sent.is_refused)?;
         let held_until = self.desired.wanted.as_ref().and_then(|wanted| wanted.held_until);
-        let is_confirmed = self.desired.wanted.as_ref().is_some_and(|wanted| {
-            wanted.route.measure == route.measure && wanted.route.by.is_some() && !wanted.is_only_ordered
-        });
-        Some(Memo { held_until, is_at_peer, is_confirmed, ..Memo::of(route) })
+        let is_wanted = stage == Stage::Current && self.desired.wanted.is_some() && !self.is_leaving(stage);
+        Some(Memo { held_until, is_at_peer, is_wanted, is_only_ordered, ..Memo::of(route) })
     }
 
     /// The route to list, its state and the reason for that. It `is_carried` unless its BGP session is down.

@@ -121,19 +121,29 @@ impl Link {
         for (&peer, table) in tables {
             for found in table.routes() {
                 let (target, measure) = (found.target(), Measure::of(found));
-                let could = |outlet: &&mut &mut Outlet| {
-                    peering(outlet).endpoint.peer == peer
-                        && outlet.profile.actions.contains_key(&measure.action)
-                };
-                let Some(outlet) =
-                    outlets.iter_mut().filter(could).max_by_key(|own| own.register.sent(target).is_some())
-                else {
-                    continue;
-                };
-                self.announced.entry(outlet.name.clone()).or_default().insert(found.clone());
-                let cause = Cause::of_order(0, Default::default());
-                let route = Route { target, measure, cause, attacks: Vec::new(), customer: None, by: None };
-                outlet.register.adopt(route, effects);
+                // A new `neighbor` may name one of the routers that have it, or stand for all of them.
+                let reached = outlets.iter().map(|outlet| peering(outlet).endpoint.peer);
+                let reached = reached.filter(|&own| {
+                    own == peer || [own, peer].contains(&EVERY_NEIGHBOR) && !tables.contains_key(&own)
+                });
+                for peer in BTreeSet::from_iter(reached) {
+                    let could = |outlet: &&mut &mut Outlet| {
+                        peering(outlet).endpoint.peer == peer
+                            && outlet.profile.actions.contains_key(&measure.action)
+                    };
+                    let Some(outlet) = outlets
+                        .iter_mut()
+                        .filter(could)
+                        .max_by_key(|own| own.register.sent(target).is_some())
+                    else {
+                        continue;
+                    };
+                    self.announced.entry(outlet.name.clone()).or_default().insert(found.clone());
+                    let cause = Cause::of_order(0, Default::default());
+                    let route =
+                        Route { target, measure, cause, attacks: Vec::new(), customer: None, by: None };
+                    outlet.register.adopt(route, effects);
+                }
             }
         }
     }

@@ -440,7 +440,7 @@ impl Register {
         if entry.strays != strays {
             effects.facts.push(Fact::Strays(self.output.clone(), target, entry.strays.clone()));
         }
-        let row = self.row(&entry, effects).map(|row| (row, entry.memo(self.is_at_own_speaker)));
+        let row = self.row(&entry, effects).map(|row| (row, entry.memo(self.stage, self.is_at_own_speaker)));
         effects.listing.set_route(&self.output, target, row);
         let is_in_use = entry.sent.is_some() || !entry.strays.is_empty() || entry.flight != Flight::None;
         if is_in_use || entry.desired != Desired::default() {

@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::net::IpAddr;
 
 use floodwatch_routes::{Community, FlowAction, Match, PeerAddress, Route, Tables, Target, TcpFlags};
 use ipnet::IpNet;
 
+use crate::event::Measure;
 use crate::rules::EVERY_NEIGHBOR;
 
 /// ExaBGP has long since sent so many withdrawals, so their attributes need not be remembered.
@@ -35,6 +37,8 @@ pub struct Commands {
     /// The last command for each neighbor. A neighbor that has none has had only those for every neighbor.
     last: BTreeMap<Target, BTreeMap<PeerAddress, Command>>,
     withdrawn: usize,
+    /// Each of ExaBGP's, with whether its session is up. Empty until ExaBGP has named them.
+    pub neighbors: BTreeMap<IpAddr, bool>,
 }
 
 impl Commands {
@@ -50,7 +54,6 @@ impl Commands {
         let is_overridden =
             tables.keys().any(|&peer| own_route(peer).is_some_and(|own| Some(own) != general));
 
-        // ExaBGP has no word for all neighbors but some. So those with a route of their own get it back at once.
         let mut named = BTreeSet::from_iter(tables.keys().chain(last.keys()).copied());
         named.remove(&EVERY_NEIGHBOR);
         let mut commands = Vec::new();
@@ -69,11 +72,41 @@ impl Commands {
             }
             let attributes = wanted.cloned().or_else(|| before?.attributes.clone());
             let command = Command { peer, is_announcement: wanted.is_some(), target, attributes };
+            // ExaBGP has no word for all neighbors but some. So a withdrawal names the others, if they are known. Otherwise
+            // those with a route of their own get it back at once.
+            if peer == EVERY_NEIGHBOR && wanted.is_none() && is_overridden && !self.neighbors.is_empty() {
+                let all = self.neighbors.keys().map(|&ip| PeerAddress::new(ip, 0));
+                let others = all.filter(|&peer| own_route(peer).is_none());
+                commands.extend(others.map(|peer| Command { peer, ..command.clone() }));
+                let spared = tables.keys().filter(|&&peer| own_route(peer).is_some());
+                let had = |&peer| Some((peer, last.get(&peer).or(last.get(&EVERY_NEIGHBOR))?.clone()));
+                *last = spared.filter_map(had).chain([(peer, command)]).collect();
+                continue;
+            }
             // ExaBGP 4.2 files what it has yet to send by attributes, and sends the files in any order. Only a
-            // withdrawal takes a route out of its former file, so one goes before each change of attributes.
+            // withdrawal takes a route out of its former file, so one goes before each change of attributes. That
+            // leaves a gap, so it is spared a route that only new rules change, while the sessions empty the files.
+            let is_up = self
+                .neighbors
+                .iter()
+                .any(|(&ip, &is_up)| is_up && (peer == EVERY_NEIGHBOR || peer.ip() == ip));
+            let is_in_the_way = |old: &Command| {
+                old.attributes != command.attributes
+                    && !(is_up && old.announced().map(Measure::of) == wanted.map(Measure::of))
+            };
             let mut replaced = last.values().filter(|_| peer == EVERY_NEIGHBOR).chain(before);
-            if command.is_announcement && replaced.any(|old| old.attributes != command.attributes) {
-                commands.push(Command { is_announcement: false, ..command.clone() });
+            if command.is_announcement && replaced.any(is_in_the_way) {
+                let each = self.neighbors.keys().map(|&ip| PeerAddress::new(ip, 0));
+                let needs_it = |own: &PeerAddress| last.get(own).or(before).is_some_and(is_in_the_way);
+                let peers = match peer == EVERY_NEIGHBOR && !each.clone().all(|own| needs_it(&own)) {
+                    true => Vec::from_iter(each.filter(needs_it)),
+                    false => vec![peer],
+                };
+                commands.extend(peers.into_iter().map(|peer| Command {
+                    peer,
+                    is_announcement: false,
+                    ..command.clone()
+                }));
             }
             if peer == EVERY_NEIGHBOR {
                 last.clear();
@@ -201,13 +234,32 @@ mod tests {
         );
     }
 
+    #[test]
+    fn a_neighbor_that_keeps_its_route_through_new_rules_is_sent_no_withdrawal() {
+        let [kept, other] = ["192.0.2.1:0", "192.0.2.2:0"].map(|text| text.parse::<PeerAddress>().unwrap());
+        let mut commands =
+            Commands { neighbors: [kept, other].map(|own| (own.ip(), true)).into(), ..Commands::default() };
+        for (peer, hop, expected) in
+            [(EVERY_NEIGHBOR, 66, 0), (EVERY_NEIGHBOR, 67, 0), (kept, 67, 1), (EVERY_NEIGHBOR, 68, 1)]
+        {
+            let tables = Tables::from([(peer, Table::from_iter([route(hop)]))]);
+            let lines = commands.for_target(&tables, route(hop).target(), Occasion::Change);
+            let withdrawn = lines.iter().filter(|own| !own.is_announcement).map(|own| own.peer);
+            assert_eq!(Vec::from_iter(withdrawn), vec![other; expected]);
+        }
+    }
+
     proptest! {
         #[test]
         fn each_neighbor_ends_with_its_own_route_or_the_general_one_and_a_reminder_changes_none(
             steps in prop::collection::vec([prop::option::of(1..4_u8), prop::option::of(1..4_u8)], 0..20),
+            are_known: bool,
         ) {
             let named = "192.0.2.1:0".parse().unwrap();
             let (mut commands, mut neighbors) = (Commands::default(), [None, None]);
+            if are_known {
+                commands.neighbors = [1, 2].map(|host| ([192, 0, 2, host].into(), true)).into();
+            }
             for hops in steps {
                 let [own, general] = hops.map(|hop| hop.map(route));
                 let tables = [(named, own.clone()), (EVERY_NEIGHBOR, general.clone())];
@@ -215,7 +267,8 @@ mod tests {
                 let expected = [own.or(general.clone()), general];
                 for occasion in [Occasion::Change, Occasion::Reminder] {
                     for command in commands.for_target(&tables, route(1).target(), occasion) {
-                        neighbors[..if command.peer == named { 1 } else { 2 }].fill(command.announced().cloned());
+                        let is_other = ![named, EVERY_NEIGHBOR].contains(&command.peer);
+                        neighbors[is_other.into()..if command.peer == named { 1 } else { 2 }].fill(command.announced().cloned());
                         prop_assert!(occasion == Occasion::Change || neighbors == expected);
                     }
                     prop_assert_eq!(&neighbors, &expected);

@@ -112,6 +112,10 @@ impl Adapter {
 
     /// An update is acknowledged once ExaBGP has read all of it.
     async fn obey(&mut self, update: Update) -> Result<()> {
+        // New rules may change routes that are in force, and the lines for that depend on the sessions.
+        if matches!(update, Update::Snapshot { .. }) && !self.tables.values().all(Table::is_empty) {
+            self.ask_about_sessions().await?;
+        }
         let number = update.number();
         let mut touched = match &update {
             Update::Snapshot { tables, .. } => {
@@ -165,6 +169,7 @@ impl Adapter {
         if self.exabgp.ask_about_sessions(|| self.controller = None).await? {
             self.repeat_all(Occasion::NewSession);
         }
+        self.commands.neighbors = self.exabgp.neighbors();
         self.report_sessions().await;
         Ok(())
     }

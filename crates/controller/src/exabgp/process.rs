@@ -1,7 +1,7 @@
 //! The ExaBGP that runs this process, on standard input and output.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
@@ -57,6 +57,10 @@ impl ExaBgp {
     /// The families that reach `neighbor`, or with none any neighbor. None if no such session is up.
     pub fn families(&self, neighbor: Option<IpAddr>) -> Option<BTreeSet<Family>> {
         self.sessions.borrow().families(neighbor)
+    }
+
+    pub fn neighbors(&self) -> BTreeMap<IpAddr, bool> {
+        self.sessions.borrow().neighbors()
     }
 
     /// Returns whether a session has started afresh.

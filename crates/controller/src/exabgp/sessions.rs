@@ -17,6 +17,8 @@ const SLACK: Duration = Duration::from_millis(1_500);
 #[derive(Debug, Default)]
 pub struct Sessions {
     up: BTreeMap<IpAddr, Session>,
+    /// All that a summary has listed, up or not.
+    listed: BTreeSet<IpAddr>,
     /// Whether ExaBGP has ever begun a summary. Until then nothing is known.
     pub answers: bool,
     /// The neighbor that a long answer is about.
@@ -60,6 +62,7 @@ impl Sessions {
                     .extend(family.filter(|_| [local, remote] == ["enabled"; 2]));
             }
             _ => {
+                self.listed.extend(words.first().and_then(|peer| peer.parse::<IpAddr>().ok()));
                 let Some((peer, began)) =
                     read(&words).and_then(|(peer, age)| Some((peer, now.checked_sub(age)?)))
                 else {
@@ -84,6 +87,11 @@ impl Sessions {
     /// Whether a session has started afresh since the last call.
     pub fn take_new(&mut self) -> bool {
         std::mem::take(&mut self.has_new)
+    }
+
+    /// Each with whether its session is up.
+    pub fn neighbors(&self) -> BTreeMap<IpAddr, bool> {
+        self.listed.iter().map(|peer| (*peer, self.up.contains_key(peer))).collect()
     }
 
     pub fn lack_families(&self) -> bool {

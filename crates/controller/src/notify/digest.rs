@@ -12,6 +12,7 @@ use floodwatch_model::time::{Mono, UnixMs};
 use serde::{Deserialize, Serialize};
 use smol_str::{SmolStr, format_smolstr};
 
+use super::incidents::OpenIncident;
 use super::notice::{Flood, Notice, Severity, Step};
 
 /// A first notice waits this long, in which most of a campaign is recorded.
@@ -99,6 +100,30 @@ impl Digest {
         self.singles.contains_key(key)
             || self.gathered.contains_key(key)
             || self.campaigns.iter().any(|campaign| campaign.members.contains_key(key))
+    }
+
+    pub fn is_gathering(&self) -> bool {
+        !self.gathered.is_empty()
+    }
+
+    pub fn incidents(&self) -> impl Iterator<Item = (SmolStr, OpenIncident)> {
+        let singles =
+            self.singles.values().map(|own| OpenIncident::named(own.notice(Step::Ended), own.flood.began_ms));
+        let of_campaign = |own: &Campaign| {
+            OpenIncident::named(own.notice(Step::Ended, own.largest.clone()), own.last_began_ms)
+        };
+        singles.chain(self.campaigns.iter().map(of_campaign))
+    }
+
+    /// Drops, with no notice, each incident that has had a flood of any other customer.
+    pub fn keep_customers(&mut self, is_theirs: impl Fn(Option<&str>) -> bool) {
+        let has = |flood: &Flood| is_theirs(flood.customer.as_deref());
+        self.singles.retain(|_, single| has(&single.flood));
+        self.gathered.retain(|_, flood| has(flood));
+        self.notices.retain(|notice| notice.floods.iter().all(has));
+        self.campaigns.retain(|own| {
+            own.largest.iter().all(has) && own.customers.iter().all(|name| is_theirs(Some(name)))
+        });
     }
 
     /// Takes a flood that is new, has grown or has ended.

@@ -121,8 +121,16 @@ impl Floods {
         self.is_read[lane as usize]
     }
 
-    pub fn read_until(&self) -> Option<UnixMs> {
-        if self.is_read(Lane::Attacks) { self.cluster_time } else { self.record.since_ms }
+    /// Whether it has every region's verdicts up to `cluster_time`, but for those that are on their way.
+    pub fn has_caught_up(&self) -> bool {
+        let statuses = self.subscription.board().statuses(clock::now());
+        let is_at_head = |status: &RegionStatus| {
+            is_confirmed(status)
+                && is_heard(status)
+                && self.footing(&status.region) == Footing::Firm
+                && self.record.places.get(&status.region).map(|own| own.seq) >= status.seq
+        };
+        self.is_read(Lane::Attacks) && !statuses.is_empty() && statuses.iter().all(is_at_head)
     }
 
     /// Those whose verdicts reach it now.

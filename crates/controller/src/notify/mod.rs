@@ -6,6 +6,7 @@
 mod customers;
 mod digest;
 mod floods;
+mod incidents;
 mod notice;
 mod notifier;
 mod record;

@@ -11,6 +11,7 @@ use smol_str::SmolStr;
 
 use super::digest::{Digest, Scale};
 use super::floods::{Change, Lane, Open};
+use super::incidents::{OpenIncident, OpenIncidents};
 use super::notice::{Flood, Notice, Step};
 use super::services::Failure;
 use crate::listing::Senior;
@@ -33,8 +34,22 @@ pub struct Notifier {
     /// Those that the service has rejected. They hold up no other, and get one more try with the next settings.
     #[serde(default)]
     refused: VecDeque<Waiting>,
-    /// The cluster's time when it first followed the floods.
+    /// Whether the service has rejected the last message.
+    #[serde(default)]
+    is_refusing: bool,
+    /// Those of other notifiers, which it ends too.
+    #[serde(default)]
+    adopted: OpenIncidents,
+    /// Those that a twin which is up still has open.
+    #[serde(skip)]
+    open_at_twin: BTreeSet<SmolStr>,
+    /// A digest of where its messages go.
+    #[serde(default)]
+    pub destination: SmolStr,
+    /// The cluster's time since when it has followed the floods, and no message has been rejected.
     since_ms: Option<UnixMs>,
+    #[serde(skip)]
+    polled_ms: UnixMs,
     #[serde(skip)]
     has_retried_refused: bool,
     #[serde(skip)]
@@ -84,10 +99,26 @@ impl Notifier {
     }
 
     /// Call it for each lane that has been read. Returns whether there is anything new to save.
-    pub fn poll(&mut self, lane: Lane, keys: &Common, now: Mono, cluster_time: UnixMs) -> bool {
-        let notices = self.digests[lane as usize].poll(Scale { critical_bps: keys.critical_bps() }, now);
+    pub fn poll(&mut self, lane: Lane, open: &Open, keys: &Common, now: Mono, cluster_time: UnixMs) -> bool {
+        let digest = &mut self.digests[lane as usize];
+        let mut notices = digest.poll(Scale { critical_bps: keys.critical_bps() }, now);
+        for end in notices.iter_mut().filter(|notice| notice.event == Step::Ended) {
+            if let Some(theirs) = self.adopted.remove(&end.incident) {
+                end.severity = end.severity.max(theirs.end.severity);
+            }
+        }
+        // What is being gathered may yet end one of them.
+        if !digest.is_gathering() && !self.adopted.is_empty() {
+            let mut kept = self.open_at_twin.clone();
+            kept.extend(digest.incidents().map(|(name, _)| name));
+            let over = self.adopted.extract_if(.., |name, own| {
+                !kept.contains(name) && is_over(own, lane, open, keys) == Some(true)
+            });
+            notices.extend(over.map(|(_, own)| own.end));
+        }
         let has_news = !notices.is_empty() || self.since_ms.is_none();
         self.since_ms.get_or_insert(cluster_time);
+        self.polled_ms = cluster_time;
         self.unsent.extend(notices.into_iter().map(|notice| {
             let ends = notice.floods.iter().filter_map(|flood| flood.ended_ms);
             Waiting {
@@ -106,6 +137,40 @@ impl Notifier {
         has_news
     }
 
+    /// All that the service may have open.
+    pub fn incidents(&self) -> OpenIncidents {
+        let ends = self.unsent.iter().filter(|own| own.notice.event == Step::Ended);
+        let ending = ends.map(|own| OpenIncident::named(own.notice.clone(), UnixMs(0)));
+        ending.chain(self.adopted.clone()).chain(self.digests.iter().flat_map(Digest::incidents)).collect()
+    }
+
+    pub fn adopt(&mut self, theirs: OpenIncidents) {
+        self.adopted.extend(theirs.into_iter().filter(|(_, own)| !own.end.floods.is_empty()));
+    }
+
+    /// A twin that is up ends those that are over by itself.
+    pub fn adopt_running(&mut self, mut theirs: OpenIncidents, lane: Lane, open: &Open, keys: &Common) {
+        self.open_at_twin = theirs.keys().cloned().collect();
+        theirs.retain(|_, own| is_over(own, lane, open, keys) == Some(false));
+        self.adopt(theirs);
+    }
+
+    /// Other people are owed only what is about their own customers.
+    pub fn set_destination(&mut self, destination: &SmolStr, keys: &Common) {
+        if std::mem::replace(&mut self.destination, destination.clone()) == *destination {
+            return;
+        }
+        let cut = |notice: &mut Notice| {
+            notice.floods.retain(|flood| serves(keys, flood.customer.as_deref()));
+            !notice.floods.is_empty()
+        };
+        self.digests.iter_mut().for_each(|digest| digest.keep_customers(|customer| serves(keys, customer)));
+        self.adopted.retain(|_, own| cut(&mut own.end));
+        self.refused.retain_mut(|own| cut(&mut own.notice));
+        self.unsent.retain_mut(|own| cut(&mut own.notice));
+        self.is_sending = false;
+    }
+
     /// A notice is left to the senior only if that must have made it too. It is dropped once the senior has outlived it,
     /// and no longer has it waiting. So none is lost if that dies. Call it before each `start`, with the `regions` that
     /// this controller follows. Returns whether there is anything new to save.
@@ -121,13 +186,19 @@ impl Notifier {
                 true => regions.is_subset(its_regions),
                 false => its_regions.contains(&own.notice.floods[0].region),
             };
-            own.senior_reports = (hears_of_it && notifying.since_ms <= own.as_of_ms)
+            // The senior knows nothing of a second try, whose end must follow its beginning.
+            own.senior_reports = (hears_of_it && own.refusal.is_none() && notifying.since_ms <= own.as_of_ms)
                 .then(|| own.senior_reports.unwrap_or(0) + usize::from(is_new_report));
         }
         self.failure.take_if(|_| self.unsent.iter().all(|own| own.senior_reports.is_some()));
         let shared = self.unsent.iter().filter(|own| own.senior_reports.is_some()).count();
         let (mut sent, before) = (notifying.queued..shared, self.unsent.len());
-        self.unsent.retain(|own| own.senior_reports <= Some(SENIOR_LAG_REPORTS) || sent.next().is_none());
+        for own in std::mem::take(&mut self.unsent) {
+            match own.senior_reports > Some(SENIOR_LAG_REPORTS) && sent.next().is_some() {
+                true => self.settle(Waiting { senior_reports: None, ..own }, None),
+                false => self.unsent.push_back(own),
+            }
+        }
         self.unsent.len() < before
     }
 
@@ -137,7 +208,7 @@ impl Notifier {
 
     /// None while no other controller should rely on it.
     pub fn notifying(&self) -> Option<Notifying> {
-        let since_ms = self.since_ms.filter(|_| self.error().is_none())?;
+        let since_ms = self.since_ms.filter(|_| self.failure.is_none() && !self.is_refusing)?;
         Some(Notifying { since_ms, queued: self.queued() })
     }
 
@@ -175,6 +246,9 @@ impl Notifier {
         let refusal = failure.take_if(|failure| failure.is_final).map(|failure| failure.why);
         if let Some(own) = self.unsent.pop_front_if(|_| failure.is_none()) {
             self.pause = Duration::ZERO;
+            if std::mem::replace(&mut self.is_refusing, refusal.is_some()) {
+                self.since_ms = self.since_ms.max(Some(self.polled_ms));
+            }
             self.settle(own, refusal);
         }
         self.pause = (2 * self.pause).clamp(PAUSE, LONGEST_PAUSE);
@@ -205,16 +279,23 @@ impl Notifier {
     }
 }
 
+/// None if the incident is of the other lane.
+fn is_over(incident: &OpenIncident, lane: Lane, open: &Open, keys: &Common) -> Option<bool> {
+    (incident.end.confirmed == (lane == Lane::Attacks))
+        .then(|| incident.is_over(open, |flood| wants(keys, flood)))
+}
+
+fn serves(keys: &Common, customer: Option<&str>) -> bool {
+    let is_named = |name: &String| customer.is_some_and(|own| own.to_lowercase() == name.to_lowercase());
+    keys.customers.as_ref().is_none_or(|names| names.iter().any(is_named))
+}
+
 fn wants(keys: &Common, flood: &Flood) -> bool {
-    let is_named =
-        |name: &String| flood.customer.as_ref().is_some_and(|own| own.to_lowercase() == name.to_lowercase());
     let reaches = |from: Option<f64>, peak: u64| from.is_some_and(|from| peak as f64 >= from);
     // A flood on whole links has no size, and is large.
     let is_large = keys.from_pps.or(keys.from_bps).is_none()
         || flood.victim.is_none()
         || reaches(keys.from_pps, flood.peak_pps)
         || reaches(keys.from_bps, flood.peak_bps);
-    is_large
-        && (keys.unconfirmed || flood.id.is_some())
-        && keys.customers.as_ref().is_none_or(|names| names.iter().any(is_named))
+    is_large && (keys.unconfirmed || flood.id.is_some()) && serves(keys, flood.customer.as_deref())
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -17,6 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use super::floods::{Change, Floods, Lane};
+use super::incidents::OpenIncidents;
 use super::notice::Message;
 use super::notifier::Notifier;
 use super::record::Record;
@@ -39,7 +41,7 @@ pub struct Notifications {
     statuses: watch::Receiver<ControllerReport>,
     /// None until the first read, for which messages wait.
     seniors: watch::Sender<Option<Seniors>>,
-    last_run_told_until: watch::Sender<Option<UnixMs>>,
+    last_run: watch::Sender<ControllerReport>,
 }
 
 impl Notifications {
@@ -49,11 +51,11 @@ impl Notifications {
             statuses: statuses.subscribe(),
             settings,
             seniors: Default::default(),
-            last_run_told_until: Default::default(),
+            last_run: Default::default(),
         };
         let (file, settings) = (state_dir.join(FILE), handle.settings.subscribe());
-        let (seniors, told_until) = (handle.seniors.subscribe(), handle.last_run_told_until.subscribe());
-        crate::threads::dedicated("notify")?.spawn(run(file, settings, statuses, seniors, told_until));
+        let (seniors, last_run) = (handle.seniors.subscribe(), handle.last_run.subscribe());
+        crate::threads::dedicated("notify")?.spawn(run(file, settings, statuses, seniors, last_run));
         Ok(handle)
     }
 
@@ -63,19 +65,29 @@ impl Notifications {
     }
 
     pub fn on_seniors(&self, seniors: &Seniors) {
-        let own = seniors.iter().filter(|(_, senior)| senior.notifying.is_some());
+        let own =
+            seniors.iter().filter(|(_, senior)| senior.notifying.is_some() || senior.incidents.is_some());
         self.seniors.send_replace(Some(own.map(|(receiver, own)| (receiver.clone(), own.clone())).collect()));
     }
 
-    pub fn on_last_run(&self, told_until: Option<UnixMs>) {
-        self.last_run_told_until.send_replace(told_until);
+    pub fn on_last_run(&self, report: &ControllerReport, heard_at: UnixMs) {
+        // The notifiers of 0.6.0 did not say how far they had come.
+        let had = |name: &SmolStr| report.outputs.iter().any(|own| own.name == table_of(name));
+        let ran_until = self.settings.borrow().1.keys().any(had).then(|| heard_at - NOTICE_LAG);
+        let notified_until_ms = report.notified_until_ms.or(ran_until);
+        self.last_run.send_replace(ControllerReport { notified_until_ms, ..report.clone() });
     }
 
     pub fn add_to(&self, report: &mut ControllerReport) {
         let own = self.statuses.borrow().clone();
         report.outputs.extend(own.outputs);
         (report.notifying, report.notified_regions) = (own.notifying, own.notified_regions);
-        report.notified_until_ms = own.notified_until_ms;
+        // The last run's word stands until this one has caught up, or else a folder that is lost now would take it along.
+        let last = self.last_run.borrow();
+        (report.notified_until_ms, report.incidents) = match own.notified_until_ms {
+            None if !self.settings.borrow().1.is_empty() => (last.notified_until_ms, last.incidents.clone()),
+            _ => (own.notified_until_ms, own.incidents),
+        };
     }
 }
 
@@ -96,7 +108,11 @@ struct Task {
     channels: Channels,
     /// None while there is nobody to tell.
     floods: Option<Floods>,
-    sending: JoinSet<(SmolStr, Result<(), Failure>)>,
+    /// Each with its channel's name and destination.
+    sending: JoinSet<(SmolStr, SmolStr, Result<(), Failure>)>,
+    /// The cluster's time up to which it has read every region. None until the last run's report has come.
+    read_until: Option<UnixMs>,
+    has_last_run: bool,
     /// By notifier: that one of its customers is unknown.
     misnamed: BTreeMap<SmolStr, watch::Receiver<Option<String>>>,
     lookups: JoinSet<()>,
@@ -110,7 +126,7 @@ async fn run(
     mut settings: watch::Receiver<(Client, Channels)>,
     statuses: watch::Sender<ControllerReport>,
     seniors: watch::Receiver<Option<Seniors>>,
-    mut last_run_told_until: watch::Receiver<Option<UnixMs>>,
+    mut last_run: watch::Receiver<ControllerReport>,
 ) {
     let Saved { notifiers, mut record, .. } = load(&file).unwrap_or_else(|error| {
         tracing::error!("open attacks are told of again, since {} is unreadable: {error:#}", file.display());
@@ -126,11 +142,10 @@ async fn run(
                 Ok(()) => task.configure(settings.borrow_and_update().clone(), record.take()),
                 Err(_) => return,
             },
-            // No message has waited for this. It reads again, from where that run had stopped.
-            Ok(()) = last_run_told_until.changed(), if is_blank => if let since_ms @ Some(_) = *last_run_told_until.borrow() {
-                task.floods = None;
-                task.configure(settings.borrow().clone(), Some(Record { since_ms, ..Record::default() }));
-            },
+            Ok(()) = last_run.changed() => {
+                let last = last_run.borrow().clone();
+                task.on_last_run(&last, is_blank.then(|| settings.borrow().clone()));
+            }
             Some(change) = async { Some(task.floods.as_mut()?.next().await) } => task.on_change(&change),
             Some(sent) = task.sending.join_next() => task.on_sent(sent.expect("a delivery does not panic")),
             Some(Ok(saved)) = saving.join_next() => task.on_saved(saved),
@@ -147,6 +162,10 @@ async fn run(
             }
         }
     }
+}
+
+fn decode(incidents: Option<&Arc<str>>) -> OpenIncidents {
+    incidents.and_then(|json| serde_json::from_str(json).ok()).unwrap_or_default()
 }
 
 fn load(file: &Path) -> Result<Saved> {
@@ -175,6 +194,19 @@ impl Task {
         self.save_error = error;
     }
 
+    /// It is given the `settings` if the folder had no record.
+    fn on_last_run(&mut self, last: &ControllerReport, settings: Option<(Client, Channels)>) {
+        (self.has_last_run, self.read_until) = (true, last.notified_until_ms.map(|time| time + NOTICE_LAG));
+        // No message has waited for this. It reads again, from where that run had stopped.
+        if let (Some(settings), since_ms @ Some(_)) = (settings, last.notified_until_ms) {
+            self.floods = None;
+            self.configure(settings, Some(Record { since_ms, ..Record::default() }));
+            for (name, notifier) in &mut self.notifiers {
+                notifier.adopt(decode(last.incidents.get(&self.channels[name].audience)));
+            }
+        }
+    }
+
     fn configure(&mut self, (client, channels): (Client, Channels), saved: Option<Record>) {
         let notifiers = &mut self.notifiers;
         let removed = Notifiers::from_iter(notifiers.extract_if(.., |name, _| !channels.contains_key(name)));
@@ -185,14 +217,20 @@ impl Task {
                 (watch::Sender::new(None), channel.keys.customers.clone().unwrap_or_default());
             self.misnamed.insert(name.clone(), trouble.subscribe());
             self.lookups.spawn(customers::look_for(client.clone(), customers, trouble));
-            // A mended address is owed what the wrong one was. Version 1 has one notifier for a whole table.
-            let former = removed.iter().find(|(former, _)| table_of(former) == table_of(name));
+            // A renamed table keeps its messages, and a mended address is owed what the wrong one was.
+            let renamed = removed.iter().find(|(_, own)| own.destination == channel.destination);
+            let former =
+                renamed.or_else(|| removed.iter().find(|(former, _)| table_of(former) == table_of(name)));
             let inherit = || former.map(|(_, own)| own.saved_copy()).unwrap_or_default();
-            notifiers.entry(name.clone()).or_insert_with(inherit).retry_now();
+            let notifier = notifiers.entry(name.clone()).or_insert_with(inherit);
+            notifier.set_destination(&channel.destination, &channel.keys);
+            notifier.retry_now();
         }
         let with_unconfirmed = channels.values().any(|channel| channel.keys.unconfirmed);
         let record = self.floods.take().map(|floods| floods.record).or(saved).unwrap_or_default();
         self.floods = (!channels.is_empty()).then(|| Floods::new(client, with_unconfirmed, record));
+        // A notifier that is added later is owed nothing of the time without any.
+        self.read_until.take_if(|_| channels.is_empty());
         self.channels = channels;
     }
 
@@ -206,24 +244,31 @@ impl Task {
 
     fn on_tick(&mut self, seniors: Option<&Seniors>) {
         let (Some(seniors), Some(floods)) = (seniors, &self.floods) else { return };
+        if self.has_last_run {
+            let caught_up_at = floods.cluster_time.filter(|_| floods.has_caught_up());
+            self.read_until = caught_up_at.or(self.read_until).or(floods.record.since_ms);
+        }
         let (now, regions) = (clock::now().mono, BTreeSet::from_iter(floods.record.places.keys().cloned()));
         for (name, notifier) in &mut self.notifiers {
             let channel = self.channels[name].clone();
             for lane in [Lane::Attacks, Lane::Unconfirmed] {
                 if let Some(time) = floods.cluster_time.filter(|_| floods.is_read(lane)) {
-                    self.is_unsaved |= notifier.poll(lane, &channel.keys, now, time);
+                    let twins = seniors.get(&channel.audience).and_then(|senior| senior.incidents.as_ref());
+                    notifier.adopt_running(decode(twins), lane, floods.open(lane), &channel.keys);
+                    self.is_unsaved |= notifier.poll(lane, floods.open(lane), &channel.keys, now, time);
                 }
             }
             self.is_unsaved |=
                 notifier.on_senior(channel.receiver.as_ref().and_then(|own| seniors.get(own)), &regions);
             if let Some(notice) = notifier.start(now) {
                 let (name, message) = (name.clone(), Message::new(notice, &channel.page_url));
-                self.sending.spawn(async move { (name, channel.send(&message).await) });
+                self.sending
+                    .spawn(async move { (name, channel.destination.clone(), channel.send(&message).await) });
             }
         }
     }
 
-    fn on_sent(&mut self, (name, outcome): (SmolStr, Result<(), Failure>)) {
+    fn on_sent(&mut self, (name, destination, outcome): (SmolStr, SmolStr, Result<(), Failure>)) {
         match &outcome {
             Ok(()) => {}
             Err(Failure { why, is_final: true, .. }) => {
@@ -233,7 +278,7 @@ impl Task {
                 tracing::warn!("{name} could not take a message, which will be sent again: {why}")
             }
         }
-        if let Some(notifier) = self.notifiers.get_mut(&name) {
+        if let Some(notifier) = self.notifiers.get_mut(&name).filter(|own| own.destination == destination) {
             notifier.on_outcome(outcome, clock::now().mono);
             self.is_unsaved = true;
         }
@@ -242,13 +287,14 @@ impl Task {
     fn report(&self) -> ControllerReport {
         let notified_regions = self.floods.as_ref().map(Floods::heard_regions).unwrap_or_default();
         let owed = self.notifiers.values().filter_map(Notifier::owes_since);
-        let read_until = self.floods.as_ref().and_then(Floods::read_until);
-        let notified_until_ms = read_until.map(|time| owed.fold(time, UnixMs::min) - NOTICE_LAG);
+        let notified_until_ms = self.read_until.map(|time| owed.fold(time, UnixMs::min) - NOTICE_LAG);
         let mut report =
             ControllerReport { notified_regions, notified_until_ms, ..ControllerReport::default() };
         for (name, notifier) in &self.notifiers {
             let (channel, queued) = (&self.channels[name], notifier.queued());
             report.notifying.extend(channel.receiver.clone().zip(notifier.notifying()));
+            let incidents = serde_json::to_string(&notifier.incidents()).expect("it is plain data");
+            report.incidents.insert(channel.audience.clone(), incidents.into());
             let error = notifier
                 .error()
                 .or_else(|| self.misnamed[name].borrow().clone())
@@ -292,11 +338,44 @@ fn a_state_of_format_1_keeps_its_open_incident_and_its_unsent_message() {
     let (keys, mut now) = Default::default();
     let all_over = Change { lane: Lane::Attacks, floods: Vec::new(), is_replaced: true };
     notifier.on_change(&all_over, &Default::default(), &keys, now);
-    notifier.poll(Lane::Attacks, &keys, now, Default::default());
+    notifier.poll(Lane::Attacks, &Default::default(), &keys, now, Default::default());
     for step in [Step::Began, Step::Ended] {
         let notice = notifier.start(now).unwrap();
         assert_eq!((notice.event, notice.floods[0].victim), (step, "10.1.0.7/32".parse().ok()));
         notifier.on_outcome(Ok(()), now);
         now = now + super::notifier::PAUSE;
+    }
+}
+
+#[cfg(test)]
+fn settings_of(table: &str) -> (Client, Channels) {
+    let rules = format!("[notify.{table}]\nkind = 'syslog'\nsocket = 'nowhere'");
+    let channels = super::channels(&crate::rules::Rules::parse(&rules).unwrap(), Path::new(""), "");
+    (Client::new(&["http://floodwatch.invalid".parse().unwrap()], None, None).unwrap(), channels.unwrap())
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_renamed_table_keeps_its_messages() {
+    let Saved { notifiers, .. } = load("tests/fixtures/notifications-v1.json".as_ref()).unwrap();
+    let mut task = Task { notifiers, ..Task::default() };
+    ["noc", "pager"].into_iter().for_each(|table| task.configure(settings_of(table), None));
+    assert_eq!(task.notifiers["pager"].queued(), 1);
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_first_report_says_how_far_the_last_run_had_come_even_if_that_did_not() {
+    for (said, expected) in [(Some(7), 7), (None, 40_000)] {
+        let (settings, statuses) =
+            (watch::Sender::new(settings_of("noc")), watch::Sender::default().subscribe());
+        let handle =
+            Notifications { settings, statuses, seniors: Default::default(), last_run: Default::default() };
+        let mut task = Task::default();
+        task.configure(settings_of("noc"), None);
+        let mut report = ControllerReport { notified_until_ms: said.map(UnixMs), ..task.report() };
+        handle.on_last_run(&report, UnixMs(100_000));
+        handle.add_to(&mut report);
+        assert_eq!(report.notified_until_ms, Some(UnixMs(expected)));
     }
 }

@@ -75,13 +75,20 @@ impl Rig {
         for _ in 0..2 * seconds {
             self.now = self.now + Duration::from_millis(500);
             for lane in [Lane::Attacks, Lane::Unconfirmed] {
-                self.notifier.poll(lane, &self.keys, self.now, UnixMs(self.now.0.as_millis() as u64));
+                self.notifier.poll(
+                    lane,
+                    &self.open[lane as usize],
+                    &self.keys,
+                    self.now,
+                    UnixMs(self.now.0.as_millis() as u64),
+                );
             }
             let senior = self.senior.map(|(notifying, region)| Senior {
                 is_working: false,
                 notifying: Some((notifying, [region.parse().unwrap()].into())),
                 heard_ms: UnixMs(self.now.0.as_secs()),
                 routes: None,
+                incidents: None,
             });
             self.notifier.on_senior(senior.as_ref(), &["test".parse().unwrap()].into());
             if let Some(notice) = self.notifier.start(self.now) {
@@ -328,4 +335,67 @@ fn the_floods_of_a_long_absence_hide_none_that_runs() {
     }
     rig.begin(99, 1);
     assert_eq!(rig.wait(5), ["Attack", "Campaign"]);
+}
+
+#[test]
+fn a_notifier_that_works_again_after_a_refusal_is_relied_on_for_later_messages() {
+    let mut rig = Rig { failure: Some(Failure { is_final: true, ..Failure::default() }), ..Rig::default() };
+    let flood = rig.begin(1, GIGA);
+    rig.wait(5);
+    assert_eq!(rig.notifier.notifying(), None);
+    rig.failure = None;
+    rig.end(&flood);
+    rig.wait(5);
+    assert!(rig.notifier.notifying().is_some_and(|own| own.since_ms > UnixMs(5_000)));
+}
+
+#[test]
+fn a_refused_beginning_keeps_its_end_though_that_was_left_to_a_senior() {
+    let mut rig = Rig { failure: Some(Failure { is_final: true, ..Failure::default() }), ..Rig::default() };
+    let flood = rig.begin(1, GIGA);
+    rig.wait(5);
+    (rig.failure, rig.senior) = (None, Some((Notifying { since_ms: UnixMs(0), queued: 0 }, "test")));
+    rig.end(&flood);
+    assert!(rig.wait(10).is_empty());
+    rig.notifier.retry_now();
+    assert_eq!(rig.wait(5), ["Attack", "Attack has ended"]);
+}
+
+#[test]
+fn every_incident_ends_once_though_a_notifier_that_groups_them_otherwise_has_taken_over() {
+    let mut rig = Rig::new("");
+    let mut floods = Vec::new();
+    for hosts in [0..5, 5..11] {
+        floods.extend(hosts.map(|host| rig.begin(host, GIGA)));
+        rig.wait(9);
+    }
+    let theirs = std::mem::take(&mut rig.notifier).incidents();
+    rig.open[0].remove(&floods.remove(0).key());
+    rig.notifier.adopt(theirs);
+    rig.restart();
+    assert_eq!(rig.wait(100), ["Campaign", "Attack has ended"]);
+    floods.iter().for_each(|flood| rig.end(flood));
+    rig.wait(100);
+    let [began, ended] = [Step::Began, Step::Ended].map(|step| {
+        let mut incidents =
+            Vec::from_iter(rig.told.iter().filter(|own| own.event == step).map(|own| &own.incident));
+        incidents.sort();
+        incidents
+    });
+    assert_eq!(began, ended);
+}
+
+#[test]
+fn a_new_recipient_is_owed_only_the_floods_of_its_own_customers() {
+    for is_final in [false, true] {
+        let mut rig = Rig { failure: Some(Failure { is_final, ..Failure::default() }), ..Rig::default() };
+        let floods = [1, 2].map(|host| rig.begin(host, GIGA));
+        rig.wait(9);
+        (rig.failure, rig.keys) = (None, Rig::new("customers = ['c2']").keys);
+        rig.notifier.set_destination(&"other".into(), &rig.keys);
+        rig.restart();
+        floods.iter().for_each(|flood| rig.end(flood));
+        assert_eq!(rig.wait(9), ["Attack", "Attack has ended"]);
+        assert!(rig.told.iter().all(|notice| notice.floods[0].id == floods[1].id));
+    }
 }

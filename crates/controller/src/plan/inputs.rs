@@ -162,6 +162,10 @@ impl Plan {
     pub fn on_orders(&mut self, orders: &[Order], time: UnixMs) {
         self.set_cluster_time(time);
         self.check_numbering(orders);
+        if self.awaits_confirmations(orders) {
+            self.recovery.held_back = Some(orders.to_vec());
+            return;
+        }
         self.note_orders(orders);
         // After an outage the ledger lists an order for a moment before it records that the order has expired.
         let stands = |order: &&Order| {
@@ -169,7 +173,8 @@ impl Plan {
             order.kind != OrderKind::Acknowledge
                 && (is_obeyed || order.expires_ms.is_none_or(|expires| time < expires))
         };
-        self.planner.set_orders(orders.iter().filter(stands).cloned().collect(), &mut self.effects);
+        let standing = self.recovery.with_refusals(orders.iter().filter(stands));
+        self.planner.set_orders(standing, &mut self.effects);
         self.expire_orders();
         self.recovery.has_orders = true;
         self.begin_reading();

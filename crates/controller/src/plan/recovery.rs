@@ -7,7 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use floodwatch_model::mitigation::{Order, is_hubs_id};
+use floodwatch_model::controller_report::RefusedOrder;
+use floodwatch_model::mitigation::{Order, OrderKind, is_hubs_id};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::unconfirmed::UnconfirmedFlood;
@@ -33,13 +34,17 @@ pub struct Recovery {
     /// When the open attacks were first listed.
     pub listed_at: Option<Mono>,
     pub has_orders: bool,
+    /// The standing orders, while they wait for the past ones.
+    pub held_back: Option<Vec<Order>>,
+    /// What the last run reported to have refused.
+    pub refusals: Vec<RefusedOrder>,
     /// The rules that the folder had at the start, until it is known what they may have left in force.
     former_rules: Option<Rules>,
     /// What was last given to be saved.
     saved_rules: Option<(SavedRules, Customers)>,
     /// The newest order that is known to have left nothing unrecorded.
     pub last_order: Option<u64>,
-    /// The orders that came and went after that one. None until they have been read.
+    /// The orders after that one. None until they have been read.
     missed_orders: Option<Vec<Order>>,
     /// What the last run reported to be in force. None until that has been read.
     pub reported: Option<BTreeMap<Grant, ReportedRoute>>,
@@ -48,11 +53,24 @@ pub struct Recovery {
     pub unknown: BTreeSet<RegionName>,
     /// Whether orders may have come and gone unseen since the past ones were read.
     pub has_gap: bool,
+    /// Whether the folder was empty at the start.
+    was_empty: bool,
     /// The folder is no older than this.
     saved_after: UnixMs,
 }
 
 impl Recovery {
+    pub fn with_refusals<'a>(&self, orders: impl Iterator<Item = &'a Order>) -> Vec<Order> {
+        let refusals =
+            BTreeMap::from_iter(self.refusals.iter().map(|own| ((own.id, own.given_ms), &own.parts)));
+        let marked = |order: &Order| {
+            let refused =
+                refusals.get(&(order.id, order.given_ms)).copied().unwrap_or(&order.refused).clone();
+            Order { refused, ..order.clone() }
+        };
+        orders.map(marked).collect()
+    }
+
     pub fn stage_without_cluster(&self, now: Mono, rules: &Rules) -> Stage {
         match now.since(self.started_at) {
             waited if waited < WAIT_FOR_CLUSTER => Stage::Starting,
@@ -96,6 +114,9 @@ impl Plan {
                 reported_at: UnixMs(0),
                 unknown: BTreeSet::new(),
                 has_gap: false,
+                held_back: None,
+                was_empty: state.is_incomplete && state.rules.is_none(),
+                refusals: Vec::new(),
                 saved_after: state
                     .marks
                     .values()
@@ -168,8 +189,26 @@ impl Plan {
         }
     }
 
+    /// They wait for the last report, which says what was refused and so has left nothing behind.
     pub fn needs_past_orders(&self) -> bool {
-        self.recovery.has_orders && (self.recovery.missed_orders.is_none() || self.recovery.has_gap)
+        let Recovery { has_orders, held_back, missed_orders, has_gap, .. } = &self.recovery;
+        held_back.is_some()
+            || *has_orders && !self.needs_last_report() && (missed_orders.is_none() || *has_gap)
+    }
+
+    /// Whether a missed release would take a saved route. The confirmation that took it back stands no longer once its
+    /// attack has ended, so only the past orders can tell.
+    pub(super) fn awaits_confirmations(&self, standing: &[Order]) -> bool {
+        let is_missed =
+            |order: &&Order| order.kind == OrderKind::Release && !self.planner.orders().has(order.id);
+        let mut released = standing.iter().filter(is_missed).filter_map(|order| order.prefix);
+        !self.recovery.has_orders
+            && self.recovery.missed_orders.is_none()
+            && released.any(|net| self.planner.victims().overlapping(net).next().is_some())
+    }
+
+    pub fn has_orders(&self) -> bool {
+        self.recovery.has_orders
     }
 
     /// From when on unconfirmed floods may have left routes. Those must be read along with the past orders.
@@ -200,11 +239,16 @@ impl Plan {
             return;
         }
         self.check_numbering(orders);
-        let mut missed =
-            Vec::from_iter(orders.iter().filter(|order| Some(order.id) > self.recovery.last_order).cloned());
+        let missed = self
+            .recovery
+            .with_refusals(orders.iter().filter(|order| Some(order.id) > self.recovery.last_order));
         self.add_strays_of_orders(&missed);
-        missed.retain(|order| !self.planner.orders().has(order.id));
+
+        self.planner.recover_confirmations(&missed);
         self.recovery.missed_orders = Some(missed);
+        if let Some((standing, time)) = self.recovery.held_back.take().zip(self.cluster_now()) {
+            self.on_orders(&standing, time);
+        }
         self.note_orders(orders);
     }
 
@@ -263,9 +307,9 @@ impl Plan {
         if self.stage == Stage::Reading {
             let missed = self.recovery.missed_orders.as_mut().map(std::mem::take).unwrap_or_default();
             let reported = self.recovery.reported.as_mut().map(std::mem::take).unwrap_or_default();
+            self.planner.recover_confirmations(&missed);
             self.planner.review_saved_grants(
                 self.cluster_now().unwrap_or(self.effects.now.wall),
-                missed,
                 &reported,
                 self.recovery.reported_at,
                 &self.recovery.unknown,
@@ -287,7 +331,9 @@ impl Plan {
             self.effects.facts_with_rules = None;
         } else {
             self.effects.facts.extend([Fact::Rules(in_force.0.clone()), Fact::Customers(in_force.1.clone())]);
-            self.effects.facts_with_rules = Some(self.effects.fact_count());
+            // While the folder stays empty, a start finds the routes in the ledger and the last report, as after its loss.
+            let is_empty = self.recovery.was_empty && self.effects.facts_saved == 0;
+            self.effects.facts_with_rules = Some(if is_empty { 0 } else { self.effects.fact_count() });
             self.recovery.saved_rules = Some(in_force);
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodwatch_model::controller_report::Deliveries;
+use floodwatch_model::controller_report::{ControllerReport, Deliveries, RefusedOrder};
 use floodwatch_model::mitigation::DiversionState;
 use floodwatch_model::time::UnixMs;
 use smol_str::SmolStr;
@@ -12,6 +12,7 @@ use super::outlets::{base_name, former_name};
 use crate::delivery::Outlet;
 use crate::event::rule;
 use crate::listing::{ReportedRoute, Senior, Seniors};
+use crate::rules::Profile;
 use crate::state::{Grant, Sent};
 
 impl Plan {
@@ -22,7 +23,23 @@ impl Plan {
         own.chain(lost).map(|(name, receiver)| (name.clone(), receiver.clone())).collect()
     }
 
-    pub fn delivered(&self) -> Deliveries {
+    /// Fills in what a later run or a confirmation needs to know.
+    pub fn add_to(&self, report: &mut ControllerReport) {
+        (report.receivers, report.delivered) = (self.receivers(), self.delivered());
+        (report.policies, report.refusals) = (Some(self.rules().policy_digest.clone()), self.refusals());
+    }
+
+    fn refusals(&self) -> Vec<RefusedOrder> {
+        if !self.recovery.has_orders {
+            return self.recovery.refusals.clone();
+        }
+        let refused = self.orders().iter().filter(|order| !order.refused.is_empty());
+        refused
+            .map(|own| RefusedOrder { id: own.id, given_ms: own.given_ms, parts: own.refused.clone() })
+            .collect()
+    }
+
+    fn delivered(&self) -> Deliveries {
         let of = |outlet: &Outlet| {
             Some((outlet.profile.receiver.clone(), outlet.reports.as_ref()?.trail.delivered()))
         };
@@ -35,15 +52,30 @@ impl Plan {
     }
 
     /// What the last run reported, whatever its rules were and whatever has become of its folder.
-    pub fn on_last_report(&mut self, routes: Vec<ReportedRoute>, heard_at: UnixMs, delivered: &Deliveries) {
-        self.recovery.reported_at = heard_at;
+    pub fn on_last_report(
+        &mut self,
+        routes: Vec<ReportedRoute>,
+        heard_at: UnixMs,
+        report: &ControllerReport,
+    ) {
+        (self.recovery.reported_at, self.recovery.refusals) = (heard_at, report.refusals.clone());
+        self.planner.set_orders(self.recovery.with_refusals(self.orders().iter()), &mut self.effects);
         for outlet in self.outlets.values_mut() {
             let blank = outlet.reports.as_mut().filter(|reports| reports.trail.is_blank());
-            if let Some((reports, delivered)) = blank.zip(delivered.get(&outlet.profile.receiver)) {
+            if let Some((reports, delivered)) = blank.zip(report.delivered.get(&outlet.profile.receiver)) {
                 reports.trail.resume(delivered);
             }
         }
-        self.recovery.reported = Some(self.take_reported(routes));
+        // As at a reload, a new output shares in what any other has.
+        let is_new = |profile: &Profile| {
+            report.receivers.iter().all(|(name, known)| *known != profile.receiver || base_name(name) != name)
+        };
+        let mut granted = BTreeMap::new();
+        for (name, _) in self.rules().profiles.iter().filter(|(_, profile)| is_new(profile)) {
+            granted.extend(routes.iter().filter_map(|last| grant_of(last, name)));
+        }
+        granted.extend(self.take_reported(routes));
+        self.recovery.reported = Some(granted);
     }
 
     /// Returns those that are in force.
@@ -67,12 +99,12 @@ impl Plan {
                 self.strand(last);
                 continue;
             };
-            let is_only_ordered = last.route.by.is_some() && last.route.attacks.is_empty();
-            let sent = Sent { is_only_ordered, ..Sent::new(last.route.clone(), last.since_ms) };
+            let sent = Sent {
+                is_only_ordered: last.is_only_ordered,
+                ..Sent::new(last.route.clone(), last.since_ms)
+            };
             outlet.register.take_reported(sent, &mut self.effects);
-            if matches!(last.state, DiversionState::Announced | DiversionState::Held) {
-                in_force.insert(Grant { output: outlet.name.clone(), target, action: measure.action }, last);
-            }
+            in_force.extend(grant_of(&last, &outlet.name));
         }
         in_force
     }
@@ -124,4 +156,13 @@ impl Plan {
             }
         }
     }
+}
+
+/// None unless a policy had the route in force, or only its session was down.
+fn grant_of(last: &ReportedRoute, output: &SmolStr) -> Option<(Grant, ReportedRoute)> {
+    let grant =
+        Grant { output: output.clone(), target: last.route.target, action: last.route.measure.action };
+    let was_in_force =
+        last.is_wanted || matches!(last.state, DiversionState::Announced | DiversionState::Held);
+    (was_in_force && !last.is_only_ordered).then(|| (grant, last.clone()))
 }

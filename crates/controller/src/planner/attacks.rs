@@ -4,14 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use floodwatch_model::mitigation::Action;
-use floodwatch_model::mitigation::Order;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Epoch, UnixMs};
 
 use super::earned::{Case, Earning};
 use super::holds::stretched_hold;
 use super::request::{Reason, Request, Standing};
-use super::{Orders, Planner, Wait, possible_routes};
+use super::{Planner, Wait, possible_routes};
 use crate::event::{MAX_ATTACKS_LISTED, Route};
 use crate::listing::ReportedRoute;
 use crate::state::{AttackState, Grant, Phase, Victim, VictimState};
@@ -148,19 +147,18 @@ impl Planner {
     }
 
     /// The state folder may be an old copy, whose routes a later run has withdrawn. So wherever the ledger leaves room
-    /// for that, a held route is only tolerated from now on. `missed` are the orders that the folder does not know.
+    /// for that, a held route is only tolerated from now on.
     ///
     /// Where the ledger leaves no room for that, a route that the last run `reported` in force is granted again. The holds
     /// of the `unknown` regions stand still.
     pub fn review_saved_grants(
         &mut self,
         now: UnixMs,
-        missed: Vec<Order>,
+
         reported: &BTreeMap<Grant, ReportedRoute>,
         reported_at: UnixMs,
         unknown: &BTreeSet<RegionName>,
     ) {
-        self.recover_confirmations(&Orders::new(missed), reported);
         for victim in self.victims.select(|_, state| state.phase != Phase::Open || !state.earlier.is_empty())
         {
             let Some(mut state) = self.victims.get(&victim).cloned() else { continue };

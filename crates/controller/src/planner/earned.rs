@@ -6,17 +6,17 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodwatch_client::words;
-use floodwatch_model::mitigation::{Action, DiversionState, Order, OrderKind};
+use floodwatch_model::mitigation::{Action, DiversionState, Order, OrderKind, Proposal};
 use floodwatch_routes::Match;
 use ipnet::IpNet;
 use smol_str::SmolStr;
 
 use super::orders::is_released_by;
 use super::request::Reason;
-use crate::event::{Ending, Measure, Target};
+use crate::event::{Ending, Measure, Target, rule};
 use crate::flowspec;
 use crate::rules::{Lengths, Policy, Profile, Rules, Size, Zone, halves, overlaps};
-use crate::state::{AttackState, Grant, Victim};
+use crate::state::{AttackState, Confirmation, Grant, Victim};
 
 #[derive(Debug, Default)]
 pub struct Earned {
@@ -50,11 +50,12 @@ pub struct Note {
     pub why: String,
     /// For a proposal, the prefix that confirming it would send.
     pub prefix: IpNet,
+    pub rule: Option<String>,
 }
 
 impl Note {
     pub fn refusal(action: Action, prefix: IpNet, why: impl ToString) -> Self {
-        Self { action, state: DiversionState::Refused, why: why.to_string(), prefix }
+        Self { action, state: DiversionState::Refused, why: why.to_string(), prefix, rule: None }
     }
 }
 
@@ -152,16 +153,31 @@ impl<'a> Case<'a> {
 
         for prefix in if is_confirmed { once_confirmed.clone() } else { unasked } {
             let doubt = step.doubt.clone().or_else(|| self.doubt_of_width(action, prefix));
+            let proposal = doubt.clone().filter(|_| !step.is_approved).map(|why| {
+                let sent = once_confirmed.iter().copied().find(|route| route.contains(&prefix));
+                let rule = rule(Target { prefix, filter: step.filter }, step.measure);
+                Note {
+                    action,
+                    state: DiversionState::Proposed,
+                    why,
+                    prefix: sent.unwrap_or(victim.net),
+                    rule,
+                }
+            });
             if let Some(order) = releases.iter().find(|order| is_released_by(order, victim, prefix)) {
                 let verb = if order.kind == OrderKind::Pause { "paused" } else { "released" };
                 let words = format!("{verb} by {} (order {})", order.by, order.id);
                 earned.notes.insert(Note::refusal(action, victim.net, &words));
                 earned.overruled =
                     Some(Reason { words: words.into(), ending: Some(Ending::Order(order.id)) });
-            } else if let Some(why) = doubt.clone().filter(|_| !step.is_approved) {
-                let sent = once_confirmed.iter().copied().find(|route| route.contains(&prefix));
-                let prefix = sent.unwrap_or(victim.net);
-                earned.notes.insert(Note { action, state: DiversionState::Proposed, why, prefix });
+                // The order that takes the release back would approve such a blackhole, so its giver must see it.
+                let is_at_stake = |_: &Note| {
+                    (order.kind, action) == (OrderKind::Release, Action::Blackhole)
+                        && self.asked_from_the_start().iter().any(|&(_, asked)| asked == action)
+                };
+                earned.notes.extend(proposal.filter(is_at_stake));
+            } else if let Some(proposal) = proposal {
+                earned.notes.insert(proposal);
             } else {
                 let needs_prefix_list = self.needs_prefix_list(action, prefix);
                 if needs_prefix_list {
@@ -171,6 +187,7 @@ impl<'a> Case<'a> {
                         state: DiversionState::Queued,
                         why,
                         prefix: victim.net,
+                        rule: None,
                     });
                 }
                 earned.earnings.push(Earning {
@@ -242,7 +259,8 @@ impl<'a> Case<'a> {
                 let Some((action, _)) = profile.does(asked) else { return };
                 let measure = Measure { action, rate_bps: filter.and(policy.rate_bps()) };
                 let target = Target { prefix: zone.net, filter };
-                let approval = attack.confirmation.as_ref().filter(|given| given.approves(target, action));
+                let approval =
+                    attack.confirmation.as_ref().filter(|given| self.approves(given, target, measure));
                 // The flood may spread to more routers, but what was confirmed must stay as it was proposed.
                 let routers = approval.map_or(attack.routers, |given| given.routers);
                 let doubt = self.doubt(policy, action, routers, is_broad || action == Action::Blackhole);
@@ -273,6 +291,15 @@ impl<'a> Case<'a> {
             }
         }
         steps
+    }
+
+    fn approves(self, given: &Confirmation, target: Target, measure: Measure) -> bool {
+        let was_proposed = |prefix| {
+            given.was_proposed(Proposal { prefix, action: measure.action, rule: rule(target, measure) })
+        };
+        let pieces = || self.rules.bounds.prefixes(target.prefix, Lengths::HOST);
+        given.approves(target, measure.action)
+            || pieces().is_ok_and(|pieces| pieces.into_iter().all(was_proposed))
     }
 
     /// Why a person must confirm the policy's action.

@@ -321,6 +321,6 @@ fn lacking(list: &[Order], other: &[Order]) -> Vec<Order> {
     list.iter().filter(|order| other.get(&order.id) != Some(order)).cloned().collect()
 }
 
-fn row(Note { action, state, why, prefix }: Note, effects: &Effects) -> Diversion {
-    Diversion { reason: Some(why), ..effects.listing.blank_row(prefix, action, state) }
+fn row(Note { action, state, why, prefix, rule }: Note, effects: &Effects) -> Diversion {
+    Diversion { reason: Some(why), rule, ..effects.listing.blank_row(prefix, action, state) }
 }

@@ -3,7 +3,6 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::{Action, Order, OrderKind};
 use floodwatch_model::time::LEASE;
 use floodwatch_model::time::UnixMs;
@@ -13,7 +12,7 @@ use smol_str::SmolStr;
 use super::earned::Note;
 use super::request::{Class, Rank, Request, Standing};
 use crate::event::{Cause, Measure, Route, Target};
-use crate::rules::{Lengths, PrefixMap, Rules, halves};
+use crate::rules::{Lengths, PrefixMap, Rules, halves, overlaps};
 use crate::state::{AttackState, Grant, Victim, VictimState};
 
 #[derive(Debug, Default)]
@@ -96,15 +95,16 @@ impl Orders {
         })
     }
 
-    /// An order that the rules refuse when it arrives is marked as ended by itself, so that no later rules carry it out.
+    /// Marks what the rules refuse of each order that is new, so that no later rules carry that out.
     pub fn with_refusals(&self, mut listed: Vec<Order>, rules: &Rules) -> Vec<Order> {
-        for order in &mut listed {
+        for order in listed.iter_mut().filter(|order| order.refused.is_empty()) {
             let Some((prefix, action)) = ordered_route(order) else { continue };
             let known =
                 self.of(prefix).find(|known| (known.id, known.given_ms) == (order.id, order.given_ms));
-            if known.map_or_else(|| routes_of(order, action, rules).is_empty(), was_refused) {
-                order.ended_by = Some(order.id);
-            }
+            order.refused = match known {
+                Some(known) => known.refused.clone(),
+                None => left_out(prefix, &routes_of(order, action, rules)),
+            };
         }
         listed
     }
@@ -138,11 +138,11 @@ impl Orders {
         let rank = Rank { class: Class::Ordered, weight: u64::MAX - oldest };
         for order in self.of(prefix).rev() {
             let Some((_, action)) = ordered_route(order) else { continue };
-            if (order.ended_by.is_some() && !was_refused(order)) || self.gives_way(order, rules) {
+            if order.ended_by.is_some() || self.gives_way(order, rules) {
                 continue;
             }
-            let mut routes = if was_refused(order) { Vec::new() } else { routes_of(order, action, rules) };
-            if let Some(part) = first_left_out(prefix, &routes) {
+            let mut routes = routes_of(order, action, rules);
+            if let Some(&part) = left_out(prefix, &routes).first() {
                 decision.refusal.get_or_insert_with(|| (refusal(part, action, rules), order.by.clone()));
             }
             if routes.is_empty() {
@@ -189,9 +189,8 @@ impl Orders {
         releases
     }
 
-    pub fn confirmation(&self, victim: IpNet, attack: &AttackId) -> Option<&Order> {
-        self.of(victim)
-            .rfind(|order| order.kind == OrderKind::Confirm && order.attack.as_ref() == Some(attack))
+    pub fn confirmations(&self, victim: IpNet) -> impl Iterator<Item = &Order> {
+        self.of(victim).filter(|order| order.kind == OrderKind::Confirm)
     }
 
     /// The list that follows this one, with each blackhole ended that gives way to its replacement. Once that
@@ -229,7 +228,7 @@ impl Orders {
 }
 
 fn was_refused(order: &Order) -> bool {
-    order.ended_by == Some(order.id)
+    order.prefix.is_some_and(|prefix| order.refused == [prefix.trunc()])
 }
 
 /// Whether a pause or a release takes the route for `prefix` from the victim.
@@ -249,6 +248,8 @@ pub fn ordered_route(order: &Order) -> Option<(IpNet, Action)> {
 /// The routes that carry out an order, by output. An order names its prefix and its action, so neither is changed.
 pub fn routes_of(order: &Order, action: Action, rules: &Rules) -> Vec<(SmolStr, Route)> {
     let pieces = order.prefix.and_then(|prefix| rules.bounds.prefixes(prefix, Lengths::HOST).ok());
+    let pieces =
+        Vec::from_iter(pieces.into_iter().flatten().flat_map(|piece| outside(piece, &order.refused)));
     let route = |&prefix: &IpNet| Route {
         target: Target::route(prefix),
         measure: Measure::plain(action),
@@ -258,14 +259,20 @@ pub fn routes_of(order: &Order, action: Action, rules: &Rules) -> Vec<(SmolStr, 
         by: Some(order.by.clone()),
     };
     let outputs = rules.profiles.iter().filter(|(_, profile)| profile.actions.contains_key(&action));
-    outputs.flat_map(|(name, _)| pieces.iter().flatten().map(|piece| (name.clone(), route(piece)))).collect()
+    outputs.flat_map(|(name, _)| pieces.iter().map(|piece| (name.clone(), route(piece)))).collect()
 }
 
-fn first_left_out(net: IpNet, routes: &[(SmolStr, Route)]) -> Option<IpNet> {
-    match routes.iter().map(|(_, route)| route.target.prefix).find(|piece| net.contains(piece)) {
-        None => Some(net),
-        Some(piece) if piece == net => None,
-        Some(_) => halves(net).find_map(|half| first_left_out(half, routes)),
+fn left_out(net: IpNet, routes: &[(SmolStr, Route)]) -> Vec<IpNet> {
+    outside(net, &Vec::from_iter(routes.iter().map(|(_, route)| route.target.prefix)))
+}
+
+/// The parts of `net` that none of the `holes` covers.
+fn outside(net: IpNet, holes: &[IpNet]) -> Vec<IpNet> {
+    let holes = Vec::from_iter(holes.iter().copied().filter(|&hole| overlaps(hole, net)));
+    match holes.iter().map(|hole| hole.contains(&net)).max() {
+        None => vec![net],
+        Some(true) => Vec::new(),
+        Some(false) => halves(net).flat_map(|half| outside(half, &holes)).collect(),
     }
 }
 

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use std::{iter, mem, thread};
 
 use anyhow::{Context, Result, ensure};
-use floodwatch_config::replace_durably;
+use floodwatch_config::{replace_durably, replace_with_reserve};
 use floodwatch_migrate::controller as migrate;
 use nix::fcntl::{FallocateFlags, fallocate};
 use serde::de::DeserializeOwned;
@@ -179,7 +179,7 @@ fn keep(
         }
         progress.send_modify(|progress| {
             progress.changes += count;
-            progress.saved = if writer.file.is_some() { facts } else { progress.saved };
+            progress.saved = if writer.file.is_some() && failure.is_none() { facts } else { progress.saved };
             progress.error = writer.error.clone().or(failure.map(|error| format!("{error:#}")));
         });
         copy.write(Vec::from_iter((!routes.is_empty()).then_some(routes)));
@@ -200,7 +200,9 @@ fn take_destinations(batch: &mut [Vec<Fact>]) -> Option<Vec<u8>> {
 }
 
 fn replace_if_changed(path: &Path, text: &[u8]) -> Result<()> {
-    if fs::read(path).is_ok_and(|found| found == text) { Ok(()) } else { replace_durably(path, text) }
+    let is_saved =
+        fs::read(path).is_ok_and(|found| found.len() > text.len() && found.trim_ascii_end() == text);
+    if is_saved { Ok(()) } else { replace_with_reserve(path, text) }
 }
 
 struct Writer {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::{iter, mem};
 
 use floodwatch_model::attack::{AttackId, Rate, Vector};
-use floodwatch_model::mitigation::{Action, Order};
+use floodwatch_model::mitigation::{Action, Order, Proposal};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Epoch, UnixMs};
 use ipnet::IpNet;
@@ -76,15 +76,21 @@ pub struct Confirmation {
     pub by: SmolStr,
     /// How many routers saw the attack when it was first confirmed.
     pub routers: u32,
-    /// What the policies asked for when it was given. None stands for everything, and is never saved.
+    /// What the policies of its time asked for at any size. None stands for everything, and is never saved.
     #[serde(default)]
     pub approved: Option<BTreeSet<(Target, Action)>>,
-    /// Whether it was heard of late, and so may have approved more than that.
+    /// What was proposed at its time.
     #[serde(default)]
-    pub is_late: bool,
+    pub proposals: BTreeSet<Proposal>,
 }
 
 impl Confirmation {
+    pub fn was_proposed(&self, Proposal { prefix, action, rule }: Proposal) -> bool {
+        self.proposals
+            .iter()
+            .any(|own| own.prefix.contains(&prefix) && own.action == action && own.rule == rule)
+    }
+
     pub fn approves(&self, target: Target, action: Action) -> bool {
         self.approved.as_ref().is_none_or(|approved| {
             let mut around = iter::successors(Some(target.prefix), IpNet::supernet);
@@ -186,11 +192,11 @@ impl AttackState {
         self.grants.is_empty() && self.suspected.is_empty()
     }
 
-    pub fn confirm(&mut self, order: &Order, approved: BTreeSet<(Target, Action)>, is_late: bool) {
+    pub fn confirm(&mut self, order: &Order, approved: BTreeSet<(Target, Action)>) {
         let first = Confirmation { routers: self.routers, ..Confirmation::default() };
         let given = self.confirmation.get_or_insert(first);
         (given.order, given.by) = (order.id, order.by.clone());
-        given.is_late |= is_late;
+        given.proposals.extend(order.approves.iter().flat_map(|approval| approval.proposals.clone()));
         given.approved.get_or_insert_default().extend(approved);
     }
 

@@ -211,8 +211,10 @@ impl Node {
                     is_watched(cell)
                         || view.is_some_and(|view| view.calm + view.anomalous >= view.clear_quorum)
                 };
-                let partly_watched =
-                    lease.is_ok() && state.is_alarm_open() && !self.topology.cells_of(name).all(is_heard);
+                let partly_watched = (lease.is_ok() || cached_only)
+                    && state.is_alarm_open()
+                    && (!self.topology.cells_of(name).all(is_heard)
+                        || self.grounds[name].is_overdue(time, self.in_touch_since));
                 RegionStatus { cached_only, partly_watched, ..status::confirmed(name, state, &lease) }
             }
             None => match self.standing() {

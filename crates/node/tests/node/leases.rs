@@ -196,3 +196,27 @@ fn an_attack_says_when_another_flood_would_not_be_seen() {
         assert_eq!((status.alarm_open, status.partly_watched), (Some(true), !is_second_watched));
     }
 }
+
+#[test]
+fn an_attack_says_when_a_flood_from_an_outage_is_not_recorded_yet() {
+    let mut cluster = Cluster::calm();
+    cluster.flood(0, "10.0.0.1/32", 1_000_000);
+    let seq = cluster.east_on(0).seq;
+    cluster.cut_off(&[0, 1, 2, 3]);
+    cluster.run(3000);
+    cluster.flood(0, "10.0.9.1/32", 1_000_000);
+    cluster.cut_off(&[]);
+    cluster.delay = ms(100);
+    let mut seen = Vec::new();
+    for _ in 0..500 {
+        let now = cluster.now(0);
+        for cell in ["e1", "e2"] {
+            cluster.hosts[0].node.on_view(now, abstaining(cell, Abstention::Slow, true));
+        }
+        cluster.run(10);
+        let status = cluster.east_on(0);
+        seen.extend((status.status == Attack).then_some((status.seq > seq, status.partly_watched)));
+    }
+    assert!(!seen.contains(&(false, false)));
+    assert_eq!([seen[0], seen[seen.len() - 1]], [(false, true), (true, false)]);
+}

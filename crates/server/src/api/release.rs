@@ -106,10 +106,12 @@ fn preview_of(
         let victim = attack.victim.filter(|&victim| loses(victim))?;
         Some(Unprotected { id: attack.id.clone(), victim, customer: attack.customer.clone() })
     });
-    let touched =
-        victims.iter().filter(|(_, victim)| released.contains(*victim) || victim.contains(&released));
-    // Ids rise within a region, so its last one stays.
-    let up_to = touched.map(|(id, _)| (id.region.clone(), id.seq)).collect();
+    // Those that are released already count too, since the new release ends the earlier ones inside it.
+    let is_touched = |victim: IpNet| released.contains(&victim) || victim.contains(&released);
+    let touched = open.iter().filter(|attack| attack.victim.is_some_and(is_touched));
+    let touched = BTreeSet::from_iter(touched.map(|attack| (attack.id.region.clone(), attack.id.seq)));
+    // Of each region, the last one stays.
+    let up_to = touched.into_iter().collect();
     ReleasePreview { unprotected: unprotected.collect(), withdrawn: routes, up_to: Some(up_to) }
 }
 
@@ -149,6 +151,10 @@ mod tests {
         let orders: Vec<Order> = from_value(orders.iter().enumerate().map(order).collect()).unwrap();
         let routes = from_value::<Vec<_>>(routes).unwrap()[..listed_routes].to_vec();
         let preview = preview_of(released.parse().unwrap(), routes, listed_routes == 0, &open, &orders);
+        let is_attacked =
+            open.iter().any(|own| released.parse::<IpNet>().unwrap().contains(&own.victim.unwrap()));
+        // A release ends the earlier ones inside it, so it must be about their attacks too.
+        assert_eq!(preview.up_to.unwrap().len(), usize::from(is_attacked));
         preview.unprotected.iter().map(|attack| attack.id.to_string()).collect()
     }
 
@@ -163,6 +169,11 @@ mod tests {
         let orders = [("release", "192.0.2.3/32"), ("confirm", "192.0.2.3/32")];
         assert!(unprotected_by(1, "192.0.2.2/32", 3, &orders[..1]).contains(&"r0-2-1".into()));
         assert!(unprotected_by(1, "192.0.2.2/32", 3, &orders).is_empty());
+    }
+
+    #[test]
+    fn a_second_release_is_about_the_attack_that_the_first_has_released() {
+        unprotected_by(1, ROUTE, 2, &[("release", "192.0.2.2/32")]);
     }
 
     #[test]

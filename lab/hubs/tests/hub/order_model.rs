@@ -23,7 +23,18 @@ const PREFIXES: [&str; 3] = ["10.0.0.0/23", "10.0.0.0/24", "10.0.1.0/24"];
 fn order(key: u8, kind: OrderKind, prefix: &str) -> Given {
     let prefix = prefix.parse().ok().filter(|_| ![Pause, Resume].contains(&kind));
     let (attack, note, at, expires, up_to) = Default::default();
-    Given { nonce: [key * 4; 16], kind, prefix, attack, by: key.to_string().into(), note, at, expires, up_to }
+    Given {
+        nonce: [key * 4; 16],
+        kind,
+        prefix,
+        attack,
+        by: key.to_string().into(),
+        note,
+        at,
+        expires,
+        up_to,
+        approves: None,
+    }
 }
 
 /// The routes on top with their released pieces, and the pause.

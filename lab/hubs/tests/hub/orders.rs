@@ -11,8 +11,18 @@ fn give(world: &mut World, key: u8, kind: OrderKind, zones: &[usize]) {
     for &zone in zones {
         let prefix = [Blackhole, Release].contains(&kind).then(|| "203.0.113.0/24".parse().unwrap());
         let (attack, by, note, expires, up_to) = Default::default();
-        let given =
-            Given { nonce: [key; 16], kind, prefix, attack, by, note, at: world.now.wall, expires, up_to };
+        let given = Given {
+            nonce: [key; 16],
+            kind,
+            prefix,
+            attack,
+            by,
+            note,
+            at: world.now.wall,
+            expires,
+            up_to,
+            approves: None,
+        };
         world.zones[zone].record(&[Entry::Order(given)]);
         world.step();
     }

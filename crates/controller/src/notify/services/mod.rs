@@ -46,6 +46,10 @@ pub struct Channel {
     /// The same at each controller that would send the same messages to the same people. None for PagerDuty, which joins
     /// them itself, and for a local syslog.
     pub receiver: Option<SmolStr>,
+    /// The same at each controller that has this table, whichever of them sends.
+    pub audience: SmolStr,
+    /// The same for as long as it leads to the same people, whatever its name and its other keys.
+    pub destination: SmolStr,
     service: Service,
     timeout: Duration,
 }
@@ -82,6 +86,11 @@ impl Channel {
         let is_shared =
             !matches!(service, ServiceKeys::PagerDuty { .. } | ServiceKeys::Syslog { address: None, .. });
         let receiver = is_shared.then(|| digest(&format!("{settings:?} {recipient}")));
+        let audience = digest(&format!("incidents {settings:?} {recipient}"));
+        let destination = digest(&match service {
+            ServiceKeys::Email(keys) => format!("{:?}", keys.to[recipient]),
+            other => format!("{other:?}"),
+        });
         let (kind, service) = match service.clone() {
             ServiceKeys::Slack(keys) => {
                 ("slack", Service::Slack(Web::new(keys.url, None, keys.ca_file, folder)?))
@@ -102,7 +111,7 @@ impl Channel {
         };
         let page_url =
             common.page_url.as_ref().map_or(server, |url| url.as_str()).trim_end_matches('/').into();
-        Ok(Self { kind, keys: common.clone(), page_url, receiver, service, timeout })
+        Ok(Self { kind, keys: common.clone(), page_url, receiver, audience, destination, service, timeout })
     }
 
     /// None unless it sends mail.

@@ -2,7 +2,8 @@
 //! orders, reloads, crashes and outages. It shares no code with the plan.
 //!
 //! - An open attack gets what it has earned by its size, routers and confirmation. The sum of two regions only
-//!   proposes a blackhole. A confirmation approves what the policies asked for at its time.
+//!   proposes a blackhole. A confirmation approves what the policies asked for at its time, but no blackhole with
+//!   a threshold that a release or a pause kept from being proposed.
 //! - An ended attack keeps what it had, as far as it still earns that, until its victim's hold is over. An attack that
 //!   the controller missed shares in what others have.
 //! - A start announces no held route again that a later run could have withdrawn, but leaves it where it is.
@@ -149,6 +150,20 @@ struct Model {
     report: (Vec<ReportedRoute>, UnixMs),
 }
 
+fn unreleased(mut earned: Vec<Route>, attack: &Attack, orders: &[Order]) -> Vec<Route> {
+    for order in orders {
+        let is_about_it = order.id > attack.after_order && Some(order.id) > attack.confirmed;
+        earned.retain(|(prefix, _)| match (order.kind, order.prefix) {
+            (OrderKind::Release, Some(released)) if is_about_it => {
+                let touches = released.contains(&attack.victim) || attack.victim.contains(&released);
+                !(touches && (released.contains(&attack.victim) || released.contains(prefix)))
+            }
+            (kind, _) => kind != OrderKind::Pause,
+        });
+    }
+    earned
+}
+
 impl Model {
     fn play(&mut self, random: &mut StdRng) -> String {
         let (rig, region) = (&mut self.rig, *["r0", "r1"].choose(random).unwrap());
@@ -171,8 +186,13 @@ impl Model {
             }
             (8..10, Some(attack)) if rig.is_up => {
                 self.orders += 1;
+                let asked = self.policies.asked(attack);
+                let shown = unreleased(asked.clone(), attack, &rig.orders);
+                let has_threshold = |route: &Route| (self.policies, route.1) == (Policies::Ladder, Blackhole);
+                attack
+                    .approved
+                    .extend(asked.into_iter().filter(|own| shown.contains(own) || !has_threshold(own)));
                 attack.confirmed = Some(self.orders);
-                attack.approved.extend(self.policies.asked(attack));
                 rig.give(OrderKind::Confirm, &attack.id.to_string(), None);
             }
             (10..13, _) => {
@@ -262,18 +282,7 @@ impl Model {
     }
 
     fn unreleased(&self, attack: &Attack) -> Vec<Route> {
-        let mut earned = self.policies.earned(attack);
-        for order in &self.rig.orders {
-            let is_about_it = order.id > attack.after_order && Some(order.id) > attack.confirmed;
-            earned.retain(|(prefix, _)| match (order.kind, order.prefix) {
-                (OrderKind::Release, Some(released)) if is_about_it => {
-                    let touches = released.contains(&attack.victim) || attack.victim.contains(&released);
-                    !(touches && (released.contains(&attack.victim) || released.contains(prefix)))
-                }
-                (kind, _) => kind != OrderKind::Pause,
-            });
-        }
-        earned
+        unreleased(self.policies.earned(attack), attack, &self.rig.orders)
     }
 
     fn ordered(&self, prefix: IpNet) -> Option<Action> {
@@ -469,8 +478,7 @@ fn it_does_at_the_rare_seeds_that_have_found_faults() {
 }
 
 #[test]
-#[should_panic(expected = "10.0.1.128/25 has Some(Divert), and should have None")]
-fn known_bug_a_start_can_hold_a_diversion_for_an_attack_that_a_pause_had_released() {
+fn a_start_holds_no_diversion_for_an_attack_that_a_pause_had_released() {
     play_seed(3_294);
 }
 

@@ -5,17 +5,16 @@ use std::time::Duration;
 
 use floodwatch_client::begun;
 use floodwatch_model::attack::{Attack, AttackId, Basis, Rate, Unconfirmed, Vector};
-use floodwatch_model::controller_report::{Deliveries, ListRow};
+use floodwatch_model::controller_report::{ControllerReport, ListRow};
 use floodwatch_model::growth::Growth;
 use floodwatch_model::listed::Listed;
-use floodwatch_model::mitigation::{Action, DiversionState, Order, OrderKind};
+use floodwatch_model::mitigation::{Action, Approval, DiversionState, Order, OrderKind, Proposal};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{RegionStatus, Status, VerdictPage};
 use floodwatch_model::time::{Epoch, Now, UnixMs};
 use floodwatch_model::unconfirmed::UnconfirmedFlood;
 use floodwatch_model::verdict::{Began, Ended, Evidence, Ruling, Verdict};
 use ipnet::IpNet;
-use smol_str::SmolStr;
 
 use super::speaker::FakeSpeaker;
 use crate::delivery::{Delivery, Failure};
@@ -81,7 +80,7 @@ pub struct Rig {
     pub victims: Vec<IpNet>,
     pub given: u64,
     /// The servers' copy of the list, with its receivers, and how many changes it has had.
-    pub report: (BTreeMap<u64, ListRow>, BTreeMap<SmolStr, SmolStr>, Deliveries),
+    pub report: (BTreeMap<u64, ListRow>, ControllerReport),
     pub reported_changes: usize,
     reported_at: UnixMs,
     /// Whether only an open attack makes a region known.
@@ -307,6 +306,15 @@ impl Rig {
         }
         let (note, ended_by, replaced_by, released) = Default::default();
         let expires_ms = lasts.map(|lasts| given_ms + lasts);
+        let approves = attack.as_ref().filter(|_| kind == OrderKind::Confirm).map(|attack| Approval {
+            proposals: self
+                .report
+                .0
+                .values()
+                .filter_map(|row| Proposal::of(&row.diversion, attack))
+                .collect(),
+            policies: self.report.1.policies.iter().cloned().collect(),
+        });
         self.orders.push(Order {
             id,
             kind,
@@ -320,6 +328,8 @@ impl Rig {
             replaced_by,
             released,
             up_to,
+            approves,
+            refused: Vec::new(),
             arrived_after: Vec::new(),
             zones: Default::default(),
             missed: Vec::new(),
@@ -414,17 +424,18 @@ impl Rig {
     }
 
     pub fn reported_routes(&self) -> Vec<ReportedRoute> {
-        self.report.0.values().filter_map(|row| ReportedRoute::of(row, &self.report.1)).collect()
+        self.report.0.values().filter_map(|row| ReportedRoute::of(row, &self.report.1.receivers)).collect()
     }
 
     pub fn as_senior(&self) -> Seniors {
         let routes = Some(self.reported_routes());
-        let senior = Senior { is_working: true, notifying: None, heard_ms: self.now.wall, routes };
-        [(self.report.1["out"].clone(), senior)].into()
+        let senior =
+            Senior { is_working: true, notifying: None, incidents: None, heard_ms: self.now.wall, routes };
+        [(self.report.1.receivers["out"].clone(), senior)].into()
     }
 
     fn send_report(&mut self) {
-        (self.report.1, self.report.2) = (self.plan.receivers(), self.plan.delivered());
+        self.plan.add_to(&mut self.report.1);
         self.reported_at = self.now.wall;
         for (number, row) in self.plan.take_list_changes() {
             self.reported_changes += 1;
@@ -437,7 +448,7 @@ impl Rig {
         self.orders.retain(|order| order.expires_ms.is_none_or(|expires| self.now.wall < expires));
         self.plan.on_orders(&self.orders, self.now.wall);
         if self.plan.needs_last_report() {
-            self.plan.on_last_report(self.reported_routes(), self.reported_at, &self.report.2);
+            self.plan.on_last_report(self.reported_routes(), self.reported_at, &self.report.1);
             self.report.0.clear();
         }
         if self.plan.needs_past_orders() {

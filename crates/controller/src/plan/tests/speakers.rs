@@ -295,3 +295,42 @@ fn a_next_hop_that_no_router_takes_is_refused() {
     }
     assert!(Rules::parse(&format!("{SPEAKER}next_hop_v6 = '::'")).is_err());
 }
+
+#[test]
+fn a_hold_outlasts_the_folder_though_the_speaker_stopped_first() {
+    for (down_s, expected) in [(2, &[A][..]), (20, &[])] {
+        let mut rig = Rig::new(SPEAKER);
+        let attack = rig.begin("10.0.1.7");
+        rig.end(&attack);
+        speaker(&mut rig).is_stopped = true;
+        speaker(&mut rig).crash();
+        rig.wait(1);
+        (rig.is_up, speaker(&mut rig).is_stopped) = (false, false);
+        rig.wait(down_s);
+        rig.restart_empty();
+        rig.has(expected);
+    }
+}
+
+#[test]
+fn a_hold_outlasts_the_folder_and_a_new_neighbor_at_exabgp() {
+    let every = "[output.out]\nkind = 'exabgp'\nsocket = 's'\nnext_hop_v4 = '192.0.2.66'\n";
+    let named = &*format!("{every}neighbor = '192.0.2.20'");
+    for (before, after) in [(every, named), (named, every)] {
+        let mut rig = Rig::new(before);
+        let attack = rig.begin("10.0.1.7");
+        rig.end(&attack);
+        rig.next_rules = Some(rules(after));
+        let report = rig.report.clone();
+        rig.restart_without_cluster();
+        rig.is_up = false;
+        rig.wait(4);
+        rig.flush();
+        rig.has(&[A]);
+        rig.report = report;
+        rig.restart_empty();
+        rig.has(&[A]);
+        rig.wait(11);
+        rig.has(&[]);
+    }
+}

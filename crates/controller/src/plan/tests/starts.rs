@@ -232,3 +232,14 @@ fn an_empty_folder_costs_an_output_no_verdict() {
     rig.told.retain(|line| line.starts_with("verdict"));
     assert_eq!(rig.told, [1, 2, 3, 4].map(|seq| format!("verdict r0 {seq}")));
 }
+
+#[test]
+fn a_start_with_an_empty_folder_on_a_full_disk_mitigates_and_leaves_nothing_behind() {
+    let mut rig = Rig::new("");
+    (rig.is_disk_full, rig.stays_full) = (true, true);
+    rig.restart_empty();
+    rig.begin("10.0.1.7");
+    rig.has(&[A]);
+    rig.restart_with("allow = ['10.9.0.0/16']");
+    rig.has(&[]);
+}

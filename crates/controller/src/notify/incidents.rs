@@ -1,0 +1,36 @@
+//! The incidents that another notifier has opened for the same people: a twin's, or that of a run whose folder is lost.
+//!
+//! Each notifier groups floods by when it hears of them, so it cannot work out another's incidents. Each therefore
+//! reports its open ones, with the notice that would end them.
+
+use std::collections::BTreeMap;
+
+use floodwatch_model::time::UnixMs;
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+use super::floods::Open;
+use super::notice::{Flood, Notice};
+
+/// By their names.
+pub type OpenIncidents = BTreeMap<SmolStr, OpenIncident>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenIncident {
+    pub end: Notice,
+    /// None of a campaign's floods that may be open began later.
+    pub last_began_ms: UnixMs,
+}
+
+impl OpenIncident {
+    pub fn named(end: Notice, last_began_ms: UnixMs) -> (SmolStr, Self) {
+        (end.incident.clone(), Self { end, last_began_ms })
+    }
+
+    pub fn is_over(&self, open: &Open, is_wanted: impl Fn(&Flood) -> bool) -> bool {
+        match self.end.campaign {
+            true => !open.values().any(|flood| flood.began_ms <= self.last_began_ms && is_wanted(flood)),
+            false => !self.end.floods.iter().any(|flood| open.contains_key(&flood.key())),
+        }
+    }
+}
