@@ -8,7 +8,7 @@
 
 **Fix** One layer checks every reader again after its answer is made, by the tokens that the log has by then.
 
-**What did not work** The earlier fix put that check into single handlers, and missed the rest.
+**What did not work** The earlier fix put that check into single handlers, and missed the rest. The layer first went by the list of callers, which follows the configuration a moment later, and its own test caught that under load.
 
 **Cost** A second lookup of the token for each read.
 

@@ -223,6 +223,19 @@ fn a_token_keeps_its_role_and_no_older_copy_of_the_folder_brings_it_back() {
 }
 
 #[test]
+fn a_bare_file_revokes_a_token_and_issues_another_to_its_name() {
+    let site = start();
+    for steps in
+        [&["add . eve --role read"][..], &["revoke . eve", "add . eve"], &["revoke . eve"], &["add . eve"]]
+    {
+        steps.iter().for_each(|step| _ = site.run(&format!("token {step}"), 0));
+        let file = std::fs::read_to_string(site.path("cluster.toml")).unwrap();
+        let put = || status(request(&site, &site.token, Method::PUT, "v1/admin/cluster").body(file.clone()));
+        assert_eq!(eventually("a final answer", || Some(put()).filter(|&it| it != 503)), 200, "{steps:?}");
+    }
+}
+
+#[test]
 fn a_large_file_is_applied_beside_another_client() {
     let site = start();
     let _stream = request(&site, &site.token, Method::GET, "v1/stream").send().unwrap();

@@ -10,7 +10,7 @@ use floodwatch_model::keys::CollectorId;
 use floodwatch_model::names::VantageId;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterFile, ClusterVersion, TokenDigest};
+use crate::{ClusterFile, ClusterVersion, TokenDigest, TokenEntry};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -29,6 +29,12 @@ impl Revoked {
         self.collectors.last().map(|&(id, _)| id)
     }
 
+    /// Forgets all else.
+    pub fn keep_tokens_absent_from(&mut self, entries: &[TokenEntry]) {
+        let present = entries.iter().flat_map(|entry| entry.digests.iter().copied()).collect();
+        *self = Self { tokens: &self.tokens - &present, ..Self::default() };
+    }
+
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
     }
@@ -42,24 +48,33 @@ impl ClusterFile {
             "secret_generations names a fleet secret that was retired: write {:?}",
             last.secret_generations
         );
-        self.revoked = Revoked {
-            tokens: self.revoked_tokens(last)?,
-            collectors: self.revoked_collector_keys(last)?,
-            vantages: self.revoked_vantage_keys(last)?,
-        };
-        if !self.revoked.is_empty() {
-            self.version = self.version.max(ClusterVersion::WithRevoked);
-        }
+        let tokens = self.revoked_tokens(last)?;
+        (self.revoked.collectors, self.revoked.vantages) =
+            (self.revoked_collector_keys(last)?, self.revoked_vantage_keys(last)?);
+        self.revoke_tokens(tokens);
         Ok(())
     }
 
+    /// Lists them, whether or not they are known to have been in force.
+    pub fn revoke_tokens(&mut self, digests: impl IntoIterator<Item = TokenDigest>) {
+        self.revoked.tokens.extend(digests);
+        if !self.revoked.is_empty() {
+            self.version = self.version.max(ClusterVersion::WithRevoked);
+        }
+    }
+
     /// For a file that may be older than `last`. Releases before 0.7.0 listed no revoked token, but kept its name. So a
-    /// known name gains only tokens that the file shows to be newer than one in force.
+    /// known name gains only tokens that the file shows to be newer than one in force, or than a listed revocation.
     pub fn check_no_earlier_token(&self, last: &Self) -> Result<()> {
         for entry in &self.tokens {
             let Some(old) = last.tokens.iter().find(|old| old.name == entry.name) else { continue };
+            let is_known = |digest: &TokenDigest| self.revoked.tokens.contains(digest);
+            let knows_revocation = old.digests.iter().any(is_known)
+                || old.digests.is_empty() && last.revoked.tokens.iter().any(is_known);
             ensure!(
-                old.initial || entry.digests.first().is_none_or(|oldest| old.digests.contains(oldest)),
+                old.initial
+                    || knows_revocation
+                    || entry.digests.first().is_none_or(|oldest| old.digests.contains(oldest)),
                 "{0} has a token that is not in force, and may have been revoked: run `floodwatch token revoke` for {0} \
                  in this folder, or bring it up to date with `floodwatch export --force`",
                 entry.name
@@ -205,6 +220,9 @@ mod tests {
         let may_follow = |last, next| file(next).check_no_earlier_token(&file(last)).is_ok();
         assert!(may_follow(&[1], &[1, 2]) && may_follow(&[1, 2], &[2]) && may_follow(&[1], &[]));
         assert!(!may_follow(&[], &[1]) && !may_follow(&[2], &[1, 2]) && !may_follow(&[2], &[1]));
+        let mut renewed = file(&[2]);
+        renewed.inherit_revocations(&file(&[1])).unwrap();
+        assert!(renewed.check_no_earlier_token(&file(&[1])).is_ok());
     }
 
     #[test]

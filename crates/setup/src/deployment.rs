@@ -154,7 +154,7 @@ impl Deployment {
         cluster.topology().with_context(in_file)?;
         cell_ids::keep(&Vec::from_iter(earlier.iter().chain([&before])), &mut cluster);
         // What was revoked since the revision in force may still be corrected.
-        cluster.revoked = Default::default();
+        cluster.revoked.keep_tokens_absent_from(&cluster.tokens);
         cluster.inherit_revocations(in_force).with_context(in_file)?;
         if cluster != *last {
             // The number in the file may have been applied through the API, which leaves no note here.

@@ -117,7 +117,9 @@ fn change(
         let entry = known.or(role.map(|role| TokenEntry::new(name.clone(), role)));
         let mut entry =
             entry.with_context(|| format!("no token is named {name}: a new one needs `token add --role`"))?;
+        let before = entry.digests.clone();
         edit(&mut entry)?;
+        cluster.revoke_tokens(before.into_iter().filter(|digest| !entry.digests.contains(digest)));
         cluster.tokens.retain(|other| other.name != *name);
         cluster.tokens.push(entry);
         cluster.tokens.sort_by(|a, b| a.name.cmp(&b.name));

@@ -160,8 +160,12 @@ pub(super) async fn check_after_catching_up(
     let confirmed = || api.node.feeds.borrow().clone().filter(|feed| feed.is_confirmed());
     let was_behind = confirmed().is_none() || api.callers.borrow().version == 0;
     let response = next.run(request).await;
+    let running = api.revisions.config();
     match confirmed().filter(|_| was_behind) {
         Some(feed) => permit.caller_in(&feed).await,
+        None if api.callers.borrow().version < running.topology.version() => {
+            permit.caller_among(&Callers::of(&running))
+        }
         None => permit.caller(),
     }?;
     Ok(response)

@@ -13,11 +13,9 @@ use parking_lot::Mutex;
 use tokio::net::TcpStream;
 
 use super::error::{Answer, Refusal};
+use crate::revisions::PROMPT;
 
 pub type SharedSocket = Arc<Mutex<TcpStream>>;
-
-/// What a server reads from the ledger this soon after a request has come counts as known to its client.
-const PROMPT: Duration = Duration::from_millis(500);
 
 // The start of `struct tcp_info`, which every kernel fills. Its last field here is `tcpi_rtt`.
 sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, [u32; 18]);

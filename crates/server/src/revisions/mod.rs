@@ -29,7 +29,7 @@ use tracing::{info, warn};
 pub use self::first::{PATIENCE, may_propose};
 pub use self::follow::{Follower, RETRY};
 pub use self::named::{Fate, Named};
-pub use self::trail::{Basis, Trail};
+pub use self::trail::{Basis, PROMPT, Trail};
 use self::yields::Yields;
 use crate::peers::{Applied, Logged};
 use crate::tls;

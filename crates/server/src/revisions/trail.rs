@@ -5,8 +5,9 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use floodwatch_config::Rows;
-use floodwatch_model::time::LEASE;
 
+/// No client gives a request up this soon after it has come.
+pub const PROMPT: Duration = Duration::from_millis(500);
 /// As long as a hub waits for the answer to a large change.
 const KEPT_FOR: Duration = Duration::from_secs(600);
 
@@ -58,7 +59,7 @@ impl Trail {
             changed.push(step.rows.clone()?);
             let before = &self.0[place - 1];
             has_skipped |= step.version > before.version + 1;
-            was_held_up |= step.at.saturating_duration_since(before.at.max(basis.sent_at)) > LEASE;
+            was_held_up |= step.at.saturating_duration_since(before.at.max(basis.sent_at)) > PROMPT;
         }
         (!has_skipped || !was_held_up).then_some(changed)
     }
@@ -77,7 +78,8 @@ fn it_gives_the_steps_after_a_basis_unless_some_are_forgotten_or_were_missed_in_
         .for_each(|(ms, version)| trail.push(at(ms), version, rows()));
     assert_eq!([count(&trail, 8_900, Some(4)), count(&trail, 8_900, Some(2))], [Some(0), Some(1)]);
     assert_eq!([count(&trail, 9_100, None), count(&trail, 7_000, None)], [Some(0), None]);
-    assert!(trail.changed_since(Basis { sent_at: at(8_400), version: None, was_held_up: true }).is_none());
+    assert!(trail.changed_since(Basis { sent_at: at(8_600), version: None, was_held_up: true }).is_none());
+    assert_eq!(count(&trail, 8_400, Some(2)), None, "it stalled just after it had read the request");
     trail.push(at(900_000), 5, rows());
     assert_eq!([count(&trail, 9_100, Some(4)), count(&trail, 8_900, Some(2))], [Some(1), None]);
 }

@@ -67,7 +67,7 @@ impl WholeFile {
         let mut file = sides.keeping(&kept).map_err(with_api)?;
         file.inherit_revocations(&last.in_force).map_err(conflict)?;
         if is_stranger {
-            file.check_no_earlier_token(&last.in_force).map_err(conflict)?;
+            self.file.check_no_earlier_token(&last.in_force).map_err(conflict)?;
         }
         let topology = file.topology().map_err(with_api)?;
         let in_force = Tables::new(file).map_err(with_api)?;
