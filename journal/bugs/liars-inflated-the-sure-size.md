@@ -16,6 +16,9 @@
 | the mean of the rest, each | 1.9 | 1.0 |
 | **typical routers of the group, or one mean figure** | 1.1 | 1.0 |
 
-**Cost** Where f is large, an honest flood through under about 60% of a cell reads lower: 0.36 of the truth through 14 of 40 routers with f = 10, where it read about right. The reported size is unchanged. Liars can still add a third, or one honest router's worth.
+The median is zero if under half of the other routers show the flood. An independent test, run by a model, so read 58% of an even flood through 24 of 40. We then tried the typical figure of those that show it, times their share.
+That read 73%, but ten liars made 1.38 times the truth of a flood in the rig, which fails this bug's test. So it was not kept.
+
+**Cost** Where f is large, an honest flood through under about 60% of a cell reads lower: 0.36 of the truth through 14 of 40 routers with f = 10, where it read about right. The flood above reads a tenth if nobody lies. The reported size is unchanged. Liars can still add a third, or one honest router's worth.
 
 **Test** `ten_liars_do_not_multiply_the_sure_size`, and the property `liars_add_a_third_or_one_routers_worth_to_a_size_at_most`.
