@@ -18,8 +18,14 @@ Each router has one vote on what is even, and twice the sender's share of liars 
 
 The weighers went from 2.4 to 1.85 cores, and carpets were named in 0.2 to 1.3 s in place of 1.4 s and more. Those are single runs, from before the change for loud hosts.
 
-**The full drill still fails.** One run on 32 cores had 1 wrong verdict in place of 11 to 18, 129 breaches of the deadline in 506 floods, a median of 143 ms, and 98.7% availability.
-Servers took 13.2 cores and the generator 12.9, which fell 2.5 s behind. The weighers' profile is flat, and goes by the number of excerpts and progress items.
+**The full drill still fails.** Each row is one run on 32 cores. "Wait" is how long the host kept those cores waiting, so the rows do not compare well.
+
+| code | wrong verdicts | missed deadlines | p50 / p99, ms | available | cores: servers; generator | wait |
+|---|---|---|---|---|---|---|
+| These changes | 1 | 129 | 143 / 1,003 | 98.74% | 13.2; 12.9 | 25 s |
+| And a busy judge withholds its runs | 0 | 13 | 121 / 171 | 99.89% | 12.2; 12.7 | 1 s |
+
+The weighers' profile is flat, and goes by the number of excerpts and progress items.
 Untried: telling a twin to stop, one progress for all level routers, and only counting a key's excerpts until more than f routers show it.
 
 **Cost.** Liars can delay floods on four or more /24s of one /20 by 1.2 s, in such a cell (argued). A page that is really lost delays the next by 240 ms.
