@@ -6,9 +6,9 @@
 
 **Cause** Each zone took the changes in the order of their arrival. The hubs compared only the lengths of the lists.
 
-**Fix** After its writes, a hub repeats the change as a dry run. If that would change anything in any zone, it writes again, up to eight times, and then answers `zones-missed`. The change that wrote last has thus seen all zones agree. The prefix list names a zone whose row has other terms.
+**Fix** After its writes, a hub repeats the change as a dry run. If the zones answer differently, and still do after half a second or more, it writes again. After twelve such checks it answers `zones-missed`. The change that wrote last has thus seen all zones agree. The prefix list names a zone whose row has other terms.
 
-**What did not work** Both on paper. Writes under `if_version` conflict with changes of unrelated rows, and a write that changes nothing takes no version, so two retries can swap their rows and both succeed. A stamp on each row, as orders have, needs a mark for each removed row for ever.
+**What did not work** I first wrote again whenever any zone lacked the rows. An independent test showed that this undid a later, acknowledged change. Two more on paper. Writes under `if_version` conflict with changes of unrelated rows, and a write that changes nothing takes no version, so two retries can swap their rows and both succeed. A stamp on each row, as orders have, needs a mark for each removed row for ever.
 
 **Cost** One more round trip to the zones for each change. It was not timed.
 

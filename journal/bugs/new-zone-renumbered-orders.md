@@ -4,12 +4,12 @@
 
 **How it showed** A blackhole that was given to one zone was refused, the rules were widened, and a zone was added. The blackhole was announced.
 
-**Cause** Its id at a hub held the zone's place among the names, so the controller saw a new order.
+**Cause** Its id at a hub holds the zone's place among the names, so the controller saw a new order.
 
-**Fix** That part of the id comes from the order's nonce. A controller knows a confirmation by the rest of the id, so the upgrade confirms nothing anew.
+**Fix** A controller also knows an order by its id in any zone.
 
-**What did not work** On paper, a hash of the zone's name: two zones could share it for all their orders.
+**What did not work** Taking that part of the id from the order's nonce. An independent test showed that the upgrade from 0.6.0 then sent each standing order to webhooks again, under a new key.
 
-**Cost** Orders that stand at the upgrade get new ids at the hubs, once.
+**Cost** The id still changes when the zones do.
 
-**Test** `an_order_to_one_zone_keeps_its_id_when_another_zone_is_removed`.
+**Test** Only the finder's script. `known_bug_an_order_to_one_zone_gets_another_id_when_another_zone_is_removed` shows what is left.

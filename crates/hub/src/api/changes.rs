@@ -1,7 +1,7 @@
 //! Changes that go to several zones. Each zone takes its part or fails by itself, and the answer names those that were missed.
 //!
-//! Two changes of one row can reach the zones in different orders. So a change succeeds only if all zones have its rows
-//! after its last write, and else it is made again. Whoever wrote last has then seen the zones agree.
+//! Two changes of one row can reach the zones in different orders. So a change succeeds only if the zones agree on its
+//! rows after its last write. If they go on differing, it is made again. Whoever wrote last has then seen the zones agree.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -37,8 +37,10 @@ const ARRIVES_WITHIN: Duration = Duration::from_secs(2);
 const ANSWER_WITHIN: Duration = Duration::from_secs(4);
 const LARGE_ANSWER_WITHIN: Duration = Duration::from_secs(600);
 const CHECK_EVERY: Duration = Duration::from_millis(100);
-/// How often a change is made while others of its rows cross it.
-const MOST_ROUNDS: u32 = 8;
+/// How often the zones are compared while other changes of the same rows cross one.
+const MOST_CHECKS: u32 = 12;
+/// Beyond the round trips, for a change that one zone has to reach the others.
+const SETTLES_WITHIN: Duration = Duration::from_millis(500);
 
 /// What each zone has made of its part, with its index and name. An error says why it has not answered.
 pub struct Outcomes(Vec<(usize, ZoneName, Result<Reply, String>)>);
@@ -49,21 +51,28 @@ impl Outcomes {
         failed.map(|&(zone, ..)| zone)
     }
 
-    /// `check` is a later dry run of the same edit. It fails each zone that may lack the rows by then, and says
-    /// whether any does.
-    fn is_overtaken_in(&mut self, check: Self) -> bool {
-        let mut is_overtaken = false;
-        for ((_, zone, outcome), (.., checked)) in self.0.iter_mut().zip(check.0) {
-            match checked.as_ref().ok().and_then(Reply::json) {
-                Some(Edited { changes, .. }) if changes.is_empty() => {}
-                Some(_) => {
-                    *outcome = Err(format!("zone {zone}: other changes of these rows keep coming"));
-                    is_overtaken = true;
-                }
-                None => *outcome = checked.and_then(|it| Err(format!("zone {zone}: {}", it.complaint()))),
+    /// For a dry run of an edit that every zone has made. It fails the zones in which other changes have undone it,
+    /// unless those have left the zones in agreement, and gives what the edit would change in each.
+    fn fail_uneven(&mut self, shares: &[EditRequest], is_of_routers: bool) -> Option<Vec<Vec<String>>> {
+        let changes = self.0.iter().map(|(.., it)| Some(it.as_ref().ok()?.json::<Edited>()?.changes));
+        let mut changes: Vec<_> = changes.collect::<Option<_>>()?;
+        // Only one zone has a guard, or a router.
+        changes.iter_mut().for_each(|own| own.retain(|line| !line.contains(" a guard of: ")));
+        let is_uneven = if is_of_routers {
+            self.0
+                .iter()
+                .zip(&changes)
+                .any(|((zone, ..), own)| own.is_empty() && !shares[*zone].add.is_empty())
+                && changes.iter().flatten().any(|line| line.starts_with("removes vantages: "))
+        } else {
+            changes.iter().any(|own| *own != changes[0])
+        };
+        for ((_, zone, outcome), own) in self.0.iter_mut().zip(&changes) {
+            if is_uneven && !own.is_empty() {
+                *outcome = Err(format!("zone {zone}: other changes of these rows keep coming"));
             }
         }
-        is_overtaken
+        is_uneven.then_some(changes)
     }
 
     /// The zones' answers, or else a refusal that says which zones have the change. An order has `keys`: its own,
@@ -279,6 +288,7 @@ async fn edit(
         request.headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
         request
     };
+    let all_shares = &shares;
     let shares =
         shares.iter().enumerate().filter(|(_, share)| !share.add.is_empty() || !share.remove.is_empty());
     let send = async |is_dry_run| {
@@ -293,14 +303,29 @@ async fn edit(
         return Ok(refusal.into_response());
     }
     if !options.dry_run {
-        for round in 1..=MOST_ROUNDS {
-            let began = clock::now().mono;
-            outcomes = send(false).await?;
-            if outcomes.first_failed().is_some() || !outcomes.is_overtaken_in(send(true).await?) {
+        outcomes = send(false).await?;
+        let mut last = None;
+        for round in 1..=MOST_CHECKS {
+            if outcomes.first_failed().is_some() {
                 break;
             }
-            // The other change may be made again too.
-            sleep((clock::now().mono.since(began) * round).mul_f64(rand::random())).await;
+            let (began, mut check) = (clock::now().mono, send(true).await?);
+            let uneven = check.fail_uneven(all_shares, parts.uri.path().ends_with("routers"));
+            if uneven.is_none() || round == MOST_CHECKS {
+                outcomes = if check.first_failed().is_some() { check } else { outcomes };
+                break;
+            }
+            if last.take() == uneven {
+                outcomes = send(false).await?;
+            } else {
+                // A later change may be on its way to the other zones, and must not be undone.
+                last = uneven;
+                sleep(
+                    (SETTLES_WITHIN + 2 * clock::now().mono.since(began))
+                        .mul_f64(1.0 + rand::random::<f64>()),
+                )
+                .await;
+            }
         }
     } else if let Some(zone) = outcomes.first_failed() {
         return Err(hub.out_of_reach(zone));

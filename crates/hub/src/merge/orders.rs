@@ -186,11 +186,10 @@ impl Copies<'_> {
         stamped.min().unwrap_or(self.0[0].1.rank)
     }
 
-    /// Orders with one stamp seldom share it, so an order's id seldom depends on which others a hub knows. It does
-    /// not depend on which zones there are.
+    /// Orders with one stamp seldom share it, so an order's id seldom depends on which others a hub knows.
     fn least_id(&self) -> u64 {
-        let OrderRank { stamp, nonce, .. } = self.rank();
-        let low = usize::from(nonce[0]) * MAX_ZONES / 256;
+        let OrderRank { stamp, is_from_hub, nonce } = self.rank();
+        let low = if is_from_hub { usize::from(nonce[0]) * MAX_ZONES / 256 } else { self.0[0].0 };
         stamp * MAX_ZONES as u64 + low as u64
     }
 
