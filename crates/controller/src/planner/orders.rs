@@ -99,8 +99,7 @@ impl Orders {
     pub fn with_refusals(&self, mut listed: Vec<Order>, rules: &Rules) -> Vec<Order> {
         for order in listed.iter_mut().filter(|order| order.refused.is_empty()) {
             let Some((prefix, action)) = ordered_route(order) else { continue };
-            let known =
-                self.of(prefix).find(|known| (known.id, known.given_ms) == (order.id, order.given_ms));
+            let known = self.of(prefix).find(|known| is_same(known, order));
             order.refused = match known {
                 Some(known) => known.refused.clone(),
                 None => left_out(prefix, &routes_of(order, action, rules)),
@@ -205,8 +204,7 @@ impl Orders {
             else {
                 return order.clone();
             };
-            let known =
-                self.of(prefix).find(|known| (known.id, known.given_ms) == (order.id, order.given_ms));
+            let known = self.of(prefix).find(|known| is_same(known, order));
             let is_ended = match known {
                 Some(known) if known.ended_by.is_some() => true,
                 Some(known) if known.replaced_by == order.replaced_by => listed.gives_way(order, rules),
@@ -225,6 +223,12 @@ impl Orders {
             && order.prefix.is_some_and(|prefix| self.of(prefix).any(replaces))
             && can_divert(order, rules)
     }
+}
+
+/// A hub's id of an order can change when a zone is added or removed.
+fn is_same(known: &Order, order: &Order) -> bool {
+    known.given_ms == order.given_ms
+        && (known.id == order.id || known.zones.iter().any(|(zone, id)| order.zones.get(zone) == Some(id)))
 }
 
 fn was_refused(order: &Order) -> bool {
