@@ -12,4 +12,4 @@
 
 **Cost** One more round trip to the zones for each change. It was not timed.
 
-**Test** `changes_of_one_row_that_cross_leave_the_zones_alike` and `a_prefix_list_says_so_if_a_zone_has_other_terms_or_no_quorum`.
+**Test** `changes_of_one_row_that_cross_leave_the_zones_alike`, `a_change_that_is_still_being_checked_does_not_undo_a_later_one` and `a_prefix_list_says_so_if_a_zone_has_other_terms_or_no_quorum`.

@@ -176,3 +176,28 @@ fn a_release_that_is_sent_again_covers_only_the_attacks_that_were_named_at_its_f
         assert_eq!(given["up_to"]["nyc"].as_u64() >= Some(id.seq), covers, "{given}");
     }
 }
+
+#[test]
+fn a_change_that_is_still_being_checked_does_not_undo_a_later_one() {
+    let fleet = Fleet::start();
+    fleet.links[0].iter().for_each(|link| link.is_far.store(true, Ordering::Relaxed));
+    let has = |zone| column(&fleet.list(zone, "/v1/prefixes")["prefixes"], "prefix").contains("192.0.2.0");
+    let add = |base| wait_for("the row", || fleet.post(base, "prefixes", row("a")).0 == 200);
+    add(HUBS[1]);
+    let hold = |is_held| fleet.links[0].iter().for_each(|link| link.is_cut.store(is_held, Ordering::Relaxed));
+    thread::scope(|scope| {
+        let remove = || fleet.post(HUBS[0], "prefixes", json!({"remove": ["192.0.2.0/24"]}));
+        let mut removal = scope.spawn(remove);
+        wait_for("the removal", || {
+            let (has_answered, is_gone) = (removal.is_finished(), !has(EU) && !has(US));
+            if has_answered && !is_gone {
+                removal = scope.spawn(remove);
+            }
+            is_gone
+        });
+        hold(true);
+        add(HUBS[1]);
+        hold(false);
+    });
+    assert!(has(EU) && has(US));
+}

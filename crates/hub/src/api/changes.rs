@@ -280,10 +280,10 @@ async fn edit(
             "each zone numbers its own versions: send if_version to /zones/NAME/v1/admin/",
         ));
     }
-    let request = |share: &EditRequest, is_dry_run| {
+    let replace = options.replace.unwrap_or(true);
+    let request = |share: &EditRequest, is_dry_run, replace| {
         let mut request =
             Request::of_caller(parts, serde_json::to_vec(share).expect("it came as JSON").into());
-        let replace = options.replace.unwrap_or(true);
         request.path = format!("{}?dry_run={is_dry_run}&replace={replace}", parts.uri.path());
         request.headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
         request
@@ -291,32 +291,35 @@ async fn edit(
     let all_shares = &shares;
     let shares =
         shares.iter().enumerate().filter(|(_, share)| !share.add.is_empty() || !share.remove.is_empty());
-    let send = async |is_dry_run| {
-        hub.change(parts, shares.clone().map(|(zone, share)| (zone, request(share, is_dry_run))).collect())
-            .await
+    let send = async |is_dry_run, replace| {
+        hub.change(
+            parts,
+            shares.clone().map(|(zone, share)| (zone, request(share, is_dry_run, replace))).collect(),
+        )
+        .await
     };
     // One bad row refuses the whole request, so every zone that answers checks its part before any makes it.
-    let mut outcomes = send(true).await?;
+    let mut outcomes = send(true, replace).await?;
     let is_refusal =
         |outcome: &Result<Reply, _>| outcome.as_ref().is_ok_and(|reply| reply.status.is_client_error());
     if let Some((.., Ok(refusal))) = outcomes.0.extract_if(.., |(.., outcome)| is_refusal(outcome)).next() {
         return Ok(refusal.into_response());
     }
     if !options.dry_run {
-        outcomes = send(false).await?;
+        outcomes = send(false, replace).await?;
         let mut last = None;
         for round in 1..=MOST_CHECKS {
             if outcomes.first_failed().is_some() {
                 break;
             }
-            let (began, mut check) = (clock::now().mono, send(true).await?);
+            let (began, mut check) = (clock::now().mono, send(true, true).await?);
             let uneven = check.fail_uneven(all_shares, parts.uri.path().ends_with("routers"));
             if uneven.is_none() || round == MOST_CHECKS {
                 outcomes = if check.first_failed().is_some() { check } else { outcomes };
                 break;
             }
             if last.take() == uneven {
-                outcomes = send(false).await?;
+                outcomes = send(false, replace).await?;
             } else {
                 // A later change may be on its way to the other zones, and must not be undone.
                 last = uneven;
