@@ -18,5 +18,5 @@ A tape that is recorded but not released is sent again before the next one, and 
 
 ## What is left
 
-A sender that is answered keeps no tape. So a flood is lost if it needs both its samples and those of a sender that is cut off.
+A sender that is answered keeps no tape. The judges [keep its pages](bugs/half-taped-flood.md), but only in memory.
 A tape that comes after its flood was recorded adds nothing to the size.

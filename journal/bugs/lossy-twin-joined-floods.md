@@ -10,7 +10,7 @@
 
 **What failed.** Asking for half of the time to be lost was not enough: lost samples are made up for by weight, so 65 to 80% of the time counted as heard.
 
-**Still open.** Seed 14 of the same scene joins two pulses, and seeds 1 to 13 do not. It is not traced.
+**Still open.** With one server, 29 of 100 seeds of that scene give a wrong number of attacks. In the one that was traced, the weights made up for every loss, so the tracker took its routers for coarse samplers that it had heard throughout. We guessed that one leap of the watermarks held both the gap and the next pulse, but parting runs there left 28 of 100. Untried: let the coverage say that losses were made up for, and count that as hearing little.
 
 **Cost.** The end can still be shown some 3 s late, since that twin's watermarks lag. Its date is right.
 

@@ -8,7 +8,7 @@
 
 **Fix.** For its first window of 9.6 s, a sender marks its progress as one with unread records. A judge already lets such a witness vouch for an end only once it has shown the flood again.
 
-**Still open.** In the rerun on real processes, on overloaded cores, one flood of three still had a hole of 2.7 s, which began 9.6 s after the restart. Seven seeds of the rig do not show it, and it is not traced.
+**Second fix.** At three samples a second, a key need not rise within that window. So a judge now asks each witness's sender for the keys of its unheard and adopted floods. In the rig, 9 of 60 seeds had a wrong number of attacks before, and none after. The test is `restarted_senders_are_asked_for_the_floods_that_do_not_rise_again`.
 
 **Cost.** A flood that stops just as its senders restart ends up to 10 s later, with the right date.
 

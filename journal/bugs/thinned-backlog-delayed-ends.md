@@ -10,7 +10,12 @@
 
 **What failed.** Using the routers' weight alone ended a slow ramp in mid-flood: the expected count was in fine samples, and the observed one in merged samples.
 
-**Still open.** In one of three reruns on real processes, on busy cores, one host of ten still had its floods joined. That is not traced.
+**Two more causes.** One host of ten still had its floods joined, in one of three runs on real processes. The rig showed the same with floods through two routers.
+
+- The backlog's samples were too few to name the first flood, but helped to name the second. Their mean rate was that of a thin flood, so the onset was sought across 6.5 s of calm. A judge now holds each gap against the rate outside it. Counting unheard gaps too made an overloaded judge date a flood 1.1 s late.
+- The tape ended before the calm after its flood. If the next flood was on by the playback, the taped one was taken for that, and dropped. The [live pages](half-taped-flood.md) after a tape are now played too.
+
+We first guessed at a heavy sample that was left in the lull. Mending that changed nothing, and was taken back. The test is `a_flood_in_a_backlog_is_neither_joined_to_the_next_nor_dropped_for_it`.
 
 **Cost.** None found.
 

@@ -4,7 +4,7 @@ mod forwarded;
 mod spells;
 mod tracked;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -54,6 +54,7 @@ pub struct RegionJudge {
     unconfirmed: Sightings,
     tracking: Tracking,
     past: Past,
+    maintenance: Arc<BTreeMap<VantageId, UnixMs>>,
     /// In the order of the assignment's sources.
     sources: Vec<SourceState>,
     /// When it, or the judge before it, has heard its senders for that long.
@@ -107,6 +108,7 @@ impl RegionJudge {
             acquainted: None,
             alarm: None,
             is_cut_off: false,
+            maintenance: Arc::default(),
             assignment,
         }
     }
@@ -255,11 +257,13 @@ impl RegionJudge {
     }
 
     /// Takes these vantages out of service, and brings all others back.
-    pub fn set_maintenance(&mut self, out: &Arc<BTreeSet<VantageId>>) {
-        self.links.iter_mut().for_each(|judge| judge.set_maintenance(|vantage| out.contains(&vantage)));
+    /// Each has the date at which it went out, by the [trackers' clock](floodwatch_model::run::TrackerNews::clock).
+    pub fn set_maintenance(&mut self, out: &Arc<BTreeMap<VantageId, UnixMs>>) {
+        self.maintenance = out.clone();
+        self.links.iter_mut().for_each(|judge| judge.set_maintenance(|vantage| out.contains_key(&vantage)));
         self.tracking.lock().into_iter().for_each(|mut trackers| trackers.set_maintenance(out));
         for (state, source) in self.sources.iter_mut().zip(&self.assignment.sources) {
-            state.out = source.vantages.iter().filter(|vantage| out.contains(vantage)).copied().collect();
+            state.out = source.vantages.iter().filter(|vantage| out.contains_key(vantage)).copied().collect();
         }
     }
 

@@ -14,7 +14,7 @@ use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::{
     Boot, Handover, Incarnation, JudgeId, Owner, Receipt, RunIds, SizeNow, TrackerNews, Versions,
 };
-use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_tracker::{Assembler, Duty, Report, Roster, SamplesPage, Settings, Tracker, WeighedPage};
 use rustc_hash::FxBuildHasher;
 
@@ -99,8 +99,8 @@ impl Trackers {
         self.all.values_mut().for_each(|it| it.tracker.set_prefixes(Mono::default(), prefixes.clone()));
     }
 
-    pub fn set_maintenance(&mut self, out: &BTreeSet<VantageId>) {
-        self.all.values_mut().for_each(|assembler| assembler.tracker.set_maintenance(out));
+    pub fn set_maintenance(&mut self, out: &BTreeMap<VantageId, UnixMs>) {
+        self.all.values_mut().for_each(|assembler| assembler.tracker.set_dated_maintenance(out));
     }
 
     /// Those that take a cell's samples.

@@ -80,6 +80,11 @@ impl Absences {
         Some(self.0.get(&vantage)?.iter().find(|it| it.from <= from && to < it.until)?.number)
     }
 
+    /// When the vantage's latest absence began.
+    pub fn since(&self, vantage: VantageId) -> Option<UnixMs> {
+        Some(self.0.get(&vantage)?.last()?.from)
+    }
+
     pub fn only(&self, vantages: &BTreeSet<VantageId>) -> Self {
         Self(vantages.iter().filter_map(|it| Some((*it, self.0.get(it)?.clone()))).collect())
     }

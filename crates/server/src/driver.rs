@@ -148,7 +148,7 @@ impl Driver {
         let open = (schedule.number, schedule.open(now).count());
         if std::mem::replace(&mut self.maintenance, open) != open {
             info!("{} vantages are in maintenance", schedule.out(now).count());
-            self.ingest.set_maintenance(schedule.out(now).collect());
+            self.ingest.set_maintenance(self.node.out_of_service(self.clock.now().mono, now));
         }
     }
 

@@ -40,6 +40,8 @@ pub struct CoverageHistory {
     all_missed_ms: f64,
     /// When the first and the last record of its latest fault came, which could not be read.
     pub unread: Range<Ms>,
+    /// At a judge: whether the watermark waits for pages that were lost.
+    pub lacks_pages: bool,
 }
 
 impl Default for CoverageHistory {
@@ -52,6 +54,7 @@ impl Default for CoverageHistory {
             inactive_timeout_ms: 0,
             all_missed_ms: 0.0,
             unread: LONG_AGO..LONG_AGO,
+            lacks_pages: false,
         }
     }
 }

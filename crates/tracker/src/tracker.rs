@@ -1,6 +1,6 @@
 //! The tracker of one cell: its routers, and the shards that their samples go to.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodwatch_model::groups::{PrefixList, Tolerance};
@@ -8,7 +8,7 @@ use floodwatch_model::ids::CellId;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Handover, OwnerClock, RunIds, Versions};
 use floodwatch_model::sample::{Coverage, Delivery};
-use floodwatch_model::time::{LEASE, Mono, Now};
+use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
 
 use crate::duty::Duty;
 use crate::intake::{Intake, Summary, Survivor};
@@ -184,11 +184,17 @@ impl Tracker {
     /// These routers count for nothing, learn nothing and hold nothing open.
     pub fn set_maintenance(&mut self, out: &BTreeSet<VantageId>) {
         for router in self.cell.routers.iter_mut() {
-            if router.is_in_service() {
-                router.out_since = self.polled_at.unwrap_or(Ms::MIN);
-            }
             router.standing =
                 if out.contains(&router.vantage) { Standing::Maintenance } else { Standing::InService };
+        }
+    }
+
+    /// The same for a judge, whose tapes may be older. Each router has been out since that date, by the tracker's clock.
+    pub fn set_dated_maintenance(&mut self, out: &BTreeMap<VantageId, UnixMs>) {
+        self.set_maintenance(&out.keys().copied().collect());
+        let zero = self.cell.clock.date(mono(0));
+        for router in self.cell.routers.iter_mut() {
+            router.out_since = out.get(&router.vantage).map_or(0, |since| since.0 as Ms) - zero.0 as Ms;
         }
     }
 

@@ -56,7 +56,8 @@ fn maintenance_lets_a_flood_read_clear_only_if_judges_would_not_confirm_it() {
     // A quarter of 160 may lie, and more are out than one note lists.
     for (out, is_clear) in [(159..160, false), (43..90, false), (5..45, true)] {
         let mut bench = Bench { entrances: 46, ..Bench::new(160, 160, Budget::MOST) };
-        bench.judges.regions()[0].set_maintenance(&Arc::new(out.map(VantageId).collect()));
+        bench.judges.regions()[0]
+            .set_maintenance(&Arc::new(out.map(|it| (VantageId(it), Default::default())).collect()));
         bench.play(5, 0);
         let onset = bench.now.wall;
         bench.loses_runs = !is_clear;
@@ -122,7 +123,8 @@ fn a_judge_without_a_quorum_is_believed_only_while_no_other_answers() {
     for (has_others, is_named) in [(true, true), (false, false)] {
         let mut bench = Bench::narrow();
         let mut stale = Bench::new(40, 40, Budget::MOST).judges;
-        stale.regions()[0].set_maintenance(&Arc::new((0..12).map(VantageId).collect()));
+        stale.regions()[0]
+            .set_maintenance(&Arc::new((0..12).map(|it| (VantageId(it), Default::default())).collect()));
         stale.regions()[0].set_cut_off(true);
         bench.judges.regions()[0].set_cut_off(!has_others);
         bench.last_judges = Some(stale);

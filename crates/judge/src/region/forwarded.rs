@@ -47,7 +47,7 @@ impl RegionJudge {
     pub(super) fn start_trackers(&mut self, now: Now, page: &Verified) {
         if let Tracking::Unused = self.tracking {
             let mut trackers = Trackers::new(now, &self.assignment, page.judges_seed);
-            trackers.set_maintenance(&self.sources.iter().flat_map(|source| &source.out).copied().collect());
+            trackers.set_maintenance(&self.maintenance);
             self.past.ids = Some(trackers.another_series());
             let mut reach = Reach::default();
             reach.follow(trackers.take_advances());

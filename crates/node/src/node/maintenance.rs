@@ -1,8 +1,11 @@
 //! A schedule of maintenance on its way into the log.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::names::VantageId;
+use floodwatch_model::run::TrackerNews;
+use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_record::{Absences, Schedule};
 
 use super::Node;
@@ -14,6 +17,12 @@ impl Node {
     /// The one in force.
     pub fn maintenance(&self) -> &Schedule {
         self.state.maintenance()
+    }
+
+    /// Each vantage that is out at the date `now`, and since when by the clock of the judges' trackers.
+    pub fn out_of_service(&self, mono: Mono, now: UnixMs) -> BTreeMap<VantageId, UnixMs> {
+        let age = |vantage| now.since(self.absences().since(vantage).unwrap_or_default());
+        self.maintenance().out(now).map(|it| (it, TrackerNews::clock().date(mono) - age(it))).collect()
     }
 
     pub fn absences(&self) -> &Absences {

@@ -1,6 +1,6 @@
 //! This server's judges, each behind its own lock, and what the node has told them.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use floodwatch_judge::{Assignment, Authenticator, Entrances, RegionJudge, Verifi
 use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, VantageId};
-use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::DropReason;
 use floodwatch_model::wire::note::Relearn;
@@ -28,7 +28,7 @@ pub enum Order {
     /// Whether the server has no quorum.
     CutOff(bool),
     /// The vantages that are out of service from now on.
-    Maintenance(Arc<BTreeSet<VantageId>>),
+    Maintenance(Arc<BTreeMap<VantageId, UnixMs>>),
 }
 
 /// Senders take a revision a moment after the servers. For this long the judges that it replaces work on beside
@@ -46,7 +46,7 @@ pub struct Judges {
     vantages: HashMap<VantageId, Option<Mono>>,
     /// For the judges that a new revision brings.
     alarms: HashMap<RegionName, Alarm>,
-    out: Arc<BTreeSet<VantageId>>,
+    out: Arc<BTreeMap<VantageId, UnixMs>>,
 }
 
 /// The judges of one revision.

@@ -13,7 +13,7 @@ mod texts;
 mod uptake;
 mod weighers;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -25,6 +25,7 @@ use floodwatch_model::attack::Attack;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, VantageId};
 use floodwatch_model::run::Owner;
+use floodwatch_model::time::UnixMs;
 use floodwatch_model::wire;
 use floodwatch_model::wire::note::Relearn;
 use floodwatch_model::wire::runs::ReceiptPage;
@@ -125,7 +126,7 @@ impl Ingest {
         self.0.orders.lock().push(Order::CutOff(is_cut_off));
     }
 
-    pub fn set_maintenance(&self, out: BTreeSet<VantageId>) {
+    pub fn set_maintenance(&self, out: BTreeMap<VantageId, UnixMs>) {
         self.0.orders.lock().push(Order::Maintenance(out.into()));
     }
 

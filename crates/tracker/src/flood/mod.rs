@@ -261,6 +261,10 @@ impl Flood {
         self.facts.set_limits(limits, routers);
     }
 
+    pub fn awaited_routers(&self) -> impl Iterator<Item = RouterIndex> {
+        self.tracks.iter().flat_map(Track::awaited_routers)
+    }
+
     /// Whether it may have kept a service from ever being learned.
     pub fn hid_usual_traffic(&self) -> bool {
         self.is_key_cold

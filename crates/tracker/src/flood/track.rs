@@ -9,7 +9,9 @@ use floodwatch_rule::trim::{honest_most, trimmed};
 
 use super::account::Account;
 use super::arrears::unbroken_ms;
-use super::ending::{Decision, EndTest, JOINT_END_MS, LEAST_CALM_MS, Lull, Thresholds, sure_pps};
+use super::ending::{
+    Decision, EndTest, JOINT_END_MS, LEAST_CALM_MS, Lull, Thresholds, calm_needed_ms, sure_pps,
+};
 use super::excuse::RecentRate;
 use super::sizes::{Measurement, share_of, size_of_entrances};
 use super::specimens::Mix;
@@ -20,6 +22,7 @@ use super::{KEEN_MS, LASTING_SHARE_OF_FLOOR, Onset, Scope};
 use crate::names::open::stands_out;
 use crate::onset::timing::BURST_MS;
 use crate::report::{Report, Reporter};
+use crate::routers::RouterIndex;
 use crate::time::{LATEST_MS, LONG_AGO, LONGEST_WINDOW_MS, Ms, seconds};
 
 /// The test takes complete time in steps of at most this, so that it finds the gaps in a backlog too.
@@ -92,6 +95,12 @@ impl Track {
         }
     }
 
+    /// The routers from which it has yet to hear whether the flood goes on.
+    pub fn awaited_routers(&self) -> impl Iterator<Item = RouterIndex> {
+        let waits = matches!(self.state, State::Adopted(_) | State::Unheard { .. });
+        self.witnesses.rates().take_while(move |_| waits).map(|(router, _)| router)
+    }
+
     pub fn is_newly_adopted(&self, now: Ms) -> bool {
         matches!(self.state, State::Adopted(_)) && now < self.last_seen + LEAST_CALM_MS
     }
@@ -155,11 +164,34 @@ impl Track {
     /// It lies after all that the track has said before.
     fn first_sight(&self, scope: &Scope, onset: &Onset) -> Ms {
         let from = self.last_seen.max(self.kept_from).max(onset.seen_at - LATEST_MS);
-        let before = self.heard_part(from.min(onset.seen_at)..onset.seen_at);
+        let before = self.after_last_gap(scope, self.heard_part(from.min(onset.seen_at)..onset.seen_at));
         // A lucky window must not make the rest of a thin flood pass for a trickle before it.
         let pps = sure_pps(onset.pps, onset.samples)
             .max(scope.facts.thresholds().begins_pps * LASTING_SHARE_OF_FLOOR);
         find_edge(Edge::First, scope, before.clone(), self.tallies.within(before), pps, scope.liars)
+    }
+
+    /// A few merged samples of an earlier flood can help a judge to name the next. Over both, the rate is that of a thin
+    /// flood, which may pause. So each heard gap is held against the rate outside it, and the routers' own sampling.
+    fn after_last_gap(&self, scope: &Scope, span: Range<Ms>) -> Range<Ms> {
+        if !scope.is_judge() {
+            return span;
+        }
+        let tallies = || self.tallies.within(span.clone());
+        let mut times = Vec::from_iter(tallies().map(|tally| tally.at));
+        times.sort_unstable();
+        let is_calm = |gap: Range<Ms>| {
+            let flooded_ms = (times[times.len() - 1] - times[0] - (gap.end - gap.start)).max(LEAST_CALM_MS);
+            let flood =
+                Stretch::timed(scope, tallies(), |_| flooded_ms).trimmed(scope.liars, seconds(flooded_ms));
+            let sampled = tallies().map(|tally| scope.weight_of(tally.router)).fold(1.0, f32::max);
+            let pps = sure_pps(flood.excess_pps, flood.excess_pps * seconds(flooded_ms) / sampled);
+            let calm_ms = calm_needed_ms(pps.max(1.0) / 2.0, sampled);
+            let mut routers = tallies().map(|tally| &scope.routers[tally.router]);
+            routers.all(|it| !it.is_slow && it.coverage.heard_ms(gap.clone()) >= calm_ms)
+        };
+        let gap = times.windows(2).rfind(|it| it[1] - it[0] >= LEAST_CALM_MS && is_calm(it[0]..it[1]));
+        gap.map_or(span.start, |gap| gap[1] - 1)..span.end
     }
 
     /// Begins a run.
@@ -211,6 +243,7 @@ impl Track {
             self.tested_until = until;
             self.step(scope, reporter);
         }
+        self.notice_lost_pages(scope, reporter);
         let needed_from = match &mut self.state {
             State::Active(account) => {
                 if self.tested_until < account.first_seen + GRACE_MS {
@@ -391,14 +424,8 @@ impl Track {
     fn notice_silence(&mut self, scope: &Scope, reporter: &mut Reporter) {
         let until = self.tested_until;
         let lately = until - LEAST_CALM_MS..until;
-        // An owner that hears little would need a long calm for an end, and must not hold the flood against the others.
-        let hears_little = |span: Range<Ms>| {
-            matches!(self.state, State::Active(_))
-                && (scope.is_judge() && !scope.has_heard_group(span.clone())
-                    || self.witnesses.are_partly_unheard(scope, span))
-        };
         let is_silent = lately.start >= self.last_seen
-            && (self.witnesses.are_silent(scope, lately.clone()) || hears_little(lately));
+            && (self.witnesses.are_silent(scope, lately.clone()) || self.hears_little(scope, lately));
         let is_given_up = until - self.last_seen >= SILENCE_HOLDS_MS;
         if !(is_silent || is_given_up) {
             return;
@@ -409,15 +436,44 @@ impl Track {
         }
     }
 
+    /// An owner that hears little would need a long calm for an end, and must not hold the flood against the others.
+    fn hears_little(&self, scope: &Scope, span: Range<Ms>) -> bool {
+        matches!(self.state, State::Active(_))
+            && (scope.is_judge() && !scope.has_heard_group(span.clone())
+                || self.witnesses.are_partly_unheard(scope, span))
+    }
+
+    /// Lost pages hold a judge's watermarks back, so its test would find the silence seconds after the others' calm.
+    fn notice_lost_pages(&mut self, scope: &Scope, reporter: &mut Reporter) {
+        if !matches!(self.state, State::Active(_))
+            || scope.now < self.last_seen + LEAST_CALM_MS
+            || !self.witnesses.are_lacking(scope)
+        {
+            return;
+        }
+        let since = self.last_seen..scope.now;
+        let latest = Stretch::new(scope, since.clone(), self.tallies.within(since)).latest(scope.liars);
+        if latest.is_none_or(|at| scope.now >= at + LEAST_CALM_MS) {
+            self.abandon_until(latest.unwrap_or(LONG_AGO), scope, reporter);
+        }
+    }
+
     /// Says that the run is no longer heard.
     pub fn abandon(&mut self, scope: &Scope, reporter: &mut Reporter) {
-        let progress = self.progress(scope);
+        self.abandon_until(LONG_AGO, scope, reporter);
+    }
+
+    /// The samples up to that time are the run's own, even if they have yet to be tested.
+    fn abandon_until(&mut self, until: Ms, scope: &Scope, reporter: &mut Reporter) {
+        let (progress, until) = (self.progress(scope), until.max(self.tested_until));
         self.state = match std::mem::replace(&mut self.state, State::Quiet) {
             State::Active(mut account) => {
                 account.report_unheard(progress, reporter);
-                State::Unheard { account, heard_from: self.tested_until }
+                State::Unheard { account, heard_from: until }
             }
-            State::Unheard { account, .. } => State::Unheard { account, heard_from: self.tested_until },
+            State::Unheard { account, heard_from } => {
+                State::Unheard { account, heard_from: heard_from.max(until) }
+            }
             other => other,
         };
     }

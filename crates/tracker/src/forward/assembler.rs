@@ -13,7 +13,8 @@ use super::forwarder::{TAIL_MS, is_unhurried};
 use super::holdings::{Holding, Holdings, TAKEOVER_MS};
 use super::order::{Arrival, Order, Patience};
 use super::page::{
-    Excerpt, FloodSelector, Item, Judgment, KeyBaseline, Progress, SamplesPage, Weighed, WeighedPage,
+    Excerpt, FloodSelector, Item, Judgment, KeyBaseline, Progress, SamplesPage, WantedKey, Weighed,
+    WeighedPage,
 };
 use super::received::{Origin, Received, Source, Unseen, add_up};
 use super::tape::Deck;
@@ -39,6 +40,8 @@ const MOST_EXCERPTS: usize = 1 << 16;
 const SHARED_EXCERPTS: usize = 1 << 20;
 /// So many floods are remembered for an excerpt's next answer.
 const MOST_FLOODS: usize = 8;
+/// A router's sender is asked for so many keys at a time. They leave room in an answer.
+const MOST_WANTED: usize = 32;
 
 /// How many excerpts one of so many `routers` may have, while all have `held`.
 fn room_for_excerpts(held: usize, routers: usize) -> usize {
@@ -60,6 +63,8 @@ pub struct Assembler {
     /// Those whose routers have only learned a little more. They can wait.
     drifted: FxHashSet<Digest>,
     questions: Questions,
+    /// The floods whose keys a witness's sender does not forward.
+    wanted: FxHashMap<VantageId, Vec<WantedKey>>,
     /// In a large cell, the routers for which one sender suffices, and until when its twin is passed over.
     leads: FxHashMap<VantageId, (Sender, Ms)>,
     forwarded: Vec<(VantageId, Mono)>,
@@ -90,6 +95,7 @@ impl Assembler {
             revised,
             drifted: FxHashSet::default(),
             questions,
+            wanted: FxHashMap::default(),
             leads: FxHashMap::default(),
             forwarded: Vec::new(),
             deck: Deck::default(),
@@ -116,7 +122,7 @@ impl Assembler {
             origin,
             page,
         ) {
-            Arrival::InOrder => self.take_in_order(now, origin, page),
+            Arrival::InOrder => self.take_live(now, origin, page),
             Arrival::Early if self.is_unhurried(sender) => {}
             // No other sender's sample waits for an earlier page.
             arrival => page.excerpts().for_each(|excerpt| _ = self.on_excerpt(now, origin, arrival, excerpt)),
@@ -133,9 +139,14 @@ impl Assembler {
         while let Some((origin, page)) =
             self.orders.get_mut(&source).and_then(|it| it.take_due(millis(now), patience))
         {
-            self.take_in_order(now, origin, &page);
+            self.take_live(now, origin, &page);
         }
         self.disordered.extend(self.orders[&source].has_waiting().then_some(source));
+    }
+
+    fn take_live(&mut self, now: Mono, origin: Origin, page: &SamplesPage) {
+        self.deck.spares.keep(origin, page);
+        self.take_in_order(now, origin, page);
     }
 
     pub(super) fn take_in_order(&mut self, now: Mono, origin: Origin, page: &SamplesPage) {
@@ -283,6 +294,10 @@ impl Assembler {
                 answer.tape = Some(answer.tape.map_or(stage, |other| other.min(stage)));
             } else if let Item::Progress(progress) = item {
                 answer.questions.extend(self.questions.for_router(progress.vantage));
+                for wanted in self.wanted.get(&progress.vantage).into_iter().flatten() {
+                    let has_room = answer.wanted.len() < MOST_WANTED;
+                    answer.wanted.extend((has_room && !answer.wanted.contains(wanted)).then_some(wanted));
+                }
                 let is_lacking = !self.is_spare(sender, millis(now), progress.vantage)
                     && self.holdings(progress.vantage).is_some_and(Holdings::is_lacking);
                 answer.lacking.extend(is_lacking.then_some(progress.vantage));
@@ -400,6 +415,8 @@ impl Assembler {
         if millis(now) >= self.next_upkeep_at {
             if millis(now) / DRIFT_MS > (self.next_upkeep_at - UPKEEP_MS) / DRIFT_MS {
                 self.revised.extend(self.drifted.drain());
+                self.deck.forget_spares(&self.tracker);
+                self.list_wanted_keys();
             }
             self.next_upkeep_at = millis(now) + UPKEEP_MS;
             self.pass_silence(now);
@@ -443,6 +460,28 @@ impl Assembler {
             let until = state.senders.values().filter_map(|it| it.given_up_until(now)).min();
             let until = until.unwrap_or(now - TAIL_MS);
             routers[index].coverage.record(until..until, 0.0);
+            routers[index].coverage.lacks_pages = state.is_lacking();
+        }
+    }
+
+    /// A thin flood need not rise again at a sender that has restarted or had no answers. Its lack would pass for calm.
+    fn list_wanted_keys(&mut self) {
+        let (context, shard) = self.tracker.parts();
+        self.wanted.clear();
+        for (_, flood) in &shard.floods {
+            for router in flood.awaited_routers() {
+                let digest = shard.keys.digester.of(flood.key);
+                let received = self.keys.get(&digest).and_then(|key| key.get(&router));
+                let holding = received
+                    .and_then(|it| self.routers[usize::from(router)].excerpts.get(&(it.origin.at, digest)));
+                let wanted = self.wanted.entry(context.routers[router].vantage).or_default();
+                if wanted.len() < MOST_WANTED && holding.is_none_or(|it| it.lasts_until < context.now) {
+                    wanted.push(WantedKey {
+                        key: flood.key.into(),
+                        classes: flood.facts.kind.selector.classes,
+                    });
+                }
+            }
         }
     }
 

@@ -229,6 +229,10 @@ impl Excerpt {
 }
 
 impl Item {
+    pub fn is_about_tapes(&self) -> bool {
+        matches!(self, Self::Tape(_) | Self::Stock(_))
+    }
+
     fn vantage(&self) -> Option<VantageId> {
         match self {
             Self::Progress(progress) => Some(progress.vantage),
@@ -254,11 +258,7 @@ impl SamplesPage {
             }
             items.extend(item.vantage().is_none_or(|it| routers.binary_search(&it).is_ok()).then_some(item));
         }
-        let routers = if items.iter().any(|it| matches!(it, Item::Tape(_) | Item::Stock(_))) {
-            routers.to_vec()
-        } else {
-            Vec::new()
-        };
+        let routers = if items.iter().any(Item::is_about_tapes) { routers.to_vec() } else { Vec::new() };
         Ok(Self {
             written_at: u32::from_le_bytes(written_at),
             number: u32::from_le_bytes(number),
@@ -286,6 +286,7 @@ pub struct WeighedPage {
     pub(super) floods: Vec<FloodSelector>,
     pub(super) excerpts: Vec<Weighed>,
     pub(super) questions: Vec<Question>,
+    pub(super) wanted: Vec<WantedKey>,
     /// The routers whose excerpts must all be repeated, since the judge has lost some.
     pub(super) lacking: Vec<VantageId>,
     pub(super) tape: Option<(u32, Stage)>,
@@ -295,6 +296,13 @@ pub struct WeighedPage {
     pub(super) is_busy: bool,
     /// As in the page that it answers.
     pub(super) written_at: u32,
+}
+
+/// A key that must be forwarded even if it has not risen, since a flood of these classes may still be on it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WantedKey {
+    pub key: IpNet,
+    pub classes: ClassSet,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -340,13 +348,16 @@ impl WeighedPage {
 
     /// It is then worth sending although the page did not ask for it.
     pub fn has_questions(&self) -> bool {
-        !(self.questions.is_empty() && self.lacking.is_empty())
+        !(self.questions.is_empty() && self.wanted.is_empty() && self.lacking.is_empty())
     }
 
     /// An excerpt is answered only if all the floods fit, or its sender would learn one of them.
     pub fn write(mut self, body: &mut [u8]) -> usize {
         while encoded_len(&self) > body.len() {
-            if self.questions.pop().is_none() && self.lacking.pop().is_none() && self.excerpts.pop().is_none()
+            if self.questions.pop().is_none()
+                && self.wanted.pop().is_none()
+                && self.lacking.pop().is_none()
+                && self.excerpts.pop().is_none()
             {
                 self.floods.pop();
             }

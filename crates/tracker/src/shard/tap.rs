@@ -83,11 +83,23 @@ impl Shard {
             (classes, work) = (rest.0, work + rest.1);
             self.keys[id].log.take(&mut self.room, |entry| carpets.iter().any(|it| it.selects(entry)));
         }
-        if classes.is_empty() || self.leave_to_wider_block(context, id, classes) {
-            return work;
+        if !classes.is_empty() && !self.leave_to_wider_block(context, id, classes) {
+            self.keys[id].rise.forwarded = (now, passed | classes);
+            self.forward(id, classes);
         }
+        work
+    }
+
+    /// Forwards a key that a judge has asked for.
+    pub fn tap_on_demand(&mut self, context: Context, prefix: Prefix, classes: ClassSet) {
+        let Some(listed) = context.listings.listed(prefix) else { return };
+        let Some(prefix) = prefix.narrowest_key(listed.length) else { return };
+        let id = self.keys.find(prefix).unwrap_or_else(|| self.follow(context, prefix, listed));
+        self.forward(id, classes);
+    }
+
+    fn forward(&mut self, id: KeyId, classes: ClassSet) {
         let (digest, key) = (self.keys.digester.of(self.keys[id].prefix), &mut self.keys[id]);
-        key.rise.forwarded = (now, passed | classes);
         self.tapped.push(Tapped::Risen { key: digest, classes });
         if !std::mem::replace(&mut key.is_forwarded, true) {
             let prompt = key.log.len() - key.log.late().len();
@@ -96,7 +108,6 @@ impl Shard {
                 |(place, entry)| Tapped::Sample { key: digest, entry, is_late: place >= prompt, flood: None };
             self.tapped.extend(log.map(sample));
         }
-        work
     }
 
     /// Takes the rises of loud hosts that are forwarded out of their block, so that the blocks around a few victims do not

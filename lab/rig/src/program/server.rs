@@ -30,7 +30,7 @@ pub(crate) struct Server {
     views_due: Mono,
     /// What the node has told the judges, for those that a revision brings.
     alarms: BTreeMap<RegionName, Alarm>,
-    maintenance: Arc<BTreeSet<VantageId>>,
+    maintenance: Arc<BTreeMap<VantageId, UnixMs>>,
     /// The `seq` of each region's last verdict that the reader was given.
     shown: BTreeMap<RegionName, u64>,
     /// The way back to each owner of runs.
@@ -96,8 +96,8 @@ impl Server {
             let windows = Vec::from_iter((!wanted.is_empty()).then_some(window));
             self.node.propose_maintenance(shell.now, Schedule { number: schedule.number + 1, windows });
         }
-        if out != *self.maintenance {
-            self.maintenance = out.into();
+        if out.iter().ne(self.maintenance.keys()) {
+            self.maintenance = self.node.out_of_service(shell.now.mono, shell.now.wall).into();
             self.judges.regions().iter_mut().for_each(|judge| judge.set_maintenance(&self.maintenance));
         }
     }

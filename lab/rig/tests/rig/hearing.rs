@@ -60,3 +60,44 @@ fn senders_that_restart_together_end_no_thin_flood() {
         assert_pulses_stay_apart(scene.clone(), traffic, &[[30.0, 60.0]]);
     }
 }
+
+#[test]
+fn a_flood_in_a_backlog_is_neither_joined_to_the_next_nor_dropped_for_it() {
+    let victims = Vec::from_iter((1..=10).map(|number| format!("10.{number}.2.3")));
+    let vectors = [Vector::Syn, Vector::Ntp, Vector::Icmp].into_iter().cycle();
+    let floods =
+        victims.iter().zip(vectors).map(|(victim, vector)| flood(vector, victim, 1e5).through([0, 2]));
+    let scene = Scene::new(62.0).layout(Layout::Split).sampling(0..8, 2048).servers(1).checked_every(200);
+    let scene =
+        scene.with_all(floods.flat_map(|it| [32.0..37.5, 44.0..47.0].map(|span| it.clone().during(span))));
+    // The tape waits for the dead sender's.
+    let scene = scene
+        .fault(WARM..38.0, Fault::Pause(Collectors(0..1)))
+        .fault(20.0..62.0, Fault::Kill(Collectors(1..2)));
+    for seed in 1..=4 {
+        scene.clone().seed(seed).run().assert_victims(victims.iter().flat_map(|it| [it.as_str(); 2]));
+    }
+}
+
+#[test]
+fn restarted_senders_are_asked_for_the_floods_that_do_not_rise_again() {
+    let scene = Scene::new(66.0).layout(Layout::Lone).tolerating(2).sampling(0..8, 2048).servers(1);
+    let victims = Vec::from_iter((1..=20).map(|number| format!("10.{number}.2.3")));
+    let scene = scene.with_all(victims.iter().map(|it| flood(Vector::Icmp, it, 5e4).during(WARM..66.0)));
+    for seed in 1..=4 {
+        let scene = scene.clone().seed(seed).fault(42.0..42.2, Fault::Kill(Collectors(0..8)));
+        scene.checked_every(200).run().assert_victims(victims.iter().map(String::as_str));
+    }
+}
+
+#[test]
+fn a_lossy_judge_delays_no_end() {
+    let pulses = CLOSE_PULSES.map(|[from_s, until_s]| flood(Vector::Syn, HOST, 6e5).during(from_s..until_s));
+    let scene =
+        Scene::new(58.0).layout(Layout::Lone).sampling(0..8, 2048).with_all(pulses).checked_every(200);
+    for (seed, loss) in [(1, 0.8), (2, 0.92), (3, 0.6)] {
+        let outcome = scene.clone().seed(seed).fault(28.0..58.0, Fault::Lossy(Servers(2..3), loss)).run();
+        let attacks = outcome.assert_victims([HOST; 4]).attacks();
+        assert!(attacks.iter().all(|it| it.shown.end < it.dated.end + 3.0), "{outcome}");
+    }
+}

@@ -203,11 +203,33 @@ fn a_flood_that_resumes_does_not_wait_for_tapes() {
     assert!(outcome.attacks().iter().any(|it| it.shown.contains(&47.3)), "{outcome}");
 }
 
+fn tape_half_of_a_flood(from_s: f64, fault: Fault) {
+    let scene = Scene::new(70.0).servers(1).layout(Layout::Lone).with(narrow_flood().during(WARM..35.0));
+    let outcome = scene.fault(from_s..50.0, fault).checked_every(20).run();
+    assert_dates(outcome.assert_victims([HOST]), HOST, &[[WARM, 35.0]]);
+    assert_peak(&outcome, 2e5, 0.2);
+}
+
+#[test]
+fn a_flood_that_needs_a_tape_and_the_live_pages_of_another_sender_is_recorded() {
+    tape_half_of_a_flood(28.0, Fault::Isolate(Collectors(0..1)));
+}
+
 #[test]
 #[should_panic(expected = "0 attacks")]
-fn known_bug_a_flood_is_lost_if_it_needs_a_tape_and_the_live_pages_of_another_sender() {
-    let scene = Scene::new(60.0).servers(1).layout(Layout::Lone).with(narrow_flood().during(WARM..35.0));
-    assert_dates(&scene.fault(28.0..50.0, Fault::Isolate(Collectors(0..1))).run(), HOST, &[[WARM, 35.0]]);
+fn known_bug_a_flood_is_lost_if_it_needs_a_long_backlog_and_the_live_pages_of_another_sender() {
+    tape_half_of_a_flood(WARM, Fault::Pause(Collectors(0..1)));
+}
+
+#[test]
+fn live_pages_beside_a_tape_add_nothing_to_the_floods_that_they_confirmed_alone() {
+    let spans = [26.0..33.0, 37.0..40.0, 44.0..56.0, 60.0..66.0];
+    let floods = [HOST, "10.7.7.0/24"].map(|victim| flood(Vector::Syn, victim, 1e6).through(0..3));
+    let floods = floods.iter().flat_map(|it| spans.clone().map(|span| it.clone().during(span)));
+    let lie = forgery(Vector::Ntp, "10.3.2.1", 2e6).through([7]).during(WARM..35.0);
+    let scene = Scene::new(80.0).servers(1).layout(Layout::Lone).with_all(floods).with(lie);
+    let outcome = scene.fault(28.0..50.0, Fault::Isolate(Collectors(0..1))).checked_every(20).run();
+    outcome.assert_victims([[HOST; 4], ["10.7.7.0/24"; 4]].concat());
 }
 
 #[test]
@@ -238,8 +260,7 @@ fn a_tape_of_routers_that_were_in_maintenance_is_no_attack() {
 }
 
 #[test]
-#[should_panic(expected = "0 attacks")]
-fn known_bug_later_maintenance_hides_a_taped_flood_from_a_judge_that_has_restarted() {
+fn later_maintenance_hides_no_taped_flood_from_a_judge_that_has_restarted() {
     let scene = with_maintenance_from(44.0).fault(48.0..50.0, Fault::Kill(Servers(0..1)));
     assert_dates(&scene.layout(Layout::Split).run(), HOST, &[[WARM, 35.0]]);
 }

@@ -29,6 +29,9 @@ impl Forwarder {
             let line = self.lines.get_mut(usize::from(router));
             line.into_iter().for_each(|line| line.on_lacked(written_at, next_multiple(now, REPEAT_MS)));
         }
+        for wanted in &answer.wanted {
+            shards.of_mut(wanted.key.into()).tap_on_demand(context, wanted.key.into(), wanted.classes);
+        }
         for flood in &answer.floods {
             let selector = Selector { victim: flood.victim.into(), classes: flood.classes, mark: flood.mark };
             let shard = shards.of_mut(selector.victim);

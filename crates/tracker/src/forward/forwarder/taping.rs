@@ -13,7 +13,7 @@ use crate::forward::excerpt::{self, Draft, baseline_of};
 use crate::forward::page::{Compact, Excerpt, Item, Progress};
 use crate::forward::pager::{Outgoing, Pager};
 use crate::forward::rise::IN_VAIN_AFTER_MS;
-use crate::forward::tape::{LONGEST_MS, Unsaved};
+use crate::forward::tape::{CALM_MS, LONGEST_MS, Unsaved};
 use crate::forward::thinning::{Held, Lack};
 use crate::routers::RouterIndex;
 use crate::shard::Context;
@@ -22,8 +22,6 @@ use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms, millis};
 
 /// How many new samples an excerpt has in each sweep: while its key may yet be named, and later.
 const SAMPLES: [usize; 2] = [48, 12];
-/// No flood needs more calm than this for its end.
-const CALM_MS: Ms = 2 * LONGEST_WINDOW_MS;
 
 /// The samples that passed while the sender stood still. The judges have given that time up as unheard.
 pub struct Backlog {

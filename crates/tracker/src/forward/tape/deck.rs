@@ -12,10 +12,11 @@ use floodwatch_model::wire::MAX_BODY;
 use rustc_hash::FxHashMap;
 
 use super::playback::{Playback, Reel};
+use super::spares::Spares;
 use super::{LONGEST_MS, Piece, Stage, Stock, most_bytes};
 use crate::forward::received::{Origin, Source};
 use crate::report::Report;
-use crate::time::Ms;
+use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms};
 use crate::tracker::Tracker;
 
 /// Each sender with a tape asks for a judge every second, and then sends it. So when no piece has come for this long,
@@ -30,6 +31,7 @@ const LONGEST_AWAITED_MS: Ms = 10_000;
 #[derive(Default)]
 pub struct Deck {
     tapes: BTreeMap<Source, Tape>,
+    pub spares: Spares,
     /// The last tape that each sender may drop.
     released: BTreeMap<Source, u32>,
     /// Nothing on the tapes is later than this.
@@ -93,9 +95,7 @@ impl Deck {
             Stock::Only(id) if [whole, self.released.get(&origin.source()).copied()].contains(&Some(id)) => {}
             Stock::Only(_) | Stock::Unsent => return self.announced_at = Some(origin.at),
         }
-        if !self.tapes.is_empty() {
-            self.emptied_at.extend(routers.iter().map(|&router| (router, origin.at)));
-        }
+        self.emptied_at.extend(routers.iter().map(|&router| (router, origin.at)));
     }
 
     pub fn stage(&self, source: Source, piece: &Piece) -> Stage {
@@ -140,6 +140,15 @@ impl Deck {
         routers.all(|(_, router)| self.emptied_at.get(&router.vantage) >= Some(&self.taped_until))
     }
 
+    /// No tape can come for a time at which every router had a sender with none. A window more has each excerpt whole.
+    pub fn forget_spares(&mut self, live: &Tracker) {
+        if self.tapes.is_empty() {
+            let routers = live.routers().iter().filter(|(_, it)| it.is_in_service());
+            let heard_at = routers.map(|(_, it)| self.emptied_at.get(&it.vantage).copied()).min().flatten();
+            self.spares.forget_until(heard_at.unwrap_or(LONG_AGO) - LONGEST_WINDOW_MS);
+        }
+    }
+
     /// It does a bounded amount of work. The tapes are weighed as the `live` tracker would weigh them now.
     pub fn poll(&mut self, now: Ms, live: &Tracker, ids: &mut RunIds, emit: &mut dyn FnMut(Report)) {
         // A verdict cannot be taken back, and a late tape would have added to its size.
@@ -150,7 +159,8 @@ impl Deck {
             self.gathering = None;
             self.move_on(State::Whole, State::Playing);
             let reels = self.tapes.values().filter(|it| it.state >= State::Whole).map(|it| it.reel.clone());
-            self.playback = Some(Playback::new(now, live, ids.another_series(), reels.collect()).into());
+            self.playback =
+                Some(Playback::new(now, live, ids.another_series(), reels.collect(), &self.spares).into());
         }
         if self.playback.take_if(|playback| playback.play_some(live, emit).is_break()).is_some() {
             self.played_at = now.max(self.played_at + 1);
@@ -163,7 +173,6 @@ impl Deck {
             && self.lacks_no_tape(live)
         {
             self.released.extend(std::mem::take(&mut self.tapes).into_iter().map(|(by, tape)| (by, tape.id)));
-            self.emptied_at.clear();
         }
     }
 

@@ -7,15 +7,18 @@
 mod deck;
 mod playback;
 mod recorder;
+mod spares;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::deck::Deck;
 pub use self::recorder::{Recorder, Unsaved};
-use crate::time::Ms;
+use crate::time::{LONGEST_WINDOW_MS, Ms};
 
 /// Older pages are not played. A judge can date nothing more than a day before its start.
 pub const LONGEST_MS: Ms = 23 * 3_600_000;
+/// No flood needs more calm than this for its end.
+pub const CALM_MS: Ms = 2 * LONGEST_WINDOW_MS;
 
 /// A part of a tape. One with no bytes asks how far the judges have got.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,16 +1,17 @@
 //! Plays tapes to a tracker whose clock stands in their past.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Run, RunIds};
 
-use super::{LONGEST_MS, take_page};
+use super::spares::{Spare, Spares};
+use super::{CALM_MS, LONGEST_MS, take_page};
 use crate::forward::Assembler;
-use crate::forward::page::{Item, SamplesPage};
+use crate::forward::page::SamplesPage;
 use crate::forward::received::Origin;
 use crate::report::Report;
 use crate::time::{LONGEST_WINDOW_MS, Ms, mono};
@@ -49,16 +50,43 @@ impl Reel {
         let body = take_page(&mut rest)?;
         self.played_bytes = self.bytes.len() - rest.len();
         let page = self.next.insert(SamplesPage::read(body, &self.routers).ok()?);
-        std::sync::Arc::make_mut(&mut page.items)
-            .retain(|item| !matches!(item, Item::Tape(_) | Item::Stock(_)));
-        Some(self.anchor.at - Ms::from(self.anchor.written_at.wrapping_sub(page.written_at)))
+        Arc::make_mut(&mut page.items).retain(|item| !item.is_about_tapes());
+        let written_at = page.written_at;
+        Some(self.time_of(written_at))
     }
+
+    fn time_of(&self, written_at: u32) -> Ms {
+        self.anchor.at - Ms::from(self.anchor.written_at.wrapping_sub(written_at))
+    }
+
+    fn page_times(&self) -> BTreeSet<Ms> {
+        let mut rest = &self.bytes[..];
+        std::iter::from_fn(|| Some(self.time_of(u32::from_le_bytes(*take_page(&mut rest)?.first_chunk()?))))
+            .collect()
+    }
+}
+
+/// The live pages from the time of the tapes, and of the calm that ends their last floods.
+/// A tape has its own sender's samples, up to a window before each page.
+fn spares_beside(reels: &[Reel], spares: &Spares) -> VecDeque<Spare> {
+    let each = BTreeMap::from_iter(reels.iter().map(|reel| (reel.anchor.source(), reel.page_times())));
+    let all = each.values().flatten().copied().collect();
+    let is_wanted = |(origin, _): &&Spare| {
+        let has_page =
+            |times: &BTreeSet<Ms>, from| times.range(from..=origin.at + LONGEST_WINDOW_MS).next().is_some();
+        has_page(&all, origin.at - CALM_MS)
+            && !each.get(&origin.source()).is_some_and(|own| has_page(own, origin.at))
+    };
+    spares.iter().filter(is_wanted).cloned().collect()
 }
 
 pub struct Playback {
     assembler: Assembler,
     ids: RunIds,
     reels: Vec<Reel>,
+    spares: VecDeque<Spare>,
+    /// A flood that none of these shows has been weighed live.
+    taped_routers: BTreeSet<VantageId>,
     /// Each reel's next page. These times are [`LONGEST_MS`] ahead of the judge's, whose clock may have begun later.
     due: BinaryHeap<(Reverse<Ms>, usize)>,
     now: Ms,
@@ -66,12 +94,14 @@ pub struct Playback {
 }
 
 impl Playback {
-    pub fn new(now: Ms, live: &Tracker, ids: RunIds, mut reels: Vec<Reel>) -> Self {
+    pub fn new(now: Ms, live: &Tracker, ids: RunIds, mut reels: Vec<Reel>, spares: &Spares) -> Self {
         let first = |(place, reel): (usize, &mut Reel)| Some((Reverse(reel.wind()? + LONGEST_MS), place));
         let due = reels.iter_mut().enumerate().filter_map(first).collect();
         Self {
             assembler: Assembler::new(live.blank_copy(LONGEST_MS)),
             ids,
+            spares: spares_beside(&reels, spares),
+            taped_routers: reels.iter().flat_map(|reel| &reel.routers).copied().collect(),
             reels,
             due,
             now,
@@ -87,23 +117,28 @@ impl Playback {
             let goes_on = |run: &Run| {
                 is_over && run.calm().is_none() && run.victim.is_some_and(|it| live.has_flood_on(it.into()))
             };
+            let is_taped =
+                |run: &Run| run.witnesses.iter().any(|it| self.taped_routers.contains(&it.vantage));
             let mut emit = |report: Report| {
-                _ = matches!(&report, Report::Run(run) if !run.is_active() && !goes_on(run))
+                _ = matches!(&report, Report::Run(run) if !run.is_active() && is_taped(run) && !goes_on(run))
                     .then(|| emit(report))
             };
             let is_silent = self.now > self.last_page_at + LONGEST_WINDOW_MS;
-            match self.due.peek() {
+            let spare = self.spares.front().map(|(origin, _)| (origin.at + LONGEST_MS, None));
+            let taped = self.due.peek().map(|&(Reverse(at), reel)| (at, Some(reel)));
+            match spare.into_iter().chain(taped).min() {
                 _ if self.assembler.tracker.has_backlog() => {
                     self.assembler.weigh(mono(self.now), &mut self.ids, &mut emit);
                     break;
                 }
-                Some(&(Reverse(at), reel)) if at <= self.now + STEP_MS => self.play_page(at, reel),
+                Some((at, Some(reel))) if at <= self.now + STEP_MS => self.play_page(at, reel),
+                Some((at, None)) if at <= self.now + STEP_MS => self.play_spare(at),
                 None if is_silent => {
                     self.assembler.tracker.abandon(mono(self.now), &mut self.ids, emit);
                     return ControlFlow::Break(());
                 }
                 next => {
-                    self.now = next.filter(|_| is_silent).map_or(self.now + STEP_MS, |&(Reverse(at), _)| at);
+                    self.now = next.filter(|_| is_silent).map_or(self.now + STEP_MS, |(at, _)| at);
                     let out = live.routers().iter().filter(|(_, it)| it.was_out_at(self.now - LONGEST_MS));
                     self.assembler.tracker.set_maintenance(&out.map(|(_, it)| it.vantage).collect());
                     self.assembler.weigh(mono(self.now), &mut self.ids, &mut emit);
@@ -111,6 +146,13 @@ impl Playback {
             }
         }
         ControlFlow::Continue(())
+    }
+
+    fn play_spare(&mut self, at: Ms) {
+        if let Some((origin, page)) = self.spares.pop_front() {
+            self.last_page_at = self.last_page_at.max(at);
+            self.assembler.take_in_order(mono(at), Origin { at, ..origin }, &page);
+        }
     }
 
     fn play_page(&mut self, at: Ms, place: usize) {
