@@ -40,6 +40,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [tapes](tapes.md) | Floods that end while all of their judges are down |
 | [spells](spells.md) | The same for floods on whole links |
 | [limits-challenged](limits-challenged.md) | Which proposed limits are bugs |
+| [review-of-limits-and-tests](review-of-limits-and-tests.md) | The same for later limits, and whether changed promises and tests are as strict |
 | [names-from-the-tree](names-from-the-tree.md) | Names from the address tree |
 | [parts-of-a-carpet](parts-of-a-carpet.md) | Parts of a carpet that got names of their own |
 | [rare-false-attacks](rare-false-attacks.md) | False attacks that take days to show |

@@ -30,6 +30,8 @@ The fixes to routes, notifications, tapes, edits of the prefix list and the page
 
 ## Tests that changed with a fix, and await an independent check
 
+[A review](review-of-limits-and-tests.md#older-changes) has since read all but the node's `Fleet`.
+
 - The controller's `plan/tests/model.rs`, and `an_open_attack_gets_the_general_policies_if_its_prefix_passes_to_a_customer_with_none`, which is reversed.
 - The notifier's `messages_wait_in_order…`, `a_junior_controller_sends_only…`, `a_refused_recipient_is_reported…` and `mail_and_its_password…`.
 - `judges_that_restart_end_an_attack_whose_flood_is_over` and `whatever_liars_put_on_tapes…`.
