@@ -17,6 +17,8 @@
 
 We first guessed at a heavy sample that was left in the lull. Mending that changed nothing, and was taken back. The test is `a_flood_in_a_backlog_is_neither_joined_to_the_next_nor_dropped_for_it`.
 
+**Still open.** With sixteen clusters of real processes on four cores, one run in eight failed both before and after these two fixes. The one after joined six hosts of ten. So there is another cause, which the rig has not shown.
+
 **Cost.** None found.
 
 **Test.** `lab/rig/tests/rig/hearing.rs`: `the_thinned_backlog_of_a_paused_sender_delays_no_end`.
