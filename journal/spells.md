@@ -18,7 +18,7 @@ A page waits 10 s at the judge, so that a victim's tape is recorded first and ex
 ## What failed
 
 Of 27 further scenes with faults, five showed two mistakes. A split cell lost a flood when only one half was cut off, since the other was answered and kept nothing. Notes now say when too few links are heard.
-And a restart after a step of the clock recorded floods again under wrong dates. Saved pages now go by the monotonic clock, until their machine reboots. No test covers that, since the rig takes each start for a reboot.
+And a restart after a step of the clock recorded floods again under wrong dates. Saved pages now go by the monotonic clock, until their machine reboots. The rig takes each start for a reboot, so [the test](bugs/mended-clock-moved-spells.md) is the collector's.
 
 ## What is left
 

@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
+use floodwatch_collector::tracking::Collector;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::sample::Sample;
+use floodwatch_model::time::UnixMs;
 use floodwatch_model::verdict::Ruling;
 use floodwatch_model::wire::budget::Budget;
 use floodwatch_model::wire::note::{Note, Relearn};
 use floodwatch_model::wire::{Envelope, Kind};
+use floodwatch_runs::MachineBoot;
 
 use crate::bench::Bench;
 
@@ -118,4 +121,31 @@ fn links_that_move_to_judges_who_know_of_no_flood_do_not_learn_it() {
             "at another collector: {is_other_collector}"
         );
     }
+}
+
+#[test]
+fn a_restart_after_a_step_of_the_wall_clock_does_not_move_a_kept_flood() {
+    let dates_after = |step_ms| {
+        let start =
+            |bench: &Bench, seed| Collector::on_machine(Some(MachineBoot(1)), &bench.plan, bench.now, seed);
+        let mut bench =
+            Bench { flags: Sample::ACK, flood_weight: 4000, apart: 211, ..Bench::new(8, 8, Budget::MOST) };
+        bench.collector = start(&bench, 1);
+        bench.play(10, 0);
+        bench.loss = 1.0;
+        bench.play(2, SCATTERED);
+        bench.play(5, 0);
+        let saved = bench.collector.save(bench.now.mono);
+        (bench.loss, bench.now.wall) = (0.0, UnixMs(bench.now.wall.0.saturating_add_signed(step_ms)));
+        bench.collector = start(&bench, 2);
+        bench.collector.restore(bench.now.mono, &saved);
+        bench.restart_judge();
+        bench.play(45, 0);
+        // A judge's runs go by its monotonic clock.
+        bench.ledger.runs.iter().map(|run| (run.first_seen_at, run.last_seen_at)).collect::<Vec<_>>()
+    };
+    let steady = dates_after(0);
+    assert_eq!(steady.len(), 1);
+    assert_eq!(dates_after(3_600_000), steady);
+    assert_eq!(dates_after(-3_600_000), steady);
 }
