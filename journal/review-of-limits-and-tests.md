@@ -1,6 +1,6 @@
 # A review of new limits, changed promises and changed tests
 
-This is an independent review, run by a model, of the changes from 6e348802 to ab539495. It read code and diffs, and built and ran nothing. So each cure below is argued, not tried.
+This is an independent review, run by a model, of the changes from 6e348802 to a83a380a. It read code and diffs, and built and ran nothing. So each cure below is argued, not tried.
 
 ## Limits
 
@@ -44,6 +44,7 @@ None of these was mended, since the review changed only documents.
 | `a_busy_host_hides_no_carpet_on_the_addresses_next_to_it` | Its carpet begins at 90 s, not 30 s, so the block has three times as long to learn. Its journal entry does not say so. It has more layouts | Also play the onset at 30 s |
 | `a_size_counts_a_hider_and_an_inflater_as_their_neighbours` | The case of 30 and 10 was dropped, and would now give half of its 40 | Keep it as an expected failure |
 | `traffic_that_would_explain_a_flood_does_not_end_it_until_it_falls` | The short answers join at 45 s, not 40 s. All else is stricter | Also play 40 s |
+| `a_flood_that_needs_a_tape_and_the_live_pages_of_another_sender_is_recorded` | The record may take 20 s after the cut, not 10. It gains a check of the peak | Keep the scene of 60 s, or record the wait as a cost |
 | The judge's `a_hostile_class_needs_no_quarter…` | It pins a wait of ten ticks as right, and the known issue has no failing test | Add an expected failure at 150 ms |
 | The score's `a_link_that_has_always_been_mostly_of_one_class…` | It learns for 10 s, not 8. That follows from a documented change, in which such a link is first a witness | Nothing, if that cost is accepted |
 
@@ -63,6 +64,7 @@ None of these was mended, since the review changed only documents.
 | `thin.rs`, `sweeps.rs`, `unreadable.rs`, `edits.rs`, `outages.rs`, `bounds.rs`, and the carpets' `names.rs` and `revisions.rs` | Their old cases have the same or tighter bounds, and the same or more seeds |
 | The controller's model | Seeds and random draws are the same. It approves fewer blackholes, which does not touch the diversion of seed 3,294 |
 | The controller's approvals and notifier | The refused order is checked after both kinds of start. Other old assertions are unchanged |
+| Later maintenance in `tapes.rs`, and the collector's `calm.rs` | Their scenes and assertions are unchanged |
 | The resent release | It moved to real processes, with both old cases and a third |
 | The hubs' orders and stories, `damage.rs`, `provision.rs`, `administration.rs` and the page | They add cases, or follow new wording. The resent order now has its `resend_key`, and the case without one is a known issue with no test |
 
