@@ -27,22 +27,30 @@ const PROBATION: Duration = ms(500);
 /// clear 2 s more.
 const LONGEST_HEALING: Duration = ms(5000);
 
+const LACKS_SLOTS: &str = "lacks slots";
+const IS_OUT_OF_STEP: &str = "is not where the streams are";
+
 impl Cluster {
     pub(super) fn is_over(&mut self) -> bool {
         if self.now < self.plan.run.end {
             return false;
         }
         let ailment = self.unhealed();
-        // Only a healed cluster gets the longer calm. Each further slot then needs a moment to reach every disk and stream.
-        if ailment.is_none() {
-            self.lingered = self.now;
-        }
         let Some(what) = ailment.clone().or_else(|| self.open_attack()) else {
+            self.last_healed = self.now;
             // A flood that was only just told of has yet to be recorded.
             let sighted = self.insider.last_sighting().min(self.plan.run.end + LONGEST_HEALING);
             return self.now >= sighted.max(*self.healed_since.get_or_insert(self.now)) + PROBATION;
         };
         self.healed_since = None;
+        // Only an open attack gets the longer calm. Its end, or any further slot, needs a moment to reach every disk and stream.
+        match &ailment {
+            None => self.lingered = self.now,
+            Some(what) if [LACKS_SLOTS, IS_OUT_OF_STEP].iter().any(|it| what.ends_with(it)) => {
+                self.lingered = self.lingered.max(self.last_healed)
+            }
+            Some(_) => {}
+        }
         let due = self.plan.run.end + LONGEST_HEALING;
         let is_late =
             self.now >= (self.lingered + PROBATION).clamp(due, due + self.plan.longer_calm(&self.faults));
@@ -131,9 +139,9 @@ impl Cluster {
                 (process.node.topology() != self.in_force(), "has another revision"),
                 (
                     machine.disk.store.slots.len() as u64 != feed.last_slot() || !machine.disk.is_whole(),
-                    "lacks slots",
+                    LACKS_SLOTS,
                 ),
-                (!self.readers.have_caught_up(feed), "is not where the streams are"),
+                (!self.readers.have_caught_up(feed), IS_OUT_OF_STEP),
             ];
             ailments.into_iter().find_map(|(ails, what)| ails.then_some(what))
         };

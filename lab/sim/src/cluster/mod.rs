@@ -69,6 +69,7 @@ pub struct Cluster {
     healed_since: Option<UnixUs>,
     /// When an open attack was last all that kept the cluster from being healed.
     lingered: UnixUs,
+    last_healed: UnixUs,
 }
 
 impl Cluster {
@@ -104,6 +105,7 @@ impl Cluster {
             commanded: now,
             healed_since: None,
             lingered: now,
+            last_healed: now,
             machines,
             readers,
             plan,

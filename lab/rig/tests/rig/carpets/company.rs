@@ -211,9 +211,21 @@ fn a_crowd_elsewhere_in_its_block_hides_no_carpet_of_gre() {
 
 #[test]
 fn a_busy_host_hides_no_carpet_on_the_addresses_next_to_it() {
-    let traffic =
-        [service(Role::Web, "10.1.2.1", 3e6), syn("10.1.2.8/29", 8e4).bytes(60..=60).during(90.0..100.0)];
-    for scene in layouts(100.0) {
+    carpet_next_to_a_busy_host(90.0);
+}
+
+#[test]
+#[should_panic = "the victims are not"]
+fn known_bug_a_busy_host_that_is_known_for_half_a_minute_hides_a_carpet() {
+    carpet_next_to_a_busy_host(WARM);
+}
+
+fn carpet_next_to_a_busy_host(from_s: f64) {
+    let traffic = [
+        service(Role::Web, "10.1.2.1", 3e6),
+        syn("10.1.2.8/29", 8e4).bytes(60..=60).during(from_s..from_s + 10.0),
+    ];
+    for scene in layouts(from_s + 10.0) {
         run(&scene, traffic.clone()).assert_victims(["10.1.2.8/29"]);
     }
 }

@@ -138,9 +138,19 @@ fn known_bug_a_trickle_in_another_cell_holds_a_guards_attack_open() {
 
 #[test]
 fn a_hiding_router_of_a_guard_across_cells_does_not_pass_for_a_standby() {
+    size_beside_a_hider_and_a_standby(68.0);
+}
+
+#[test]
+#[should_panic = "and not"]
+fn known_bug_a_flood_of_four_seconds_reads_low_in_such_a_guard() {
+    size_beside_a_hider_and_a_standby(64.0);
+}
+
+fn size_beside_a_hider_and_a_standby(until_s: f64) {
     let listing = Listing { guards: vec![guard(3..7)], ..listing("10.1.2.0/24") };
     for (carriers, pps) in [(3..7, 1e6), (4..7, 7.5e5)] {
-        let traffic = [web(HOST, 1e5).through(carriers), syn(7.5e5, 60.0..68.0).through(4..7)];
+        let traffic = [web(HOST, 1e5).through(carriers), syn(7.5e5, 60.0..until_s).through(4..7)];
         let outcome = run(two_cells(72.0).listing([listing.clone()]).with_all(traffic));
         assert_peak(outcome.assert_victims([HOST]).attacks()[0], pps, 0.12);
     }

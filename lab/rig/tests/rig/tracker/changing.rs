@@ -187,3 +187,14 @@ fn known_bug_a_small_rise_over_a_ceiling_is_sized_with_the_usual_traffic() {
     let outcome = run(scene.with_all([game(HOST, 2.8e5), game(HOST, 1e5).during(45.0..55.0)]));
     assert_peak(outcome.attacks()[0], 1e5, 0.5);
 }
+
+#[test]
+#[should_panic = "it was not shown from"]
+fn known_bug_short_answers_that_join_a_dns_flood_early_change_its_end() {
+    let answers = |pps, seconds, bytes| ntp(pps, seconds).source_port(53).bytes(bytes);
+    let traffic = [resolver(4e4), answers(3e4, WARM..70.0, 1400..=1400), answers(3e5, 40.0..90.0, 150..=400)];
+    let restarted = scene(90.0).checked_every(199).fault(55.0..56.0, Fault::Kill(ALL_SENDERS));
+    for scene in layouts(90.0).into_iter().chain([restarted]) {
+        assert_lasts_until(scene.with_all(traffic.clone()), HOST, 70.0);
+    }
+}
