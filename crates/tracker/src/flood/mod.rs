@@ -10,6 +10,7 @@ mod arrears;
 pub mod baseline;
 pub mod ending;
 mod excuse;
+mod likeness;
 mod limits;
 pub mod selector;
 mod sizes;
@@ -193,7 +194,7 @@ impl Flood {
         let baseline = Baseline::none(weight);
         let (groups, carriers) = (terms.groups.clone(), Vec::new());
         let facts = Facts {
-            specimens: Specimens::of(&kind.selector, kind.vectors.contains(Vector::Dns)),
+            specimens: Specimens::of(&kind.selector, can_be_explained(shape, &kind)),
             kind,
             shape,
             baseline,
@@ -361,10 +362,11 @@ impl Flood {
             false => 0.0,
         };
         let following = self.tracks.iter().enumerate().filter(|(_, track)| !track.is_quiet());
-        let rates =
-            following.map(|(place, it)| it.recent_rate(&Scope::new(now, routers, &self.facts, place)));
-        if let Some(rate) = rates.max_by(|one, other| one.sure_pps.total_cmp(&other.sure_pps)) {
-            self.excuse.follow(unlearned_pps + learned_pps.max(0.0), rate, self.facts.shape);
+        let scope = |place| Scope::new(now, routers, &self.facts, place);
+        let rates = following.map(|(place, it)| (it.recent_rate(&scope(place)), place));
+        if let Some((rate, place)) = rates.max_by(|one, other| one.0.sure_pps.total_cmp(&other.0.sure_pps)) {
+            let latest = |length_ms| self.tracks[place].latest_mix(&scope(place), length_ms);
+            self.excuse.follow(unlearned_pps + learned_pps.max(0.0), rate, self.facts.shape, latest);
         }
         let is_excused = self.excuse.pps > 0.0 && !self.has_other_amplifiers_than_dns(now, routers);
         self.facts.excused_pps = f32::from(is_excused) * self.excuse.pps + carpets_pps;
@@ -465,7 +467,7 @@ impl Flood {
     /// What it consisted of when it was last seen. None unless it has a run.
     fn latest_mix(&self, now: Ms, routers: &Routers) -> Option<Mix> {
         let place = self.tracks.iter().position(|track| track.account().is_some())?;
-        Some(self.tracks[place].latest_mix(&Scope::new(now, routers, &self.facts, place)))
+        Some(self.tracks[place].latest_mix(&Scope::new(now, routers, &self.facts, place), LEAST_CALM_MS))
     }
 
     /// A flood that takes all plain UDP leaves the rule no samples in which to find a reflection that joins it.
@@ -488,9 +490,8 @@ impl Flood {
         }
     }
 
-    /// Of amplifiers' answers, only those of DNS come with a service.
     pub fn can_be_explained(&self) -> bool {
-        !self.facts.shape.is_amplified() || self.facts.kind.vectors.contains(Vector::Dns)
+        can_be_explained(self.facts.shape, &self.facts.kind)
     }
 
     fn has_other_amplifiers_than_dns(&self, now: Ms, routers: &Routers) -> bool {
@@ -555,4 +556,9 @@ impl Flood {
         assert!(lasts_pps <= begins_pps, "what begins a flood keeps it going");
         self.tracks.iter().for_each(Track::check_invariants);
     }
+}
+
+/// Of amplifiers' answers, only those of DNS come with a service.
+fn can_be_explained(shape: Shape, kind: &Kind) -> bool {
+    !shape.is_amplified() || kind.vectors.contains(Vector::Dns)
 }

@@ -112,15 +112,15 @@ impl Track {
     pub fn recent_rate(&self, scope: &Scope) -> RecentRate {
         let pps = trimmed(self.witnesses.rates().map(|(_, pps)| pps), scope.liars);
         let samples = pps * seconds(LISTED_MS) / self.witnesses.typical_weight(scope);
-        RecentRate { pps, sure_pps: sure_pps(pps, samples) }
+        RecentRate { pps, sure_pps: sure_pps(pps, samples), until: self.last_seen }
     }
 
-    pub fn latest_mix(&self, scope: &Scope) -> Mix {
+    pub fn latest_mix(&self, scope: &Scope, length_ms: Ms) -> Mix {
         let rates =
             self.witnesses.rates().map(|(router, pps)| (router, pps + scope.facts.baseline.pps_of(router)));
         let excess_pps = self.recent_rate(scope).pps;
         scope.facts.specimens.at_rates(
-            self.last_seen - LEAST_CALM_MS..self.last_seen,
+            self.last_seen - length_ms..self.last_seen,
             rates.collect(),
             excess_pps,
             scope.liars,

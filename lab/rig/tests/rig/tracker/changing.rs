@@ -173,10 +173,28 @@ fn a_resolver_that_starts_just_as_a_flood_stops_does_not_hold_it() {
 }
 
 #[test]
+fn a_crowd_whose_syns_replace_a_floods_does_not_hold_it() {
+    for scene in layouts(75.0) {
+        let traffic = [syn(3e4, WARM..50.0).bytes(40..=40), web(HOST, 4e5).during(50.0..75.0)];
+        assert_lasts_until(scene.with_all(traffic), HOST, 50.0);
+    }
+}
+
+#[test]
 #[should_panic = "it was not shown from"]
-fn known_bug_a_crowd_whose_syns_replace_a_floods_holds_it_open() {
+fn known_bug_a_crowd_whose_syns_have_a_floods_port_and_length_holds_it_open() {
     let traffic = [syn(3e4, WARM..50.0), web(HOST, 4e5).during(50.0..75.0)];
     assert_lasts_until(scene(75.0).checked_every(199).with_all(traffic), HOST, 50.0);
+}
+
+#[test]
+fn a_flood_that_changes_its_port_beside_a_crowd_goes_on() {
+    let requests = only(tcp(packet::ACK | packet::PSH, Port::Any, Port::Is(443), [130, 880]));
+    for scene in layouts(90.0) {
+        let floods = [syn(6e4, WARM..55.0).port(80), syn(6e4, 55.0..70.0).port(443)];
+        let crowd = web(HOST, 2e5).packets(requests.clone()).during(40.0..90.0);
+        assert_lasts_until(scene.with_all(floods).with(crowd), HOST, 70.0);
+    }
 }
 
 #[test]
@@ -189,12 +207,28 @@ fn known_bug_a_small_rise_over_a_ceiling_is_sized_with_the_usual_traffic() {
 }
 
 #[test]
-#[should_panic = "it was not shown from"]
-fn known_bug_short_answers_that_join_a_dns_flood_early_change_its_end() {
+fn short_answers_end_no_dns_flood_however_many_and_early_they_are() {
     let answers = |pps, seconds, bytes| ntp(pps, seconds).source_port(53).bytes(bytes);
-    let traffic = [resolver(4e4), answers(3e4, WARM..70.0, 1400..=1400), answers(3e5, 40.0..90.0, 150..=400)];
     let restarted = scene(90.0).checked_every(199).fault(55.0..56.0, Fault::Kill(ALL_SENDERS));
     for scene in layouts(90.0).into_iter().chain([restarted]) {
-        assert_lasts_until(scene.with_all(traffic.clone()), HOST, 70.0);
+        for (pps, short_pps, from_s) in [(3e4, 3e5, 40.0), (3e4, 3e5, 32.0), (1.2e4, 2.8e5, 45.0)] {
+            let traffic =
+                [answers(pps, WARM..70.0, 1400..=1400), answers(short_pps, from_s..90.0, 150..=400)];
+            assert_lasts_until(scene.clone().with(resolver(4e4)).with_all(traffic), HOST, 70.0);
+        }
+    }
+}
+
+#[test]
+fn a_small_dns_flood_lasts_just_as_long_beside_a_resolver_that_gets_very_busy() {
+    for scene in layouts(90.0) {
+        let flood = ntp(1.2e4, WARM..70.0).source_port(53).bytes(1400..=1400);
+        let answer = |bytes| udp(Port::Is(53), Port::Any, bytes);
+        let answers = Blend::new(1e5, vec![(99.0, answer([90, 340])), (1.0, answer([1400; 2]))]);
+        assert_lasts_until(
+            scene.with_all([flood, resolver(3.5e5).packets(answers).during(45.0..90.0)]),
+            HOST,
+            70.0,
+        );
     }
 }
