@@ -36,6 +36,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [telemetry](telemetry.md) | Profiles, traffic graphs and outbound floods, beside the ledger |
 | [customer-portal](customer-portal.md) | Showing a customer only its own attacks |
 | [forwarding](forwarding.md) | Victims behind lone vantages and split cells |
+| [services of silent routers](services-of-silent-routers.md) | How a judge tells a failover from a flood |
 | [forward once](forward-once.md) | Why split cells failed the drills, and how senders came to repeat only what is lost |
 | [tapes](tapes.md) | Floods that end while all of their judges are down |
 | [spells](spells.md) | The same for floods on whole links |

@@ -57,6 +57,8 @@ pub type FloodId = usize;
 /// How often a steady flood is looked at, and one that is young or fading.
 const STEADY_MS: Ms = 1000;
 const KEEN_MS: Ms = 250;
+/// Most senders have told a new judge of all their services within this long.
+const TOLD_WITHIN_MS: Ms = 60_000;
 /// Sampling puts a router this far from its mean once in 30,000 looks.
 const NOISE_DEVIATIONS: f32 = 4.0;
 /// A flood goes on while it has this share of a limit that keeps services out, or of the default floor.
@@ -254,11 +256,11 @@ impl Flood {
     }
 
     /// A judge learns a router's baseline only once that router forwards, which may be after the flood was named.
-    pub fn add_baselines_of_new_routers(&mut self, key: &Key, limits: &Limits, routers: &Routers) {
+    pub fn add_baselines_of_new_routers(&mut self, now: Ms, key: &Key, limits: &Limits, routers: &Routers) {
         let Facts { kind, shape, baseline, .. } = &mut self.facts;
-        baseline.rows.extend(Baseline::of(key, &kind.selector, *shape, routers, baseline.shared_weight).rows);
-        baseline.rows.sort_by_key(|row| row.router);
-        baseline.rows.dedup_by_key(|row| row.router);
+        let present = Baseline::of(key, &kind.selector, *shape, routers, baseline.shared_weight);
+        let was_untold = baseline.holds_from == LONG_AGO && now < routers.heard_since + TOLD_WITHIN_MS;
+        baseline.add_new_routers(present, was_untold, routers.liars());
         self.facts.set_limits(limits, routers);
     }
 

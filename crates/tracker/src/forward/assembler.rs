@@ -13,17 +13,18 @@ use super::forwarder::{TAIL_MS, is_unhurried};
 use super::holdings::{Holding, Holdings, TAKEOVER_MS};
 use super::order::{Arrival, Order, Patience};
 use super::page::{
-    Excerpt, FloodSelector, Item, Judgment, KeyBaseline, Progress, SamplesPage, WantedKey, Weighed,
+    Excerpt, FloodSelector, Item, Judgment, KeyBaseline, Progress, SamplesPage, Service, WantedKey, Weighed,
     WeighedPage,
 };
 use super::received::{Origin, Received, Source, Unseen, add_up};
+use super::services::Services;
 use super::tape::Deck;
 use super::withheld::Withheld;
 use crate::chance::Digest;
 use crate::flood::selector::Selector;
 use crate::prefix::Prefix;
 use crate::report::Report;
-use crate::routers::RouterIndex;
+use crate::routers::{RouterIndex, Standing};
 use crate::time::{LATEST_MS, LONG_AGO, LONGEST_WINDOW_MS, Ms, millis, mono};
 use crate::tracker::Tracker;
 
@@ -62,6 +63,7 @@ pub struct Assembler {
     revised: FxHashSet<Digest>,
     /// Those whose routers have only learned a little more. They can wait.
     drifted: FxHashSet<Digest>,
+    pub(super) services: Services,
     questions: Questions,
     /// The floods whose keys a witness's sender does not forward.
     wanted: FxHashMap<VantageId, Vec<WantedKey>>,
@@ -94,6 +96,7 @@ impl Assembler {
             disordered: BTreeSet::new(),
             revised,
             drifted: FxHashSet::default(),
+            services: Services::default(),
             questions,
             wanted: FxHashMap::default(),
             leads: FxHashMap::default(),
@@ -147,6 +150,23 @@ impl Assembler {
     fn take_live(&mut self, now: Mono, origin: Origin, page: &SamplesPage) {
         self.deck.spares.keep(origin, page);
         self.take_in_order(now, origin, page);
+        for item in page.items.iter() {
+            if let Item::Service(service) = item {
+                self.on_service(now, service);
+            }
+        }
+    }
+
+    fn on_service(&mut self, now: Mono, Service { vantage, key, router_weight, baseline }: &Service) {
+        let digest = self.tracker.parts().1.keys.digester.of((*key).into());
+        let routers = self.tracker.routers_mut(now);
+        let Some(index) = routers.index_of(*vantage) else { return };
+        routers[index].set_weight(router_weight.value());
+        if self.services.keep(millis(now), digest, index, baseline, routers.len())
+            && self.keys.contains_key(&digest)
+        {
+            self.drifted.insert(digest);
+        }
     }
 
     pub(super) fn take_in_order(&mut self, now: Mono, origin: Origin, page: &SamplesPage) {
@@ -164,6 +184,7 @@ impl Assembler {
                     self.tracker.routers().roster,
                 ),
                 &Item::Stock(stock) => self.deck.on_stock(origin, stock, &page.routers),
+                Item::Service(_) => {}
                 &Item::Reply { question, carries } => {
                     let (context, shard) = self.tracker.parts();
                     self.questions.on_reply(context, shard, question, carries);
@@ -208,8 +229,13 @@ impl Assembler {
                 && state.excerpts.len() < room_for_excerpts(self.excerpts, context.routers.len()))
             .then_some(Unseen::After(LONG_AGO))?,
         };
-        let first =
-            || Received { origin, ahead: Vec::new(), baseline: KeyBaseline::default(), floods: Vec::new() };
+        let first = || Received {
+            origin,
+            ahead: Vec::new(),
+            baseline: KeyBaseline::default(),
+            risen: excerpt.risen,
+            floods: Vec::new(),
+        };
         let received = self.keys.entry(digest).or_default().entry(index).or_insert_with(first);
         let entries = received.unseen_entries(origin, unseen, index, excerpt)?;
         if excerpt.baseline.is_some()
@@ -223,7 +249,9 @@ impl Assembler {
             received.ahead.push(origin);
         }
 
-        if last.is_none() || shard.keys.find_digest(digest).is_none() {
+        let has_other_classes = !(excerpt.risen - received.risen).is_empty();
+        received.risen |= excerpt.risen;
+        if last.is_none() || has_other_classes || shard.keys.find_digest(digest).is_none() {
             self.revised.insert(digest);
         }
         if let Some(baseline) = excerpt.baseline.as_ref().filter(|&it| *it != received.baseline) {
@@ -376,6 +404,10 @@ impl Assembler {
         let mut unheard_ends = std::mem::take(&mut self.unheard_ends);
         let mut reports = Vec::new();
         self.weigh(now, ids, &mut |report| reports.push(report));
+        self.services.forget_old(millis(now), |router| match self.tracker.routers()[router].standing {
+            Standing::Departed => millis(now),
+            _ => self.routers[usize::from(router)].forwarded_until,
+        });
         self.withheld.sift(millis(now), &self.deck, &mut reports);
         self.hold_bygone_runs(millis(now), &mut reports);
         reports.into_iter().for_each(|report| match report {
@@ -385,7 +417,7 @@ impl Assembler {
             }
             report => emit(report),
         });
-        self.deck.poll(millis(now), &self.tracker, ids, &mut emit);
+        self.deck.poll(millis(now), &self.tracker, &mut self.services, ids, &mut emit);
         let may_tapes_come = millis(now) < self.tracker.routers().heard_since + DEAF_MS;
         if !unheard_ends.is_empty() && (may_tapes_come || self.deck.is_worth_awaiting(millis(now))) {
             self.unheard_ends = unheard_ends;
@@ -429,7 +461,12 @@ impl Assembler {
         for digest in self.revised.drain() {
             let Some(id) = shard.keys.find_digest(digest) else { continue };
             let policy = shard.keys[id].policy();
-            let baselines = self.keys.get(&digest).map(|received| add_up(received, context.routers, policy));
+            let groups =
+                context.listings.terms(shard.keys[id].prefix).map(|it| it.groups).unwrap_or_default();
+            let baselines = self.keys.get(&digest).map(|received| {
+                let services = self.services.beside(digest, received, &groups, context.routers);
+                add_up(received, &services, context.routers, policy)
+            });
             shard.set_baselines(context, id, baselines);
         }
         self.tracker.poll(now, ids, |report| reports.push(report));

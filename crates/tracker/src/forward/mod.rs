@@ -26,6 +26,7 @@ mod progress;
 mod received;
 mod rise;
 mod round;
+mod services;
 mod tape;
 #[cfg(test)]
 mod tests;

@@ -53,6 +53,16 @@ pub enum Item {
     },
     Tape(Piece),
     Stock(Stock),
+    Service(Service),
+}
+
+/// One router's baseline for one class of a busy key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Service {
+    pub vantage: VantageId,
+    pub key: IpNet,
+    pub router_weight: Amount,
+    pub baseline: KeyBaseline,
 }
 
 /// Whether a guard's router carries a victim's usual traffic.
@@ -128,6 +138,12 @@ pub enum Detail {
 }
 
 impl KeyBaseline {
+    fn is_well_formed(&self) -> bool {
+        self.classes.is_sorted_by(|one, next| one.class < next.class)
+            && self.lengths.len() <= LISTED_LENGTHS
+            && self.lengths.iter().all(|level| usize::from(level.place) < LENGTH_LEVELS)
+    }
+
     pub fn areas_of(&self, class: Class) -> Option<[Rough; AREAS]> {
         self.details.iter().find_map(|&detail| match detail {
             Detail::Areas(own, each) if own == class => Some(each),
@@ -220,15 +236,21 @@ impl Excerpt {
         let is_in_range = |sample: &Compact| {
             sample.offset <= key.last() - key.first() && Ms::from(sample.waited_ms) <= 2 * LATEST_MS
         };
-        self.baseline.iter().all(|KeyBaseline { classes, lengths, .. }| {
-            classes.is_sorted_by(|one, next| one.class < next.class)
-                && lengths.len() <= LISTED_LENGTHS
-                && lengths.iter().all(|level| usize::from(level.place) < LENGTH_LEVELS)
-        }) && self.samples.iter().all(is_in_range)
+        self.baseline.iter().all(KeyBaseline::is_well_formed) && self.samples.iter().all(is_in_range)
     }
 }
 
 impl Item {
+    fn is_well_formed(&self) -> bool {
+        match self {
+            Self::Excerpt(excerpt) => excerpt.is_well_formed(),
+            Self::Service(Service { baseline, .. }) => {
+                baseline.is_well_formed() && baseline.classes.len() == 1 && baseline.details.len() <= 1
+            }
+            _ => true,
+        }
+    }
+
     pub fn is_about_tapes(&self) -> bool {
         matches!(self, Self::Tape(_) | Self::Stock(_))
     }
@@ -237,6 +259,7 @@ impl Item {
         match self {
             Self::Progress(progress) => Some(progress.vantage),
             Self::Excerpt(excerpt) => Some(excerpt.vantage),
+            Self::Service(service) => Some(service.vantage),
             Self::Reply { question, .. } => Some(question.vantage),
             Self::Extension { .. } | Self::Tape(_) | Self::Stock(_) => None,
         }
@@ -253,7 +276,7 @@ impl SamplesPage {
         while !rest.is_empty() {
             let item: Item;
             (item, rest) = postcard::take_from_bytes(rest).map_err(|_| DropReason::Malformed)?;
-            if matches!(&item, Item::Excerpt(excerpt) if !excerpt.is_well_formed()) {
+            if !item.is_well_formed() {
                 return Err(DropReason::Malformed);
             }
             items.extend(item.vantage().is_none_or(|it| routers.binary_search(&it).is_ok()).then_some(item));

@@ -8,6 +8,7 @@ use floodwatch_model::shape::Class;
 
 use super::holdings::TWINS_DIFFER_MS;
 use super::page::{Compact, Excerpt, KeyBaseline};
+use crate::classes::ClassSet;
 use crate::flood::selector::Selector;
 use crate::intake::Entry;
 use crate::key::baselines::{Baselines, Row};
@@ -30,6 +31,7 @@ pub struct Received {
     /// The later pages that have brought new samples of it, after a loss.
     pub ahead: Vec<Origin>,
     pub baseline: KeyBaseline,
+    pub risen: ClassSet,
     /// The floods that have taken its samples since it was last answered.
     pub floods: Vec<Selector>,
 }
@@ -118,20 +120,25 @@ impl Received {
     }
 }
 
+/// The `services` are of other routers.
 pub fn add_up(
     received: &BTreeMap<RouterIndex, Received>,
+    services: &[(RouterIndex, KeyBaseline)],
     routers: &Routers,
     policy: SamplingPolicy,
 ) -> Baselines {
     let mut sum = Baselines::default();
     let mut shared = Vec::new();
     for (&router, Received { baseline, .. }) in received {
-        let mut add = |slot, figure: f32| shared.extend((figure > 0.0).then_some(((slot, router), figure)));
         sum.exposure_ms = sum.exposure_ms.max(1000 * Ms::from(baseline.exposure_s));
         sum.cold_routers.extend((baseline.exposure_s == 0).then_some(router));
         sum.relearning_routers.extend(
             Class::ALL.into_iter().filter(|&it| baseline.is_relearning(it)).map(|class| (router, class)),
         );
+    }
+    let services = services.iter().map(|(router, baseline)| (*router, baseline));
+    for (router, baseline) in received.iter().map(|(&router, it)| (router, &it.baseline)).chain(services) {
+        let mut add = |slot, figure: f32| shared.extend((figure > 0.0).then_some(((slot, router), figure)));
         for own in &baseline.classes {
             if policy.breadth == Breadth::Block && policy.can_flood(own.class) {
                 match baseline.areas_of(own.class) {
@@ -150,6 +157,10 @@ pub fn add_up(
             add(Slot::Length(listed.place), (listed.usual.value() - baseline.other_lengths.value()) / weight);
         }
     }
+    sum.rows.sort_by_key(Row::order);
+    // Each class of a router's services tells of all its lengths.
+    shared.sort_unstable_by_key(|&(place, _)| place);
+    shared.dedup_by_key(|&mut (place, _)| place);
     sum.share(shared, routers.liars(), |slot| SELDOM_PER_S * slot.sample(policy, routers));
     sum
 }

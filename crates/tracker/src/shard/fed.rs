@@ -81,7 +81,7 @@ impl Shard {
         for flood in key.floods() {
             let flood = &mut self.floods[flood];
             let Some(terms) = context.listings.terms(flood.victim()) else { continue };
-            flood.add_baselines_of_new_routers(key, &terms.limits, context.routers);
+            flood.add_baselines_of_new_routers(context.now, key, &terms.limits, context.routers);
         }
     }
 

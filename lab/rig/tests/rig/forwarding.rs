@@ -14,7 +14,7 @@ pub fn outcomes(scene: Scene) -> impl Iterator<Item = Outcome> {
     LAYOUTS.into_iter().map(move |layout| scene.clone().layout(layout).checked_every(20).run())
 }
 
-pub fn gre_hub(pps: f64) -> Traffic {
+fn gre_hub(pps: f64) -> Traffic {
     service(Role::Tunnel, HOST, pps).packets(Blend::new(5e3, vec![(1.0, bare(packet::GRE, [600; 2]))]))
 }
 

@@ -5,7 +5,6 @@ mod exports;
 mod faults;
 mod forwarding;
 mod hearing;
-mod known_bugs;
 mod links;
 mod overload;
 mod scenarios;

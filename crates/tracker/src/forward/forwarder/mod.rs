@@ -17,6 +17,7 @@ use super::loss::Loss;
 use super::page::Question;
 use super::pager::{Outgoing, Pager};
 use super::rise::{Forwarded, Rise, WHOLE_AFTER_MS, next_multiple};
+use super::services::Tour;
 use super::tape::Recorder;
 use super::thinning::Held;
 use crate::chance::{Dice, Digest, Digester};
@@ -73,6 +74,7 @@ pub struct Forwarder {
     /// Until then, a missing answer is no sign of loss.
     judges_busy_until: Ms,
     recorder: Recorder,
+    tour: Tour,
     backlog: Option<Backlog>,
     taped_until: Ms,
     loss: Loss,
@@ -105,6 +107,7 @@ impl Forwarder {
             asked_at: None,
             judges_busy_until: LONG_AGO,
             recorder: Recorder::default(),
+            tour: Tour::default(),
             backlog: None,
             taped_until: LONG_AGO,
             loss: Loss::default(),

@@ -172,5 +172,6 @@ impl Forwarder {
             };
             pager.push(&Item::Progress(progress), false, false);
         }
+        self.tour.step(context, shards).iter().for_each(|service| pager.push(service, false, false));
     }
 }

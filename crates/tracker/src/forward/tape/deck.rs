@@ -15,6 +15,7 @@ use super::playback::{Playback, Reel};
 use super::spares::Spares;
 use super::{LONGEST_MS, Piece, Stage, Stock, most_bytes};
 use crate::forward::received::{Origin, Source};
+use crate::forward::services::Services;
 use crate::report::Report;
 use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms};
 use crate::tracker::Tracker;
@@ -150,7 +151,14 @@ impl Deck {
     }
 
     /// It does a bounded amount of work. The tapes are weighed as the `live` tracker would weigh them now.
-    pub fn poll(&mut self, now: Ms, live: &Tracker, ids: &mut RunIds, emit: &mut dyn FnMut(Report)) {
+    pub fn poll(
+        &mut self,
+        now: Ms,
+        live: &Tracker,
+        services: &mut Services,
+        ids: &mut RunIds,
+        emit: &mut dyn FnMut(Report),
+    ) {
         // A verdict cannot be taken back, and a late tape would have added to its size.
         let patience_ms = if self.awaited_since.is_some() { QUIET_MS } else { LONGEST_AWAITED_MS };
         if let Some((first, last)) = self.gathering.filter(|_| self.playback.is_none())
@@ -162,7 +170,7 @@ impl Deck {
             self.playback =
                 Some(Playback::new(now, live, ids.another_series(), reels.collect(), &self.spares).into());
         }
-        if self.playback.take_if(|playback| playback.play_some(live, emit).is_break()).is_some() {
+        if self.playback.take_if(|playback| playback.play_some(live, services, emit).is_break()).is_some() {
             self.played_at = now.max(self.played_at + 1);
             self.move_on(State::Playing, State::Played { at: self.played_at });
             self.awaited_since.take_if(|_| self.gathering.is_none());

@@ -13,6 +13,7 @@ use super::{CALM_MS, LONGEST_MS, take_page};
 use crate::forward::Assembler;
 use crate::forward::page::SamplesPage;
 use crate::forward::received::Origin;
+use crate::forward::services::Services;
 use crate::report::Report;
 use crate::time::{LONGEST_WINDOW_MS, Ms, mono};
 use crate::tracker::Tracker;
@@ -109,7 +110,20 @@ impl Playback {
         }
     }
 
-    pub fn play_some(&mut self, live: &Tracker, emit: &mut dyn FnMut(Report)) -> ControlFlow<()> {
+    /// Its assembler borrows the `services` of the live one.
+    pub fn play_some(
+        &mut self,
+        live: &Tracker,
+        services: &mut Services,
+        emit: &mut dyn FnMut(Report),
+    ) -> ControlFlow<()> {
+        std::mem::swap(services, &mut self.assembler.services);
+        let flow = self.play(live, emit);
+        std::mem::swap(services, &mut self.assembler.services);
+        flow
+    }
+
+    fn play(&mut self, live: &Tracker, emit: &mut dyn FnMut(Report)) -> ControlFlow<()> {
         for _ in 0..AT_ONCE {
             // Nothing of the past may be shown as if it went on. A flood that outlasts the tapes has had its verdict from
             // the live tracker, and an earlier date would make a second attack.

@@ -31,7 +31,13 @@ impl Spares {
         } else if self.excerpt_at.get(&origin.source()).is_none_or(|&at| at + CALM_MS < origin.at) {
             return;
         }
-        let items = Vec::from_iter(page.items.iter().filter(|item| !item.is_about_tapes()).cloned()).into();
+        let items = Vec::from_iter(
+            page.items
+                .iter()
+                .filter(|item| !item.is_about_tapes() && !matches!(item, Item::Service(_)))
+                .cloned(),
+        )
+        .into();
         let page = SamplesPage { items, routers: Vec::new(), ..*page };
         self.bytes += bytes_of(&page);
         self.pages.push_back((origin, page.into()));

@@ -8,6 +8,7 @@ mod changing;
 mod cuts;
 mod edits;
 mod ends;
+mod failovers;
 mod liars;
 mod limits;
 mod maintenance;
