@@ -70,6 +70,7 @@ impl Flood {
                     router: routers.index_of(listed.vantage)?,
                     pps: listed.pps as f32,
                     shown_at: now,
+                    weight: None,
                     cache_known_at: now + LONGEST_TIMEOUT_MS,
                     outlasts_fault: handover.outlasts_faults,
                 })

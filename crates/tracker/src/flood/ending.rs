@@ -48,10 +48,8 @@ pub enum Decision {
 #[derive(Clone, Copy, Debug)]
 pub struct EndTest {
     pps: f32,
-    /// What each of its samples stands for,
+    /// What each of its samples stands for.
     weight: f32,
-    /// and each of a typical witness's then. None until the flood has been seen in complete time.
-    witnesses_weight: Option<f32>,
     /// When another flood on its victim stopped, unless this one has been seen to outlast that.
     sibling_stopped_at: Option<Ms>,
 }
@@ -66,8 +64,8 @@ pub struct Lull {
     pub heard_ms: Ms,
     /// How far into it its last sample lies.
     pub reach_ms: Ms,
-    /// What a sample of a typical witness stands for now.
-    pub witnesses_weight: f32,
+    /// How many times more coarsely the witnesses sample than when they showed the flood.
+    pub back_off: f32,
     /// The flood's samples would weigh no more than this in the lull, however far a sender had merged the earlier ones.
     pub most_weight: f32,
     /// The most that a witness's sample stood for in the lull, if overload thinned it. A test that is behind cannot go by the present.
@@ -100,7 +98,7 @@ pub fn sure_pps(pps: f32, samples: f32) -> f32 {
 
 impl EndTest {
     pub fn new(pps: f32, weight: f32) -> Self {
-        Self { pps, weight, witnesses_weight: None, sibling_stopped_at: None }
+        Self { pps, weight, sibling_stopped_at: None }
     }
 
     /// For a flood of which it is known only how much calm its former owner would have needed.
@@ -153,8 +151,7 @@ impl EndTest {
             return Decision::Seen;
         }
         // A router backs off under load, and samples more finely again afterwards.
-        let weight = self.weight * self.witnesses_weight.map_or(1.0, |then| lull.witnesses_weight / then);
-        let weight = weight.min(lull.most_weight).max(lull.thinned_weight);
+        let weight = (self.weight * lull.back_off).min(lull.most_weight).max(lull.thinned_weight);
         let haste = if self.sibling_stopped_at.is_some() { END_NATS / JOINT_END_NATS } else { 1.0 };
         let if_flooded = expected + self.ruled_out_pps(thresholds) / weight * heard_s;
         let may_be_thin = is_strong && lull.reach_ms > EDGE_MS && excess_samples > THINNEST_PER_S * heard_s;
@@ -174,7 +171,6 @@ impl EndTest {
         let seen_s = seconds(covered_ms.min(seen.end - seen.start));
         if seen_s > 0.0 {
             self.weight = weight;
-            self.witnesses_weight = Some(lull.witnesses_weight);
             let (pps, gain) = (self.weight * excess_samples / seen_s, -(-seen_s / FOLLOW_S).exp_m1());
             self.pps *= (pps / self.pps).powf(gain);
         }

@@ -291,7 +291,7 @@ impl Track {
             length_ms: hearing.unbroken_ms,
             heard_ms: hearing.heard_ms,
             reach_ms: stretch.latest(loudest).map_or(0, |at| at - self.last_seen),
-            witnesses_weight,
+            back_off: self.witnesses.back_off(scope),
             most_weight: scope.unmerged(f32::INFINITY, witnesses_weight).max(trimmed.weight),
             thinned_weight: match span.start < scope.facts.gappy_until {
                 true => f32::INFINITY,

@@ -4,7 +4,6 @@ use std::ops::Range;
 
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{self, MAX_WITNESSES};
-use floodwatch_rule::trim::honest_most;
 
 use super::Scope;
 use super::stretch::{RouterSum, Stretch};
@@ -30,6 +29,8 @@ pub struct Witness {
     pub router: RouterIndex,
     pub pps: f32,
     pub shown_at: Ms,
+    /// What one of its samples stood for then. None if another owner heard that.
+    pub weight: Option<f32>,
     /// Whether it has shown the flood since some of its records became unreadable. Those then hide nothing.
     pub outlasts_fault: bool,
     /// If it has a flow cache, it counts as silent until then.
@@ -38,7 +39,7 @@ pub struct Witness {
 
 impl Witness {
     pub fn new(router: RouterIndex, pps: f32, shown_at: Ms) -> Self {
-        Self { router, pps, shown_at, outlasts_fault: false, cache_known_at: LONG_AGO }
+        Self { router, pps, shown_at, weight: None, outlasts_fault: false, cache_known_at: LONG_AGO }
     }
 
     /// The part of a span in which the flood cannot have gone on in records that were not read.
@@ -118,6 +119,7 @@ impl Witnesses {
     pub fn add(&mut self, scope: &Scope, mut list: Vec<Witness>, from: Ms) {
         for new in &mut list {
             let coverage = &scope.routers[new.router].coverage;
+            new.weight = Some(scope.weight_of(new.router));
             new.outlasts_fault = coverage.is_impaired(scope.now)
                 && (new.shown_at > coverage.unread.start + FAULT_EDGE_MS
                     || self.list.iter().any(|old| old.router == new.router && old.outlasts_fault));
@@ -227,19 +229,30 @@ impl Witnesses {
         self.list.iter().map(|witness| witness.pps).sum()
     }
 
-    /// What a sample of the median witness stands for now.
+    /// What a sample of the median witness stands for now. Liars cannot lower it.
     pub fn typical_weight(&self, scope: &Scope) -> f32 {
-        self.median_weight(|router| scope.weight_of(router))
+        self.median_bounds(scope, |it| scope.weight_of(it.router))[1]
     }
 
-    /// As [`Router::thinned_weight_since`], for the median witness.
+    /// As [`Router::thinned_weight_since`], for the median witness. Liars cannot raise it.
     pub fn thinned_weight_since(&self, scope: &Scope, time: Ms) -> f32 {
-        self.median_weight(|router| scope.routers[router].thinned_weight_since(time))
+        self.median_bounds(scope, |it| scope.routers[it.router].thinned_weight_since(time))[0]
     }
 
-    fn median_weight(&self, weight_of: impl Fn(RouterIndex) -> f32) -> f32 {
-        let weights = self.list.iter().map(|witness| weight_of(witness.router).to_bits());
-        honest_most(weights, self.list.len().saturating_sub(1) / 2).map_or(1.0, f32::from_bits)
+    /// How many times more coarsely they sample than when each last showed the flood. Liars alone cannot change it.
+    pub fn back_off(&self, scope: &Scope) -> f32 {
+        let [least, most] =
+            self.median_bounds(scope, |it| it.weight.map_or(1.0, |then| scope.weight_of(it.router) / then));
+        if self.list.len() > scope.liars { 1.0f32.clamp(least, most) } else { 1.0 }
+    }
+
+    /// A lower and an upper bound on the honest witnesses' figure. They differ where liars may be half of the list.
+    fn median_bounds(&self, scope: &Scope, figure: impl Fn(&Witness) -> f32) -> [f32; 2] {
+        let mut each = Vec::from_iter(self.list.iter().map(figure));
+        each.sort_unstable_by(f32::total_cmp);
+        let Some(last) = each.len().checked_sub(1) else { return [1.0; 2] };
+        let (middle, liars) = (each.len() / 2, scope.liars.min(last));
+        [each[middle.min(last - liars)], each[middle.max(liars)]]
     }
 
     pub fn vantages(&self, scope: &Scope) -> impl Iterator<Item = VantageId> {

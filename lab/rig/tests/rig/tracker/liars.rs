@@ -261,3 +261,14 @@ fn liars_that_claim_every_port_hide_no_flood_to_scattered_ones() {
     let traffic = [scatter(HOST, 3e5, WARM..36.0).through(3..12), lie.through(0..3).during(29.0..36.0)];
     run(scene(36.0).routers(12).tolerating(3).checked_every(999).with_all(traffic)).assert_victims([HOST]);
 }
+
+#[test]
+fn liars_that_are_most_of_a_floods_witnesses_do_not_choose_the_rate_that_measures_its_calm() {
+    let scene = scene(60.0).tolerating(2).checked_every(199).backing_off(0..2, 40.2, 64);
+    let busy = web(OTHER, 2e6).through(0..2);
+    run(scene.with_all([busy, ntp(1.5e5, WARM..40.0).through(0..3)])).assert_one(
+        HOST,
+        WARM..32.0,
+        42.0..44.0,
+    );
+}
