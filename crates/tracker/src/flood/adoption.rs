@@ -39,6 +39,7 @@ impl Flood {
         let kind = Kind { selector, role, vectors, source_ports: handover.source_ports.clone() };
         let mut flood =
             Self::new(kind, shape, peak.sure.bps as f32 / peak.sure.pps.max(1) as f32, key, terms, routers);
+        flood.is_adopted = true;
         if handover.signature.is_none() && role == Role::Shaped {
             flood.facts.most_baseline_pps = peak.sure.pps as f32 / RISE;
             flood.facts.set_limits(&terms.limits, routers);

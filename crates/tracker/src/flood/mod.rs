@@ -177,6 +177,8 @@ pub struct Flood {
     /// How much of its shape the other traffic of that key explained then.
     explained_before_pps: f32,
     excuse: Excuse,
+    /// Whether it began under another owner, which has sought the parts that came with it.
+    is_adopted: bool,
     tracks: Vec<Track>,
 }
 
@@ -218,6 +220,7 @@ impl Flood {
             is_key_cold: true,
             explained_before_pps: 0.0,
             excuse: Excuse::default(),
+            is_adopted: false,
             tracks: terms.groups.iter().map(|_| Track::quiet()).collect(),
         };
         flood.take_baseline(LONG_AGO, key, &terms.limits, routers);
@@ -336,7 +339,7 @@ impl Flood {
         (self.facts.kind.role == Role::Shaped && !self.is_cold()).then_some(Attack {
             victim: self.victim(),
             vectors: self.facts.kind.vectors,
-            first_seen: account.first_seen,
+            first_seen: if self.is_adopted { LONG_AGO } else { account.first_seen },
             measured_until: account.measured_until,
             rate,
             latest_pps: latest.trimmed(scope.liars, 0.0).excess_pps,

@@ -146,7 +146,7 @@ impl Track {
         self.test = EndTest::needing(handover.end_delay_ms.into(), scope.facts.baseline.shared_weight);
         self.sure = Size { pps: handover.peak.sure.pps as f32, bps: handover.peak.sure.bps as f32 };
         self.witnesses = Witnesses::handed_over(witnesses, handover.routers as usize, scope.liars);
-        (self.last_seen, self.tested_until, self.kept_from) = (scope.now, scope.now, scope.now);
+        (self.last_seen, self.tested_until) = (scope.now, scope.now);
         self.state = State::Adopted(Box::new(handover.clone()));
     }
 
@@ -253,6 +253,7 @@ impl Track {
             }
             State::Quiet if !may_begin => scope.now,
             State::Quiet => self.tested_until.max(scope.routers.all_complete_until - LONGEST_WINDOW_MS),
+            State::Adopted(_) if !scope.is_judge() => LONG_AGO,
             State::Adopted(_) | State::Unheard { .. } => self.last_seen,
         };
         self.forget_until(
@@ -359,9 +360,28 @@ impl Track {
             Decision::Calm
                 if hearing.behind > 0 && !is_calm_without(loudest.saturating_sub(hearing.behind)) => {}
             Decision::Calm if scope.now < self.earliest_end(scope) => {}
+            // Exports that were queued or cached can show that it outlasted its former owner.
+            Decision::Calm
+                if matches!(self.state, State::Adopted(_)) && self.begin_before_adoption(scope, reporter) =>
+            {
+                self.abandon_until(span.start, scope, reporter);
+                self.tested_until = span.end;
+                self.close(scope, self.last_seen..span.end, reporter);
+            }
             Decision::Calm => self.close(scope, self.last_seen..span.end, reporter),
             Decision::Undecided => self.notice_silence(scope, reporter),
         }
+    }
+
+    /// A judge's senders repeat their old samples, and their tapes tell of that time.
+    fn begin_before_adoption(&mut self, scope: &Scope, reporter: &mut Reporter) -> bool {
+        let adopted_at = std::mem::replace(&mut self.last_seen, LONG_AGO);
+        let before = self.kept_from.max(adopted_at - LATEST_MS)..adopted_at;
+        let has_begun = !scope.is_judge() && self.try_to_begin_in(scope, before, reporter);
+        if !has_begun {
+            self.last_seen = adopted_at;
+        }
+        has_begun
     }
 
     fn has_lost_its_bulk(&self, scope: &Scope) -> bool {

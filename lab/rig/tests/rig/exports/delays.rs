@@ -94,8 +94,7 @@ fn a_flood_whose_only_collector_misses_its_end_is_not_also_recorded_on_whole_lin
 }
 
 #[test]
-#[should_panic(expected = "and not")]
-fn known_bug_an_adopted_flood_ignores_samples_that_are_dated_before_its_adoption() {
+fn queued_samples_from_before_an_adoption_date_the_floods_end() {
     let scene =
         scene(55.0).with(forged(4e6, WARM..40.0)).fault(32.0..55.0, Fault::Lagging(Collectors(0..1), 3.0));
     let outcome = scene.fault(38.0..41.0, Fault::Kill(Collectors(0..1))).run();
@@ -110,6 +109,18 @@ fn witnesses_whose_records_become_late_or_are_nearly_all_lost_end_no_attack() {
             let outcome = scene.fault(45.0..110.0, Fault::Exports { routers: 0..3, loss, delay_s }).run();
             let attack = outcome.assert_victims([HOST]).attacks()[0];
             assert!(attack.shown.end > 75.0, "{format:?}, {loss}, {delay_s}: {outcome}");
+        }
+    }
+}
+
+#[test]
+fn cached_flows_from_before_an_adoption_date_the_floods_end() {
+    for (timeout_s, at_s) in [(5.0, 131.0), (15.0, 134.0), (15.0, 140.0), (60.0, 131.0)] {
+        for flood in [forged(2e5, 100.0..130.0), long_flows(300, 2e5, 100.0..130.0)] {
+            let scene = scene(210.0).checked_every(1999).exporting(0..8, Format::Ipfix, timeout_s);
+            let outcome = scene.with(flood).fault(at_s..at_s + 1.0, Fault::Kill(Collectors(0..1))).run();
+            let ended_s = outcome.assert_one(HOST, 100.0..117.0, 132.0..205.0).dated.end;
+            assert!((129.0..131.0).contains(&ended_s), "{outcome}");
         }
     }
 }

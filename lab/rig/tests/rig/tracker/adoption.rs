@@ -93,3 +93,11 @@ fn a_second_flood_of_acknowledgements_on_a_web_server_is_named() {
         assert!(hosts.iter().all(|host| outcome.flooded(host).len() == 2), "{outcome}");
     }
 }
+
+#[test]
+fn a_restart_makes_no_part_of_a_flood_out_of_a_service_that_came_later() {
+    let answers = |pps, seconds, bytes| ntp(pps, seconds).source_port(53).bytes(bytes);
+    let traffic = [resolver(4e4), answers(3e4, WARM..70.0, 1400..=1400), answers(3e5, 40.0..90.0, 150..=400)];
+    let scene = scene(90.0).checked_every(199).fault(55.0..56.0, Fault::Kill(ALL_SENDERS));
+    assert_peak(run(scene.with_all(traffic)).assert_one(HOST, WARM..31.0, 70.0..75.0), 3e4, 0.25);
+}
