@@ -10,13 +10,16 @@ use super::baseline::Baseline;
 use super::ending::Thresholds;
 use super::excuse::Excuse;
 use super::selector::Mark;
-use super::stretch::{Stretch, Trimmed};
+use super::stretch::{CARRIES_BASELINES, Stretch, Trimmed};
 use super::{Facts, LASTING_SHARE, LASTING_SHARE_OF_FLOOR};
 use crate::classes::ClassSet;
 use crate::key::baselines::RISE;
 use crate::onset::finding::Role;
 use crate::routers::Routers;
 use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms};
+
+/// Usual traffic with this share of a ceiling is within the error of a size from it.
+const AT_CEILING: f32 = 15.0 / 16.0;
 
 #[derive(Clone, Copy, Default)]
 pub struct Limit {
@@ -38,6 +41,8 @@ pub struct FloodLimits {
     pub by_shape: Option<LimitsByShape>,
     baseline_pps: f32,
     paused_pps: f32,
+    /// Whether most of the traffic that passed a ceiling was usual.
+    is_slight: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -56,8 +61,10 @@ impl Facts {
             Role::Part => tiers::times(floor.size, LASTING_SHARE_OF_FLOOR),
             Role::Shaped | Role::Volume => tiers::limit(shape, victim, limits),
         };
-        // An operator's ceiling is on all traffic. If that was nearly all usual when it was named, the usual is the flood.
-        if shape == Shape::Volume && self.baseline.sure_pps(liars) >= LASTING_SHARE * self.named_pps {
+        // An operator's ceiling is on all traffic. If the usual is most of that and about reaches it, the usual is the flood.
+        let is_slight =
+            shape == Shape::Volume && self.baseline.sure_pps(liars) >= LASTING_SHARE * self.named_pps;
+        if is_slight && self.baseline.trimmed_pps(liars) >= AT_CEILING * in_pps(size, self.packet_bits) {
             let for_run = self.baseline.for_run.map(|_| Default::default());
             self.baseline = Baseline { for_run, ..Baseline::none(self.baseline.shared_weight) };
         }
@@ -75,8 +82,17 @@ impl Facts {
             by_shape: (self.kind.role == Role::Shaped && may_be_hostile && may_be_a_service)
                 .then_some(LimitsByShape { floor, ceiling }),
             baseline_pps: baseline_pps.max(presumed_pps),
+            is_slight,
             paused_pps: self.baseline.paused_pps.min(self.most_baseline_pps - baseline_pps),
         };
+    }
+
+    /// A router carries the flood if it has this many times its baseline. A slight rise can pass a ceiling.
+    pub(super) fn carrying_baselines(&self) -> f32 {
+        match self.limits.is_slight {
+            true => CARRIES_BASELINES.min(1.0 + self.thresholds().lasts_pps / self.limits.baseline_pps),
+            false => CARRIES_BASELINES,
+        }
     }
 
     /// For the flood as it was last seen.
@@ -120,7 +136,10 @@ impl Facts {
             limit_pps * if limit.keeps_services_out { LASTING_SHARE } else { LASTING_SHARE_OF_FLOOR };
         let risen_pps = LASTING_SHARE * RISE * (baseline_pps + paused_pps) - baseline_pps;
         let (begins_pps, lasts_pps) = match self.shape {
-            Shape::Volume => (limit_pps - baseline_pps.min(lasts_pps), (lasts_pps - baseline_pps).max(0.0)),
+            Shape::Volume => {
+                let rise_pps = limit_pps - baseline_pps.min(AT_CEILING * limit_pps);
+                (rise_pps, (lasts_pps - baseline_pps).max(rise_pps / RISE))
+            }
             _ => (limit_pps.max((RISE - 1.0) * baseline_pps + RISE * paused_pps), lasts_pps.max(risen_pps)),
         };
         let harmless_pps = if limit.keeps_services_out { lasts_pps } else { risen_pps };

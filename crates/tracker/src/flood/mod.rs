@@ -135,11 +135,13 @@ impl<'a> Scope<'a> {
         unheard.count() <= self.liars
     }
 
-    /// Whether sampling can hardly have put a router so far above its baseline, for so many seconds.
+    /// Whether sampling can hardly have put a router so far above its baseline, for so many seconds. A slight rise
+    /// over a ceiling shows only in the routers' sum, so any part of that will do.
     fn is_beyond_chance(&self, router: RouterIndex, excess_pps: f32, seconds: f32) -> bool {
-        excess_pps
-            > NOISE_DEVIATIONS
-                * (self.facts.baseline.pps_of(router) * self.weight_of(router) / seconds).sqrt()
+        self.facts.carrying_baselines() < CARRIES_BASELINES
+            || excess_pps
+                > NOISE_DEVIATIONS
+                    * (self.facts.baseline.pps_of(router) * self.weight_of(router) / seconds).sqrt()
     }
 }
 
@@ -439,7 +441,7 @@ impl Flood {
             entrances.retain_mut(|(router, size)| {
                 let usual_share = baseline.pps_of(*router) / size.pps;
                 *size = tiers::times(*size, 1.0 - usual_share);
-                CARRIES_BASELINES * usual_share < 1.0
+                self.facts.carrying_baselines() * usual_share < 1.0
             });
         }
         let Some(place) = self.facts.groups.iter().position(|own| *own == group) else { return };

@@ -28,6 +28,7 @@ pub struct RouterSum {
     pub baseline_pps: f32,
     /// What one of its samples stands for.
     weight: f32,
+    carrying_baselines: f32,
 }
 
 impl RouterSum {
@@ -45,7 +46,7 @@ impl RouterSum {
     }
 
     pub fn carries_flood(&self) -> bool {
-        self.tally.packets > CARRIES_BASELINES * self.baseline_pps * self.seconds
+        self.tally.packets > self.carrying_baselines * self.baseline_pps * self.seconds
     }
 }
 
@@ -100,7 +101,9 @@ impl Stretch {
             listed(baseline.rows.iter().map(|row| nothing(row.router)).chain(tallies.copied()));
         totals.sort_unstable_by_key(|tally| tally.router);
         totals.dedup_by(|next, kept| (kept.router == next.router).then(|| kept.absorb(next)).is_some());
+        let carrying_baselines = scope.facts.carrying_baselines();
         let sum = |tally: Tally| RouterSum {
+            carrying_baselines,
             tally,
             seconds: seconds(duration_ms(&tally)),
             baseline_pps: baseline.pps_of(tally.router),

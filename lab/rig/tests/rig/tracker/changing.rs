@@ -198,12 +198,17 @@ fn a_flood_that_changes_its_port_beside_a_crowd_goes_on() {
 }
 
 #[test]
-#[should_panic = "and not 100000"]
-fn known_bug_a_small_rise_over_a_ceiling_is_sized_with_the_usual_traffic() {
+fn a_small_rise_over_a_ceiling_is_sized_and_dated_without_the_usual_traffic() {
     let ceiling = Limits { ceiling_pps: Some(300_000), ..Limits::default() };
-    let scene = scene(70.0).checked_every(199).listing([limited("10.1.0.0/16", ceiling)]);
-    let outcome = run(scene.with_all([game(HOST, 2.8e5), game(HOST, 1e5).during(45.0..55.0)]));
-    assert_peak(outcome.attacks()[0], 1e5, 0.5);
+    for (scene, until_s) in
+        [(scene(70.0).checked_every(199), 55.0)].into_iter().chain(layouts(90.0).map(|it| (it, 75.0)))
+    {
+        let scene = scene.listing([limited("10.1.0.0/16", ceiling)]);
+        let outcome = run(scene.with_all([game(HOST, 2.8e5), game(HOST, 1e5).during(45.0..until_s)]));
+        let attack = outcome.assert_one(HOST, 45.0..55.0, until_s..until_s + 10.0);
+        assert_peak(attack, 1e5, 0.5);
+        assert_dated(attack, 45.0..until_s, 1.5);
+    }
 }
 
 #[test]
