@@ -5,12 +5,12 @@
 //! its own past however fast it drains, so it is neither a hole nor a spike.
 //!
 //! A clock that loses time sends the same bytes as a queue that fills. Only what follows tells them apart: a real
-//! queue goes on to vary or to overflow. [`Level`] watches for that, but is trusted only with dates.
+//! queue goes on to vary or to overflow. [`Level`] watches for that.
 
 use std::ops::Range;
 
 use super::lag::{ClockMark, LONGEST, Lag, PROBATION, SPARE};
-use super::level::Level;
+use super::level::{Cause, Contents, Level};
 use super::{MILLISECOND, Micros};
 
 /// Less lateness than this is jitter.
@@ -133,7 +133,7 @@ impl ExportClock {
 
     /// `own_ms` is our own wall clock, if the reading is a wall clock's.
     #[inline]
-    pub fn on_datagram(&mut self, now: Micros, reading_ms: u32, own_ms: Option<u32>, follows_loss: bool) {
+    pub fn on_datagram(&mut self, now: Micros, reading_ms: u32, own_ms: Option<u32>, contents: Contents) {
         if reading_ms != self.lag.reading_ms() {
             self.standstill = Standstill::new(now);
         } else if self.standstill.extend(now) > STRETCHED_TICKS * self.lag.tick() + STRETCHED {
@@ -143,9 +143,12 @@ impl ExportClock {
             Some(own_ms) => self.lag.read_beside(now, reading_ms, own_ms),
             None => self.lag.read(now, reading_ms),
         }
-        let is_no_queue = self.level.has_stood(now, self.lag(), self.lag.unsure(), follows_loss);
-        // A longer path stands level too, so such a lag still makes calm older.
-        let is_the_clocks = is_no_queue || now < self.dates_from;
+        let cause = self.level.add(now, self.lag(), self.lag.unsure(), contents);
+        if cause == Some(Cause::Slew) {
+            self.lag.forgive_slew();
+        }
+        // What is left of a level lag may be a longer path, so it still makes calm older.
+        let is_the_clocks = cause.is_some() || now < self.dates_from;
         self.undated = self.lag.behind().min(if is_the_clocks { Micros::MAX } else { self.undated });
     }
 }

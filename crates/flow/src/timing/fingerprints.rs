@@ -1,18 +1,33 @@
 //! A sender's latest datagrams. A copy of one comes from a replicator, a second path or a collector that forwards.
 
-use super::{MILLISECOND, Micros};
+use super::{LONGEST, MILLISECOND, Micros};
 
 /// The same bytes may come much later from a sender that has begun again, as when a capture is played in a loop.
 const COPIED_WITHIN_MS: u32 = 3000;
 /// That time holds about so many at the usual limit of 1,000 samples a second.
 const REMEMBERED: usize = 512;
+/// Older ones are kept in two generations, each of so many or of [`LONGEST`].
+const GENERATION: usize = 16_384;
 
-/// Each with the millisecond of its arrival. No fingerprint is zero.
-pub struct Fingerprints(Box<[(u32, u32); REMEMBERED]>);
+/// No fingerprint is zero.
+pub struct Fingerprints {
+    /// Each with the millisecond of its arrival.
+    latest: Box<[(u32, u32); REMEMBERED]>,
+    /// The newer first.
+    generations: [Generation; 2],
+    heard: Micros,
+}
+
+#[derive(Default)]
+struct Generation {
+    since: Micros,
+    longest_pause: Micros,
+    fingerprints: Vec<u32>,
+}
 
 impl Default for Fingerprints {
     fn default() -> Self {
-        Self(Box::new([(0, 0); _]))
+        Self { latest: Box::new([(0, 0); _]), generations: Default::default(), heard: 0 }
     }
 }
 
@@ -20,16 +35,37 @@ impl Fingerprints {
     /// `number` counts the datagrams.
     #[inline]
     pub fn put(&mut self, now: Micros, number: u32, fingerprint: u32) {
-        self.0[number as usize % REMEMBERED] = (fingerprint, (now / MILLISECOND) as u32);
+        self.latest[number as usize % REMEMBERED] = (fingerprint, (now / MILLISECOND) as u32);
+        if self.heard == 0 || !self.goes_on(now) && self.has_older(fingerprint) {
+            (self.generations, self.heard) = (Default::default(), now);
+        }
+        let [newer, older] = &mut self.generations;
+        if newer.fingerprints.len() == GENERATION || now > newer.since + LONGEST {
+            *older = std::mem::replace(newer, Generation { since: now, ..Generation::default() });
+        }
+        newer.longest_pause = newer.longest_pause.max(now - std::mem::replace(&mut self.heard, now));
+        newer.fingerprints.push(fingerprint);
     }
 
     #[inline]
     pub fn has_at(&self, number: u32, fingerprint: u32) -> bool {
-        self.0[number as usize % REMEMBERED].0 == fingerprint
+        self.latest[number as usize % REMEMBERED].0 == fingerprint
     }
 
     pub fn has_recent(&self, now: Micros, fingerprint: u32) -> bool {
         let age_ms = |came_ms| ((now / MILLISECOND) as u32).wrapping_sub(came_ms);
-        self.0.iter().any(|&(own, came_ms)| own == fingerprint && age_ms(came_ms) <= COPIED_WITHIN_MS)
+        self.latest.iter().any(|&(own, came_ms)| own == fingerprint && age_ms(came_ms) <= COPIED_WITHIN_MS)
+            || self.goes_on(now) && self.has_older(fingerprint)
+    }
+
+    /// A sender whose new datagrams keep coming has not begun again.
+    #[inline]
+    fn goes_on(&self, now: Micros) -> bool {
+        self.generations.iter().any(|it| now <= self.heard + 2 * it.longest_pause)
+    }
+
+    #[cold]
+    fn has_older(&self, fingerprint: u32) -> bool {
+        self.generations.iter().any(|it| it.fingerprints.contains(&fingerprint))
     }
 }

@@ -161,6 +161,12 @@ impl Lag {
         })
     }
 
+    /// The part of the lag that came no faster than a slew has turned out to be the clock's own.
+    pub fn forgive_slew(&mut self) {
+        self.behind = self.behind.min(self.sudden);
+        self.lag = self.lag.min(self.behind());
+    }
+
     /// All of the lag has turned out to be the clock's own.
     pub fn forgive(&mut self) {
         (self.behind, self.lag) = (0.0, 0);

@@ -17,6 +17,7 @@ pub use self::clock::{Departure, ExportClock};
 pub use self::fingerprints::Fingerprints;
 pub use self::holes::{Holes, Stamp};
 pub use self::lag::{ClockMark, LONGEST, SPARE};
+pub use self::level::Contents;
 pub use self::numbers::{Arrival, Numbers};
 pub use self::pace::{Came, Pace};
 pub use self::uptime::Uptime;

@@ -59,7 +59,9 @@ impl Numbers {
     #[inline]
     pub fn admit(&mut self, now: Micros, number: u32, fingerprint: u32) -> Arrival {
         let step = number.wrapping_sub(self.highest).cast_signed();
-        if step <= 0 && self.fingerprints.has_at(number, fingerprint) {
+        if step <= 0 && self.fingerprints.has_at(number, fingerprint)
+            || step < -MAX_BEHIND && self.has_seen(now, fingerprint)
+        {
             return Arrival::Duplicate;
         }
         self.fingerprints.put(now, number, fingerprint);

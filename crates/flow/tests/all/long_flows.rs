@@ -288,7 +288,11 @@ fn peak_of_one_time(flows: u64, rate: u64, packets: u64, idle_ms: u64) -> f64 {
 
 #[test]
 fn nor_does_one_with_no_stated_timeout_whose_records_have_gathered_samples_or_waited() {
-    for times in [peak_of_one_time(20, 1000, 80, 0), peak_of_one_time(1, 1, 80_000, 3000)] {
+    for times in [
+        peak_of_one_time(20, 1000, 80, 0),
+        peak_of_one_time(1, 1000, 80, 0),
+        peak_of_one_time(1, 1, 80_000, 3000),
+    ] {
         assert!((0.9..1.2).contains(&times), "{times} times the truth");
     }
 }

@@ -294,10 +294,9 @@ fn an_ipfix_clock_that_is_slewed_back_is_no_queue() {
 }
 
 #[test]
-fn ipfix_whose_lag_has_stood_level_for_a_quarter_of_an_hour_still_supports_no_clear() {
+fn an_ipfix_clock_that_stays_wrong_is_no_queue_once_it_has_stood_level_for_a_quarter_of_an_hour() {
     let lost = |ms: u64| (ms.saturating_sub(10_000) / 12).min(2500);
-    play_ahead(ipfix_until(990_000, lost), |_| 60_000)
-        .assert_status(970_000..990_000, Err(floodwatch_model::link::Abstention::NoSamples));
+    play_ahead(ipfix_until(990_000, lost), |_| 60_000).assert_status(970_000..990_000, Ok(()));
 }
 
 #[test]

@@ -218,14 +218,17 @@ fn limit_an_overdue_rate_ends_in_a_very_large_flood_that_copies_all_of_a_links_t
 }
 
 #[test]
-fn a_copy_that_comes_hundreds_of_datagrams_later_counts_once() {
+fn a_copy_that_comes_thousands_of_datagrams_later_counts_once() {
     let mut exporter = Exporter::new(Ipfix);
     let export = |ms| {
         let record = [&flow(9, 0, &[])[..5], &[number(34, 2, 1000), number(2, 8, 1)]].concat();
         (ms * 1000, exporter.message(ms, 1, &[&exporter.template(300, &record), &data(300, &[record])]))
     };
-    for sent in [crate::agent::Agent::default().run(0..9000), (0..9000).step_by(10).map(export).collect()] {
-        let copies = sent.iter().map(|(micros, bytes)| (micros + 2_000_000, bytes.clone()));
+    let senders =
+        [crate::agent::Agent::default().run(0..120_000), (0..120_000).step_by(10).map(export).collect()];
+    for (sent, late_s) in senders.iter().flat_map(|it| [2, 5, 50].map(|late_s| (it, late_s))) {
+        let copies = sent.iter().map(|(micros, bytes)| (micros + late_s * 1_000_000, bytes.clone()));
+        let copies = copies.filter(|(micros, _)| late_s < 3 || *micros < 120_000_000);
         let [once, twice] = [sent.clone(), copies.chain(sent.clone()).collect()]
             .map(|arrivals| crate::trace::play(arrivals).given.iter().map(|it| it.packets).sum::<f64>());
         assert_eq!(once, twice);

@@ -36,6 +36,16 @@ fn limit_an_uptime_that_was_slewed_back_is_taken_for_a_queue() {
 }
 
 #[test]
+fn an_uptime_that_was_slewed_back_is_no_queue_once_it_has_stood_level_for_a_quarter_of_an_hour() {
+    for (uptime_grain_ms, most_ms) in [(1, 3000), (10, 20_000), (1000, 3000)] {
+        let (agent, known_ms) =
+            (Agent { calm_pps: 100_000.0, uptime_grain_ms, ..Agent::default() }, 960_000 + 12 * most_ms);
+        play(slewed(&agent, known_ms + 20_000, ramp(12, most_ms)))
+            .assert_status(known_ms..known_ms + 20_000, Ok(()));
+    }
+}
+
+#[test]
 fn an_uptime_that_was_slewed_back_or_has_stood_still_is_no_queue_on_an_operators_word() {
     for (uptime_grain_ms, one_in, most_ms) in
         [(1, 12, 3000), (10, 12, 20_000), (1000, 12, 3000), (1, 1, 9000)]
