@@ -14,12 +14,21 @@ use crate::status::{Lease, Reason};
 /// length of a commit.
 const RECORDING_GRACE: Duration = Duration::from_millis(500);
 
+/// A flood or an end that no verdict has.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Owed {
+    /// Since when one has been known.
+    pub since: Mono,
+    /// Whether all that waits is of open attacks, so that the verdict which ends the last of those settles it.
+    pub is_only_ends: bool,
+}
+
 /// What the node knows of a region beside the ledger. Its size does not depend on the number of floods.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Grounds {
     pub links: Links,
-    /// Since when a flood has been known that no verdict has, by the recorder's last outcome.
-    owed_since: Option<Mono>,
+    /// By the recorder's last outcome.
+    owed: Option<Owed>,
     /// The newest evidence that the node itself has seen go by. An alarm's lease rests on it while the recorder is behind.
     flooded_at: UnixMs,
     /// When the first news came that may be of an unrecorded flood: of that which waits for the recorder's next round,
@@ -38,8 +47,13 @@ impl Grounds {
         self.in_round_since = self.waiting_since.take();
     }
 
-    pub(crate) fn on_outcome(&mut self, owed_since: Option<Mono>) {
-        (self.owed_since, self.in_round_since) = (owed_since, None);
+    pub(crate) fn on_outcome(&mut self, state: &RegionState, owed: Option<Owed>) {
+        (self.owed, self.in_round_since) = (owed, None);
+        self.on_recorded(state);
+    }
+
+    pub(crate) fn on_recorded(&mut self, state: &RegionState) {
+        self.owed.take_if(|owed| owed.is_only_ends && !state.is_alarm_open());
     }
 
     pub(crate) fn on_flooded(&mut self, at: UnixMs) {
@@ -57,7 +71,10 @@ impl Grounds {
     }
 
     pub(crate) fn owed_since(&self) -> Option<Mono> {
-        [self.owed_since, self.in_round_since, self.waiting_since].into_iter().flatten().min()
+        [self.owed.map(|owed| owed.since), self.in_round_since, self.waiting_since]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Until when a flood that is owed to the ledger may pass unmentioned.

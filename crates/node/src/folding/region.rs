@@ -16,6 +16,7 @@ use super::link_runs::LinkRuns;
 use super::migration::Takeover;
 use super::pace::{Pace, URGENT_BYTES};
 use crate::clock::Time;
+use crate::lease::Owed;
 use crate::links::Links;
 use crate::unwatched::has_recent_gap;
 
@@ -44,7 +45,9 @@ pub(crate) struct FoldedRegion {
     /// The receipt that this server's own trackers ask for: see [`TrackerNews::played_at_ms`].
     asked: Option<(Boot, u64)>,
     /// Since when a flood has been known here that no verdict has.
-    pub owed_since: Option<Mono>,
+    owed_since: Option<Mono>,
+    /// Whether the ledger lacks even its runs.
+    has_unfolded_flood: bool,
 }
 
 impl FoldedRegion {
@@ -64,6 +67,7 @@ impl FoldedRegion {
             awaiting: BTreeSet::new(),
             asked: None,
             owed_since: None,
+            has_unfolded_flood: false,
         }
     }
 
@@ -79,6 +83,7 @@ impl FoldedRegion {
                 let sees_flood = batch.runs.iter().any(|run| run.is_active());
                 if sees_flood && !state.marks(batch.id.sender).have_passed(batch.id) {
                     self.owed_since.get_or_insert(now);
+                    self.has_unfolded_flood = true;
                 }
                 self.inbox.add(now, state, batch);
                 self.pace.admit_first_victim(&self.inbox, state);
@@ -134,8 +139,19 @@ impl FoldedRegion {
     }
 
     fn note_owed(&mut self, now: Mono, state: &FoldState) {
-        let is_owed = state.waiting() > 0 || self.inbox.has_fresh_news(now, state);
+        self.has_unfolded_flood = self.inbox.has_fresh_news(now, state);
+        let is_owed = state.waiting() > 0 || self.has_unfolded_flood;
         self.owed_since = is_owed.then(|| self.owed_since.unwrap_or(now));
+    }
+
+    pub(crate) fn owed(&self, state: &RegionState) -> Option<Owed> {
+        let (since, folds) = (self.owed_since?, state.folds());
+        let waits =
+            |victim| folds.victims().get(victim).is_some_and(|it| it.progress.waiting_since.is_some());
+        let is_only_ends = !self.has_unfolded_flood
+            && folds.waiting() == state.open().len()
+            && state.open().values().all(|attack| waits(&attack.victim));
+        Some(Owed { since, is_only_ends })
     }
 
     /// `is_confirmed` says that `state` is the newest.

@@ -343,6 +343,7 @@ impl Node {
 
     fn doubt(&mut self, now: Mono, region: &RegionName) {
         if let Some(grounds) = self.grounds.get_mut(region) {
+            grounds.on_recorded(self.state.region(region));
             grounds.on_doubt(now);
         }
     }

@@ -208,16 +208,8 @@ impl Node {
 
     /// Its items go out under the `source` of its round, so that a slow round makes them no fresher than they are.
     fn take_outcome(&mut self, now: Now, source: Source, outcome: Outcome) {
-        let Outcome {
-            greetings,
-            urgent_for_all,
-            urgent_for_voters,
-            tick_news,
-            receipts,
-            offer,
-            owed_since,
-            held,
-        } = outcome;
+        let Outcome { greetings, urgent_for_all, urgent_for_voters, tick_news, receipts, offer, owed, held } =
+            outcome;
         for (peer, items) in greetings {
             self.send_urgent(now, source, std::slice::from_ref(&peer), items);
             self.release(now, &peer);
@@ -243,7 +235,7 @@ impl Node {
             (self.recording.offer, self.recording.is_proposal_stale) = (Some(offer), true);
         }
         for (name, grounds) in &mut self.grounds {
-            grounds.on_outcome(owed_since.get(name).copied());
+            grounds.on_outcome(self.state.region(name), owed.get(name).copied());
         }
     }
 

@@ -16,6 +16,7 @@ use floodwatch_record::{Entry, State};
 
 use crate::clock::Time;
 use crate::held::HeldBatches;
+use crate::lease::Owed;
 use crate::message::{Item, Source};
 
 /// All that has come for the recorder since its last round.
@@ -91,8 +92,7 @@ pub struct Outcome {
     pub(crate) receipts: Vec<ReceiptPage>,
     pub(crate) offer: Option<Offer>,
     pub(crate) held: Arc<HeldBatches>,
-    /// For each region with a flood that no verdict has, since when that has been known.
-    pub(crate) owed_since: BTreeMap<RegionName, Mono>,
+    pub(crate) owed: BTreeMap<RegionName, Owed>,
 }
 
 impl Outcome {

@@ -95,7 +95,7 @@ impl Runs {
             });
         }
         for (name, region) in &mut self.folding.regions {
-            outcome.owed_since.extend(region.owed_since.map(|since| (name.clone(), since)));
+            outcome.owed.extend(region.owed(state.region(name)).map(|owed| (name.clone(), owed)));
             if let Some(ledger) = ledger_tag(context) {
                 outcome.receipts.extend(region.take_receipts(state.region(name).folds(), ledger, time));
             }

@@ -71,7 +71,7 @@ pub struct Cluster {
     pub tap: Option<Vec<Message>>,
     pub step: Duration,
     wire: VecDeque<(Duration, usize, usize, Message)>,
-    elapsed: Duration,
+    pub elapsed: Duration,
 }
 
 pub fn topology(members: u8, cells: &[&str]) -> Arc<Topology> {

@@ -576,8 +576,7 @@ fn a_campaign_is_recorded_on_though_the_server_that_folds_it_is_cut_off() {
 }
 
 #[test]
-#[should_panic(expected = "it reads unknown")]
-fn known_bug_a_region_reads_unknown_until_its_recorder_has_seen_an_end_that_had_waited() {
+fn a_region_reads_clear_before_its_recorder_has_seen_an_end_that_had_waited() {
     let mut fleet = Fleet::new();
     let run = fleet.begin(0, net(A), 100_000);
     fleet.play(5000);

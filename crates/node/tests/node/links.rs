@@ -221,3 +221,35 @@ fn assert_an_earlier_large_attack_explains(others: usize) {
         "it was explained"
     );
 }
+
+/// The processes stand still just after a victim's flood has stopped, and their clocks run on. A finding waits meanwhile.
+#[test]
+fn servers_that_stand_still_record_no_flood_in_the_calm() {
+    for (has_restarted, pause_ms) in [false, true].into_iter().flat_map(|it| [(it, 3400), (it, 8000)]) {
+        let mut cluster = Cluster::calm();
+        cluster.flood(0, A, 100_000);
+        cluster.find(0, "e1", Some(Attack));
+        cluster.run(4000);
+        let (held, stopped) = (cluster.hosts[0].judge.findings(cluster.time()), cluster.time());
+        cluster.stop(0, A);
+        if has_restarted {
+            cluster.restart(0);
+            cluster.cut_off(&[0]);
+            cluster.find(0, "e1", Some(Attack));
+            cluster.cut_off(&[]);
+        }
+        cluster.elapsed += ms(pause_ms);
+        for finding in held {
+            let now = cluster.now(0);
+            cluster.hosts[0].node.on_finding(now, finding);
+        }
+        cluster.find(0, "e1", Some(Clear));
+        cluster.run(10_000);
+        let (records, story) = (cluster.records(), cluster.story());
+        assert!(
+            records.iter().flat_map(|it| &it.ended).all(|end| end.ended <= stopped + ms(500)),
+            "{has_restarted}, {pause_ms} ms: {story:?}"
+        );
+        assert!(!story.concat().contains("links"), "{has_restarted}, {pause_ms} ms: {story:?}");
+    }
+}
