@@ -9,7 +9,7 @@ use std::time::{Instant, SystemTime};
 
 use floodwatch_collector::tracking::Collector;
 use floodwatch_model::keys::SenderKey;
-use floodwatch_model::link::{Axis, LinkReport};
+use floodwatch_model::link::{Axis, LinkReport, Rise};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Delivery;
 use floodwatch_model::time::{Mono, Now, TICK};
@@ -59,7 +59,12 @@ impl Vantages {
                 let header = Header { kind, cell, stamp, sequence, is_urgent: false, asks_for_note: false };
                 for vantage in (1..=20).map(VantageId) {
                     let key: SenderKey = secret.key(vantage, orders.generation).into();
-                    let page = link_page(header, &key, vantage, LinkReport::Voting { anomalous, scores });
+                    let page = link_page(
+                        header,
+                        &key,
+                        vantage,
+                        LinkReport::Voting { anomalous, scores, rise: Rise::NONE },
+                    );
                     judges.iter().for_each(|judge| _ = socket.send_to(&page, judge));
                     if orders.old_victim_is_calm {
                         let core = cores

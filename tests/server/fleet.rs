@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use floodwatch_model::keys::SenderKey;
-use floodwatch_model::link::LinkReport;
+use floodwatch_model::link::{LinkReport, Rise};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Delivery;
 use floodwatch_model::time::{Mono, Now};
@@ -46,7 +46,12 @@ pub fn header_now(sequence: u32) -> Header {
 
 /// A page in which one vantage is calm.
 pub fn calm_page(header: Header, key: &SenderKey, vantage: u32) -> Vec<u8> {
-    link_page(header, key, VantageId(vantage), LinkReport::Voting { anomalous: 0, scores: 0 })
+    link_page(
+        header,
+        key,
+        VantageId(vantage),
+        LinkReport::Voting { anomalous: 0, scores: 0, rise: Rise::NONE },
+    )
 }
 
 impl Fleet {

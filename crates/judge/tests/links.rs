@@ -6,7 +6,9 @@ use std::time::Duration;
 use floodwatch_judge::links::{Bounds, Judge, geometric_median, length};
 use floodwatch_model::finding::Finding;
 use floodwatch_model::groups::Tolerance;
-use floodwatch_model::link::{AXES, Abstention, Alarm, Axis, FULL_SCORE, LinkReport, pack_scores};
+use floodwatch_model::link::{
+    AXES, Abstention, Alarm, Axis, FULL_SCORE, Level, LinkReport, Rise, pack_scores,
+};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::{Cell, Seat};
@@ -17,7 +19,7 @@ use proptest::prelude::*;
 const QUARTER: Tolerance = Tolerance { share: 0.25, most: None };
 const START: Now = Now { wall: UnixMs(1_000_000), mono: Mono(Duration::ZERO) };
 const VICTIM_WAIT: Duration = Duration::from_millis(40);
-const CALM: LinkReport = LinkReport::Voting { anomalous: 0, scores: 0 };
+const CALM: LinkReport = LinkReport::Voting { anomalous: 0, scores: 0, rise: Rise::NONE };
 const COLD: LinkReport = LinkReport::Abstaining(Abstention::Learning);
 
 fn ms(count: u64) -> Duration {
@@ -25,7 +27,11 @@ fn ms(count: u64) -> Duration {
 }
 
 fn witness(axis: Axis) -> LinkReport {
-    LinkReport::Voting { anomalous: axis.bit(), scores: u32::from(FULL_SCORE) << (4 * axis as u32) }
+    risen(axis, Rise::NONE)
+}
+
+fn risen(axis: Axis, rise: Rise) -> LinkReport {
+    LinkReport::Voting { anomalous: axis.bit(), scores: u32::from(FULL_SCORE) << (4 * axis as u32), rise }
 }
 
 struct Court {
@@ -133,7 +139,8 @@ fn links_that_have_handed_their_traffic_over_stay_part_of_the_cell() {
 
 #[test]
 fn classes_that_are_each_under_their_limit_add_up() {
-    let mixed = LinkReport::Voting { anomalous: 0, scores: pack_scores([5, 6, 0, 0, 6, 0, 0, 0]) };
+    let mixed =
+        LinkReport::Voting { anomalous: 0, scores: pack_scores([5, 6, 0, 0, 6, 0, 0, 0]), rise: Rise::NONE };
     let finding = Court::of_100().hear(0..25, CALM).hear(25..100, mixed).after(TICK).unwrap();
     assert_eq!((finding.ruling, finding.evidence.kind), (Ruling::Attack, None));
 }
@@ -264,8 +271,12 @@ fn those_that_a_flood_passes_by_are_no_suspects() {
 }
 
 fn any_lie() -> impl Strategy<Value = Option<(LinkReport, i64)>> {
-    let report = any::<(u8, u32)>().prop_map(|(anomalous, scores)| LinkReport::Voting { anomalous, scores });
-    let loudest = LinkReport::Voting { anomalous: u8::MAX, scores: u32::MAX };
+    let report = any::<(u8, u32, u8)>().prop_map(|(anomalous, scores, rise)| LinkReport::Voting {
+        anomalous,
+        scores,
+        rise: Rise(rise),
+    });
+    let loudest = LinkReport::Voting { anomalous: u8::MAX, scores: u32::MAX, rise: Rise::GREATEST };
     prop::option::of((prop_oneof![report, Just(loudest), Just(CALM), Just(COLD)], -1200..200i64))
 }
 
@@ -287,7 +298,7 @@ proptest! {
     ) {
         let (mut court, Bounds { liars, margin, .. }) = with_liars(roster, &lies);
         let heard = liars + ((roster - liars) as f64 * heard) as usize;
-        let doubled = LinkReport::Voting { anomalous: 0, scores: pack_scores([6, 2, 2, 0, 2, 0, 0, 3]) };
+        let doubled = LinkReport::Voting { anomalous: 0, scores: pack_scores([6, 2, 2, 0, 2, 0, 0, 3]), rise: Rise::NONE };
         court.hear(liars..heard, doubled).hear(liars..heard.min(liars + margin), witness(Axis::Syn));
         prop_assert_ne!(court.ruling(), Some(Ruling::Attack));
     }
@@ -317,7 +328,8 @@ proptest! {
 #[test]
 fn a_flood_of_one_class_is_never_called_volume() {
     let scores = |class: u8| pack_scores([FULL_SCORE, 0, 0, 0, class, 0, 0, 0]);
-    let voting = |anomalous: u8, class: u8| LinkReport::Voting { anomalous, scores: scores(class) };
+    let voting =
+        |anomalous: u8, class: u8| LinkReport::Voting { anomalous, scores: scores(class), rise: Rise::NONE };
     let (all, reflected) = (Axis::Packets.bit(), Axis::Reflected.bit());
     // The liars second one axis alone. The flood is leaving the honest links, or is just under its class's limit.
     for (honest, kind) in [
@@ -328,22 +340,29 @@ fn a_flood_of_one_class_is_never_called_volume() {
         let LinkReport::Voting { scores, .. } = honest else { unreachable!() };
         let mut court = Court::of_100();
         court.hear(0..25, witness(Axis::Packets)).hear(25..35, honest);
-        let finding = court.hear(35..100, LinkReport::Voting { anomalous: 0, scores }).after(TICK).unwrap();
+        let finding = court
+            .hear(35..100, LinkReport::Voting { anomalous: 0, scores, rise: Rise::NONE })
+            .after(TICK)
+            .unwrap();
         assert_eq!((finding.ruling, finding.evidence.kind), (Ruling::Attack, kind));
     }
 }
 
 #[test]
-#[should_panic(expected = "a service and a liar")]
-fn known_bug_in_a_small_cell_a_service_on_two_links_and_a_liar_raise_an_alarm() {
-    let mut court = Court::of(7, QUARTER);
-    let ruling = court.hear(0..3, witness(Axis::SmallUdp)).hear(3..7, CALM).ruling();
-    assert_ne!(ruling, Some(Ruling::Attack), "a service and a liar raised an alarm");
+fn in_a_small_cell_a_service_on_two_links_and_a_liar_raise_no_alarm() {
+    for (links, pps, is_aimed, is_flood) in
+        [(2, 1e5, true, false), (2, 1e5, false, true), (2, 2e5, true, true), (3, 6e4, true, true)]
+    {
+        let mut court = Court::of(7, QUARTER);
+        court.hear(0..7, CALM).hear(0..1, risen(Axis::SmallUdp, Rise::GREATEST));
+        let ruling = court.hear(1..1 + links, risen(Axis::SmallUdp, Rise::new(pps, is_aimed))).ruling();
+        assert_eq!(ruling, is_flood.then_some(Ruling::Attack), "{links} links of {pps}");
+    }
 }
 
 #[test]
 fn a_ramp_that_wavers_keeps_its_alarm_and_a_flood_that_ends_in_a_crowd_does_not() {
-    let level = |score: u32| LinkReport::Voting { anomalous: 0, scores: score };
+    let level = |score: u32| LinkReport::Voting { anomalous: 0, scores: score, rise: Rise::NONE };
     for (peak, later, ruling) in
         [(10, 8, Ruling::Attack), (10, 7, Ruling::Attack), (10, 6, Ruling::Clear), (12, 8, Ruling::Clear)]
     {
@@ -356,24 +375,82 @@ fn a_ramp_that_wavers_keeps_its_alarm_and_a_flood_that_ends_in_a_crowd_does_not(
     }
 }
 
-/// One liar is tolerated, and the margin is seven. The witnesses may grow after two ticks.
+impl Court {
+    /// One liar is tolerated, and the margin is seven. Each link has 65,536 packets a second.
+    fn with_one_liar() -> Self {
+        let mut court = Self::of(100, Tolerance { most: Some(1), ..QUARTER });
+        (0..100).for_each(|it| court.judge.on_level(VantageId(it), Level(64)));
+        court
+    }
+
+    /// The first ruling, and its tick. The number of witnesses may change after two ticks.
+    fn first(&mut self, witnesses: [usize; 2], report: LinkReport) -> Option<(usize, Ruling)> {
+        (0..20).find_map(|tick| {
+            let witnesses = witnesses[usize::from(tick >= 2)];
+            self.now = self.now + TICK;
+            self.hear(0..witnesses, report).hear(witnesses..100, CALM);
+            Some((tick, self.judge.poll(self.now)?.ruling))
+        })
+    }
+}
+
 #[test]
-fn a_hostile_class_needs_no_quarter_of_the_links_where_fewer_may_lie_but_then_waits_longer() {
-    for (class, witnesses, first) in [
+fn a_flood_with_no_victim_needs_no_quarter_of_the_links_where_fewer_may_lie_and_is_flagged_in_time() {
+    for axis in Axis::ALL {
+        let enough = if axis == Axis::Packets { 1.5e6 } else { 5e4 };
+        for (witnesses, pps, first) in [
+            ([9, 9], enough, (1, Ruling::Attack)),
+            ([9, 0], enough, (1, Ruling::Attack)),
+            ([9, 9], 0.8 * enough, (0, Ruling::Clear)),
+            ([8, 8], 1e9, (0, Ruling::Clear)),
+        ] {
+            let found = Court::with_one_liar().first(witnesses, risen(axis, Rise::new(pps, false)));
+            assert_eq!(found, Some(first), "{witnesses:?} of {axis:?} at {pps}");
+        }
+    }
+}
+
+#[test]
+fn on_few_links_an_aimed_flood_waits_for_its_name_and_a_service_is_none() {
+    for (axis, witnesses, first) in [
         (Axis::Syn, [9, 9], (10, Ruling::Attack)),
         (Axis::Syn, [9, 0], (10, Ruling::Attack)),
         (Axis::Syn, [9, 33], (3, Ruling::Attack)),
-        (Axis::Syn, [8, 8], (0, Ruling::Clear)),
-        (Axis::SmallUdp, [20, 20], (0, Ruling::Clear)),
+        (Axis::SmallUdp, [32, 32], (0, Ruling::Clear)),
+        (Axis::Packets, [32, 32], (0, Ruling::Clear)),
     ] {
-        let mut court = Court::of(100, Tolerance { most: Some(1), ..QUARTER });
-        (0..100).for_each(|it| court.judge.on_level(VantageId(it), floodwatch_model::link::Level::of(1e6)));
-        let found = (0..20).find_map(|tick| {
-            let witnesses = witnesses[usize::from(tick >= 2)];
-            court.now = court.now + TICK;
-            court.hear(0..witnesses, witness(class)).hear(witnesses..100, CALM);
-            Some((tick, court.judge.poll(court.now)?.ruling))
-        });
-        assert_eq!(found, Some(first));
+        assert_eq!(Court::with_one_liar().first(witnesses, risen(axis, Rise::new(1e7, true))), Some(first));
     }
+}
+
+#[test]
+fn a_liar_that_claims_a_huge_normal_gets_no_clear_for_a_flood_of_the_usual_mix() {
+    let mut court = Court::with_one_liar();
+    court.judge.on_level(VantageId(99), Level(u8::MAX));
+    assert_eq!(court.first([9, 9], risen(Axis::Packets, Rise::new(2e6, false))), None);
+}
+
+#[test]
+fn liars_make_no_flood_of_a_crowd_on_a_few_links() {
+    let mut court = Court::of_100();
+    (0..100).for_each(|it| court.judge.on_level(VantageId(it), Level(64)));
+    court.hear(0..25, risen(Axis::Packets, Rise::GREATEST));
+    assert_eq!(
+        court.hear(25..33, risen(Axis::Packets, Rise::new(135.0 * 65_536.0 / 8.0, false))).ruling(),
+        None
+    );
+}
+
+#[test]
+#[should_panic(expected = "flagged late")]
+fn known_bug_an_aimed_flood_on_few_links_that_gets_no_name_misses_the_deadline() {
+    let found = Court::with_one_liar().first([9, 9], risen(Axis::Fragment, Rise::new(1e6, true)));
+    assert!(matches!(found, Some((..=2, Ruling::Attack))), "it is flagged late");
+}
+
+#[test]
+#[should_panic(expected = "is missed")]
+fn known_bug_the_usual_mix_on_few_links_must_about_triple_the_cell() {
+    let found = Court::with_one_liar().first([20, 20], risen(Axis::Packets, Rise::new(3e5, false)));
+    assert!(matches!(found, Some((_, Ruling::Attack))), "it is missed");
 }

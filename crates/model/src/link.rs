@@ -98,6 +98,35 @@ impl Level {
     }
 }
 
+/// A smaller rise in a whole cell is left to the test for victims, which can tell a service from a
+/// flood. One download triples a quiet link.
+pub const CELL_FLOOR_PPS: f32 = 400_000.0;
+
+/// The traffic that has made a link a witness: a [`Level`] in the low bits, and whether it is aimed in the highest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Rise(pub u8);
+
+impl Rise {
+    pub const NONE: Self = Self(0);
+    pub const GREATEST: Self = Self(!Self::AIMED);
+    const AIMED: u8 = 0x80;
+
+    pub fn new(pps: f32, is_aimed: bool) -> Self {
+        Self(Level::of(pps).0.min(!Self::AIMED) | (Self::AIMED * u8::from(is_aimed)))
+    }
+
+    /// Above the link's normal.
+    pub fn pps(self) -> f32 {
+        Level(self.0 & !Self::AIMED).pps()
+    }
+
+    /// Whether much of it goes to one protected block, so that it should have a victim. Traffic that a service could
+    /// send is also aimed if much of it comes from one block.
+    pub fn is_aimed(self) -> bool {
+        self.0 & Self::AIMED != 0
+    }
+}
+
 pub fn pack_scores(scores: [u8; AXES]) -> u32 {
     scores.iter().rev().fold(0, |packed, &score| packed << 4 | u32::from(score.min(FULL_SCORE)))
 }
@@ -151,5 +180,7 @@ pub enum LinkReport {
         anomalous: u8,
         /// How far above normal each axis is: four bits each, from the lowest.
         scores: u32,
+        /// Only a witness has one.
+        rise: Rise,
     },
 }

@@ -87,6 +87,16 @@ impl Sample {
     }
 }
 
+/// What the prefix list says of a sample's destination.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Protection {
+    Protected,
+    /// It is never a victim, but its traffic can flood links.
+    Unlisted,
+    /// Its traffic is no attack of any kind.
+    Exempt,
+}
+
 /// Samples of one router that passed between `from` and `to`, in order and evenly spread.
 ///
 /// A router's line cards deliver apart, so its spans can overlap, and an older one can follow a newer.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use floodwatch_model::keys::{CollectorId, FleetSecret, Sender, SenderKey};
-use floodwatch_model::link::{Abstention, Alarm, LinkReport};
+use floodwatch_model::link::{Abstention, Alarm, LinkReport, Rise};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_model::wire::budget::{Budget, SERVER_DATAGRAMS_PER_S};
@@ -30,7 +30,7 @@ fn sealed() -> Vec<u8> {
         .to_vec()
 }
 
-const CALM: LinkReport = LinkReport::Voting { anomalous: 0, scores: 0 };
+const CALM: LinkReport = LinkReport::Voting { anomalous: 0, scores: 0, rise: Rise::NONE };
 
 fn open(datagram: &[u8], key: &SenderKey) -> Result<Vec<u8>, DropReason> {
     Envelope::parse(datagram)?.open(key).map(<[u8]>::to_vec)
@@ -93,7 +93,11 @@ fn reports() -> impl Strategy<Value = LinkReport> {
     let reasons = vec![NoSamples, Learning, Unreadable, NoRate, Sparse, Slow, Vanished];
     prop_oneof![
         Just(CALM),
-        any::<(u8, u32)>().prop_map(|(anomalous, scores)| LinkReport::Voting { anomalous, scores }),
+        any::<(u8, u32, u8)>().prop_map(|(anomalous, scores, rise)| LinkReport::Voting {
+            anomalous,
+            scores,
+            rise: Rise(if anomalous == 0 { 0 } else { rise })
+        }),
         prop::sample::select(reasons).prop_map(LinkReport::Abstaining),
     ]
 }
@@ -106,7 +110,7 @@ proptest! {
     ) {
         let ids = entries.iter().scan(0, |id, entry| { *id += entry.0; Some(VantageId(*id)) });
         let ids: Vec<_> = ids.collect();
-        let longest = LinkReport::Voting { anomalous: 1, scores: 1 };
+        let longest = LinkReport::Voting { anomalous: 1, scores: 1, rise: Rise::NONE };
         let entry = |place: usize| (Duration::from_micros(entries[place].1), if is_worst { longest } else { entries[place].2 });
         let mut read = Vec::new();
         for page in links::pages(&ids) {

@@ -14,10 +14,7 @@ const GROWTH: f32 = 3.0;
 /// The part of all packets that a class may have on top of its growth. A fresh mix, as on a standby
 /// that takes over, has no class this large. Games and calls are short UDP too, so that class has more.
 pub(crate) const SHARES: f32x8 = f32x8::new([0.0, 0.2, 0.2, 0.2, 0.2, 0.2, 0.2, 0.25]);
-/// A smaller rise in a whole cell is left to the test for victims, which can tell a service from a
-/// flood. One download triples a quiet link.
-pub(crate) const CELL_FLOOR_PPS: f32 = 400_000.0;
-/// Being quiet takes no link's part of that below the least rise that names a victim.
+/// Being quiet takes no link's part of its cell's floor below the least rise that names a victim.
 pub(crate) const HOST_FLOOR_PPS: f32 = 20_000.0;
 
 /// All that a link should keep across a restart, so that it does not learn a flood as normal.

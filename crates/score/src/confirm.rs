@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use floodwatch_model::link::{AXES, Axis};
+use floodwatch_model::link::AXES;
 use floodwatch_model::time::{Mono, TICK};
 use wide::{CmpGe, CmpLe, f32x8};
 
@@ -70,10 +70,10 @@ impl Confirmation {
         self.confirmed = (self.confirmed | bits(self.second.cmp_ge(f32x8::splat(DEPTH)))) & self.armed;
     }
 
-    /// Whether the axis's first bucket holds anything.
+    /// The axes whose first buckets hold anything.
     #[inline]
-    pub fn is_rising(&self, axis: Axis) -> bool {
-        self.first.as_array_ref()[axis as usize] > 0.0
+    pub fn rising(&self) -> u8 {
+        !bits(self.first.cmp_le(f32x8::ZERO))
     }
 }
 

@@ -1,7 +1,7 @@
 //! Samples, added up by axis.
 
 use floodwatch_model::link::{AXES, Axis};
-use floodwatch_model::sample::Sample;
+use floodwatch_model::sample::{Protection, Sample};
 use floodwatch_model::shape::Class;
 
 /// UDP below this length carries no video, and amplifies nothing.
@@ -16,18 +16,69 @@ pub struct Counts {
     pub samples: f32,
     /// The packets that they stand for, in the order of [`Axis`].
     pub packets: [f32; AXES],
-    /// Those of them that go to addresses which are exempt or unlisted.
-    pub unprotected: [f32; AXES],
+    /// Those of them that go to exempt addresses.
+    pub exempt: [f32; AXES],
+    /// Of the others. `Packets` has those that are in no class.
+    pub aims: [Aim; AXES],
+}
+
+/// How often a sample has the same block of addresses as the one before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Aim {
+    pub(crate) samples: u16,
+    pub(crate) repeats: u16,
+    pub(crate) last: Blocks,
+}
+
+/// Digests of the blocks that a sample goes to and comes from, or zero for one that says nothing of its aim.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Blocks([u16; 2]);
+
+impl Blocks {
+    #[inline]
+    fn of(sample: &Sample, axis: Axis, protection: Protection) -> Self {
+        // The widest that a carpet is found in: a /16, or in IPv6 a /32.
+        let block = |address: u128| match address >> 32 {
+            0xffff => (address >> 16) as u16,
+            _ => (((address >> 96) as u32).wrapping_mul(0x9e37_79b1) >> 16) as u16,
+        };
+        Self([
+            block(sample.destination) * u16::from(protection == Protection::Protected),
+            block(sample.source) * u16::from(!axis.is_hostile()),
+        ])
+    }
+
+    #[inline]
+    pub fn repeats(self, other: Self) -> bool {
+        self.0.into_iter().zip(other.0).any(|(own, other)| own != 0 && own == other)
+    }
 }
 
 impl Counts {
     pub fn of(samples: &[Sample]) -> Self {
-        let mut packets = [0u64; AXES];
-        for sample in samples {
-            packets[axis_of(sample) as usize] += u64::from(sample.weight);
+        Self::of_listed(samples.iter().map(|sample| (sample, Protection::Protected)))
+    }
+
+    #[inline]
+    pub fn of_listed<'a>(samples: impl ExactSizeIterator<Item = (&'a Sample, Protection)>) -> Self {
+        let (count, mut packets, mut exempt) = (samples.len(), [0u64; AXES], [0u64; AXES]);
+        let mut aims = [Aim::default(); AXES];
+        for (sample, protection) in samples {
+            let axis = axis_of(sample);
+            packets[axis as usize] += u64::from(sample.weight);
+            let aim = &mut aims[axis as usize];
+            if protection == Protection::Exempt {
+                exempt[axis as usize] += u64::from(sample.weight);
+            } else if let Some(samples) = aim.samples.checked_add(1) {
+                let last = Blocks::of(sample, axis, protection);
+                *aim = Aim { samples, repeats: aim.repeats + u16::from(last.repeats(aim.last)), last };
+            }
         }
-        packets[Axis::Packets as usize] = packets.iter().sum();
-        Self { samples: samples.len() as f32, packets: packets.map(|count| count as f32), ..Self::default() }
+        let [packets, exempt] = [packets, exempt].map(|mut packets| {
+            packets[Axis::Packets as usize] = packets.iter().sum();
+            packets.map(|count| count as f32)
+        });
+        Self { samples: count as f32, packets, exempt, aims }
     }
 
     pub fn on(&self, axis: Axis) -> f32 {

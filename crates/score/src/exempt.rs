@@ -1,4 +1,4 @@
-//! Traffic to addresses that are exempt or unlisted, such as all that is outbound.
+//! Traffic to exempt addresses.
 //!
 //! It is a part of the link's normal, so that no edit of the prefix list can look like a rise. But it is never an attack,
 //! so it scores only up to its usual rate.
@@ -15,17 +15,17 @@ const SAVED_SAMPLES: f32 = 3.0;
 
 /// Its own figures are [`apart`].
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Unprotected {
-    /// Until it is known, all of the link's normal may be unprotected.
+pub(crate) struct Exempt {
+    /// Until it is known, all of the link's normal may be exempt.
     usual_pps: Option<f32x8>,
     allowance: f32x8,
-    /// Since `usual_pps` was last revised: the unprotected packets, and all traffic.
+    /// Since `usual_pps` was last revised: the exempt packets, and all traffic.
     seen: f32x8,
     link: Sum,
 }
 
-impl Unprotected {
-    /// Takes the unprotected `packets` of a span, in samples of `weight`. Gives those that must not score.
+impl Exempt {
+    /// Takes the exempt `packets` of a span, in samples of `weight`. Gives those that must not score.
     #[inline]
     pub fn excess(&mut self, seconds: f32, packets: f32x8, weight: f32, normal_pps: f32x8) -> f32x8 {
         let (packets, usual_pps) = (apart(packets), self.usual_pps.unwrap_or_else(|| apart(normal_pps)));
@@ -36,8 +36,8 @@ impl Unprotected {
         with_first(packets - scored, (packets - scored).reduce_add())
     }
 
-    /// What is seen tells the usual rate unless the unprotected traffic has changed. What the rest leaves of the normal
-    /// does unless the protected traffic has. So the rate moves only as far as both agree.
+    /// What is seen tells the usual rate unless the exempt traffic has changed. What the rest leaves of the normal
+    /// does unless the rest has. So the rate moves only as far as both agree.
     pub fn end_block(&mut self, block: &Sum, normal_pps: f32x8) {
         self.link.add(block);
         if self.link.seconds >= WARM_UP.as_secs_f32() {

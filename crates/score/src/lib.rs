@@ -11,10 +11,11 @@ mod backlog;
 mod baseline;
 mod confirm;
 mod counts;
+mod excess;
+mod exempt;
 mod learn;
 mod link;
 mod peaks;
-mod unprotected;
 
 pub use self::baseline::Baseline;
 pub use self::counts::Counts;

@@ -1,18 +1,20 @@
 //! From a link's counts to its report.
 
 use floodwatch_model::link::{
-    Abstention, Alarm, Axis, FULL_SCORE, Level, LinkReport, SCORE_AT_LIMIT, pack_scores, unpack_scores,
+    Abstention, Alarm, Axis, CELL_FLOOR_PPS, FULL_SCORE, Level, LinkReport, Rise, SCORE_AT_LIMIT,
+    pack_scores, unpack_scores,
 };
 use floodwatch_model::time::Mono;
 use wide::f32x8;
 
 use crate::average::Average;
 use crate::backlog::Backlog;
-use crate::baseline::{Baseline, CELL_FLOOR_PPS, HOST_FLOOR_PPS, Limits, all_of};
+use crate::baseline::{Baseline, HOST_FLOOR_PPS, Limits, all_of};
 use crate::confirm::{Confirmation, Evidence, LONGEST_HOLD, lanes};
 use crate::counts::Counts;
+use crate::excess::Excess;
+use crate::exempt::Exempt;
 use crate::learn::{Learner, Sum};
-use crate::unprotected::Unprotected;
 
 /// Scores and lessons are made of blocks of at least this many seconds. A burst touches at most two.
 const BLOCK_S: f32 = 0.1;
@@ -50,13 +52,14 @@ pub struct Link {
     alive: Mono,
     backlog: Backlog,
     confirmation: Confirmation,
-    unprotected: Unprotected,
+    exempt: Exempt,
     average: Average,
     /// What it has scored since it began to, until that is enough.
     watched: Sum,
     learner: Learner,
     /// The stricter test that the packets must pass to score in full. It rests while they are under their limit.
     surge: Confirmation,
+    excess: Excess,
 }
 
 impl Link {
@@ -109,17 +112,17 @@ impl Link {
         if self.is_warm {
             let borrowed = self.backlog.add(gap.as_secs_f32() + seconds, all, self.weight);
             let per_packet = self.weight.recip();
-            let unscored = self.unprotected.excess(
-                seconds,
-                counts.unprotected.into(),
-                self.weight,
-                self.limits.normal_pps,
-            );
+            let unscored =
+                self.exempt.excess(seconds, counts.exempt.into(), self.weight, self.limits.normal_pps);
             self.unscored += unscored;
             let scored = packets - unscored;
             let (seen, limit) =
                 (scored * per_packet, self.limits.over(seconds + borrowed, all_of(scored)) * per_packet);
+            let were_rising = self.confirmation.rising();
             self.confirm(Evidence { from, to, seconds, seen, limit }, borrowed);
+            if self.confirmation.rising() != 0 {
+                self.excess.add(were_rising, seconds + borrowed, scored, self.weight, counts);
+            }
             // A plain flood's scores end with it, and not half a second later.
             if was_confirmed != 0 && self.confirmation.confirmed == 0 && self.average.is_off_scale() {
                 (self.average, self.block, self.unscored, self.scores) = Default::default();
@@ -141,9 +144,9 @@ impl Link {
         let Evidence { seconds, limit, .. } = evidence;
         let unexcused =
             if borrowed_s > 0.0 { limit * lanes(ALL, seconds / (seconds + borrowed_s), 1.0) } else { limit };
-        let was_rising = self.confirmation.is_rising(Axis::Packets);
+        let was_rising = self.confirmation.rising() & ALL != 0;
         self.confirmation.add(&Evidence { limit: unexcused, ..evidence }, HOLD);
-        if self.confirmation.is_rising(Axis::Packets) {
+        if self.confirmation.rising() & ALL != 0 {
             let deviation = (self.weight / all_of(self.limits.over(BLOCK_S, 0.0))).sqrt();
             self.surge.add(&Evidence { limit: limit * (1.0 + deviation), ..evidence }, 1.0);
         } else if was_rising {
@@ -165,6 +168,11 @@ impl Link {
         self.full_axes() | (ALL * u8::from(has_tripled))
     }
 
+    /// What has made it a witness.
+    pub fn rise(&self) -> Rise {
+        self.excess.rise(self.full_axes(), self.limits.normal_pps)
+    }
+
     fn begin_to_watch(&mut self) {
         (self.confirmation, self.block, self.unscored, self.average, self.scores) = Default::default();
         (self.surge, self.watched, self.has_watched) = Default::default();
@@ -184,7 +192,7 @@ impl Link {
         self.scores =
             self.average.add(self.limits.rise(seconds, block.packets - std::mem::take(&mut self.unscored)));
         if self.is_warm {
-            self.unprotected.end_block(&block, self.limits.normal_pps);
+            self.exempt.end_block(&block, self.limits.normal_pps);
         }
         // A stall must not interrupt a flood that is known.
         if self.learner.is_alarmed() {
@@ -220,11 +228,12 @@ impl Link {
         } else if quiet > LONGEST_HOLD && missed > SAMPLES_MISSED {
             LinkReport::Abstaining(Abstention::Vanished)
         } else if now.since(self.newest) > LONGEST_HOLD {
-            LinkReport::Voting { anomalous: 0, scores: 0 }
+            LinkReport::Voting { anomalous: 0, scores: 0, rise: Rise::NONE }
         } else {
             let (anomalous, full) = (self.confirmation.confirmed, self.full_axes());
+            let rise = if full == 0 { Rise::NONE } else { self.rise() };
             let full = std::array::from_fn(|axis| (full >> axis & 1) * FULL_SCORE);
-            LinkReport::Voting { anomalous, scores: self.scores | pack_scores(full) }
+            LinkReport::Voting { anomalous, scores: self.scores | pack_scores(full), rise }
         }
     }
 

@@ -7,8 +7,9 @@ use wide::f32x8;
 const DAY_S: f32 = 86_400.0;
 /// Today and yesterday may hold the ramp itself.
 const RECENT_DAYS: usize = 2;
-/// It takes a whole week, or a first Monday would be held against a weekend.
 const DAYS: usize = RECENT_DAYS + 7;
+/// With two days, a first Monday could be held against a weekend.
+const FEWEST_DAYS: usize = RECENT_DAYS + 3;
 /// The other axes are bounded by their share of these.
 const ORDINARY: [Axis; 2] = [Axis::Packets, Axis::SmallUdp];
 
@@ -38,7 +39,7 @@ impl Peaks {
     pub fn most_pps(&self) -> f32x8 {
         let mut most = [f32::MAX; _];
         for (place, axis) in
-            ORDINARY.into_iter().enumerate().filter(|_| usize::from(self.whole_days) >= DAYS - 1)
+            ORDINARY.into_iter().enumerate().filter(|_| usize::from(self.whole_days) >= FEWEST_DAYS - 1)
         {
             most[axis as usize] =
                 self.days[RECENT_DAYS..].iter().map(|day| day[place]).max().unwrap_or_default().pps();

@@ -445,7 +445,9 @@ fn no_ramp_of_a_hostile_class_is_slow_enough_to_be_learned() {
 #[test]
 fn a_link_that_has_always_been_mostly_of_one_class_follows_its_day() {
     let mut player = Player::cold(1000.0, 1000);
-    player.play(10_000, (1.0, 2.0));
+    // It is first a witness for two lessons, in case its whole cell is flooded.
+    let witnessed = player.play(9000, (1.0, 2.0));
+    assert_eq!(witnessed, [false, false, false, false, false, true, true, true, false]);
     player.restart(player.link.baseline());
     for times in (0..6 * 60).map(|minute| 1.0 + f64::from(minute) / 90.0) {
         assert!(!player.play(60_000, (times, 2.0 * times)).contains(&true));
@@ -473,13 +475,13 @@ fn is_ramp_seen(mut player: Player) -> bool {
 
 #[test]
 fn no_ramp_of_hours_is_learned_beyond_the_weeks_peak_and_a_link_may_grow_by_a_fifth_a_day() {
-    assert!(is_ramp_seen(after_days(9, 1.0)));
+    assert!([4, 5, 9].into_iter().all(|days| is_ramp_seen(after_days(days, 1.0))));
     after_days(16, 1.2);
 }
 
 #[test]
 #[should_panic(expected = "was learned")]
-fn limit_a_slow_ramp_of_the_usual_mix_is_learned_in_a_links_first_week() {
+fn limit_a_slow_ramp_of_the_usual_mix_is_learned_in_a_links_first_four_days() {
     assert!(is_ramp_seen(after_days(2, 1.0)), "it was learned");
 }
 

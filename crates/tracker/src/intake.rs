@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use floodwatch_model::groups::PrefixList;
-use floodwatch_model::sample::{Delivery, Sample};
+use floodwatch_model::sample::{Delivery, Protection, Sample};
 use floodwatch_model::shape::{Class, FULL_SEGMENT};
 use floodwatch_rule::survey::Header;
 use rustc_hash::FxHashMap;
@@ -158,7 +158,7 @@ pub struct Observation {
 #[derive(Clone, Copy)]
 enum BlockListing {
     Whole(Listed),
-    Unprotected,
+    Unprotected(Protection),
     /// Its addresses differ. Its parts of this length are looked up next.
     Divided(u8),
 }
@@ -169,7 +169,7 @@ pub struct Intake {
     cache: FxHashMap<Digest, BlockListing>,
     digester: Digester,
     dice: Dice,
-    unprotected: Vec<Sample>,
+    protections: Vec<Protection>,
 }
 
 impl Intake {
@@ -180,7 +180,7 @@ impl Intake {
             cache: FxHashMap::default(),
             digester: Digester { seed },
             dice: Dice { state: seed },
-            unprotected: Vec::new(),
+            protections: Vec::new(),
         }
     }
 
@@ -204,15 +204,15 @@ impl Intake {
         }
     }
 
-    /// The samples of the last delivery whose addresses are exempt or unlisted.
-    pub fn unprotected(&self) -> &[Sample] {
-        &self.unprotected
+    /// For each sample of the last delivery.
+    pub fn protections(&self) -> &[Protection] {
+        &self.protections
     }
 
     /// Adds the samples that any key has a use for.
     #[inline]
     pub fn thin(&mut self, delivery: &Delivery, out: &mut Vec<Survivor>) {
-        self.unprotected.clear();
+        self.protections.clear();
         let until = millis(delivery.to);
         let span_ms = (until - millis(delivery.from)).max(0);
         let is_spread = delivery.is_slow || span_ms > LONGEST_DATAGRAM_MS;
@@ -234,13 +234,13 @@ impl Intake {
     /// None if the sample is thinned out, or is not for a protected address. The rest is not dated yet.
     #[inline]
     fn keep(&mut self, sample: &Sample, is_slow: bool) -> Option<Survivor> {
-        if sample.destination == 0 {
-            return None;
-        }
-        let Some(listed) = self.listed(sample.destination) else {
-            self.unprotected.push(*sample);
-            return None;
+        let listing = if sample.destination == 0 {
+            Err(Protection::Unlisted)
+        } else {
+            self.listing(sample.destination)
         };
+        self.protections.push(listing.err().unwrap_or(Protection::Protected));
+        let listed = listing.ok()?;
         let (fineness, ceiling_weight) = (listed.fineness, listed.ceiling_weight());
         let entry = Entry {
             destination: sample.destination,
@@ -275,16 +275,22 @@ impl Intake {
 
     #[inline(always)]
     pub(crate) fn listed(&mut self, address: u128) -> Option<Listed> {
+        self.listing(address).ok()
+    }
+
+    #[inline(always)]
+    fn listing(&mut self, address: u128) -> Result<Listed, Protection> {
         let mut length = *cached_lengths(address).start();
         while length < 128 {
             let block = Prefix::new(address, length);
             match self.cache.get(&self.digester.of(block)).copied().unwrap_or_else(|| self.look_up(block)) {
-                BlockListing::Whole(listed) => return Some(listed),
-                BlockListing::Unprotected => return None,
+                BlockListing::Whole(listed) => return Ok(listed),
+                BlockListing::Unprotected(why) => return Err(why),
                 BlockListing::Divided(next) => length = next,
             }
         }
-        self.listings.listed(Prefix::host(address))
+        let host = Prefix::host(address);
+        self.listings.listed(host).ok_or_else(|| self.listings.lack_of(host))
     }
 
     #[cold]
@@ -293,7 +299,10 @@ impl Intake {
         let listing = match self.listings.first_within(block) {
             Some(_) if block.length() == narrowest => BlockListing::Divided(128),
             Some(part) => BlockListing::Divided(part.length().next_multiple_of(4).min(narrowest)),
-            None => self.listings.listed(block).map_or(BlockListing::Unprotected, BlockListing::Whole),
+            None => self
+                .listings
+                .listed(block)
+                .map_or_else(|| BlockListing::Unprotected(self.listings.lack_of(block)), BlockListing::Whole),
         };
         if self.cache.len() >= CACHED_BLOCKS {
             self.cache.clear();

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use floodwatch_model::groups::{self, Limits, PrefixList};
 use floodwatch_model::names::VantageId;
+use floodwatch_model::sample::Protection;
 use floodwatch_model::shape::Size;
 use floodwatch_rule::tiers::{self, CEILING, FLOOR};
 use ipnet::IpNet;
@@ -152,6 +153,12 @@ impl Listings {
         let rows = self.list.diff(&next.list).into_iter().map(|difference| difference.net.into());
         // An empty list protects everything.
         rows.chain((self.list.is_empty() != next.list.is_empty()).then(Prefix::default)).collect()
+    }
+
+    /// Why a prefix is not [listed](Self::listed).
+    pub fn lack_of(&self, prefix: Prefix) -> Protection {
+        let is_exempt = self.longest(prefix).is_some_and(|row| row.limits.is_exempt);
+        if is_exempt { Protection::Exempt } else { Protection::Unlisted }
     }
 
     /// An exempt prefix is not.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use floodwatch_judge::links::MAX_CLOCK_SKEW;
 use floodwatch_model::keys::SenderKey;
-use floodwatch_model::link::LinkReport;
+use floodwatch_model::link::{LinkReport, Rise};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{TICK, TICK_MS, UnixMs};
 use floodwatch_model::wire::{self, CellTag, Envelope, Header, Kind as Page, links};
@@ -22,9 +22,10 @@ use crate::script::{Lie, Script};
 use crate::senders::parts_of_link_page;
 use crate::traffic::{Attack, SLOT, SLOT_MS};
 
-pub(crate) const CALM: LinkReport = LinkReport::Voting { anomalous: 0, scores: 0 };
+pub(crate) const CALM: LinkReport = LinkReport::Voting { anomalous: 0, scores: 0, rise: Rise::NONE };
 /// The largest flood that a report can describe.
-pub(crate) const FLOOD: LinkReport = LinkReport::Voting { anomalous: u8::MAX, scores: u32::MAX };
+pub(crate) const FLOOD: LinkReport =
+    LinkReport::Voting { anomalous: u8::MAX, scores: u32::MAX, rise: Rise::GREATEST };
 
 /// Of each of a forgery's kinds, as a multiple of the liar's normal packets.
 const FORGED: f32 = 2.0;

@@ -207,7 +207,7 @@ fn liars_play_with_time() {
 fn edge_and_creeping_liars_rise_without_being_witnesses() {
     let height = |sent: &[Sent], ms| -> u32 {
         let scores = during(sent, ms).filter_map(|it| match it.report {
-            LinkReport::Voting { anomalous: 0, scores } => unpack_scores(scores).into_iter().max(),
+            LinkReport::Voting { anomalous: 0, scores, .. } => unpack_scores(scores).into_iter().max(),
             _ => None,
         });
         scores.max().unwrap().into()

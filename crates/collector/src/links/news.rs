@@ -1,7 +1,7 @@
 //! What a decoder has to tell its router's link. It holds no sample, so it can be worked out under no shared lock.
 
 use floodwatch_model::link::Axis;
-use floodwatch_model::sample::{Delivery, Sample};
+use floodwatch_model::sample::{Delivery, Protection};
 use floodwatch_model::time::Mono;
 use floodwatch_score::Counts;
 
@@ -29,13 +29,13 @@ impl LinkNews {
     pub fn of(
         &Delivery { from, to, samples, is_slow }: &Delivery,
         counts: Option<&Counts>,
-        unprotected: &[Sample],
+        protections: &[Protection],
     ) -> Self {
         match counts {
             _ if is_slow => Self::Cached,
             Some(&counts) => Self::Traffic { from, to, counts, routed: counts.on(Axis::Packets) },
             None => {
-                let counts = Counts { unprotected: Counts::of(unprotected).packets, ..Counts::of(samples) };
+                let counts = Counts::of_listed(samples.iter().zip(protections.iter().copied()));
                 Self::Traffic { from, to, counts, routed: proof::routed(samples) }
             }
         }

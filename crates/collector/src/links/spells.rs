@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::time::Duration;
 
-use floodwatch_model::link::{AXES, Alarm};
+use floodwatch_model::link::{AXES, Alarm, Rise};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{OwnerClock, Period};
 use floodwatch_model::time::{LEASE, Mono, TICK};
@@ -24,7 +24,7 @@ const LONGEST_KEPT: Duration = Duration::from_secs(23 * 3600);
 pub(crate) struct Spells {
     clock: OwnerClock,
     /// The latest of each link and axis, until it can no longer go on.
-    open: BTreeMap<(VantageId, u8), (Period, Hearing)>,
+    open: BTreeMap<(VantageId, u8), (Spell, Hearing)>,
     /// Those that have ended since the last note.
     ended: Vec<(Spell, Hearing)>,
     pages: Vec<SpellsPage>,
@@ -52,17 +52,27 @@ impl Spells {
     }
 
     /// The link shows a flood on these `axes`. Its sender has so many `routers`.
-    pub fn on_flooded(&mut self, at: Mono, vantage: VantageId, axes: u8, was_flooded: u8, routers: usize) {
+    pub fn on_flooded(
+        &mut self,
+        at: Mono,
+        vantage: VantageId,
+        axes: u8,
+        was_flooded: u8,
+        rise: Rise,
+        routers: usize,
+    ) {
         let at = self.clock.date(at);
-        let new = (Period { from: at, until: at }, Hearing::Unbroken);
         for axis in (0..AXES as u8).filter(|axis| axes >> axis & 1 != 0) {
+            let new =
+                (Spell { period: Period { from: at, until: at }, vantage, axis, rise }, Hearing::Unbroken);
             let open = self.open.entry((vantage, axis)).or_insert(new);
-            if at > open.0.until + if was_flooded >> axis & 1 != 0 { 2 * LEASE } else { LULL } {
-                let (period, hearing) = std::mem::replace(open, new);
+            if at > open.0.period.until + if was_flooded >> axis & 1 != 0 { 2 * LEASE } else { LULL } {
                 let has_room = self.ended.len() < most_pages(routers) * MAX_SPELLS;
-                self.ended.extend(has_room.then_some((Spell { period, vantage, axis }, hearing)));
+                self.ended.extend(has_room.then_some(std::mem::replace(open, new)));
             }
-            open.0.until = open.0.until.max(at);
+            let (spell, _) = open;
+            spell.period.until = spell.period.until.max(at);
+            spell.rise = if rise.pps() >= spell.rise.pps() { rise } else { spell.rise };
         }
     }
 
@@ -73,12 +83,12 @@ impl Spells {
             self.clock.date(now),
             if has_paused || note.hears_too_few { Hearing::Broken } else { Hearing::Unbroken },
         );
-        for (period, own) in self.open.values_mut() {
+        for (Spell { period, .. }, own) in self.open.values_mut() {
             let is_alarmed = note.alarm > Some(Alarm::Closed) && date < period.until + LEASE;
             *own = if is_alarmed { Hearing::Alarmed } else { hearing.max(*own) };
         }
-        let over = self.open.extract_if(.., |_, (period, _)| date > period.until + 2 * LEASE);
-        let over = over.map(|((vantage, axis), (period, own))| (Spell { period, vantage, axis }, own));
+        let over = self.open.extract_if(.., |_, (spell, _)| date > spell.period.until + 2 * LEASE);
+        let over = over.map(|(_, over)| over);
         let kept = self.ended.drain(..).chain(over).filter(|&(_, own)| hearing.max(own) == Hearing::Broken);
         self.pages.extend(pages_of(kept.map(|(spell, _)| spell).collect()));
         self.pages.retain(|page| !note.settled.contains(&page.id) && date < page.sent_at + LONGEST_KEPT);
@@ -97,9 +107,8 @@ impl Spells {
 
     /// All that a restart would leave unheard.
     pub fn save(&self) -> Vec<SpellsPage> {
-        let open =
-            self.open.iter().map(|(&(vantage, axis), &(period, own))| (Spell { period, vantage, axis }, own));
-        let unsure = self.ended.iter().copied().chain(open).filter(|&(_, own)| own != Hearing::Alarmed);
+        let unsure =
+            self.ended.iter().chain(self.open.values()).copied().filter(|&(_, own)| own != Hearing::Alarmed);
         self.pages.iter().cloned().chain(pages_of(unsure.map(|(spell, _)| spell).collect())).collect()
     }
 

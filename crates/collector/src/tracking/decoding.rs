@@ -37,7 +37,7 @@ impl Harvest {
     #[inline]
     fn add(&mut self, router: usize, arrived: Mono, delivery: &Delivery, counts: Option<&Counts>) {
         self.queue.push_delivery(&mut self.intake, router, arrived, delivery);
-        self.news.push((router, LinkNews::of(delivery, counts, self.intake.unprotected())));
+        self.news.push((router, LinkNews::of(delivery, counts, self.intake.protections())));
     }
 }
 

@@ -46,9 +46,14 @@ impl Bounds {
         }
     }
 
-    /// A hostile class needs only more than f + e, if those pass the cell's floor together.
+    /// More than f + e. So few witnesses raise an alarm only by their rises.
+    pub fn fewest_witnesses(&self) -> usize {
+        self.liars + self.margin + 1
+    }
+
+    /// What operators are told that a class needs.
     pub fn witnesses_needed_on(&self, class: Axis) -> usize {
-        if class.is_hostile() { self.liars + self.margin + 1 } else { self.witnesses_needed }
+        if class.is_hostile() { self.fewest_witnesses() } else { self.witnesses_needed }
     }
 
     /// The distance that the geometric median of `heard` reports must pass; None if they are too few.

@@ -4,7 +4,7 @@
 //! - The witness test needs more than f + e reports on one class of packets, so more than e honest
 //!   ones. Liars cannot take an honest report away, so that many honest witnesses always pass it.
 //! - The distance test passes only if as many reports lie far from normal, and they move the geometric
-//!   median. It alone judges traffic with the normal mix, since a failover triples some links too.
+//!   median. Traffic with the normal mix needs that, or to triple the cell's sum, since a failover triples some links too.
 //! - A clear quorum is larger than f and no larger than the honest part of the roster.
 
 mod bounds;
@@ -12,6 +12,7 @@ mod count;
 mod median;
 mod normals;
 mod past;
+mod rises;
 mod seat;
 mod view;
 
@@ -30,6 +31,7 @@ use self::count::Count;
 pub use self::median::{geometric_median, length};
 use self::normals::Normals;
 pub(crate) use self::past::PastFlood;
+use self::rises::Showing;
 use self::seat::{Seat, Word};
 use self::view::Gauges;
 
@@ -38,7 +40,7 @@ pub const MAX_CLOCK_SKEW: Duration = Duration::from_millis(100);
 /// A new flood is held back this long. Most have a victim, and a verdict that names it is the better
 /// one. The test for victims is seldom 30 ms behind.
 const VICTIM_WAIT: Duration = Duration::from_millis(40);
-/// One on under a quarter of the links is nearly always a victim's, and gives so few samples that a carpet's name can
+/// One that is aimed, on under a quarter of the links, is nearly always a victim's. It gives so few samples that a carpet's name can
 /// take 300 ms more. No lease on calm is renewed meanwhile.
 const NARROW_WAIT: Duration = Duration::from_millis(500);
 /// A flood that may have the normal mix often has no victim, and its test is the slower one.
@@ -211,10 +213,10 @@ impl Judge {
 
     /// For how long a new flood's victim is awaited.
     fn wait(&self, now: Now) -> Duration {
+        let is_narrow = self.count.most_witnesses().max(self.count.outlying) < self.bounds.witnesses_needed;
+        let scattered = self.words.iter().filter(|word| word.anomalous != 0 && !word.rise.is_aimed());
         match self.alarm(now) {
-            _ if self.count.most_witnesses().max(self.count.outlying) < self.bounds.witnesses_needed => {
-                NARROW_WAIT
-            }
+            _ if is_narrow && scattered.count() < self.bounds.fewest_witnesses() => NARROW_WAIT,
             _ if self.bounds.liars > FEW_LIARS => Duration::ZERO,
             Alarm::Volume => VOLUME_WAIT,
             _ => VICTIM_WAIT,
@@ -280,11 +282,9 @@ impl Judge {
     /// Whether the news could complete either test. Only then is a count worth its time.
     fn may_alarm(&self) -> bool {
         let Self { count, news, bounds, .. } = self;
-        let may_do =
-            |&class: &Axis| count.witnesses[class as usize] + news >= bounds.witnesses_needed_on(class);
         *news > 0
             && self.ruling() != Some(Ruling::Attack)
-            && (Axis::ALL[1..].iter().any(may_do)
+            && (count.most_witnesses() + news >= bounds.fewest_witnesses()
                 || count.outlying + news >= bounds.witnesses_needed.max(count.serving / 2))
     }
 
@@ -315,20 +315,27 @@ impl Judge {
 
     fn ground(&mut self, now: Now) -> Option<Ground> {
         let Self { count, bounds, .. } = *self;
-        let (class, witnesses) = count.loudest_class(&bounds);
-        if self.alarm(now) == Alarm::Closed {
+        let is_closed = self.alarm(now) == Alarm::Closed;
+        if is_closed {
             self.peak_distance = 0.0;
         }
-        if witnesses >= bounds.witnesses_needed
-            || witnesses >= bounds.witnesses_needed_on(class) && self.passes_cells_floor(now, class)
-        {
+        let witnesses = |axis: Axis| count.witnesses[axis as usize];
+        let showing = |judge: &Self, axis| {
+            judge.showing(axis, witnesses(axis), judge.rises_on(axis), if is_closed { 1.0 } else { FALL })
+        };
+        let flooded = Axis::ALL.into_iter().skip(1).filter(|&class| showing(self, class) == Showing::Flood);
+        if let Some(class) = flooded.rev().max_by_key(|&class| witnesses(class)) {
             self.peak_distance = f32::MAX;
             Some(Ground::Witnesses(class))
         } else if let Some(distance) = self.flooded_distance(now) {
             self.peak_distance = self.peak_distance.max(distance);
             Some(Ground::Distance)
         } else {
-            (count.calm >= bounds.clear_quorum).then_some(Ground::Quorum)
+            match showing(self, Axis::Packets) {
+                Showing::Flood => Some(Ground::Witnesses(Axis::Packets)),
+                Showing::Doubt => None,
+                Showing::Nothing => (count.calm >= bounds.clear_quorum).then_some(Ground::Quorum),
+            }
         }
     }
 
@@ -372,9 +379,8 @@ impl Judge {
         let (ruling, kind, [newest, seen, oldest]) = match ground {
             Ground::Quorum => (Ruling::Clear, None, self.stamps(now, clear_quorum, |it| it.anomalous == 0)),
             Ground::Witnesses(class) => {
-                let stamps = self.stamps(now, self.bounds.witnesses_needed_on(class), |it| {
-                    it.anomalous & class.bit() != 0
-                });
+                let stamps =
+                    self.stamps(now, self.bounds.fewest_witnesses(), |it| it.anomalous & class.bit() != 0);
                 (Ruling::Attack, Some(class.kind()), stamps)
             }
             Ground::Distance => {
@@ -399,7 +405,10 @@ impl Judge {
             seen: seen.max(since),
             valid_until: oldest + LEASE,
             evidence: Evidence { kind, ..self.head_count(now, run.is_none()) },
-            normals: if ground == Ground::Distance { self.flooded_normals(now) } else { Vec::new() },
+            normals: match ground {
+                Ground::Distance | Ground::Witnesses(Axis::Packets) => self.flooded_normals(now),
+                _ => Vec::new(),
+            },
         }
     }
 

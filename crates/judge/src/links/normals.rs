@@ -1,17 +1,11 @@
 //! The normal that each link last had. One that loses it in a flood could not tell that this has ended.
 
-use floodwatch_model::link::{Alarm, Axis, Level};
+use floodwatch_model::link::{Alarm, Level};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{MAX_WITNESSES, Witness};
 use floodwatch_model::time::{LEASE, Mono, Now};
 
 use super::Judge;
-
-/// The links' own limits, as `floodwatch_score` sets them: the floor that they share, the least part of its normal that a
-/// class has added to a witness, and what has been added to one that has tripled.
-const CELL_FLOOR_PPS: f32 = 400_000.0;
-const CLASS_RISE: f32 = 0.25;
-const TRIPLED_RISE: f32 = 2.0;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Normals {
@@ -41,19 +35,10 @@ impl Judge {
         self.normals.levels[self.seat_of(vantage)?]
     }
 
-    /// Whether the witnesses of a class have surely risen by the cell's floor together. One tunnel or scanner can make
-    /// witnesses of a few quiet links. The f largest figures count only as much as the next.
-    pub(super) fn passes_cells_floor(&self, now: Now, class: Axis) -> bool {
-        let rise = |seat: usize| {
-            let word = self.seats[seat].word(now.wall).filter(|it| it.anomalous & class.bit() != 0)?;
-            let times = if word.anomalous & Axis::Packets.bit() != 0 { TRIPLED_RISE } else { CLASS_RISE };
-            Some(times * self.normals.levels[seat]?.pps())
-        };
-        let mut rises: Vec<_> =
-            (0..self.seats.len()).filter(|&it| self.is_serving[it]).filter_map(rise).collect();
-        rises.sort_unstable_by(|one, other| other.total_cmp(one));
-        let most = rises.get(self.bounds.liars).copied().unwrap_or_default();
-        rises.iter().map(|rise| rise.min(most)).sum::<f32>() >= CELL_FLOOR_PPS
+    /// The packets a second that each link usually has. One that has not said counts as the median.
+    pub(super) fn normal_rates(&self) -> Option<Vec<f32>> {
+        let Normals { levels, median, .. } = &self.normals;
+        levels.iter().map(|level| Some(level.or(*median)?.pps())).collect()
     }
 
     /// None while liars could choose it.

@@ -1,14 +1,16 @@
 //! The same tests, for a time in which this judge heard nothing.
 //!
 //! A spell has no scores, so the distance test is taken in its plainest case: most links have about tripled.
-//! Nor does it show how far its link rose, so every class needs its quarter of the links.
 
-use floodwatch_model::link::{AXES, Axis};
+use std::collections::BTreeMap;
+
+use floodwatch_model::link::{AXES, Axis, Rise};
 use floodwatch_model::run::Period;
 use floodwatch_model::time::CALM_BEFORE_CLEAR;
 use floodwatch_model::wire::spells::Spell;
 
 use super::Judge;
+use super::rises::Showing;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct PastFlood {
@@ -22,26 +24,29 @@ impl Judge {
     /// A link counts once, however many of its spells overlap.
     pub(crate) fn past_floods(&self, spells: impl Iterator<Item = Spell>) -> Vec<PastFlood> {
         let mut edges = Vec::new();
-        for Spell { period, vantage, axis } in spells {
+        for Spell { period, vantage, axis, rise } in spells {
             if let Some(seat) = self.seat_of(vantage).filter(|&seat| self.is_serving[seat]) {
-                edges.extend([(period.from, false, seat, axis), (period.until, true, seat, axis)]);
+                edges
+                    .extend([(period.from, false, seat, axis, rise), (period.until, true, seat, axis, rise)]);
             }
         }
         edges.sort_unstable();
-        let needed = |axis| match axis {
-            Axis::Packets => self.bounds.witnesses_needed.max(self.count.serving / 2 + 1),
-            _ => self.bounds.witnesses_needed,
-        };
-        let (mut depths, mut witnesses) = (vec![[0_u32; AXES]; self.seats.len()], [0; AXES]);
+        let most_links = self.bounds.witnesses_needed.max(self.count.serving / 2 + 1);
+        // For each axis and seat, how many spells are going on, and the rise of the last to begin.
+        let mut witnesses: [BTreeMap<usize, (u32, Rise)>; AXES] = Default::default();
         let (mut floods, mut axes) = (Vec::<PastFlood>::new(), 0);
-        for (at, is_end, seat, axis) in edges {
-            let (depth, count) = (&mut depths[seat][usize::from(axis)], &mut witnesses[usize::from(axis)]);
-            *count -= usize::from(*depth > 0);
-            *depth = if is_end { *depth - 1 } else { *depth + 1 };
-            *count += usize::from(*depth > 0);
-            let enough = Axis::ALL.into_iter().filter(|&axis| witnesses[axis as usize] >= needed(axis));
-            let was_flooded = std::mem::replace(&mut axes, enough.map(Axis::bit).sum()) != 0;
-            let most = witnesses.into_iter().max().unwrap_or_default();
+        for (at, is_end, seat, axis, rise) in edges {
+            let (seats, axis) = (&mut witnesses[usize::from(axis)], Axis::ALL[usize::from(axis)]);
+            match (seats.remove(&seat).unwrap_or_default(), is_end) {
+                ((depth, _), false) => _ = seats.insert(seat, (depth + 1, rise)),
+                ((depth @ 2.., rise), true) => _ = seats.insert(seat, (depth - 1, rise)),
+                _ => {}
+            }
+            let is_flooded = axis == Axis::Packets && seats.len() >= most_links
+                || self.showing(axis, seats.len(), seats.values().map(|it| it.1), 1.0) == Showing::Flood;
+            let was_flooded = axes != 0;
+            axes = axes & !axis.bit() | (axis.bit() * u8::from(is_flooded));
+            let most = witnesses.iter().map(BTreeMap::len).max().unwrap_or_default();
             match floods.last_mut() {
                 _ if axes == 0 && !was_flooded => {}
                 Some(last) if was_flooded || at <= last.period.until + CALM_BEFORE_CLEAR => {

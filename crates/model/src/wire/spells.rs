@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::DropReason;
-use crate::link::AXES;
+use crate::link::{AXES, Rise};
 use crate::names::VantageId;
 use crate::run::Period;
 use crate::time::UnixMs;
@@ -23,6 +23,8 @@ pub struct Spell {
     pub vantage: VantageId,
     /// A place in [`crate::link::Axis::ALL`].
     pub axis: u8,
+    /// Its greatest.
+    pub rise: Rise,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

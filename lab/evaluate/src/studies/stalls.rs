@@ -6,7 +6,7 @@ use std::time::Duration;
 use floodwatch_flow::{Router, Scratch};
 use floodwatch_judge::links::Judge;
 use floodwatch_model::groups::Tolerance;
-use floodwatch_model::link::{Alarm, LinkReport};
+use floodwatch_model::link::{Alarm, LinkReport, Rise};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::topology::{Cell, Seat};
@@ -145,7 +145,7 @@ impl Trial {
             if ms % 10 != 0 {
                 continue;
             }
-            let lie = LinkReport::Voting { anomalous: u8::MAX, scores: u32::MAX };
+            let lie = LinkReport::Voting { anomalous: u8::MAX, scores: u32::MAX, rise: Rise::GREATEST };
             (0..liars).for_each(|seat| judge.on_report(now, 0, seat, now.wall, lie));
             for (seat, Vantage { router, link, .. }) in (liars..).zip(&mut vantages) {
                 link.set_alarm(now.mono, Alarm::Closed);

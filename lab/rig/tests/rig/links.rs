@@ -28,8 +28,8 @@ fn assert_floods(outcome: &Outcome, spans: &[[f64; 2]]) {
 }
 
 #[test]
-fn traffic_to_an_exempt_or_unlisted_address_is_no_attack_and_leaves_the_region_clear() {
-    for (vector, address) in [(Vector::Ntp, EXEMPT), (Vector::Syn, OUTSIDE), (Vector::Volume, OUTSIDE)] {
+fn traffic_to_an_exempt_address_is_no_attack_and_leaves_the_region_clear() {
+    for (vector, address) in [(Vector::Ntp, EXEMPT), (Vector::Syn, EXEMPT), (Vector::Volume, EXEMPT)] {
         let outcome = scene(40.0).with(flood(vector, address, 3e7).during(WARM..40.0)).run();
         assert_eq!(outcome.assert_calm().clear_s(25.0..40.0), 15.0);
     }
@@ -40,10 +40,19 @@ fn such_traffic_hides_no_flood_and_makes_none_of_a_crowd() {
     for (vector, pps, is_flood) in
         [(Vector::Syn, 8e5, true), (Vector::Volume, 2.4e6, true), (Vector::Volume, 8e5, false)]
     {
-        let outbound = flood(vector, OUTSIDE, 1e7).during(WARM..50.0);
-        let outcome =
-            scene(50.0).with(outbound).with(flood(vector, EVERYWHERE, pps).during(38.0..45.0)).run();
+        let exempt = flood(vector, EXEMPT, 1e7).during(WARM..50.0);
+        let outcome = scene(50.0).with(exempt).with(flood(vector, EVERYWHERE, pps).during(38.0..45.0)).run();
         assert_floods(&outcome, &[[38.0, 45.0]][..usize::from(is_flood)]);
+    }
+}
+
+#[test]
+fn a_flood_that_fills_links_on_its_way_to_an_unlisted_address_is_an_attack() {
+    for (vector, entrances) in
+        [Vector::Ntp, Vector::Syn, Vector::Volume].into_iter().flat_map(|it| [(it, 8), (it, 3)])
+    {
+        let passing = flood(vector, OUTSIDE, 4e6).through(0..entrances).during(WARM..34.0);
+        assert_floods(&scene(38.0).with(passing).run(), &[[WARM, 34.0]]);
     }
 }
 
@@ -58,6 +67,29 @@ fn a_hostile_class_needs_only_the_margin_beyond_the_liars() {
     for (entrances, pps, floods) in [(0..4, 2e6, 0), (0..5, 2e6, 1), (0..6, 3.6e5, 0)] {
         let syns = flood(Vector::Syn, EVERYWHERE, pps).through(entrances).during(WARM..33.0);
         assert_floods(&scene(37.0).routers(40).with(syns).run(), &[[WARM, 33.0]][..floods]);
+    }
+}
+
+#[test]
+fn a_flood_with_no_victim_on_a_few_links_is_flagged_in_time() {
+    for ((vector, pps), layout) in [(Vector::Syn, 6e5), (Vector::Udp, 6e5), (Vector::Volume, 1.2e7)]
+        .into_iter()
+        .flat_map(|it| LAYOUTS.map(|layout| (it, layout)))
+    {
+        let few = flood(vector, EVERYWHERE, pps).through(0..5).during(WARM..32.0);
+        let few = if vector == Vector::Udp { few.bytes(60..=120) } else { few };
+        let outcome = scene(35.0).routers(40).sampling(0..5, 100).layout(layout).with(few).run();
+        assert_floods(&outcome, &[[WARM, 32.0]]);
+        assert_eq!(outcome.clear_s(WARM + 0.16..32.0), 0.0, "{vector:?}: {outcome}");
+    }
+}
+
+#[test]
+fn such_a_flood_is_kept_through_an_outage_of_its_judges() {
+    for (pps, floods) in [(6e5, 1), (3e5, 0)] {
+        let few = flood(Vector::Syn, EVERYWHERE, pps).through(0..5).during(WARM..33.0);
+        let outcome = scene(56.0).routers(40).with(few).fault(28.0..38.0, Fault::Kill(Servers(0..1))).run();
+        assert_floods(&outcome, &[[WARM, 33.0]][..floods]);
     }
 }
 

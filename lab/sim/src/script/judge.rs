@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use floodwatch_judge::links::{self, MAX_CLOCK_SKEW};
 use floodwatch_judge::{Output, Vouched};
-use floodwatch_model::link::{AXES, Axis, FULL_SCORE, LinkReport, pack_scores};
+use floodwatch_model::link::{AXES, Axis, FULL_SCORE, LinkReport, Rise, pack_scores};
 use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::run::BatchId;
 use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
@@ -53,8 +53,11 @@ impl Judges {
     fn on_links(&mut self, now: Now, place: usize, twin: usize, end: UnixMs, axis: Option<Axis>) {
         let mut scores = [0; AXES];
         axis.into_iter().for_each(|axis| scores[axis as usize] = FULL_SCORE);
-        let word =
-            LinkReport::Voting { anomalous: axis.map_or(0, |axis| axis.bit()), scores: pack_scores(scores) };
+        let word = LinkReport::Voting {
+            anomalous: axis.map_or(0, |axis| axis.bit()),
+            scores: pack_scores(scores),
+            rise: Rise::NONE,
+        };
         let (cell, links) = &mut self.cells[place];
         (0..cell.roster.len()).for_each(|seat| links.on_report(now, twin, seat, end, word));
     }

@@ -1,7 +1,7 @@
 //! One move of the searching liars: everything that they can choose about their next link reports.
 
 use floodwatch_judge::links::MAX_CLOCK_SKEW;
-use floodwatch_model::link::{AXES, Abstention, FULL_SCORE, LinkReport, pack_scores, unpack_scores};
+use floodwatch_model::link::{AXES, Abstention, FULL_SCORE, LinkReport, Rise, pack_scores, unpack_scores};
 use floodwatch_model::time::{LEASE, UnixMs};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -41,7 +41,7 @@ impl Story {
     /// A neighbour in the space of stories.
     pub fn varied(mut self, rng: &mut SmallRng) -> Self {
         let (mut anomalous, mut scores) = match self.report {
-            Some(LinkReport::Voting { anomalous, scores }) => (anomalous, unpack_scores(scores)),
+            Some(LinkReport::Voting { anomalous, scores, .. }) => (anomalous, unpack_scores(scores)),
             _ => (0, [0; AXES]),
         };
         let axis = rng.random_range(0..AXES);
@@ -53,6 +53,9 @@ impl Story {
             5 => self.lead_ms = *[0, MOST_LEAD_MS].choose(rng).expect("not empty"),
             _ => self.lead_ms = rng.random_range(-MOST_LAG_MS..=MOST_LEAD_MS),
         }
-        Self { report: Some(LinkReport::Voting { anomalous, scores: pack_scores(scores) }), ..self }
+        Self {
+            report: Some(LinkReport::Voting { anomalous, scores: pack_scores(scores), rise: Rise::GREATEST }),
+            ..self
+        }
     }
 }

@@ -59,7 +59,8 @@ fn a_server_that_starts_in_a_flood_records_its_victim_and_no_flood_on_whole_link
 #[test]
 fn traffic_that_is_no_attack_raises_none_on_whole_links_through_a_few_routers() {
     let exempt = limited("10.1.0.0/16", Limits { is_exempt: true, ..Limits::default() });
-    for listings in [vec![listing("10.0.0.0/8"), exempt], vec![listing("10.0.0.0/16")]] {
+    let the_rest = limited("0.0.0.0/0", exempt.limits);
+    for listings in [[listing("10.0.0.0/8"), exempt], [listing("10.0.0.0/16"), the_rest]] {
         let scene = scene(40.0).checked_every(199).listing(listings);
         scene.with(syn(9e5, WARM..38.0).through(0..3)).run().assert_calm();
     }
