@@ -10,6 +10,6 @@
 
 **What did not work.** Knowing a copy by its number and uptime alone was dropped on paper: a line card that started later has the same ones.
 
-**Cost.** 4 bytes for each datagram of the last two to four minutes, and 128 KiB for a sender at most. A capture that is played in a loop loses twice its longest pause at each turn.
+**Cost.** 4 bytes for each datagram of the last two to four minutes, and 128 KiB for a sender at most. A capture that is played in a loop loses twice its longest recent pause at each turn.
 
 **Test.** `a_copy_that_comes_thousands_of_datagrams_later_counts_once` in `crates/flow/tests/all/sessions.rs`.

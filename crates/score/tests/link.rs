@@ -447,7 +447,7 @@ fn a_link_that_has_always_been_mostly_of_one_class_follows_its_day() {
     let mut player = Player::cold(1000.0, 1000);
     // It is first a witness for two lessons, in case its whole cell is flooded.
     let witnessed = player.play(9000, (1.0, 2.0));
-    assert_eq!(witnessed, [false, false, false, false, false, true, true, true, false]);
+    assert_eq!(witnessed, [false, false, false, false, false, true, true, true, true]);
     player.restart(player.link.baseline());
     for times in (0..6 * 60).map(|minute| 1.0 + f64::from(minute) / 90.0) {
         assert!(!player.play(60_000, (times, 2.0 * times)).contains(&true));

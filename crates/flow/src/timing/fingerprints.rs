@@ -16,18 +16,19 @@ pub struct Fingerprints {
     /// The newer first.
     generations: [Generation; 2],
     heard: Micros,
+    /// The longest of late.
+    pause: Micros,
 }
 
 #[derive(Default)]
 struct Generation {
     since: Micros,
-    longest_pause: Micros,
     fingerprints: Vec<u32>,
 }
 
 impl Default for Fingerprints {
     fn default() -> Self {
-        Self { latest: Box::new([(0, 0); _]), generations: Default::default(), heard: 0 }
+        Self { latest: Box::new([(0, 0); _]), generations: Default::default(), heard: 0, pause: 0 }
     }
 }
 
@@ -43,8 +44,9 @@ impl Fingerprints {
         if newer.fingerprints.len() == GENERATION || now > newer.since + LONGEST {
             *older = std::mem::replace(newer, Generation { since: now, ..Generation::default() });
         }
-        newer.longest_pause = newer.longest_pause.max(now - std::mem::replace(&mut self.heard, now));
         newer.fingerprints.push(fingerprint);
+        let pause = now - std::mem::replace(&mut self.heard, now);
+        self.pause = pause.max(self.pause.saturating_sub(pause / 2));
     }
 
     #[inline]
@@ -61,7 +63,7 @@ impl Fingerprints {
     /// A sender whose new datagrams keep coming has not begun again.
     #[inline]
     fn goes_on(&self, now: Micros) -> bool {
-        self.generations.iter().any(|it| now <= self.heard + 2 * it.longest_pause)
+        now <= self.heard + 2 * self.pause
     }
 
     #[cold]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use floodwatch_model::attack::Unconfirmed;
 use floodwatch_model::finding::Finding;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
-use floodwatch_model::time::Now;
+use floodwatch_model::time::{LEASE, Now};
 use floodwatch_model::verdict::Ruling;
 use floodwatch_model::view::{CellView, VantageView};
 use floodwatch_model::wire::note::Relearn;
@@ -29,6 +29,10 @@ impl Node {
             return;
         }
         let time = self.time(now);
+        // It has waited while this process stood still, and would pass for the present, or for a clock that is wrong.
+        if finding.seen + LEASE < now.wall.min(time.best) {
+            return;
+        }
         let source = self.source(time);
         if self.note_finding(time, &finding, source.schedule) {
             let need = if finding.ruling == Ruling::Attack { Need::Urgent(1) } else { Need::FirstHand(1) };

@@ -588,7 +588,10 @@ fn a_region_reads_clear_before_its_recorder_has_seen_an_end_that_had_waited() {
         fleet.play(5);
     }
     fleet.hosts[3].node.detach_recorder().unwrap();
-    fleet.play(2500);
-    assert_eq!(fleet.story(), story(&["+A", "-A clear"]));
-    assert_eq!(fleet.status(3), Status::Clear, "it reads unknown");
+    // Beyond the grace, a recorder that is stuck makes it unknown after any end.
+    for _ in 0..260 {
+        fleet.play(5);
+        assert_ne!(fleet.status(3), Status::Unknown);
+    }
+    assert_eq!((fleet.story(), fleet.status(3)), (story(&["+A", "-A clear"]), Status::Clear));
 }
