@@ -8,7 +8,7 @@
 
 **Fix.** A sender whose new datagrams keep coming has not begun again. While they do, it remembers two minutes or 16,384 datagrams at least. A known copy is also not forwarded again.
 
-**What did not work.** Knowing a copy by its number and uptime alone was dropped on paper: a line card that started later has the same ones.
+**What did not work.** Waiting only for twice the longest recent pause let a copy through by chance, and all later ones with it. So a sender that is known to be copied waits two minutes. Knowing a copy by its number and uptime alone was dropped on paper: a line card that started later has the same ones.
 
 **Cost.** 4 bytes for each datagram of the last two to four minutes, and 128 KiB for a sender at most. A capture that is played in a loop loses twice its longest recent pause at each turn.
 

@@ -1,5 +1,7 @@
 //! A sender's latest datagrams. A copy of one comes from a replicator, a second path or a collector that forwards.
 
+use std::cell::Cell;
+
 use super::{LONGEST, MILLISECOND, Micros};
 
 /// The same bytes may come much later from a sender that has begun again, as when a capture is played in a loop.
@@ -18,6 +20,9 @@ pub struct Fingerprints {
     heard: Micros,
     /// The longest of late.
     pause: Micros,
+    /// Whether an old datagram has come again, and whether a new one has then shown that to be a copy.
+    has_repeated: Cell<bool>,
+    is_copied: bool,
 }
 
 #[derive(Default)]
@@ -28,7 +33,14 @@ struct Generation {
 
 impl Default for Fingerprints {
     fn default() -> Self {
-        Self { latest: Box::new([(0, 0); _]), generations: Default::default(), heard: 0, pause: 0 }
+        Self {
+            latest: Box::new([(0, 0); _]),
+            generations: Default::default(),
+            heard: 0,
+            pause: 0,
+            has_repeated: false.into(),
+            is_copied: false,
+        }
     }
 }
 
@@ -39,7 +51,9 @@ impl Fingerprints {
         self.latest[number as usize % REMEMBERED] = (fingerprint, (now / MILLISECOND) as u32);
         if self.heard == 0 || !self.goes_on(now) && self.has_older(fingerprint) {
             (self.generations, self.heard) = (Default::default(), now);
+            self.has_repeated.set(false);
         }
+        self.is_copied = self.has_repeated.get();
         let [newer, older] = &mut self.generations;
         if newer.fingerprints.len() == GENERATION || now > newer.since + LONGEST {
             *older = std::mem::replace(newer, Generation { since: now, ..Generation::default() });
@@ -56,14 +70,19 @@ impl Fingerprints {
 
     pub fn has_recent(&self, now: Micros, fingerprint: u32) -> bool {
         let age_ms = |came_ms| ((now / MILLISECOND) as u32).wrapping_sub(came_ms);
-        self.latest.iter().any(|&(own, came_ms)| own == fingerprint && age_ms(came_ms) <= COPIED_WITHIN_MS)
-            || self.goes_on(now) && self.has_older(fingerprint)
+        let has = self
+            .latest
+            .iter()
+            .any(|&(own, came_ms)| own == fingerprint && age_ms(came_ms) <= COPIED_WITHIN_MS)
+            || self.goes_on(now) && self.has_older(fingerprint);
+        self.has_repeated.set(self.has_repeated.get() || has);
+        has
     }
 
-    /// A sender whose new datagrams keep coming has not begun again.
+    /// A sender whose new datagrams keep coming has not begun again. Copies that are known to come outlast its pauses.
     #[inline]
     fn goes_on(&self, now: Micros) -> bool {
-        now <= self.heard + 2 * self.pause
+        now <= self.heard + if self.is_copied { LONGEST } else { 2 * self.pause }
     }
 
     #[cold]

@@ -228,7 +228,6 @@ fn a_copy_that_comes_thousands_of_datagrams_later_counts_once() {
         [crate::agent::Agent::default().run(0..120_000), (0..120_000).step_by(10).map(export).collect()];
     for (sent, late_s) in senders.iter().flat_map(|it| [2, 5, 50].map(|late_s| (it, late_s))) {
         let copies = sent.iter().map(|(micros, bytes)| (micros + late_s * 1_000_000, bytes.clone()));
-        let copies = copies.filter(|(micros, _)| late_s < 3 || *micros < 120_000_000);
         let [once, twice] = [sent.clone(), copies.chain(sent.clone()).collect()]
             .map(|arrivals| crate::trace::play(arrivals).given.iter().map(|it| it.packets).sum::<f64>());
         assert_eq!(once, twice);
