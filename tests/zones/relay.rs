@@ -18,6 +18,9 @@ pub struct Link {
     pub is_slow: AtomicBool,
     /// Everything takes `LONG_WAY`.
     pub is_far: AtomicBool,
+    /// It holds up each request of an operator, and then sets `has_held`.
+    pub holds_changes: AtomicBool,
+    pub has_held: AtomicBool,
 }
 
 /// Gives the address at which it stands in for `server`.
@@ -49,6 +52,12 @@ fn carry(mut from: TcpStream, mut to: TcpStream, links: &[Arc<Link>]) {
         }
         while any(|link| &link.is_cut) || is_long && any(|link| &link.is_slow) {
             thread::sleep(PAUSE);
+        }
+        for link in links.iter().filter(|_| bytes[..count].starts_with(b"POST /v1/admin/")) {
+            while link.holds_changes.load(Ordering::Relaxed) {
+                link.has_held.store(true, Ordering::Relaxed);
+                thread::sleep(PAUSE);
+            }
         }
         if count == 0 || to.write_all(&bytes[..count]).is_err() {
             _ = to.shutdown(Shutdown::Write);

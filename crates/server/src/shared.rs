@@ -1,6 +1,6 @@
 //! The parts that a hub shares with a server: the listener, access, refusals, the stream's text, and the disk.
 
-pub use crate::api::access::{Admission, NOT_AFTER, Permit, cors_for, guard, large_body};
+pub use crate::api::access::{Admission, FIRST_SENT, NOT_AFTER, Permit, cors_for, guard, large_body};
 pub use crate::api::apply::MAX_SUBMISSION_BYTES;
 pub use crate::api::attacks::{DatedAttack, Selection as AttackSelection, as_of, newest_gaps, search_open};
 pub use crate::api::callers::Callers;

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::body::{Body, Bytes};
@@ -19,7 +19,8 @@ use floodwatch_config::VantageIds;
 use floodwatch_model::listed::Edited;
 use floodwatch_model::names::{CellName, VantageId, ZoneName, list};
 use floodwatch_server::shared::{
-    Answer, Connection, EditOptions, MaintenanceChange, NOT_AFTER, Permit, Refusal, edit_request, read_edit,
+    Answer, Connection, EditOptions, FIRST_SENT, MaintenanceChange, NOT_AFTER, Permit, Refusal, edit_request,
+    read_edit,
 };
 use floodwatch_setup::{EditRequest, Home, Homes};
 use futures_util::future::join_all;
@@ -135,7 +136,7 @@ impl Hub {
             return Err(Refusal::unavailable("the request was held up, so it may be out of date"));
         }
         let send = async |(zone, request): (usize, Request)| {
-            (zone, self.zones[zone].name.clone(), self.send(zone, request).await)
+            (zone, self.zones[zone].name.clone(), self.send(zone, request, connection.sent_at).await)
         };
         tokio::select! {
             biased;
@@ -144,12 +145,14 @@ impl Hub {
         }
     }
 
-    async fn send(&self, index: usize, mut request: Request) -> Result<Reply, String> {
+    async fn send(&self, index: usize, mut request: Request, sent_at: Instant) -> Result<Reply, String> {
         let (zone, view, began) = (&self.zones[index], self.view(), clock::now());
         if view.zones[index].trouble.is_some() && !zone.is_answering() {
             return Err(self.out_of_reach(index).to_string());
         }
-        request.headers.insert(NOT_AFTER, (view.zones[index].time(began) + ARRIVES_WITHIN).0.into());
+        let now = view.zones[index].time(began);
+        request.headers.insert(NOT_AFTER, (now + ARRIVES_WITHIN).0.into());
+        request.headers.insert(FIRST_SENT, (now - sent_at.elapsed()).0.into());
         let is_configuration =
             ["prefixes", "routers", "cluster"].iter().any(|end| request.path.contains(end));
         let give_up = async {
@@ -291,7 +294,7 @@ async fn edit(
     let all_shares = &shares;
     let shares =
         shares.iter().enumerate().filter(|(_, share)| !share.add.is_empty() || !share.remove.is_empty());
-    let send = async |is_dry_run, replace| {
+    let send = async |parts: &Parts, is_dry_run, replace| {
         hub.change(
             parts,
             shares.clone().map(|(zone, share)| (zone, request(share, is_dry_run, replace))).collect(),
@@ -299,35 +302,34 @@ async fn edit(
         .await
     };
     // One bad row refuses the whole request, so every zone that answers checks its part before any makes it.
-    let mut outcomes = send(true, replace).await?;
+    let mut outcomes = send(parts, true, replace).await?;
     let is_refusal =
         |outcome: &Result<Reply, _>| outcome.as_ref().is_ok_and(|reply| reply.status.is_client_error());
     if let Some((.., Ok(refusal))) = outcomes.0.extract_if(.., |(.., outcome)| is_refusal(outcome)).next() {
         return Ok(refusal.into_response());
     }
     if !options.dry_run {
-        outcomes = send(false, replace).await?;
+        outcomes = send(parts, false, replace).await?;
         let mut last = None;
         for round in 1..=MOST_CHECKS {
             if outcomes.first_failed().is_some() {
                 break;
             }
-            let (began, mut check) = (clock::now().mono, send(true, true).await?);
+            // From here on it acts on what this check shows, and no longer on what its client knew.
+            let (began, mut parts) = (Instant::now(), parts.clone());
+            parts.extensions.get_mut::<Connection>().expect("every request has one").sent_at = began;
+            let mut check = send(&parts, true, true).await?;
             let uneven = check.fail_uneven(all_shares, parts.uri.path().ends_with("routers"));
             if uneven.is_none() || round == MOST_CHECKS {
                 outcomes = if check.first_failed().is_some() { check } else { outcomes };
                 break;
             }
             if last.take() == uneven {
-                outcomes = send(false, replace).await?;
+                outcomes = send(&parts, false, replace).await?;
             } else {
                 // A later change may be on its way to the other zones, and must not be undone.
                 last = uneven;
-                sleep(
-                    (SETTLES_WITHIN + 2 * clock::now().mono.since(began))
-                        .mul_f64(1.0 + rand::random::<f64>()),
-                )
-                .await;
+                sleep((SETTLES_WITHIN + 2 * began.elapsed()).mul_f64(1.0 + rand::random::<f64>())).await;
             }
         }
     } else if let Some(zone) = outcomes.first_failed() {

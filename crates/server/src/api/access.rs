@@ -11,6 +11,7 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header}
 use axum::middleware::Next;
 use axum::response::Response;
 use floodwatch_config::{Role, ServerConfig};
+use floodwatch_model::time::UnixMs;
 use floodwatch_node::{Feed, REVISION_GRACE};
 use futures_util::StreamExt;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
@@ -29,6 +30,8 @@ pub const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
 /// Unix milliseconds after which a hub no longer waits for a change. TCP may deliver the request when a cut has healed,
 /// and a blackhole must not arrive after its release.
 pub const NOT_AFTER: HeaderName = HeaderName::from_static("floodwatch-not-after");
+/// Unix milliseconds at which a hub got the change from its own client, who may have given it up since.
+pub const FIRST_SENT: HeaderName = HeaderName::from_static("floodwatch-first-sent");
 const MAX_BODY_BYTES: u64 = 1024;
 /// A release may name every region.
 const MAX_ORDER_BYTES: u64 = 64 << 10;
@@ -81,12 +84,21 @@ impl Permit {
 
     /// Fails once the time in [`NOT_AFTER`] has passed.
     pub fn check_is_awaited(&self, feed: &Feed) -> Answer<()> {
-        match self.headers.get(NOT_AFTER).and_then(|value| value.to_str().ok()?.parse::<u64>().ok()) {
-            Some(end) if feed.statuses().now_ms.0 > end => {
+        match self.time_in(NOT_AFTER) {
+            Some(end) if feed.statuses().now_ms > end => {
                 Err(Refusal::unavailable("the request has come too late"))
             }
             _ => Ok(()),
         }
+    }
+
+    /// How long ago a hub got the request, if it came through one.
+    pub fn age(&self, feed: &Feed) -> Option<Duration> {
+        Some(feed.statuses().now_ms.since(self.time_in(FIRST_SENT)?))
+    }
+
+    fn time_in(&self, header: HeaderName) -> Option<UnixMs> {
+        self.headers.get(header)?.to_str().ok()?.parse().ok().map(UnixMs)
     }
 
     async fn until_revoked(mut self) {

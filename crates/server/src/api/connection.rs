@@ -59,6 +59,13 @@ impl Connection {
         Self { socket: socket.clone(), sent_at, is_stale: unread_for > PROMPT || now - sent_at > LONGEST_WAY }
     }
 
+    /// For a request that a hub got `age` ago.
+    pub fn backdate(&mut self, age: Option<Duration>) {
+        self.sent_at = age
+            .and_then(|age| Instant::now().checked_sub(age))
+            .map_or(self.sent_at, |it| it.min(self.sent_at));
+    }
+
     pub fn was_just_sent(&self) -> bool {
         self.sent_at.elapsed() < PROMPT
     }

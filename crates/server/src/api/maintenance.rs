@@ -91,11 +91,13 @@ pub async fn list(State(api): State<Arc<Api>>) -> Answer<Json<MaintenancePage>> 
 pub async fn change(
     State(api): State<Arc<Api>>,
     Extension(permit): Extension<Permit>,
-    Extension(connection): Extension<Connection>,
+    Extension(mut connection): Extension<Connection>,
     body: Bytes,
 ) -> Answer<Json<MaintenancePage>> {
     let MaintenanceChange { vantages, for_s, note } = MaintenanceChange::read(&body)?;
-    let caller = permit.caller_in(&*api.confirmed_read().await?).await?;
+    let feed = api.confirmed_read().await?;
+    connection.backdate(permit.age(&feed));
+    let caller = permit.caller_in(&feed).await?;
     let (config, named): (_, BTreeSet<_>) = (api.revisions.config(), vantages.iter().collect());
     let committed = async {
         let mut basis = None;
