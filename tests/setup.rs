@@ -451,16 +451,21 @@ fn no_change_goes_unsaid() {
 }
 
 #[test]
-fn a_revision_that_apply_would_refuse_is_not_written() {
+fn a_revision_is_written_unless_apply_would_refuse_it() {
     let dir = with_lists();
     run(dir.path(), &format!("{WITH_COLLECTORS} --max-liars 1")).unwrap();
     let read = || fs::read(dir.path().join("site/cluster.toml")).unwrap();
     let row = |n: u32| format!("{},{n:0>128}\n", std::net::Ipv4Addr::from(n + (11 << 24)));
-    let rows = String::from_iter((0..400_000).map(row));
-    fs::write(dir.path().join("prefixes.csv"), format!("prefix,customer\n{rows}")).unwrap();
-    let before = read();
-    let error = run(dir.path(), "init site --update --prefixes prefixes.csv").unwrap_err();
-    assert!(error.contains("over the limit of 64 MiB") && read() == before, "{error}");
+    let list = |count| {
+        let rows = String::from_iter((0..count).map(row));
+        fs::write(dir.path().join("prefixes.csv"), format!("prefix,customer\n{rows}")).unwrap();
+        run(dir.path(), "init site --update --prefixes prefixes.csv")
+    };
+    let (before, error) = (read(), list(1_000_000).unwrap_err());
+    assert!(error.contains("over the limit of 120 MiB") && read() == before, "{error}");
+    list(400_000).unwrap();
+    assert!(read().len() > ClusterFile::MAX_BYTES);
+    run(dir.path(), "token add site alice --role read").unwrap();
 }
 
 #[test]

@@ -12,4 +12,4 @@
 
 **Cost.** A deployment over that size must shorten its list before its next change.
 
-**Test.** `a_revision_that_apply_would_refuse_is_not_written`.
+**Test.** `a_revision_is_written_unless_apply_would_refuse_it`.

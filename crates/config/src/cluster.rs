@@ -246,7 +246,7 @@ impl CollectorEntry {
 }
 
 impl ClusterFile {
-    /// The most that `apply` takes.
+    /// The most that a server takes as text. `apply` sends the prefixes apart from that.
     pub const MAX_BYTES: usize = 64 << 20;
 
     /// A first revision, with lone vantages and no prefix list.

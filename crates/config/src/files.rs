@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::replace;
 
-const MAX_FILE_MIB: u64 = 128;
+/// It has room for an export of the largest configuration.
+pub const MAX_FILE_MIB: u64 = 256;
 
 /// The `version` key of a configuration file. A file without one is version 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,7 +68,7 @@ impl From<Version> for u32 {
     }
 }
 
-/// Reads a UTF-8 file of at most 128 MiB, without its byte order mark.
+/// Reads a UTF-8 file of at most [`MAX_FILE_MIB`], without its byte order mark.
 pub fn read_text(path: &Path) -> Result<String> {
     let mut bytes = Vec::new();
     File::open(path)

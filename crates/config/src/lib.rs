@@ -36,7 +36,7 @@ pub use configuration::{Configuration, Inventory, Parcel, TableDigests, Tables, 
 pub use credentials::SecretMark;
 pub use dscp::Dscp;
 pub use durable::{Draft, folder_of, make_private_folder, replace, replace_durably, replace_with_reserve};
-pub use files::{ClusterVersion, Version, parse_toml, read_text, read_toml, write_toml};
+pub use files::{ClusterVersion, MAX_FILE_MIB, Version, parse_toml, read_text, read_toml, write_toml};
 pub use hub::{
     HubEntry, HubFile, MAX_ZONES, MISSED_HEADER, OWED_ORDERS_PATH, OWED_TOKENS_PATH, OwedTokens, ZoneEntry,
 };

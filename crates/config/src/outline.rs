@@ -66,6 +66,11 @@ impl Outline {
         fitting().unwrap_or_default()
     }
 
+    /// How much of a text by [`ClusterFile::to_toml`] comes before its list.
+    pub fn head_bytes(text: &str) -> usize {
+        text.find(FIRST_TABLE).unwrap_or(text.len())
+    }
+
     /// The digest of the list that is passed over, if one is.
     pub fn list_digest(&self) -> Option<Digest> {
         self.note.as_ref().map(|note| note.table)

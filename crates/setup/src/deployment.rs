@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_config::{
-    Base, CertificateFiles, ClientFile, ClusterFile, FoundingToken, Lineage, NextSecrets, Outline, Secret,
-    ServerEntry, ServerFile, Version, Voucher, make_private_folder, read_text, read_toml, replace,
-    replace_durably, write_toml,
+    Base, CertificateFiles, ClientFile, ClusterFile, Configuration, FoundingToken, Lineage, MAX_FILE_MIB,
+    NextSecrets, Outline, Secret, ServerEntry, ServerFile, Version, Voucher, make_private_folder, read_text,
+    read_toml, replace, replace_durably, write_toml,
 };
 use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::names::ServerName;
@@ -105,7 +105,7 @@ impl Deployment {
         );
         let founding_token = Some(FoundingToken(rand::random()));
         let deployment = Self { founding_token, ..Self::new(dir, cluster, secrets)? };
-        let text = checked_for_size(deployment.cluster.to_toml()?)?;
+        let text = checked_for_size(deployment.cluster.to_toml()?, &deployment.cluster)?;
         make_private_folder(dir)?;
         Outline::note(dir, &text, &deployment.cluster.prefixes)?;
         replace_durably(&dir.join(SECRETS), toml::to_string(&deployment.secrets)?.as_bytes())?;
@@ -173,7 +173,7 @@ impl Deployment {
             replace_durably(&dir.join(SECRETS), toml::to_string(&deployment.secrets)?.as_bytes())?;
         }
         let (cluster, head) = (&deployment.cluster, outline.head_of(&deployment.cluster)?);
-        let text = checked_for_size(outline.with_list(head.clone()))?;
+        let text = checked_for_size(outline.with_list(head.clone()), cluster)?;
         Lineage::read(dir)?.with([in_force, &issued, &edited, cluster], outline.list_digest())?.note(dir)?;
         if noted.is_none() {
             Base::note(dir, &outline.with_list(outline.head_of(in_force)?), None)?;
@@ -357,12 +357,20 @@ impl Deployment {
 }
 
 /// A revision that `apply` refuses would hold up every later one, a token's revocation too.
-fn checked_for_size(text: String) -> Result<String> {
-    ensure!(
-        text.len() <= ClusterFile::MAX_BYTES,
-        "{CLUSTER} would be over the limit of {} MiB: shorten the prefix list, or split the deployment",
-        ClusterFile::MAX_BYTES >> 20
-    );
+fn checked_for_size(text: String, cluster: &ClusterFile) -> Result<String> {
+    let head = Outline::head_bytes(&text);
+    let list: usize = cluster.prefixes.blobs().map(|blob| blob.bytes().len()).sum();
+    for (bytes, most) in [
+        (head, ClusterFile::MAX_BYTES),
+        (head + list, Configuration::MAX_BYTES),
+        (text.len(), (MAX_FILE_MIB as usize) << 20),
+    ] {
+        ensure!(
+            bytes <= most,
+            "{CLUSTER} would be over the limit of {} MiB: shorten its lists, or split the deployment",
+            most >> 20
+        );
+    }
     Ok(text)
 }
 

@@ -58,6 +58,9 @@ pub struct Parcel {
 pub struct Inventory(HashSet<[u8; 8]>);
 
 impl Configuration {
+    /// Of all its blobs, which must fit one message between servers.
+    pub const MAX_BYTES: usize = 120 << 20;
+
     pub fn new(
         version: u64,
         in_force: Tables,

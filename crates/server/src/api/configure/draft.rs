@@ -20,8 +20,6 @@ use crate::revisions::Trail;
 
 /// The API adds none beyond this, so that an export is still a file that `apply` takes.
 const MOST_PREFIXES: usize = 2_000_000;
-/// A whole version must fit one message between servers.
-const MOST_BYTES: usize = 120 << 20;
 /// What the log keeps of each request's summary.
 const SUMMARY_CHARS: usize = 2000;
 
@@ -177,10 +175,10 @@ impl State {
         let leaving = members.iter().filter(|member| self.in_force.server(member).is_err());
         let leaving = leaving.filter_map(|name| Some((name.clone(), address(name)?.clone()))).collect();
         let next = Configuration::new(version, self.in_force, self.applied, self.taken_back, leaving);
-        if next.blobs().map(|blob| blob.bytes().len()).sum::<usize>() > MOST_BYTES {
+        if next.blobs().map(|blob| blob.bytes().len()).sum::<usize>() > Configuration::MAX_BYTES {
             let why = format!(
                 "the configuration would take over {} MiB: shorten the customers' names",
-                MOST_BYTES >> 20
+                Configuration::MAX_BYTES >> 20
             );
             return Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, why));
         }
