@@ -10,6 +10,6 @@
 
 **What failed.** Trusting the owner's own version was dropped on paper: a collector that stays cut off would then record floods on prefixes that had long been removed.
 
-**Cost.** The earlier versions stay in memory. They share unchanged pages of prefixes. A server forgets them when it restarts, which is still a known issue.
+**Cost.** The earlier versions stay in memory. They share unchanged pages of prefixes. They are [kept on disk too](restart-lost-a-kept-floods-prefix.md).
 
 **Test.** `crates/runs/tests/runs/outages.rs`: `a_kept_flood_is_recorded_as_things_stood_when_it_happened`.

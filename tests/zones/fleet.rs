@@ -137,7 +137,11 @@ impl Fleet {
     }
 
     pub fn freeze(&self, name: &str) {
-        kill(Pid::from_raw(self.running[name].0.id() as i32), Signal::SIGSTOP).unwrap();
+        self.signal(name, Signal::SIGSTOP);
+    }
+
+    pub fn signal(&self, name: &str, signal: Signal) {
+        kill(Pid::from_raw(self.running[name].0.id() as i32), signal).unwrap();
     }
 
     /// As an admin.

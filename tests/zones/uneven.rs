@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::verdict::Verdict;
+use floodwatch_store::SavedVersions;
+use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
 use crate::fleet::{EU, Fleet, HUBS, US, column};
@@ -200,4 +202,53 @@ fn a_change_that_is_still_being_checked_does_not_undo_a_later_one() {
         hold(false);
     });
     assert!(has(EU) && has(US));
+}
+
+/// As behind a proxy, the first connection stays open.
+#[test]
+fn a_change_that_its_hub_has_held_up_does_not_undo_a_later_one() {
+    let fleet = Fleet::start();
+    let change =
+        |body: Value| wait_for("the change", || fleet.post(HUBS[1], "prefixes", body.clone()).0 == 200);
+    change(row("old"));
+    let link = &fleet.links[0][1];
+    link.holds_changes.store(true, Ordering::Relaxed);
+    thread::scope(|scope| {
+        let is_held = || link.has_held.load(Ordering::Relaxed);
+        let remove = || fleet.post(HUBS[0], "prefixes", json!({"remove": ["192.0.2.0/24"]}));
+        scope.spawn(move || {
+            while !is_held() {
+                remove();
+            }
+        });
+        wait_for("the hub to read the removal", is_held);
+        thread::sleep(Duration::from_secs(1));
+        change(row("new"));
+        link.holds_changes.store(false, Ordering::Relaxed);
+    });
+    for zone in [EU, US] {
+        assert!(column(&fleet.list(zone, "/v1/prefixes")["prefixes"], "customer").contains("new"));
+    }
+}
+
+#[test]
+fn a_kept_flood_outlasts_the_removal_of_its_prefix_and_a_restart_of_the_servers() {
+    let mut fleet = Fleet::start();
+    fleet.kill("us-s");
+    fleet.flood("nyc", "203.0.113.1");
+    thread::sleep(Duration::from_secs(4));
+    fleet.calm();
+    fleet.freeze("us-collector");
+    fleet.start_servers("us");
+    fleet.list(US, "/v1/prefixes");
+    wait_for("the removal", || fleet.post(US, "prefixes", json!({"remove": ["203.0.113.0/24"]})).0 == 200);
+    for server in 0..3 {
+        let data = fleet.path(&format!("us/data/s{server}"));
+        wait_for("the saved list", || {
+            SavedVersions::peek(&data).is_some_and(|it| it.in_force().prefixes.len() == 1)
+        });
+    }
+    fleet.start_servers("us");
+    fleet.signal("us-collector", Signal::SIGCONT);
+    wait_for("the attack", || column(&fleet.list(US, "/v1/attacks")["attacks"], "customer") == "acme");
 }

@@ -135,7 +135,7 @@ impl ServerConfig {
     }
 
     /// Most versions change only prefixes, and then the roster need not be checked and placed again.
-    fn topology_in(&self, next: &Configuration) -> Result<Topology> {
+    pub fn topology_in(&self, next: &Configuration) -> Result<Topology> {
         let own =
             self.configuration.as_ref().filter(|own| own.in_force().differ_only_in_prefixes(next.in_force()));
         match own.and_then(|_| self.topology.with_prefixes(&next.in_force().prefixes)) {

@@ -5,6 +5,7 @@ mod calendar;
 pub mod controller_report;
 pub mod export;
 pub mod finding;
+pub mod former;
 pub mod groups;
 pub mod growth;
 pub mod ids;

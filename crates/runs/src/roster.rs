@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use floodwatch_model::former::thin;
 use floodwatch_model::groups::{Guard, Prefix};
 use floodwatch_model::ids::{CellId, GroupId};
 use floodwatch_model::names::{RegionName, VantageId};
@@ -13,9 +14,6 @@ use floodwatch_model::topology::{Cell, Collector, Topology};
 use floodwatch_record::folded::Victim;
 use ipnet::IpNet;
 use smol_str::SmolStr;
-
-/// So many earlier versions are remembered. Beyond that, the one goes that was in force most briefly for its age.
-const MOST_FORMER: usize = 32;
 
 /// One version of the configuration. Making it costs in proportion to the routers, however many prefixes there are.
 #[derive(Clone, Debug)]
@@ -34,7 +32,15 @@ pub struct Roster {
 #[derive(Clone, Debug)]
 struct Former {
     roster: Arc<Roster>,
-    replaced_at: Mono,
+    /// It had been replaced for `age` by then. The clock may not reach back to before a restart.
+    noted_at: Mono,
+    age: Duration,
+}
+
+impl Former {
+    fn replaced_ago(&self, now: Mono) -> Duration {
+        now.since(self.noted_at) + self.age
+    }
 }
 
 impl Roster {
@@ -56,21 +62,30 @@ impl Roster {
         let mut former = std::mem::take(&mut last.former);
         let next = last.successor(topology, version);
         former.retain(|it| it.roster.version < version);
-        former.extend((last.version < version).then(|| Former { roster: last.into(), replaced_at: now }));
-        let brevity = |&place: &usize| {
-            let (from, until) = (former[place - 1].replaced_at, former[place].replaced_at);
-            now.since(from).as_micros() / (1 + until.since(from).as_millis())
-        };
-        if let Some(place) = (1..former.len()).max_by_key(brevity).filter(|_| former.len() > MOST_FORMER) {
-            former.remove(place);
-        }
+        former.extend((last.version < version).then(|| Former {
+            roster: last.into(),
+            noted_at: now,
+            age: Duration::ZERO,
+        }));
+        thin(&mut former, |it| it.replaced_ago(now));
         Self { former, ..next }
+    }
+
+    /// Takes up the versions from before a restart, oldest first, each with the time since it was replaced.
+    pub fn remember(&mut self, now: Mono, former: Vec<(Arc<Topology>, Duration)>) {
+        let of_topology = |(topology, age): (Arc<Topology>, _)| Former {
+            roster: Self::new(topology.clone(), topology.version()).into(),
+            noted_at: now,
+            age,
+        };
+        self.former =
+            former.into_iter().map(of_topology).filter(|it| it.roster.version < self.version).collect();
     }
 
     /// The version that was in force `age` ago, or a later one that the run's owner knew of.
     pub(crate) fn earlier(&self, run: &Run, now: Mono, age: Duration) -> &Self {
         let was_in_force =
-            |it: &&Former| run.judged_under.config <= it.roster.version && now.since(it.replaced_at) < age;
+            |it: &&Former| run.judged_under.config <= it.roster.version && it.replaced_ago(now) < age;
         self.former.iter().find(was_in_force).map_or(self, |it| &it.roster)
     }
 

@@ -106,6 +106,7 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
     space::keep_measuring(config.data_dir.clone(), metrics.disk.clone())?;
     let revisions =
         Arc::new(Revisions::open(config, disk.store().clone(), &stored).map_err(bad_configuration)?);
+    let former = revisions.former();
     let (unconfirmed, sightings) = unconfirmed::Keeper::open(&revisions.config().data_dir);
     let controllers = Arc::new(api::Controllers::open(&revisions.config().data_dir));
     let (config, desk) = (
@@ -181,6 +182,7 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
             );
         }
         let mut node = Node::new(Arc::new(config.topology.clone()), name, start, clock.now());
+        node.remember(clock.now(), former);
         node.learn_also_from(links.peers.keys().cloned());
         let (unspent, reads, feeds) = (token.map(|_| config), VecDeque::new(), publish);
         scribe_thread.start(node.detach_scribe().expect("the node is new"), to_node.clone())?;

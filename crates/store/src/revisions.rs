@@ -3,11 +3,13 @@
 //! Each version has a file with its manifest. The blobs that it adds to the earlier versions go into files of their
 //! own, which are merged now and then. Like every small file of the store, each is written twice and replaced whole.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::path::Path;
 use std::sync::Arc;
 
 use floodwatch_config::Configuration;
+use floodwatch_model::former::thin;
+use floodwatch_model::time::UnixMs;
 use floodwatch_tables::{Blob, Blobs, Digest};
 use tracing::warn;
 
@@ -17,6 +19,7 @@ use crate::folder::Folder;
 
 pub const PREFIX: &str = "revision-";
 const IN_FORCE: &str = "revision-in-force";
+const FORMER: &str = "revision-former";
 const REMOVED_BY: &str = "revision-removed-by";
 const BLOBS: &str = "revision-blobs-";
 /// A few megabytes. The other small files wait while one is written.
@@ -30,6 +33,8 @@ pub struct SavedVersions {
     in_force: Option<Configuration>,
     /// The later ones, which the log may name next, in order.
     held: Vec<Configuration>,
+    /// Some that were in force, oldest first, and when each was replaced.
+    former: Vec<(Configuration, UnixMs)>,
     blob_files: Vec<String>,
     on_disk: HashSet<Digest>,
 }
@@ -53,7 +58,10 @@ impl SavedVersions {
         let named = folder.load::<(u64, Digest)>(IN_FORCE);
         let mut manifests: Vec<_> =
             others.iter().filter_map(|name| Some((version_of(name)?, name))).collect();
-        manifests.retain(|&(version, name)| named.is_none_or(|named| !is_outdated(version, name, named)));
+        let replaced: BTreeMap<String, UnixMs> = folder.load(FORMER).unwrap_or_default();
+        manifests.retain(|&(version, name)| {
+            replaced.contains_key(name) || named.is_none_or(|named| !is_outdated(version, name, named))
+        });
         manifests.sort();
         let mut held: Vec<Configuration> = Vec::new();
         for (version, name) in manifests {
@@ -64,7 +72,9 @@ impl SavedVersions {
             }
         }
         let in_force = held.extract_if(.., |held| Some((held.version(), held.digest())) == named).next();
-        Self { folder, in_force, held, blob_files, on_disk: blobs.iter().map(Blob::digest).collect() }
+        let former = held.extract_if(.., |it| replaced.contains_key(&name_of(it)));
+        let former = former.map(|it| (it.clone(), replaced[&name_of(&it)])).collect();
+        Self { folder, in_force, held, former, blob_files, on_disk: blobs.iter().map(Blob::digest).collect() }
     }
 
     pub fn in_force(&self) -> Option<&Configuration> {
@@ -86,10 +96,36 @@ impl SavedVersions {
         let names = self.save_blobs(&new)?;
         self.blob_files.extend(names);
         self.on_disk.extend(new.iter().map(|blob| blob.digest()));
-        self.folder
-            .save(&name(configuration.version(), &configuration.digest()), configuration.manifest())?;
+        self.folder.save(&name_of(configuration), configuration.manifest())?;
         self.held.push(configuration.clone());
         Ok(())
+    }
+
+    pub fn former(&self) -> &[(Configuration, UnixMs)] {
+        &self.former
+    }
+
+    /// As `put_in_force`, but it keeps the version before, by which a flood that is reported late is recorded.
+    pub fn succeed(&mut self, next: &Configuration, now: UnixMs) -> Result<()> {
+        let is_new = |last: &Configuration| self.former.iter().all(|(it, _)| it.version() < last.version());
+        let last = self.in_force.clone().filter(is_new);
+        self.former.extend(last.map(|last| (last, now)));
+        self.former.retain(|(it, _)| it.version() < next.version());
+        thin(&mut self.former, |(_, at)| now.since(*at));
+        let mut blobs: HashSet<_> = next.blobs().map(Blob::digest).collect();
+        let most_blobs = 2 * (blobs.len() + BLOBS_IN_A_FILE);
+        let fitting = self.former.iter().rev().take_while(|(it, _)| {
+            blobs.extend(it.blobs().map(Blob::digest));
+            blobs.len() <= most_blobs
+        });
+        let too_old = self.former.len() - fitting.count();
+        self.former.drain(..too_old);
+        self.folder.save(FORMER, &self.replaced())?;
+        self.put_in_force(next)
+    }
+
+    fn replaced(&self) -> BTreeMap<String, UnixMs> {
+        self.former.iter().map(|(it, at)| (name_of(it), *at)).collect()
     }
 
     /// Notes that the log names this version, and drops those that it can no longer name.
@@ -99,7 +135,9 @@ impl SavedVersions {
         self.folder.save(IN_FORCE, &named)?;
         self.in_force = Some(configuration.clone());
         self.held.retain(|held| held.version() > configuration.version());
-        for name in self.folder.names() {
+        self.former.retain(|(it, _)| it.version() < configuration.version());
+        let replaced = self.replaced();
+        for name in self.folder.names().into_iter().filter(|name| !replaced.contains_key(name)) {
             if version_of(&name).is_some_and(|version| is_outdated(version, &name, named)) {
                 self.folder.remove(&name)?;
             }
@@ -109,7 +147,8 @@ impl SavedVersions {
 
     /// The new files are durable before any old one is removed.
     fn merge_if_due(&mut self) -> Result<()> {
-        let live: Blobs = self.all().flat_map(Configuration::blobs).cloned().collect();
+        let kept = self.all().chain(self.former.iter().map(|(it, _)| it));
+        let live: Blobs = kept.flat_map(Configuration::blobs).cloned().collect();
         let live: Vec<_> = live.iter().collect();
         let has_many_files = self.blob_files.len() > live.len() / BLOBS_IN_A_FILE + MOST_SPARE_FILES;
         let is_mostly_outdated = self.on_disk.len() > 2 * (live.len() + BLOBS_IN_A_FILE);
@@ -135,6 +174,10 @@ impl SavedVersions {
 
 fn name(version: u64, digest: &Digest) -> String {
     format!("{PREFIX}{version}-{}", hex::encode(digest))
+}
+
+fn name_of(configuration: &Configuration) -> String {
+    name(configuration.version(), &configuration.digest())
 }
 
 /// None unless the file is a manifest.

@@ -1,10 +1,11 @@
 //! A server judges only by the revision that the log names. Without that, it answers for the regions that are untouched.
 
 use std::cmp::Ordering;
+use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_model::names::{RegionName, ServerName};
-use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::topology::Topology;
 use floodwatch_record::{ConfigVersion, Revision};
 
@@ -48,6 +49,12 @@ impl Node {
     pub(super) fn is_owed(&self, wanted: &ConfigVersion) -> bool {
         let follows = |last| wanted.number == last + 1 || wanted.number > last && wanted.changes.is_empty();
         self.version().is_none_or(follows) || self.undated_revision() == Some(&wanted.revision)
+    }
+
+    /// Call it at the start, with the earlier versions, oldest first, and when each was replaced.
+    pub fn remember(&mut self, now: Now, former: Vec<(Arc<Topology>, UnixMs)>) {
+        let former = former.into_iter().map(|(topology, at)| (topology, now.wall.since(at)));
+        self.recording.add(Input::Remembered(now.mono, former.collect()), Need::Vital);
     }
 
     /// Until the next topology. The servers of an old disk's revision may all be gone.

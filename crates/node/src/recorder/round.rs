@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use floodwatch_ledger::{LedgerId, Slot};
@@ -31,6 +32,8 @@ pub struct Round {
 pub(crate) enum Input {
     Applied(Mono, Slot),
     Restored(Box<State>),
+    /// The versions from before this start, and how long ago each was replaced.
+    Remembered(Mono, Vec<(Arc<Topology>, Duration)>),
     Configured {
         now: Mono,
         topology: Arc<Topology>,

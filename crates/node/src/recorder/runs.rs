@@ -37,6 +37,7 @@ impl Runs {
     pub(super) fn take(&mut self, state: &State, input: Input, context: &Context, outcome: &mut Outcome) {
         match input {
             Input::Configured { now, topology, .. } => self.folding.set_topology(now, topology),
+            Input::Remembered(now, former) => self.folding.roster.remember(now, former),
             Input::CalmIsVoid => {
                 self.folding.regions.values_mut().for_each(|region| region.links.forget_calm())
             }

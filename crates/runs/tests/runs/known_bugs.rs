@@ -87,7 +87,7 @@ fn known_bug_an_attack_keeps_the_vector_of_a_pulse_that_silence_had_joined_to_it
 
 #[test]
 #[should_panic = "left: []"]
-fn known_bug_a_server_that_started_after_a_prefix_was_removed_drops_its_kept_flood() {
+fn known_bug_a_server_that_never_had_a_removed_prefix_drops_its_kept_flood() {
     let mut bench = Bench::new();
     bench.cut_all(true);
     let run = bench.begin(0, 0, HOST, 1000);

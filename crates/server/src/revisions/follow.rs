@@ -161,7 +161,8 @@ impl Follower {
         }
         // A full or slow disk must not hold it up. Without the files, the next start fetches it again.
         let (revisions, next) = (self.revisions.clone(), configuration.clone());
-        if let Ok(Err(error)) = spawn_blocking(move || revisions.saved.lock().put_in_force(&next)).await {
+        let now = self.node.call(|_, now| now.wall).await.unwrap_or_default();
+        if let Ok(Err(error)) = spawn_blocking(move || revisions.saved.lock().succeed(&next, now)).await {
             warn!("cannot save revision {number}: {error}");
         }
         Ok(())

@@ -19,6 +19,8 @@ use anyhow::{Context, Result, ensure};
 use floodwatch_config::{Address, ClusterFile, Configuration, Inventory, Parcel, ServerConfig, ServerEntry};
 use floodwatch_ledger::Stored;
 use floodwatch_model::names::ServerName;
+use floodwatch_model::time::UnixMs;
+use floodwatch_model::topology::Topology;
 use floodwatch_node::Node;
 use floodwatch_store::{SavedVersions, Store};
 use floodwatch_tables::Digest;
@@ -139,6 +141,12 @@ impl Revisions {
 
     pub fn config(&self) -> Arc<ServerConfig> {
         self.config.borrow().clone()
+    }
+
+    /// The saved versions that were once in force, and when each was replaced.
+    pub fn former(&self) -> Vec<(Arc<Topology>, UnixMs)> {
+        let (own, saved) = (self.config(), self.saved.lock());
+        saved.former().iter().filter_map(|(it, at)| Some((own.topology_in(it).ok()?.into(), *at))).collect()
     }
 
     pub fn links(&self) -> Arc<ServerConfig> {
