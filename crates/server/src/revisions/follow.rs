@@ -14,7 +14,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::{error, info, warn};
 
-use super::{Revisions, is_newcomer, on_sockets_of};
+use super::{Fate, Revisions, is_newcomer, on_sockets_of};
 use crate::driver::NodeHandle;
 use crate::ingest::Ingest;
 use crate::metrics::Metrics;
@@ -147,9 +147,9 @@ impl Follower {
         if last.map(Configuration::digest) != Some(configuration.digest()) {
             self.hand_over(&old, config).await;
         }
-        // That frees the tables of the version before.
-        let changed = self.revisions.trail.lock().newest();
-        spawn_blocking(move || changed.inspect(|rows| _ = LazyLock::force(rows)));
+        // That frees the tables of the versions before.
+        let changed = self.revisions.trail.lock().after(old.topology.version());
+        spawn_blocking(move || changed.iter().for_each(|rows| _ = LazyLock::force(rows)));
         if last.map(Configuration::revision) != Some(number) {
             info!("revision {number} is in force");
         }
@@ -217,12 +217,27 @@ impl Revisions {
             self.links.send_replace(config.clone());
         }
         self.keep_at_hand(next);
-        let changed = self.config().configuration.as_ref().map(|last| {
-            let (last, next) = (last.in_force().clone(), next.in_force().clone());
-            Arc::new(LazyLock::new(Box::new(move || differing(&last, &next)) as _))
-        });
-        self.trail.lock().push(Instant::now(), next.version(), changed);
+        self.extend_trail(next);
         self.config.send_replace(config.clone());
         Ok((config, place))
+    }
+
+    /// A busy server does not run each version, but it holds most of those that it skips.
+    fn extend_trail(&self, next: &Configuration) {
+        let mut last = self.config().configuration.clone();
+        let mut steps = self.present_versions();
+        steps.retain(|it| {
+            last.as_ref().is_some_and(|last| last.version() < it.version())
+                && it.version() < next.version()
+                && self.named.lock().fate_of(it.version(), &it.digest()) == Fate::Won
+        });
+        steps.sort_by_key(Configuration::version);
+        for step in steps.iter().chain([next]) {
+            let changed = last.replace(step.clone()).map(|last| {
+                let (last, next) = (last.in_force().clone(), step.in_force().clone());
+                Arc::new(LazyLock::new(Box::new(move || differing(&last, &next)) as _))
+            });
+            self.trail.lock().push(Instant::now(), step.version(), changed);
+        }
     }
 }

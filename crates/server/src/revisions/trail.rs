@@ -45,8 +45,9 @@ impl Trail {
         self.0[0].rows = None;
     }
 
-    pub fn newest(&self) -> Option<ChangedRows> {
-        self.0.back()?.rows.clone()
+    pub fn after(&self, version: u64) -> Vec<ChangedRows> {
+        let later = self.0.iter().rev().take_while(|step| step.version > version);
+        later.filter_map(|step| step.rows.clone()).collect()
     }
 
     /// None if that may be any row. A busy server skips a version now and then. But if it has stalled, or the request was
