@@ -107,3 +107,28 @@ fn the_hubs_file_that_0_6_issued_is_read() {
     fs::write(dir.path().join("hub.toml"), include_str!("../fixtures/hub-0.6.0.toml")).unwrap();
     assert_eq!(HubFile::load(&dir.path().join("hub.toml")).unwrap().zones.len(), 2);
 }
+
+#[test]
+fn a_mistake_in_the_last_zone_leaves_the_first_as_it_was() {
+    let dir = TempDir::new().unwrap();
+    let (dir, [eu, us]) =
+        (dir.path(), ["eu", "us"].map(|zone| dir.path().join(format!("site/{zone}/cluster.toml"))));
+    run(dir, ROSTER, "init site --roster roster.csv").unwrap();
+    let before = fs::read(&eu).unwrap();
+    fs::write(&us, fs::read_to_string(&us).unwrap().replace("floodwatch-us", "typo")).unwrap();
+    for command in ["init site --update --max-liars 0", "token add site alice --role read"] {
+        assert!(run(dir, ROSTER, command).unwrap_err().contains("cannot change"));
+        assert!(fs::read(&eu).unwrap() == before, "{command}");
+    }
+}
+
+#[test]
+fn the_steps_of_a_zones_rotation_name_the_hubs() {
+    let dir = TempDir::new().unwrap();
+    run(dir.path(), ROSTER, "init site --roster roster.csv").unwrap();
+    assert!(
+        run(dir.path(), ROSTER, "rotate start site/us")
+            .unwrap()
+            .contains("site --update`, and reload each hub")
+    );
+}

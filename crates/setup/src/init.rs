@@ -15,7 +15,7 @@ use crate::changes::{changes, ranges, some_of};
 use crate::layout::{self, Host, parse_host};
 use crate::turn::take_turn;
 use crate::zones::{self, ZoneArgs, ZonedFolder};
-use crate::{Deployment, Provisioned, Revised, Router, Scope, prefixes, roster};
+use crate::{Deployment, Revised, Router, Scope, prefixes, roster};
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -94,7 +94,7 @@ pub fn run(args: &Args) -> Result<()> {
     // Printed last, so that a closed pipe cannot leave the folder half written.
     let mut said = Vec::new();
     let deployment = if args.update {
-        args.revise(&args.dir, inputs, &mut said)?
+        args.revise(&args.dir, inputs)?.issue(&mut said)?
     } else {
         args.check_liars_are_chosen(inputs.routers.as_deref().unwrap_or_default())?;
         let loopback = vec![Host::Ipv4([127, 0, 0, 1].into()); args.servers as usize];
@@ -113,6 +113,20 @@ pub fn run(args: &Args) -> Result<()> {
         writeln!(said, "  floodwatch server --config {}", deployment.server_path(first).display())?;
     }
     Ok(io::stdout().write_all(&said)?)
+}
+
+impl Revised {
+    /// Writes it with all its files, and says what it changes.
+    pub(crate) fn issue(self, said: &mut impl Write) -> Result<Deployment> {
+        for line in changes(&self.before, self.deployment.topology()) {
+            writeln!(said, "This update {line}")?;
+        }
+        let (has_all_prefixes, deployment) = (self.has_all_prefixes, self.write()?);
+        if !deployment.cluster().kept_judges.is_empty() {
+            writeln!(said, "Cells keep judges that placement would move: --rebalance moves them.")?;
+        }
+        deployment.report(has_all_prefixes, said).map(|()| deployment)
+    }
 }
 
 impl Deployment {
@@ -203,22 +217,13 @@ impl Args {
         self.change(inputs, &mut cluster, &bare).map(|()| cluster)
     }
 
-    pub(crate) fn revise(&self, dir: &Path, inputs: Inputs, said: &mut impl Write) -> Result<Deployment> {
-        let changes_prefixes = self.prefixes.is_some() || inputs.prefixes.is_some();
-        let has_routers = inputs.routers.is_some();
-        let change = |cluster: &mut _, in_force: &_| {
-            self.change(inputs, cluster, in_force)?;
-            Provisioned::on_import(dir, [cluster, in_force], changes_prefixes, has_routers)
+    pub(crate) fn revise(&self, dir: &Path, inputs: Inputs) -> Result<Revised> {
+        let scope = Scope {
+            rebalances: self.rebalance,
+            changes_prefixes: self.prefixes.is_some() || inputs.prefixes.is_some(),
+            imports_routers: inputs.routers.is_some(),
         };
-        let scope = Scope { rebalances: self.rebalance, changes_prefixes };
-        let Revised { deployment, before, has_all_prefixes } = Deployment::revise(dir, scope, change)?;
-        for line in changes(&before, deployment.topology()) {
-            writeln!(said, "This update {line}")?;
-        }
-        if !deployment.cluster().kept_judges.is_empty() {
-            writeln!(said, "Cells keep judges that placement would move: --rebalance moves them.")?;
-        }
-        deployment.report(has_all_prefixes, said).map(|()| deployment)
+        Deployment::revise(dir, scope, |cluster, in_force| self.change(inputs, cluster, in_force))
     }
 
     fn change(&self, inputs: Inputs, cluster: &mut ClusterFile, in_force: &ClusterFile) -> Result<()> {

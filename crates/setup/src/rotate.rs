@@ -52,20 +52,24 @@ pub fn run(command: Command) -> Result<()> {
         cluster.secret_generations.push(newest + 1);
         replace_durably(&dir.join(SECRETS), toml::to_string(&secrets)?.as_bytes())
     });
-    let deployment = revised?.deployment;
+    let deployment = revised?.write()?;
     if is_start {
         deployment.write_all()?;
     } else {
         // The clients' files trust the old authority until an update after this is applied.
         deployment.write_servers()?;
     }
+    let zoned = std::path::absolute(dir)?.parent().map(ZonedFolder::open).transpose()?.flatten();
+    let hubs = zoned.map_or(String::new(), |folder| {
+        format!("\n   Run `{}`, and reload each hub with its new file.", folder.update_command())
+    });
     let (apply, dir) = (deployment.apply_command(), dir.display());
     let steps = match is_start {
         true => format!(
             "Wrote new secrets beside the old. Back up secrets.toml, and then:\n\
              1. Copy each server its server-NAME.toml, and reload it.\n\
              2. {apply}\n\
-             3. Hand out reader.toml, ca.pem and the files in tokens/, which trust both authorities.\n\
+             3. Hand out reader.toml, ca.pem and the files in tokens/, which trust both authorities.{hubs}\n\
              4. Once every collector and vantage has run with this revision: floodwatch rotate finish {dir}"
         ),
         false => format!("Retired the old secrets. Put that in force with:\n  {apply}"),

@@ -12,7 +12,7 @@ use floodwatch_config::{
 
 use crate::secrets::random_token;
 use crate::turn::take_turn;
-use crate::{Deployment, Scope, ZonedFolder};
+use crate::{Deployment, Revised, Scope, ZonedFolder};
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "Examples:
@@ -56,18 +56,25 @@ pub fn run(command: Command) -> Result<()> {
     let (_turn, token) = (take_turn(dir)?, random_token());
     let zoned = ZonedFolder::open(dir)?;
     let folders = zoned.as_ref().map_or(vec![dir.clone()], |it| it.zones().map(|(_, dir)| dir).collect());
-    let said = match &command {
+    let (revised, said): (Result<Vec<_>>, _) = match &command {
         Command::List { .. } => return list(Deployment::open(&folders[0])?.cluster()),
-        Command::Add { name, .. } => {
-            format!("Wrote {}, for {name} only.", token_path(dir, name.as_str()).display())
-        }
-        Command::Revoke { name, old, .. } => {
-            format!("Revoked the {}tokens of {name}.", if *old { "older " } else { "" })
-        }
+        Command::Add { name, role, identity_header, .. } => (
+            folders.iter().map(|dir| add(dir, name, *role, identity_header.clone(), &token)).collect(),
+            format!("Wrote {}, for {name} only.", token_path(dir, name.as_str()).display()),
+        ),
+        Command::Revoke { name, old, .. } => (
+            folders.iter().map(|dir| revoke(dir, name, *old)).collect(),
+            format!("Revoked the {}tokens of {name}.", if *old { "older " } else { "" }),
+        ),
     };
     let mut apply = String::new();
-    for folder in &folders {
-        apply = run_in(folder, &command, &token)?.apply_command();
+    for revised in revised? {
+        let deployment = revised.write()?;
+        if let Command::Add { name, .. } = &command {
+            deployment.write_token(name, token.clone())?;
+        }
+        deployment.write_clients()?;
+        apply = deployment.apply_command();
     }
     if let Some(zoned) = zoned {
         zoned.issue()?;
@@ -76,33 +83,34 @@ pub fn run(command: Command) -> Result<()> {
     Ok(writeln!(io::stdout(), "{said} Put that in force with:\n  {apply}")?)
 }
 
-fn run_in(dir: &Path, command: &Command, token: &Secret) -> Result<Deployment> {
-    let deployment = match command {
-        Command::List { .. } => return Deployment::open(dir),
-        Command::Add { name, role, identity_header, .. } => {
-            let deployment = change(dir, name, *role, |entry| {
-                ensure!(
-                    role.is_none_or(|role| role == entry.role) || entry.digests.is_empty() && !entry.initial,
-                    "{name} has a token with the role {}, and a token's role never changes: revoke it first, or \
-                     choose another name",
-                    entry.role
-                );
-                entry.role = role.unwrap_or(entry.role);
-                entry.identity_header = identity_header.clone().or(entry.identity_header.take());
-                entry.digests.push(TokenDigest::of(token.expose()));
-                Ok(())
-            })?;
-            deployment.write_token(name, token.clone())?;
-            deployment
-        }
-        &Command::Revoke { ref name, old, .. } => change(dir, name, None, |entry| {
-            ensure!(!old || !entry.digests.is_empty(), "{name} has no newer token: run `token add` first");
-            entry.digests.drain(..entry.digests.len() - usize::from(old));
-            entry.initial = false;
-            Ok(())
-        })?,
-    };
-    deployment.write_clients().map(|()| deployment)
+fn add(
+    dir: &Path,
+    name: &TokenName,
+    role: Option<Role>,
+    identity_header: Option<String>,
+    token: &Secret,
+) -> Result<Revised> {
+    change(dir, name, role, |entry| {
+        ensure!(
+            role.is_none_or(|role| role == entry.role) || entry.digests.is_empty() && !entry.initial,
+            "{name} has a token with the role {}, and a token's role never changes: revoke it first, or \
+             choose another name",
+            entry.role
+        );
+        entry.role = role.unwrap_or(entry.role);
+        entry.identity_header = identity_header.or(entry.identity_header.take());
+        entry.digests.push(TokenDigest::of(token.expose()));
+        Ok(())
+    })
+}
+
+fn revoke(dir: &Path, name: &TokenName, old: bool) -> Result<Revised> {
+    change(dir, name, None, |entry| {
+        ensure!(!old || !entry.digests.is_empty(), "{name} has no newer token: run `token add` first");
+        entry.digests.drain(..entry.digests.len() - usize::from(old));
+        entry.initial = false;
+        Ok(())
+    })
 }
 
 /// With a role, the name may be new.
@@ -111,8 +119,8 @@ fn change(
     name: &TokenName,
     role: Option<Role>,
     edit: impl FnOnce(&mut TokenEntry) -> Result<()>,
-) -> Result<Deployment> {
-    let revised = Deployment::revise(dir, Scope::default(), |cluster, in_force| {
+) -> Result<Revised> {
+    Deployment::revise(dir, Scope::default(), |cluster, in_force| {
         let known = cluster.all_tokens().into_iter().find(|entry| entry.name == *name);
         let entry = known.or(role.map(|role| TokenEntry::new(name.clone(), role)));
         let mut entry =
@@ -130,8 +138,7 @@ fn change(
             "that would lock you out, since no other admin token is in force: add one, apply, and then do this"
         );
         Ok(())
-    });
-    Ok(revised?.deployment)
+    })
 }
 
 /// None is the one that `init` wrote.

@@ -38,7 +38,7 @@ impl Folder {
         };
         let deployment = if dir.join("cluster.toml").exists() {
             let scope = Scope { changes_prefixes: true, ..Scope::default() };
-            Deployment::revise(dir, scope, |cluster, _| change(cluster))?.deployment
+            Deployment::revise(dir, scope, |cluster, _| change(cluster))?.write()?
         } else {
             let mut cluster = first_cluster()?;
             change(&mut cluster)?;

@@ -79,13 +79,16 @@ pub fn run(args: &Args, roster: Option<Roster>) -> Result<()> {
     if let Some((zone, _)) = args.zones.zone_hosts.iter().find(|(zone, _)| existing.contains_key(zone)) {
         bail!("zone {zone} has its servers: to change them, edit its cluster.toml");
     }
-    // Every new zone is checked before the first is written, so that a mistake leaves no half of a folder.
+    // Every zone is checked before the first is written, so that a mistake leaves no half of a folder.
     let added = new_clusters(args, &folder, &mut inputs, &existing)?;
+    let revise = |(zone, inputs): (ZoneName, _)| {
+        let revised = args.revise(&args.dir.join(zone.as_str()), inputs);
+        Ok((revised.with_context(|| format!("in zone {zone}"))?, zone))
+    };
     let mut said = Vec::new();
-    for (zone, inputs) in inputs {
+    for (revised, zone) in inputs.into_iter().map(revise).collect::<Result<Vec<_>>>()? {
         writeln!(said, "Zone {zone}:")?;
-        let revised = args.revise(&args.dir.join(zone.as_str()), inputs, &mut said);
-        revised.with_context(|| format!("in zone {zone}"))?;
+        revised.issue(&mut said).with_context(|| format!("in zone {zone}"))?;
         writeln!(said)?;
     }
     for (zone, cluster) in added {

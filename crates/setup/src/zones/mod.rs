@@ -75,6 +75,10 @@ impl ZonedFolder {
         self.dir.join(format!("hub-{hub}.toml"))
     }
 
+    pub(crate) fn update_command(&self) -> String {
+        format!("floodwatch init {} --update", self.dir.display())
+    }
+
     pub(crate) fn apply_command(&self) -> String {
         format!("floodwatch apply {} --config {}", self.dir.display(), self.dir.join("admin.toml").display())
     }

@@ -1,25 +1,25 @@
 //! A deployment's folder: `cluster.toml` and `secrets.toml`, and the files that are issued from them.
 
+mod revise;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_config::{
-    Base, CertificateFiles, ClientFile, ClusterFile, Configuration, FoundingToken, Lineage, MAX_FILE_MIB,
-    NextSecrets, Outline, Secret, ServerEntry, ServerFile, Version, Voucher, make_private_folder, read_text,
-    read_toml, replace, replace_durably, write_toml,
+    CertificateFiles, ClientFile, ClusterFile, Configuration, FoundingToken, MAX_FILE_MIB, NextSecrets,
+    Outline, Secret, ServerEntry, ServerFile, Version, Voucher, make_private_folder, read_toml, replace,
+    replace_durably, write_toml,
 };
 use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::names::ServerName;
 use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::budget::Budget;
 use ipnet::IpNet;
-use serde::Deserialize;
 
+pub use self::revise::{Revised, Scope};
 use crate::authority::Authority;
-use crate::comments::with_comments_of;
-use crate::secrets::{Generation, Secrets, random_token};
-use crate::{cell_ids, judges};
+use crate::secrets::{Generation, Secrets};
 
 pub(crate) const CLUSTER: &str = "cluster.toml";
 /// The revision from which the files were last issued, against which an edit of `cluster.toml` is read.
@@ -46,22 +46,6 @@ pub struct Deployment {
 struct Authorities {
     generations: Vec<u32>,
     company: Option<String>,
-}
-
-/// What `Deployment::revise` did.
-pub struct Revised {
-    pub deployment: Deployment,
-    /// The revision that was last issued.
-    pub before: Topology,
-    /// If not, both have only the [`Outline`] of a long list that has not changed.
-    pub has_all_prefixes: bool,
-}
-
-/// What a command may change, beyond the servers, the roster and the tokens.
-#[derive(Clone, Copy, Default)]
-pub struct Scope {
-    pub rebalances: bool,
-    pub changes_prefixes: bool,
 }
 
 impl Deployment {
@@ -117,79 +101,6 @@ impl Deployment {
     pub fn open(dir: &Path) -> Result<Self> {
         Self::new(dir, read_toml(&dir.join(CLUSTER))?, read_toml(&dir.join(SECRETS))?)
             .with_context(|| format!("in {}", dir.join(CLUSTER).display()))
-    }
-
-    /// Makes the next revision from `cluster.toml`, as its operator may have edited it, and `change`, which also
-    /// gets the revision in force. If the result is not valid, nothing is written.
-    pub fn revise(
-        dir: &Path,
-        Scope { rebalances, changes_prefixes }: Scope,
-        change: impl FnOnce(&mut ClusterFile, &ClusterFile) -> Result<()>,
-    ) -> Result<Revised> {
-        let (path, record) = (dir.join(CLUSTER), dir.join(ISSUED));
-        let in_file = || format!("in {}", path.display());
-        let (old_text, base) = (read_text(&path)?, Base::read(dir)?);
-        // A folder of 0.3.0 has no record.
-        let issued = if record.exists() { read_text(&record)? } else { old_text.clone() };
-        let texts: Vec<&str> = [&old_text, &issued]
-            .into_iter()
-            .chain(base.iter().map(|it| &it.text))
-            .map(String::as_str)
-            .collect();
-        let outline = if changes_prefixes { Outline::default() } else { Outline::of(dir, &texts) };
-        let edited = outline.parse(&old_text).with_context(in_file)?;
-        let issued = outline.parse(&issued).with_context(|| format!("in {}", record.display()))?;
-        let noted = base.map(|base| base.file(&outline)).transpose()?;
-        let in_force = noted.as_ref().unwrap_or(&issued);
-        let mut cluster = edited.clone();
-        change(&mut cluster, in_force)?;
-        // An edit that was numbered by hand can be applied without being issued.
-        let last = if in_force.revision >= issued.revision { in_force } else { &issued };
-        let before = last.topology().with_context(in_file)?;
-        ensure!(cluster.name == issued.name, "name was \"{}\", and cannot change: put it back", issued.name);
-        let earlier = (in_force != last).then(|| in_force.topology()).transpose().with_context(in_file)?;
-        let cells = earlier.iter().chain([&before]).flat_map(|topology| topology.cells());
-        cluster.cell_ids.clear();
-        judges::keep(cells, &mut cluster, rebalances).with_context(in_file)?;
-        cluster.topology().with_context(in_file)?;
-        cell_ids::keep(&Vec::from_iter(earlier.iter().chain([&before])), &mut cluster);
-        // What was revoked since the revision in force may still be corrected.
-        cluster.revoked.keep_tokens_absent_from(&cluster.tokens);
-        cluster.inherit_revocations(in_force).with_context(in_file)?;
-        if cluster != *last {
-            // The number in the file may have been applied through the API, which leaves no note here.
-            cluster.revision = (edited.revision + u64::from(cluster != edited)).max(last.revision + 1);
-        }
-        let mut deployment = Self {
-            in_force: Authorities {
-                generations: in_force.secret_generations.clone(),
-                company: in_force.ca.clone(),
-            },
-            founding_token: token_of_renamed(dir, last, &cluster),
-            ..Self::new(dir, cluster, read_toml(&dir.join(SECRETS))?).with_context(in_file)?
-        };
-        if deployment.cluster.ca.is_some() && deployment.secrets.voucher_key.is_none() {
-            deployment.secrets.voucher_key = Some(random_token());
-            replace_durably(&dir.join(SECRETS), toml::to_string(&deployment.secrets)?.as_bytes())?;
-        }
-        let (cluster, head) = (&deployment.cluster, outline.head_of(&deployment.cluster)?);
-        let text = checked_for_size(outline.with_list(head.clone()), cluster)?;
-        Lineage::read(dir)?.with([in_force, &issued, &edited, cluster], outline.list_digest())?.note(dir)?;
-        if noted.is_none() {
-            Base::note(dir, &outline.with_list(outline.head_of(in_force)?), None)?;
-        }
-        let commented = match *cluster == (ClusterFile { revision: cluster.revision, ..edited }) {
-            true => with_revision(outline.head(&old_text)?.into(), cluster.revision)?,
-            false => with_comments_of(outline.head(&old_text)?, &head)?,
-        };
-        replace_durably(&path, outline.with_list(commented).as_bytes())?;
-        replace_durably(&record, text.as_bytes())?;
-        let has_all_prefixes = outline.list_digest().is_none();
-        if has_all_prefixes {
-            Outline::note(dir, &text, &cluster.prefixes)?;
-        }
-        deployment.write_seeds()?;
-        Ok(Revised { deployment, before, has_all_prefixes })
     }
 
     /// Issues every file.
@@ -377,23 +288,6 @@ fn checked_for_size(text: String, cluster: &ClusterFile) -> Result<String> {
 /// The first `apply` from this folder spends it.
 fn founding_token(dir: &Path, server: &ServerEntry) -> Option<FoundingToken> {
     ServerFile::load(&server_path(dir, &server.name)).ok()?.founding_token
-}
-
-/// An unspent founding token that would otherwise be left to no member.
-fn token_of_renamed(dir: &Path, old: &ClusterFile, new: &ClusterFile) -> Option<FoundingToken> {
-    let token = |server: &ServerEntry| founding_token(dir, server);
-    let is_kept = new.servers.iter().any(|server| server.member && token(server).is_some());
-    old.servers.iter().filter(|server| !is_kept && new.server(&server.name).is_err()).find_map(token)
-}
-
-/// Changes that one number, and keeps the operator's comments.
-fn with_revision(mut text: String, revision: u64) -> Result<String> {
-    #[derive(Deserialize)]
-    struct Head {
-        revision: toml::Spanned<u64>,
-    }
-    text.replace_range(toml::from_str::<Head>(&text)?.revision.span(), &revision.to_string());
-    Ok(text)
 }
 
 pub(crate) fn server_path(dir: &Path, name: &ServerName) -> PathBuf {
