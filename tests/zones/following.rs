@@ -63,3 +63,13 @@ fn watch_goes_from_a_hub_to_a_zone_and_back_and_prints_each_verdict_once() {
     }
     assert!(events().iter().all(|it| it["event"] == "status" || it["event"] == "verdict"));
 }
+
+#[test]
+fn the_server_that_the_hubs_ask_first_is_replaced_through_them() {
+    let mut fleet = Fleet::start();
+    let file = std::fs::read_to_string(fleet.path("eu/cluster.toml")).unwrap();
+    fleet.write("eu/cluster.toml", &file.replace("\"s0\"", "\"s3\"").replace(":740", ":743"));
+    fleet.run("init . --update", 0);
+    fleet.spawn("successor", "server --config eu/server-s3.toml");
+    assert!(fleet.insist("apply .").contains("members are s1, s2, s3"));
+}

@@ -72,7 +72,9 @@ impl Handout {
     pub(super) async fn carry_out(&self, api: &Api) -> Answer<()> {
         let listens = self.hold_here(api).await?;
         // Servers that a new revision needs are the operator's to start. Any other change only lacks its quorum.
-        let refusal = if self.is_new_revision { conflict } else { Refusal::unavailable };
+        // A newcomer refuses a server that is to leave, so one that stays must be asked.
+        let stays = self.next.in_force().server(&self.me).is_ok();
+        let refusal = if self.is_new_revision && stays { conflict } else { Refusal::unavailable };
         self.hand_out(api, listens).await.map_err(refusal)
     }
 
