@@ -495,6 +495,17 @@ fn a_column_that_is_given_is_not_lost_and_a_name_is_no_length() {
     admin(&site, "routers add 77 region=far cell=far", 0);
     std::fs::write(site.path("more.csv"), "prefix,subnet name\n10.2.0.53,dns\n").unwrap();
     admin(&site, "prefixes add --file more.csv", 0);
+    std::fs::write(site.path("merged.csv"), "prefix;;customer\n10.9.0.0;16;beta\n").unwrap();
+    assert!(admin(&site, "prefixes add --file merged.csv", 2).contains("a column with no name"));
+}
+
+#[test]
+fn a_removal_that_names_a_part_of_a_row_removes_no_other_row() {
+    let site = with_a_prefix();
+    add(&site, 0, "10.1.0.0/24", "acme");
+    add(&site, 0, "10.2.0.0/24", "acme");
+    admin(&site, "prefixes remove 10.1.0.0/24 10.2.0.0/25", 2);
+    assert!(admin(&site, "prefixes list", 0).contains("10.1.0.0/24"));
 }
 
 #[test]
@@ -504,6 +515,12 @@ fn a_list_may_lack_an_exported_row_once_the_api_has_removed_it() {
     add(&site, 0, "10.1.0.0/24", "acme");
     admin(&site, "export .", 0);
     site.run("init . --update --prefixes prefixes.csv", 0);
+    std::fs::write(
+        site.path("typo.csv"),
+        "prefix,customer,vantages\n10.1.0.0/24,acme,\n10.2.0.0/24,,998 999\n",
+    )
+    .unwrap();
+    site.run("init . --update --prefixes typo.csv", 2);
     assert!(site.apply(2).contains("undoes what the API or another folder has set"));
     admin(&site, "prefixes remove 10.1.0.0/24", 0);
     site.apply(0);

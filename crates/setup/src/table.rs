@@ -110,6 +110,8 @@ struct Header<const N: usize> {
     /// With the empty ones after that, which a spreadsheet gives every row.
     fields: usize,
     ignored: Vec<String>,
+    /// The column after the key, if it has no name. A heading that is merged over both is saved like that.
+    rest_of_key: Option<usize>,
 }
 
 impl<const N: usize> Header<N> {
@@ -140,7 +142,8 @@ impl<const N: usize> Header<N> {
         }
         let width = (0..names.len()).rfind(|&place| !names[place].is_empty()).map_or(0, |last| last + 1);
         let joins = columns.each_ref().map(|column| column.joins);
-        Ok(Self { places, joins, width, fields: names.len(), ignored: unknown })
+        let rest_of_key = places[0].map(|key| key + 1).filter(|&next| names.get(next) == Some(""));
+        Ok(Self { places, joins, width, fields: names.len(), ignored: unknown, rest_of_key })
     }
 
     /// Whether it is one of the table's, and no title.
@@ -208,6 +211,12 @@ impl<const N: usize> Header<N> {
                 "line {line}: a number may be split at its comma: write it without one. If those are two fields, \
                  give every row all its fields, write a small rate as 0.5k or 2k, and put unread columns first"
             );
+            if let Some(rest) = self.rest_of_key.and_then(|place| record.get(place)) {
+                ensure!(
+                    rest.is_empty() || rest.contains(char::is_alphabetic),
+                    "line {line}: {rest:?} is in a column with no name: join it to the field before it, or name that column #"
+                );
+            }
             let field =
                 |place: Option<usize>| place.and_then(|place| record.get(place)).unwrap_or_default().into();
             rows.push(Row { line, fields: self.places.map(field) });

@@ -106,6 +106,7 @@ pub async fn prefixes(command: PrefixCommand) -> Result<()> {
 
 pub async fn edit(table: &Table, command: EditCommand) -> Result<()> {
     let replace = matches!(command, EditCommand::Add { replace: true, .. });
+    let removes_several = matches!(&command, EditCommand::Remove { keys, .. } if keys.len() > 1);
     let json = |request: EditRequest| serde_json::to_string(&request).map(|json| ("application/json", json));
     let ((kind, body), Options { dry_run, cluster }) = match command {
         EditCommand::Add { file: Some(file), options, .. } => {
@@ -125,25 +126,37 @@ pub async fn edit(table: &Table, command: EditCommand) -> Result<()> {
             options,
         ),
     };
-    let (client, path, mut out) =
-        (cluster.client()?, format!("{}?dry_run={dry_run}&replace={replace}", table.path), io::stdout());
-    let post =
-        |server| client.request(server, Method::POST, &path).header(CONTENT_TYPE, kind).body(body.clone());
-    let (_, Edited { version, changes, not_removed, .. }) =
-        in_turn(&client, async |server| Ok(change(&client, server, post(server)).await?)).await?;
+    let (client, mut out) = (cluster.client()?, io::stdout());
+    let send = async |dry_run: bool| {
+        let path = format!("{}?dry_run={dry_run}&replace={replace}", table.path);
+        let post = |server| {
+            client.request(server, Method::POST, &path).header(CONTENT_TYPE, kind).body(body.clone())
+        };
+        in_turn::<Edited>(&client, async |server| Ok(change(&client, server, post(server)).await?)).await
+    };
+    // If the check fails, as it does while a zone is cut off, the request itself says why.
+    if removes_several && let Ok((_, plan)) = send(true).await {
+        ensure_whole_rows(&plan.not_removed, "Nothing was changed")?;
+    }
+    let (_, Edited { version, changes, not_removed, .. }) = send(dry_run).await?;
     for change in &changes {
         writeln!(out, "version {version} {}", printable(change))?;
     }
-    ensure!(
-        not_removed.is_empty(),
-        "{}. If it had a row, that is gone. To leave it unwatched, add the parts that should stay, and remove the wider row",
-        printable(&not_removed.join("; "))
-    );
+    ensure_whole_rows(&not_removed, "If it had a row, that is gone")?;
     Ok(match (changes.is_empty(), dry_run) {
         (true, _) => writeln!(out, "version {version} says so already; nothing was changed"),
         (false, true) => writeln!(out, "that can be done; nothing was changed"),
         (false, false) => writeln!(out, "version {version} is in force"),
     }?)
+}
+
+fn ensure_whole_rows(parts: &[String], outcome: &str) -> Result<()> {
+    ensure!(
+        parts.is_empty(),
+        "{}. {outcome}. To leave it unwatched, add the parts that should stay, and remove the wider row",
+        printable(&parts.join("; "))
+    );
+    Ok(())
 }
 
 async fn list(customer: Option<String>, json: bool, cluster: &ClusterArgs) -> Result<()> {
