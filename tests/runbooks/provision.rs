@@ -126,25 +126,44 @@ fn a_try_that_was_given_up_at_a_paused_server_undoes_no_later_change() {
     assert_eq!(listed(&site, 1), ["10.0.0.0/24", "10.1.0.0/24"]);
 }
 
-/// As behind a proxy, the connections stay open.
+/// As behind a proxy, the connection stays open.
+fn send_to_the_first(site: &Site, line: &str, body: &str) -> TcpStream {
+    let address = site.api(0).split('/').nth(2).unwrap();
+    let (mut stream, token, length) = (TcpStream::connect(address).unwrap(), &site.token, body.len());
+    let head = format!("Host: {address}\r\nAuthorization: Bearer {token}\r\nContent-Length: {length}");
+    write!(stream, "{line} HTTP/1.1\r\n{head}\r\nConnection: close\r\n\r\n{body}").unwrap();
+    stream
+}
+
+#[test]
+#[should_panic(expected = "the row is gone")]
+fn known_bug_an_abandoned_removal_undoes_a_later_request_that_changed_nothing() {
+    let site = with_a_prefix();
+    add(&site, 0, "10.1.0.0/24", "acme");
+    // A server that has just resumed may also lack its quorum.
+    wait_for("a removal that is carried out", || {
+        site.signal(&[0], Signal::SIGSTOP);
+        let removal = send_to_the_first(&site, "POST /v1/admin/prefixes", r#"{"remove": ["10.1.0.0/24"]}"#);
+        sleep(Duration::from_millis(600));
+        add(&site, 1, "10.1.0.0/24", "acme");
+        site.signal(&[0], Signal::SIGCONT);
+        std::io::read_to_string(removal).unwrap().starts_with("HTTP/1.1 200")
+    });
+    assert_eq!(listed(&site, 1).len(), 2, "the row is gone");
+}
+
 #[test]
 fn no_request_that_has_waited_at_a_stalled_server_undoes_what_was_done_meanwhile() {
     let site = with_a_prefix();
     site.apply(0);
     let (removal, start) = (json!({"remove": ["10.0.0.0/24"]}), json!({"vantages": "1", "for_s": 9000}));
-    let address = site.api(0).split('/').nth(2).unwrap();
     site.signal(&[0], Signal::SIGSTOP);
     let first_tries = [
         ("POST /v1/admin/prefixes", removal.to_string()),
         ("POST /v1/admin/maintenance", start.to_string()),
         ("PUT /v1/admin/cluster", fs::read_to_string(site.path("cluster.toml")).unwrap()),
     ]
-    .map(|(line, body)| {
-        let (mut stream, token, length) = (TcpStream::connect(address).unwrap(), &site.token, body.len());
-        let head = format!("Host: {address}\r\nAuthorization: Bearer {token}\r\nContent-Length: {length}");
-        write!(stream, "{line} HTTP/1.1\r\n{head}\r\nConnection: close\r\n\r\n{body}").unwrap();
-        stream
-    });
+    .map(|(line, body)| send_to_the_first(&site, line, &body));
     sleep(Duration::from_millis(1_200));
     for (path, body) in
         [("prefixes", removal), ("maintenance", start), ("maintenance", json!({"vantages": "1", "for_s": 0}))]

@@ -323,3 +323,20 @@ fn a_revocation_does_not_wait_for_the_rest_of_its_revision() {
     fleet.insist("apply us --config us/admin.toml");
     wait_for("the revocation", || relearn() == 401);
 }
+
+#[test]
+fn a_folder_that_conflicts_in_the_last_zone_or_between_two_changes_none() {
+    let fleet = Fleet::start();
+    fleet.insist("apply .");
+    fleet.insist("routers add 20 region=sfo zone=us");
+    let roster = std::fs::read_to_string(fleet.path("roster.csv")).unwrap();
+    fleet.write("longer.csv", &format!("{roster}20,par,eu,,,\n"));
+    fleet.run("init . --update --roster longer.csv", 0);
+    wait_for("the clash", || fleet.attempt("apply .").1.contains("vantage 20 is in both"));
+
+    fleet.insist("prefixes add 203.0.113.0/24 customer=acme vantages=9-10");
+    fleet.write("prefixes.csv", "prefix,customer,vantages\n198.51.100.0/24,shop,9-10\n");
+    fleet.run("init . --update --roster roster.csv --prefixes prefixes.csv", 0);
+    wait_for("the conflict", || fleet.run("apply .", 2).contains("nothing was changed"));
+    assert!(column(&fleet.list(EU, "/v1/prefixes")["prefixes"], "prefix").contains("203.0.113.0/24"));
+}

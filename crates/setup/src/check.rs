@@ -18,6 +18,7 @@ use crate::ZonedFolder;
 use crate::bounds::Groups;
 use crate::changes::{changes, ranges, some_of};
 use crate::deployment::{CLUSTER, server_path};
+use crate::zones::{check_apart, names_in};
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -80,7 +81,7 @@ fn summarise_against<'a>(topology: &'a Topology, old: Option<&Path>) -> Result<S
 fn check_zones(folder: &ZonedFolder, args: &Args) -> Result<()> {
     let load_zone = |(zone, dir): (_, PathBuf)| Ok((zone, load(&dir)?));
     let topologies: Vec<_> = folder.zones().map(load_zone).collect::<Result<_>>()?;
-    check_apart(&topologies)?;
+    check_apart(topologies.iter().map(|(zone, topology)| (*zone, names_in(topology))))?;
     for path in folder.hub_paths() {
         // A company's certificate and its key are on the hub's own machine.
         if HubFile::load(&path)?.certificate.is_none_or(|files| files.key.exists()) {
@@ -102,23 +103,6 @@ fn check_zones(folder: &ZonedFolder, args: &Args) -> Result<()> {
         writeln!(out)?;
     }
     Ok(writeln!(out, "The files of {} hubs are valid.", folder.hub_paths().count())?)
-}
-
-/// A hub finds a zone by a region's name, a cell's name or a router's number.
-fn check_apart(zones: &[(&ZoneName, Topology)]) -> Result<()> {
-    let mut homes = BTreeMap::new();
-    for (zone, topology) in zones {
-        for cell in topology.cells() {
-            let seats = cell.roster.iter().map(|seat| format!("vantage {}", seat.vantage));
-            for name in
-                [format!("region {}", cell.region), format!("cell {}", cell.name)].into_iter().chain(seats)
-            {
-                let home = *homes.entry(name.clone()).or_insert(zone);
-                ensure!(home == zone, "{name} is in both the zones {home} and {zone}: rename or remove one");
-            }
-        }
-    }
-    Ok(())
 }
 
 fn is_a_hubs_file(path: &Path) -> bool {

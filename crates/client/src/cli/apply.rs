@@ -1,5 +1,6 @@
 //! `floodwatch apply`.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -9,7 +10,7 @@ use floodwatch_config::{
     Base, Inventory, Lineage, Outline, Rows, STAMP_HEADER, ServerFile, Submission, Tables, Undoes, read_text,
 };
 use floodwatch_model::names::{ServerName, list};
-use floodwatch_setup::{Provisioned, ZonedFolder, differing_among, name_some, take_turn};
+use floodwatch_setup::{Provisioned, ZonedFolder, differing_among, name_some, names_in, take_turn};
 use floodwatch_tables::{Blob, Digest};
 use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::Deserialize;
@@ -70,7 +71,7 @@ pub async fn run(Args { dir, dry_run, replace, cluster }: Args) -> Result<()> {
     let undoes = if replace { Undoes::Everything } else { Undoes::Nothing };
     let to_one = async |dir: &Path, client| apply(dir, client, dry_run, undoes).await;
     match cluster.whole_folder(&dir)?.filter(|_| !dry_run) {
-        Some((folder, hubs)) => super::apply_zones::run(&folder, &hubs, to_one).await,
+        Some((folder, hubs)) => super::apply_zones::run(&folder, &hubs, undoes).await,
         None => cluster.in_folders(&dir, to_one).await,
     }?;
     match ZonedFolder::open(&dir)?
@@ -81,15 +82,38 @@ pub async fn run(Args { dir, dry_run, replace, cluster }: Args) -> Result<()> {
     }
 }
 
-pub async fn apply(dir: &Path, client: Client, dry_run: bool, undoes: Undoes) -> Result<()> {
-    let (mut folder, mut out) = (Folder::read(dir, undoes)?, io::stdout());
+/// A folder whose revision a server has taken in a dry run.
+pub(super) struct Checked {
+    folder: Folder,
+    contents: Contents,
+    checker: usize,
+    plan: Applied,
+}
+
+pub(super) async fn check(dir: &Path, client: &Client, undoes: Undoes) -> Result<Checked> {
+    let mut folder = Folder::read(dir, undoes)?;
     let contents = folder.contents(&folder.outline(dir))?;
-    folder.check_overwritten(&contents, &client).await?;
+    folder.check_overwritten(&contents, client).await?;
     if contents.base.is_some() {
         folder.lineage = contents.added_to(folder.lineage)?;
     }
-    let (checker, plan) =
-        in_turn(&client, async |server| folder.send(&contents, &client, server, true).await).await?;
+    let ask = async |server| Ok((server, folder.send(&contents, client, server, true).await?));
+    let (_, (checker, plan)) = in_turn(client, ask).await?;
+    Ok(Checked { folder, contents, checker, plan })
+}
+
+/// The names of the regions, cells and routers that the folder adds to its base, and of those that it removes.
+pub(super) fn changed_names(dir: &Path) -> Result<[BTreeSet<String>; 2]> {
+    let folder = Folder::read(dir, Undoes::Nothing)?;
+    let Contents { file, base, .. } = folder.contents(&folder.outline(dir))?;
+    let names = |tables: Tables| tables.topology().map(|it| names_in(&it));
+    let (file, base) = (names(file)?, base.map(names).transpose()?.unwrap_or_default());
+    Ok([&file - &base, &base - &file])
+}
+
+pub async fn apply(dir: &Path, client: Client, dry_run: bool, undoes: Undoes) -> Result<()> {
+    let (Checked { folder, contents, checker, plan }, mut out) =
+        (check(dir, &client, undoes).await?, io::stdout());
     for change in &plan.changes {
         writeln!(out, "revision {} {}", plan.revision, printable(change))?;
     }
@@ -100,7 +124,7 @@ pub async fn apply(dir: &Path, client: Client, dry_run: bool, undoes: Undoes) ->
     let descends = contents.note_lineage(dir);
     // Those before it have just failed, perhaps slowly.
     let mut order: Vec<_> = (0..client.servers().len()).collect();
-    order.rotate_left(client.servers().iter().position(|url| url == checker).unwrap_or(0));
+    order.rotate_left(checker);
     let client = client.only(&order);
     let (_, done) =
         in_turn(&client, async |server| folder.send(&contents, &client, server, false).await).await?;

@@ -2,42 +2,39 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use floodwatch_config::{
-    Base, ClusterFile, OWED_ORDERS_PATH, OWED_TOKENS_PATH, Outline, OwedTokens, parse_toml, read_text,
+    Base, ClusterFile, OWED_ORDERS_PATH, OWED_TOKENS_PATH, Outline, OwedTokens, Undoes, parse_toml, read_text,
 };
 use floodwatch_model::listed::Edited;
 use floodwatch_model::names::ZoneName;
-use floodwatch_setup::{EditRequest, ZonedFolder};
-use reqwest::Method;
+use floodwatch_setup::{EditRequest, ZonedFolder, check_apart, names_in};
+use reqwest::{Method, StatusCode};
 use tokio::time::timeout;
 
 use super::admin::in_turn;
-use super::apply::{change, lineage_of};
+use super::apply::{apply, change, changed_names, check, lineage_of};
 use super::configuration::file_in_force;
 use super::zones::each;
-use crate::Client;
 use crate::words::printable;
+use crate::{Client, Error};
 
 const HUB_PATIENCE: Duration = Duration::from_secs(30);
 const MOST_ROUNDS: usize = 5;
 
-pub async fn run(
-    folder: &ZonedFolder,
-    hubs: &Client,
-    apply: impl AsyncFn(&Path, Client) -> Result<()>,
-) -> Result<()> {
+pub async fn run(folder: &ZonedFolder, hubs: &Client, undoes: Undoes) -> Result<()> {
     let dirs: BTreeMap<_, _> = folder.zones().collect();
+    check_all(&dirs, hubs, undoes).await.context("nothing was changed")?;
     let failures = Mutex::new(Vec::new());
     let outcome = each(dirs.keys().copied().cloned().collect(), async |name| {
         writeln!(io::stdout(), "zone {name}:")?;
-        let outcome = apply(&dirs[name], hubs.clone().for_zone(name)).await;
+        let outcome = apply(&dirs[name], hubs.clone().for_zone(name), false, undoes).await;
         if let Err(why) = &outcome {
-            let is_transient = why.downcast_ref().is_some_and(crate::Error::is_transient);
+            let is_transient = why.downcast_ref().is_some_and(Error::is_transient);
             failures.lock().expect("a panic aborts").push((name.clone(), is_transient));
         }
         outcome
@@ -53,6 +50,29 @@ pub async fn run(
         }
     }
     outcome
+}
+
+/// Fails for a conflict in any zone, or between two. A zone that cannot say holds up no other.
+async fn check_all(dirs: &BTreeMap<&ZoneName, PathBuf>, hubs: &Client, undoes: Undoes) -> Result<()> {
+    let mut changes = Vec::new();
+    for (&zone, dir) in dirs {
+        let (client, in_zone) = (hubs.clone().for_zone(zone), || format!("in zone {zone}"));
+        if let Err(why) = check(dir, &client, undoes).await
+            && matches!(why.downcast_ref(), None | Some(Error::Refused { status: StatusCode::CONFLICT, .. }))
+        {
+            return Err(why.context(in_zone()));
+        }
+        changes.push((zone, client, changed_names(dir).with_context(in_zone)?));
+    }
+    let may_clash = undoes == Undoes::Nothing && changes.iter().any(|(.., [added, _])| !added.is_empty());
+    let mut names = Vec::new();
+    for (zone, client, [mut added, removed]) in changes {
+        if may_clash && let Ok(file) = file_in_force(&client).await {
+            added.extend(&names_in(&file.topology()?) - &removed);
+        }
+        names.push((zone, added));
+    }
+    check_apart(names)
 }
 
 /// Gives each new zone the orders and prefixes that are in force in the others.

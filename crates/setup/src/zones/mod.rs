@@ -1,6 +1,7 @@
 //! A folder with zones: an ordinary deployment in `DIR/ZONE/` for each, and beside those the files of the hubs and of
 //! their clients.
 
+mod apart;
 mod homes;
 mod hubs;
 pub(crate) mod init;
@@ -13,6 +14,7 @@ use floodwatch_config::{HubEntry, Version, read_toml};
 use floodwatch_model::names::{ClusterName, ServerName, ZoneName, list};
 use serde::{Deserialize, Serialize};
 
+pub use self::apart::{check_apart, names_in};
 pub use self::homes::{Home, Homes};
 pub(crate) use self::init::ZoneArgs;
 
