@@ -8,7 +8,7 @@ use floodwatch_config::ClientFile;
 use nix::sched::{CloneFlags, unshare};
 use serde_json::{Value, json};
 
-use crate::fleet::{Fleet, HUBS, US, column};
+use crate::fleet::{EU, Fleet, HUBS, US, column};
 use crate::support::{run, wait_for};
 
 fn routes(fleet: &Fleet) -> String {

@@ -8,7 +8,7 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, ensure};
 use floodwatch_config::{ClusterFile, HubFile, ServerConfig, ServerFile, read_toml};
 use floodwatch_daemon::certificate::{certified_key, check_fits, check_for_peers, peer_names};
-use floodwatch_model::names::{ClusterName, ServerName, ZoneName, list};
+use floodwatch_model::names::{ClusterName, ServerName, list};
 use floodwatch_model::topology::{Cell, Topology};
 use floodwatch_store::SavedVersions;
 use serde::de::IgnoredAny;
