@@ -6,10 +6,10 @@
 
 **Cause** The hub asked the server that was to leave. The newcomer's file no longer lists that one, so it refused it, and the answer of 409 kept the hub from asking another.
 
-**Fix** A server that is to leave answers 503 if it cannot hand the revision out.
+**Fix** A server that is to leave answers 503 at once, if the revision adds a server and keeps another member.
 
-**What did not work** Refusing at once was weighed. A leaving server can hand out a revision that has no newcomer, and may be the only one that a client knows.
+**What did not work** I first had it answer 503 only after its try had failed. That took 15 s, so the next server refused the hub's request as too late.
 
-**Cost** That `apply` takes 15 s.
+**Cost** None.
 
 **Test** `the_server_that_the_hubs_ask_first_is_replaced_through_them`.

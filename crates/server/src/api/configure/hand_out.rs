@@ -70,11 +70,18 @@ impl Handout {
     }
 
     pub(super) async fn carry_out(&self, api: &Api) -> Answer<()> {
+        let ([present, wanted], old) = (&self.members, api.revisions.config());
+        if self.next.in_force().server(&self.me).is_err()
+            && self.newcomers.iter().any(|name| old.cluster.server(name).is_err())
+            && !present.is_disjoint(wanted)
+        {
+            return Err(Refusal::unavailable(
+                "the new servers do not know this one: ask a server that stays",
+            ));
+        }
         let listens = self.hold_here(api).await?;
         // Servers that a new revision needs are the operator's to start. Any other change only lacks its quorum.
-        // A newcomer refuses a server that is to leave, so one that stays must be asked.
-        let stays = self.next.in_force().server(&self.me).is_ok();
-        let refusal = if self.is_new_revision && stays { conflict } else { Refusal::unavailable };
+        let refusal = if self.is_new_revision { conflict } else { Refusal::unavailable };
         self.hand_out(api, listens).await.map_err(refusal)
     }
 
