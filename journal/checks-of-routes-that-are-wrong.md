@@ -11,7 +11,3 @@ The check waits for `announced` at a passive neighbor to which no router ever co
 ## A small flood keeps a blackhole
 
 The check wants a held blackhole to go while its victim has a new flood below the threshold. But a blackhole that upstream routers obey leaves just such a residue of a large flood, so that size shows nothing. The manual counts the hold-down from the last attack, and the reference model requires it. The price is that repeated small floods keep a victim blackholed until an operator releases it.
-
-## A release just after the controller's death
-
-A check of full disks kills the only controller, and expects `release` to exit 0 at once. That [was a fault](bugs/order-exited-0-with-no-controller.md): it now exits 3, so the check must accept that.

@@ -254,6 +254,12 @@ pub fn rule(target: Target, measure: Measure) -> Option<String> {
     })
 }
 
+/// Whether [`rule`] gives these words for `target` at some rate.
+pub fn is_rule_for(words: &str, target: Target) -> bool {
+    let rate_bps = words.strip_suffix(" bit/s").and_then(|words| words.rsplit(' ').next()?.parse().ok());
+    rule(target, Measure { action: Action::Flowspec, rate_bps }).as_deref() == Some(words)
+}
+
 impl fmt::Display for News {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Route { target, measure, cause, by, .. } = match self {

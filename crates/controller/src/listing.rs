@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use floodwatch_model::controller_report::{ListRow, Notifying};
+use floodwatch_model::controller_report::{Incidents, ListRow, Notifying};
 use floodwatch_model::mitigation::{Action, Diversion, DiversionState};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::UnixMs;
@@ -78,10 +78,16 @@ pub struct Senior {
     /// Its notifier to that receiver, and the regions that this hears of.
     pub notifying: Option<(Notifying, BTreeSet<RegionName>)>,
     pub heard_ms: UnixMs,
-    /// What its notifier with that digest has left open.
-    pub incidents: Option<Arc<str>>,
     /// What it has there. They are read only while a budget is full.
     pub routes: Option<Vec<ReportedRoute>>,
+}
+
+/// Any other controller that the servers list.
+#[derive(Clone, Debug)]
+pub struct Twin {
+    pub is_up: bool,
+    pub is_older: bool,
+    pub incidents: Incidents,
 }
 
 impl ReportedRoute {

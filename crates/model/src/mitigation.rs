@@ -145,6 +145,16 @@ pub struct Approval {
     pub policies: BTreeSet<SmolStr>,
 }
 
+impl Approval {
+    /// Takes the place of a digest if no controller has reported any, as just after an upgrade from 0.6.0.
+    pub const UNKNOWN_POLICIES: &str = "unknown";
+
+    pub fn new(proposals: BTreeSet<Proposal>, mut policies: BTreeSet<SmolStr>) -> Self {
+        policies.extend(policies.is_empty().then(|| Self::UNKNOWN_POLICIES.into()));
+        Self { proposals, policies }
+    }
+}
+
 /// A route or rule that is listed as `proposed`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 pub struct Proposal {

@@ -42,6 +42,7 @@ impl OrderTerms {
             (Divert, Divert) if is_same && self.until < earlier.until => Some(Effect::Covers),
             (Blackhole, Divert) if is_same => Some(Effect::Covers),
             (Divert, Divert) | (Blackhole, Blackhole) if is_same => Some(Effect::Ends),
+            (Release, Release) if !is_same && self.until < earlier.until => None,
             (Release, Divert | Blackhole | Release) if both?.0.contains(&both?.1) => Some(Effect::Ends),
             (Release, Divert | Blackhole) if both?.1.contains(&both?.0) => self.prefix.map(Effect::Releases),
             (Pause, Divert | Blackhole | Pause) | (Resume, Pause) => Some(Effect::Ends),

@@ -41,6 +41,8 @@ pub struct Given {
     pub expires: Option<UnixMs>,
     pub up_to: BTreeMap<RegionName, u64>,
     pub approves: Option<Approval>,
+    /// A release from before 0.7.0 does. It keeps that rule, so that a log means the same from any checkpoint.
+    pub ends_longer_releases: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -263,8 +265,9 @@ impl Given {
     }
 
     fn effect_on(&self, earlier: &Self) -> Option<Effect> {
-        let terms = |it: &Self| OrderTerms::new(it.kind, it.prefix, it.expires);
-        terms(self).effect_on(terms(earlier))
+        let own =
+            OrderTerms::new(self.kind, self.prefix, self.expires.filter(|_| !self.ends_longer_releases));
+        own.effect_on(OrderTerms::new(earlier.kind, earlier.prefix, earlier.expires))
     }
 
     fn overrides(&self, earlier: &Self) -> bool {

@@ -1,4 +1,4 @@
-//! An order's bytes. Its approval lies inside its kind, so that the orders of earlier releases keep theirs.
+//! An order's bytes. What 0.7.0 has added lies inside its kind, so that the orders of earlier releases keep theirs.
 
 use std::collections::BTreeMap;
 
@@ -30,19 +30,23 @@ pub(crate) struct StoredOrder {
 enum Kind {
     Divert,
     Blackhole,
-    Release,
+    ReleaseFormat5,
     ConfirmFormat5,
     Acknowledge,
     Pause,
     Resume,
     Confirm(Approval),
+    Release,
 }
 
 impl From<Given> for StoredOrder {
-    fn from(Given { nonce, kind, prefix, attack, by, note, at, expires, up_to, approves }: Given) -> Self {
+    fn from(
+        Given { nonce, kind, prefix, attack, by, note, at, expires, up_to, approves, ends_longer_releases }: Given,
+    ) -> Self {
         let kind = match kind {
             OrderKind::Divert => Kind::Divert,
             OrderKind::Blackhole => Kind::Blackhole,
+            OrderKind::Release if ends_longer_releases => Kind::ReleaseFormat5,
             OrderKind::Release => Kind::Release,
             OrderKind::Confirm => approves.map_or(Kind::ConfirmFormat5, Kind::Confirm),
             OrderKind::Acknowledge => Kind::Acknowledge,
@@ -55,16 +59,17 @@ impl From<Given> for StoredOrder {
 
 impl From<StoredOrder> for Given {
     fn from(StoredOrder { nonce, kind, prefix, attack, by, note, at, expires, up_to }: StoredOrder) -> Self {
+        let ends_longer_releases = matches!(kind, Kind::ReleaseFormat5);
         let (kind, approves) = match kind {
             Kind::Divert => (OrderKind::Divert, None),
             Kind::Blackhole => (OrderKind::Blackhole, None),
-            Kind::Release => (OrderKind::Release, None),
+            Kind::Release | Kind::ReleaseFormat5 => (OrderKind::Release, None),
             Kind::ConfirmFormat5 => (OrderKind::Confirm, None),
             Kind::Acknowledge => (OrderKind::Acknowledge, None),
             Kind::Pause => (OrderKind::Pause, None),
             Kind::Resume => (OrderKind::Resume, None),
             Kind::Confirm(approval) => (OrderKind::Confirm, Some(approval)),
         };
-        Self { nonce, kind, prefix, attack, by, note, at, expires, up_to, approves }
+        Self { nonce, kind, prefix, attack, by, note, at, expires, up_to, approves, ends_longer_releases }
     }
 }

@@ -59,6 +59,7 @@ impl Log {
             expires,
             up_to,
             approves: None,
+            ends_longer_releases: false,
         };
         self.state.apply(&Entry::Order(given.clone()));
         given
@@ -225,4 +226,16 @@ fn the_stored_layout_does_not_change() {
         assert_eq!(Entry::decode(&entry.encode()), Ok(entry));
     }
     assert_eq!(Entry::Order(order).encode(), stored.concat());
+}
+
+#[test]
+fn a_short_release_ends_a_longer_one_only_of_its_own_prefix_or_in_an_older_log() {
+    for (prefix, is_old, stands) in [(NET, false, true), (NET, true, false), ("10.0.1.1/32", false, false)] {
+        let mut log = Log::new();
+        let long = log.give(Release, "10.0.1.1/32", Some(9_000));
+        let (prefix, expires) = (prefix.parse().ok(), Some(UnixMs(2_000)));
+        let short = Given { nonce: [9; 16], prefix, expires, ends_longer_releases: is_old, ..long };
+        log.state.apply(&Entry::decode(&Entry::Order(short).encode()).unwrap());
+        assert_eq!(log.standing(3_000)[0] == [1], stands);
+    }
 }

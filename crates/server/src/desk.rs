@@ -46,6 +46,7 @@ pub fn desk(
             Errand::NameRevision => Outcome::Running(revisions.config().cluster.revision),
             Errand::FetchUnconfirmed(mark) => Outcome::Unconfirmed(unconfirmed.lock().changes_for_peer(mark)),
             Errand::FetchLastReport(known) => Outcome::LastReport(controllers.later_than(&known)),
+            Errand::FetchProposals(attack) => Outcome::Proposals(controllers.proposed_for(&attack)),
             Errand::Upgrade(question) => Outcome::Upgrade(upgrade.answer(question)?),
         })
     }

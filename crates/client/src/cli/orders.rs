@@ -168,8 +168,8 @@ pub async fn run(command: Command) -> Result<ExitCode> {
     if kind == OrderKind::Acknowledge {
         return Ok(ExitCode::SUCCESS);
     }
-    let page = match outcome(&client, &order).await {
-        Ok(page) => page,
+    let (before, page) = match outcome(&client, &order).await {
+        Ok(pages) => pages,
         Err(error) => {
             writeln!(io::stdout(), "\n{error:#}")?;
             return Ok(ExitCode::SUCCESS);
@@ -177,11 +177,25 @@ pub async fn run(command: Command) -> Result<ExitCode> {
     };
     write!(io::stdout(), "\n{}", diversions::render(&page))?;
     ensure!(!is_refused(&order, &page), "every controller's rules refuse the order, so it does nothing");
-    if are_all_outputs_down(&page, UnixMs(0)) {
+    if are_all_outputs_down(&page, last_heard(&before, &order)) {
         writeln!(io::stderr(), "The order stands, but no controller can carry it out at present.")?;
-        return Ok(NOT_CARRIED_OUT.into());
     }
-    Ok(ExitCode::SUCCESS)
+    Ok(if was_given_to_none(&before, &page) { NOT_CARRIED_OUT.into() } else { ExitCode::SUCCESS })
+}
+
+/// The pages are from just after the order, and from the end of the wait. A controller that still counted as up at
+/// the first may only be restarting, which must not fail a script.
+fn was_given_to_none(before: &DiversionPage, after: &DiversionPage) -> bool {
+    let mut controllers = after.controllers.clone();
+    for own in &mut controllers {
+        own.up |= before.controllers.iter().any(|then| then.up && then.name == own.name);
+    }
+    are_all_outputs_down(&DiversionPage { controllers, ..Default::default() }, UnixMs(0))
+}
+
+/// A controller that has just died still reads as up, so only a later report shows that it has lived to obey.
+fn last_heard(page: &DiversionPage, order: &Order) -> UnixMs {
+    page.controllers.iter().map(|own| own.heard_ms).fold(order.given_ms, UnixMs::max)
 }
 
 /// The next hub may not have copied any zone that took the first try, so it gets that try's rank.
@@ -246,13 +260,12 @@ fn is_refused(order: &Order, page: &DiversionPage) -> bool {
 }
 
 /// The rules may forbid what was ordered, and a controller may be down.
-async fn outcome(client: &Client, order: &Order) -> Result<DiversionPage> {
+async fn outcome(client: &Client, order: &Order) -> Result<(DiversionPage, DiversionPage)> {
     let read = async || client.diversions("past=false", false).await;
     let mut page = read().await.context("the order stands, but its outcome is not known")?;
     // An output gets as long to come back as a silent controller does.
     let gives_up_at = Instant::now() + DOWN_AFTER;
-    // A controller that has just died still reads as up, so only a later report shows that it has lived to obey.
-    let last_heard = page.controllers.iter().map(|own| own.heard_ms).fold(order.given_ms, UnixMs::max);
+    let (before, last_heard) = (page.clone(), last_heard(&page, order));
     while page.controllers.iter().any(|controller| controller.up) && Instant::now() < gives_up_at {
         sleep(OBEYED_WITHIN).await;
         page = read().await.unwrap_or(page);
@@ -265,7 +278,7 @@ async fn outcome(client: &Client, order: &Order) -> Result<DiversionPage> {
     };
     page.diversions.retain(touches);
     page.waiting.retain(touches);
-    Ok(page)
+    Ok((before, page))
 }
 
 fn prefix(text: &str) -> Result<IpNet> {
@@ -299,6 +312,17 @@ mod tests {
             [(true, true, 2), (true, false, 2), (false, true, 2), (true, true, 1)].map(is_down),
             [false, true, true, true]
         );
+    }
+
+    #[test]
+    fn an_order_fails_a_script_only_if_its_controller_was_down_before_and_after() {
+        let page = |up| {
+            let output = json!({"name": "o", "kind": "command", "routes": 0, "max_routes": 1, "rules": 0, "max_rules": 0, "queued": 0});
+            let controller = json!({"name": "ams", "up": up, "heard_ms": 1, "outputs": [output]});
+            DiversionPage { controllers: vec![from_value(controller).unwrap()], ..Default::default() }
+        };
+        let fails = |(before, after)| was_given_to_none(&page(before), &page(after));
+        assert_eq!([(false, false), (true, false), (false, true)].map(fails), [true, false, false]);
     }
 
     #[test]

@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::bulk::Bulk;
 use super::reported::{Identity, LastRun, last_run, read_seniors};
-use crate::listing::Seniors;
+use crate::listing::{Seniors, Twin};
 use crate::plan::Plan;
 use crate::planner::{Clocks, is_watched};
 use crate::sizes::Sizes;
@@ -42,7 +42,8 @@ pub enum Input {
     Past(Option<(OrderPage, Option<UnconfirmedPage>)>),
     Sizes(Option<GrowthPage>),
     LastRun(Option<Box<LastRun>>),
-    Seniors(Seniors),
+    /// With no twins, the read has failed.
+    Seniors(Seniors, Option<Vec<Twin>>),
     Proof(Clocks, Option<Statuses>),
     /// The copy comes back, with what the policies need of it if it has changed, and when a read that worked began.
     Prefixes(PrefixCopy, Option<Vec<Listed>>, Option<UnixMs>),
@@ -83,6 +84,8 @@ pub struct Intake {
     sizes: Sizes,
     /// What the plan has yet to be given of those.
     grown: Vec<Growth>,
+    /// Those that pass a threshold, and so wait for no backlog.
+    decisive: Vec<Growth>,
     is_reading_last_routes: bool,
     is_reading_seniors: bool,
     /// Whether the plan has been told what senior controllers have chosen, or that nobody can say.
@@ -119,6 +122,7 @@ impl Intake {
             reading,
             sizes,
             grown: Vec::new(),
+            decisive: Vec::new(),
             is_reading_last_routes: false,
             is_reading_seniors: false,
             has_seniors: false,
@@ -176,7 +180,8 @@ impl Intake {
                     plan.on_rewound(&seen.region, seen.epoch);
                 }
                 // What is under way may be of the old ledger.
-                (self.tasks, self.reading, self.sizes, self.grown, self.is_refused) = Default::default();
+                (self.tasks, self.reading, self.sizes, self.grown, self.decisive, self.is_refused) =
+                    Default::default();
                 (self.is_proving, self.is_rereading, self.prefixes) =
                     (false, false, Some(PrefixCopy::default()));
                 (self.is_reading_past_orders, self.is_reading_last_routes, self.is_reading_seniors) =
@@ -189,7 +194,12 @@ impl Intake {
                     plan.on_past_orders(&orders.orders);
                 }
             }
-            Input::Sizes(page) => self.sizes.on_page(page),
+            Input::Sizes(mut page) => {
+                if let Some(page) = page.as_mut().filter(|_| self.feed.is_current() && !self.is_behind) {
+                    self.decisive.extend(page.attacks.extract_if(.., |growth| plan.passes_threshold(growth)));
+                }
+                self.sizes.on_page(page);
+            }
             Input::LastRun(last) => {
                 self.is_reading_last_routes = false;
                 if let Some(last) = last {
@@ -197,7 +207,7 @@ impl Intake {
                     return Ok(Some(Renewal::Reports));
                 }
             }
-            Input::Seniors(seniors) => {
+            Input::Seniors(seniors, _) => {
                 (self.is_reading_seniors, self.has_seniors) = (false, true);
                 plan.on_seniors(&seniors);
             }
@@ -287,9 +297,14 @@ impl Intake {
     }
 
     /// Gives the plan a few of the attacks that have grown, so that no verdict waits for all. Returns whether more are left.
-    pub fn give_sizes(&mut self, plan: &mut Plan) -> bool {
-        plan.on_growth(&self.grown.split_off(self.grown.len().saturating_sub(SIZES_AT_ONCE)));
-        !self.grown.is_empty()
+    pub fn give_sizes(&mut self, plan: &mut Plan, do_routes_go_first: bool) -> bool {
+        let next = if do_routes_go_first || !self.decisive.is_empty() {
+            &mut self.decisive
+        } else {
+            &mut self.grown
+        };
+        plan.on_growth(&next.split_off(next.len().saturating_sub(SIZES_AT_ONCE)));
+        !self.decisive.is_empty() || !do_routes_go_first && !self.grown.is_empty()
     }
 
     pub fn trouble(&self) -> Option<String> {
@@ -411,7 +426,8 @@ impl Intake {
             self.tasks.spawn(async move {
                 sleep(pause).await;
                 let seniors = timeout(patience, read_seniors(&client, &me, contested)).await;
-                Input::Seniors(seniors.ok().and_then(Result::ok).unwrap_or_default())
+                let (seniors, twins) = seniors.ok().and_then(Result::ok).unzip();
+                Input::Seniors(seniors.unwrap_or_default(), twins)
             });
         }
     }

@@ -47,7 +47,7 @@ const TICK: Duration = Duration::from_millis(100);
 /// A new route that the ledger could give back waits this long for its record to be synced. If the disk is slower and the machine then
 /// crashes, the verdict that asked for it is read again, since the mark after it was not saved either.
 const WAIT_FOR_DISK: Duration = Duration::from_millis(2);
-/// While there is a backlog of new routes, the state folder, the servers' list and the attacks' sizes wait this long,
+/// While there is a backlog of new routes, the state folder, the servers' list and sizes that pass no threshold wait this long,
 /// and then get a tick. To the plan that is a slow disk. `journal/controller-follows-changes.md` has the gains.
 const ROUTES_GO_FIRST_FOR: Duration = Duration::from_secs(1);
 const WAIT_AT_EXIT: Duration = Duration::from_secs(2);
@@ -219,7 +219,9 @@ impl Controller {
                 None => {}
             }
             match input.as_ref().zip(self.notifications.as_ref()) {
-                Some((Input::Seniors(seniors), notifications)) => notifications.on_seniors(seniors),
+                Some((Input::Seniors(seniors, twins), notifications)) => {
+                    notifications.on_others(seniors, twins.clone())
+                }
                 Some((Input::LastRun(Some(last)), notifications)) => {
                     notifications.on_last_run(&last.report, last.heard_at)
                 }
@@ -239,8 +241,9 @@ impl Controller {
             if let Some((speaker, notice)) = notice {
                 self.plan.on_notice(&speaker, notice);
             }
-            let has_more = self.intake.review(&mut self.plan)
-                | (!self.do_routes_go_first() && self.intake.give_sizes(&mut self.plan));
+            let (has_more, do_routes_go_first) =
+                (self.intake.review(&mut self.plan), self.do_routes_go_first());
+            let has_more = has_more | self.intake.give_sizes(&mut self.plan, do_routes_go_first);
             self.act()?;
             if Instant::now() >= tick {
                 tick = Instant::now() + TICK;

@@ -7,12 +7,18 @@ use floodwatch_model::controller_report::{ControllerPage, ControllerReport, Cont
 use floodwatch_model::time::UnixMs;
 use smol_str::SmolStr;
 
-use crate::listing::{ReportedRoute, Senior, Seniors};
+use crate::listing::{ReportedRoute, Senior, Seniors, Twin};
 
 #[derive(Clone)]
 pub struct Identity {
     pub name: SmolStr,
     pub started_ms: UnixMs,
+}
+
+impl Identity {
+    fn is_younger_than(&self, name: &str, last: &LastReport) -> bool {
+        (last.report.started_ms, name) < (self.started_ms, self.name.as_str())
+    }
 }
 
 fn routes_of(ControllerRoutes { last, rows }: &ControllerRoutes) -> impl Iterator<Item = ReportedRoute> {
@@ -37,7 +43,7 @@ pub async fn read_seniors(
     client: &Client,
     me: &Identity,
     contested: BTreeSet<SmolStr>,
-) -> Result<Seniors, Error> {
+) -> Result<(Seniors, Vec<Twin>), Error> {
     let (page, mut all): (ControllerPage, _) = (client.fetch("/v1/controllers").await?, Seniors::new());
     for (name, receivers) in seniors(page.clone(), me) {
         let LastReport { heard_ms, report, .. } = &page.controllers[&name];
@@ -52,7 +58,6 @@ pub async fn read_seniors(
                 is_working: report.trouble.is_none() && output.is_some_and(|own| own.error.is_none()),
                 notifying: report.notifying.get(&receiver).map(|own| (*own, report.notified_regions.clone())),
                 heard_ms: *heard_ms,
-                incidents: report.incidents.get(&receiver).cloned(),
                 routes: list
                     .as_ref()
                     .map(|list| routes_of(list).filter(|own| own.receiver == receiver).collect()),
@@ -60,22 +65,23 @@ pub async fn read_seniors(
             all.insert(receiver, senior);
         }
     }
-    Ok(all)
+    let twin = |(name, last): (String, LastReport)| Twin {
+        is_up: last.up,
+        is_older: me.is_younger_than(&name, &last),
+        incidents: last.report.incidents,
+    };
+    Ok((all, page.controllers.into_iter().filter(|(name, _)| *name != me.name).map(twin).collect()))
 }
 
 /// The receivers at which each other controller leads, by its name.
 fn seniors(page: ControllerPage, me: &Identity) -> BTreeMap<String, BTreeSet<SmolStr>> {
-    let is_senior = |(name, last): &(String, LastReport)| {
-        last.up
-            && *name != me.name
-            && (last.report.started_ms, name.as_str()) < (me.started_ms, me.name.as_str())
-    };
+    let is_senior =
+        |(name, last): &(String, LastReport)| last.up && *name != me.name && me.is_younger_than(name, last);
     let mut others = Vec::from_iter(page.controllers.into_iter().filter(is_senior));
     others.sort_by_key(|(_, last)| last.report.started_ms);
     let mut taken = BTreeSet::new();
     let leads = |(name, last): (_, LastReport)| {
         let receivers = last.report.receivers.into_values().chain(last.report.notifying.into_keys());
-        let receivers = receivers.chain(last.report.incidents.into_keys());
         (name, receivers.filter(|receiver| taken.insert(receiver.clone())).collect())
     };
     others.into_iter().map(leads).filter(|(_, receivers): &(_, BTreeSet<_>)| !receivers.is_empty()).collect()

@@ -16,7 +16,7 @@ use super::incidents::OpenIncident;
 use super::notice::{Flood, Notice, Severity, Step};
 
 /// A first notice waits this long, in which most of a campaign is recorded.
-const GATHER_FOR: Duration = Duration::from_secs(2);
+pub const GATHER_FOR: Duration = Duration::from_secs(2);
 /// With their ends, so many incidents in `RECENT` are about the 100 messages an hour that Teams takes.
 const MAX_RECENT: usize = 8;
 const RECENT: Duration = Duration::from_mins(10);

@@ -4,16 +4,42 @@
 //! reports its open ones, with the notice that would end them.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use floodwatch_model::time::UnixMs;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+use super::Channel;
 use super::floods::Open;
 use super::notice::{Flood, Notice};
+use crate::listing::Twin;
 
 /// By their names.
 pub type OpenIncidents = BTreeMap<SmolStr, OpenIncident>;
+
+/// Those that other controllers report for one audience, by whether these are up.
+#[derive(Debug, Default)]
+pub struct TwinIncidents {
+    pub up: OpenIncidents,
+    pub down: OpenIncidents,
+}
+
+impl TwinIncidents {
+    /// Where the older controller sends for both, the younger's incidents were never opened.
+    pub fn of<'a>(twins: impl Iterator<Item = &'a Twin>, channel: &Channel) -> Self {
+        let mut all = Self::default();
+        for twin in twins.filter(|twin| twin.is_older || channel.receiver.is_none()) {
+            let own = if twin.is_up { &mut all.up } else { &mut all.down };
+            own.extend(decode(twin.incidents.get(&channel.audience)));
+        }
+        all
+    }
+}
+
+pub fn decode(incidents: Option<&Arc<str>>) -> OpenIncidents {
+    incidents.and_then(|json| serde_json::from_str(json).ok()).unwrap_or_default()
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OpenIncident {

@@ -11,7 +11,7 @@ use smol_str::SmolStr;
 
 use super::digest::{Digest, Scale};
 use super::floods::{Change, Lane, Open};
-use super::incidents::{OpenIncident, OpenIncidents};
+use super::incidents::{OpenIncident, OpenIncidents, TwinIncidents};
 use super::notice::{Flood, Notice, Step};
 use super::services::Failure;
 use crate::listing::Senior;
@@ -43,9 +43,20 @@ pub struct Notifier {
     /// Those that a twin which is up still has open.
     #[serde(skip)]
     open_at_twin: BTreeSet<SmolStr>,
+    /// Those that a twin's report lists, and that this one has had too. The report of one that is down never changes.
+    #[serde(default)]
+    known_of_twins: BTreeSet<SmolStr>,
+    /// Those that it has told of when their floods were over. A senior's end of one may have come before that.
+    #[serde(default)]
+    told_late: BTreeSet<SmolStr>,
     /// A digest of where its messages go.
     #[serde(default)]
     pub destination: SmolStr,
+    /// By these two, tables with one destination are told apart when they are renamed.
+    #[serde(default)]
+    pub audience: SmolStr,
+    #[serde(default)]
+    pub customers: Option<Vec<String>>,
     /// The cluster's time since when it has followed the floods, and no message has been rejected.
     since_ms: Option<UnixMs>,
     #[serde(skip)]
@@ -148,11 +159,28 @@ impl Notifier {
         self.adopted.extend(theirs.into_iter().filter(|(_, own)| !own.end.floods.is_empty()));
     }
 
-    /// A twin that is up ends those that are over by itself.
-    pub fn adopt_running(&mut self, mut theirs: OpenIncidents, lane: Lane, open: &Open, keys: &Common) {
-        self.open_at_twin = theirs.keys().cloned().collect();
-        theirs.retain(|_, own| is_over(own, lane, open, keys) == Some(false));
-        self.adopt(theirs);
+    /// Takes on each incident of this lane that twins report, once. A twin that is `up` ends those that are over by itself.
+    /// Returns whether there is anything new to save.
+    pub fn on_twins(&mut self, twins: &TwinIncidents, lane: Lane, open: &Open, keys: &Common) -> bool {
+        let TwinIncidents { up, down } = twins;
+        self.open_at_twin = up.keys().cloned().collect();
+        self.known_of_twins.retain(|name| up.contains_key(name) || down.contains_key(name));
+        let mut new = OpenIncidents::new();
+        for (name, theirs) in up
+            .iter()
+            .chain(down)
+            .filter(|(name, _)| !self.known_of_twins.contains(*name) || self.adopted.contains_key(*name))
+        {
+            new.extend(
+                is_over(theirs, lane, open, keys)
+                    .is_some_and(|is_over| !is_over || !up.contains_key(name))
+                    .then(|| (name.clone(), theirs.clone())),
+            );
+        }
+        let known = self.known_of_twins.len();
+        self.known_of_twins.extend(new.keys().cloned());
+        self.adopt(new);
+        self.known_of_twins.len() > known
     }
 
     /// Other people are owed only what is about their own customers.
@@ -187,7 +215,8 @@ impl Notifier {
                 false => its_regions.contains(&own.notice.floods[0].region),
             };
             // The senior knows nothing of a second try, whose end must follow its beginning.
-            own.senior_reports = (hears_of_it && own.refusal.is_none() && notifying.since_ms <= own.as_of_ms)
+            let is_own = own.refusal.is_some() || self.told_late.contains(&own.notice.incident);
+            own.senior_reports = (hears_of_it && !is_own && notifying.since_ms <= own.as_of_ms)
                 .then(|| own.senior_reports.unwrap_or(0) + usize::from(is_new_report));
         }
         self.failure.take_if(|_| self.unsent.iter().all(|own| own.senior_reports.is_some()));
@@ -232,6 +261,13 @@ impl Notifier {
         }
         let next = self.unsent.remove(self.unsent.iter().position(|own| own.senior_reports.is_none())?)?;
         let notice = next.notice.clone();
+        let is_its_end =
+            |own: &Waiting| own.notice.event == Step::Ended && own.notice.incident == notice.incident;
+        if notice.floods.iter().all(|flood| flood.ended_ms.is_some()) && notice.event != Step::Ended
+            || self.unsent.iter().any(is_its_end)
+        {
+            self.told_late.insert(notice.incident.clone());
+        }
         self.unsent.push_front(next);
         self.is_sending = true;
         Some(notice)
@@ -256,6 +292,9 @@ impl Notifier {
     }
 
     fn settle(&mut self, own: Waiting, refusal: Option<String>) {
+        if own.notice.event == Step::Ended {
+            self.told_late.remove(&own.notice.incident);
+        }
         if refusal.is_some() && own.refusal.is_none() {
             self.refused.push_back(Waiting { refusal, ..own });
             self.refused.drain(..self.refused.len().saturating_sub(MAX_UNSENT));

@@ -17,14 +17,15 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
+use super::digest::GATHER_FOR;
 use super::floods::{Change, Floods, Lane};
-use super::incidents::OpenIncidents;
+use super::incidents::{TwinIncidents, decode};
 use super::notice::Message;
 use super::notifier::Notifier;
 use super::record::Record;
 use super::services::Failure;
-use super::{Channels, customers, table_of};
-use crate::listing::Seniors;
+use super::{Channel, Channels, customers, table_of};
+use crate::listing::{Seniors, Twin};
 
 const FILE: &str = "notifications";
 const VERSION: u32 = 2;
@@ -40,8 +41,14 @@ pub struct Notifications {
     /// The notifiers' part of it.
     statuses: watch::Receiver<ControllerReport>,
     /// None until the first read, for which messages wait.
-    seniors: watch::Sender<Option<Seniors>>,
+    others: watch::Sender<Option<Others>>,
     last_run: watch::Sender<ControllerReport>,
+}
+
+struct Others {
+    seniors: Seniors,
+    /// None if the last read has failed.
+    twins: Option<Vec<Twin>>,
 }
 
 impl Notifications {
@@ -50,12 +57,12 @@ impl Notifications {
         let handle = Self {
             statuses: statuses.subscribe(),
             settings,
-            seniors: Default::default(),
+            others: Default::default(),
             last_run: Default::default(),
         };
         let (file, settings) = (state_dir.join(FILE), handle.settings.subscribe());
-        let (seniors, last_run) = (handle.seniors.subscribe(), handle.last_run.subscribe());
-        crate::threads::dedicated("notify")?.spawn(run(file, settings, statuses, seniors, last_run));
+        let (others, last_run) = (handle.others.subscribe(), handle.last_run.subscribe());
+        crate::threads::dedicated("notify")?.spawn(run(file, settings, statuses, others, last_run));
         Ok(handle)
     }
 
@@ -64,10 +71,10 @@ impl Notifications {
         self.settings.send_modify(|own| *own = (client, channels.unwrap_or_else(|| own.1.clone())));
     }
 
-    pub fn on_seniors(&self, seniors: &Seniors) {
-        let own =
-            seniors.iter().filter(|(_, senior)| senior.notifying.is_some() || senior.incidents.is_some());
-        self.seniors.send_replace(Some(own.map(|(receiver, own)| (receiver.clone(), own.clone())).collect()));
+    pub fn on_others(&self, seniors: &Seniors, twins: Option<Vec<Twin>>) {
+        let notifying = seniors.iter().filter(|(_, senior)| senior.notifying.is_some());
+        let seniors = notifying.map(|(receiver, own)| (receiver.clone(), own.clone())).collect();
+        self.others.send_replace(Some(Others { seniors, twins }));
     }
 
     pub fn on_last_run(&self, report: &ControllerReport, heard_at: UnixMs) {
@@ -113,6 +120,8 @@ struct Task {
     /// The cluster's time up to which it has read every region. None until the last run's report has come.
     read_until: Option<UnixMs>,
     has_last_run: bool,
+    /// Such a state has no record, but has all that its run had made notices of.
+    is_of_format_1: bool,
     /// By notifier: that one of its customers is unknown.
     misnamed: BTreeMap<SmolStr, watch::Receiver<Option<String>>>,
     lookups: JoinSet<()>,
@@ -125,14 +134,15 @@ async fn run(
     file: PathBuf,
     mut settings: watch::Receiver<(Client, Channels)>,
     statuses: watch::Sender<ControllerReport>,
-    seniors: watch::Receiver<Option<Seniors>>,
+    others: watch::Receiver<Option<Others>>,
     mut last_run: watch::Receiver<ControllerReport>,
 ) {
-    let Saved { notifiers, mut record, .. } = load(&file).unwrap_or_else(|error| {
+    let Saved { notifiers, mut record, version } = load(&file).unwrap_or_else(|error| {
         tracing::error!("open attacks are told of again, since {} is unreadable: {error:#}", file.display());
         Saved::default()
     });
-    let (mut task, is_blank) = (Task { notifiers, ..Task::default() }, record.is_none());
+    let (mut task, is_blank) =
+        (Task { notifiers, is_of_format_1: version == 1, ..Task::default() }, record.is_none());
     let (mut ticks, mut saving, mut next_save_at) = (interval(TICK), JoinSet::new(), Instant::now());
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     settings.mark_changed();
@@ -150,7 +160,7 @@ async fn run(
             Some(sent) = task.sending.join_next() => task.on_sent(sent.expect("a delivery does not panic")),
             Some(Ok(saved)) = saving.join_next() => task.on_saved(saved),
             _ = ticks.tick() => {
-                task.on_tick(seniors.borrow().as_ref());
+                task.on_tick(others.borrow().as_ref());
                 statuses.send_replace(task.report());
                 // No message waits for the disk.
                 let began = Instant::now();
@@ -164,10 +174,6 @@ async fn run(
     }
 }
 
-fn decode(incidents: Option<&Arc<str>>) -> OpenIncidents {
-    incidents.and_then(|json| serde_json::from_str(json).ok()).unwrap_or_default()
-}
-
 fn load(file: &Path) -> Result<Saved> {
     let saved: Saved = match std::fs::read(file) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Saved::default()),
@@ -175,6 +181,31 @@ fn load(file: &Path) -> Result<Saved> {
     };
     ensure!((1..=VERSION).contains(&saved.version), "it has version {}", saved.version);
     Ok(saved)
+}
+
+/// For each `new` channel, the one of the `removed` notifiers with its destination that it is most like. None is given twice.
+fn former_names<'a, 'b>(
+    removed: &'a Notifiers,
+    new: impl Iterator<Item = (&'b SmolStr, &'b Arc<Channel>)>,
+) -> BTreeMap<&'b SmolStr, &'a SmolStr> {
+    let mut pairs = BTreeSet::new();
+    for (name, channel) in new {
+        for (former, own) in removed.iter().filter(|(_, own)| own.destination == channel.destination) {
+            pairs.insert((
+                own.audience != channel.audience,
+                own.customers != channel.keys.customers,
+                name,
+                former,
+            ));
+        }
+    }
+    let mut names = BTreeMap::new();
+    for (.., name, former) in pairs {
+        if !names.values().any(|&taken| taken == former) {
+            names.entry(name).or_insert(former);
+        }
+    }
+    names
 }
 
 impl Task {
@@ -198,7 +229,8 @@ impl Task {
     fn on_last_run(&mut self, last: &ControllerReport, settings: Option<(Client, Channels)>) {
         (self.has_last_run, self.read_until) = (true, last.notified_until_ms.map(|time| time + NOTICE_LAG));
         // No message has waited for this. It reads again, from where that run had stopped.
-        if let (Some(settings), since_ms @ Some(_)) = (settings, last.notified_until_ms) {
+        if let (Some(settings), Some(until)) = (settings, last.notified_until_ms) {
+            let since_ms = Some(if self.is_of_format_1 { until + NOTICE_LAG - GATHER_FOR } else { until });
             self.floods = None;
             self.configure(settings, Some(Record { since_ms, ..Record::default() }));
             for (name, notifier) in &mut self.notifiers {
@@ -211,6 +243,8 @@ impl Task {
         let notifiers = &mut self.notifiers;
         let removed = Notifiers::from_iter(notifiers.extract_if(.., |name, _| !channels.contains_key(name)));
         self.is_unsaved |= !removed.is_empty();
+        let renamed =
+            former_names(&removed, channels.iter().filter(|(name, _)| !notifiers.contains_key(*name)));
         (self.misnamed, self.lookups) = Default::default();
         for (name, channel) in &channels {
             let (trouble, customers) =
@@ -218,12 +252,15 @@ impl Task {
             self.misnamed.insert(name.clone(), trouble.subscribe());
             self.lookups.spawn(customers::look_for(client.clone(), customers, trouble));
             // A renamed table keeps its messages, and a mended address is owed what the wrong one was.
-            let renamed = removed.iter().find(|(_, own)| own.destination == channel.destination);
-            let former =
-                renamed.or_else(|| removed.iter().find(|(former, _)| table_of(former) == table_of(name)));
-            let inherit = || former.map(|(_, own)| own.saved_copy()).unwrap_or_default();
+            let former = renamed
+                .get(name)
+                .copied()
+                .or_else(|| removed.keys().find(|own| table_of(own) == table_of(name)));
+            let inherit = || former.map(|own| removed[own].saved_copy()).unwrap_or_default();
             let notifier = notifiers.entry(name.clone()).or_insert_with(inherit);
             notifier.set_destination(&channel.destination, &channel.keys);
+            (notifier.audience, notifier.customers) =
+                (channel.audience.clone(), channel.keys.customers.clone());
             notifier.retry_now();
         }
         let with_unconfirmed = channels.values().any(|channel| channel.keys.unconfirmed);
@@ -242,25 +279,32 @@ impl Task {
         }
     }
 
-    fn on_tick(&mut self, seniors: Option<&Seniors>) {
-        let (Some(seniors), Some(floods)) = (seniors, &self.floods) else { return };
+    fn on_tick(&mut self, others: Option<&Others>) {
+        let (Some(Others { seniors, twins }), Some(floods)) = (others, &self.floods) else { return };
+        let has_read_all = floods.has_caught_up();
         if self.has_last_run {
-            let caught_up_at = floods.cluster_time.filter(|_| floods.has_caught_up());
+            let caught_up_at = floods.cluster_time.filter(|_| has_read_all);
             self.read_until = caught_up_at.or(self.read_until).or(floods.record.since_ms);
         }
         let (now, regions) = (clock::now().mono, BTreeSet::from_iter(floods.record.places.keys().cloned()));
         for (name, notifier) in &mut self.notifiers {
             let channel = self.channels[name].clone();
+            // An attack that it has not read of yet would pass for one that is over.
+            let twins = twins
+                .as_ref()
+                .map(|all| TwinIncidents::of(all.iter().filter(|own| own.is_up || has_read_all), &channel));
             for lane in [Lane::Attacks, Lane::Unconfirmed] {
                 if let Some(time) = floods.cluster_time.filter(|_| floods.is_read(lane)) {
-                    let twins = seniors.get(&channel.audience).and_then(|senior| senior.incidents.as_ref());
-                    notifier.adopt_running(decode(twins), lane, floods.open(lane), &channel.keys);
+                    self.is_unsaved |= twins
+                        .iter()
+                        .any(|own| notifier.on_twins(own, lane, floods.open(lane), &channel.keys));
                     self.is_unsaved |= notifier.poll(lane, floods.open(lane), &channel.keys, now, time);
                 }
             }
             self.is_unsaved |=
                 notifier.on_senior(channel.receiver.as_ref().and_then(|own| seniors.get(own)), &regions);
             if let Some(notice) = notifier.start(now) {
+                self.is_unsaved = true;
                 let (name, message) = (name.clone(), Message::new(notice, &channel.page_url));
                 self.sending
                     .spawn(async move { (name, channel.destination.clone(), channel.send(&message).await) });
@@ -321,61 +365,4 @@ impl Task {
 }
 
 #[cfg(test)]
-#[test]
-fn a_save_that_fails_is_tried_again() {
-    let mut task = Task::default();
-    task.on_saved(Err(anyhow::anyhow!("the disk is full")));
-    assert!(task.is_unsaved && task.save_error.is_some());
-}
-
-#[cfg(test)]
-#[test]
-fn a_state_of_format_1_keeps_its_open_incident_and_its_unsent_message() {
-    use super::notice::Step;
-
-    let mut notifier =
-        load("tests/fixtures/notifications-v1.json".as_ref()).unwrap().notifiers.remove("noc").unwrap();
-    let (keys, mut now) = Default::default();
-    let all_over = Change { lane: Lane::Attacks, floods: Vec::new(), is_replaced: true };
-    notifier.on_change(&all_over, &Default::default(), &keys, now);
-    notifier.poll(Lane::Attacks, &Default::default(), &keys, now, Default::default());
-    for step in [Step::Began, Step::Ended] {
-        let notice = notifier.start(now).unwrap();
-        assert_eq!((notice.event, notice.floods[0].victim), (step, "10.1.0.7/32".parse().ok()));
-        notifier.on_outcome(Ok(()), now);
-        now = now + super::notifier::PAUSE;
-    }
-}
-
-#[cfg(test)]
-fn settings_of(table: &str) -> (Client, Channels) {
-    let rules = format!("[notify.{table}]\nkind = 'syslog'\nsocket = 'nowhere'");
-    let channels = super::channels(&crate::rules::Rules::parse(&rules).unwrap(), Path::new(""), "");
-    (Client::new(&["http://floodwatch.invalid".parse().unwrap()], None, None).unwrap(), channels.unwrap())
-}
-
-#[cfg(test)]
-#[tokio::test]
-async fn a_renamed_table_keeps_its_messages() {
-    let Saved { notifiers, .. } = load("tests/fixtures/notifications-v1.json".as_ref()).unwrap();
-    let mut task = Task { notifiers, ..Task::default() };
-    ["noc", "pager"].into_iter().for_each(|table| task.configure(settings_of(table), None));
-    assert_eq!(task.notifiers["pager"].queued(), 1);
-}
-
-#[cfg(test)]
-#[tokio::test]
-async fn a_first_report_says_how_far_the_last_run_had_come_even_if_that_did_not() {
-    for (said, expected) in [(Some(7), 7), (None, 40_000)] {
-        let (settings, statuses) =
-            (watch::Sender::new(settings_of("noc")), watch::Sender::default().subscribe());
-        let handle =
-            Notifications { settings, statuses, seniors: Default::default(), last_run: Default::default() };
-        let mut task = Task::default();
-        task.configure(settings_of("noc"), None);
-        let mut report = ControllerReport { notified_until_ms: said.map(UnixMs), ..task.report() };
-        handle.on_last_run(&report, UnixMs(100_000));
-        handle.add_to(&mut report);
-        assert_eq!(report.notified_until_ms, Some(UnixMs(expected)));
-    }
-}
+mod tests;

@@ -6,6 +6,7 @@ use floodwatch_model::controller_report::Notifying;
 use floodwatch_model::time::{Mono, UnixMs};
 
 use super::floods::{Change, Lane, Open};
+use super::incidents::TwinIncidents;
 use super::notice::{Flood, Message, Notice, Severity, Step};
 use super::notifier::Notifier;
 use super::services::Failure;
@@ -88,7 +89,6 @@ impl Rig {
                 notifying: Some((notifying, [region.parse().unwrap()].into())),
                 heard_ms: UnixMs(self.now.0.as_secs()),
                 routes: None,
-                incidents: None,
             });
             self.notifier.on_senior(senior.as_ref(), &["test".parse().unwrap()].into());
             if let Some(notice) = self.notifier.start(self.now) {
@@ -397,5 +397,33 @@ fn a_new_recipient_is_owed_only_the_floods_of_its_own_customers() {
         floods.iter().for_each(|flood| rig.end(flood));
         assert_eq!(rig.wait(9), ["Attack", "Attack has ended"]);
         assert!(rig.told.iter().all(|notice| notice.floods[0].id == floods[1].id));
+    }
+}
+
+#[test]
+fn whoever_tells_a_beginning_after_the_flood_also_tells_its_end() {
+    let mut rig = Rig::new("");
+    let flood = rig.begin(1, GIGA);
+    rig.end(&flood);
+    assert_eq!(rig.wait(2), ["Attack"]);
+    rig.restart();
+    rig.senior = Some((Notifying { since_ms: UnixMs(0), queued: 0 }, "test"));
+    assert_eq!(rig.wait(20), ["Attack has ended"]);
+}
+
+#[test]
+fn what_a_twin_that_is_down_has_left_open_is_ended_once() {
+    let mut rig = Rig::new("");
+    let [over, running] = [1, 2].map(|host| rig.begin(host, GIGA));
+    rig.wait(9);
+    let twins = TwinIncidents { down: std::mem::take(&mut rig.notifier).incidents(), ..Default::default() };
+    rig.open[0].remove(&over.key());
+    for expected in [&["Attack", "Attack has ended"][..], &["Attack has ended"], &[]] {
+        rig.restart();
+        rig.notifier.on_twins(&twins, Lane::Attacks, &rig.open[0], &rig.keys);
+        assert_eq!(rig.wait(9), expected);
+        if rig.open[0].contains_key(&running.key()) {
+            rig.end(&running);
+        }
     }
 }

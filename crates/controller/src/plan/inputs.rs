@@ -7,7 +7,7 @@ use std::time::Duration;
 use floodwatch_client::{begun, is_confirmed};
 use floodwatch_model::attack::{Attack, AttackId, Rate};
 use floodwatch_model::growth::Growth;
-use floodwatch_model::mitigation::{Order, OrderKind};
+use floodwatch_model::mitigation::{Action, Order, OrderKind};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{RegionStatus, VerdictPage};
 use floodwatch_model::time::{Epoch, LEASE, UnixMs};
@@ -110,6 +110,16 @@ impl Plan {
         }
     }
 
+    /// Whether the attack has newly passed some policy's size or number of routers.
+    pub fn passes_threshold(&self, Growth { id, victim, routers, peak, reported_peak }: &Growth) -> bool {
+        let Some((_, known)) = self.latest(id, Some(*victim)) else { return false };
+        let sizes = [(known.peak, *peak), (known.reported_peak, larger(*peak, *reported_peak))];
+        self.rules().policies.written().iter().any(|policy| {
+            (known.routers + 1..=*routers).contains(&policy.min_routers(Action::Blackhole))
+                || sizes.iter().any(|&(old, new)| !policy.is_reached_by(old) && policy.is_reached_by(new))
+        })
+    }
+
     /// Some of the attacks that a verdict begins and does not end, ahead of that verdict.
     pub fn on_began(&mut self, attacks: impl Iterator<Item = Began>, epoch: Epoch, age: Duration) {
         for attack in attacks.map(begun) {
@@ -162,8 +172,9 @@ impl Plan {
     pub fn on_orders(&mut self, orders: &[Order], time: UnixMs) {
         self.set_cluster_time(time);
         self.check_numbering(orders);
-        if self.awaits_confirmations(orders) {
-            self.recovery.held_back = Some(orders.to_vec());
+        let must_wait = self.awaits_report(orders) || self.awaits_confirmations(orders);
+        self.recovery.held_back = must_wait.then(|| orders.to_vec());
+        if must_wait {
             return;
         }
         self.note_orders(orders);

@@ -26,6 +26,8 @@ use crate::state::{AttackState, Fact, Grant, Phase, SavedRules, Sent, State, Vic
 
 /// Rules that forbid a route must withdraw it even with no cluster to ask, but first the cluster gets this long.
 const WAIT_FOR_CLUSTER: Duration = Duration::from_secs(3);
+/// Orders wait this long for the last report, from servers that stream but do not give that.
+const WAIT_FOR_REPORT: Duration = Duration::from_secs(10);
 const FOR_EVER: Duration = Duration::from_hours(24 * 365 * 100);
 
 #[derive(Debug)]
@@ -34,8 +36,10 @@ pub struct Recovery {
     /// When the open attacks were first listed.
     pub listed_at: Option<Mono>,
     pub has_orders: bool,
-    /// The standing orders, while they wait for the past ones.
+    /// The standing orders, while they wait for the last report or the past orders.
     pub held_back: Option<Vec<Order>>,
+    /// When they first came.
+    orders_came_at: Option<Mono>,
     /// What the last run reported to have refused.
     pub refusals: Vec<RefusedOrder>,
     /// The rules that the folder had at the start, until it is known what they may have left in force.
@@ -115,6 +119,7 @@ impl Plan {
                 unknown: BTreeSet::new(),
                 has_gap: false,
                 held_back: None,
+                orders_came_at: None,
                 was_empty: state.is_incomplete && state.rules.is_none(),
                 refusals: Vec::new(),
                 saved_after: state
@@ -192,8 +197,29 @@ impl Plan {
     /// They wait for the last report, which says what was refused and so has left nothing behind.
     pub fn needs_past_orders(&self) -> bool {
         let Recovery { has_orders, held_back, missed_orders, has_gap, .. } = &self.recovery;
-        held_back.is_some()
+        held_back.is_some() && missed_orders.is_none() && !self.waits_for_report()
             || *has_orders && !self.needs_last_report() && (missed_orders.is_none() || *has_gap)
+    }
+
+    fn waits_for_report(&self) -> bool {
+        let is_recent = |came_at| self.effects.now.mono.since(came_at) < WAIT_FOR_REPORT;
+        self.needs_last_report() && self.recovery.orders_came_at.is_none_or(is_recent)
+    }
+
+    /// Whether the folder lacks an order of which only the last report says what it has refused or approved.
+    pub(super) fn awaits_report(&mut self, standing: &[Order]) -> bool {
+        self.recovery.orders_came_at.get_or_insert(self.effects.now.mono);
+        let is_lacked = |order: &Order| {
+            (ordered_route(order).is_some() || order.kind == OrderKind::Confirm)
+                && !self.planner.orders().has(order.id)
+        };
+        !self.recovery.has_orders && self.waits_for_report() && standing.iter().any(is_lacked)
+    }
+
+    pub(super) fn take_held_back_orders(&mut self) {
+        if let Some((standing, time)) = self.recovery.held_back.take().zip(self.cluster_now()) {
+            self.on_orders(&standing, time);
+        }
     }
 
     /// Whether a missed release would take a saved route. The confirmation that took it back stands no longer once its
@@ -246,9 +272,7 @@ impl Plan {
 
         self.planner.recover_confirmations(&missed);
         self.recovery.missed_orders = Some(missed);
-        if let Some((standing, time)) = self.recovery.held_back.take().zip(self.cluster_now()) {
-            self.on_orders(&standing, time);
-        }
+        self.take_held_back_orders();
         self.note_orders(orders);
     }
 
@@ -308,6 +332,7 @@ impl Plan {
             let missed = self.recovery.missed_orders.as_mut().map(std::mem::take).unwrap_or_default();
             let reported = self.recovery.reported.as_mut().map(std::mem::take).unwrap_or_default();
             self.planner.recover_confirmations(&missed);
+            self.planner.former_approvals.forget_routes();
             self.planner.review_saved_grants(
                 self.cluster_now().unwrap_or(self.effects.now.wall),
                 &reported,

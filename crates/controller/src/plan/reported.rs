@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodwatch_model::controller_report::{ControllerReport, Deliveries, RefusedOrder};
-use floodwatch_model::mitigation::DiversionState;
+use floodwatch_model::mitigation::{Diversion, DiversionState};
 use floodwatch_model::time::UnixMs;
 use smol_str::SmolStr;
 
@@ -12,6 +12,7 @@ use super::outlets::{base_name, former_name};
 use crate::delivery::Outlet;
 use crate::event::rule;
 use crate::listing::{ReportedRoute, Senior, Seniors};
+use crate::planner::FormerApprovals;
 use crate::rules::Profile;
 use crate::state::{Grant, Sent};
 
@@ -75,22 +76,30 @@ impl Plan {
             granted.extend(routes.iter().filter_map(|last| grant_of(last, name)));
         }
         granted.extend(self.take_reported(routes));
+        self.planner.former_approvals =
+            FormerApprovals::new(report.policies.is_some(), granted.values().map(|last| &last.route));
         self.recovery.reported = Some(granted);
+        self.take_held_back_orders();
     }
 
     /// Returns those that are in force.
     fn take_reported(&mut self, routes: Vec<ReportedRoute>) -> BTreeMap<Grant, ReportedRoute> {
-        let past =
-            self.effects.listing.past().map(|row| (row.prefix, row.action, row.rule.clone(), row.since_ms));
-        let withdrawn = BTreeSet::from_iter(past);
+        // Outputs that were sent a route at one moment share its date.
+        let stay = |row: &Diversion| {
+            let output = SmolStr::from(base_name(row.output.as_ref()?));
+            Some((output, row.prefix, row.action, row.rule.clone(), row.since_ms?))
+        };
+        let withdrawn = BTreeSet::from_iter(self.effects.listing.past().filter_map(stay));
         let mut in_force = BTreeMap::new();
         for last in routes {
             let (target, measure) = (last.route.target, last.route.measure);
+            let output = base_name(&last.output).into();
             if withdrawn.contains(&(
+                output,
                 target.prefix,
                 measure.action,
                 rule(target, measure),
-                Some(last.since_ms),
+                last.since_ms,
             )) {
                 continue;
             }

@@ -4,15 +4,40 @@
 //! hears of it. It may also come before any proposal, as while the controller is down. So it approves too what must have
 //! been asked for by then, but only under the policies of that time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use floodwatch_model::attack::Rate;
-use floodwatch_model::mitigation::{Action, Order, OrderKind};
+use floodwatch_model::attack::{AttackId, Rate};
+use floodwatch_model::mitigation::{Action, Approval, Order, OrderKind};
 
 use super::{Case, Planner};
-use crate::event::Target;
+use crate::event::{Route, Target};
 use crate::rules::Rules;
 use crate::state::{AttackState, Victim};
+
+/// What the last run's report shows of the confirmations that it had taken.
+#[derive(Debug, Default)]
+pub struct FormerApprovals {
+    /// Whether that run named its policies. If so, it has taken every confirmation that names none.
+    had_policies: bool,
+    in_force: BTreeMap<AttackId, BTreeSet<(Target, Action)>>,
+}
+
+impl FormerApprovals {
+    pub fn new<'a>(had_policies: bool, routes: impl Iterator<Item = &'a Route>) -> Self {
+        let mut in_force = BTreeMap::<_, BTreeSet<_>>::new();
+        for route in routes.filter(|route| route.by.is_some()) {
+            for id in &route.attacks {
+                in_force.entry(id.clone()).or_default().insert((route.target, route.measure.action));
+            }
+        }
+        Self { had_policies, in_force }
+    }
+
+    /// Any confirmation from now on is newer than that run.
+    pub fn forget_routes(&mut self) {
+        self.in_force.clear();
+    }
+}
 
 impl Planner {
     /// A confirmation is kept with its attack, since the order leaves the list when the attack ends.
@@ -44,8 +69,11 @@ impl Planner {
         };
         let Some(attack) = state.attacks_mut().find(is_news) else { return false };
         let case = Case { victim, attack, rules: &self.rules };
-        let approved =
-            if case.has_policies_of(order) { case.asked_from_the_start() } else { BTreeSet::new() };
+        let FormerApprovals { had_policies, in_force } = &self.former_approvals;
+        let mut approved = order.attack.as_ref().and_then(|id| in_force.get(id)).cloned().unwrap_or_default();
+        if case.has_policies_of(order, *had_policies) {
+            approved.extend(case.asked_from_the_start());
+        }
         attack.confirm(order, approved);
         self.set(victim, Some(state));
         true
@@ -53,12 +81,14 @@ impl Planner {
 }
 
 impl Case<'_> {
-    /// Before 0.7.0 a confirmation named no policies, and counted under any.
-    fn has_policies_of(self, order: &Order) -> bool {
+    fn has_policies_of(self, order: &Order, had_policies: bool) -> bool {
         let Self { victim, attack, rules: rules @ Rules { policies, .. } } = self;
         let has_moved =
             policies.is_list_known() && policies.differ_from_list(victim.net, attack.customer.as_deref());
-        !has_moved && order.approves.iter().all(|approval| approval.policies.contains(&rules.policy_digest))
+        let names = |digest| order.approves.as_ref().map(|approval| approval.policies.contains(digest));
+        !has_moved
+            && (names(rules.policy_digest.as_str()) == Some(true)
+                || !had_policies && names(Approval::UNKNOWN_POLICIES) != Some(false))
     }
 
     /// What the policies ask for at any size, and for each of the attack's vectors alone.

@@ -6,7 +6,7 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodwatch_client::words;
-use floodwatch_model::mitigation::{Action, DiversionState, Order, OrderKind, Proposal};
+use floodwatch_model::mitigation::{Action, DiversionState, Order, OrderKind};
 use floodwatch_routes::Match;
 use ipnet::IpNet;
 use smol_str::SmolStr;
@@ -16,7 +16,7 @@ use super::request::Reason;
 use crate::event::{Ending, Measure, Target, rule};
 use crate::flowspec;
 use crate::rules::{Lengths, Policy, Profile, Rules, Size, Zone, halves, overlaps};
-use crate::state::{AttackState, Confirmation, Grant, Victim};
+use crate::state::{AttackState, Grant, Victim};
 
 #[derive(Debug, Default)]
 pub struct Earned {
@@ -82,7 +82,7 @@ impl<'a> Case<'a> {
     /// `releases` are the pauses and releases that apply to the attack, the newest first.
     pub fn earned(self, releases: &[&Order]) -> Earned {
         let mut earned = Earned::default();
-        let zones = self.zones(self.victim.net);
+        let zones = self.zones_by_approval();
         for (output, profile) in &self.rules.profiles {
             let mut parts = BTreeMap::<Step, Vec<IpNet>>::new();
             for zone in &zones {
@@ -120,6 +120,20 @@ impl<'a> Case<'a> {
 
     fn zones(self, net: IpNet) -> Vec<Zone<'a>> {
         self.rules.policies.zones(net, self.victim.net, self.attack.customer.as_deref())
+    }
+
+    /// The victim's zones, cut so that each is approved as a whole or not at all. What new rules add to a confirmed
+    /// route is then proposed by itself.
+    fn zones_by_approval(self) -> Vec<Zone<'a>> {
+        let (mut uncut, mut zones) = (self.zones(self.victim.net), Vec::new());
+        let Some(given) = &self.attack.confirmation else { return uncut };
+        while let Some(zone) = uncut.pop() {
+            match given.cuts(zone.net) {
+                true => uncut.extend(zone.halves()),
+                false => zones.push(zone),
+            }
+        }
+        zones
     }
 
     fn is_permitted(self, action: Action, notes: &mut BTreeSet<Note>) -> bool {
@@ -259,10 +273,10 @@ impl<'a> Case<'a> {
                 let Some((action, _)) = profile.does(asked) else { return };
                 let measure = Measure { action, rate_bps: filter.and(policy.rate_bps()) };
                 let target = Target { prefix: zone.net, filter };
-                let approval =
-                    attack.confirmation.as_ref().filter(|given| self.approves(given, target, measure));
+                let approval = attack.confirmation.as_ref().filter(|given| given.approves(target, action));
                 // The flood may spread to more routers, but what was confirmed must stay as it was proposed.
-                let routers = approval.map_or(attack.routers, |given| given.routers);
+                // A part of a zone is joined with the rest instead, once that needs no person.
+                let routers = approval.filter(|_| !zone.is_cut).map_or(attack.routers, |given| given.routers);
                 let doubt = self.doubt(policy, action, routers, is_broad || action == Action::Blackhole);
                 steps.push(Step { measure, filter, doubt, is_approved: approval.is_some() });
             };
@@ -291,15 +305,6 @@ impl<'a> Case<'a> {
             }
         }
         steps
-    }
-
-    fn approves(self, given: &Confirmation, target: Target, measure: Measure) -> bool {
-        let was_proposed = |prefix| {
-            given.was_proposed(Proposal { prefix, action: measure.action, rule: rule(target, measure) })
-        };
-        let pieces = || self.rules.bounds.prefixes(target.prefix, Lengths::HOST);
-        given.approves(target, measure.action)
-            || pieces().is_ok_and(|pieces| pieces.into_iter().all(was_proposed))
     }
 
     /// Why a person must confirm the policy's action.

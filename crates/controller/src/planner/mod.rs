@@ -25,6 +25,7 @@ use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use smol_str::SmolStr;
 
+pub use self::confirmations::FormerApprovals;
 pub use self::desired::Change;
 use self::desired::{Tables, desired};
 pub use self::earned::Case;
@@ -46,6 +47,7 @@ pub struct Planner {
     orders: Orders,
     /// The releases and pauses that are over, and that this controller may never have seen standing.
     lapsed: Orders,
+    pub former_approvals: FormerApprovals,
     pub cluster_time: UnixMs,
     victims: Victims,
     pub holds: Holds,
@@ -81,6 +83,7 @@ impl Planner {
             holds: Holds::new(calms),
             undecided: BTreeMap::new(),
             lapsed: Orders::default(),
+            former_approvals: FormerApprovals::default(),
             cluster_time: UnixMs(0),
             awaiting_list: BTreeSet::new(),
             unsaved: BTreeSet::new(),

@@ -15,6 +15,7 @@ use smol_str::SmolStr;
 
 use super::victim::{Victim, VictimState};
 use crate::event::{Cause, Ending, Route, Target};
+use crate::planner::Orders;
 use crate::rules::{Customers, Destination, Rules};
 
 /// How many withdrawn routes are remembered, for post-mortems.
@@ -158,6 +159,13 @@ impl State {
                 let in_force = attack.grants.iter().map(|grant| (grant.target, grant.action));
                 given.approved.get_or_insert_with(|| in_force.collect());
             }
+        }
+    }
+
+    /// An earlier release did not save what it had refused of an order, but its rules show that.
+    pub fn mark_old_refusals(&mut self) {
+        if let Some(Ok(rules)) = self.rules.as_ref().map(|saved| Rules::parse(&saved.text)) {
+            self.orders = Orders::default().with_refusals(std::mem::take(&mut self.orders), &rules);
         }
     }
 

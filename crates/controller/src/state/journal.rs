@@ -62,6 +62,9 @@ pub fn read(path: &Path) -> Result<(State, Option<u64>)> {
         }
     };
     state.limit_old_confirmations();
+    if version.is_some_and(|version| version < VERSION) {
+        state.mark_old_refusals();
+    }
     if sound_bytes.is_none() || version.is_none() {
         state.is_damaged = true;
         state.note_loss();

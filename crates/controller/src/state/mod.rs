@@ -206,6 +206,18 @@ mod tests {
     }
 
     #[test]
+    fn an_order_that_0_6_0_refused_stays_refused_under_wider_rules() {
+        let order = |id, prefix| serde_json::json!({"id": id, "kind": "divert", "prefix": prefix, "by": "noc", "given_ms": 1, "up_to": {}});
+        let facts =
+            serde_json::json!([{"orders": [order(1, "10.7.9.0/24"), order(2, "192.0.2.0/24")]}]).to_string();
+        let line = format!("[\"{}\",{facts}]\n", &blake3::hash(facts.as_bytes()).to_hex()[..16]);
+        let text = include_str!("../../tests/fixtures/state-v5.jsonl").to_owned() + &line;
+        let refused =
+            load(FILE, text.as_bytes()).unwrap().orders.into_iter().map(|order| order.refused.len());
+        assert_eq!(Vec::from_iter(refused), [0, 1]);
+    }
+
+    #[test]
     fn no_damage_to_the_state_file_takes_a_route() {
         let (folder, state) = (tempfile::tempdir().unwrap(), load(FILE, VERSION_3.as_bytes()).unwrap());
         let dir = StateDir::lock(folder.path()).unwrap();

@@ -12,7 +12,8 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::event::{Cause, Target};
+use crate::event::{Cause, Target, is_rule_for};
+use crate::rules::halves;
 
 /// A victim in one region. An unconfirmed flood is kept apart, so that it never passes for an attack.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -85,17 +86,30 @@ pub struct Confirmation {
 }
 
 impl Confirmation {
-    pub fn was_proposed(&self, Proposal { prefix, action, rule }: Proposal) -> bool {
-        self.proposals
-            .iter()
-            .any(|own| own.prefix.contains(&prefix) && own.action == action && own.rule == rule)
+    /// A rule is approved whatever its rate.
+    pub fn approves(&self, target: Target, action: Action) -> bool {
+        let Some(approved) = &self.approved else { return true };
+        // A proposal of 0.6.0 did not say which rules it was for.
+        let is_alike =
+            |own: &Proposal| own.action == action && own.rule.iter().all(|rule| is_rule_for(rule, target));
+        iter::successors(Some(target.prefix), IpNet::supernet).any(|prefix| {
+            approved.contains(&(Target { prefix, ..target }, action))
+                || self.proposals_from(prefix).take_while(|own| own.prefix == prefix).any(is_alike)
+        })
     }
 
-    pub fn approves(&self, target: Target, action: Action) -> bool {
-        self.approved.as_ref().is_none_or(|approved| {
-            let mut around = iter::successors(Some(target.prefix), IpNet::supernet);
-            around.any(|prefix| approved.contains(&(Target { prefix, ..target }, action)))
-        })
+    /// Whether it may approve something for only a part of `net`.
+    pub fn cuts(&self, net: IpNet) -> bool {
+        let Some(first_half) = halves(net).next() else { return false };
+        let approved =
+            self.approved.iter().flat_map(|own| own.range((Target::route(first_half), Action::Divert)..));
+        approved.take(1).any(|(target, _)| net.contains(&target.prefix))
+            || self.proposals_from(first_half).take(1).any(|own| net.contains(&own.prefix))
+    }
+
+    /// The prefixes inside one are sorted right after it.
+    fn proposals_from(&self, prefix: IpNet) -> impl Iterator<Item = &Proposal> {
+        self.proposals.range(Proposal { prefix, action: Action::Divert, rule: None }..)
     }
 }
 

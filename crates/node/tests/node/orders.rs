@@ -12,8 +12,19 @@ fn give(cluster: &mut Cluster, host: usize, kind: OrderKind, k: usize, lasts_ms:
     let (attack, note, at, expires, up_to) = Default::default();
     let (nonce, prefix) =
         ((k as u128).to_be_bytes(), format!("10.0.{}.{}/32", k / 256, k % 256).parse().ok());
-    let given =
-        Given { nonce, kind, prefix, attack, by: "noc".into(), note, at, expires, up_to, approves: None };
+    let given = Given {
+        nonce,
+        kind,
+        prefix,
+        attack,
+        by: "noc".into(),
+        note,
+        at,
+        expires,
+        up_to,
+        approves: None,
+        ends_longer_releases: false,
+    };
     let now = cluster.now(host);
     cluster.hosts[host].node.give(now, given, lasts_ms.map(ms), None).unwrap()
 }

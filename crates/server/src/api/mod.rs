@@ -3,6 +3,7 @@
 pub mod access;
 mod admin;
 pub mod apply;
+pub mod approval;
 pub mod attacks;
 pub mod callers;
 mod changes;

@@ -1,6 +1,6 @@
 //! Operators' orders to the controllers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,8 +9,7 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::{Extension, Json};
-use floodwatch_model::attack::AttackId;
-use floodwatch_model::mitigation::{Approval, NewOrder, Order, OrderKind, OrderPage, Proposal};
+use floodwatch_model::mitigation::{NewOrder, Order, OrderKind, OrderPage};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{TICK, UnixMs};
 use floodwatch_node::OrderError;
@@ -22,6 +21,7 @@ use utoipa::IntoParams;
 
 use super::Api;
 use super::access::Permit;
+use super::approval::approval;
 use super::callers::Caller;
 use super::error::{Answer, Refusal};
 use super::order_key::order_nonce;
@@ -38,8 +38,6 @@ const COMMIT_WAIT: Duration = Duration::from_secs(3);
 const COMMIT_POLL: Duration = Duration::from_millis(5);
 const MAX_NAME_CHARS: usize = 64;
 const MAX_NOTE_CHARS: usize = 200;
-/// It bounds an order at some 15 kB. Any further proposal stays listed, for the next confirmation.
-const MAX_PROPOSALS: usize = 200;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -93,15 +91,15 @@ pub async fn give(
     let (mut given, lasts) = checked(giver(&permit.caller()?, &order), order).map_err(invalid)?;
     let stamp = time_in(&headers, &ORDER_STAMP)?;
     given.expires = time_in(&headers, &ORDER_EXPIRES)?.map(UnixMs);
+    if let Some(attack) = given.attack.as_ref().filter(|_| given.kind == OrderKind::Confirm) {
+        given.approves = Some(approval(&api, attack, read.as_ref()).await);
+    }
     let caller = permit.caller_in(&*api.confirmed_read().await?).await?;
     let first_try_at = given.expires.zip(lasts).map(|(end, lasts)| end - lasts);
     let in_view = match given.prefix.zip(first_try_at).filter(|_| given.kind == OrderKind::Release) {
         Some((prefix, at)) => api.verdicts_in_view(prefix, at).await?,
         None => BTreeMap::new(),
     };
-    if let Some(attack) = given.attack.as_ref().filter(|_| given.kind == OrderKind::Confirm) {
-        given.approves = Some(approval(&api, attack, read.as_ref()));
-    }
     let refusal = |error| match error {
         OrderError::NotOpen(_) => Refusal::new(StatusCode::NOT_FOUND, error).with_code("no-attack"),
         OrderError::TooManyRoutes | OrderError::TooMany => Refusal::new(StatusCode::CONFLICT, error),
@@ -168,19 +166,6 @@ impl Api {
     }
 }
 
-/// What the controllers propose for the attack, as far as the giver has `read` it.
-fn approval(api: &Api, attack: &AttackId, read: Option<&BTreeSet<Proposal>>) -> Approval {
-    let reports = api.controllers.heard.lock().clone();
-    let rows = reports.values().flat_map(|heard| heard.list.rows());
-    let mut listed = BTreeSet::from_iter(rows.filter_map(|row| Proposal::of(&row.diversion, attack)));
-    listed.retain(|proposal| read.is_none_or(|read| read.contains(proposal)));
-    let policies = reports.values().filter_map(|heard| heard.last_report().report.policies);
-    Approval {
-        proposals: listed.into_iter().take(MAX_PROPOSALS).collect(),
-        policies: policies.filter(|_| read.is_none()).collect(),
-    }
-}
-
 pub fn read_order(body: &[u8]) -> Answer<NewOrder> {
     serde_json::from_slice(body).map_err(unreadable)
 }
@@ -240,7 +225,18 @@ fn checked(by: String, order: NewOrder) -> anyhow::Result<(Given, Option<Duratio
     ensure!(is_brief, "note must be one line of at most {MAX_NOTE_CHARS} characters");
 
     let (at, expires, up_to) = Default::default();
-    let given =
-        Given { nonce, kind, prefix, attack, by: by.into(), note, at, expires, up_to, approves: None };
+    let given = Given {
+        nonce,
+        kind,
+        prefix,
+        attack,
+        by: by.into(),
+        note,
+        at,
+        expires,
+        up_to,
+        approves: None,
+        ends_longer_releases: false,
+    };
     Ok((given, lasts))
 }

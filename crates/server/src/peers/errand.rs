@@ -6,11 +6,13 @@ use std::time::Duration;
 use anyhow::Result;
 use floodwatch_config::{Inventory, Parcel};
 use floodwatch_migrate::ledger::upgrade;
+use floodwatch_model::attack::AttackId;
 use floodwatch_model::names::ServerName;
 use floodwatch_model::time::UnixMs;
 use floodwatch_tables::Digest;
 use serde::{Deserialize, Serialize};
 
+use crate::api::approval::Proposed;
 use crate::unconfirmed;
 
 #[derive(Serialize, Deserialize)]
@@ -36,6 +38,8 @@ pub enum Errand {
     CheckDownloads,
     /// Say which is the highest version that you hold, whether or not the log has named it.
     NameHighestVersion,
+    /// What each controller last proposed for this attack.
+    FetchProposals(AttackId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -53,6 +57,7 @@ pub enum Outcome {
     LastReport(Option<String>),
     Downloading(bool),
     HighestVersion(u64),
+    Proposals(Vec<Proposed>),
 }
 
 /// A refusal is in words for the operator.

@@ -22,6 +22,7 @@ fn give(world: &mut World, key: u8, kind: OrderKind, zones: &[usize]) {
             expires,
             up_to,
             approves: None,
+            ends_longer_releases: false,
         };
         world.zones[zone].record(&[Entry::Order(given)]);
         world.step();

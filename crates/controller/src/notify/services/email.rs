@@ -2,13 +2,14 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use floodwatch_config::read_text;
 use lettre::address::Envelope;
-use lettre::message::header::{ContentType, HeaderName, HeaderValue};
-use lettre::message::{Mailbox, MessageBuilder};
+use lettre::message::header::{ContentType, HeaderName, HeaderValue, To};
+use lettre::message::{Mailbox, Mailboxes, MessageBuilder};
 use lettre::transport::smtp::Error;
 use lettre::transport::smtp::authentication::{Credentials, DEFAULT_MECHANISMS};
 use lettre::transport::smtp::client::{AsyncSmtpConnection, Certificate, Tls, TlsParameters};
@@ -29,12 +30,13 @@ pub struct Email {
     credentials: Option<Credentials>,
     envelope: Envelope,
     /// With the sender and all the recipients.
-    addressed: MessageBuilder,
+    addressed: Arc<MessageBuilder>,
 }
 
 impl Email {
-    /// `recipient` is a place in `keys.to`.
-    pub fn new(keys: EmailKeys, recipient: usize, folder: &Path) -> Result<Self> {
+    /// One for each of `keys.to`.
+    pub fn all(keys: EmailKeys, folder: &Path) -> Result<Vec<Self>> {
+        ensure!(!keys.to.is_empty(), "to needs an address");
         let host = keys.address.host.to_string().trim_matches(['[', ']']).to_owned();
         let parameters = || {
             let mut builder = TlsParameters::builder(host.clone());
@@ -62,13 +64,19 @@ impl Email {
         };
         let mailbox =
             |text: &str| text.parse::<Mailbox>().map_err(|_| anyhow!("{text:?} is not a mail address"));
-        let mut addressed = lettre::Message::builder().from(mailbox(&keys.from)?);
-        for recipient in &keys.to {
-            addressed = addressed.to(mailbox(recipient)?);
-        }
-        let envelope =
-            Envelope::new(Some(mailbox(&keys.from)?.email), vec![mailbox(&keys.to[recipient])?.email])?;
-        Ok(Self { server: (host, keys.address.port), tls, credentials, envelope, addressed })
+        let (from, to) =
+            (mailbox(&keys.from)?, keys.to.iter().map(|own| mailbox(own)).collect::<Result<Mailboxes>>()?);
+        let addressed = Arc::new(lettre::Message::builder().from(from.clone()).header(To::from(to.clone())));
+        let for_one = |recipient: Mailbox| {
+            Ok(Self {
+                server: (host.clone(), keys.address.port),
+                tls: tls.clone(),
+                credentials: credentials.clone(),
+                envelope: Envelope::new(Some(from.email.clone()), vec![recipient.email])?,
+                addressed: addressed.clone(),
+            })
+        };
+        to.into_iter().map(for_one).collect()
     }
 
     pub fn recipient(&self) -> &str {
@@ -79,9 +87,8 @@ impl Email {
         // RFC 3834: no out-of-office reply is wanted.
         let automatic =
             HeaderValue::new(HeaderName::new_from_ascii_str("Auto-Submitted"), "auto-generated".into());
-        let mail = self
-            .addressed
-            .clone()
+        let mail = MessageBuilder::clone(&self.addressed)
+            .envelope(self.envelope.clone())
             .subject(title)
             .message_id(None)
             .raw_header(automatic)
@@ -147,4 +154,12 @@ async fn a_host_with_a_short_name_greets_with_its_address() {
     for (name, expected) in [("fw1", "[127.0.0.1]"), ("fw1.example.net", "fw1.example.net")] {
         assert_eq!(greeting(name, &("127.0.0.1".into(), 25)).await.to_string(), expected);
     }
+}
+
+#[cfg(test)]
+#[test]
+fn the_recipients_of_a_table_share_its_headers() {
+    let keys = "address = 'localhost:25'\nfrom = 'a@example.net'\nto = ['b@example.net', 'c@example.net']";
+    let all = Email::all(toml::from_str(keys).unwrap(), Path::new("")).unwrap();
+    assert!(Arc::ptr_eq(&all[0].addressed, &all[1].addressed) && all[1].recipient() == "c@example.net");
 }

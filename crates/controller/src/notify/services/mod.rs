@@ -63,6 +63,34 @@ enum Service {
     Syslog(Syslog),
 }
 
+impl Service {
+    /// Their kind, and one for each recipient.
+    fn all(keys: ServiceKeys, folder: &Path) -> Result<(&'static str, Vec<Self>)> {
+        let (kind, service) = match keys {
+            ServiceKeys::Slack(keys) => {
+                ("slack", Self::Slack(Web::new(keys.url, None, keys.ca_file, folder)?))
+            }
+            ServiceKeys::Teams(keys) => {
+                ("teams", Self::Teams(Web::new(keys.url, None, keys.ca_file, folder)?))
+            }
+            ServiceKeys::PagerDuty { key_file, url, ca_file } => {
+                ("pagerduty", Self::PagerDuty(PagerDuty::new(&key_file, url, ca_file, folder)?))
+            }
+            ServiceKeys::Webhook(keys) => ("webhook", Self::Webhook(Template::new(keys, folder)?.into())),
+            ServiceKeys::Email(keys) => {
+                return Ok((
+                    "email",
+                    Email::all(keys, folder)?.into_iter().map(Box::new).map(Self::Email).collect(),
+                ));
+            }
+            ServiceKeys::Syslog { address, socket } => {
+                ("syslog", Self::Syslog(Syslog::new(&SyslogTarget::new(address, socket)?, true, folder)))
+            }
+        };
+        Ok((kind, vec![service]))
+    }
+}
+
 impl Channel {
     /// One for each recipient, so that none loses, repeats or holds up another's messages.
     pub fn all(
@@ -71,47 +99,25 @@ impl Channel {
         server: &str,
         timeout: Duration,
     ) -> Result<Vec<Self>> {
-        let count = if let ServiceKeys::Email(keys) = &settings.service { keys.to.len() } else { 1 };
-        ensure!(count > 0, "to needs an address");
-        (0..count).map(|recipient| Self::new(settings, recipient, folder, server, timeout)).collect()
-    }
-
-    fn new(
-        settings @ NotifySettings { common, service }: &NotifySettings,
-        recipient: usize,
-        folder: &Path,
-        server: &str,
-        timeout: Duration,
-    ) -> Result<Self> {
+        let NotifySettings { common, service: keys } = settings;
         let is_shared =
-            !matches!(service, ServiceKeys::PagerDuty { .. } | ServiceKeys::Syslog { address: None, .. });
-        let receiver = is_shared.then(|| digest(&format!("{settings:?} {recipient}")));
-        let audience = digest(&format!("incidents {settings:?} {recipient}"));
-        let destination = digest(&match service {
-            ServiceKeys::Email(keys) => format!("{:?}", keys.to[recipient]),
-            other => format!("{other:?}"),
-        });
-        let (kind, service) = match service.clone() {
-            ServiceKeys::Slack(keys) => {
-                ("slack", Service::Slack(Web::new(keys.url, None, keys.ca_file, folder)?))
-            }
-            ServiceKeys::Teams(keys) => {
-                ("teams", Service::Teams(Web::new(keys.url, None, keys.ca_file, folder)?))
-            }
-            ServiceKeys::PagerDuty { key_file, url, ca_file } => {
-                ("pagerduty", Service::PagerDuty(PagerDuty::new(&key_file, url, ca_file, folder)?))
-            }
-            ServiceKeys::Webhook(keys) => ("webhook", Service::Webhook(Template::new(keys, folder)?.into())),
-            ServiceKeys::Email(keys) => {
-                ("email", Service::Email(Email::new(keys, recipient, folder)?.into()))
-            }
-            ServiceKeys::Syslog { address, socket } => {
-                ("syslog", Service::Syslog(Syslog::new(&SyslogTarget::new(address, socket)?, true, folder)))
-            }
+            !matches!(keys, ServiceKeys::PagerDuty { .. } | ServiceKeys::Syslog { address: None, .. });
+        let page_url = common.page_url.as_ref().map_or(server, |url| url.as_str()).trim_end_matches('/');
+        let ((kind, services), settings) = (Service::all(keys.clone(), folder)?, format!("{settings:?}"));
+        let channel = |(recipient, service): (usize, _)| Self {
+            kind,
+            keys: common.clone(),
+            page_url: page_url.into(),
+            receiver: is_shared.then(|| digest(&format!("{settings} {recipient}"))),
+            audience: digest(&format!("incidents {settings} {recipient}")),
+            destination: digest(&match keys {
+                ServiceKeys::Email(keys) => format!("{:?}", keys.to[recipient]),
+                other => format!("{other:?}"),
+            }),
+            service,
+            timeout,
         };
-        let page_url =
-            common.page_url.as_ref().map_or(server, |url| url.as_str()).trim_end_matches('/').into();
-        Ok(Self { kind, keys: common.clone(), page_url, receiver, audience, destination, service, timeout })
+        Ok(services.into_iter().enumerate().map(channel).collect())
     }
 
     /// None unless it sends mail.

@@ -188,3 +188,95 @@ fn a_diversion_is_not_widened_over_a_general_policy_that_does_not_act() {
         rig.has(&["10.0.1.0/25"]);
     }
 }
+
+/// With a threshold, a confirmation approves only what is listed.
+fn confirmed_under(rules: &str, victim: &str) -> Rig {
+    let mut rig = Rig::new(rules);
+    let attack = rig.begin_with("r0", victim, |began| began.vectors = vec![Vector::Ntp]);
+    rig.order(Confirm, &attack.to_string());
+    rig
+}
+
+#[test]
+fn a_confirmed_rule_takes_a_new_rate() {
+    let rules =
+        |rate| format!("[[policy]]\naction = 'flowspec'\nfrom_bps = 9\nconfirm = true\nrate_bps = {rate}");
+    let mut rig = confirmed_under(&rules(2e6), "10.0.1.7");
+    rig.reload(&rules(1e6));
+    rig.restart_empty();
+    let limits =
+        rig.in_force.values().flat_map(|(_, rule)| rule).filter(|rule| rule.ends_with(" 1000000 bit/s"));
+    assert_eq!((limits.count(), rig.reasons(Proposed).len()), (2, 0));
+}
+
+#[test]
+fn a_confirmed_blackhole_stays_and_what_new_rules_add_to_it_is_proposed() {
+    let policy = "[[policy]]\naction = 'blackhole'\nfrom_bps = 9\nconfirm = true";
+    let mut rig = confirmed_under(&format!("never = ['10.0.1.0/26']\n{policy}"), A);
+    rig.reload(policy);
+    for _ in 0..2 {
+        rig.has(&["10.0.1.64/26 blackhole", "10.0.1.128/25 blackhole"]);
+        assert_eq!((rig.count("unblackhole 10.0.1.64"), rig.reasons(Proposed).len()), (0, 1));
+        rig.restart_empty();
+    }
+    rig.order(Confirm, "r0-1-1");
+    rig.has(&["10.0.1.0/24 blackhole"]);
+}
+
+#[test]
+fn a_confirmation_of_some_pieces_leaves_only_the_others_proposed() {
+    let mut rig = Rig::new("never = ['10.0.1.0/26']\n[[policy]]\nfrom_bps = 9\nconfirm = true");
+    let attack = rig.begin(A);
+    rig.give(Confirm, &attack.to_string(), None);
+    rig.orders[0].approves.as_mut().unwrap().proposals.pop_last();
+    rig.wait(1);
+    rig.has(&["10.0.1.64/26"]);
+    assert_eq!(rig.reasons(Proposed).len(), 1);
+}
+
+#[test]
+fn a_route_that_0_6_0_confirmed_outlasts_the_folder_and_approves_no_more() {
+    let mut rig = confirmed_under(&LADDER.replacen("confirm", "from_bps = 9\nconfirm", 1), "10.0.1.7");
+    (rig.orders[0].approves, rig.past_orders[0].approves) = (None, None);
+    grow(&mut rig, &"r0-1-1".parse().unwrap());
+    for _ in 0..2 {
+        rig.restart_empty();
+        rig.has(&[A]);
+    }
+}
+
+#[test]
+fn a_confirmation_before_any_report_of_policies_counts_at_the_first_run_alone() {
+    let mut rig = Rig::new("[[policy]]\nconfirm = true");
+    (rig.is_up, rig.report.1.policies) = (false, None);
+    let attack = rig.begin("10.0.1.7");
+    rig.order(Confirm, &attack.to_string());
+    rig.restart();
+    rig.has(&[A]);
+    rig.next_rules = Some(super::rig::rules(&LADDER.replace("from_bps = 4e9", "")));
+    rig.restart_empty();
+    rig.has(&[A]);
+}
+
+#[test]
+fn a_proposal_of_0_6_0_names_no_rule_and_stands_for_each() {
+    let mut rig = Rig::new("[[policy]]\naction = 'flowspec'\nfrom_bps = 9\nconfirm = true");
+    let attack = rig.begin_with("r0", "10.0.1.7", |began| began.vectors = vec![Vector::Ntp]);
+    rig.report.0.values_mut().for_each(|row| std::sync::Arc::make_mut(&mut row.diversion).rule = None);
+    rig.order(Confirm, &attack.to_string());
+    assert_eq!(rig.in_force.len(), 2);
+}
+
+#[test]
+fn a_refused_order_waits_for_the_last_report_however_late_the_cluster_answers() {
+    let mut rig = with_a_refused_order();
+    rig.saved = Default::default();
+    rig.restart_without_cluster();
+    rig.is_up = false;
+    rig.wait(20);
+    rig.plan.on_orders(&rig.orders, rig.now.wall);
+    rig.list_open_attacks();
+    rig.flush();
+    rig.settle();
+    assert_eq!((rig.count("blackhole"), rig.reasons(Refused).len()), (0, 1));
+}

@@ -90,10 +90,13 @@ impl Policies {
         let (diverted, blackholed) = match self {
             Self::Divert => (Some(wide), None),
             Self::Ladder => {
-                let is_approved = |action| approved.contains(&(victim, action));
-                let is_blackholed = (attack.bps >= 5 && attack.routers >= 3)
-                    || (attack.summed_bps >= 5 && is_approved(Blackhole));
-                (is_approved(Divert).then_some(wide), is_blackholed.then_some(victim))
+                // Other policies may have had only a part of the victim approved.
+                let widest = |action| approved.iter().filter(|own| own.1 == action).map(|own| own.0).min();
+                let blackholed = match attack.bps >= 5 && attack.routers >= 3 {
+                    true => Some(victim),
+                    false => widest(Blackhole).filter(|_| attack.summed_bps >= 5),
+                };
+                (widest(Divert).map(|_| wide), blackholed)
             }
             Self::SpareTheBank => {
                 let is_approved = approved.iter().any(|own| own.1 == Blackhole);

@@ -306,14 +306,9 @@ impl Rig {
         }
         let (note, ended_by, replaced_by, released) = Default::default();
         let expires_ms = lasts.map(|lasts| given_ms + lasts);
-        let approves = attack.as_ref().filter(|_| kind == OrderKind::Confirm).map(|attack| Approval {
-            proposals: self
-                .report
-                .0
-                .values()
-                .filter_map(|row| Proposal::of(&row.diversion, attack))
-                .collect(),
-            policies: self.report.1.policies.iter().cloned().collect(),
+        let approves = attack.as_ref().filter(|_| kind == OrderKind::Confirm).map(|attack| {
+            let proposals = self.report.0.values().filter_map(|row| Proposal::of(&row.diversion, attack));
+            Approval::new(proposals.collect(), self.report.1.policies.iter().cloned().collect())
         });
         self.orders.push(Order {
             id,
@@ -429,8 +424,7 @@ impl Rig {
 
     pub fn as_senior(&self) -> Seniors {
         let routes = Some(self.reported_routes());
-        let senior =
-            Senior { is_working: true, notifying: None, incidents: None, heard_ms: self.now.wall, routes };
+        let senior = Senior { is_working: true, notifying: None, heard_ms: self.now.wall, routes };
         [(self.report.1.receivers["out"].clone(), senior)].into()
     }
 

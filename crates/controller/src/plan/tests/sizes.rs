@@ -74,3 +74,17 @@ fn one_routers_word_wins_no_place_in_a_budget() {
     begin_unevenly(&mut rig);
     rig.has(&[B]);
 }
+
+#[test]
+fn only_growth_that_passes_a_threshold_goes_before_a_backlog() {
+    let mut rig = Rig::new("[[policy]]\nfrom_bps = 4e9\nmin_routers = 4");
+    let id = rig.begin("10.0.1.7");
+    let passes = |(gbps, routers): (u64, _)| {
+        let (victim, peak) =
+            (super::rig::net("10.0.1.7"), floodwatch_model::attack::Rate { pps: 0, bps: gbps << 30 });
+        let growth =
+            floodwatch_model::growth::Growth { id: id.clone(), victim, routers, peak, reported_peak: peak };
+        rig.plan.passes_threshold(&growth)
+    };
+    assert_eq!([(3, 3), (4, 2), (1, 4)].map(passes), [false, true, true]);
+}

@@ -334,3 +334,24 @@ fn a_hold_outlasts_the_folder_and_a_new_neighbor_at_exabgp() {
         rig.has(&[]);
     }
 }
+
+#[test]
+fn a_withdrawal_at_one_output_says_nothing_of_the_same_route_at_another() {
+    let edge = SPEAKER.replace(".out", ".edge");
+    let mut rig = Rig::new(&edge);
+    let first = rig.begin("10.0.1.7");
+    rig.reload(&format!("{edge}[output.out]\nkind = 'command'\nprogram = 'y'"));
+    let copy = rig.saved.clone();
+    rig.is_up = false;
+    rig.end(&first);
+    rig.wait(1);
+    rig.order(Release, A);
+    rig.wait(1);
+    let second = rig.begin("10.0.1.7");
+    rig.restart();
+    rig.end(&second);
+    rig.saved = copy;
+    speaker(&mut rig).crash();
+    rig.restart();
+    assert_eq!(speaker(&mut rig).tables.values().flat_map(|own| own.routes()).count(), 1);
+}

@@ -1,0 +1,94 @@
+use super::*;
+
+#[test]
+fn a_save_that_fails_is_tried_again() {
+    let mut task = Task::default();
+    task.on_saved(Err(anyhow::anyhow!("the disk is full")));
+    assert!(task.is_unsaved && task.save_error.is_some());
+}
+
+#[test]
+fn a_state_of_format_1_keeps_its_open_incident_and_its_unsent_message() {
+    use crate::notify::notice::Step;
+
+    let mut notifier =
+        load("tests/fixtures/notifications-v1.json".as_ref()).unwrap().notifiers.remove("noc").unwrap();
+    let (keys, mut now) = Default::default();
+    let all_over = Change { lane: Lane::Attacks, floods: Vec::new(), is_replaced: true };
+    notifier.on_change(&all_over, &Default::default(), &keys, now);
+    notifier.poll(Lane::Attacks, &Default::default(), &keys, now, Default::default());
+    for step in [Step::Began, Step::Ended] {
+        let notice = notifier.start(now).unwrap();
+        assert_eq!((notice.event, notice.floods[0].victim), (step, "10.1.0.7/32".parse().ok()));
+        notifier.on_outcome(Ok(()), now);
+        now = now + crate::notify::notifier::PAUSE;
+    }
+}
+
+fn settings_of(table: &str) -> (Client, Channels) {
+    settings_with(&[(table, "")])
+}
+
+/// Each table with its further keys. All have one destination.
+fn settings_with(tables: &[(&str, &str)]) -> (Client, Channels) {
+    let table =
+        |(name, keys): &(_, _)| format!("[notify.{name}]\nkind = 'syslog'\nsocket = 'nowhere'\n{keys}\n");
+    let rules = String::from_iter(tables.iter().map(table));
+    let channels = crate::notify::channels(&crate::rules::Rules::parse(&rules).unwrap(), Path::new(""), "");
+    (Client::new(&["http://floodwatch.invalid".parse().unwrap()], None, None).unwrap(), channels.unwrap())
+}
+
+#[tokio::test]
+async fn a_renamed_table_keeps_its_messages() {
+    let Saved { notifiers, .. } = load("tests/fixtures/notifications-v1.json".as_ref()).unwrap();
+    let mut task = Task { notifiers, ..Task::default() };
+    ["noc", "pager"].into_iter().for_each(|table| task.configure(settings_of(table), None));
+    assert_eq!(task.notifiers["pager"].queued(), 1);
+}
+
+#[tokio::test]
+async fn a_first_report_says_how_far_the_last_run_had_come_even_if_that_did_not() {
+    for (said, expected) in [(Some(7), 7), (None, 40_000)] {
+        let (settings, statuses) =
+            (watch::Sender::new(settings_of("noc")), watch::Sender::default().subscribe());
+        let handle =
+            Notifications { settings, statuses, others: Default::default(), last_run: Default::default() };
+        let mut task = Task::default();
+        task.configure(settings_of("noc"), None);
+        let mut report = ControllerReport { notified_until_ms: said.map(UnixMs), ..task.report() };
+        handle.on_last_run(&report, UnixMs(100_000));
+        handle.add_to(&mut report);
+        assert_eq!(report.notified_until_ms, Some(UnixMs(expected)));
+    }
+}
+
+#[tokio::test]
+async fn renamed_tables_with_one_destination_each_keep_their_own_messages() {
+    let (acme, beta) = ("customers = ['acme']", "customers = ['beta']");
+    for new_keys in [acme, "customers = ['acme']\nfrom_bps = 9"] {
+        let Saved { notifiers, .. } = load("tests/fixtures/notifications-v1.json".as_ref()).unwrap();
+        let mut task = Task { notifiers, ..Task::default() };
+        task.configure(settings_of("noc"), None);
+        task.configure(settings_with(&[("beta", beta), ("noc", acme)]), None);
+        task.configure(settings_with(&[("a", beta), ("b", new_keys)]), None);
+        assert_eq!(["a", "b"].map(|name| task.notifiers[name].queued()), [0, 1]);
+    }
+}
+
+#[tokio::test]
+async fn an_upgrade_reads_again_only_what_0_6_0_may_have_been_gathering() {
+    let mut task = Task { is_of_format_1: true, ..Task::default() };
+    let last =
+        ControllerReport { notified_until_ms: Some(UnixMs(100_000) - NOTICE_LAG), ..Default::default() };
+    task.on_last_run(&last, Some(settings_of("noc")));
+    assert_eq!(task.floods.unwrap().record.since_ms, Some(UnixMs(98_000)));
+}
+
+#[tokio::test]
+async fn a_younger_twins_incidents_count_where_each_controller_sends_its_own() {
+    let Saved { notifiers, .. } = load("tests/fixtures/notifications-v1.json".as_ref()).unwrap();
+    let mut task = Task { notifiers, ..Task::default() };
+    task.configure(settings_of("noc"), None);
+    let twin = Twin { is_up: false, is_older: false, incidents: task.report().incidents };
+    assert_eq!(TwinIncidents::of([twin].iter(), &task.channels["noc"]).down.len(), 1);
+}
