@@ -2,7 +2,7 @@
 
 **Found by** an independent test, run by a model.
 
-**How it showed** `diversions` listed the proposal, and `confirm` exited 0 and approved nothing.
+**How it showed** `diversions` listed the proposal, and `confirm` exited 0 and approved nothing. So it did at a server that had just returned with an empty disk.
 
 **Cause** The server read only its own copy of the report.
 

@@ -1,13 +1,15 @@
-# A second release brought a blackhole back
+# A release with an older preview brought a blackhole back
 
 **Found by** an independent test, run by a model.
 
-**How it showed** `release` of the same or a wider prefix exited 0, and the released blackhole was announced again. 0.6.0 did not do that.
+**How it showed** One operator released a host. Another released its /24 with the `up_to` of an earlier preview, and the host was blackholed at once.
 
-**Cause** The preview left released attacks out of `up_to`. The new order was thus about no attack, and ended the first.
+**Cause** The second release ended the first, and was not about that attack.
 
-**Fix** `up_to` covers every open attack on the prefix.
+**Fix** A release ends none that has a later `up_to`.
 
-**Cost** None.
+**What did not work** On paper: raising the second `up_to`. That would release attacks that its giver was not shown.
 
-**Test** `a_second_release_is_about_the_attack_that_the_first_has_released`.
+**Cost** Such a release does not shorten an earlier one either.
+
+**Test** `a_release_ends_none_that_is_about_later_attacks`.

@@ -349,23 +349,25 @@ fn a_confirmation_approves_all_that_only_another_server_has_heard_proposed() {
     let fleet = Fleet::start(&cluster);
     cluster.wait_until_reading(Status::Clear);
     fleet.flood(true);
-    let id = eventually("the attack", || {
-        Some(
-            cluster.get(0, "/v1/attacks?open=true").send().ok()?.json::<AttackPage>().ok()?.attacks.pop()?.id,
-        )
-    });
-    let row = |host| {
-        json!({"prefix": format!("192.0.2.{host}/32"), "action": "divert", "state": "proposed",
-        "controller": "one", "attacks": [id]})
-    };
-    let report = json!({"outputs": [], "revision": 1, "diversions": Vec::from_iter((0..250).map(row))});
     let token = cluster.deployment.admin_file().token.unwrap();
-    let put = cluster.http.put(cluster.url(1, "/v1/controllers/one")).bearer_auth(token.expose());
-    assert!(put.json(&report).send().unwrap().status().is_success());
     // On a busy machine the other server's answer may come too late for one try.
-    wait_for("an approval of them all", || {
+    eventually("an approval of 250 proposals", || {
+        let open = cluster.get(0, "/v1/attacks?open=true").send().ok()?.json::<AttackPage>().ok()?;
+        let id = &open.attacks.first()?.id;
+        let row = |host| {
+            json!({"prefix": format!("192.0.2.{host}/32"), "action": "divert", "state": "proposed",
+                "controller": "one", "attacks": [id]})
+        };
+        let report = json!({"outputs": [], "revision": 1, "diversions": Vec::from_iter((0..250).map(row))});
+        cluster
+            .http
+            .put(cluster.url(1, "/v1/controllers/one"))
+            .bearer_auth(token.expose())
+            .json(&report)
+            .send()
+            .ok()?;
         let given =
             cluster.admin(0, "/v1/admin/orders").json(&json!({"kind": "confirm", "attack": id})).send();
-        given.unwrap().json::<Order>().is_ok_and(|order| order.approves.unwrap().proposals.len() == 250)
+        given.ok()?.json::<Order>().ok()?.approves.filter(|approval| approval.proposals.len() == 250)
     });
 }

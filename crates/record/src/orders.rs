@@ -41,8 +41,9 @@ pub struct Given {
     pub expires: Option<UnixMs>,
     pub up_to: BTreeMap<RegionName, u64>,
     pub approves: Option<Approval>,
-    /// A release from before 0.7.0 does. It keeps that rule, so that a log means the same from any checkpoint.
-    pub ends_longer_releases: bool,
+    /// Whether it is a release from before 0.7.0, which ends every release inside its prefix. It keeps that rule, so that
+    /// a log means the same from any checkpoint.
+    pub is_old_release: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -265,9 +266,11 @@ impl Given {
     }
 
     fn effect_on(&self, earlier: &Self) -> Option<Effect> {
-        let own =
-            OrderTerms::new(self.kind, self.prefix, self.expires.filter(|_| !self.ends_longer_releases));
+        let own = OrderTerms::new(self.kind, self.prefix, self.expires.filter(|_| !self.is_old_release));
+        // Only releases have `up_to`. One that is about fewer attacks would put the others' routes back.
+        let saw_less = |(region, seq)| self.up_to.get(region).is_some_and(|own| own < seq);
         own.effect_on(OrderTerms::new(earlier.kind, earlier.prefix, earlier.expires))
+            .filter(|_| self.is_old_release || !earlier.up_to.iter().any(saw_less))
     }
 
     fn overrides(&self, earlier: &Self) -> bool {

@@ -41,12 +41,12 @@ enum Kind {
 
 impl From<Given> for StoredOrder {
     fn from(
-        Given { nonce, kind, prefix, attack, by, note, at, expires, up_to, approves, ends_longer_releases }: Given,
+        Given { nonce, kind, prefix, attack, by, note, at, expires, up_to, approves, is_old_release }: Given,
     ) -> Self {
         let kind = match kind {
             OrderKind::Divert => Kind::Divert,
             OrderKind::Blackhole => Kind::Blackhole,
-            OrderKind::Release if ends_longer_releases => Kind::ReleaseFormat5,
+            OrderKind::Release if is_old_release => Kind::ReleaseFormat5,
             OrderKind::Release => Kind::Release,
             OrderKind::Confirm => approves.map_or(Kind::ConfirmFormat5, Kind::Confirm),
             OrderKind::Acknowledge => Kind::Acknowledge,
@@ -59,7 +59,7 @@ impl From<Given> for StoredOrder {
 
 impl From<StoredOrder> for Given {
     fn from(StoredOrder { nonce, kind, prefix, attack, by, note, at, expires, up_to }: StoredOrder) -> Self {
-        let ends_longer_releases = matches!(kind, Kind::ReleaseFormat5);
+        let is_old_release = matches!(kind, Kind::ReleaseFormat5);
         let (kind, approves) = match kind {
             Kind::Divert => (OrderKind::Divert, None),
             Kind::Blackhole => (OrderKind::Blackhole, None),
@@ -70,6 +70,6 @@ impl From<StoredOrder> for Given {
             Kind::Resume => (OrderKind::Resume, None),
             Kind::Confirm(approval) => (OrderKind::Confirm, Some(approval)),
         };
-        Self { nonce, kind, prefix, attack, by, note, at, expires, up_to, approves, ends_longer_releases }
+        Self { nonce, kind, prefix, attack, by, note, at, expires, up_to, approves, is_old_release }
     }
 }

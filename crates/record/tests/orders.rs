@@ -59,7 +59,7 @@ impl Log {
             expires,
             up_to,
             approves: None,
-            ends_longer_releases: false,
+            is_old_release: false,
         };
         self.state.apply(&Entry::Order(given.clone()));
         given
@@ -234,8 +234,20 @@ fn a_short_release_ends_a_longer_one_only_of_its_own_prefix_or_in_an_older_log()
         let mut log = Log::new();
         let long = log.give(Release, "10.0.1.1/32", Some(9_000));
         let (prefix, expires) = (prefix.parse().ok(), Some(UnixMs(2_000)));
-        let short = Given { nonce: [9; 16], prefix, expires, ends_longer_releases: is_old, ..long };
+        let short = Given { nonce: [9; 16], prefix, expires, is_old_release: is_old, ..long };
         log.state.apply(&Entry::decode(&Entry::Order(short).encode()).unwrap());
         assert_eq!(log.standing(3_000)[0] == [1], stands);
+    }
+}
+
+#[test]
+fn a_release_ends_none_that_is_about_later_attacks() {
+    for (seq, standing) in [(4, 2), (5, 1)] {
+        let (mut log, release) = (Log::new(), Log::new().give(Release, NET, Some(9_000)));
+        for (nonce, seq) in [(1, 5), (2, seq)] {
+            let up_to = [("r".parse().unwrap(), seq)].into();
+            log.state.apply(&Entry::Order(Given { nonce: [nonce; 16], up_to, ..release.clone() }));
+        }
+        assert_eq!(log.standing(3_000)[0].len(), standing);
     }
 }

@@ -23,7 +23,7 @@ fn give(cluster: &mut Cluster, host: usize, kind: OrderKind, k: usize, lasts_ms:
         expires,
         up_to,
         approves: None,
-        ends_longer_releases: false,
+        is_old_release: false,
     };
     let now = cluster.now(host);
     cluster.hosts[host].node.give(now, given, lasts_ms.map(ms), None).unwrap()

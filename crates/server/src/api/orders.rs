@@ -236,7 +236,7 @@ fn checked(by: String, order: NewOrder) -> anyhow::Result<(Given, Option<Duratio
         expires,
         up_to,
         approves: None,
-        ends_longer_releases: false,
+        is_old_release: false,
     };
     Ok((given, lasts))
 }

@@ -121,7 +121,7 @@ fn no_later_attack_takes_the_id_of_a_lost_one_that_an_order_names() {
         expires: None,
         up_to: Default::default(),
         approves: None,
-        ends_longer_releases: false,
+        is_old_release: false,
     })]);
     server.tick().and_then(|()| server.tick()).unwrap();
     stop(server);

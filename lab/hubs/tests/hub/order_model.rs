@@ -34,7 +34,7 @@ fn order(key: u8, kind: OrderKind, prefix: &str) -> Given {
         expires,
         up_to,
         approves: None,
-        ends_longer_releases: false,
+        is_old_release: false,
     }
 }
 

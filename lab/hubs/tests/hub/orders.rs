@@ -22,7 +22,7 @@ fn give(world: &mut World, key: u8, kind: OrderKind, zones: &[usize]) {
             expires,
             up_to,
             approves: None,
-            ends_longer_releases: false,
+            is_old_release: false,
         };
         world.zones[zone].record(&[Entry::Order(given)]);
         world.step();
