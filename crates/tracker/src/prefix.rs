@@ -86,6 +86,13 @@ impl Prefix {
         [host].into_iter().chain(host.blocks(listed_length)).find(|key| key.contains(self))
     }
 
+    /// The length of the widest blocks inside it, if it has any.
+    #[inline]
+    pub fn narrower_block_length(self) -> Option<u8> {
+        let lengths = if self.is_v4() { V4_BLOCKS } else { V6_BLOCKS };
+        lengths.into_iter().rfind(|&length| length > self.length)
+    }
+
     /// The /16 in which it begins, or in IPv6 the /32.
     #[inline]
     pub fn widest_block(self) -> Self {

@@ -12,6 +12,7 @@ use floodwatch_rule::trim::honest_most;
 
 pub use self::memory::{BaselineAround, Naming, Released, Share, Undecided};
 use crate::intake::Entry;
+use crate::key::areas::AreaSet;
 use crate::key::baselines::RISE;
 use crate::names::{self, Age, Hit, Names, Scope};
 use crate::onset::Outcome;
@@ -46,19 +47,19 @@ pub fn find<'a>(block: Evidence<'a>, demand: &Demand, outcome: &mut Outcome) -> 
     division.undecided.into_iter().for_each(|open| outcome.undecided.get_or_insert_default().extend(open));
 
     let class = sieve::classes(block.shape())[0];
-    let quiet_areas = match window.of.routers.senders {
-        Some(_) => key.baselines.areas.quiet(class).map(|(areas, _)| areas),
-        None => key.gauges.risen_areas(window.of.now, class),
+    let quiet_areas: Vec<_> = match window.of.routers.senders {
+        Some(_) => key.baselines.areas.quiet(class).map(|(areas, _)| areas).collect(),
+        None => key.gauges.risen_areas(window.of.now, class).collect(),
     };
     // While the whole block stands out, its own names are the better ones.
     let stands = |it: &Evidence| it.stands(Trust { loudest: window.liars, liars: window.liars }, demand);
-    match quiet_areas.filter(|_| !stands(&block) && !division.carpets.iter().any(stands)) {
-        None => division.carpets,
-        Some(areas) => {
-            let parts = areas.prefixes(key.prefix).into_iter().map(|part| part_of(&block, part));
-            parts.flat_map(|part| divide(&part, demand).carpets).collect()
-        }
+    if quiet_areas.is_empty() || stands(&block) || division.carpets.iter().any(stands) {
+        return division.carpets;
     }
+    let hits = hits(&block);
+    let has_enough = |part| names::within(&hits, part).len() as f32 >= demand.samples;
+    let parts = AreaSet::prefixes(&quiet_areas, key.prefix, has_enough);
+    parts.into_iter().flat_map(|part| divide(&part_of(&block, part), demand).carpets).collect()
 }
 
 fn part_of<'a>(whole: &Evidence<'a>, part: Prefix) -> Evidence<'a> {

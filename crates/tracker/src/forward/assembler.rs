@@ -460,12 +460,11 @@ impl Assembler {
         let (context, shard) = self.tracker.parts();
         for digest in self.revised.drain() {
             let Some(id) = shard.keys.find_digest(digest) else { continue };
-            let policy = shard.keys[id].policy();
-            let groups =
-                context.listings.terms(shard.keys[id].prefix).map(|it| it.groups).unwrap_or_default();
+            let key = &shard.keys[id];
+            let groups = context.listings.terms(key.prefix).map(|it| it.groups).unwrap_or_default();
             let baselines = self.keys.get(&digest).map(|received| {
                 let services = self.services.beside(digest, received, &groups, context.routers);
-                add_up(received, &services, context.routers, policy)
+                add_up(received, &services, context.routers, key)
             });
             shard.set_baselines(context, id, baselines);
         }

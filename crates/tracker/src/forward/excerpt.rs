@@ -9,6 +9,7 @@ use super::page::{
 use super::thinning::{Held, Lack, thin};
 use crate::chance::Dice;
 use crate::classes::ClassSet;
+use crate::key::areas::Grid;
 use crate::key::baselines::has_lengths;
 use crate::key::level::Level;
 use crate::key::surplus::Slot;
@@ -230,13 +231,12 @@ pub fn baseline_of(
     let other_lengths = lengths.get(LISTED_LENGTHS).map_or(of_length(0.0), |level| level.usual);
     lengths.truncate(LISTED_LENGTHS);
 
-    let uneven = risen.iter().find(|&class| baselines.areas.quiet(class).is_some());
-    let areas = uneven.and_then(|class| {
-        let (levels, prior_pps) =
-            (baselines.areas.of(class)?, pps_of(class, baselines.shared[class as usize].prior));
-        let pps =
-            |area: usize| (levels[area].usual() + surplus(Slot::Area(class, area as u8))) / sharing as f32;
-        Some(Detail::Areas(class, std::array::from_fn(|area| Rough::of(pps(area) + prior_pps))))
+    let uneven = risen.iter().find(|&class| baselines.areas.quiet(class).next().is_some());
+    let areas = uneven.into_iter().flat_map(|class| Grid::all(class, key.prefix)).map(|grid| {
+        let prior_pps = pps_of(grid.class, baselines.shared[grid.class as usize].prior);
+        let each = baselines.areas.usual_pps(grid);
+        let pps = |area: usize| (each[area] + surplus(Slot::Area(grid, area as u8))) / sharing as f32;
+        Detail::Areas(grid, std::array::from_fn(|area| Rough::of(pps(area) + prior_pps)))
     });
     let cold: ClassSet = risen.iter().filter(|&it| baselines.is_relearning(it, router, routers)).collect();
     let exposure_s = (baselines.exposure_ms / 1000).clamp(1, u8::MAX.into()) as u8;
@@ -245,6 +245,6 @@ pub fn baseline_of(
         classes: Class::ALL.into_iter().filter_map(of_class).collect(),
         lengths,
         other_lengths,
-        details: areas.into_iter().chain((!cold.is_empty()).then_some(Detail::Relearning(cold))).collect(),
+        details: areas.chain((!cold.is_empty()).then_some(Detail::Relearning(cold))).collect(),
     }
 }

@@ -12,15 +12,16 @@ use serde::{Deserialize, Serialize};
 use super::tape::{Piece, Stage, Stock};
 use crate::classes::ClassSet;
 use crate::flood::selector::Mark;
-use crate::key::areas::AREAS;
+use crate::key::areas::{AREAS, Grid};
 use crate::key::baselines::LENGTH_LEVELS;
 use crate::prefix::Prefix;
 use crate::time::{LATEST_MS, Ms};
 
 /// So many of a key's levels of length are listed. The rest are taken to be as high as the highest of those.
 pub const LISTED_LENGTHS: usize = 4;
-/// The most that a page takes with one excerpt that has no samples.
-const MOST_FIXED_BYTES: usize = 129 + AREAS + Class::ALL.len();
+/// The most that a page takes with one excerpt that has no samples and no areas.
+const MOST_FIXED_BYTES: usize = 127 + Class::ALL.len();
+const GRID_BYTES: usize = 3 + AREAS;
 /// The most that a sample takes, apart from its destination.
 const MOST_SAMPLE_BYTES: usize = 21;
 /// A sample's span and lead take two bytes up to here.
@@ -131,8 +132,8 @@ pub struct KeyBaseline {
 /// What few baselines have.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Detail {
-    /// For one risen class of a block that has quiet areas. All of any other class may lie in each area.
-    Areas(Class, [Rough; AREAS]),
+    /// For one risen class of a block that has quiet areas. In any other grid, all of its class may lie in each area.
+    Areas(Grid, [Rough; AREAS]),
     /// These classes are cold, although the key is not.
     Relearning(ClassSet),
 }
@@ -144,9 +145,9 @@ impl KeyBaseline {
             && self.lengths.iter().all(|level| usize::from(level.place) < LENGTH_LEVELS)
     }
 
-    pub fn areas_of(&self, class: Class) -> Option<[Rough; AREAS]> {
+    pub fn areas_of(&self, grid: Grid) -> Option<[Rough; AREAS]> {
         self.details.iter().find_map(|&detail| match detail {
-            Detail::Areas(own, each) if own == class => Some(each),
+            Detail::Areas(own, each) if own == grid => Some(each),
             _ => None,
         })
     }
@@ -228,7 +229,8 @@ impl Excerpt {
     /// So many samples of a key surely fit one page.
     pub fn most_samples(key: Prefix) -> usize {
         let offset_bytes = usize::from(128 - key.length()).div_ceil(7).max(1);
-        (MAX_BODY - MOST_FIXED_BYTES) / (MOST_SAMPLE_BYTES + offset_bytes)
+        let area_bytes = GRID_BYTES * Grid::all(Class::Syn, key).count();
+        (MAX_BODY - MOST_FIXED_BYTES - area_bytes) / (MOST_SAMPLE_BYTES + offset_bytes)
     }
 
     fn is_well_formed(&self) -> bool {

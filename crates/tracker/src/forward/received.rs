@@ -11,13 +11,14 @@ use super::page::{Compact, Excerpt, KeyBaseline};
 use crate::classes::ClassSet;
 use crate::flood::selector::Selector;
 use crate::intake::Entry;
+use crate::key::Key;
+use crate::key::areas::Grid;
 use crate::key::baselines::{Baselines, Row};
 use crate::key::learning::SELDOM_PER_S;
 use crate::key::level::Level;
 use crate::key::surplus::Slot;
 use crate::prefix::Prefix;
 use crate::routers::{RouterIndex, Routers};
-use crate::sampling::{Breadth, SamplingPolicy};
 use crate::time::{LATEST_MS, Ms};
 
 /// A sender's two clocks differ by more than this from one page to the next only if it has restarted.
@@ -125,8 +126,9 @@ pub fn add_up(
     received: &BTreeMap<RouterIndex, Received>,
     services: &[(RouterIndex, KeyBaseline)],
     routers: &Routers,
-    policy: SamplingPolicy,
+    key: &Key,
 ) -> Baselines {
+    let policy = key.policy();
     let mut sum = Baselines::default();
     let mut shared = Vec::new();
     for (&router, Received { baseline, .. }) in received {
@@ -140,12 +142,13 @@ pub fn add_up(
     for (router, baseline) in received.iter().map(|(&router, it)| (router, &it.baseline)).chain(services) {
         let mut add = |slot, figure: f32| shared.extend((figure > 0.0).then_some(((slot, router), figure)));
         for own in &baseline.classes {
-            if policy.breadth == Breadth::Block && policy.can_flood(own.class) {
-                match baseline.areas_of(own.class) {
+            let has_areas = !key.prefix.is_host() && policy.can_flood(own.class);
+            for grid in Grid::all(own.class, key.prefix).filter(|_| has_areas) {
+                match baseline.areas_of(grid) {
                     Some(each) => {
-                        (0..).zip(each).for_each(|(area, pps)| add(Slot::Area(own.class, area), pps.value()))
+                        (0..).zip(each).for_each(|(area, pps)| add(Slot::Area(grid, area), pps.value()))
                     }
-                    None => add(Slot::AnyArea(own.class), own.usual.value()),
+                    None => add(Slot::AnyArea(grid), own.usual.value()),
                 }
             }
             let level = Level::with(own.recent.value(), own.usual.value(), own.settled.value());

@@ -22,6 +22,7 @@ use super::{Assembler, Forwarder, SamplesPage, WeighedPage};
 use crate::chance::Dice;
 use crate::classes::ClassSet;
 use crate::intake::Entry;
+use crate::key::areas::Grid;
 use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms, mono};
 use crate::{Duty, Prefix, Report, Roster, Settings, Tracker};
 
@@ -74,10 +75,10 @@ fn excerpt(key: &str, class: Class, samples: usize, mut figure: impl FnMut(u128)
             .into(),
         lengths: (0..LISTED_LENGTHS as u8).map(|place| LengthLevel { place, usual: rough() }).collect(),
         other_lengths: rough(),
-        details: vec![
-            Detail::Areas(class, std::array::from_fn(|_| rough())),
-            Detail::Relearning(ClassSet::ALL),
-        ],
+        details: Grid::all(class, prefix)
+            .map(|grid| Detail::Areas(grid, std::array::from_fn(|_| rough())))
+            .chain([Detail::Relearning(ClassSet::ALL)])
+            .collect(),
     };
     Excerpt {
         vantage: VantageId(u32::MAX),

@@ -6,7 +6,7 @@
 use floodwatch_model::shape::Class;
 
 use super::Key;
-use super::areas::area_of;
+use super::areas::Grid;
 use super::baselines::{Row, has_lengths};
 use super::level::Level;
 use super::surplus::Slot;
@@ -73,7 +73,9 @@ impl Key {
         self.add_to_row(router, class, Level::with(pps, 0.0, 0.0), 1.0);
         let surpluses = &mut self.baselines.surpluses;
         if policy.can_flood(class) {
-            surpluses.level(router, Slot::of_area(class, self.prefix, destination)).recent += pps;
+            for grid in Grid::all(class, self.prefix) {
+                surpluses.level(router, Slot::of_area(grid, self.prefix, destination)).recent += pps;
+            }
         }
         if has_lengths(class) {
             surpluses.level(router, Slot::of_length(class, length)).recent +=
@@ -105,19 +107,20 @@ impl Key {
         };
         part.baselines.rows.iter().for_each(|row| self.add_to_row(row.router, row.class, row.level, share));
         let (block, baselines) = (self.prefix, &mut self.baselines);
-        let areas = area_of(block, part.prefix.first()) as u8..=area_of(block, part.prefix.last()) as u8;
+        let slots_in = |grid: Grid| grid.areas_of(block, part.prefix).map(move |area| Slot::Area(grid, area));
+        let slots = |class| Grid::all(class, block).flat_map(slots_in);
         for (class, theirs) in Class::ALL.into_iter().zip(&part.baselines.shared) {
             let own = &mut baselines.shared[class as usize];
             own.prior += share * theirs.prior * thinning(class);
             own.pool.absorb(theirs.pool.times(thinning(class)), share);
             let pooled = theirs.pool.times(policies[0].thinned(class, routers.typical_weight));
-            for area in areas.clone().filter(|_| policies[1].can_flood(class) && pooled.usual() > 0.0) {
-                baselines.shared_levels(Slot::Area(class, area))[0].absorb(pooled, share);
+            for slot in slots(class).filter(|_| policies[1].can_flood(class) && pooled.usual() > 0.0) {
+                baselines.shared_levels(slot)[0].absorb(pooled, share);
             }
         }
         for row in part.baselines.rows.iter().filter(|row| policies[1].can_flood(row.class)) {
-            for area in areas.clone() {
-                baselines.surpluses.level(row.router, Slot::Area(row.class, area)).absorb(row.level, share);
+            for slot in slots(row.class) {
+                baselines.surpluses.level(row.router, slot).absorb(row.level, share);
             }
         }
         for (place, level) in (0..).zip(part.baselines.lengths.iter().flat_map(|levels| **levels)) {

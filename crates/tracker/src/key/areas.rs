@@ -2,6 +2,8 @@
 //!
 //! All routers share these levels, and they only ever lower a baseline. What a liar adds is [its own](super::surplus).
 
+use std::ops::RangeInclusive;
+
 use floodwatch_model::shape::Class;
 use serde::{Deserialize, Serialize};
 
@@ -14,28 +16,53 @@ pub const AREAS: usize = 1 << AREA_BITS;
 /// An area is quiet if it has under this share of the mean.
 const QUIET_SHARE: f32 = 0.25;
 
+/// Divides one class of a block into areas, by five bits of the address.
+///
+/// A block of IPv6 has thousands of possible carpets, too many for a level each. So it also has grids for the next five
+/// bits, and for those after them. An address outside a carpet differs from it in at least one grid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Grid {
+    pub class: Class,
+    pub depth: u8,
+}
+
+impl Grid {
+    pub fn all(class: Class, block: Prefix) -> impl Iterator<Item = Self> + Clone {
+        let carpet_bits = block.narrower_block_length().map_or(0, |length| length - 1 - block.length());
+        (0..carpet_bits.div_ceil(AREA_BITS).max(1)).map(move |depth| Self { class, depth })
+    }
+
+    #[inline]
+    pub fn area_of(self, block: Prefix, address: u128) -> u8 {
+        let shift = (128 - block.length()).saturating_sub(AREA_BITS * (self.depth + 1));
+        ((address - block.first()) >> shift) as u8 % AREAS as u8
+    }
+
+    pub fn areas_of(self, block: Prefix, part: Prefix) -> RangeInclusive<u8> {
+        self.area_of(block, part.first())..=self.area_of(block, part.last())
+    }
+}
+
 /// The packets a second that each area of a block has, for the classes that it has at all.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Areas(Vec<(Class, [Level; AREAS])>);
+pub struct Areas(Vec<(Grid, [Level; AREAS])>);
 
-/// A bit for each of a block's areas.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct AreaSet(u32);
-
-#[inline]
-pub fn area_of(block: Prefix, address: u128) -> usize {
-    ((address - block.first()) >> (128 - block.length()).saturating_sub(AREA_BITS)) as usize
+/// Some areas of one grid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AreaSet {
+    pub grid: Grid,
+    bits: u32,
 }
 
 impl Areas {
-    pub fn of(&self, class: Class) -> Option<&[Level; AREAS]> {
-        self.0.iter().find(|(own, _)| *own == class).map(|(_, levels)| levels)
+    pub fn of(&self, grid: Grid) -> Option<&[Level; AREAS]> {
+        self.0.iter().find(|(own, _)| *own == grid).map(|(_, levels)| levels)
     }
 
-    pub fn of_mut(&mut self, class: Class) -> &mut [Level; AREAS] {
-        let place = self.0.iter().position(|(own, _)| *own == class).unwrap_or_else(|| {
+    pub fn of_mut(&mut self, grid: Grid) -> &mut [Level; AREAS] {
+        let place = self.0.iter().position(|(own, _)| *own == grid).unwrap_or_else(|| {
             self.0.reserve_exact(1);
-            self.0.push((class, Default::default()));
+            self.0.push((grid, Default::default()));
             self.0.len() - 1
         });
         &mut self.0[place].1
@@ -46,43 +73,62 @@ impl Areas {
     }
 
     pub fn levels_mut(&mut self) -> impl Iterator<Item = (Class, &mut Level)> {
-        self.0.iter_mut().flat_map(|(class, levels)| levels.iter_mut().map(|level| (*class, level)))
+        self.0.iter_mut().flat_map(|(grid, levels)| levels.iter_mut().map(|level| (grid.class, level)))
     }
 
-    /// The most that a part of the block usually has.
-    pub fn most_pps(&self, block: Prefix, part: Prefix, class: Class) -> f32 {
-        let areas = area_of(block, part.first())..=area_of(block, part.last());
-        self.of(class).map_or(0.0, |levels| levels[areas].iter().map(|level| level.usual()).sum())
+    pub fn usual_pps(&self, grid: Grid) -> [f32; AREAS] {
+        self.of(grid).map_or([0.0; AREAS], |levels| levels.map(Level::usual))
     }
 
-    /// The areas that have far less than the others, and the packets a second of those together.
-    pub fn quiet(&self, class: Class) -> Option<(AreaSet, f32)> {
-        let each = self.of(class)?.map(Level::usual);
+    /// The most that a part of the block usually has, and the grid that gives this bound.
+    pub fn most_pps(&self, block: Prefix, part: Prefix, class: Class) -> (f32, Grid) {
+        let bound = |grid: Grid| {
+            let sum = |levels: &[Level; AREAS]| {
+                grid.areas_of(block, part).map(|area| levels[usize::from(area)].usual()).sum()
+            };
+            (self.of(grid).map_or(0.0f32, sum), grid)
+        };
+        let bounds = Grid::all(class, block).map(bound);
+        bounds.min_by(|one, other| one.0.total_cmp(&other.0)).expect("each block has a grid")
+    }
+
+    /// For each grid, the areas that have far less than the others, and the packets a second of those together.
+    pub fn quiet(&self, class: Class) -> impl Iterator<Item = (AreaSet, f32)> {
+        self.0
+            .iter()
+            .filter(move |(grid, _)| grid.class == class)
+            .filter_map(|&(grid, _)| self.quiet_in(grid))
+    }
+
+    pub fn quiet_in(&self, grid: Grid) -> Option<(AreaSet, f32)> {
+        let each = self.usual_pps(grid);
         let most_pps = QUIET_SHARE * each.iter().sum::<f32>() / AREAS as f32;
         let quiet = (0..).zip(each).filter(|&(_, pps)| pps < most_pps).map(|(area, pps)| (1 << area, pps));
-        quiet.reduce(|one, other| (one.0 | other.0, one.1 + other.1)).map(|(bits, pps)| (AreaSet(bits), pps))
+        let (bits, pps) = quiet.reduce(|one, other| (one.0 | other.0, one.1 + other.1))?;
+        Some((AreaSet { grid, bits }, pps))
     }
 }
 
 impl AreaSet {
     #[inline]
     pub fn has(self, block: Prefix, address: u128) -> bool {
-        self.0 >> area_of(block, address) & 1 == 1
+        self.bits >> self.grid.area_of(block, address) & 1 == 1
     }
 
     pub fn count(self) -> u32 {
-        self.0.count_ones()
+        self.bits.count_ones()
     }
 
-    /// The fewest prefixes that they make up.
-    pub fn prefixes(self, block: Prefix) -> Vec<Prefix> {
+    /// The widest prefixes that lie wholly in one of the `sets`. Nothing is sought in a prefix that is not wanted.
+    pub fn prefixes(sets: &[Self], block: Prefix, is_wanted: impl Fn(Prefix) -> bool) -> Vec<Prefix> {
         let (mut prefixes, mut pending) = (Vec::new(), vec![block]);
         while let Some(part) = pending.pop() {
-            let areas = area_of(block, part.first())..area_of(block, part.last()) + 1;
-            match areas.clone().filter(|area| self.0 >> area & 1 == 1).count() {
-                0 => {}
-                count if count == areas.len() => prefixes.push(part),
-                _ => pending.extend([part.last(), part.first()].map(|it| Prefix::new(it, part.length() + 1))),
+            let each = |&Self { grid, bits }| grid.areas_of(block, part).map(move |area| bits >> area & 1);
+            if sets.iter().any(|set| each(set).all(|bit| bit == 1)) {
+                prefixes.push(part);
+            } else if sets.iter().flat_map(each).any(|bit| bit == 1) {
+                let halves = [part.last(), part.first()].map(|it| Prefix::new(it, part.length() + 1));
+                pending.extend(halves.into_iter().filter(|&half| is_wanted(half)));
             }
         }
         prefixes

@@ -73,7 +73,6 @@ struct LoudRouter {
 /// The areas of a block in which a carpet would be lost in the baseline of the others.
 #[derive(Clone, Copy)]
 struct QuietAreas {
-    class: Class,
     areas: AreaSet,
     baseline_pps: f32,
     bucket: Bucket,
@@ -168,22 +167,25 @@ impl Gauges {
         block: Prefix,
         surpluses: &Surpluses,
     ) -> bool {
-        let own = self.classes[entry.class as usize]
-            .has_quiet_areas
-            .then(|| self.quiet.iter_mut().find(|quiet| quiet.class == entry.class));
-        let is_inside = |quiet: &&mut QuietAreas| {
-            quiet.areas.has(block, entry.destination) && !surpluses.has_area_of(block, entry)
+        let is_inside = |QuietAreas { areas, .. }: &&mut QuietAreas| {
+            areas.grid.class == entry.class
+                && areas.has(block, entry.destination)
+                && !surpluses.has_area_of(areas.grid, block, entry)
         };
-        let Some(quiet) = own.flatten().filter(is_inside) else { return false };
-        let per_s = DRAIN_BASELINES * (quiet.baseline_pps / entry.weight + doubt_per_s) + BUSY_MARK / 32.0;
-        let leak = Leak { per_s, mark: BUSY_MARK, credit_s: if is_late { LUMP_S } else { 0.0 } };
-        quiet.bucket.add(now, 1.0, leak).then(|| quiet.risen_at = now).is_some()
+        let fills = |quiet: &mut QuietAreas| {
+            let per_s =
+                DRAIN_BASELINES * (quiet.baseline_pps / entry.weight + doubt_per_s) + BUSY_MARK / 32.0;
+            let leak = Leak { per_s, mark: BUSY_MARK, credit_s: if is_late { LUMP_S } else { 0.0 } };
+            quiet.bucket.add(now, 1.0, leak).then(|| quiet.risen_at = now)
+        };
+        self.classes[entry.class as usize].has_quiet_areas
+            && self.quiet.iter_mut().filter(is_inside).filter_map(fills).count() > 0
     }
 
-    /// A block's quiet areas, if the class has lately risen there.
-    pub fn risen_areas(&self, now: Ms, class: Class) -> Option<AreaSet> {
-        let mut risen = self.quiet.iter().filter(|quiet| now < quiet.risen_at + WINDOWS_MS[2]);
-        risen.find(|quiet| quiet.class == class).map(|quiet| quiet.areas)
+    /// A block's quiet areas in each grid, if the class has lately risen there.
+    pub fn risen_areas(&self, now: Ms, class: Class) -> impl Iterator<Item = AreaSet> {
+        let risen = self.quiet.iter().filter(move |quiet| now < quiet.risen_at + WINDOWS_MS[2]);
+        risen.map(|quiet| quiet.areas).filter(move |areas| areas.grid.class == class)
     }
 
     fn find_quiet_areas(&mut self, baselines: &Baselines, routers: &Routers, policy: SamplingPolicy) {
@@ -194,18 +196,15 @@ impl Gauges {
                 floor_seconds(policy.thinned(class, routers.typical_weight), policy.usual_length(class));
             let can_hide =
                 gauges.baseline_per_s * each_s >= policy.least_floor_s(class) || gauges.has_loud_routers;
-            let quiet = can_hide.then(|| baselines.areas.quiet(class)).flatten();
-            gauges.has_quiet_areas = quiet.is_some();
-            let before = before.iter().find(|it| it.class == class);
-            let (bucket, risen_at) =
-                before.map_or((Bucket::default(), LONG_AGO), |it| (it.bucket, it.risen_at));
-            self.quiet.extend(quiet.map(|(areas, baseline_pps)| QuietAreas {
-                class,
-                areas,
-                baseline_pps,
-                bucket,
-                risen_at,
-            }));
+            let quiet = can_hide.then(|| baselines.areas.quiet(class));
+            gauges.has_quiet_areas = false;
+            for (areas, baseline_pps) in quiet.into_iter().flatten() {
+                let before = before.iter().find(|it| it.areas.grid == areas.grid);
+                let (bucket, risen_at) =
+                    before.map_or((Bucket::default(), LONG_AGO), |it| (it.bucket, it.risen_at));
+                self.quiet.push(QuietAreas { areas, baseline_pps, bucket, risen_at });
+                gauges.has_quiet_areas = true;
+            }
         }
     }
 

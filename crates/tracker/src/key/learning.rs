@@ -8,6 +8,7 @@ use floodwatch_model::shape::{CLASSES, Class};
 use rustc_hash::FxHashMap;
 
 use super::Key;
+use super::areas::Grid;
 use super::baselines::{Row, has_lengths};
 use super::level::Level;
 use super::surplus::Slot;
@@ -186,7 +187,9 @@ impl Key {
             let pps = entry.weight * gain_of(entry.router, entry.class).per_unit;
             let mut add = |slot, figure| *shared.entry((slot, entry.router)).or_default() += figure;
             if !self.prefix.is_host() && policy.can_flood(entry.class) {
-                add(Slot::of_area(entry.class, self.prefix, entry.destination), pps);
+                for grid in Grid::all(entry.class, self.prefix) {
+                    add(Slot::of_area(grid, self.prefix, entry.destination), pps);
+                }
             }
             if learns_lengths && has_lengths(entry.class) {
                 let per_s = pps / policy.thinned(entry.class, routers[entry.router].weight);

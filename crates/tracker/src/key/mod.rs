@@ -22,6 +22,7 @@ use floodwatch_model::shape::Class;
 use floodwatch_rule::sieve;
 
 use self::annexes::Annex;
+use self::areas::Grid;
 use self::baselines::{Baselines, Row};
 use self::claimed::FormerBaseline;
 use self::gauges::Gauges;
@@ -262,14 +263,16 @@ impl Key {
         classes: impl Iterator<Item = Class>,
         router: RouterIndex,
     ) -> f32 {
-        classes.map(|class| self.baselines.surpluses.pps_in(router, class, self.prefix, part)).sum()
+        let Baselines { areas, surpluses, .. } = &self.baselines;
+        let grids = classes.map(|class| areas.most_pps(self.prefix, part, class).1);
+        grids.map(|grid| surpluses.pps_in(router, grid, self.prefix, part)).sum()
     }
 
     /// The most packets a second of a class that a part of a block usually has.
     pub fn most_pps_in(&self, part: Prefix, class: Class, routers: &Routers) -> f32 {
         let prior = self.baselines.shared[class as usize].prior
             * self.policy().thinned(class, routers.typical_weight);
-        prior + self.baselines.areas.most_pps(self.prefix, part, class)
+        prior + self.baselines.areas.most_pps(self.prefix, part, class).0
     }
 
     /// The baselines for a part of a block that becomes a key of its own. They are upper bounds.
@@ -284,15 +287,15 @@ impl Key {
                 self.gauges.baseline_per_s(class) * self.policy().thinned(class, routers.typical_weight);
             let share = if most_pps > 0.0 { (most_pps / sure_pps).min(1.0) } else { 0.0 };
             for Row { router, level, .. } in baselines.rows.iter_mut().filter(|row| row.class == class) {
-                let surplus_pps = self.baselines.surpluses.pps_in(*router, class, self.prefix, part);
+                let surplus_pps = self.surplus_pps_in(part, [class].into_iter(), *router);
                 *level = level.times((share + surplus_pps / level.usual().max(1.0)).min(1.0));
-                if surplus_pps > 0.0 {
-                    *baselines.surpluses.level(*router, Slot::AnyArea(class)) = Level::standing(surplus_pps);
+                for grid in Grid::all(class, part).filter(|_| surplus_pps > 0.0) {
+                    *baselines.surpluses.level(*router, Slot::AnyArea(grid)) = Level::standing(surplus_pps);
                 }
             }
             shared[class as usize].pool = shared[class as usize].pool.times(share);
-            if most_pps > 0.0 {
-                baselines.areas.of_mut(class).fill(Level::standing(most_pps));
+            for grid in Grid::all(class, part).filter(|_| most_pps > 0.0) {
+                baselines.areas.of_mut(grid).fill(Level::standing(most_pps));
             }
         }
         baselines.learn_only_the_future(routers);

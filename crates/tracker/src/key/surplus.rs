@@ -10,7 +10,7 @@ use floodwatch_model::shape::Class;
 use floodwatch_rule::trim::honest_most;
 use serde::{Deserialize, Serialize};
 
-use super::areas::area_of;
+use super::areas::Grid;
 use super::baselines::{Baselines, length_place};
 use super::learning::SELDOM_PER_S;
 use super::level::Level;
@@ -24,8 +24,8 @@ use crate::sampling::SamplingPolicy;
 pub enum Slot {
     Length(u8),
     AnyLength,
-    Area(Class, u8),
-    AnyArea(Class),
+    Area(Grid, u8),
+    AnyArea(Grid),
 }
 
 impl Slot {
@@ -33,16 +33,20 @@ impl Slot {
         Self::Length(length_place(class, length) as u8)
     }
 
-    pub fn of_area(class: Class, block: Prefix, address: u128) -> Self {
-        Self::Area(class, area_of(block, address) as u8)
+    pub fn of_area(grid: Grid, block: Prefix, address: u128) -> Self {
+        Self::Area(grid, grid.area_of(block, address))
     }
 
     /// None for lengths, whose levels the classes share.
-    pub fn class(self) -> Option<Class> {
+    pub fn grid(self) -> Option<Grid> {
         match self {
             Self::Length(_) | Self::AnyLength => None,
-            Self::Area(class, _) | Self::AnyArea(class) => Some(class),
+            Self::Area(grid, _) | Self::AnyArea(grid) => Some(grid),
         }
+    }
+
+    pub fn class(self) -> Option<Class> {
+        self.grid().map(|grid| grid.class)
     }
 
     /// A typical sample a second, in its unit.
@@ -61,18 +65,17 @@ impl Surpluses {
     }
 
     /// The same in a part of a block.
-    pub fn pps_in(&self, router: RouterIndex, class: Class, block: Prefix, part: Prefix) -> f32 {
-        self.sum(router, Slot::of_area(class, block, part.first()), Slot::of_area(class, block, part.last()))
+    pub fn pps_in(&self, router: RouterIndex, grid: Grid, block: Prefix, part: Prefix) -> f32 {
+        self.sum(router, Slot::of_area(grid, block, part.first()), Slot::of_area(grid, block, part.last()))
     }
 
     /// Whether the sample's area is busy at its own router.
-    pub fn has_area_of(&self, block: Prefix, entry: &Entry) -> bool {
-        self.of(entry.router, Slot::of_area(entry.class, block, entry.destination))
-            >= SELDOM_PER_S * entry.weight
+    pub fn has_area_of(&self, grid: Grid, block: Prefix, entry: &Entry) -> bool {
+        self.of(entry.router, Slot::of_area(grid, block, entry.destination)) >= SELDOM_PER_S * entry.weight
     }
 
     fn sum(&self, router: RouterIndex, first: Slot, last: Slot) -> f32 {
-        let of_any = self.0.get(&(router, first.class().map_or(Slot::AnyLength, Slot::AnyArea)));
+        let of_any = self.0.get(&(router, first.grid().map_or(Slot::AnyLength, Slot::AnyArea)));
         let levels = self.0.range((router, first)..=(router, last)).map(|(_, level)| level);
         levels.chain(of_any).fold(0.0, |sum, level| sum + level.usual())
     }
@@ -104,8 +107,8 @@ impl Baselines {
     }
 
     pub fn shared_levels(&mut self, slot: Slot) -> &mut [Level] {
-        let all: &mut [Level] = match slot.class() {
-            Some(class) => self.areas.of_mut(class),
+        let all: &mut [Level] = match slot.grid() {
+            Some(grid) => self.areas.of_mut(grid),
             None => &mut **self.lengths.get_or_insert_default(),
         };
         match slot {

@@ -24,7 +24,8 @@ pub use floodwatch_rule::spread::Hit;
 use floodwatch_rule::spread::{Burden, Candidate, PART_LENGTH_V4, PART_LENGTH_V6};
 use floodwatch_rule::tiers;
 
-use self::counts::{Counter, within, without};
+pub use self::counts::within;
+use self::counts::{Counter, without};
 use self::tree::Piece;
 use crate::prefix::Prefix;
 use crate::time::Ms;

@@ -131,7 +131,7 @@ impl<'a> Weighing<'a> {
                 // Forwarded samples are thinned, so they can be fewer than the baseline's even in a flood.
                 let is_comparable = self.is_warm()
                     && self.routers.senders.is_none()
-                    && self.key.gauges.risen_areas(self.now, class).is_none();
+                    && self.key.gauges.risen_areas(self.now, class).next().is_none();
                 let baseline_per_s = if is_comparable { self.key.gauges.baseline_per_s(class) } else { 0.0 };
                 let doubled = 2.0 * (baseline_per_s + self.doubt_per_s()) * seconds(WINDOWS_MS[window])
                     + f32::from(is_comparable) * usual_of_loud[class as usize];

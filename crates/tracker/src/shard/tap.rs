@@ -12,7 +12,7 @@ use crate::classes::ClassSet;
 use crate::flood::selector::Selector;
 use crate::group::Group;
 use crate::intake::Entry;
-use crate::key::areas::AREAS;
+use crate::key::areas::{AREAS, AreaSet};
 use crate::key::{Claim, Holder, Key};
 use crate::listings::Terms;
 use crate::onset::Weighing;
@@ -316,7 +316,7 @@ fn has_risen(window: &Window, class: Class) -> bool {
     let doubt_per_s = window.of.routers.doubt_per_s() * policy.share;
     let expected = window.fineness(class) * window.expected(shared.prior + pooled_per_s + doubt_per_s);
     let counts = window.routers.iter().map(count);
-    has_risen_in_quiet_areas(window, class)
+    key.gauges.risen_areas(window.of.now, class).any(|areas| has_risen_in_quiet_areas(window, areas))
         || policy.can_flood(class)
             && floor_s >= policy.least_floor_s(class) * window.seconds()
             && rise_nats(counts.clone(), expected, 0, window.liars) >= promising_nats(window, class)
@@ -351,16 +351,15 @@ fn outweighs_a_lull(
 }
 
 /// While a baseline is made of few samples, many areas are quiet by chance. So each may have had two more.
-fn has_risen_in_quiet_areas(window: &Window, class: Class) -> bool {
-    let Weighing { key, now, routers, .. } = *window.of;
-    let Some(areas) = key.gauges.risen_areas(now, class) else { return false };
+fn has_risen_in_quiet_areas(window: &Window, areas: AreaSet) -> bool {
+    let (&Weighing { key, routers, .. }, grid, class) = (window.of, areas.grid, areas.grid.class);
     let entries = window.routers.iter().flat_map(|own| own.entries);
-    let entries = entries.filter(|it| !key.baselines.surpluses.has_area_of(key.prefix, it));
+    let entries = entries.filter(|it| !key.baselines.surpluses.has_area_of(grid, key.prefix, it));
     let samples =
         entries.filter(|it| it.class == class && areas.has(key.prefix, it.destination)).count() as f32;
-    let pps = key.baselines.areas.quiet(class).map_or(0.0, |(_, pps)| pps);
+    let pps = key.baselines.areas.quiet_in(grid).map_or(0.0, |(_, pps)| pps);
     let weight = key.policy().thinned(class, routers.typical_weight);
-    let learned = key.baselines.areas.most_pps(key.prefix, key.prefix, class) / weight * learned_s(window);
+    let learned = key.baselines.areas.usual_pps(grid).iter().sum::<f32>() / weight * learned_s(window);
     let doubted = areas.count() as f32 * (FEW_SAMPLES_PER_AREA * AREAS as f32 / learned).min(1.0);
     let per_s = pps / weight + 2.0 * doubted.max(1.0) / learned_s(window);
     rise_nats(

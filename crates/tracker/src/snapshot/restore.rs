@@ -5,6 +5,7 @@ use rustc_hash::FxHashSet;
 
 use super::{SavedKey, Snapshot};
 use crate::key::Key;
+use crate::key::areas::Grid;
 use crate::key::baselines::{Row, has_lengths};
 use crate::key::level::Level;
 use crate::listings::Listings;
@@ -145,10 +146,11 @@ impl Replaced {
         }
         baselines.rows.sort_by_key(Row::order);
         baselines.rows.dedup_by_key(|row| row.order());
-        for class in Class::ALL.into_iter().filter(|&class| !key.prefix.is_host() && policy.can_flood(class))
-        {
+        let classes =
+            Class::ALL.into_iter().filter(|&class| !key.prefix.is_host() && policy.can_flood(class));
+        for grid @ Grid { class, .. } in classes.flat_map(|class| Grid::all(class, key.prefix)) {
             let brought = match &saved.areas {
-                Some(areas) => areas.of(class).map(|levels| levels.map(aged)),
+                Some(areas) => areas.of(grid).map(|levels| levels.map(aged)),
                 None => Some(
                     [Level::standing(saved.pps_of(class, policy.thinned(class, routers.typical_weight))); _],
                 ),
@@ -156,7 +158,7 @@ impl Replaced {
             let Some(brought) = brought.filter(|levels| levels.iter().any(|it| it.usual() > 0.0)) else {
                 continue;
             };
-            for (own, brought) in baselines.areas.of_mut(class).iter_mut().zip(brought) {
+            for (own, brought) in baselines.areas.of_mut(grid).iter_mut().zip(brought) {
                 *own = own.blend(1.0, brought, 1.0);
             }
         }

@@ -231,10 +231,23 @@ fn carpet_next_to_a_busy_host(from_s: f64) {
 }
 
 #[test]
-#[should_panic = "the victims are not"]
-fn known_bug_a_busy_host_in_the_same_slash_53_hides_a_carpet() {
-    let traffic = [service(Role::Web, "2001:db9:7::1", 3e6), syn("2001:db9:7:100::/56", 1.2e5)];
-    run(&scene(40.0), traffic).assert_victims(["2001:db9:7:100::/56"]);
+fn nor_does_one_in_ipv6_however_close_it_lies() {
+    let pairs = [
+        ("2001:db9:7::1", "2001:db9:7:100::/56"),
+        ("2001:dba:7::1", "2001:dba:7:2::/63"),
+        ("2001:dbb:1::/48", "2001:dbb:100::/40"),
+        ("2001:dbc:1::1", "2001:dbc:10::/44"),
+    ];
+    let traffic = pairs.map(|(served, carpet)| [service(Role::Web, served, 3e6), syn(carpet, 1.2e5)]);
+    for scene in layouts(40.0) {
+        let outcome = run(&scene, traffic.concat());
+        pairs.iter().for_each(|(_, carpet)| assert_covered(&outcome, carpet, 38..40));
+        assert!(
+            outcome.victims().iter().all(|it| pairs.iter().any(|pair| net(pair.1).contains(it))),
+            "{outcome}"
+        );
+        attack_on(&outcome, pairs[0].1);
+    }
 }
 
 #[test]
