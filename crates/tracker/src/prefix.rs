@@ -115,6 +115,14 @@ impl Prefix {
     }
 }
 
+/// Those that lie in no other, sorted.
+pub fn outermost(prefixes: impl IntoIterator<Item = Prefix>) -> Vec<Prefix> {
+    let mut prefixes = Vec::from_iter(prefixes);
+    prefixes.sort_unstable();
+    prefixes.dedup_by(|inner, outer| outer.contains(*inner));
+    prefixes
+}
+
 #[inline]
 fn host_mask(length: u8) -> u128 {
     u128::MAX.checked_shr(length.into()).unwrap_or(0)

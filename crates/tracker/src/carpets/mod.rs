@@ -18,7 +18,7 @@ use crate::names::{self, Age, Hit, Names, Scope};
 use crate::onset::Outcome;
 use crate::onset::evidence::{Evidence, Trust};
 use crate::onset::timing::{BURST_MS, Timing};
-use crate::prefix::Prefix;
+use crate::prefix::{Prefix, outermost};
 use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
 
 /// How long a flood's narrow names have to pass the rule, before a wider one may stand in for them.
@@ -100,9 +100,7 @@ fn divide<'a>(whole: &Evidence<'a>, demand: &Demand) -> Division<'a> {
     let open: Vec<_> = key.claims.iter().map(|claim| claim.selector.victim).collect();
     let class = sieve::classes(block.shape())[0];
     let alike = key.rise.naming.carpets.iter().filter(|carpet| carpet.classes.has(class));
-    let mut holes: Vec<_> = alike.map(|carpet| carpet.victim).collect();
-    holes.sort_unstable();
-    holes.dedup_by(|inner, outer| outer.contains(*inner));
+    let holes = outermost(alike.map(|carpet| carpet.victim));
     let scope = Scope {
         block: block.victim,
         liars: loudest,

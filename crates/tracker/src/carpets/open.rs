@@ -51,8 +51,9 @@ pub struct OpenCarpet {
     /// Whether those came after the rate had halved. They may all be for a part, so they are reviewed each time.
     has_fallen: bool,
     pub leftover: Leftover,
-    /// Sorted, and none lies in another.
-    released: Vec<Release>,
+    released: Releases,
+    /// Those that have ended. Their keys keep the samples, since a part that is close to its name is soon released again.
+    lapsed: Releases,
 }
 
 enum Pace {
@@ -68,10 +69,37 @@ struct Release {
     until: Ms,
 }
 
+/// Sorted, and none lies in another.
+#[derive(Default)]
+struct Releases(Vec<Release>);
+
+impl Releases {
+    fn add(&mut self, releases: impl Iterator<Item = Release>) {
+        self.0.extend(releases);
+        self.0.sort_by_key(|release| release.prefix);
+        self.0.dedup_by(|inner, outer| outer.prefix.contains(inner.prefix));
+    }
+
+    #[inline]
+    fn has(&self, time: Ms, address: u128) -> bool {
+        self.overlapping(time, Prefix::host(address)).next().is_some()
+    }
+
+    /// Of those that last beyond that time.
+    #[inline]
+    fn overlapping(&self, time: Ms, prefix: Prefix) -> impl Iterator<Item = Prefix> {
+        let first = self.0.partition_point(|release| release.prefix.last() < prefix.first());
+        let overlapping = self.0[first..].iter().take_while(move |it| it.prefix.first() <= prefix.last());
+        overlapping.filter(move |release| time < release.until).map(|release| release.prefix)
+    }
+}
+
 /// What a review needs to know of the carpet.
 pub struct Review<'a> {
     pub now: Ms,
     pub carpet: Prefix,
+    /// The parts that it has released. Sorted.
+    pub holes: &'a [Prefix],
     pub routers: &'a Routers,
     /// Only its routers have a say.
     pub group: &'a Group,
@@ -114,23 +142,25 @@ impl OpenCarpet {
             earlier: Reviewed::default(),
             has_fallen: false,
             leftover: Leftover::default(),
-            released: Vec::new(),
+            released: Releases::default(),
+            lapsed: Releases::default(),
         }
     }
 
     #[inline]
     pub fn has_released(&self, now: Ms, address: u128) -> bool {
-        let after = self.released.partition_point(|release| release.prefix.first() <= address);
-        self.released[..after]
-            .last()
-            .is_some_and(|release| release.prefix.has(address) && now < release.until)
+        self.released.has(now, address)
     }
 
-    /// The released prefixes that overlap a key's.
+    pub fn has_lately_released(&self, now: Ms, address: u128) -> bool {
+        [&self.released, &self.lapsed].iter().any(|it| it.has(now - LONGEST_WINDOW_MS, address))
+    }
+
+    /// The prefixes that it has lately released, and that overlap a key's.
     pub fn released_of(&self, now: Ms, key: Prefix) -> impl Iterator<Item = Prefix> {
-        let first = self.released.partition_point(|release| release.prefix.last() < key.first());
-        let overlapping = self.released[first..].iter().take_while(move |it| it.prefix.first() <= key.last());
-        overlapping.filter(move |release| now < release.until).map(|release| release.prefix)
+        [&self.released, &self.lapsed]
+            .into_iter()
+            .flat_map(move |it| it.overlapping(now - LONGEST_WINDOW_MS, key))
     }
 
     /// Returns whether this sample calls for an early review.
@@ -235,7 +265,7 @@ impl OpenCarpet {
 
     fn pps_of_each_host(&self, review: &Review, period_ms: Ms) -> f32 {
         // Only a released host is held against it.
-        if self.released.is_empty() {
+        if self.released.0.is_empty() {
             return self.share.pps;
         }
         let entries = self.held.iter().map(|observation| &observation.entry);
@@ -245,7 +275,7 @@ impl OpenCarpet {
         });
         let Reviewed { packets, seconds, .. } =
             Reviewed::of(kept, period_ms, review.group.liars(review.routers));
-        let released: f64 = self.released.iter().map(|release| release.prefix.addresses()).sum();
+        let released: f64 = self.released.0.iter().map(|release| release.prefix.addresses()).sum();
         packets / seconds / (review.carpet.addresses() - released).max(1.0) as f32
     }
 
@@ -258,15 +288,14 @@ impl OpenCarpet {
 
     /// A release lasts as long as the rule can need to name a flood.
     pub fn release(&mut self, now: Ms, prefixes: Vec<Prefix>) {
-        self.released.retain(|release| now < release.until);
+        self.lapsed.0.retain(|release| now < release.until + LONGEST_WINDOW_MS);
+        self.lapsed.add(self.released.0.extract_if(.., |release| release.until <= now));
         self.released
-            .extend(prefixes.into_iter().map(|prefix| Release { prefix, until: now + LONGEST_WINDOW_MS }));
-        self.released.sort_by_key(|release| release.prefix);
-        self.released.dedup_by(|inner, outer| outer.prefix.contains(inner.prefix));
+            .add(prefixes.into_iter().map(|prefix| Release { prefix, until: now + LONGEST_WINDOW_MS }));
     }
 
     pub fn check_invariants(&self, carpet: Prefix) {
-        let prefixes = self.released.iter().map(|release| release.prefix);
+        let prefixes = self.released.0.iter().map(|release| release.prefix);
         assert!(prefixes.clone().all(|it| carpet.contains(it) && it != carpet), "only a part is released");
         assert!(prefixes.is_sorted_by(|one, next| one.last() < next.first()), "releases lie apart");
     }
@@ -331,7 +360,7 @@ impl Reviewed {
             age: Age::Settled,
             calm: &|prefix| (review.calm_pps)(prefix) * self.seconds * self.samples / self.packets,
             open: &[review.carpet],
-            holes: &[],
+            holes: review.holes,
             taken_victims: 0.0,
         };
         names::open::apart_from(&scope, &self.hits)

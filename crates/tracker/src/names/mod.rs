@@ -27,7 +27,7 @@ use floodwatch_rule::tiers;
 pub use self::counts::within;
 use self::counts::{Counter, without};
 use self::tree::Piece;
-use crate::prefix::Prefix;
+use crate::prefix::{Prefix, outermost};
 use crate::time::Ms;
 
 /// How many levels of names within names are sought at once: a host in a /24 in a /16.
@@ -80,9 +80,14 @@ pub struct Names {
 /// The `hits` must be sorted, and lie in the block. The cost is their number times the tree's depth.
 pub fn choose(scope: &Scope, hits: &[Hit]) -> Names {
     let (mut names, mut counter, mut rest) = (Names::default(), Counter::new(scope.liars), None::<Vec<Hit>>);
+    let mut holes = scope.holes.to_vec();
     for round in 1..=ROUNDS {
         let hits = rest.as_deref().unwrap_or(hits);
-        let scope = Scope { taken_victims: scope.taken_victims + names.victims.len() as f32, ..*scope };
+        let scope = Scope {
+            taken_victims: scope.taken_victims + names.victims.len() as f32,
+            holes: &holes,
+            ..*scope
+        };
         let (mut passed, mut unsure) = (Vec::new(), Vec::new());
         for piece in tree::best_pieces(&scope, hits, &mut counter) {
             scope.verify(piece, &mut passed, &mut unsure);
@@ -108,6 +113,7 @@ pub fn choose(scope: &Scope, hits: &[Hit]) -> Names {
             break;
         }
         rest = Some(others);
+        holes = outermost(holes.into_iter().chain(chosen).filter(|name| !name.is_host()));
     }
     names
 }
@@ -125,7 +131,7 @@ fn keep_densest(pieces: &mut Vec<Piece>) {
 }
 
 impl Scope<'_> {
-    fn verify<'h>(&self, piece: Piece<'h>, passed: &mut Vec<Piece<'h>>, undecided: &mut Vec<Piece<'h>>) {
+    fn verify<'h>(&self, mut piece: Piece<'h>, passed: &mut Vec<Piece<'h>>, undecided: &mut Vec<Piece<'h>>) {
         let is_spread =
             |scope: &Self, burden| scope.is_spread(piece.prefix, piece.hits, piece.samples, burden);
         // If it will be a carpet once its rate is known, no lucky part of it may become one first.
@@ -135,7 +141,15 @@ impl Scope<'_> {
         } else if self.age != Age::Settled && is_spread(&settled, Burden::Likely) {
             undecided.push(piece);
         } else {
-            piece.replaced.into_iter().for_each(|narrower| self.verify(narrower, passed, undecided));
+            let (sure, unsure) = (passed.len(), undecided.len());
+            piece.replaced.drain(..).for_each(|narrower| self.verify(narrower, passed, undecided));
+            // One loud part can fail the whole in the test of parts, while its own half passes that by luck.
+            if piece.is_made_of(passed[sure..].iter().chain(&undecided[unsure..])) {
+                let is_sure = undecided.len() == unsure;
+                passed.truncate(sure);
+                undecided.truncate(unsure);
+                if is_sure { passed } else { undecided }.push(piece);
+            }
         }
     }
 

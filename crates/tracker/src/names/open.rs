@@ -9,8 +9,9 @@ use floodwatch_rule::spread::Burden;
 use floodwatch_rule::trim::excess;
 
 use super::counts::{Counter, within, without};
+use super::tree::unclaimed;
 use super::{Hit, Scope, choose, floor_of, part_length};
-use crate::prefix::Prefix;
+use crate::prefix::{Prefix, outermost};
 
 /// What stands out has this many times the carpet's usual density, as a flood has of its baseline.
 const RISE: f32 = 3.0;
@@ -46,7 +47,12 @@ pub fn apart_from(scope: &Scope, hits: &[Hit]) -> Vec<Prefix> {
             apart.extend(loud);
         }
     }
-    apart.extend(scattered_victims(scope, rest.as_deref().unwrap_or(hits), &mut counter));
+    let holes = outermost(scope.holes.iter().chain(&apart).copied().filter(|it| !it.is_host()));
+    apart.extend(scattered_victims(
+        &Scope { holes: &holes, ..*scope },
+        rest.as_deref().unwrap_or(hits),
+        &mut counter,
+    ));
     apart
 }
 
@@ -91,11 +97,7 @@ fn loud_nodes(scope: &Scope, hits: &[Hit], length: u8, counter: &mut Counter) ->
         }
     };
     let loud = Vec::from_iter(counts.into_iter().filter(is_loud));
-    let mut loud =
-        Vec::from_iter(loud.iter().map(|&(node, _)| with_loud_siblings(scope, hits, node, counter)));
-    loud.sort_unstable();
-    loud.dedup_by(|inner, outer| outer.contains(*inner));
-    loud
+    outermost(loud.iter().map(|&(node, _)| with_loud_siblings(scope, hits, node, counter)))
 }
 
 /// Of a part that only just stands out, the luckier half does so first. If it were released alone, it would be named alone.
@@ -126,10 +128,12 @@ fn scattered_victims(scope: &Scope, hits: &[Hit], counter: &mut Counter) -> Vec<
     let mut victims = choose(scope, hits).victims;
     // The carpet must go on standing in for those that might get no name.
     victims.retain(|&victim| scope.will_reach_floor(victim, counter.trimmed(within(hits, victim))));
-    victims.sort_unstable();
-    victims.dedup_by(|inner, outer| outer.contains(*inner));
+    let victims = outermost(victims);
     let each = counter.pairs(&without(hits, &victims), hits).into_iter();
-    let lead = excess(each.map(|[left, all]| all - left / LEFT_SHARE), scope.liars, scope.liars, 0.0);
-    let is_dissolved = !victims.contains(&carpet) && lead >= FEWEST_SAMPLES;
+    // Names that spare few addresses have most samples of any carpet, so they must leave less.
+    let named: f64 = victims.iter().map(|&victim| unclaimed(scope, victim, hits)).sum();
+    let left_share = LEFT_SHARE * (1.0 - named / unclaimed(scope, carpet, hits)) as f32;
+    let leads = each.map(|[left, all]| all - left / left_share);
+    let is_dissolved = left_share > 0.0 && excess(leads, scope.liars, scope.liars, 0.0) >= FEWEST_SAMPLES;
     if is_dissolved { victims } else { Vec::new() }
 }

@@ -9,7 +9,7 @@ use floodwatch_rule::spread::DENSE_SHARE;
 use floodwatch_rule::trim::{excess, trimmed};
 
 use super::counts::{Counter, between, within};
-use super::{Age, Hit, Scope};
+use super::{Age, Hit, Scope, part_length};
 use crate::key::baselines::RISE;
 use crate::prefix::Prefix;
 
@@ -54,6 +54,13 @@ impl Piece<'_> {
         }
         hosts.sort_unstable_by_key(|host| host.prefix);
         if hosts.is_empty() { vec![self] } else { hosts }
+    }
+
+    /// Whether those are its two halves, and neither is far thinner.
+    pub fn is_made_of<'a>(&self, pieces: impl Iterator<Item = &'a Piece<'a>>) -> bool {
+        let halves = pieces.filter(|it| it.prefix.length() == self.prefix.length() + 1);
+        halves.filter(|half| half.samples >= LEAST_SHARE_OF_HALF * self.samples).count() == 2
+            && self.prefix.length() + 1 < part_length(self.prefix)
     }
 
     pub fn density(&self) -> f64 {
@@ -139,7 +146,9 @@ pub fn possible_wider_name(
     }
     let wider = Prefix::new(prefix.first(), prefix.length() - 1);
     let routers = counter.pairs(piece.hits, within(others, wider));
-    let gain = Split { node: wider, routers, inside: samples, share_of_addresses: 0.5 }.gain(scope);
+    let [own, other] = [unclaimed(scope, prefix, piece.hits), unclaimed(scope, prefix.sibling(), others)];
+    let gain =
+        Split { node: wider, routers, inside: samples, share_of_addresses: own / (own + other) }.gain(scope);
     // If the wider name fits far better, it has been tried and has failed the tests of spread.
     (gain.abs() < NAME_NATS).then_some(wider)
 }
@@ -152,7 +161,7 @@ pub fn widest_likely_name(scope: &Scope, piece: &Piece, hits: &[Hit], counter: &
 }
 
 /// How many of a prefix's addresses can have samples here.
-fn unclaimed(scope: &Scope, prefix: Prefix, hits: &[Hit]) -> f64 {
+pub fn unclaimed(scope: &Scope, prefix: Prefix, hits: &[Hit]) -> f64 {
     let holes = scope.holes[scope.holes.partition_point(|&hole| hole <= prefix)..].iter();
     let holes =
         holes.take_while(|&&hole| prefix.contains(hole)).filter(|&&hole| within(hits, hole).is_empty());

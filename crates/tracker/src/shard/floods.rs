@@ -4,7 +4,7 @@ use floodwatch_model::attack::Vector;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::run::Handover;
 
-use super::reviews::{is_released, open_carpet};
+use super::reviews::open_carpet;
 use super::table::KeyId;
 use super::{Context, Shard};
 use crate::carpets::open::OpenCarpet;
@@ -228,7 +228,10 @@ impl Shard {
             };
             stale.has(entry.class)
                 && (self.keys.on_path(entry.destination, listed_length).find_map(narrowest_claim))
-                    .is_some_and(|claim| !is_released(&self.carpets, now, claim, entry))
+                    .is_some_and(|claim| {
+                        let carpet = claim.flood().and_then(|id| self.carpets.get(&id));
+                        !carpet.is_some_and(|it| it.has_lately_released(now, entry.destination))
+                    })
         };
         let work = log.len();
         log.take(&mut self.room, is_claimed);

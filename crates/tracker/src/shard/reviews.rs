@@ -16,7 +16,7 @@ use crate::listings::Terms;
 use crate::onset::Weighing;
 use crate::onset::beside::OtherTraffic;
 use crate::onset::finding::Finding;
-use crate::prefix::Prefix;
+use crate::prefix::{Prefix, outermost};
 use crate::time::{LONGEST_WINDOW_MS, Ms};
 
 /// A part must first stand apart and get a key, and the rule can then take a longest window to name it.
@@ -57,7 +57,15 @@ pub fn open_carpet(
     if !selector.victim.is_host() && !key.log.late().is_empty() {
         let floor = tiers::floor(Prefix::host(selector.victim.first()).into(), &terms.limits);
         let calm_pps = flood.facts.baseline.trimmed_pps(group.liars(routers));
-        let review = Review { now, carpet: selector.victim, routers, group, floor, calm_pps: &|_| calm_pps };
+        let review = Review {
+            now,
+            carpet: selector.victim,
+            holes: &[],
+            routers,
+            group,
+            floor,
+            calm_pps: &|_| calm_pps,
+        };
         let backlog: Vec<_> = key.log.iter().filter(|entry| selector.selects(entry)).collect();
         carpet.review_backlog(&review, backlog.iter());
     }
@@ -158,8 +166,16 @@ impl Shard {
         let limits = listings.terms(victim).map(|terms| terms.limits).unwrap_or_default();
         let floor = tiers::floor(Prefix::host(victim.first()).into(), &limits);
         let calm_pps = flood.facts.baseline.trimmed_pps(group.liars(routers));
-        let mut held =
-            carpet.review(&Review { now, carpet: victim, routers, group, floor, calm_pps: &|_| calm_pps });
+        let holes = &outermost(carpet.released_of(now, victim).filter(|it| !it.is_host()));
+        let mut held = carpet.review(&Review {
+            now,
+            carpet: victim,
+            holes,
+            routers,
+            group,
+            floor,
+            calm_pps: &|_| calm_pps,
+        });
         let work = held.len();
         held.retain(|observation| {
             let is_released = carpet.has_released(now, observation.entry.destination);

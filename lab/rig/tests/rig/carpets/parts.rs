@@ -90,9 +90,20 @@ fn a_carpet_that_outlasts_a_wider_one_gets_one_attack_and_its_own_name() {
 }
 
 #[test]
-#[should_panic = "the victims are not"]
-fn known_bug_a_carpet_that_begins_with_a_denser_quarter_can_be_named_by_halves() {
+fn a_carpet_that_begins_with_a_denser_quarter_is_not_named_by_halves() {
     let victims = [prefixes(40, "0.0/22"), prefixes(40, "1.0/24")].concat();
     run(&scene(40.0).sampling(0..8, 2048).checked_every(999), victims.iter().map(|it| ntp(it, 5e5)))
         .assert_victims(victims.iter().map(String::as_str));
+}
+
+/// Each host needs nearly a longest window of samples, which is as long as a release lasts.
+#[test]
+fn a_part_keeps_its_samples_when_its_release_lapses() {
+    let (carpets, hosts) = (prefixes(24, "0.0/22"), prefixes(24, "0.9"));
+    let traffic = carpets.iter().zip(&hosts).zip(0..).flat_map(|((carpet, host), place)| {
+        let at_s = 25.0 + 0.04 * f64::from(place);
+        [acks(carpet, 1e6).during(22.0..at_s), acks(host, 1.2e5).during(at_s..42.0)]
+    });
+    let outcome = run(&scene(42.0).layout(Layout::Lone).sampling(0..8, 4096).checked_every(999), traffic);
+    hosts.iter().for_each(|host| assert_covered(&outcome, host, 25..42));
 }
