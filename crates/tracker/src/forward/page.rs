@@ -21,7 +21,7 @@ use crate::time::{LATEST_MS, Ms};
 pub const LISTED_LENGTHS: usize = 4;
 /// The most that a page takes with one excerpt that has no samples and no areas.
 const MOST_FIXED_BYTES: usize = 127 + Class::ALL.len();
-const GRID_BYTES: usize = 3 + AREAS;
+const GRID_BYTES: usize = 2 + AREAS;
 /// The most that a sample takes, apart from its destination.
 const MOST_SAMPLE_BYTES: usize = 21;
 /// A sample's span and lead take two bytes up to here.

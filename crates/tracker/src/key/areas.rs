@@ -4,7 +4,7 @@
 
 use std::ops::RangeInclusive;
 
-use floodwatch_model::shape::Class;
+use floodwatch_model::shape::{CLASSES, Class};
 use serde::{Deserialize, Serialize};
 
 use super::level::Level;
@@ -21,6 +21,7 @@ const QUIET_SHARE: f32 = 0.25;
 /// A block of IPv6 has thousands of possible carpets, too many for a level each. So it also has grids for the next five
 /// bits, and for those after them. An address outside a carpet differs from it in at least one grid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(from = "u8", into = "u8")]
 pub struct Grid {
     pub class: Class,
     pub depth: u8,
@@ -40,6 +41,18 @@ impl Grid {
 
     pub fn areas_of(self, block: Prefix, part: Prefix) -> RangeInclusive<u8> {
         self.area_of(block, part.first())..=self.area_of(block, part.last())
+    }
+}
+
+impl From<u8> for Grid {
+    fn from(number: u8) -> Self {
+        Self { class: Class::ALL[usize::from(number) % CLASSES], depth: number / CLASSES as u8 }
+    }
+}
+
+impl From<Grid> for u8 {
+    fn from(Grid { class, depth }: Grid) -> Self {
+        class as u8 + depth * CLASSES as u8
     }
 }
 

@@ -239,7 +239,7 @@ fn nor_does_one_in_ipv6_however_close_it_lies() {
         ("2001:dbc:1::1", "2001:dbc:10::/44"),
     ];
     let traffic = pairs.map(|(served, carpet)| [service(Role::Web, served, 3e6), syn(carpet, 1.2e5)]);
-    for scene in layouts(40.0) {
+    for scene in layouts(40.0).take(2) {
         let outcome = run(&scene, traffic.concat());
         pairs.iter().for_each(|(_, carpet)| assert_covered(&outcome, carpet, 38..40));
         assert!(

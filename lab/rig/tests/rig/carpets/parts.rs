@@ -102,7 +102,7 @@ fn a_part_keeps_its_samples_when_its_release_lapses() {
     let (carpets, hosts) = (prefixes(24, "0.0/22"), prefixes(24, "0.9"));
     let traffic = carpets.iter().zip(&hosts).zip(0..).flat_map(|((carpet, host), place)| {
         let at_s = 25.0 + 0.04 * f64::from(place);
-        [acks(carpet, 1e6).during(22.0..at_s), acks(host, 1.2e5).during(at_s..42.0)]
+        [acks(carpet, 1e6).during(20.0..at_s), acks(host, 1.2e5).during(at_s..42.0)]
     });
     let outcome = run(&scene(42.0).layout(Layout::Lone).sampling(0..8, 4096).checked_every(999), traffic);
     hosts.iter().for_each(|host| assert_covered(&outcome, host, 25..42));
