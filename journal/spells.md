@@ -22,4 +22,4 @@ And a restart after a step of the clock recorded floods again under wrong dates.
 
 ## What is left
 
-A flood that straddles an outage lacks the unheard part. Pages are given up after 23 hours, since a judge's clock reaches back only a day.
+A flood that begins in an outage and outlasts it is [recorded in two parts](bugs/links-flood-lacked-its-unheard-part.md). Pages are given up after 23 hours, since a judge's clock reaches back only a day.

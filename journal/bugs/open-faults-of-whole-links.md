@@ -4,7 +4,6 @@
 
 | fault | why it stays |
 |---|---|
-| An alarm just before its victim's name stays on record as an empty attack | In the rig, carpets were named up to 250 ms after their links' alarm. Waiting that long would break the deadline of 150 ms, and an attack that was shown is never taken back or renamed |
+| An alarm just before its victim's name stays on record as an empty attack | In the rig, carpets were named up to 250 ms after their links' alarm. Waiting that long would break the deadline of 150 ms, and an attack that was shown is never taken back or renamed. Now that a rise says whether it is aimed, only such an alarm would need to wait. But 7 of 12 carpets were still named 25 to 150 ms after their alarm, and the region would read clear meanwhile |
 | A new cell makes its region unknown for 5 s | Leaving the cell out until it has learned would read clear with no quorum there, also in a flood. That was not built |
-| A service of short UDP on two links of seven, and a liar, raise an alarm | The reports are those of a flood on three. A wider margin [missed more floods](limits-of-whole-links.md) |
 | With 90% of the exports lost, a calm region mostly reads unknown | Without that rule, [5 of 20 carpets read clear](../the-fold-under-test.md). It was not measured again |

@@ -129,14 +129,25 @@ pub(crate) fn run(config: &Path, local: Local, tap: Option<Arc<dyn Tap>>) -> Res
         let mut health = std::pin::pin!(health::watch(&shared));
         let started = tokio::time::Instant::now();
         let mut saves = tokio::time::interval_at(started + state::SHORTEST_PAUSE, state::SHORTEST_PAUSE);
+        let mut early_saves = tokio::time::interval(state::SHORTEST_PAUSE / state::EARLY_SAVES);
+        early_saves.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         let mut saver = JoinSet::new();
         loop {
             tokio::select! {
                 () = &mut health => {}
                 Some(ended) = tasks.join_next() => return ended?,
                 _ = saves.tick(), if saver.is_empty() => drop(saver.spawn_blocking(save.clone())),
+                _ = early_saves.tick(), if saver.is_empty() => {
+                    if shared.cells().collector.has_unsaved_flood(clock::now().mono) {
+                        saves.reset_immediately();
+                    }
+                }
                 Some(Ok(saved)) = saver.join_next() => match saved {
-                    Ok(bytes) => saves.reset_after(state::pause_after(bytes, started.elapsed())),
+                    Ok(bytes) => {
+                        let pause = state::pause_after(bytes, started.elapsed());
+                        saves.reset_after(pause);
+                        early_saves.reset_after(pause / state::EARLY_SAVES);
+                    }
                     Err(error) => warn!("{error:#}"),
                 },
                 signal = signals.next() => match signal {

@@ -23,6 +23,8 @@ const VERSION: u8 = 4;
 const MAX_FILE_BYTES: u64 = 1 << 30;
 pub(super) const SHORTEST_PAUSE: Duration = Duration::from_secs(5);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+/// Saves are this many times as frequent while links show a flood that no judge hears.
+pub(super) const EARLY_SAVES: u32 = 20;
 /// That is 17 GB a day.
 const WRITTEN_BYTES_PER_S: f64 = 200_000.0;
 

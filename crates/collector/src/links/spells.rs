@@ -1,7 +1,7 @@
 //! The times in which links showed a flood that no judge may have recorded.
 //!
 //! A spell is kept if the notes of judges with a quorum paused while it lasted, or said that they heard too few links.
-//! It is not if any of them told of an alarm.
+//! If any of them told of an alarm, or it outlasts the pause, it is sent only as a part of a flood that they know.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
@@ -34,6 +34,9 @@ pub(crate) struct Spells {
     unsent: usize,
     next_round: Mono,
     next_page: Mono,
+    /// When a link last showed a flood, and that time as of the last save.
+    flooded_at: Mono,
+    saved_until: Mono,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,7 +51,8 @@ enum Hearing {
 impl Spells {
     pub fn new(clock: OwnerClock) -> Self {
         let (open, ended, pages, noted_at, unsent, next_round, next_page) = Default::default();
-        Self { clock, open, ended, pages, noted_at, unsent, next_round, next_page }
+        let (flooded_at, saved_until) = Default::default();
+        Self { clock, open, ended, pages, noted_at, unsent, next_round, next_page, flooded_at, saved_until }
     }
 
     /// The link shows a flood on these `axes`. Its sender has so many `routers`.
@@ -61,6 +65,7 @@ impl Spells {
         rise: Rise,
         routers: usize,
     ) {
+        self.flooded_at = self.flooded_at.max(at);
         let at = self.clock.date(at);
         for axis in (0..AXES as u8).filter(|axis| axes >> axis & 1 != 0) {
             let new =
@@ -78,7 +83,12 @@ impl Spells {
 
     /// From a judge with a quorum. Such notes are due `every` so often.
     pub fn on_note(&mut self, now: Mono, note: &Note, every: Duration, routers: usize) {
-        let has_paused = self.noted_at.replace(now).is_none_or(|last| now.since(last) > 2 * every);
+        let has_paused = self.have_notes_paused(now, every);
+        if has_paused {
+            self.pages.extend(self.unheard_parts());
+            (self.unsent, self.next_round) = (0, now);
+        }
+        self.noted_at = Some(now);
         let (date, hearing) = (
             self.clock.date(now),
             if has_paused || note.hears_too_few { Hearing::Broken } else { Hearing::Unbroken },
@@ -90,12 +100,29 @@ impl Spells {
         let over = self.open.extract_if(.., |_, (spell, _)| date > spell.period.until + 2 * LEASE);
         let over = over.map(|(_, over)| over);
         let kept = self.ended.drain(..).chain(over).filter(|&(_, own)| hearing.max(own) == Hearing::Broken);
-        self.pages.extend(pages_of(kept.map(|(spell, _)| spell).collect()));
+        self.pages.extend(pages_of(kept, false));
         self.pages.retain(|page| !note.settled.contains(&page.id) && date < page.sent_at + LONGEST_KEPT);
         self.pages.drain(..self.pages.len().saturating_sub(most_pages(routers)));
         if self.unsent == 0 && now >= self.next_round {
             (self.unsent, self.next_round) = (self.pages.len(), now + LEASE);
         }
+    }
+
+    fn have_notes_paused(&self, now: Mono, every: Duration) -> bool {
+        self.noted_at.is_none_or(|last| now.since(last) > 2 * every)
+    }
+
+    /// Since the last note.
+    fn unheard_parts(&self) -> Vec<SpellsPage> {
+        let heard_until = self.clock.date(self.noted_at.unwrap_or_default());
+        let known = self.ended.iter().filter(|(_, own)| *own == Hearing::Alarmed).chain(self.open.values());
+        pages_of(known.copied().filter(|(spell, _)| spell.period.until > heard_until), true)
+    }
+
+    /// Whether a crash would now lose some of a flood.
+    pub fn is_save_due(&self, now: Mono, notes_every: Duration) -> bool {
+        self.flooded_at > self.saved_until.max(self.noted_at.unwrap_or_default())
+            && self.have_notes_paused(now, notes_every)
     }
 
     pub fn next_page(&mut self, now: Mono) -> Option<SpellsPage> {
@@ -106,10 +133,11 @@ impl Spells {
     }
 
     /// All that a restart would leave unheard.
-    pub fn save(&self) -> Vec<SpellsPage> {
+    pub fn save(&mut self) -> Vec<SpellsPage> {
+        self.saved_until = self.flooded_at;
         let unsure =
             self.ended.iter().chain(self.open.values()).copied().filter(|&(_, own)| own != Hearing::Alarmed);
-        self.pages.iter().cloned().chain(pages_of(unsure.map(|(spell, _)| spell).collect())).collect()
+        [self.pages.clone(), pages_of(unsure, false), self.unheard_parts()].concat()
     }
 
     pub fn restore(&mut self, page: SpellsPage) {
@@ -118,11 +146,13 @@ impl Spells {
 }
 
 /// In the order of time, so that one flood's spells travel together. Until it is sent, a page has the date of its first.
-fn pages_of(mut spells: Vec<Spell>) -> Vec<SpellsPage> {
+fn pages_of(spells: impl Iterator<Item = (Spell, Hearing)>, are_parts: bool) -> Vec<SpellsPage> {
+    let mut spells: Vec<_> = spells.map(|(spell, _)| spell).collect();
     spells.sort_unstable();
     let page = |spells: &[Spell]| SpellsPage {
-        id: FxBuildHasher.hash_one(spells) as u32,
+        id: FxBuildHasher.hash_one((spells, are_parts)) as u32,
         sent_at: spells[0].period.from,
+        are_parts,
         spells: spells.into(),
     };
     spells.chunks(MAX_SPELLS).map(page).collect()

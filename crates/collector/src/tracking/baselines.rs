@@ -99,6 +99,14 @@ pub fn are_enough_answers(answered: usize, judges: usize, has_any_baselines: boo
 }
 
 impl Collector {
+    /// Whether links have shown a flood since the last [`Self::save`] that no judge may have heard.
+    pub fn has_unsaved_flood(&self, now: Mono) -> bool {
+        self.cells
+            .iter()
+            .map(|cell| cell.feeds.lock())
+            .any(|it| it.links.spells.is_save_due(now, it.links.note_period()))
+    }
+
     /// Keep it on disk every few seconds.
     pub fn save(&self, now: Mono) -> Saved {
         let mut saved = Saved { at: self.clock.date(now), ..Saved::default() };

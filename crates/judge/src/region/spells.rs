@@ -2,14 +2,17 @@
 //!
 //! Senders repeat their pages of spells until a note says that the ledger holds what those show. The judge keeps the
 //! pages for longer, so that those of a sender which returns later still meet them.
+//!
+//! The unheard part of a flood that was heard too counts only while the ledger has an attack on whole links, which it then
+//! extends. Otherwise that flood is a victim's, whose tapes tell the rest.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use floodwatch_model::attack::Rate;
-use floodwatch_model::link::Axis;
+use floodwatch_model::link::{Alarm, Axis};
 use floodwatch_model::run::{GroupId, Period, Run, RunIds, RunState, TrackerNews, Versions};
-use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, Now};
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, Mono, Now};
 use floodwatch_model::wire::DropReason;
 use floodwatch_model::wire::note::MAX_SETTLED;
 use floodwatch_model::wire::spells::{Spell, SpellsPage, most_pages};
@@ -20,6 +23,8 @@ use crate::links::PastFlood;
 
 /// A page waits this long for those of the other senders, and for the tapes of the victims that may explain it.
 const GATHER_FOR: Duration = Duration::from_secs(10);
+/// A page of parts must be weighed before calm has ended their attack.
+const GATHER_PARTS_FOR: Duration = Duration::from_millis(500);
 
 /// One sender's, the oldest first.
 #[derive(Default)]
@@ -29,13 +34,14 @@ struct Page {
     id: u32,
     /// By [`TrackerNews::clock`].
     spells: Vec<Spell>,
+    are_parts: bool,
     stage: Stage,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
     Gathering {
-        until: Mono,
+        since: Mono,
     },
     Weighed {
         at: Mono,
@@ -66,7 +72,7 @@ impl Pages {
 
 impl RegionJudge {
     pub(super) fn on_spells(&mut self, now: Now, page: &Verified) -> Result<(), DropReason> {
-        let SpellsPage { id, sent_at, mut spells } = SpellsPage::read(page.body)?;
+        let SpellsPage { id, sent_at, are_parts, mut spells } = SpellsPage::read(page.body)?;
         let written = TrackerNews::clock().date(now.mono) - now.wall.since(self.admit(now, page)?);
         let place = page.holder.source as usize;
         let (own, Pages(pages)) = (&self.assignment.sources[place].vantages, &mut self.sources[place].spells);
@@ -76,11 +82,7 @@ impl RegionJudge {
                 spells.retain(|spell| own.binary_search(&spell.vantage).is_ok());
                 spells.iter_mut().for_each(|it| it.period = it.period.map(|at| written - sent_at.since(at)));
                 pages.drain(..usize::from(pages.len() >= most_pages(own.len())));
-                pages.push_back(Page {
-                    id,
-                    spells,
-                    stage: Stage::Gathering { until: now.mono + GATHER_FOR },
-                });
+                pages.push_back(Page { id, spells, are_parts, stage: Stage::Gathering { since: now.mono } });
                 self.past.next_turn.get_or_insert(now.mono);
             }
             _ => {}
@@ -93,32 +95,42 @@ impl RegionJudge {
         if self.past.next_turn.take_if(|due| *due <= now).is_none() {
             return;
         }
-        let mut due = vec![false; self.links.len()];
+        let mut due = BTreeSet::new();
         for (source, state) in self.assignment.sources.iter().zip(&mut self.sources) {
-            for Page { stage, .. } in &mut state.spells.0 {
+            for Page { stage, spells, are_parts, .. } in &mut state.spells.0 {
                 match *stage {
                     Stage::Gathering { .. } if self.is_cut_off || self.links[source.cell].hears_too_few() => {
-                        *stage = Stage::Gathering { until: now + GATHER_FOR }
+                        *stage = Stage::Gathering { since: now }
                     }
-                    Stage::Gathering { until } if until <= now && self.links[source.cell].is_clear() => {
-                        (*stage, due[source.cell]) = (Stage::Weighed { at: now }, true)
+                    Stage::Gathering { since } if *are_parts && since + GATHER_FOR <= now => {
+                        (*stage, *spells) = (Stage::Recorded, Vec::new())
                     }
-                    Stage::Gathering { .. } => {}
+                    Stage::Gathering { since } => {
+                        let is_due = match are_parts {
+                            true => since + GATHER_PARTS_FOR <= now && self.alarm > Some(Alarm::Closed),
+                            false => since + GATHER_FOR <= now && self.links[source.cell].is_clear(),
+                        };
+                        if is_due {
+                            *stage = Stage::Weighed { at: now };
+                            due.insert((source.cell, *are_parts));
+                        }
+                    }
                     Stage::Weighed { .. } => _ = news.played_at_ms.get_or_insert(now.0.as_millis() as u64),
                     Stage::Recorded | Stage::Settled => continue,
                 }
-                self.past.next_turn = Some(now + LEASE);
+                self.past.next_turn = Some(now + GATHER_PARTS_FOR);
             }
         }
-        for cell in (0..due.len()).filter(|&cell| due[cell]) {
-            let floods = self.new_floods(cell);
+        for (cell, are_parts) in due {
+            let floods = self.new_floods(cell, are_parts);
             news.runs.extend(floods.into_iter().filter_map(|flood| self.run_of(cell, flood)));
         }
     }
 
-    fn new_floods(&mut self, cell: usize) -> Vec<PastFlood> {
+    fn new_floods(&mut self, cell: usize, are_parts: bool) -> Vec<PastFlood> {
         let sources = self.assignment.sources.iter().zip(&self.sources).filter(|(it, _)| it.cell == cell);
-        let spells = sources.flat_map(|(_, state)| &state.spells.0).flat_map(|page| &page.spells);
+        let pages = sources.flat_map(|(_, state)| &state.spells.0);
+        let spells = pages.filter(|page| page.are_parts == are_parts).flat_map(|page| &page.spells);
         let mut floods = self.links[cell].past_floods(spells.copied());
         let given: Vec<_> = self.past.given.extract_if(.., |(own, _)| *own == cell).collect();
         self.past.given.extend(floods.iter().map(|flood| (cell, flood.period)));
@@ -130,12 +142,11 @@ impl RegionJudge {
         // A flood of one class triples all packets too.
         let shown = Axis::ALL.into_iter().skip(usize::from(axes != Axis::Packets.bit()));
         let (id, group) = (self.past.ids.as_mut()?.next_id(), GroupId::Cell(self.assignment.cell_ids[cell]));
+        let calm = if self.links[cell].is_clear() { CALM_BEFORE_CLEAR } else { Duration::ZERO };
         Some(Run {
             last_seen_at: period.until,
             vectors: shown.filter(|axis| axes & axis.bit() != 0).map(|axis| axis.kind().vector()).collect(),
-            state: RunState::Closed {
-                calm: Period { from: period.until, until: period.until + CALM_BEFORE_CLEAR },
-            },
+            state: RunState::Closed { calm: Period { from: period.until, until: period.until + calm } },
             routers: witnesses as u32,
             baseline: Some(Rate::default()),
             is_group_calm: true,

@@ -33,6 +33,8 @@ pub struct SpellsPage {
     pub id: u32,
     /// By the same clock as the spells, whatever its error.
     pub sent_at: UnixMs,
+    /// Whether they are the unheard parts of floods whose other parts the judges have heard, or are hearing.
+    pub are_parts: bool,
     pub spells: Vec<Spell>,
 }
 

@@ -163,7 +163,11 @@ impl Window<'_> {
     fn fills_links(&self) -> bool {
         let is_filled = |own: &&RouterSamples| {
             let packets = own.entries.iter().map(|entry| faded(entry.weight, self.of.now - entry.at));
-            !own.router.is_slow && packets.sum::<f32>() > FILLS_LINK * own.router.load(self.of.now)
+            let packets = packets.sum::<f32>();
+            // The load reaches further back than a short window, so the host counts as if it had always had its rate.
+            let (steady, others) =
+                (packets / (1.0 - faded(1.0, self.length_ms)), own.router.load(self.of.now) - packets);
+            !own.router.is_slow && steady > FILLS_LINK * (steady + others)
         };
         let most = (self.of.routers.roster / 2).max(self.liars);
         !self.group.is_guard()

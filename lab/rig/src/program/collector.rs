@@ -33,6 +33,7 @@ pub(crate) struct Collector {
     scratch: Scratch,
     saves: u32,
     save_due: Mono,
+    early_save_due: Mono,
     question_due: Mono,
     /// The answers to the last question. As in the daemon, they count once all have come or the time is up.
     answers: Vec<(Vec<VantageId>, Vec<Baselines>)>,
@@ -63,6 +64,7 @@ impl Collector {
             scratch: Scratch::default(),
             saves: 0,
             save_due: now + SAVE_EVERY,
+            early_save_due: now,
             question_due: now,
             answers: Vec::new(),
         }
@@ -81,6 +83,9 @@ impl Collector {
                 servers.clone().for_each(|server| shell.tell(server, Errand::Leave(baselines.clone())));
             }
             shell.disk.files::<Files>().saved = saved;
+        } else if now >= self.early_save_due && self.core.has_unsaved_flood(now) {
+            self.early_save_due = now + Duration::from_millis(250);
+            shell.disk.files::<Files>().saved = self.core.save(now);
         }
         if now >= self.question_due || self.answers.len() >= servers.len() {
             let (asked, held): (Vec<_>, Vec<_>) = self.answers.drain(..).unzip();

@@ -232,9 +232,45 @@ fn a_short_flood_on_a_few_links_is_recorded() {
     assert_floods(&scene(35.0).with(syns).run(), &[[WARM, 30.25]]);
 }
 
+fn straddling(layout: Layout, outage: std::ops::Range<f64>, fault: Fault) -> Outcome {
+    let scene = scene(66.0).layout(layout).with(flood(Vector::Syn, EVERYWHERE, 2e6).during(WARM..45.0));
+    scene.fault(outage, fault).run()
+}
+
+fn outages() -> impl Iterator<Item = (Layout, Fault)> {
+    let faults = || [Fault::Kill(Servers(0..1)), Fault::Pause(Servers(0..1)), Fault::Isolate(ALL_SENDERS)];
+    LAYOUTS.into_iter().flat_map(move |layout| faults().map(|fault| (layout, fault)))
+}
+
 #[test]
-#[should_panic(expected = "1 attacks")]
-fn known_bug_a_flood_on_whole_links_lacks_the_part_before_its_judges_returned() {
-    let scene = scene(60.0).with(flood(Vector::Syn, EVERYWHERE, 2e6).during(WARM..45.0));
-    assert_floods(&scene.fault(28.0..40.0, Fault::Kill(Servers(0..1))).run(), &[[WARM, 45.0]]);
+fn an_alarm_whose_flood_ends_in_an_outage_of_its_judges_or_after_it_gets_its_true_end() {
+    for (layout, fault) in outages() {
+        for outage in [35.0..50.0, 35.0..41.0] {
+            assert_floods(&straddling(layout, outage, fault.clone()), &[[WARM, 45.0]]);
+        }
+    }
+}
+
+#[test]
+fn a_flood_keeps_the_part_before_its_judges_returned() {
+    for (layout, fault) in outages() {
+        let outcome = straddling(layout, 28.0..40.0, fault);
+        let seconds: f64 = outcome.history.attacks.iter().map(|it| it.dated.end - it.dated.start).sum();
+        assert!((14.3..15.7).contains(&seconds) && outcome.clear_s(WARM..45.0) == 0.0, "{outcome}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "2 attacks")]
+fn known_bug_that_part_is_an_attack_of_its_own() {
+    assert_floods(&straddling(Layout::Twins, 28.0..40.0, Fault::Isolate(ALL_SENDERS)), &[[WARM, 45.0]]);
+}
+
+#[test]
+fn senders_that_crash_just_after_an_unheard_flood_have_kept_it() {
+    for layout in LAYOUTS {
+        let scene = scene(60.0).layout(layout).with(flood(Vector::Syn, EVERYWHERE, 2e6).during(31.0..33.0));
+        let scene = scene.fault(28.0..40.0, Fault::Kill(Servers(0..1)));
+        assert_floods(&scene.fault(33.4..35.0, Fault::Kill(ALL_SENDERS)).run(), &[[31.0, 33.0]]);
+    }
 }

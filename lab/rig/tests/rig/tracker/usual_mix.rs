@@ -35,10 +35,17 @@ fn it_is_not_ended_when_it_sinks_below_the_share_that_named_it() {
 }
 
 #[test]
-#[should_panic(expected = "is named late")]
-fn known_bug_a_host_with_three_quarters_of_most_links_is_named_late() {
+fn a_host_with_three_quarters_of_most_links_is_named_within_half_a_second() {
     let outcome = run(busy_cell(30.5).with(usual(2.1e7, WARM..33.0).through(1..8)));
     assert!(outcome.victims() == [net(HOST)], "the host is named late");
+}
+
+#[test]
+fn neither_the_onset_of_a_crowd_nor_a_burst_names_a_host() {
+    for (pps, seconds) in [(1.5e7, 1.0), (8e7, 0.05), (1.6e8, 0.05)] {
+        let crowd = usual(pps, WARM..60.0).through(0..8).pulsed(seconds, 3.0);
+        run(busy_cell(60.0).with(crowd)).assert_victims([]);
+    }
 }
 
 #[test]
