@@ -308,6 +308,7 @@ async fn open_attacks(State((index, world)): State<Server>) -> Result<Json<Attac
         cursor: world.cursor(world.ledger.len()),
         next: None,
         incomplete: false,
+        copied: [].into(),
     };
     if world.modes[index] == Mode::CutOff { Err(StatusCode::SERVICE_UNAVAILABLE) } else { Ok(Json(page)) }
 }

@@ -11,10 +11,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_model::attack::{Attack, AttackId};
+use floodwatch_model::attack::{Attack, AttackId, AttackPage};
 use floodwatch_model::mitigation::Order;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
+use floodwatch_model::update::OrderProgress;
 use floodwatch_model::verdict::{Began, Verdict};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -22,7 +23,7 @@ use tokio::time::{Instant, sleep};
 use crate::board::is_confirmed;
 use crate::follower::is_bad_cursor;
 use crate::subscription::Told;
-use crate::{Arrival, Board, Client, Error, Event, Seen, Subscription};
+use crate::{Arrival, Board, Client, Error, Event, Seen, StandingOrders, Subscription};
 
 /// The most verdicts that one stream's replay may hold back.
 const MAX_HELD: usize = 1_000;
@@ -33,8 +34,7 @@ const REPLAY_OVER_AFTER: Duration = Duration::from_millis(500);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
 pub type OpenAttacks = BTreeMap<AttackId, Attack>;
-/// With its cursor.
-type Snapshot = Result<(Vec<Attack>, String), Error>;
+type Snapshot = Result<AttackPage, Error>;
 
 #[derive(Debug)]
 pub enum AttackUpdate {
@@ -61,6 +61,8 @@ pub struct AttackFeed {
     ages: BTreeMap<AttackId, Duration>,
     /// Each region's last verdict since the snapshot.
     applied: BTreeMap<RegionName, u64>,
+    /// The snapshot's last verdict in each region for which neither its hub nor any stream since has vouched.
+    copied: BTreeMap<RegionName, u64>,
     streams: [Stream; 2],
     /// Since when a replay has held news back.
     behind_since: Option<Instant>,
@@ -92,11 +94,15 @@ impl AttackFeed {
 
     /// For a reader that saw these verdicts before a restart, and must be told if the ledger has lost one.
     pub fn knowing(client: &Client, seen: impl IntoIterator<Item = Seen>) -> Self {
-        Self::knowing_orders(client, seen, &[])
+        Self::knowing_orders(client, seen, StandingOrders::default())
     }
 
     /// These orders stood before the restart. A hub that has never heard of one does not end it.
-    pub fn knowing_orders(client: &Client, seen: impl IntoIterator<Item = Seen>, orders: &[Order]) -> Self {
+    pub fn knowing_orders(
+        client: &Client,
+        seen: impl IntoIterator<Item = Seen>,
+        orders: StandingOrders,
+    ) -> Self {
         let mut board = Board::strict();
         seen.into_iter().for_each(|seen| board.on_seen(seen));
         let (open, ages, applied, streams, behind_since, patience, snapshot, told) = Default::default();
@@ -107,6 +113,7 @@ impl AttackFeed {
             open,
             ages,
             applied,
+            copied: BTreeMap::new(),
             streams,
             behind_since,
             patience,
@@ -127,6 +134,13 @@ impl AttackFeed {
         self.ages.get(id).copied().unwrap_or_default()
     }
 
+    /// Whether `open` has that region only as an old copy has it, though a later verdict has been seen.
+    pub fn is_outdated_in(&self, region: &RegionName) -> bool {
+        self.copied.get(region).is_some_and(|&copied| {
+            Some(copied).max(self.applied.get(region).copied()) < self.board().seq(region)
+        })
+    }
+
     /// It may be ahead of `open`.
     pub fn board(&self) -> &Board {
         self.subscription.board()
@@ -135,6 +149,11 @@ impl AttackFeed {
     /// As [`Subscription::orders`].
     pub fn orders(&self, now: Now) -> Option<&Arc<[Order]>> {
         self.subscription.orders(now)
+    }
+
+    /// How much of each zone's orders those take in.
+    pub fn order_progress(&self) -> &OrderProgress {
+        self.subscription.order_progress()
     }
 
     /// As [`Subscription::cluster_time`].
@@ -178,7 +197,8 @@ impl AttackFeed {
 
     fn on_snapshot(&mut self, took: Duration, snapshot: Snapshot) -> Option<AttackUpdate> {
         match snapshot {
-            Ok((attacks, cursor)) => {
+            Ok(AttackPage { attacks, cursor, copied, .. }) => {
+                self.copied = copied;
                 self.open = Some(attacks.into_iter().map(|attack| (attack.id.clone(), attack)).collect());
                 (self.ages, self.applied) = Default::default();
                 self.streams = Default::default();
@@ -224,11 +244,12 @@ impl AttackFeed {
                 let is_over = quiet >= REPLAY_OVER_AFTER && !live.is_empty();
                 let due: Vec<_> =
                     self.streams[lane].held.extract_if(.., |v| is_over || live.contains(&v.region)).collect();
+                let vouched = self.copied.extract_if(.., |region, _| live.contains(region)).count();
                 (self.streams[lane].live, self.streams[lane].heard) = (live, at.mono);
                 let age = |verdict: &Verdict| statuses.now_ms.since(verdict.epoch.start());
                 let news = due.iter().filter(|verdict| self.apply(verdict, age(verdict))).count();
                 self.review_replays();
-                Some(if news > 0 { AttackUpdate::Replaced } else { AttackUpdate::Statuses })
+                Some(if news + vouched > 0 { AttackUpdate::Replaced } else { AttackUpdate::Statuses })
             }
             Event::Verdict(verdict) => {
                 let stream = &mut self.streams[lane];

@@ -210,6 +210,10 @@ impl Board {
         [1, 0].into_iter().find(|&k| is_wanted(k) && is_covered(k)).map(|k| servers[k])
     }
 
+    pub(crate) fn seq(&self, name: &RegionName) -> Option<u64> {
+        self.regions.get(name)?.seq()
+    }
+
     /// The highest verdict known to exist in each region.
     pub fn seen(&self) -> Vec<Seen> {
         let seen = |(name, region): (&RegionName, &Region)| {

@@ -76,7 +76,8 @@ impl Feed {
             board.on_verdict(verdict);
         }
         let (older, ready, live, replaying_since, reading, reads, told) = Default::default();
-        let (subscription, client) = (Subscription::knowing(client, board, &[]), client.clone());
+        let (subscription, client) =
+            (Subscription::knowing(client, board, Default::default()), client.clone());
         Self { client, subscription, regions, older, ready, live, replaying_since, reading, reads, told }
     }
 

@@ -205,7 +205,7 @@ impl Client {
     }
 
     /// Every open attack, newest first, and the cursor from which a stream goes on from them.
-    pub async fn open_attacks(&self) -> Result<(Vec<Attack>, String), Error> {
+    pub async fn open_attacks(&self) -> Result<AttackPage, Error> {
         self.all_attacks("/v1/attacks?open=true", |_| Ok(())).await
     }
 
@@ -215,22 +215,22 @@ impl Client {
             true => Err(anyhow!("it is out of touch with {region}")),
             false => Ok(()),
         };
-        Ok(self.all_attacks(&format!("/v1/attacks?open=true&region={region}"), check).await?.0)
+        Ok(self.all_attacks(&format!("/v1/attacks?open=true&region={region}"), check).await?.attacks)
     }
 
     async fn all_attacks(
         &self,
         path: &str,
         check: impl Fn(&AttackPage) -> anyhow::Result<()>,
-    ) -> Result<(Vec<Attack>, String), Error> {
-        let AttackPage { mut attacks, cursor, mut next, .. } = self.fetch_checked(path, &check).await?;
+    ) -> Result<AttackPage, Error> {
+        let mut all: AttackPage = self.fetch_checked(path, &check).await?;
         // Later pages are read later, which is harmless: the stream repeats what has happened since the first.
-        while let Some(before) = next {
+        while let Some(before) = all.next {
             let page: AttackPage = self.fetch_checked(&format!("{path}&before={before}"), &check).await?;
-            next = page.next.filter(|next| *next != before);
-            attacks.extend(page.attacks);
+            all.next = page.next.filter(|next| *next != before);
+            all.attacks.extend(page.attacks);
         }
-        Ok((attacks, cursor))
+        Ok(all)
     }
 
     /// Whether the prefix list has a customer of that name.

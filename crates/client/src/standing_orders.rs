@@ -9,14 +9,14 @@ use std::sync::Arc;
 use floodwatch_model::mitigation::Order;
 use floodwatch_model::names::ZoneName;
 use floodwatch_model::order_rule::add_released;
-use floodwatch_model::update::{OrderChanges, ZoneProgress};
+use floodwatch_model::update::{OrderChanges, OrderProgress, ZoneProgress};
 
 #[derive(Clone, Debug, Default)]
 pub struct StandingOrders {
     /// They stood so after this slot of the ledger.
     slot: u64,
     /// Empty unless hubs have told them.
-    zones: BTreeMap<ZoneName, ZoneProgress>,
+    pub zones: OrderProgress,
     /// The zones that may have been restored since they were known so far. A hub that hears one knows better.
     doubted: BTreeSet<ZoneName>,
     /// Oldest first.
@@ -25,8 +25,7 @@ pub struct StandingOrders {
 
 impl StandingOrders {
     /// From before a restart. Only the orders of zones count, for as long as no hub knows as much.
-    pub fn remembered(orders: &[Order]) -> Self {
-        let mut zones = BTreeMap::<_, ZoneProgress>::new();
+    pub fn remembered(orders: &[Order], mut zones: OrderProgress) -> Self {
         for (zone, &id) in orders.iter().flat_map(|order| &order.zones) {
             let known = zones.entry(zone.clone()).or_default();
             known.given = known.given.max(id);

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use floodwatch_model::mitigation::Order;
 use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
+use floodwatch_model::update::OrderProgress;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -61,11 +62,11 @@ impl Lanes {
 impl Subscription {
     /// Starts on the client's first two servers. Needs a Tokio runtime.
     pub fn new(client: &Client) -> Self {
-        Self::knowing(client, Board::default(), &[])
+        Self::knowing(client, Board::default(), StandingOrders::default())
     }
 
     /// What the board has seen is checked against the ledger at once.
-    pub(crate) fn knowing(client: &Client, board: Board, orders: &[Order]) -> Self {
+    pub(crate) fn knowing(client: &Client, board: Board, orders: StandingOrders) -> Self {
         let contents = if client.follows_orders() { Contents::UpdatesWithOrders } else { Contents::Updates };
         let mut this = Self {
             client: client.clone(),
@@ -73,7 +74,7 @@ impl Subscription {
             contents,
             lanes: Lanes::start(client, contents, [0, 1], None),
             ready: VecDeque::new(),
-            orders: StandingOrders::remembered(orders),
+            orders,
             orders_vouched_at: None,
             orders_stamp: Default::default(),
             idle: None,
@@ -102,6 +103,10 @@ impl Subscription {
     /// [follows orders](Client::following_orders), and a server with a quorum has vouched for them within a lease.
     pub fn orders(&self, now: Now) -> Option<&Arc<[Order]>> {
         (now.mono.since(self.orders_vouched_at?) < LEASE).then_some(&self.orders.orders)
+    }
+
+    pub(crate) fn order_progress(&self) -> &OrderProgress {
+        &self.orders.zones
     }
 
     /// The cluster's time, by which orders expire. None unless `orders` are known.
@@ -139,7 +144,8 @@ impl Subscription {
 
     /// Goes on with other servers or credentials. The new streams start at the present.
     pub(crate) fn change_client(&mut self, client: &Client) {
-        *self = Self::knowing(client, std::mem::take(&mut self.board), &self.orders.orders);
+        self.doubt_orders();
+        *self = Self::knowing(client, std::mem::take(&mut self.board), std::mem::take(&mut self.orders));
     }
 
     fn on_delivery(&mut self, Delivery { server, lane, at, event }: Delivery) {

@@ -1,6 +1,6 @@
 //! Attacks: one victim, in the region whose group confirmed the flood.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
@@ -136,6 +136,10 @@ pub struct AttackPage<A = Attack> {
     /// On a search's first page: its newest 100 times in which a flood could have gone unseen. Absent if there is none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unwatched: Vec<Unwatched>,
+    /// At a hub: for each region of a zone that it cannot vouch for, the `seq` of the last verdict that it has copied.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, u64>)]
+    pub copied: BTreeMap<RegionName, u64>,
 }
 
 /// A time in which no collector heard enough of some cells' routers to find a flood.

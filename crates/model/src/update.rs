@@ -32,7 +32,7 @@ pub struct OrderChanges {
     /// At a hub, `slot` is only a sum, and either hub may be ahead for some zone. This says how far each zone is known.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schema(value_type = BTreeMap<String, ZoneProgress>)]
-    pub zones: BTreeMap<ZoneName, ZoneProgress>,
+    pub zones: OrderProgress,
     /// Whether `standing` has all that stand, as it does the first time.
     pub whole: bool,
     /// The orders that are new or have changed, oldest first, with those that a later order has replaced.
@@ -40,6 +40,8 @@ pub struct OrderChanges {
     /// The ids of the orders that no longer stand.
     pub ended: Vec<u64>,
 }
+
+pub type OrderProgress = BTreeMap<ZoneName, ZoneProgress>;
 
 /// How much a hub knows of one zone's orders.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

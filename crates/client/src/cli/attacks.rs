@@ -81,6 +81,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
                 next: None,
                 incomplete: false,
                 unwatched: Vec::new(),
+                copied: [].into(),
             }
         }
         None => args.list(&client).await?,
@@ -143,7 +144,7 @@ impl Args {
             return Ok(first);
         }
         attacks.sort_by_key(|attack| Reverse(attack["began_ms"].as_u64()));
-        Ok(AttackPage { attacks, unwatched, incomplete: false, ..first })
+        Ok(AttackPage { attacks, unwatched, incomplete: false, copied: [].into(), ..first })
     }
 
     /// Joins the server's pages, which a search may leave short or empty. The cursor is the first one's.

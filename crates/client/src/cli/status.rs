@@ -41,9 +41,9 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     } else {
         let mut open = Vec::new();
         if regions.iter().any(|region| region.alarm_open == Some(true))
-            && let Ok(Ok((attacks, _))) = timeout(ATTACKS_TIMEOUT, client.open_attacks()).await
+            && let Ok(Ok(page)) = timeout(ATTACKS_TIMEOUT, client.open_attacks()).await
         {
-            open = attacks;
+            open = page.attacks;
         }
         write!(io::stdout(), "{}", table::regions(&board, regions, &open, colour()))?;
     }

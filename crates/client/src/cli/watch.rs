@@ -204,7 +204,7 @@ async fn poll_attacks(clients: watch::Receiver<Client>, latest: watch::Sender<Op
     let mut named = BTreeSet::new();
     loop {
         let (mut pause, client) = (POLL_ATTACKS, clients.borrow().clone());
-        if let Ok((mut open, _)) = client.open_attacks().await {
+        if let Ok(mut open) = client.open_attacks().await.map(|page| page.attacks) {
             pause = pause.max(PAUSE_FOR_AN_ATTACK * open.len() as u32);
             // A victim's attacks stay together, so that its row has the total.
             let mut totals = HashMap::<_, u64>::new();

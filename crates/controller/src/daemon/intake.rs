@@ -105,7 +105,7 @@ pub struct Intake {
 impl Intake {
     pub fn new(args: Arc<ClusterArgs>, me: Identity, client: Client, plan: &Plan) -> Self {
         let client = client.as_controller().following_orders();
-        let feed = AttackFeed::knowing_orders(&client, plan.seen(), plan.orders());
+        let feed = AttackFeed::knowing_orders(&client, plan.seen(), plan.remembered_orders());
         let (is_behind, orders_given, tasks, reading, sizes, is_refused) = Default::default();
         let in_touch = Instant::now();
         Self {
@@ -281,7 +281,7 @@ impl Intake {
             && !statuses.is_empty()
             && std::mem::take(&mut self.is_behind)
         {
-            plan.on_open_attacks(open.values(), |id| self.feed.age(id));
+            plan.on_open_attacks(open.values(), |id| self.feed.age(id), |it| self.feed.is_outdated_in(it));
         }
         let is_current = self.feed.is_current() && !self.is_behind;
         plan.on_statuses(&statuses, is_current);
@@ -326,6 +326,7 @@ impl Intake {
         let now = clock::now();
         if let Some((orders, cluster_time)) = self.feed.orders(now).zip(self.feed.cluster_time(now)) {
             plan.on_orders(orders, cluster_time);
+            plan.on_order_progress(self.feed.order_progress());
             self.orders_given = Some(Instant::now());
         }
     }

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_client::{begun, is_confirmed};
+use floodwatch_client::{StandingOrders, begun, is_confirmed};
 use floodwatch_model::attack::{Attack, AttackId, Rate};
 use floodwatch_model::growth::Growth;
 use floodwatch_model::mitigation::{Action, Order, OrderKind};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{RegionStatus, VerdictPage};
 use floodwatch_model::time::{Epoch, LEASE, UnixMs};
+use floodwatch_model::update::OrderProgress;
 use floodwatch_model::verdict::{Began, FloodKind, Verdict};
 use ipnet::IpNet;
 
@@ -39,19 +40,24 @@ const LOOK_AT_REMOVED_EVERY: Duration = Duration::from_secs(600);
 const SKEW_WORTH_SAVING_MS: u64 = 500;
 
 impl Plan {
-    /// All the open attacks, and the `age` at which each one's first verdict arrived. Any other has ended.
+    /// All the open attacks, and the `age` at which each one's first verdict arrived. Any other has ended. The plan
+    /// keeps what it knows of a region in which the list `is_outdated`.
     pub fn on_open_attacks<'a>(
         &mut self,
         open: impl Iterator<Item = &'a Attack>,
         age: impl Fn(&AttackId) -> Duration,
+        is_outdated: impl Fn(&RegionName) -> bool,
     ) {
         let now = self.effects.now.mono;
         self.catches_up_until = Some(now + WAIT_FOR_HISTORY);
+        let open = open.filter(|attack| !is_outdated(&attack.region));
         let open: BTreeMap<_, _> =
             open.filter_map(|attack| Some((victim_of(&attack.id, attack.victim)?, attack))).collect();
         let is_listed =
             |victim: &Victim| open.get(victim).is_some_and(|own| self.latest(&own.id, own.victim).is_some());
-        for victim in Vec::from_iter(self.planner.victims().attacked().filter(|own| !is_listed(own))) {
+        for victim in Vec::from_iter(
+            self.planner.victims().attacked().filter(|own| !is_listed(own) && !is_outdated(&own.region)),
+        ) {
             self.planner.end(&victim, None);
         }
         for (victim, listed) in open {
@@ -166,6 +172,19 @@ impl Plan {
 
     pub fn orders(&self) -> &[Order] {
         self.planner.orders().all()
+    }
+
+    /// For a new stream.
+    pub fn remembered_orders(&self) -> StandingOrders {
+        StandingOrders::remembered(self.orders(), self.order_progress.clone())
+    }
+
+    /// Of the orders that were last given.
+    pub fn on_order_progress(&mut self, progress: &OrderProgress) {
+        if self.recovery.held_back.is_none() && *progress != self.order_progress {
+            self.order_progress.clone_from(progress);
+            self.effects.facts.push(Fact::Zones(progress.clone()));
+        }
     }
 
     /// The orders that the ledger lists as standing, the oldest first, and the cluster's time.

@@ -15,6 +15,7 @@ use floodwatch_model::controller_report::ListRow;
 use floodwatch_model::listed::Listed;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Mono, Now, UnixMs};
+use floodwatch_model::update::OrderProgress;
 use floodwatch_routes::Update;
 use smol_str::SmolStr;
 
@@ -40,6 +41,8 @@ pub struct Plan {
     stage: Stage,
     recovery: Recovery,
     customers: Customers,
+    /// As it was last saved. No hub that knows less can bring an order back.
+    order_progress: OrderProgress,
     /// The cluster's time, when the monotonic clock read so.
     cluster_time: Option<(UnixMs, Mono)>,
     /// By how much the cluster's time is ahead, as it was last saved.

@@ -130,6 +130,7 @@ impl Plan {
                     .unwrap_or_default(),
             },
             customers: state.customers.clone(),
+            order_progress: state.order_progress.clone(),
             cluster_time: state
                 .skew_ms
                 .map(|skew_ms| (UnixMs(now.wall.0.saturating_add_signed(skew_ms)), now.mono)),

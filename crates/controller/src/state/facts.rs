@@ -9,6 +9,7 @@ use floodwatch_migrate::controller::Migrated;
 use floodwatch_model::mitigation::{Diversion, Order};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Epoch, UnixMs};
+use floodwatch_model::update::OrderProgress;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -94,6 +95,8 @@ pub enum Fact {
     /// By the output's name, or with none the plan's own.
     Mark(Option<SmolStr>, RegionName, Option<Mark>),
     Orders(Vec<Order>),
+    /// How much of each zone's orders those take in.
+    Zones(OrderProgress),
     /// The highest `id` of an order that has been read.
     LastOrder(u64),
     Withdrawn(Arc<Diversion>),
@@ -118,6 +121,7 @@ pub struct State {
     pub receivers: BTreeMap<SmolStr, SmolStr>,
     pub marks: HashMap<(Option<SmolStr>, RegionName), Mark>,
     pub orders: Vec<Order>,
+    pub order_progress: OrderProgress,
     pub last_order: Option<u64>,
     pub customers: Customers,
     pub skew_ms: Option<i64>,
@@ -186,6 +190,7 @@ impl State {
             Fact::Route(output, target, sent) => set(&mut self.routes, (output, target), sent),
             Fact::Mark(reader, region, mark) => set(&mut self.marks, (reader, region), mark),
             Fact::Orders(orders) => self.orders = orders,
+            Fact::Zones(progress) => self.order_progress = progress,
             Fact::LastOrder(id) => self.last_order = Some(id),
             Fact::Customers(customers) => self.customers = customers,
             Fact::Skew(skew_ms) => self.skew_ms = Some(skew_ms),
@@ -226,6 +231,7 @@ impl State {
             self.marks.into_iter().map(|((reader, region), mark)| Fact::Mark(reader, region, Some(mark))),
         );
         facts.extend([Fact::Orders(self.orders), Fact::Customers(self.customers)]);
+        facts.extend((!self.order_progress.is_empty()).then_some(Fact::Zones(self.order_progress)));
         facts.extend(self.skew_ms.map(Fact::Skew));
         facts.extend(self.rules.map(Fact::Rules));
         facts.extend(self.last_order.map(Fact::LastOrder));

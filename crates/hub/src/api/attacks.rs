@@ -28,7 +28,7 @@ pub async fn list(
     let Query(mut selection) = query?;
     selection.region = hub.searched_region(selection.region);
     let (search, limit) = (selection.search()?, selection.page_len());
-    let zones = hub.zones_of(search.region.as_ref())?;
+    let zones = hub.zones_of(search.region.as_ref()).await?;
     let (reading, sizes) = hub.read_with_sizes(&zones).await;
     let before = match &selection.before {
         Some(id) => Some(hub.attack(&reading, id).await?),
@@ -38,11 +38,13 @@ pub async fn list(
     let unwatched =
         newest_gaps(join_all(searched.map(|&zone| hub.unwatched(&reading, zone))).await.concat(), &search);
     let (view, missed) = (reading.view.clone(), reading.missed(zones.clone()));
+    let stale = zones.iter().filter(|&&zone| !reading.is_fresh[zone]);
+    let copied = stale.flat_map(|&zone| view.zones[zone].feed.heads().regions).collect();
     let write = move |Found { attacks, next, is_incomplete }| {
         let attacks =
             attacks.into_iter().map(|attack| DatedAttack::from(sized(attack, &view, &sizes))).collect();
         let cursor = view.cursors().to_string();
-        listed(AttackPage { attacks, cursor, next, incomplete: is_incomplete, unwatched }, &missed)
+        listed(AttackPage { attacks, cursor, next, incomplete: is_incomplete, unwatched, copied }, &missed)
     };
     if selection.open {
         let open = Vec::from_iter(zones.iter().filter_map(|&zone| reading.view.zones[zone].open.clone()));
@@ -63,7 +65,7 @@ pub async fn list(
 
 pub async fn one(State(hub): State<Arc<Hub>>, id: Result<Path<AttackId>, PathRejection>) -> Answer<Response> {
     let Path(id) = id?;
-    let zone = hub.zone_of(&id.region)?;
+    let zone = hub.zone_of(&id.region).await?;
     let (reading, sizes) = hub.read_with_sizes(&[zone]).await;
     let attack = sized(hub.attack(&reading, &id).await?, &reading.view, &sizes);
     Ok(listed(DatedAttack::from(attack), &reading.missed([zone])))
@@ -75,7 +77,7 @@ pub async fn sizes(
     path: Result<Path<AttackId>, PathRejection>,
     parts: Parts,
 ) -> Answer<Reply> {
-    let zone = hub.zone_of(&path?.0.region)?;
+    let zone = hub.zone_of(&path?.0.region).await?;
     #[derive(Deserialize)]
     struct Chart {
         step_ms: u64,
@@ -97,7 +99,7 @@ impl Hub {
 
     /// Only a fresh copy can say that there is no such attack.
     async fn attack(&self, reading: &Reading, id: &AttackId) -> Answer<Attack> {
-        let zone = self.zone_of(&id.region)?;
+        let zone = self.zone_of(&id.region).await?;
         let missing = || match reading.is_fresh[zone] {
             true => {
                 Refusal::new(StatusCode::NOT_FOUND, format!("there is no attack {id}")).with_code("no-attack")

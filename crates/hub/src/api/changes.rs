@@ -188,7 +188,12 @@ impl Hub {
     }
 
     /// A zone whose configuration passes the test. Only fresh copies of all can say that there is none.
-    fn find(&self, reading: &Reading, has: impl Fn(&Known) -> bool, missing: Refusal) -> Answer<usize> {
+    pub(super) fn find(
+        &self,
+        reading: &Reading,
+        has: impl Fn(&Known) -> bool,
+        missing: Refusal,
+    ) -> Answer<usize> {
         let found =
             self.all_zones().into_iter().filter(|&zone| self.known(zone).is_some_and(|known| has(&known)));
         let unknown = || reading.is_fresh.iter().position(|is_fresh| !is_fresh);

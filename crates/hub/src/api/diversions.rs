@@ -108,7 +108,7 @@ impl LastLists {
 
 /// Only the attack's own zone can say what was done for it.
 async fn of_attack(hub: &Hub, attack: &AttackId, request: &Request) -> Answer<Response> {
-    let zone = hub.zone_of(&attack.region)?;
+    let zone = hub.zone_of(&attack.region).await?;
     let Some(reply) = hub.ask(zone, request).await else {
         let mut page = hub.last_diversions.note(zone, None);
         for list in [&mut page.diversions, &mut page.waiting] {

@@ -90,7 +90,7 @@ pub async fn vantages(
 ) -> Answer<Result<Response, Response>> {
     let Query(Selection { region, trouble, unconfirmed, .. }) = query?;
     let gathered =
-        hub.gather(hub.zones_of(region.as_ref())?, &Request::of_caller(&parts, Bytes::new())).await;
+        hub.gather(hub.zones_of(region.as_ref()).await?, &Request::of_caller(&parts, Bytes::new())).await;
     Ok(gathered.map(|Gathered { answers, missed }| {
         let is_asked = |it: &VantageStatus| {
             (trouble || !unconfirmed) && region.as_ref().is_none_or(|own| *own == it.region)
@@ -131,7 +131,7 @@ pub async fn unconfirmed(
     let Query(Selection { region, limit, .. }) = query?;
     let region = hub.searched_region(region);
     let gathered =
-        hub.gather(hub.zones_of(region.as_ref())?, &Request::of_caller(&parts, Bytes::new())).await;
+        hub.gather(hub.zones_of(region.as_ref()).await?, &Request::of_caller(&parts, Bytes::new())).await;
     Ok(gathered.map(|Gathered { answers, missed }| {
         let pages: Vec<UnconfirmedPage> = answers.into_iter().filter_map(|(_, page)| page).collect();
         let (has_more, limit) = (pages.iter().any(|page| page.next.is_some()), unconfirmed_page_len(limit));

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use axum::middleware::{from_fn_with_state, map_request};
+use axum::middleware::{from_fn_with_state, map_request, map_request_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post, put};
 use axum::{Json, Router};
@@ -90,7 +90,10 @@ impl Hub {
     pub fn router(self: &Arc<Self>) -> Router {
         let admission =
             Admission { callers: self.callers.clone(), refused: self.metrics.access_refused.clone() };
-        let only = |role| from_fn_with_state((admission.clone(), role), guard);
+        let only = |role| {
+            let learn = map_request_with_state((self.clone(), role), tokens::learn_of_new_token);
+            (learn, from_fn_with_state((admission.clone(), role), guard))
+        };
         let read = Router::new()
             .route("/v1/regions", get(regions::statuses))
             .route("/v1/regions/{region}", get(regions::view))
@@ -163,8 +166,12 @@ impl Hub {
         (0..self.zones.len()).collect()
     }
 
-    fn zone_of(&self, region: &RegionName) -> Answer<usize> {
-        self.view().zone_of(region).ok_or_else(|| Refusal::no_region(region))
+    async fn zone_of(&self, region: &RegionName) -> Answer<usize> {
+        if let Some(zone) = self.view().zone_of(region) {
+            return Ok(zone);
+        }
+        let reading = self.read_configurations().await;
+        self.find(&reading, |known| known.topology.regions().contains(region), Refusal::no_region(region))
     }
 
     fn searched_region(&self, asked: Option<RegionName>) -> Option<RegionName> {
@@ -172,8 +179,9 @@ impl Hub {
     }
 
     /// The zone of that region, or all.
-    fn zones_of(&self, region: Option<&RegionName>) -> Answer<Vec<usize>> {
-        region.map_or(Ok(self.all_zones()), |region| Ok(vec![self.zone_of(region)?]))
+    async fn zones_of(&self, region: Option<&RegionName>) -> Answer<Vec<usize>> {
+        let Some(region) = region else { return Ok(self.all_zones()) };
+        Ok(vec![self.zone_of(region).await?])
     }
 
     fn known(&self, zone: usize) -> Option<Arc<Known>> {

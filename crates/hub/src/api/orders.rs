@@ -51,7 +51,7 @@ pub async fn list(
 pub async fn give(State(hub): State<Arc<Hub>>, parts: Parts, body: Bytes) -> Answer<Response> {
     let mut order: NewOrder = read_order(&body)?;
     let key = order.key.get_or_insert_with(|| hex::encode(rand::random::<[u8; 8]>())).clone();
-    let zones = hub.zones_of(order.attack.as_ref().map(|attack| &attack.region))?;
+    let zones = hub.zones_of(order.attack.as_ref().map(|attack| &attack.region)).await?;
     let (outcomes, resend_key) = match order.attack {
         Some(_) => (hub.change(&parts, vec![(zones[0], request_for(&parts, &order))]).await?, key.clone()),
         None => hub.give_stamped(&parts, &order, &zones).await?,
@@ -125,7 +125,10 @@ impl Hub {
             (zone, request)
         };
         let outcomes = self.change(parts, zones.iter().copied().map(stamped).collect()).await?;
-        Ok((outcomes, FirstTry { nonce: order_nonce(order), stamp, for_s }.key_for(order)))
+        let ranked = FirstTry { nonce: order_nonce(order), stamp, for_s }.key_for(order);
+        // No zone has got a stamp that rests on this machine's clock alone, and no later try may.
+        let is_guessed = !view.zones.iter().any(|zone| zone.is_timed);
+        Ok((outcomes, order.key.clone().filter(|_| is_guessed).unwrap_or(ranked)))
     }
 }
 

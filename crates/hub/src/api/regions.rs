@@ -24,7 +24,7 @@ pub async fn statuses(State(hub): State<Arc<Hub>>) -> Json<Statuses> {
 }
 
 pub async fn view(State(hub): State<Arc<Hub>>, region: Region, parts: Parts) -> Answer<Reply> {
-    let zone = hub.zone_of(&region?.0)?;
+    let zone = hub.zone_of(&region?.0).await?;
     hub.ask(zone, &Request::of_caller(&parts, Bytes::new())).await.ok_or_else(|| hub.out_of_reach(zone))
 }
 
@@ -41,7 +41,7 @@ pub async fn verdicts(
     range: Result<Query<Range>, QueryRejection>,
 ) -> Answer<Response> {
     let (Path(region), Query(range)) = (region?, range?);
-    let zone = hub.zone_of(&region)?;
+    let zone = hub.zone_of(&region).await?;
     let reading = hub.read(&[zone]).await;
     let page =
         page_of_verdicts(&reading.view.zones[zone].feed, &hub.zones[zone].archive, region, &range).await?;

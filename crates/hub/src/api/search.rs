@@ -38,7 +38,7 @@ pub async fn recorded(
 ) -> Answer<Found> {
     let before = match before {
         Some(id) => {
-            let archive = &hub.zones[hub.zone_of(&id.region)?].archive;
+            let archive = &hub.zones[hub.zone_of(&id.region).await?].archive;
             let rank = archive.read(move |store| Ok((epoch_of(store, &id.region, id.seq)?, id)));
             Some(rank.await.map_err(Refusal::unavailable)?)
         }

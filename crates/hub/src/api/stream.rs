@@ -22,7 +22,9 @@ pub async fn stream(
     headers: HeaderMap,
 ) -> Answer<Response> {
     let Asked { only, cursors, writer, wants_orders } = Asked::read(query?.0, &headers)?;
-    only.iter().flatten().try_for_each(|region| hub.zone_of(region).map(drop))?;
+    for region in only.iter().flatten() {
+        hub.zone_of(region).await?;
+    }
     let subscriber =
         Subscriber::new(cursors, only, &hub.read(&hub.all_zones()).await).map_err(|why| match why {
             Refused::Cursor(error) => error.into(),

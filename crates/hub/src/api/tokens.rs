@@ -6,17 +6,18 @@ use std::sync::Arc;
 
 use axum::Extension;
 use axum::body::Body;
-use axum::extract::State;
-use axum::http::StatusCode;
-use floodwatch_config::{ClusterFile, InitialTokens, OwedTokens, Revoked, TokenEntry};
+use axum::extract::{Request, State};
+use axum::http::{StatusCode, header};
+use floodwatch_config::{ClusterFile, InitialTokens, OwedTokens, Revoked, Role, TokenEntry};
 use floodwatch_server::shared::{Answer, Callers, MAX_EDIT_BYTES, Permit, Refusal, large_body};
 use futures_util::FutureExt;
 use futures_util::future::select_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use tokio::time::timeout;
 
-use super::Hub;
 use super::one_zone::Named;
+use super::{Hub, READ_WITHIN};
 use crate::zone::Zone;
 
 const FILE: &str = "owed-tokens.json";
@@ -61,6 +62,19 @@ fn callers(initial: InitialTokens, zones: &[Arc<Zone>], owed: &[Option<StandIn>]
         )
     };
     Callers::of_zones(initial, zones.iter().zip(owed).filter_map(tokens))
+}
+
+/// A token may have come into force since the hub's last read, so the zones are asked before it is refused.
+pub async fn learn_of_new_token(State((hub, role)): State<(Arc<Hub>, Role)>, request: Request) -> Request {
+    let (headers, mut published) = (request.headers(), hub.callers.clone());
+    let admits = |callers: &Callers| callers.admit(headers, role).is_ok();
+    if headers.contains_key(header::AUTHORIZATION) && !admits(&published.borrow()) {
+        hub.read(&hub.all_zones()).await;
+        if admits(&callers(hub.file.token_digests, &hub.zones, &hub.owed_tokens.borrow())) {
+            _ = timeout(READ_WITHIN, published.wait_for(admits)).await;
+        }
+    }
+    request
 }
 
 pub async fn owe(

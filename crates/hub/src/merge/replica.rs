@@ -294,6 +294,7 @@ impl Replica {
             last_epoch: state.regions().filter_map(|(_, region)| Some(region.head()?.epoch)).max(),
             trouble,
             fresh_as_of: self.fresh_as_of,
+            is_timed: self.clock.is_some(),
             open,
             orders: orders.cloned().unwrap_or_else(|| ZoneOrders::of(state).into()),
             maintenance: maintenance.cloned().unwrap_or_else(|| state.maintenance().clone().into()),

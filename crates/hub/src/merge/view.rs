@@ -21,6 +21,8 @@ pub struct ZoneView {
     pub trouble: Option<String>,
     /// The feed has every slot that the zone had at this time.
     pub fresh_as_of: Option<Mono>,
+    /// Whether the zone has told this run of the hub its time.
+    pub is_timed: bool,
     /// Of the copy's newest verdict.
     pub(super) last_epoch: Option<Epoch>,
     /// None until the hub has copied a slot.
@@ -55,11 +57,6 @@ impl ZoneView {
         self.feed.statuses().now_ms + now.mono.since(self.feed.made())
     }
 
-    /// A region that has left the configuration keeps its history.
-    pub fn has_region(&self, region: &RegionName) -> bool {
-        self.feed.head(region) > 0 || self.feed.statuses().regions.iter().any(|own| own.region == *region)
-    }
-
     /// Its feed for a reader who may know more than the hub does.
     pub(super) fn doubted(&self) -> Arc<Feed> {
         match self.feed.is_confirmed() {
@@ -87,14 +84,19 @@ impl View {
         Self { zones, orders, made: now, statuses: OnceLock::new() }
     }
 
+    /// A region that has left the configuration keeps its history, unless another zone has taken its name.
     pub fn zone_of(&self, region: &RegionName) -> Option<usize> {
-        self.zones.iter().position(|zone| zone.has_region(region))
+        let mut feeds = self.zones.iter().map(|zone| &zone.feed);
+        let listing =
+            feeds.clone().position(|feed| feed.statuses().regions.iter().any(|own| own.region == *region));
+        listing.or_else(|| feeds.position(|feed| feed.head(region) > 0))
     }
 
     /// The median of the times of the zones that are heard, so that no one zone's wrong clocks end another's leases.
-    /// This machine's clock breaks a tie.
+    /// If none is, it goes by those that were. This machine's clock breaks a tie.
     pub fn time(&self, now: Now) -> UnixMs {
-        let heard = self.zones.iter().filter(|zone| zone.feed.is_confirmed());
+        let is_alone = !self.zones.iter().any(|zone| zone.feed.is_confirmed());
+        let heard = self.zones.iter().filter(|zone| zone.feed.is_confirmed() || is_alone && zone.is_timed);
         let mut times: Vec<_> = heard.map(|zone| zone.time(now)).collect();
         times.extend(times.len().is_multiple_of(2).then_some(now.wall));
         times.sort_unstable();

@@ -118,7 +118,8 @@ pub async fn list(
     let (cursor, shared) = (open.cursor().to_string(), api.clone());
     let write = move |Found { attacks, next, is_incomplete }| {
         let attacks = attacks.into_iter().map(|attack| shared.shown(attack)).collect();
-        Json(AttackPage { attacks, cursor, next, incomplete: is_incomplete, unwatched }).into_response()
+        Json(AttackPage { attacks, cursor, next, incomplete: is_incomplete, unwatched, copied: [].into() })
+            .into_response()
     };
     if selection.open {
         // In one turn, so that no request holds a long list while it waits for another.

@@ -11,7 +11,8 @@ use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use floodwatch_model::names::RegionName;
-use floodwatch_node::{CursorError, Cursors, Feed, Step, Subscriber};
+use floodwatch_model::time::Epoch;
+use floodwatch_node::{Cursor, CursorError, Cursors, Feed, Step, Subscriber};
 use serde::Deserialize;
 use tokio::sync::watch;
 use utoipa::IntoParams;
@@ -71,7 +72,10 @@ pub async fn stream(
     let (feeds, answer) = (api.node.feeds.clone(), api.read().await?);
     only.iter().flatten().try_for_each(|region| super::check_region(&answer, region))?;
     let (is_resumed, mut others) = (cursors.is_some(), cursors.unwrap_or_default());
-    let cursor = others.take_own(answer.ledger());
+    let own = others.take_own(answer.ledger());
+    // A hub that had no copy of this zone has noted only since when the reader follows it.
+    let not_before = others.others_from.filter(|_| own.is_none());
+    let cursor = own.or(not_before.and(answer.ledger()).map(Cursor::at_start));
     if is_resumed && cursor.is_none() {
         return Err(match answer.is_confirmed() {
             true => CursorError::OtherLedger.into(),
@@ -84,7 +88,7 @@ pub async fn stream(
     }
     only.into_iter().for_each(|regions| subscriber.only(regions));
     api.metrics.subscribers.inc();
-    let follower = Follower { api, feeds, subscriber, others, writer, wants_orders };
+    let follower = Follower { api, feeds, subscriber, others, not_before, writer, wants_orders };
     let chunks = futures_util::stream::unfold(follower, async |mut follower| {
         Some((Ok::<_, Infallible>(follower.next_chunk().await?), follower))
     });
@@ -132,6 +136,8 @@ struct Follower {
     subscriber: Subscriber,
     /// The rest of a hub's cursor, which this stream hands on.
     others: Cursors,
+    /// Earlier verdicts are no news to this reader.
+    not_before: Option<Epoch>,
     writer: EventWriter,
     wants_orders: bool,
 }
@@ -159,6 +165,7 @@ impl Follower {
     fn fill(&mut self, feed: &Feed) -> Step {
         while !self.writer.has_a_full_chunk() {
             match self.subscriber.step(feed) {
+                Step::Verdict(verdict) if Some(verdict.epoch) < self.not_before => {}
                 Step::Verdict(verdict) => {
                     self.writer.verdict(verdict.json(), self.others.with(self.subscriber.cursor()))
                 }

@@ -230,7 +230,7 @@ fn a_hub_that_lacks_a_zones_orders_ends_none_of_them_and_is_obeyed_for_the_other
         scene.give(1, &order(5, Blackhole, PREFIXES[2]), &[0, 1, 2]);
         assert_eq!(scene.hear(1), ["4", "5"]);
         if restarts {
-            scene.reader = StandingOrders::remembered(&scene.reader.orders);
+            scene.reader = StandingOrders::remembered(&scene.reader.orders, scene.reader.zones.clone());
         }
         assert_eq!(scene.hear(0), ["4", "5"]);
         scene.give(0, &order(6, Release, PREFIXES[2]), &[0, 1]);
@@ -273,7 +273,7 @@ fn a_blackhole_stays_released_when_the_only_zone_that_knew_is_removed_but_outlas
         scene.give(0, &order(1, Blackhole, PREFIXES[0]), &[0, 1, 2]);
         scene.give(0, &order(2, kind, PREFIXES[prefix]), &[0]);
         scene.hear(0);
-        let mut restarted = StandingOrders::remembered(&scene.reader.orders);
+        let mut restarted = StandingOrders::remembered(&scene.reader.orders, scene.reader.zones.clone());
         restarted.join(&without_first_zone(&scene));
         let [before, after] = [&scene.reader, &restarted].map(|reader| {
             Vec::from_iter(in_force(&reader.orders, scene.world.now.wall).into_iter().map(|it| it.1))

@@ -108,7 +108,7 @@ impl Campaign {
         plan.on_last_report(Vec::new(), Default::default(), &Default::default());
         plan.on_past_orders(&[]);
         let open = Vec::from_iter(self.open.iter().cloned().map(begun));
-        plan.on_open_attacks(open.iter(), |_| Duration::ZERO);
+        plan.on_open_attacks(open.iter(), |_| Duration::ZERO, |_| false);
         self.settle();
     }
 

@@ -171,7 +171,7 @@ fn an_attack_that_a_replay_brings_late_is_diverted_only_if_it_goes_on() {
     rig.begin("10.0.2.7");
     rig.wait(8);
     rig.is_up = true;
-    rig.plan.on_open_attacks(rig.open.values(), |_| Duration::from_secs(8));
+    rig.plan.on_open_attacks(rig.open.values(), |_| Duration::from_secs(8), |_| false);
     rig.wait(2);
     rig.end(&over);
     rig.wait(1);

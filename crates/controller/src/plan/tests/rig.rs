@@ -394,7 +394,7 @@ impl Rig {
     }
 
     pub fn list_open_attacks(&mut self) {
-        self.plan.on_open_attacks(self.open.values(), |_| Duration::ZERO);
+        self.plan.on_open_attacks(self.open.values(), |_| Duration::ZERO, |_| false);
         self.read_growth();
     }
 

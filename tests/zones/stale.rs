@@ -1,0 +1,119 @@
+//! A hub whose copy of a zone is older than what its callers know.
+
+use std::fs;
+use std::sync::atomic::Ordering;
+
+use floodwatch_config::ClientFile;
+use serde_json::json;
+
+use crate::administration::start_controller_of;
+use crate::fleet::{EU, Fleet, HUBS, US, column};
+use crate::support::wait_for;
+
+fn routes(fleet: &Fleet) -> String {
+    column(&fleet.list(EU, "/v1/diversions")["diversions"], "prefix")
+}
+
+/// The first hub misses the `end` of the route's cause. Then the controller restarts, and only that hub answers.
+fn route_stays_withdrawn(begin: impl Fn(&Fleet), end: impl Fn(&Fleet)) {
+    let mut fleet = Fleet::start();
+    start_controller_of(&mut fleet, ".");
+    begin(&fleet);
+    wait_for("the route", || routes(&fleet) == "203.0.113.0/24");
+    fleet.list(HUBS[0], "/v1/history");
+    fleet.cut(0, 1, true);
+    end(&fleet);
+    wait_for("its withdrawal", || routes(&fleet).is_empty());
+    fleet.insist("divert 198.51.100.0/25 --json --config eu/admin.toml");
+    wait_for("all that to be saved", || {
+        fs::read_to_string(fleet.path("controller/state.jsonl")).unwrap().contains("198.51.100.0/25")
+    });
+    fleet.kill("h1");
+    start_controller_of(&mut fleet, ".");
+    // A whole flood takes longer than the controller waits for the end of an attack that has no size.
+    fleet.flood("ams", "198.51.100.200");
+    wait_for("the other zone's route", || routes(&fleet).contains("198.51.100.0/24"));
+    fleet.calm();
+    wait_for("its end", || !routes(&fleet).contains("198.51.100.0/24"));
+    assert_eq!(routes(&fleet), "198.51.100.0/25");
+
+    begin(&fleet);
+    fleet.cut(0, 1, false);
+    wait_for("the zone's news", || routes(&fleet).contains("203.0.113.0/24"));
+}
+
+#[test]
+fn a_restarted_controller_takes_up_no_attack_that_it_has_seen_end() {
+    route_stays_withdrawn(|fleet| fleet.flood("nyc", "203.0.113.1"), Fleet::calm);
+}
+
+#[test]
+fn a_restarted_controller_takes_up_no_order_that_it_has_seen_released() {
+    let give = |fleet: &Fleet, order| {
+        _ = fleet.insist(&format!("{order} 203.0.113.0/24 --json --config us/admin.toml"))
+    };
+    route_stays_withdrawn(
+        |fleet| give(fleet, "divert"),
+        |fleet| {
+            give(fleet, "release --for 1s");
+            wait_for("the release to run out", || {
+                fleet.list(HUBS[1], "/v1/orders?all=true")["orders"][1]["zones"].is_null()
+            });
+        },
+    );
+}
+
+#[test]
+fn a_hub_that_has_heard_no_zones_time_dates_no_order() {
+    let mut fleet = Fleet::start();
+    let resend_key = |fleet: &Fleet| {
+        (0..2).for_each(|zone| fleet.cut(0, zone, true));
+        fleet.post(HUBS[0], "orders", json!({"kind": "pause", "key": "k"})).1["resend_key"].clone()
+    };
+    assert_ne!(resend_key(&fleet), "k");
+    fleet.start_hub(0);
+    assert_eq!(resend_key(&fleet), "k");
+}
+
+#[test]
+fn only_fresh_copies_say_that_there_is_no_such_region() {
+    let fleet = Fleet::start();
+    let paths = ["/v1/attacks/sfo-2-1", "/v1/regions/sfo/verdicts", "/v1/attacks?region=sfo"];
+    paths.iter().for_each(|path| wait_for(path, || fleet.get(HUBS[0], path).0 == 404));
+    fleet.cut(0, 1, true);
+    assert_eq!(paths.map(|path| fleet.get(HUBS[0], path).0), [503; 3]);
+}
+
+#[test]
+fn a_new_token_works_at_the_hubs_once_it_is_applied() {
+    let fleet = Fleet::start();
+    fleet.links.iter().flatten().for_each(|link| link.is_far.store(true, Ordering::Relaxed));
+    for name in ["alice", "bob", "carol", "dave"] {
+        fleet.run(&format!("token add . {name} --role operator"), 0);
+        let token = ClientFile::load(&fleet.path(&format!("tokens/{name}.toml"))).unwrap().token.unwrap();
+        ["eu", "us"]
+            .iter()
+            .for_each(|zone| _ = fleet.insist(&format!("apply {zone} --config {zone}/admin.toml")));
+        let request = fleet.http.post(format!("{}/v1/admin/orders", HUBS[1])).bearer_auth(token.expose());
+        assert_ne!(request.body("{}").send().unwrap().status(), 401);
+    }
+}
+
+#[test]
+fn a_zone_takes_the_cursor_of_a_hub_that_had_no_copy_of_it() {
+    let mut fleet = Fleet::start();
+    fleet.flood("nyc", "203.0.113.1");
+    fleet.until_reading(US, "attack");
+    fleet.kill("h0");
+    fleet.cut_us(true);
+    fleet.until_reading(HUBS[1], "clear clear unknown");
+    fs::remove_dir_all(fleet.path("data/h0")).unwrap();
+    fleet.start_hub(0);
+    let mut cursor = String::new();
+    fleet.follow(HUBS[0], &mut cursor, "clear clear unknown");
+    fleet.calm();
+    fleet.until_reading(US, "clear");
+    let (missed, all) = (fleet.follow(US, &mut cursor, "clear"), fleet.history(US, "nyc"));
+    assert!(!missed.is_empty() && all.ends_with(&missed), "{missed:?}");
+    assert!(missed.iter().all(|verdict| verdict["began"][0].is_null()), "{missed:?}");
+}
