@@ -140,6 +140,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [searching-attacks](searching-attacks.md) | Searching attacks, and where their sizes are kept | |
 | [stream](stream.md) | Serving a thousand subscribers | in part: one-cursor |
 | [merging-two-streams](merging-two-streams.md) | Readers with no failover gap | in part: readers-and-attacks |
+| [a-reader-beside-slow-servers](a-reader-beside-slow-servers.md) | Why a new reader cannot tell slow servers from its own fast clock | |
 | [page-leases](page-leases.md) | Leases in a browser | in part: readers-and-attacks |
 | [controller-reconciliation](controller-reconciliation.md) | No orphaned diversion, and no missed one | its plan: mitigating-attacks |
 

@@ -76,7 +76,7 @@ These are the tests that [the faults of 0.6](the-faults-of-0.6.md) lists. For mo
 |---|---|
 | The controller's model, in dd04556a | Stricter on confirmations and refusals, but less independent. What it expects after a start now depends on the controller's own last report, so a wrong report can excuse a wrong route |
 | `an_open_attack_gets_the_general_policies…` | Reversed, as exact, and as the manual says. An edit of the list can now turn an open attack's diversion into a blackhole |
-| `answers_larger_than_the_room…` | Looser. One answer is over the room's size, where four were. Another test has newcomers wait |
+| `answers_larger_than_the_room…` | Looser. One answer is over the room's size, where four were. Another test has newcomers wait. It has since been restored with four, at once and in turn |
 | `whatever_liars_put_on_tapes…` | It allows 13.5 s for 10, but asks for a later stage. It still allows no run |
 | `judges_that_restart_end_an_attack…` | Stricter: the end is due by 56 s, not 63, and its date is checked |
 | `a_token_that_init_wrote…` | Narrower, since a role can no longer change. It asserts the same rights |

@@ -32,7 +32,7 @@ function sample(number, vector, victim) {
  * `routers` have an `agent`, and the `hosts` that their normal traffic goes to. Each may be made `isSilent`.
  * Floods are `{vector, victim, routers, samples}`, with the samples a second at each of those routers.
  */
-export function play(routers, from, [host, port]) {
+export function play(routers, from, [host, ...ports]) {
   const [socket, floods, began] = [createSocket("udp4").bind(0, from), new Set(), performance.now()];
   let last = began;
   const timer = setInterval(() => {
@@ -44,7 +44,7 @@ export function play(routers, from, [host, port]) {
       while (packets.length) {
         const samples = packets.splice(0, SAMPLES_IN_A_DATAGRAM).map((packet) => sample((router.samples = (router.samples ?? 0) + 1), ...packet));
         const head = [5, 1, address(router.agent), 0, (router.datagrams = (router.datagrams ?? 0) + 1), 3_600_000 + now - began, samples.length];
-        socket.send(Buffer.from(new Uint32Array(head.concat(...samples)).buffer).swap32(), port, host);
+        for (const port of ports) socket.send(Buffer.from(new Uint32Array(head.concat(...samples)).buffer).swap32(), port, host);
       }
     }
     last = now;

@@ -1,10 +1,10 @@
 // A deployment as the docs set one up, on loopback: three servers with TLS, a collector, a controller, nginx and Prometheus.
-// With `bgp`, an ExaBGP at `relay.sock` speaks to a BIRD.
+// With `bgp`, an ExaBGP at `relay.sock` speaks to a BIRD. With `twins`, every router also sends to a second collector.
 
 import { execFileSync, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
-import { mkdirSync, mkdtempSync, openSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
+import { mkdirSync, mkdtempSync, openSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir, userInfo } from "node:os";
 import { join } from "node:path";
 import { BINARY, launch } from "./browser.js";
@@ -14,7 +14,8 @@ import { play } from "./sflow.js";
 const LOCATION = /```nginx\n(.*?)```/s.exec(readFileSync(new URL("../../../docs/page.md", import.meta.url), "utf8"))[1];
 
 /** Region k has `size` routers and the addresses 10.k.0.0/16. `customers` name the first /24s of each. */
-export async function startSite(after, { regions, size, customers, rules, bgp = false }) {
+export async function startSite(after, { regions, size, customers, rules, bgp = false, twins = false }) {
+  const ports = twins ? [6343, 6344] : [6343];
   const dir = mkdtempSync(join(tmpdir(), "floodwatch-page-"));
   const net = `127.${randomInt(128, 255)}.${randomInt(256)}`;
   const [children, stops] = [[], []];
@@ -35,7 +36,7 @@ export async function startSite(after, { regions, size, customers, rules, bgp = 
   const routers = regions.flatMap((region, k) =>
     Array.from({ length: size }, (_, n) => ({ region, name: `edge${n + 1}.${region}`, agent: `172.16.${k}.${n + 1}`, hosts: `10.${k}` })),
   );
-  const roster = routers.map(({ region, name, agent }, n) => `${n + 1},${region},${name},${net}.8,${agent},${net}.9:6343\n`);
+  const roster = routers.map(({ region, name, agent }, n) => `${n + 1},${region},${name},${net}.8,${agent},${ports.map((port) => `${net}.9:${port}`).join(" ")}\n`);
   write("roster.csv", `vantage,region,name,exporter,agent,collectors\n${roster.join("")}`);
   const prefixes = regions.flatMap((_, k) => [`10.${k}.0.0/16,\n`, ...customers.map((name, n) => `10.${k}.${n}.0/24,${name}\n`)]);
   write("prefixes.csv", `prefix,customer\n${prefixes.join("")}`);
@@ -51,7 +52,8 @@ export async function startSite(after, { regions, size, customers, rules, bgp = 
     for (const file of lost) rmSync(join(dir, `site/data/s${k}`, file), { force: true });
     servers[k] = startServer(k);
   }
-  const collector = start(BINARY, `collector --config site/collectors/${readdirSync(join(dir, "site/collectors")).find((name) => name.endsWith(".toml"))}`);
+  const startCollector = (port) => start(BINARY, `collector --config site/collectors/${net}.9-${port}.toml`);
+  const [collector] = ports.map(startCollector);
   if (bgp) {
     const channels = "ipv4 { import all; export none; }; flow4 { table rules; import all; export none; };";
     const session = `local ${net}.10 port 1790 as 64500; neighbor ${net}.11 as 64500; strict bind; passive; ${channels}`;
@@ -65,7 +67,7 @@ export async function startSite(after, { regions, size, customers, rules, bgp = 
   const routes = () => run("birdc", "-s bird.sock show route table all");
   write("rules.toml", rules);
   const controller = start(BINARY, `controller --config site/reader.toml --rules rules.toml --state-dir controller --name ams-1 --metrics ${net}.9:7411`);
-  const { floods, stop } = play(routers, `${net}.8`, [`${net}.9`, 6343]);
+  const { floods, stop } = play(routers, `${net}.8`, [`${net}.9`, ...ports]);
   stops.push(stop);
 
   const location = LOCATION.replaceAll("192.0.2.", `${net}.`).replace(/\/\S*ca\.pem/, "site/ca.pem");
@@ -86,5 +88,5 @@ export async function startSite(after, { regions, size, customers, rules, bgp = 
   write("prometheus.yml", JSON.stringify({ global: { scrape_interval: "1s" }, scrape_configs }));
   start("prometheus", `--config.file prometheus.yml --storage.tsdb.path tsdb --web.listen-address ${net}.9:9090`);
   const query = async (query) => (await fetch(`http://${net}.9:9090/api/v1/query?${new URLSearchParams({ query })}`)).json();
-  return { dir, query, browser, servers, restartServer, collector, controller, routes, routers, floods, readToken, adminToken, noorsToken, direct: `https://${net}.1:7401/`, proxied: `http://${net}.9:8080/floodwatch/` };
+  return { dir, query, browser, servers, restartServer, collector, startCollector, controller, routes, routers, floods, readToken, adminToken, noorsToken, direct: `https://${net}.1:7401/`, proxied: `http://${net}.9:8080/floodwatch/` };
 }

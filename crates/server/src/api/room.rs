@@ -318,6 +318,23 @@ mod tests {
     }
 
     #[test]
+    fn answers_larger_than_the_room_reach_their_readers() {
+        let room = Room::new(72, Counter::default());
+        let readers = [(); 4].map(|()| room.enter([192, 0, 2, 1].into()));
+        readers.iter().for_each(|place| place.on_admitted());
+        let may_begin = |place: &Arc<Place>| place.begin_transfer(2 * ADMITTED_BYTES, false).is_ok();
+        // In turn, each waits only for the one before it. If all begin at once, none closes another.
+        for (turn, place) in readers.iter().enumerate() {
+            assert!(may_begin(place));
+            let _held = place.charge(2 * ADMITTED_BYTES);
+            assert!(!readers[turn + 1..].iter().any(may_begin));
+        }
+        assert!(readers.iter().all(may_begin));
+        let _held = readers.each_ref().map(|place| place.charge(2 * ADMITTED_BYTES));
+        assert!(!may_begin(&reader(&room)) && !readers.iter().any(|place| is_closed(place)));
+    }
+
+    #[test]
     fn an_answer_larger_than_the_room_reaches_its_reader() {
         let room = Room::new(72, Counter::default());
         let held =
