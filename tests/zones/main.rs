@@ -7,6 +7,7 @@ mod following;
 mod likeness;
 mod reading;
 mod relay;
+mod rosters;
 mod stale;
 #[path = "../support/mod.rs"]
 mod support;

@@ -41,4 +41,4 @@ pub use provisioned::Provisioned;
 pub use roster::{Router, set_roster};
 pub use senders::Issued;
 pub use turn::take_turn;
-pub use zones::{Home, Homes, ZonedFolder, check_apart, names_in};
+pub use zones::{Home, Homes, Shares, ZonedFolder, check_apart, names_in};

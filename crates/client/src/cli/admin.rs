@@ -77,7 +77,11 @@ pub async fn in_turn<T>(client: &Client, ask: impl AsyncFn(usize) -> Result<T>) 
             Ok(answer) => return Ok((&client.servers()[server], answer)),
             Err(error) => match error.downcast::<Error>()? {
                 error if error.is_transient() => errors.push(error),
-                error => return Err(error.into()),
+                error => {
+                    // An earlier hub may have made a part of the change.
+                    errors.iter().for_each(|earlier| eprintln!("warning: {earlier}"));
+                    return Err(error.into());
+                }
             },
         }
     }

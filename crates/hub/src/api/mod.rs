@@ -4,9 +4,12 @@ mod attacks;
 mod changes;
 mod controllers;
 mod diversions;
+mod edits;
 mod lists;
+mod maintenance;
 mod one_zone;
 mod orders;
+mod other_hubs;
 mod prefixes;
 mod regions;
 mod search;
@@ -51,7 +54,7 @@ pub struct Hub {
     views: watch::Receiver<Arc<View>>,
     callers: watch::Receiver<Callers>,
     owed_tokens: tokens::Owed,
-    others: state::OtherHubs,
+    others: other_hubs::OtherHubs,
     prefixes: Arc<prefixes::Joined>,
     last_diversions: diversions::LastLists,
     growth: controllers::Growth,
@@ -70,7 +73,7 @@ impl Hub {
         let hub = Arc::new(Self {
             callers,
             owed_tokens,
-            others: state::OtherHubs::watch(&file)?,
+            others: other_hubs::OtherHubs::watch(&file)?,
             prefixes: Arc::default(),
             last_diversions: diversions::LastLists::saved(&zones),
             growth: Default::default(),
@@ -122,14 +125,15 @@ impl Hub {
             .route_layer(only(Role::Controller));
         let operate = Router::new()
             .route("/v1/admin/orders", post(orders::give))
-            .route("/v1/admin/maintenance", post(changes::maintenance))
+            .route("/v1/admin/maintenance", post(maintenance::change))
             .route("/v1/admin/controllers/{name}", delete(controllers::forget))
             .route_layer(map_request(no_parameters))
             .route("/v1/admin/cells/{cell}/relearn", post(changes::relearn))
             .route_layer(only(Role::Operator));
         let provision = Router::new()
-            .route("/v1/admin/prefixes", post(changes::prefixes))
-            .route("/v1/admin/routers", post(changes::routers))
+            .route("/v1/admin/prefixes", post(edits::prefixes))
+            .route("/v1/admin/routers", post(edits::routers))
+            .route(other_hubs::VERSIONS, get(other_hubs::versions))
             .route("/zones/{zone}/v1/admin/prefixes", post(one_zone::pass_on))
             .route("/zones/{zone}/v1/admin/routers", post(one_zone::pass_on))
             .route_layer(only(Role::Provisioner));

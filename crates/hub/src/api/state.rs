@@ -1,48 +1,17 @@
 //! How this hub, the other hubs and the zones are doing.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use anyhow::Result;
 use axum::Json;
 use axum::extract::State;
-use axum::http::{Method, header};
+use axum::http::header;
 use axum::response::IntoResponse;
-use floodwatch_client::{Client, clock};
-use floodwatch_config::HubFile;
+use floodwatch_client::clock;
 use floodwatch_model::time::LEASE;
 use floodwatch_model::view::{ClusterView, ServerView, ZoneView};
 use floodwatch_server::shared::{Answer, Refusal};
-use parking_lot::Mutex;
-use tokio::time::sleep;
 
 use super::Hub;
-
-const PROBE_EVERY: Duration = Duration::from_secs(1);
-const PROBE_WITHIN: Duration = Duration::from_secs(2);
-
-/// For each hub, whether it is ready. None while it does not answer. Hubs need nothing else of each other.
-pub struct OtherHubs(Arc<Mutex<Vec<Option<bool>>>>);
-
-impl OtherHubs {
-    pub fn watch(file: &HubFile) -> Result<Self> {
-        let urls: Vec<_> = file.hubs.iter().map(|hub| hub.api.to_string()).collect();
-        let client = Client::new(&urls, None, file.ca.as_deref().map(str::as_bytes))?;
-        let states = Arc::new(Mutex::new(vec![None; urls.len()]));
-        for (index, _) in file.hubs.iter().enumerate().filter(|(_, hub)| hub.name != file.name) {
-            let (client, states) = (client.clone(), states.clone());
-            tokio::spawn(async move {
-                loop {
-                    let answer =
-                        client.request(index, Method::GET, "/readyz").timeout(PROBE_WITHIN).send().await;
-                    states.lock()[index] = answer.ok().map(|answer| answer.status().is_success());
-                    sleep(PROBE_EVERY).await;
-                }
-            });
-        }
-        Ok(Self(states))
-    }
-}
 
 impl Hub {
     /// Whether every zone's thread still turns.
@@ -59,7 +28,7 @@ impl Hub {
 }
 
 pub async fn cluster(State(hub): State<Arc<Hub>>) -> Json<ClusterView> {
-    let servers = hub.file.hubs.iter().zip(hub.others.0.lock().clone()).map(|(entry, state)| {
+    let servers = hub.file.hubs.iter().zip(hub.others.states.lock().clone()).map(|(entry, state)| {
         let state = if entry.name == hub.file.name { Some(hub.is_ready()) } else { state };
         ServerView {
             name: entry.name.clone(),

@@ -80,7 +80,7 @@ impl Zone {
         has_it.await.ok().and_then(|known| known.clone()).expect("the zone holds the sender")
     }
 
-    fn newest_version(&self, view: &ZoneView) -> u64 {
+    pub fn newest_version(&self, view: &ZoneView) -> u64 {
         let heard =
             self.heard_version.borrow().filter(|heard| view.feed.ledger().is_none_or(|own| own == heard.0));
         view.feed.config_version().max(heard.map_or(0, |(_, version)| version))

@@ -37,8 +37,8 @@ pub struct MaintenanceChange {
     #[schema(value_type = String)]
     pub vantages: VantageIds,
     /// For how long from now they are out of service. 0 brings them back.
-    for_s: u32,
-    note: Option<String>,
+    pub for_s: u32,
+    pub note: Option<String>,
 }
 
 impl MaintenanceChange {

@@ -1,11 +1,11 @@
 //! Shares out a change of prefixes or routers among the zones that it concerns.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use floodwatch_config::VantageIds;
-use floodwatch_model::names::{RegionName, VantageId, ZoneName, list};
+use floodwatch_model::names::{CellName, RegionName, VantageId, ZoneName, list};
 use floodwatch_model::topology::Topology;
 
 use crate::edits::{field, rows};
@@ -20,8 +20,20 @@ pub struct Home {
     pub regions: BTreeSet<RegionName>,
 }
 
-/// Each split gives a request for each of these, in their order.
 pub struct Homes(pub Vec<Home>);
+
+/// A change as the zones get it. A zone is named by its place among the [`Homes`].
+#[derive(Default)]
+pub struct Shares {
+    /// One for each zone.
+    pub requests: Vec<EditRequest>,
+    /// The zones that get a guard or a router, which all others lose.
+    pub homes: BTreeSet<usize>,
+    /// The zone of each router that is named. None if it is removed.
+    pub routers: BTreeMap<VantageId, Option<usize>>,
+    pub has_new_cell: bool,
+    pub has_new_region: bool,
+}
 
 impl Homes {
     pub fn of_vantage(&self, vantage: VantageId) -> Option<usize> {
@@ -29,10 +41,10 @@ impl Homes {
     }
 
     /// Every zone gets every row. Only the zone of a row's guard gets that guard.
-    pub fn split_prefixes(&self, request: &EditRequest) -> Result<Vec<EditRequest>> {
+    pub fn split_prefixes(&self, request: &EditRequest) -> Result<Shares> {
         Edit::of_prefixes(request)?;
         let whole_share = |_| EditRequest { add: Vec::new(), remove: request.remove.clone() };
-        let mut shares: Vec<_> = self.0.iter().map(whole_share).collect();
+        let mut shares = Shares { requests: self.0.iter().map(whole_share).collect(), ..Shares::default() };
         for (line, row) in (1..).zip(&request.add) {
             let guard = whole(&field(&row["vantages"])?).parse::<VantageIds>().ok();
             let home = guard.and_then(|guard| guard.iter().next()).map(|first| {
@@ -40,7 +52,8 @@ impl Homes {
                     .with_context(|| format!("added row {line}: no zone has vantage {first}"))
             });
             let home = home.transpose()?;
-            for (zone, share) in shares.iter_mut().enumerate() {
+            shares.homes.extend(home);
+            for (zone, share) in shares.requests.iter_mut().enumerate() {
                 let mut row = row.clone();
                 if home.is_some_and(|home| home != zone) {
                     row["vantages"] = serde_json::json!([]);
@@ -53,26 +66,44 @@ impl Homes {
 
     /// A row goes to the zone of its region. Its router is removed in all others, whose rosters may have changed since
     /// they were read.
-    pub fn split_routers(&self, request: &EditRequest) -> Result<Vec<EditRequest>> {
+    pub fn split_routers(&self, request: &EditRequest) -> Result<Shares> {
         let Edit::Routers(edits, _) = Edit::of_routers(request)? else { unreachable!("these are routers") };
-        let mut shares: Vec<_> = self.0.iter().map(|_| EditRequest::default()).collect();
-        let (rows, mut homes) = (rows(&request.add, &roster::COLUMNS)?, Vec::new());
+        let mut shares = Shares {
+            requests: self.0.iter().map(|_| EditRequest::default()).collect(),
+            routers: edits.into_keys().map(|vantage| (vantage, None)).collect(),
+            ..Shares::default()
+        };
+        let rows = rows(&request.add, &roster::COLUMNS)?;
         let routers = roster::of_rows("added row", &rows)?;
         let named = roster::named_zones("added row", &rows, &routers)?;
         for ((Row { line, .. }, router), row) in rows.iter().zip(&routers).zip(&request.add) {
             let home = self
                 .of_router(router, named.get(&router.region))
                 .with_context(|| format!("added row {line}"))?;
-            shares[home].add.push(row.clone());
-            homes.push((router.entry.vantage, home));
+            shares.requests[home].add.push(row.clone());
+            shares.homes.insert(home);
+            shares.routers.insert(router.entry.vantage, Some(home));
+            shares.has_new_cell |= !self.0[home].has_cell(&router.cell);
+            shares.has_new_region |= !self.0[home].regions.contains(&router.region);
         }
-        let homes: BTreeSet<_> = homes.into_iter().collect();
-        for vantage in edits.into_keys() {
-            for other in (0..shares.len()).filter(|&zone| !homes.contains(&(vantage, zone))) {
-                shares[other].remove.push(vantage.0.into());
-            }
-        }
+        self.share_removals(&mut shares, &[], &[]);
         Ok(shares)
+    }
+
+    /// A router that is bound for a `missed` zone leaves no other. A zone that is `spared` is taken to have its roster
+    /// here, and gets only the removals that concern it, or that no roster explains.
+    pub fn share_removals(&self, shares: &mut Shares, missed: &[usize], spared: &[usize]) {
+        for (zone, share) in shares.requests.iter_mut().enumerate() {
+            let is_removed = |&(&vantage, &home): &(&VantageId, &Option<usize>)| {
+                let may_have_it = !spared.contains(&zone) || self.0[zone].topology.seat(vantage).is_some();
+                match home {
+                    Some(home) => may_have_it && home != zone && !missed.contains(&home),
+                    None => may_have_it || self.of_vantage(vantage).is_none(),
+                }
+            };
+            share.remove =
+                shares.routers.iter().filter(is_removed).map(|(vantage, _)| vantage.0.into()).collect();
+        }
     }
 
     fn of_router(&self, Router { region, cell, .. }: &Router, named: Option<&ZoneName>) -> Result<usize> {
@@ -86,11 +117,16 @@ impl Homes {
             named.is_none_or(|named| named == zone),
             "region {region} is in zone {zone}, and cannot move"
         );
-        let has_cell =
-            |other: &&Home| other.zone != *zone && other.topology.cells().iter().any(|it| it.name == *cell);
+        let has_cell = |other: &&Home| other.zone != *zone && other.has_cell(cell);
         match self.0.iter().find(has_cell) {
             Some(other) => bail!("cell {cell} is in zone {}: choose another name", other.zone),
             None => Ok(home),
         }
+    }
+}
+
+impl Home {
+    fn has_cell(&self, name: &CellName) -> bool {
+        self.topology.cells().iter().any(|cell| cell.name == *name)
     }
 }

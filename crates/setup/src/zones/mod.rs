@@ -15,7 +15,7 @@ use floodwatch_model::names::{ClusterName, ServerName, ZoneName, list};
 use serde::{Deserialize, Serialize};
 
 pub use self::apart::{check_apart, names_in};
-pub use self::homes::{Home, Homes};
+pub use self::homes::{Home, Homes, Shares};
 pub(crate) use self::init::ZoneArgs;
 
 const ZONES: &str = "zones.toml";

@@ -1,0 +1,290 @@
+//! Changes of prefixes and routers.
+//!
+//! Two changes of one row can reach the zones in different orders. So a change succeeds only if the zones agree on its
+//! rows after its last write. If they go on differing, it is made again. Whoever wrote last has then seen the zones agree.
+//!
+//! A guard or a router that is in no zone looks like one that a later change has removed. So the zone that gets it is
+//! written last: two changes that cross can then leave it in two zones, which the check shows, but not in none.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use axum::body::Body;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use floodwatch_config::Role;
+use floodwatch_model::listed::Edited;
+use floodwatch_server::shared::{
+    Answer, Connection, EditOptions, MaintenanceChange, Refusal, edit_request, read_edit,
+};
+use floodwatch_setup::{EditRequest, Home, Homes, Shares};
+use tokio::time::sleep;
+
+use super::changes::Outcomes;
+use super::other_hubs::Currency;
+use super::{Hub, listed, maintenance};
+use crate::merge::View;
+use crate::zone::{Reply, Request};
+
+/// How often the zones are compared while other changes of the same rows cross one.
+const MOST_CHECKS: u32 = 12;
+/// Beyond the round trips, for a change that one zone has to reach the others.
+const SETTLES_WITHIN: Duration = Duration::from_millis(500);
+
+type Options = Result<Query<EditOptions>, QueryRejection>;
+/// It also gives the columns that it has not read.
+type Split = fn(&Homes, &HeaderMap, &str) -> Result<(Shares, Vec<String>)>;
+
+pub async fn prefixes(
+    State(hub): State<Arc<Hub>>,
+    options: Options,
+    parts: Parts,
+    body: Body,
+) -> Answer<Response> {
+    let split: Split = |homes, headers, text| {
+        let of_csv = |text: &str| EditRequest::of_prefix_file(text, |it| homes.of_vantage(it).is_some());
+        let (request, unread) = edit_request(headers, text, of_csv)?;
+        Ok((homes.split_prefixes(&request)?, unread))
+    };
+    edit(&hub, options?.0, parts, body, split).await
+}
+
+pub async fn routers(
+    State(hub): State<Arc<Hub>>,
+    options: Options,
+    parts: Parts,
+    body: Body,
+) -> Answer<Response> {
+    let split: Split = |homes, headers, text| {
+        let (request, unread) = edit_request(headers, text, EditRequest::of_roster_file)?;
+        Ok((homes.split_routers(&request)?, unread))
+    };
+    edit(&hub, options?.0, parts, body, split).await
+}
+
+/// The answer's `version` is the sum of the zones' versions, as in the prefix list.
+async fn edit(hub: &Hub, options: EditOptions, parts: Parts, body: Body, split: Split) -> Answer<Response> {
+    if options.if_version.is_some() {
+        return Err(Refusal::bad_parameter(
+            "each zone numbers its own versions: send if_version to /zones/NAME/v1/admin/",
+        ));
+    }
+    let reading = hub.read_configurations().await;
+    let homes = Arc::new(hub.homes(&reading.view)?);
+    let currency = async || hub.currency(&parts, &reading, &homes).await;
+    let (own, headers) = (homes.clone(), parts.headers.clone());
+    let (shares, unread_columns) = match read_edit(body, move |text| split(&own, &headers, text)).await {
+        Err(why) if currency().await.contains(&Currency::Outdated) => {
+            return Err(Refusal::unavailable(format!(
+                "by this hub's old copy of a zone, {why}. Ask another"
+            )));
+        }
+        read => read?,
+    };
+    let currency = if shares.routers.is_empty() { Vec::new() } else { currency().await };
+    hub.check_names(&shares, &currency)?;
+    let windows = maintenance::moves(&reading.view, &shares);
+    hub.check_may_move(&parts, &windows)?;
+
+    // One bad row refuses the whole request, so every zone that answers checks its part before any makes it.
+    let mut edit = Edit { hub, parts, shares, replace: options.replace.unwrap_or(true), missed: Vec::new() };
+    let mut checks = edit.send(true, edit.replace, |_| true).await?;
+    let is_refusal =
+        |outcome: &Result<Reply, _>| outcome.as_ref().is_ok_and(|reply| reply.status.is_client_error());
+    if let Some((.., Ok(refusal))) = checks.0.extract_if(.., |(.., outcome)| is_refusal(outcome)).next() {
+        return Ok(refusal.into_response());
+    }
+    edit.missed = checks.failed();
+    let may_be_spared = |zone: &usize| currency.get(*zone).is_some_and(|it| *it != Currency::Outdated);
+    let spared = Vec::from_iter(edit.missed.iter().copied().filter(may_be_spared));
+    if !edit.shares.routers.is_empty() {
+        homes.share_removals(&mut edit.shares, &edit.missed, &spared);
+    }
+    checks.0.retain(|&(zone, ..)| edit.concerns(zone));
+
+    let mut outcomes = checks;
+    if !options.dry_run {
+        outcomes.0.retain(|(zone, ..)| edit.missed.contains(zone));
+        outcomes.0.extend(edit.make_until_even().await?.0);
+        outcomes.0.sort_by_key(|&(zone, ..)| zone);
+        if outcomes.failed().is_empty() {
+            edit.move_windows(windows).await?;
+        }
+    } else if let Some(&zone) = outcomes.failed().first() {
+        return Err(hub.out_of_reach(zone));
+    }
+    let spared = Vec::from_iter(spared.into_iter().map(|zone| hub.zones[zone].name.clone()));
+    let answer = outcomes.all_done(None).map(|done| listed(hub.joined(done, unread_columns), &spared));
+    Ok(answer.into_response())
+}
+
+struct Edit<'a> {
+    hub: &'a Hub,
+    parts: Parts,
+    shares: Shares,
+    replace: bool,
+    /// The zones that have not checked their parts, and so get none.
+    missed: Vec<usize>,
+}
+
+impl Edit<'_> {
+    fn concerns(&self, zone: usize) -> bool {
+        let EditRequest { add, remove } = &self.shares.requests[zone];
+        !add.is_empty() || !remove.is_empty()
+    }
+
+    async fn send(
+        &self,
+        is_dry_run: bool,
+        replace: bool,
+        among: impl Fn(&usize) -> bool,
+    ) -> Answer<Outcomes> {
+        let request = |zone: usize| {
+            let body = serde_json::to_vec(&self.shares.requests[zone]).expect("it came as JSON");
+            let mut request = Request::of_caller(&self.parts, body.into());
+            request.path = format!("{}?dry_run={is_dry_run}&replace={replace}", self.parts.uri.path());
+            request.headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
+            (zone, request)
+        };
+        let mut zones = self.hub.all_zones();
+        zones.retain(|zone| self.concerns(*zone) && !self.missed.contains(zone) && among(zone));
+        self.hub.change(&self.parts, zones.into_iter().map(request).collect()).await
+    }
+
+    async fn make(&self) -> Answer<Outcomes> {
+        let mut outcomes = self.send(false, self.replace, |zone| !self.shares.homes.contains(zone)).await?;
+        outcomes.0.extend(self.send(false, self.replace, |zone| self.shares.homes.contains(zone)).await?.0);
+        Ok(outcomes)
+    }
+
+    async fn make_until_even(&mut self) -> Answer<Outcomes> {
+        let (mut outcomes, mut last) = (self.make().await?, None);
+        for round in 1..=MOST_CHECKS {
+            if !outcomes.failed().is_empty() {
+                break;
+            }
+            // From here on it acts on what this check shows, and no longer on what its client knew.
+            let began = Instant::now();
+            self.parts.extensions.get_mut::<Connection>().expect("every request has one").sent_at = began;
+            let mut check = self.send(true, true, |_| true).await?;
+            let uneven = self.fail_uneven(&mut check);
+            if uneven.is_none() || round == MOST_CHECKS {
+                return Ok(if check.failed().is_empty() { outcomes } else { check });
+            }
+            if last.take() == uneven {
+                outcomes = self.make().await?;
+            } else {
+                // A later change may be on its way to the other zones, and must not be undone.
+                last = uneven;
+                sleep((SETTLES_WITHIN + 2 * began.elapsed()).mul_f64(1.0 + rand::random::<f64>())).await;
+            }
+        }
+        Ok(outcomes)
+    }
+
+    /// For a dry run after every zone has made it. It fails the zones in which other changes have undone it, unless
+    /// those have left the zones in agreement, and gives what it would change in each.
+    fn fail_uneven(&self, Outcomes(check): &mut Outcomes) -> Option<Vec<Vec<String>>> {
+        let changes = check.iter().map(|(.., it)| Some(it.as_ref().ok()?.json::<Edited>()?.changes));
+        let changes: Vec<_> = changes.collect::<Option<_>>()?;
+        let is_a_second = |line: &String| {
+            ["removes vantages: ", "removes a guard of: "].iter().any(|start| line.starts_with(start))
+        };
+        let mut at_home =
+            check.iter().zip(&changes).filter(|((zone, ..), _)| self.shares.homes.contains(zone));
+        let is_twice = at_home.any(|(_, own)| own.is_empty()) && changes.iter().flatten().any(is_a_second);
+        let in_common =
+            |own: &[String]| Vec::from_iter(own.iter().filter(|it| !it.contains(" a guard of: ")).cloned());
+        let is_uneven = is_twice
+            || self.shares.routers.is_empty()
+                && changes.iter().any(|own| in_common(own) != in_common(&changes[0]));
+        for ((_, zone, outcome), own) in check.iter_mut().zip(&changes) {
+            if is_uneven && !own.is_empty() {
+                *outcome = Err(format!("zone {zone}: other changes of these rows keep coming"));
+            }
+        }
+        is_uneven.then_some(changes)
+    }
+
+    async fn move_windows(&self, steps: Vec<(usize, MaintenanceChange)>) -> Answer<()> {
+        for (zone, change) in steps {
+            let request = maintenance::request_for(&self.parts, &change);
+            let (status, why) = match self.hub.change_one(&self.parts, zone, request).await {
+                Ok(reply) if reply.status.is_success() => continue,
+                Ok(reply) => (reply.status, reply.complaint()),
+                Err(why) => (StatusCode::SERVICE_UNAVAILABLE, why.to_string()),
+            };
+            let vantages = change.vantages;
+            let why =
+                format!("the rows are in force, but the maintenance of {vantages} has not moved: {why}");
+            return Err(Refusal::new(status, why));
+        }
+        Ok(())
+    }
+}
+
+impl Hub {
+    /// It fails while a zone's roster is not known, since anything may be in that zone.
+    fn homes(&self, view: &View) -> Answer<Homes> {
+        let zone = |index: usize| {
+            let topology = self.known(index).ok_or_else(|| self.out_of_reach(index))?.topology.clone();
+            let regions =
+                view.zones[index].feed.heads().regions.into_keys().chain(topology.regions().to_vec());
+            Ok(Home { zone: view.zones[index].name.clone(), regions: regions.collect(), topology })
+        };
+        self.all_zones().into_iter().map(zone).collect::<Answer<_>>().map(Homes)
+    }
+
+    /// A zone may have got a name that this hub takes for new. A region's history would then lie in two zones for good.
+    fn check_names(&self, shares: &Shares, currency: &[Currency]) -> Answer<()> {
+        let may_have_it = |&(zone, currency): &(usize, &Currency)| {
+            shares.homes.iter().any(|&home| home != zone)
+                && match currency {
+                    Currency::Newest => false,
+                    Currency::Unchecked => shares.has_new_region,
+                    Currency::Outdated => shares.has_new_region || shares.has_new_cell,
+                }
+        };
+        let Some((zone, _)) = currency.iter().enumerate().find(may_have_it) else { return Ok(()) };
+        let why = self.out_of_reach(zone);
+        Err(Refusal::unavailable(format!(
+            "{why}, and may have got a region or cell of this name: ask another hub, or the rows' own zone"
+        )))
+    }
+
+    fn check_may_move(&self, parts: &Parts, windows: &[(usize, MaintenanceChange)]) -> Answer<()> {
+        match windows.first().filter(|_| self.callers.borrow().admit(&parts.headers, Role::Operator).is_err())
+        {
+            Some((_, MaintenanceChange { vantages, .. })) => Err(Refusal::new(
+                StatusCode::CONFLICT,
+                format!(
+                    "end the maintenance of {vantages} before the move to another zone, or use the admin token"
+                ),
+            )),
+            None => Ok(()),
+        }
+    }
+
+    fn joined(&self, done: Vec<(usize, Edited)>, unread_columns: Vec<String>) -> Edited {
+        let held = |zone| self.known(zone).map_or(0, |known| known.configuration.version());
+        let version =
+            |zone| done.iter().find(|(own, _)| *own == zone).map_or(held(zone), |(_, it)| it.version);
+        let mut changes: Vec<String> = Vec::new();
+        for line in done.iter().flat_map(|(_, edited)| &edited.changes) {
+            changes.extend((!changes.contains(line)).then(|| line.clone()));
+        }
+        // A zone may have removed it at an earlier try.
+        let mut not_removed = done.first().map(|(_, it)| it.not_removed.clone()).unwrap_or_default();
+        not_removed.retain(|line| done.iter().all(|(_, it)| it.not_removed.contains(line)));
+        Edited {
+            version: self.all_zones().into_iter().map(version).sum(),
+            changes,
+            unread_columns,
+            not_removed,
+        }
+    }
+}

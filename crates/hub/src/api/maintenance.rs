@@ -1,0 +1,79 @@
+//! Maintenance windows. Each lies in its router's zone, and follows that router to another.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
+use floodwatch_client::clock;
+use floodwatch_model::names::VantageId;
+use floodwatch_server::shared::{Answer, MaintenanceChange, Refusal};
+use floodwatch_setup::Shares;
+use serde_json::{Value, json};
+
+use super::{Hub, lists};
+use crate::merge::View;
+use crate::zone::Request;
+
+pub async fn change(State(hub): State<Arc<Hub>>, parts: Parts, body: Bytes) -> Answer<Response> {
+    let change = MaintenanceChange::read(&body)?;
+    let reading = hub.read_configurations().await;
+    let (mut shares, view) = (BTreeMap::<usize, Vec<VantageId>>::new(), &reading.view);
+    let now = view.time(clock::now());
+    for vantage in change.vantages.iter() {
+        // A router that has left a zone's roster may still have a window to end there.
+        let is_out =
+            |zone: &usize| view.zones[*zone].maintenance.open(now).any(|it| it.vantages.contains(&vantage));
+        let missing = Refusal::new(StatusCode::NOT_FOUND, format!("there is no vantage {vantage}"))
+            .with_code("no-vantage");
+        let seated = hub.find(&reading, |known| known.topology.seat(vantage).is_some(), missing);
+        let home = seated.or_else(|why| hub.all_zones().into_iter().find(is_out).ok_or(why))?;
+        for zone in
+            hub.all_zones().into_iter().filter(|zone| *zone == home || change.for_s == 0 && is_out(zone))
+        {
+            shares.entry(zone).or_default().push(vantage);
+        }
+    }
+    let zones: Vec<_> = shares.keys().copied().collect();
+    let request = |(zone, vantages): (usize, Vec<_>)| {
+        let own = MaintenanceChange { vantages: vantages.into_iter().collect(), ..change.clone() };
+        (zone, request_for(&parts, &own))
+    };
+    let outcomes = hub.change(&parts, shares.into_iter().map(request).collect()).await?;
+    Ok(match outcomes.all_done::<Value>(None) {
+        Ok(_) => Json(lists::windows(&hub.read(&zones).await.view)).into_response(),
+        Err(refusal) => refusal,
+    })
+}
+
+/// The steps, each for one zone, by which the windows follow the routers that an edit moves.
+pub fn moves(view: &View, shares: &Shares) -> Vec<(usize, MaintenanceChange)> {
+    let (now, mut steps) = (view.time(clock::now()), Vec::new());
+    for (from, zone) in view.zones.iter().enumerate() {
+        for &to in shares.homes.iter().filter(|&&to| to != from) {
+            for window in zone.maintenance.open(now) {
+                let moved = window.vantages.iter().filter(|it| shares.routers.get(it) == Some(&Some(to)));
+                let start = MaintenanceChange {
+                    vantages: moved.copied().collect(),
+                    for_s: window.until.since(now).as_secs() as u32,
+                    note: window.note.clone(),
+                };
+                if start.vantages.count() > 0 {
+                    steps.extend([(to, start.clone()), (from, MaintenanceChange { for_s: 0, ..start })]);
+                }
+            }
+        }
+    }
+    steps
+}
+
+pub fn request_for(parts: &Parts, change: &MaintenanceChange) -> Request {
+    Request {
+        path: "/v1/admin/maintenance".into(),
+        ..Request::of_caller(parts, json!(change).to_string().into())
+    }
+}

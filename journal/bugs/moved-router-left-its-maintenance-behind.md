@@ -1,0 +1,15 @@
+# A router that moved to another zone left its maintenance behind
+
+**Found by** an independent test, run by a model.
+
+**How it showed** It read silent beside a listed window, which `maintenance end` did not end.
+
+**Cause** The window stayed in the old zone's ledger, and the end went to the new zone.
+
+**Fix** After the move, the hub begins the rest of the window in the new zone and ends it in the old. An end goes to every zone that has a window.
+
+**What did not work** On paper, using the hub's own token for that, which so far can only read.
+
+**Cost** The window is then in the mover's name. A provisioner may not set maintenance, so its move of such a router is refused. A move by `apply`, or in the zones themselves, still leaves the window behind.
+
+**Test** `maintenance_follows_a_router_to_another_zone_and_ends_in_all`.

@@ -1,0 +1,98 @@
+//! Routers and guards, each of which belongs to one zone.
+
+use std::sync::atomic::Ordering;
+use std::thread;
+
+use serde_json::{Value, json};
+
+use crate::fleet::{EU, Fleet, HUBS, US, column};
+use crate::support::{eventually, wait_for};
+
+/// Whether eu and us have router 20.
+fn homes(fleet: &Fleet) -> [bool; 2] {
+    [EU, US].map(|zone| {
+        let check = || fleet.post(zone, "routers?dry_run=true", json!({"remove": [20]}));
+        eventually("the roster", || Some(check()).filter(|it| it.0 == 200)).1["changes"] != json!([])
+    })
+}
+
+#[test]
+fn a_zone_that_is_cut_off_holds_up_no_change_of_anothers_routers() {
+    let mut fleet = Fleet::start();
+    HUBS.iter().for_each(|hub| _ = fleet.list(hub, "/v1/prefixes"));
+    (0..2).for_each(|hub| fleet.cut(hub, 1, true));
+    fleet.insist("routers add 21 region=par zone=eu");
+    fleet.kill("h1");
+    for (command, is_in) in
+        [("add 20 region=ams --dry-run", false), ("add 20 region=ams", true), ("remove 20", false)]
+    {
+        fleet.insist(&format!("routers {command}"));
+        assert_eq!(homes(&fleet), [is_in, false]);
+    }
+    for command in ["remove 12", "remove 30", "add 22 region=sfo zone=eu", "add 12 region=ams"] {
+        assert!(fleet.run(&format!("routers {command}"), 2).contains("zone us"));
+    }
+}
+
+#[test]
+fn a_hub_with_an_old_roster_makes_no_part_of_what_a_zone_would_refuse() {
+    let fleet = Fleet::start();
+    fleet.insist("routers add 20 region=ams");
+    fleet.cut(0, 1, true);
+    fleet.run("routers add 20 region=nyc exporter=127.0.0.1 collectors=127.0.0.1:6399", 2);
+    assert_eq!(homes(&fleet), [true, false]);
+    fleet.insist("routers add 20 region=sfo zone=us");
+    fleet.run("routers add 20 region=sfo zone=eu", 2);
+    assert_eq!(homes(&fleet), [false, true]);
+    fleet.insist("routers add 21 region=sfo");
+}
+
+#[test]
+fn changes_that_cross_leave_a_router_or_a_guard_in_one_zone() {
+    let fleet = Fleet::start();
+    (0..2).for_each(|hub| fleet.links[hub][1 - hub].is_far.store(true, Ordering::Relaxed));
+    let cross = |what: &str, rows: [Value; 2], first: usize| {
+        let add = |hub: usize| {
+            wait_for(what, || fleet.post(HUBS[hub], what, json!({"add": [rows[hub ^ first]]})).0 == 200)
+        };
+        thread::scope(|scope| {
+            scope.spawn(|| add(0));
+            add(1);
+        });
+    };
+    for first in [0, 1, 0, 1] {
+        cross("routers", ["ams", "nyc"].map(|region| json!({"vantage": 20, "region": region})), first);
+        assert!(matches!(homes(&fleet), [true, false] | [false, true]));
+        cross(
+            "prefixes",
+            ["1-2", "9-10"].map(|guard| json!({"prefix": "10.9.0.0/16", "vantages": guard})),
+            first,
+        );
+        let row = &fleet.list(HUBS[0], "/v1/prefixes")["prefixes"][0];
+        assert_eq!(row["guards"].as_array().map(Vec::len), Some(1), "{row}");
+    }
+}
+
+#[test]
+fn maintenance_follows_a_router_to_another_zone_and_ends_in_all() {
+    let fleet = Fleet::start();
+    let windows = || [EU, US].map(|zone| column(&fleet.list(zone, "/v1/maintenance")["windows"], "note"));
+    fleet.run("token add . billing --role provisioner", 0);
+    fleet.insist("apply .");
+    fleet.insist("routers add 20 region=ams");
+    fleet.insist("maintenance start 20 --for 2h --note card");
+    wait_for("the refusal", || {
+        fleet
+            .run("routers add 20 region=nyc --config tokens/billing.toml", 2)
+            .contains("end the maintenance of 20")
+    });
+    fleet.insist("routers add 20 region=nyc");
+    assert_eq!(windows(), ["", "card"]);
+
+    fleet.insist("routers remove 20 --config us/admin.toml");
+    fleet.insist("routers add 20 region=ams --config eu/admin.toml");
+    wait_for("its end", || {
+        fleet.insist("maintenance end 20");
+        windows() == ["", ""]
+    });
+}
