@@ -10,6 +10,6 @@
 
 **What did not work** On paper, going by the copy alone, which brings the last bug back. And refusing whenever a hub is silent: a cut-off continent takes its hub with it.
 
-**Cost** In a cut, a change of routers waits up to 1.2 s for a silent hub. Two sides that cannot reach each other can each add a router of one number. The next change of that router at a hub that reaches both leaves one.
+**Cost** In a cut, a change of routers takes a round trip between hubs. Two sides that cannot reach each other can each add a router of one number. The next change of that router at a hub that reaches both leaves one.
 
 **Test** `a_zone_that_is_cut_off_holds_up_no_change_of_anothers_routers` and `a_hub_with_an_old_roster_makes_no_part_of_what_a_zone_would_refuse`.

@@ -6,10 +6,10 @@
 
 **Cause** Its id at a hub holds the zone's place among the names, so the controller saw a new order.
 
-**Fix** A controller also knows an order by its id in any zone.
+**Fix** A controller also knows an order by its id in any zone. In a later round, each zone got a `place` in the hubs' files, which `init --update` keeps. In a file of 0.6.0 it follows the names, as before.
 
 **What did not work** Taking that part of the id from the order's nonce. An independent test showed that the upgrade from 0.6.0 then sent each standing order to webhooks again, under a new key.
 
-**Cost** The id still changes when the zones do.
+**Cost** One key. If both hubs' files are deleted from the folder, the zones are numbered anew.
 
-**Test** Only the finder's script. `known_bug_an_order_to_one_zone_gets_another_id_when_another_zone_is_removed` shows what is left.
+**Test** `an_order_to_one_zone_keeps_its_id_when_another_zone_is_removed` and `an_order_to_one_zone_keeps_its_id_when_a_zone_is_added`.

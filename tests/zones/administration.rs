@@ -340,3 +340,16 @@ fn a_folder_that_conflicts_in_the_last_zone_or_between_two_changes_none() {
     wait_for("the conflict", || fleet.run("apply .", 2).contains("nothing was changed"));
     assert!(column(&fleet.list(EU, "/v1/prefixes")["prefixes"], "prefix").contains("203.0.113.0/24"));
 }
+
+#[test]
+fn an_order_to_one_zone_keeps_its_id_when_a_zone_is_added() {
+    let mut fleet = Fleet::start();
+    fleet.insist("divert 10.6.0.0/16 --key 1 --json --config us/admin.toml");
+    let id = column(&fleet.list(HUBS[0], "/v1/orders")["orders"], "id");
+    let roster = fs::read_to_string(fleet.path("roster.csv")).unwrap();
+    fleet.write("roster.csv", &format!("{roster}13,sin,ap,127.0.0.1,10.0.0.13,127.0.0.1:6345\n"));
+    fleet.run("init . --update --roster roster.csv", 0);
+    fleet.start_hub(0);
+    fleet.until_reading(HUBS[0], "clear clear clear unknown");
+    assert_eq!(column(&fleet.get(HUBS[0], "/v1/orders").1["orders"], "id"), id);
+}

@@ -72,6 +72,9 @@ fn a_hub_that_has_heard_no_zones_time_dates_no_order() {
     };
     assert_ne!(resend_key(&fleet), "k");
     fleet.start_hub(0);
+    wait_for("the other hub's time", || resend_key(&fleet) != "k");
+    fleet.kill("h1");
+    fleet.start_hub(0);
     assert_eq!(resend_key(&fleet), "k");
 }
 
@@ -116,4 +119,18 @@ fn a_zone_takes_the_cursor_of_a_hub_that_had_no_copy_of_it() {
     let (missed, all) = (fleet.follow(US, &mut cursor, "clear"), fleet.history(US, "nyc"));
     assert!(!missed.is_empty() && all.ends_with(&missed), "{missed:?}");
     assert!(missed.iter().all(|verdict| verdict["began"][0].is_null()), "{missed:?}");
+}
+
+#[test]
+fn a_hub_learns_of_an_orders_first_try_from_the_other() {
+    let fleet = Fleet::start();
+    (0..2).for_each(|hub| fleet.cut(hub, 1 - hub, true));
+    wait_for("the other hub", || fleet.get(HUBS[1], "/v1/cluster").1["servers"][0]["reachable"] == true);
+    for (hub, zone, kind) in [(0, EU, "blackhole"), (1, US, "release"), (1, US, "blackhole")] {
+        wait_for(kind, || {
+            fleet.post(HUBS[hub], "orders", json!({"kind": kind, "prefix": "203.0.113.1", "key": "k"}));
+            column(&fleet.list(zone, "/v1/orders?all=true")["orders"], "kind").contains(kind)
+        });
+    }
+    assert_eq!(column(&fleet.list(US, "/v1/orders")["orders"], "kind"), "release");
 }

@@ -70,6 +70,8 @@ pub struct HubEntry {
 #[serde(deny_unknown_fields)]
 pub struct ZoneEntry {
     pub name: ZoneName,
+    /// It goes into the hubs' ids of the zone's own orders, so it outlasts changes of the other zones.
+    pub place: Option<usize>,
     /// The `name` in the zone's `cluster.toml`.
     pub cluster: ClusterName,
     /// The hub reads unknown for these until it has the zone's own list.
@@ -121,6 +123,12 @@ impl HubFile {
         file.zones.sort_by(|a, b| a.name.cmp(&b.name));
         file.check().with_context(|| format!("in {}", path.display()))?;
         Ok(file)
+    }
+
+    /// In a file that 0.6.0 issued, the zones' places follow their names.
+    pub fn place_of(&self, name: &ZoneName) -> Option<usize> {
+        let by_name = || self.zones.iter().filter(|other| other.name < *name).count();
+        Some(self.zones.iter().find(|zone| zone.name == *name)?.place.unwrap_or_else(by_name) % MAX_ZONES)
     }
 
     pub fn own_entry(&self) -> Result<&HubEntry> {

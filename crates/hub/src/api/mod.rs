@@ -129,6 +129,7 @@ impl Hub {
             .route("/v1/admin/controllers/{name}", delete(controllers::forget))
             .route_layer(map_request(no_parameters))
             .route("/v1/admin/cells/{cell}/relearn", post(changes::relearn))
+            .route(&format!("{}{{nonce}}", orders::RANKING), get(orders::ranking))
             .route_layer(only(Role::Operator));
         let provision = Router::new()
             .route("/v1/admin/prefixes", post(edits::prefixes))

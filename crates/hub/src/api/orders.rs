@@ -6,25 +6,31 @@ use std::time::Duration;
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::rejection::QueryRejection;
-use axum::extract::{Query, State};
+use axum::extract::{Path, Query, State};
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use floodwatch_client::clock;
 use floodwatch_config::HubFile;
 use floodwatch_model::mitigation::{NewOrder, Order, OrderKind, OrderPage};
+use floodwatch_model::names::ZoneName;
+use floodwatch_model::time::UnixMs;
 use floodwatch_record::OrderRank;
-use floodwatch_server::shared::{Answer, FirstTry, ORDER_EXPIRES, ORDER_STAMP, order_nonce, read_order};
+use floodwatch_server::shared::{
+    Answer, FirstTry, ORDER_EXPIRES, ORDER_STAMP, Refusal, order_nonce, read_order,
+};
+use hex::FromHex;
 use parking_lot::Mutex;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use super::changes::Outcomes;
 use super::one_zone::Named;
 use super::{Hub, listed};
-use crate::merge::Reading;
+use crate::merge::{Dates, Reading};
 use crate::zone::Request;
 
 /// An order waits longer for a slow zone than a list does.
 const FRESH_WITHIN: Duration = Duration::from_millis(1500);
+pub const RANKING: &str = "/v1/hub/ranking/";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -88,6 +94,27 @@ pub async fn pass_to_new_zone(State(hub): State<Arc<Hub>>, name: Named, parts: P
     Ok(Json(lacked.len()).into_response())
 }
 
+/// What a hub tells another, which lacks a fresh copy, so that it can rank an order.
+#[derive(Serialize, Deserialize)]
+pub struct Ranking {
+    /// The zones whose every order this takes in.
+    fresh: Vec<ZoneName>,
+    time: Option<UnixMs>,
+    least_stamp: u64,
+    first_try: Option<Dates>,
+}
+
+pub async fn ranking(State(hub): State<Arc<Hub>>, Path(nonce): Path<String>) -> Answer<Json<Ranking>> {
+    let nonce = <[u8; 16]>::from_hex(nonce).map_err(Refusal::bad_parameter)?;
+    let Reading { view, is_fresh, .. } = hub.read(&hub.all_zones()).await;
+    Ok(Json(Ranking {
+        fresh: hub.zones.iter().filter(|zone| is_fresh[zone.index]).map(|zone| zone.name.clone()).collect(),
+        time: view.known_time(clock::now()),
+        least_stamp: view.least_stamp(UnixMs(0)),
+        first_try: view.copied_try(nonce, view.time(clock::now())),
+    }))
+}
+
 fn request_for(parts: &Parts, order: &NewOrder) -> Request {
     let mut request = Request::of_caller(parts, serde_json::json!(order).to_string().into());
     request.path = "/v1/admin/orders".into();
@@ -95,8 +122,8 @@ fn request_for(parts: &Parts, order: &NewOrder) -> Request {
 }
 
 impl Hub {
-    /// A zone whose copy is not fresh gets a new order with no stamp, which might rank below one that it is meant to end.
-    /// It also gives the key for another try.
+    /// A zone of which no hub has a fresh copy gets a new order with no stamp, since that might rank below one that it
+    /// is meant to end. It also gives the key for another try.
     async fn give_stamped(
         &self,
         parts: &Parts,
@@ -104,10 +131,19 @@ impl Hub {
         zones: &[usize],
     ) -> Answer<(Outcomes, String)> {
         let Reading { view, is_fresh, .. } = self.read_within(&self.all_zones(), FRESH_WITHIN).await;
-        let now = clock::now();
-        let first_try = view.first_try(order, view.time(now));
-        let stamp =
-            first_try.map_or_else(|| self.stamps.next(view.least_stamp(view.time(now))), |it| it.stamp);
+        let told: Vec<Option<Ranking>> = match is_fresh.contains(&false) {
+            true => {
+                self.ask_other_hubs(parts, &format!("{RANKING}{}", hex::encode(order_nonce(order)))).await
+            }
+            false => Vec::new(),
+        };
+        let (now, told) = (clock::now(), Vec::from_iter(told.into_iter().flatten()));
+        let time = view.known_time(now).or(told.iter().find_map(|it| it.time));
+        // No zone gets a stamp that rests on this machine's clock alone, and no later try may.
+        let (is_guessed, time) = (time.is_none(), time.unwrap_or(now.wall));
+        let first_try = view.first_try(order, time, told.iter().filter_map(|it| it.first_try));
+        let least = told.iter().map(|it| it.least_stamp).fold(view.least_stamp(time), u64::max);
+        let stamp = first_try.map_or_else(|| self.stamps.next(least), |it| it.stamp);
         let expires = first_try.and_then(|it| it.expires);
         // A zone dates the first try by its end and its length, whatever length this try states.
         let for_s = first_try.map_or(order.for_s, |first| {
@@ -115,10 +151,10 @@ impl Hub {
         });
         let order = &NewOrder { for_s, ..order.clone() };
         let stamped = |zone: usize| {
-            let in_zone =
-                expires.map(|end| (end.0 + view.zones[zone].time(now).0).saturating_sub(view.time(now).0));
+            let in_zone = expires.map(|end| (end.0 + view.zones[zone].time(now).0).saturating_sub(time.0));
             let mut request = request_for(parts, order);
-            if is_fresh[zone] || first_try.is_some() {
+            let is_ranked = is_fresh[zone] || told.iter().any(|it| it.fresh.contains(&view.zones[zone].name));
+            if is_ranked || first_try.is_some() {
                 request.headers.insert(ORDER_STAMP, stamp.into());
             }
             in_zone.into_iter().for_each(|end| _ = request.headers.insert(ORDER_EXPIRES, end.into()));
@@ -126,8 +162,6 @@ impl Hub {
         };
         let outcomes = self.change(parts, zones.iter().copied().map(stamped).collect()).await?;
         let ranked = FirstTry { nonce: order_nonce(order), stamp, for_s }.key_for(order);
-        // No zone has got a stamp that rests on this machine's clock alone, and no later try may.
-        let is_guessed = !view.zones.iter().any(|zone| zone.is_timed);
         Ok((outcomes, order.key.clone().filter(|_| is_guessed).unwrap_or(ranked)))
     }
 }

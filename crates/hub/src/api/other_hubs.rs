@@ -76,13 +76,14 @@ pub async fn versions(State(hub): State<Arc<Hub>>) -> Json<Versions> {
 }
 
 impl Hub {
-    /// With the caller's token. None for a hub that does not answer in time.
+    /// With the caller's token. None for a hub that does not answer in time, or is known to be silent.
     pub(super) async fn ask_other_hubs<T: DeserializeOwned>(
         &self,
         parts: &Parts,
         path: &str,
     ) -> Vec<Option<T>> {
         let ask = async |index: usize| {
+            self.others.states.lock()[index]?;
             let request = self.others.client.request(index, Method::GET, path).timeout(LIST_WITHIN);
             let answer =
                 request.headers(Request::of_caller(parts, Bytes::new()).headers).send().await.ok()?;

@@ -17,7 +17,7 @@ mod replica;
 mod subscriber;
 mod view;
 
-pub use orders::OrderBook;
+pub use orders::{Dates, OrderBook};
 pub use replica::{HangUp, Replica, Ticket};
 pub use subscriber::{Refused, Step, Subscriber};
 pub use view::{Reading, View, ZoneView};

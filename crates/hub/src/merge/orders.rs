@@ -20,6 +20,7 @@ use floodwatch_model::update::ZoneProgress;
 use floodwatch_node::StandingOrders;
 use floodwatch_record::{OrderRank, Orders, State};
 use floodwatch_server::shared::{FirstTry, order_lasts, order_nonce};
+use serde::{Deserialize, Serialize};
 
 use super::view::{View, ZoneView};
 
@@ -70,7 +71,7 @@ pub struct OrderBook {
 }
 
 /// What an order that is sent again keeps of its first try.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Dates {
     pub stamp: u64,
     pub given: UnixMs,
@@ -90,10 +91,11 @@ impl OrderBook {
                 .for_each(|it| by_nonce.entry(it.rank.nonce).or_default().push((index, it)));
         }
         let mut orders = Vec::from_iter(by_nonce.into_values().map(Copies));
-        orders.sort_by_cached_key(|it| (it.rank().stamp, it.rank().is_from_hub, it.least_id(), it.rank()));
+        orders
+            .sort_by_cached_key(|it| (it.rank().stamp, it.rank().is_from_hub, it.least_id(zones), it.rank()));
         let (mut ids, mut id) = (HashMap::new(), 0);
         for copies in &orders {
-            id = copies.least_id().max(id + 1);
+            id = copies.least_id(zones).max(id + 1);
             ids.extend(copies.0.iter().map(|(zone, kept)| ((*zone, kept.order.id), id)));
         }
         let mut joined = Vec::from_iter(orders.iter().map(|copies| copies.join(zones, &ids)));
@@ -146,14 +148,24 @@ impl View {
     }
 
     /// None unless the order is sent again. One that is over in one zone must not begin in another.
-    pub fn first_try(&self, resent: &NewOrder, now: UnixMs) -> Option<Dates> {
-        let nonce = order_nonce(resent);
-        let Some(Kept { rank, order, .. }) = self.orders.all.values().find(|it| it.rank.nonce == nonce)
-        else {
+    /// Other hubs may have `told` of it.
+    pub fn first_try(
+        &self,
+        resent: &NewOrder,
+        now: UnixMs,
+        told: impl IntoIterator<Item = Dates>,
+    ) -> Option<Dates> {
+        let by_key = || {
             let FirstTry { stamp, for_s, .. } = FirstTry::of(resent)?;
             let (given, lasts) = (UnixMs(stamp).min(now), order_lasts(&NewOrder { for_s, ..resent.clone() }));
-            return Some(Dates { stamp, given, expires: lasts.map(|lasts| given + lasts) });
+            Some(Dates { stamp, given, expires: lasts.map(|lasts| given + lasts) })
         };
+        let copied = self.copied_try(order_nonce(resent), now).into_iter().chain(told);
+        copied.min_by_key(|it| it.expires.unwrap_or(UnixMs(u64::MAX))).or_else(by_key)
+    }
+
+    pub fn copied_try(&self, nonce: Nonce, now: UnixMs) -> Option<Dates> {
+        let Kept { rank, order, .. } = self.orders.all.values().find(|it| it.rank.nonce == nonce)?;
         // A repeat ends the order only by taking its place, and may have missed the same zones.
         let repeat = |it: &Order| {
             let next = &self.orders.all.get(&it.ended_by?)?.order;
@@ -187,9 +199,10 @@ impl Copies<'_> {
     }
 
     /// Orders with one stamp seldom share it, so an order's id seldom depends on which others a hub knows.
-    fn least_id(&self) -> u64 {
+    fn least_id(&self, zones: &[Arc<ZoneView>]) -> u64 {
         let OrderRank { stamp, is_from_hub, nonce } = self.rank();
-        let low = if is_from_hub { usize::from(nonce[0]) * MAX_ZONES / 256 } else { self.0[0].0 };
+        let low =
+            if is_from_hub { usize::from(nonce[0]) * MAX_ZONES / 256 } else { zones[self.0[0].0].place };
         stamp * MAX_ZONES as u64 + low as u64
     }
 

@@ -53,6 +53,7 @@ struct Told {
 
 pub struct Replica {
     zone: ZoneName,
+    place: usize,
     /// The last that the zone has listed.
     regions: BTreeSet<RegionName>,
     topology: Option<Arc<Topology>>,
@@ -72,9 +73,10 @@ pub struct Replica {
 }
 
 impl Replica {
-    pub fn open(zone: ZoneName, regions: &[RegionName], stored: &Stored) -> Self {
+    pub fn open(zone: ZoneName, place: usize, regions: &[RegionName], stored: &Stored) -> Self {
         Self {
             zone,
+            place,
             regions: regions.iter().cloned().collect(),
             topology: None,
             copy: Copy::open(stored),
@@ -291,6 +293,7 @@ impl Replica {
             topology.map(|topology| self.copy.mirror.unwatched(topology, feed.statuses().now_ms).into());
         ZoneView {
             name: self.zone.clone(),
+            place: self.place,
             last_epoch: state.regions().filter_map(|(_, region)| Some(region.head()?.epoch)).max(),
             trouble,
             fresh_as_of: self.fresh_as_of,

@@ -15,6 +15,8 @@ use super::orders::{OrderBook, ZoneOrders};
 #[derive(Clone)]
 pub struct ZoneView {
     pub name: ZoneName,
+    /// As in the hub's file. Unlike its index, it stays when other zones come and go.
+    pub(super) place: usize,
     /// It is confirmed while the hub hears a server with a quorum. It may still be a moment behind.
     pub feed: Arc<Feed>,
     /// Why the feed is not confirmed.
@@ -22,7 +24,7 @@ pub struct ZoneView {
     /// The feed has every slot that the zone had at this time.
     pub fresh_as_of: Option<Mono>,
     /// Whether the zone has told this run of the hub its time.
-    pub is_timed: bool,
+    pub(super) is_timed: bool,
     /// Of the copy's newest verdict.
     pub(super) last_epoch: Option<Epoch>,
     /// None until the hub has copied a slot.
@@ -94,13 +96,18 @@ impl View {
 
     /// The median of the times of the zones that are heard, so that no one zone's wrong clocks end another's leases.
     /// If none is, it goes by those that were. This machine's clock breaks a tie.
-    pub fn time(&self, now: Now) -> UnixMs {
+    pub fn known_time(&self, now: Now) -> Option<UnixMs> {
         let is_alone = !self.zones.iter().any(|zone| zone.feed.is_confirmed());
         let heard = self.zones.iter().filter(|zone| zone.feed.is_confirmed() || is_alone && zone.is_timed);
         let mut times: Vec<_> = heard.map(|zone| zone.time(now)).collect();
+        times.first()?;
         times.extend(times.len().is_multiple_of(2).then_some(now.wall));
         times.sort_unstable();
-        times[times.len() / 2]
+        Some(times[times.len() / 2])
+    }
+
+    pub fn time(&self, now: Now) -> UnixMs {
+        self.known_time(now).unwrap_or(now.wall)
     }
 
     /// It changes when any zone's does. None until the hub has a copy of every zone.

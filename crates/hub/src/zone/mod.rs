@@ -70,7 +70,8 @@ impl Zone {
         keep_measuring(dir.clone(), metrics.clone())?;
         let saved = SavedVersions::open(disk.store());
         let known = saved.in_force().map(|saved| Known::of(saved.clone(), None)).transpose()?;
-        let mut replica = Replica::open(entry.name.clone(), &entry.regions, &stored);
+        let place = file.place_of(&entry.name).expect("the file has this zone");
+        let mut replica = Replica::open(entry.name.clone(), place, &entry.regions, &stored);
         known.iter().for_each(|known| replica.on_topology(known.topology.clone()));
 
         let route = Route::new(&entry, saved.in_force().map(|saved| &**saved.in_force()))

@@ -7,9 +7,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_config::{
-    CertificateFiles, ClientFile, ClusterFile, HubEntry, HubFile, InitialTokens, Role, Secret, ServerEntry,
-    TokenDigest, TokenEntry, TokenName, Version, ZoneEntry, make_private_folder, read_toml, replace,
-    replace_durably, write_toml,
+    CertificateFiles, ClientFile, ClusterFile, HubEntry, HubFile, InitialTokens, MAX_ZONES, Role, Secret,
+    ServerEntry, TokenDigest, TokenEntry, TokenName, Version, ZoneEntry, make_private_folder, read_toml,
+    replace, replace_durably, write_toml,
 };
 use floodwatch_model::names::ZoneName;
 
@@ -51,8 +51,14 @@ impl ZonedFolder {
         let open = |(zone, dir): (_, PathBuf)| Ok((zone, Deployment::open(&dir)?));
         let zones: Vec<_> = self.zones().map(open).collect::<Result<_>>()?;
         let trust = self.trust(&zones[0].1)?;
+        let places = self.places();
         for hub in &self.file.hubs {
-            match zones.iter().map(|(name, zone)| zone_entry(hub, name, zone)).collect() {
+            match zones
+                .iter()
+                .zip(&places)
+                .map(|((name, zone), &place)| zone_entry(hub, name, place, zone))
+                .collect()
+            {
                 Ok(entries) => self.write_hub(hub, initial_tokens(&zones)?, entries, &trust)?,
                 // Its token has been revoked, which must not hold up the clients' files.
                 Err(why) => writeln!(io::stderr(), "note: {why}")?,
@@ -67,6 +73,16 @@ impl ZonedFolder {
         };
         for_browsers.iter().try_for_each(|ca| replace(&self.dir.join("ca.pem"), ca.as_bytes()))?;
         self.write_clients(&trust)
+    }
+
+    /// Each zone keeps the one that the hubs' files have for it, and a new zone gets one that none had.
+    fn places(&self) -> Vec<Option<usize>> {
+        let files = Vec::from_iter(self.hub_paths().filter_map(|path| read_toml::<HubFile>(&path).ok()));
+        let known = |zone: &ZoneName| files.iter().find_map(|file| file.place_of(zone));
+        let taken =
+            Vec::from_iter(files.iter().flat_map(|file| &file.zones).filter_map(|zone| known(&zone.name)));
+        let mut free = (0..MAX_ZONES).filter(|place| !taken.contains(place));
+        self.file.zones.iter().map(|zone| known(zone).or_else(|| free.next())).collect()
     }
 
     /// Gives each hub a token for this zone alone.
@@ -169,7 +185,7 @@ fn initial_tokens(zones: &[(&ZoneName, Deployment)]) -> Result<InitialTokens> {
     Ok(InitialTokens { reader, admin: admin.expect("an administrator always has a token") })
 }
 
-fn zone_entry(hub: &HubEntry, name: &ZoneName, zone: &Deployment) -> Result<ZoneEntry> {
+fn zone_entry(hub: &HubEntry, name: &ZoneName, place: Option<usize>, zone: &Deployment) -> Result<ZoneEntry> {
     let token_name = token_name(hub)?;
     let client = ClientFile::load(&zone.token_path(token_name.as_str())).ok();
     let (token, ca) = client.and_then(|file| Some((file.token?, file.ca))).with_context(|| {
@@ -181,6 +197,7 @@ fn zone_entry(hub: &HubEntry, name: &ZoneName, zone: &Deployment) -> Result<Zone
     })?;
     Ok(ZoneEntry {
         name: name.clone(),
+        place,
         cluster: zone.cluster().name.clone(),
         regions: zone.topology().regions().to_vec(),
         servers: zone.cluster().members_apis().cloned().collect(),

@@ -63,13 +63,14 @@ impl Hub {
     }
 
     pub fn start(&mut self, now: Now, zones: &[Zone]) {
-        let copy = |(zone, disk): (&Zone, &MemoryStore)| Copy {
-            replica: Replica::open(zone.name.clone(), &zone.regions, &disk.stored()),
+        let copy = |(place, (zone, disk)): (usize, (&Zone, &MemoryStore))| Copy {
+            replica: Replica::open(zone.name.clone(), place, &zone.regions, &disk.stored()),
             streams: zone.servers.iter().map(|_| Stream::Closed { until: now.mono }).collect(),
             writing: None,
             reads: Vec::new(),
         };
-        let (mut copies, own) = (Vec::from_iter(zones.iter().zip(&self.disks).map(copy)), self.clock(now));
+        let (mut copies, own) =
+            (Vec::from_iter(zones.iter().zip(&self.disks).enumerate().map(copy)), self.clock(now));
         let view =
             View::new(own, copies.iter_mut().map(|copy| copy.replica.poll_view(own).unwrap()).collect());
         self.process = Some(Process { started: now.mono, copies, view: view.into() });

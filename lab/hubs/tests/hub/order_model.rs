@@ -84,7 +84,7 @@ impl Scene {
         });
         resent.key = first.map(|first| first.key_for(&resent));
         let (stamp, end) =
-            view.first_try(&resent, at).map_or((view.least_stamp(at), None), |it| (it.stamp, it.expires));
+            view.first_try(&resent, at, []).map_or((view.least_stamp(at), None), |it| (it.stamp, it.expires));
         (stamp, Entry::StampedOrder(Given { at, expires: end.or(given.expires), ..given.clone() }, stamp))
     }
 
@@ -258,8 +258,7 @@ fn without_first_zone(scene: &Scene) -> StandingOrders {
 }
 
 #[test]
-#[should_panic(expected = "it has another id")]
-fn known_bug_an_order_to_one_zone_gets_another_id_when_another_zone_is_removed() {
+fn an_order_to_one_zone_keeps_its_id_when_another_zone_is_removed() {
     let mut scene = Scene::new();
     scene.deliver(2, Entry::Order(order(1, Blackhole, PREFIXES[0])));
     scene.world.run_for(300);
