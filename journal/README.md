@@ -38,6 +38,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [forwarding](forwarding.md) | Victims behind lone vantages and split cells |
 | [services of silent routers](services-of-silent-routers.md) | How a judge tells a failover from a flood |
 | [forward once](forward-once.md) | Why split cells failed the drills, and how senders came to repeat only what is lost |
+| [unheard time](unheard-time.md) | What a judge may say of a time that it did not hear |
 | [tapes](tapes.md) | Floods that end while all of their judges are down |
 | [spells](spells.md) | The same for floods on whole links |
 | [limits-challenged](limits-challenged.md) | Which proposed limits are bugs |

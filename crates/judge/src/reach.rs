@@ -29,6 +29,7 @@ pub(crate) struct Reach {
     guards: Option<(Arc<PrefixList>, BTreeSet<Guard>)>,
     /// When the judge last looked at which rises it lacks, and since when those were too many.
     pub lack: (Mono, Option<UnixMs>),
+    pub has_victims_to_come: bool,
     pub lease: Box<RunLease>,
 }
 
@@ -71,7 +72,8 @@ impl Reach {
     /// There is one advance for each tracker.
     pub fn follow(&mut self, advances: Vec<Advance>) {
         self.all.retain(|cell, _| advances.binary_search_by_key(cell, |it| it.cell).is_ok());
-        for Advance { cell, weighed_until, forwarded_until } in advances {
+        self.has_victims_to_come = advances.iter().any(|it| it.has_victims_to_come);
+        for Advance { cell, weighed_until, forwarded_until, .. } in advances {
             let progress = self.all.entry(cell).or_default();
             progress.weighed_until = weighed_until;
             for (VantageId(number), until) in forwarded_until {

@@ -233,7 +233,8 @@ impl RegionJudge {
     fn knows_victims(&self, now: Mono, cell: usize) -> bool {
         let own = self.assignment.sources.iter().zip(&self.sources).filter(|(source, _)| source.cell == cell);
         let liars = self.assignment.tolerance.liars(self.assignment.cells[cell].roster.len());
-        self.acquainted <= Some(now) || own.map(|(_, state)| state.unvouched).sum::<usize>() <= liars
+        (self.acquainted <= Some(now) || own.map(|(_, state)| state.unvouched).sum::<usize>() <= liars)
+            && !self.tracking.reach().is_some_and(|it| it.has_victims_to_come)
     }
 
     /// When a finding about links is next due. A flood that is held back should not wait for a later call.

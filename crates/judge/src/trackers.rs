@@ -132,7 +132,8 @@ impl Trackers {
     pub fn take_advances(&mut self) -> Vec<Advance> {
         let advance = |(&cell, assembler): (_, &mut Assembler)| Advance {
             cell,
-            weighed_until: assembler.tracker.calm_until().unwrap_or_default(),
+            weighed_until: assembler.calm_until().unwrap_or_default(),
+            has_victims_to_come: assembler.has_victims_to_come(),
             forwarded_until: assembler.take_forwarded(),
         };
         self.all.iter_mut().map(advance).collect()
@@ -171,7 +172,7 @@ impl Trackers {
     }
 
     pub fn has_backlog(&self) -> bool {
-        self.all.values().any(|assembler| assembler.tracker.has_backlog())
+        self.all.values().any(Assembler::has_backlog)
     }
 
     /// Gives the floods that are unconfirmed too.

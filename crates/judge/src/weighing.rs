@@ -167,6 +167,7 @@ pub(crate) struct Advance {
     pub cell: Option<CellId>,
     /// Up to when all that has come has been weighed, and nothing is in doubt.
     pub weighed_until: Mono,
+    pub has_victims_to_come: bool,
     /// Up to when the rises of these routers have arrived. The others are where they were.
     pub forwarded_until: Vec<(VantageId, Mono)>,
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::ids::CellId;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::run::{Handover, OwnerClock, RunIds, Versions};
+use floodwatch_model::run::{Handover, OwnerClock, Period, Run, RunIds, Versions};
 use floodwatch_model::sample::{Coverage, Delivery};
 use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
 
@@ -306,8 +306,25 @@ impl Tracker {
         copy
     }
 
-    pub(crate) fn has_flood_on(&self, victim: Prefix) -> bool {
-        self.shards.of(victim).floods_on(self.cell.context(), victim).next().is_some()
+    /// How many routers of the run's group may lie.
+    pub(crate) fn liars_of(&self, run: &Run) -> Option<usize> {
+        let terms = self.cell.listings.terms(run.victim?.into())?;
+        Some(terms.groups.iter().find(|it| it.id(self.cell.id) == run.group)?.liars(&self.cell.routers))
+    }
+
+    /// About how many of the run's routers have some of that time missing before their watermarks.
+    pub(crate) fn unheard_witnesses(&self, run: &Run, period: Period) -> usize {
+        let (routers, from, until) =
+            (&self.cell.routers, self.time_of(period.from), self.time_of(period.until));
+        let listed =
+            run.witnesses.iter().filter_map(|it| Some(&routers[routers.index_of(it.vantage)?].coverage));
+        let unheard =
+            listed.filter(|it| it.heard_ms(from..until) < (it.complete_until().min(until) - from).max(1));
+        unheard.count() * run.routers as usize / run.witnesses.len().max(1)
+    }
+
+    pub(crate) fn time_of(&self, date: UnixMs) -> Ms {
+        date.0 as Ms - self.cell.clock.date(mono(0)).0 as Ms
     }
 
     /// Those of a judge's tracker.
@@ -348,9 +365,14 @@ impl Tracker {
     /// Takes up a flood of an open attack that has no live owner, or only a cold one. Repeats change nothing.
     pub fn adopt(&mut self, now: Mono, handover: &Handover) {
         self.cell.set_time(now);
+        self.adopt_as_of(self.cell.now, handover);
+    }
+
+    /// For a flood that is known to have had no samples since that time.
+    pub(crate) fn adopt_as_of(&mut self, now: Ms, handover: &Handover) {
         if let Some(victim) = handover.victim {
             self.shards.of_mut(victim.into()).adopt(
-                self.cell.context(),
+                Context { now, ..self.cell.context() },
                 self.cell.id,
                 victim.into(),
                 handover,

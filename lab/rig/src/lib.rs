@@ -24,6 +24,7 @@ pub mod gate;
 mod history;
 mod outcome;
 mod program;
+pub mod pulses;
 mod scene;
 pub mod score;
 pub mod spans;

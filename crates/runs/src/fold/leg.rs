@@ -79,11 +79,14 @@ pub(super) fn sure_last_sight(held: &HeldRun, senders: &Senders) -> UnixMs {
     }
 }
 
+pub(super) fn is_forwarded(run: &Run) -> bool {
+    matches!(run.id.by.owner, Owner::Judge(_)) && run.victim.is_some()
+}
+
 /// Whether a judge confirmed the run only well after that time. One that has been away is sent some of the samples that
 /// it missed. It may take so few for a thin flood, and then needs many seconds of calm to see an end.
 pub(super) fn is_found_after(run: &Run, time: UnixMs) -> bool {
-    let is_forwarded = matches!(run.id.by.owner, Owner::Judge(_)) && run.victim.is_some();
-    is_forwarded && !run.is_slow && time + DATING_ERROR < run.confirmed_at
+    is_forwarded(run) && !run.is_slow && time + DATING_ERROR < run.confirmed_at
 }
 
 impl Extent {
@@ -122,7 +125,13 @@ impl Extent {
         let heard = calms(run, all, likely_until + CALM_MARGIN, may_end).map(|(calm, _)| calm.until).min();
         let silence_until = heard.unwrap_or(likely_until + SILENCE_HOLDS).max(likely_until + JOIN_WITHIN);
         match (run.calm(), calm) {
-            (Some(own), _) => over(likely_until, calm.map_or(own.until, |calm| calm.until.min(own.until))),
+            (Some(own), _) => {
+                let others = calm
+                    .map(|calm| calm.until)
+                    .into_iter()
+                    .chain(heard.filter(|_| run.last_seen_at < own.from));
+                over(likely_until, others.fold(own.until, UnixMs::min))
+            }
             _ if !is_listed => over(likely_until, UnixMs(0)),
             _ if senders.follows(held) => {
                 let standing = Standing::Followed { active_at };

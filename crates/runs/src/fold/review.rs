@@ -8,13 +8,15 @@ use std::time::Duration;
 
 use floodwatch_model::attack::{Basis, SILENCE_HOLDS};
 use floodwatch_model::ids::GroupId;
-use floodwatch_model::run::{Period, RunId, RunState};
+use floodwatch_model::run::{Period, Run, RunId, RunState};
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, TICK, UnixMs};
 use floodwatch_record::folded::{Admission, HeldRun, Position, Progress, Victim};
 use floodwatch_record::{Begin, Profile};
 use serde::Serialize;
 
-use super::leg::{Extent, LONGEST_CALM, Standing, is_found_after, needs_handover, sure_last_sight};
+use super::leg::{
+    Extent, LONGEST_CALM, Standing, is_forwarded, is_found_after, needs_handover, sure_last_sight,
+};
 use super::nesting::Recorded;
 use super::profile::{Parts, former_release};
 use super::senders::Senders;
@@ -264,8 +266,10 @@ impl<'a> Review<'a> {
 
     /// No timer runs while the members' clocks disagree, so no alarm waits then.
     fn has_heard_onsets(&mut self, stretch: &Stretch) -> bool {
-        let is_late = |&place: &usize| self.runs[place].run.confirmed_at + FRESH_FOR < self.now.at;
-        !stretch.runs.iter().any(is_late)
+        // A judge has waited for its senders' tapes already.
+        let is_played = |run: &Run| is_forwarded(run) && !run.is_active();
+        let is_late = |run: &Run| run.confirmed_at + FRESH_FOR < self.now.at && !is_played(run);
+        !stretch.runs.iter().any(|&place| is_late(&self.runs[place].run))
             || self.recorded.context.time.latest.is_none()
             || self.senders.are_all_current_at(self.now.at - FRESH_FOR)
             || self.wait_for(GATHER_ONSETS_FOR)

@@ -133,8 +133,8 @@ impl EndTest {
     }
 
     /// How much heard time ends the flood if it has no samples at all.
-    pub fn calm_needed_ms(&self, thresholds: Thresholds) -> Ms {
-        calm_needed_ms(self.ruled_out_pps(thresholds), self.weight)
+    pub fn calm_needed_ms(&self, most_weight: f32, thresholds: Thresholds) -> Ms {
+        self.calm_needed_at_ms(self.weight.min(most_weight), thresholds)
     }
 
     /// The same for samples of that weight.

@@ -369,6 +369,16 @@ impl Track {
                 self.close(scope, self.last_seen..span.end, reporter);
             }
             Decision::Calm => self.close(scope, self.last_seen..span.end, reporter),
+            // A flood's last samples have been merged into too few to be a sight, and would pass for a thin flood.
+            Decision::Undecided
+                if scope.is_judge()
+                    && matches!(self.state, State::Active(_))
+                    && trimmed.weight > 2.0 * witnesses_weight
+                    && (1..=lull.heard_ms - LEAST_CALM_MS).contains(&lull.reach_ms)
+                    && trimmed.excess_pps * lull.heard_ms as f32 >= lasts_pps * lull.reach_ms as f32 =>
+            {
+                self.last_seen += lull.reach_ms
+            }
             Decision::Undecided => self.notice_silence(scope, reporter),
         }
     }
@@ -590,9 +600,10 @@ impl Track {
 
     fn progress(&self, scope: &Scope) -> Progress {
         let lag_ms = (scope.now - self.tested_until).clamp(0, 2 * LATEST_MS);
+        let most_weight = if scope.is_judge() { self.witnesses.typical_weight(scope) } else { f32::INFINITY };
         Progress {
             last_seen: self.last_seen,
-            end_delay_ms: (self.test.calm_needed_ms(self.thresholds(scope)) + lag_ms)
+            end_delay_ms: (self.test.calm_needed_ms(most_weight, self.thresholds(scope)) + lag_ms)
                 .max(self.earliest_end(scope) - self.last_seen),
         }
     }

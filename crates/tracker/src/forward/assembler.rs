@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Handover, Run, RunIds, RunState};
-use floodwatch_model::time::{CALM_BEFORE_CLEAR, Mono};
+use floodwatch_model::time::Mono;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::carriers::Questions;
@@ -73,9 +73,6 @@ pub struct Assembler {
     deck: Deck,
     /// Runs whose floods ended while the judge heard nothing. They are closed once the tapes have told when.
     unheard_ends: Vec<Run>,
-    /// Runs whose floods had stopped before they were found, by number, each with the time of that. Live pages reach only
-    /// a window back, so these wait for the tapes.
-    bygone: BTreeMap<u64, (Ms, Run)>,
     withheld: Withheld,
     next_upkeep_at: Ms,
     rests_until: Ms,
@@ -103,7 +100,6 @@ impl Assembler {
             forwarded: Vec::new(),
             deck: Deck::default(),
             unheard_ends: Vec::new(),
-            bygone: BTreeMap::new(),
             withheld: Withheld::default(),
             next_upkeep_at: LONG_AGO,
             rests_until: LONG_AGO,
@@ -118,6 +114,7 @@ impl Assembler {
         if std::mem::replace(&mut self.last_page_at, millis(now)) + DEAF_MS < millis(now) {
             self.tracker.routers_mut(now).heard_since = millis(now);
         }
+        self.withheld.on_page(millis(now), source, page.number);
         let (sender, cell) = source;
         let origin = Origin { sender, cell, at: millis(written.min(now)), written_at: page.written_at };
         match self.orders.entry(source).or_insert_with(|| Order::from(page)).on_page(
@@ -201,6 +198,9 @@ impl Assembler {
         let routers = self.tracker.routers_mut(now);
         let index = routers.index_of(excerpt.vantage).filter(|&index| routers[index].is_in_service())?;
         let state = &mut self.routers[usize::from(index)];
+        if state.twins.is_outdone(origin.sender, origin.at - state.takeover_ms()) {
+            return None;
+        }
         let follower = state.senders.entry(origin.sender).or_default();
         if arrival == Arrival::InOrder {
             follower.on_excerpt(origin.at, excerpt.serial);
@@ -305,6 +305,10 @@ impl Assembler {
             return;
         };
         let state = &mut self.routers[usize::from(index)];
+        state.twins.on_progress(origin.sender, (origin.at, progress));
+        if state.twins.is_outdone(origin.sender, origin.at - DEAF_MS) {
+            return;
+        }
         state.is_unhurried = is_unhurried(routers) && matches!(origin.sender, Sender::Collector(_));
         let suffices = state.on_progress(origin.sender, origin.at, progress, &mut routers[index].coverage);
         if suffices && state.is_unhurried {
@@ -397,7 +401,7 @@ impl Assembler {
 
     /// In place of [`Tracker::poll`].
     pub fn poll(&mut self, now: Mono, ids: &mut RunIds, mut emit: impl FnMut(Report)) {
-        if millis(now) < self.rests_until && !self.tracker.has_backlog() {
+        if millis(now) < self.rests_until && !self.has_backlog() {
             return;
         }
         self.rests_until = if self.leads.is_empty() { LONG_AGO } else { millis(now) + UNHURRIED_POLL_MS };
@@ -408,8 +412,8 @@ impl Assembler {
             Standing::Departed => millis(now),
             _ => self.routers[usize::from(router)].forwarded_until,
         });
-        self.withheld.sift(millis(now), &self.deck, &mut reports);
-        self.hold_bygone_runs(millis(now), &mut reports);
+        self.play_tapes(millis(now), ids, &mut emit);
+        self.withheld.sift(millis(now), &self.tracker, &self.deck, &mut reports);
         reports.into_iter().for_each(|report| match report {
             Report::Run(run) if run.calm().is_some_and(|calm| run.last_seen_at < calm.from) => {
                 emit(Report::Run(Run { state: RunState::Unheard, is_group_calm: false, ..run.clone() }));
@@ -417,7 +421,6 @@ impl Assembler {
             }
             report => emit(report),
         });
-        self.deck.poll(millis(now), &self.tracker, &mut self.services, ids, &mut emit);
         let may_tapes_come = millis(now) < self.tracker.routers().heard_since + DEAF_MS;
         if !unheard_ends.is_empty() && (may_tapes_come || self.deck.is_worth_awaiting(millis(now))) {
             self.unheard_ends = unheard_ends;
@@ -426,19 +429,40 @@ impl Assembler {
         }
     }
 
-    fn hold_bygone_runs(&mut self, now: Ms, reports: &mut Vec<Report>) {
-        reports.retain(|report| {
-            let Report::Run(run) = report else { return true };
-            let found_at = self.bygone.remove(&run.id.number).map_or(now, |(at, _)| at);
-            let waits = !run.is_slow
-                && !matches!(run.state, RunState::Absent { .. })
-                && run.last_seen_at + CALM_BEFORE_CLEAR < run.confirmed_at
-                && self.deck.may_date(now, found_at);
-            self.bygone.extend(waits.then(|| (run.id.number, (found_at, run.clone()))));
-            !waits
-        });
-        let due = self.bygone.extract_if(.., |_, (found_at, _)| !self.deck.may_date(now, *found_at));
-        reports.extend(due.map(|(_, (_, run))| Report::Run(run)));
+    fn play_tapes(&mut self, now: Ms, ids: &mut RunIds, mut emit: impl FnMut(Report)) {
+        let mut runs = Vec::new();
+        self.deck.poll(
+            now,
+            self.withheld.delays_an_alarm(),
+            &self.tracker,
+            &mut self.services,
+            ids,
+            &mut |run| runs.push(run),
+        );
+        for run in runs {
+            self.withheld.on_played(now, &run);
+            // The tapes have ended before its calm was long enough, so the live tracker goes on with that.
+            let last_seen = self.tracker.time_of(run.last_seen_at);
+            if run.state == RunState::Unheard && now < last_seen + 2 * TAIL_MS {
+                self.tracker.adopt_as_of(last_seen.min(now), &run.to_handover());
+            }
+            emit(Report::Run(run));
+        }
+    }
+
+    /// In place of [`Tracker::calm_until`].
+    pub fn calm_until(&self) -> Option<Mono> {
+        self.tracker.calm_until().filter(|_| !self.withheld.delays_an_alarm())
+    }
+
+    /// Whether it is about to name a flood that goes on.
+    pub fn has_victims_to_come(&self) -> bool {
+        !self.withheld.is_busy && self.withheld.delays_an_alarm()
+    }
+
+    /// In place of [`Tracker::has_backlog`].
+    pub fn has_backlog(&self) -> bool {
+        self.tracker.has_backlog() || self.deck.is_playing() && self.withheld.delays_an_alarm()
     }
 
     pub(super) fn weigh(&mut self, now: Mono, ids: &mut RunIds, emit: &mut dyn FnMut(Report)) {

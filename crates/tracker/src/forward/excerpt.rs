@@ -37,7 +37,7 @@ pub struct Draft {
     recent_packets: f32,
     /// When the last sample of a risen class came, and the first after a lull.
     risen_at: Ms,
-    resumed_at: Ms,
+    pub resumed_at: Ms,
     /// When the last sample of a named flood came.
     flooded_at: Ms,
     pub sent_at: Ms,
@@ -76,10 +76,13 @@ impl Draft {
         }
     }
 
+    pub fn samples(&self) -> impl Iterator<Item = &Held> {
+        self.sent.iter().chain(&self.unsent)
+    }
+
     /// Those that came or were first sent `after` that time.
     pub fn unsent_copy(&self, after: Ms) -> Self {
-        let unsent =
-            self.sent.iter().chain(&self.unsent).filter(|held| held.since > after).copied().collect();
+        let unsent = self.samples().filter(|held| held.since > after).copied().collect();
         Self { unsent, ..Self::default() }
     }
 

@@ -10,6 +10,7 @@ use floodwatch_model::keys::Sender;
 use super::forwarder::TAIL_MS;
 use super::page::Progress;
 use super::progress::Follower;
+use super::twins::Twins;
 use crate::chance::Digest;
 use crate::coverage::CoverageHistory;
 use crate::time::{LONG_AGO, Ms};
@@ -28,6 +29,7 @@ pub struct Holdings {
     /// By the times of their pages.
     pub excerpts: BTreeMap<(Ms, Digest), Holding>,
     pub senders: BTreeMap<Sender, Follower>,
+    pub twins: Twins,
     /// The latest of theirs.
     pub forwarded_until: Ms,
     pub is_unhurried: bool,

@@ -33,6 +33,7 @@ mod tests;
 mod thinning;
 #[cfg(test)]
 mod traffic_tests;
+mod twins;
 mod withheld;
 
 pub use self::assembler::Assembler;

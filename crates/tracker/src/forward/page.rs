@@ -190,6 +190,15 @@ pub struct Compact {
     pub offset: u128,
 }
 
+impl Compact {
+    /// A judge then passes it over if an earlier page was written after it came.
+    pub fn count_as_sent_at_once(&mut self) {
+        if let Some(age_ms) = u16::try_from(self.waited_ms).ok().filter(|_| !self.is_late) {
+            (self.sent_ms, self.waited_ms) = (self.sent_ms.saturating_add(age_ms), 0);
+        }
+    }
+}
+
 /// A number from 1 to 2^40, to within 0.03%.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Amount(#[serde(with = "postcard::fixint::le")] pub u16);

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use super::forwarder::TAIL_MS;
 use super::page::Progress;
 use crate::coverage::CoverageHistory;
-use crate::time::{LATEST_MS, LONG_AGO, Ms, PROMPT_MS};
+use crate::time::{LATEST_MS, LONG_AGO, Ms, PROMPT_MS, WINDOWS_MS};
 
 /// So many words wait for their excerpts. A newer one says all that an older does.
 const MOST_WAITING: usize = 32;
@@ -16,6 +16,10 @@ pub struct Follower {
     waiting: VecDeque<(Ms, Progress)>,
     /// The last that was followed.
     followed: Option<(Ms, Progress)>,
+    /// When its words resumed after a silence in which it had rises.
+    resumed_at: Ms,
+    /// Its usual watermark at the end of its last silence.
+    heard_from: Ms,
     /// The times of its last word, and of its last excerpt.
     pub heard_at: Ms,
     pub excerpt_at: Ms,
@@ -34,6 +38,8 @@ impl Default for Follower {
         Self {
             waiting: VecDeque::new(),
             followed: None,
+            resumed_at: LONG_AGO,
+            heard_from: LONG_AGO,
             heard_at: LONG_AGO,
             excerpt_at: LONG_AGO,
             is_warm: false,
@@ -45,7 +51,7 @@ impl Default for Follower {
     }
 }
 
-fn watermark((at, progress): (Ms, Progress)) -> Ms {
+pub fn watermark((at, progress): (Ms, Progress)) -> Ms {
     at - Ms::from(progress.lag_ms).min(LATEST_MS)
 }
 
@@ -77,9 +83,12 @@ impl Follower {
         self.waiting.push_back((at, progress));
     }
 
-    /// Every rise that the sender had found by then has arrived.
+    /// Every rise that the sender had found by then has arrived. Those of a silence take a moment to be weighed.
     pub fn forwarded_until(&self) -> Ms {
-        self.followed.map_or(LONG_AGO, |(at, _)| at)
+        self.followed
+            .map(|(at, _)| at)
+            .filter(|&at| at >= self.resumed_at + WINDOWS_MS[0])
+            .unwrap_or(LONG_AGO)
     }
 
     /// Each of the router's excerpts has arrived as of `arrived_until`.
@@ -91,9 +100,16 @@ impl Follower {
             let Some(last) = self.followed.replace(next) else { continue };
             let (from, until) = (watermark(last), watermark(next));
             let missed_ms = next.1.missed_ms.wrapping_sub(last.1.missed_ms);
-            // What this sender has not heard, its twin may have.
-            if Ms::from(missed_ms) < until - from {
-                coverage.record(from..until, 1.0 - missed_ms as f32 / (until - from) as f32);
+            if next.0 > last.0 + TAIL_MS {
+                // Only a few merged samples come of such a silence, so none of it counts as heard.
+                self.heard_from = watermark((next.0, last.1));
+                self.resumed_at = if next.1.excerpts > 0 { next.0 } else { LONG_AGO };
+            } else if Ms::from(missed_ms) < until - from {
+                // What this sender has not heard, its twin may have.
+                coverage.record(
+                    self.heard_from.clamp(from, until)..until,
+                    1.0 - missed_ms as f32 / (until - from) as f32,
+                );
             }
         }
     }

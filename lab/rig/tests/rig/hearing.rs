@@ -101,3 +101,16 @@ fn a_lossy_judge_delays_no_end() {
         assert!(attacks.iter().all(|it| it.shown.end < it.dated.end + 3.0), "{outcome}");
     }
 }
+
+#[test]
+fn a_forwarding_twin_that_hears_less_than_the_other_changes_nothing() {
+    let faults = [|it| Fault::Lossy(it, 1.0), |it| Fault::Lossy(it, 0.9), |it| Fault::Lagging(it, 3.0)];
+    for (seed, fault) in (1..).zip(faults) {
+        let scene = Scene::new(66.0).seed(seed).servers(1).layout(Layout::Scattered).checked_every(20);
+        let scene = scene.with(flood(Vector::Syn, HOST, 2e5).through(0..2).during(WARM..62.0));
+        let outcome =
+            scene.fault(33.0..43.0, fault(Collectors(0..1))).fault(48.0..58.0, fault(Collectors(1..2))).run();
+        outcome.assert_right().assert_one(HOST, WARM..31.0, 64.0..65.0);
+        crate::forwarding::assert_peak(&outcome, 2e5, 0.3);
+    }
+}

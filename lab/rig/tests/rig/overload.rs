@@ -61,8 +61,7 @@ fn a_large_cell_is_not_sent_each_part_of_a_wide_carpet_and_liars_hide_no_narrow_
 }
 
 #[test]
-#[should_panic(expected = "undersized")]
-fn known_bug_judges_that_have_time_for_a_part_of_a_flood_record_it_too_small() {
+fn judges_that_have_time_for_a_part_of_a_flood_record_its_whole_size() {
     let outcome = pulses(Layout::Lone).fault(29.0..50.0, Fault::Overloaded(Servers(0..3), 25.0)).run();
     assert!(outcome.attacks().iter().all(|it| it.peak.pps > 150_000), "undersized: {outcome}");
 }

@@ -64,8 +64,7 @@ fn a_flood_that_judges_first_hear_seconds_late_has_its_date_and_size() {
 }
 
 #[test]
-#[should_panic(expected = "it is dated late")]
-fn known_bug_a_flood_that_outlasts_its_judges_outage_is_dated_ten_seconds_back_at_most() {
+fn a_flood_that_outlasts_a_long_outage_of_its_judges_has_its_date() {
     hear_an_onset_late(46.0);
 }
 
@@ -216,8 +215,7 @@ fn a_flood_that_needs_a_tape_and_the_live_pages_of_another_sender_is_recorded() 
 }
 
 #[test]
-#[should_panic(expected = "0 attacks")]
-fn known_bug_a_flood_is_lost_if_it_needs_a_long_backlog_and_the_live_pages_of_another_sender() {
+fn a_flood_that_needs_a_long_backlog_and_the_live_pages_of_another_sender_is_recorded() {
     tape_half_of_a_flood(WARM, Fault::Pause(Collectors(0..1)));
 }
 
@@ -263,4 +261,11 @@ fn a_tape_of_routers_that_were_in_maintenance_is_no_attack() {
 fn later_maintenance_hides_no_taped_flood_from_a_judge_that_has_restarted() {
     let scene = with_maintenance_from(44.0).fault(48.0..50.0, Fault::Kill(Servers(0..1)));
     assert_dates(&scene.layout(Layout::Split).run(), HOST, &[[WARM, 35.0]]);
+}
+
+#[test]
+fn pulses_round_random_outages_each_have_their_own_record() {
+    for seed in [13, 14, 16, 25, 45, 50, 83, 97, 99, 100, 105, 139, 221] {
+        assert_eq!(floodwatch_rig::pulses::play(seed, 1).2, [""; 0], "seed {seed}");
+    }
 }

@@ -10,7 +10,7 @@ use floodwatch_model::run::Handover;
 use floodwatch_model::time::Mono;
 use rustc_hash::FxHashMap;
 
-use self::taping::Backlog;
+use self::taping::{Backlog, Recent};
 use super::carriers;
 use super::line::Line;
 use super::loss::Loss;
@@ -33,7 +33,7 @@ use crate::tracker::Tracker;
 /// A key is forwarded for this long after its rise is over, so that its last samples are repeated too.
 pub const TAIL_MS: Ms = WINDOWS_MS[2];
 /// Rises end at multiples of this, when all are looked at.
-const SWEEP_MS: Ms = 480;
+pub const SWEEP_MS: Ms = 480;
 /// Pages are written no more often than this, so that news shares them.
 const ROUND_MS: Ms = 4;
 /// A large collector's budget allows more pages than a judge can take. A round that has had more is followed by a pause.
@@ -75,8 +75,14 @@ pub struct Forwarder {
     judges_busy_until: Ms,
     recorder: Recorder,
     tour: Tour,
+    recent: Recent,
     backlog: Option<Backlog>,
+    is_taping: bool,
+    /// The end of the last backlog that was written, and of the pages that are kept whatever answer comes.
+    written_until: Ms,
     taped_until: Ms,
+    /// When it last told of its tapes.
+    stock_at: Ms,
     loss: Loss,
     /// As of the last sweep, when few answers were on their way.
     is_lossy: bool,
@@ -108,8 +114,12 @@ impl Forwarder {
             judges_busy_until: LONG_AGO,
             recorder: Recorder::default(),
             tour: Tour::default(),
+            recent: Recent::default(),
             backlog: None,
+            is_taping: false,
+            written_until: LONG_AGO,
             taped_until: LONG_AGO,
+            stock_at: LONG_AGO,
             loss: Loss::default(),
             is_lossy: false,
             counts_from,
@@ -145,8 +155,9 @@ impl Forwarder {
         let is_unhurried = is_unhurried(context.routers);
         self.first_polled_at.get_or_insert(now);
         let polled_at = std::mem::replace(&mut self.polled_at, now);
-        if (0..now - TAIL_MS).contains(&polled_at) {
-            self.backlog = Some(Backlog::of(polled_at..now));
+        if (0..now - TAIL_MS).contains(&polled_at) && self.backlog.is_none() {
+            self.recorder.drop_unkept();
+            self.backlog = Some(self.backlog_from(self.asked_at.unwrap_or(polled_at), now));
         }
         for tapped in Vec::from_iter(shards.all.iter_mut().flat_map(|shard| shard.tapped.drain(..))) {
             match tapped {
@@ -161,6 +172,7 @@ impl Forwarder {
                 }
             }
         }
+        self.write_stall(context, shards);
         if now >= self.next_sweep_at {
             self.next_sweep_at = next_multiple(now, SWEEP_MS);
             self.sweep(context, shards);
@@ -226,6 +238,7 @@ impl Forwarder {
     fn on_sample(&mut self, key: Digest, held: Held, is_unhurried: bool) {
         let Some(rise) = self.rises.get_mut(&key) else { return };
         let (now, has_risen) = (held.since, rise.classes.has(held.entry.class));
+        self.recent.add(key, held);
         let is_wide = rise.routers.len() > MANY_ROUTERS;
         let Forwarded { draft, untaped, .. } = rise.routers.entry(held.entry.router).or_default();
         untaped.iter_mut().for_each(|(_, draft)| draft.add(held, has_risen, &mut self.dice));

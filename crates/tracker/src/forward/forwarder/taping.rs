@@ -1,14 +1,14 @@
 //! What a sender writes onto its [tape](crate::forward::tape) while no judge answers.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use floodwatch_model::time::Mono;
 
 use super::{Forwarder, SWEEP_MS, TAIL_MS};
 use crate::chance::Digest;
+use crate::flood::ending::LEAST_CALM_MS;
 use crate::forward::excerpt::{self, Draft, baseline_of};
 use crate::forward::page::{Compact, Excerpt, Item, Progress};
 use crate::forward::pager::{Outgoing, Pager};
@@ -18,14 +18,40 @@ use crate::forward::thinning::{Held, Lack};
 use crate::routers::RouterIndex;
 use crate::shard::Context;
 use crate::shards::Shards;
-use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms, millis};
+use crate::time::{LATEST_MS, LONG_AGO, LONGEST_WINDOW_MS, Ms, millis};
 
-/// How many new samples an excerpt has in each sweep: while its key may yet be named, and later.
-const SAMPLES: [usize; 2] = [48, 12];
+/// How many new samples an excerpt has in each sweep: while its key may yet be named, and later. A host then needs
+/// half as many as a block, in which another flood can begin unnoticed.
+const SAMPLES: usize = 48;
+const STEADY_SAMPLES: usize = 12;
 
-/// The samples that passed while the sender stood still. The judges have given that time up as unheard.
+/// A tape begins this long before the first question that got no answer, so it has the end of a flood that the
+/// judges had yet to close.
+const LEAD_IN_MS: Ms = LEAST_CALM_MS + 2 * SWEEP_MS;
+const CAUGHT_UP_MS: Ms = 30;
+/// So many samples are kept whole for that: some 10 MB.
+const MOST_RECENT: usize = 1 << 17;
+
+/// The latest samples, in the order of their coming. A draft keeps only a few, and those merged.
+#[derive(Default)]
+pub struct Recent(VecDeque<(Digest, Held)>);
+
+impl Recent {
+    pub fn add(&mut self, key: Digest, held: Held) {
+        let is_full = self.0.len() >= MOST_RECENT;
+        self.0.pop_front_if(|_| is_full);
+        while self.0.pop_front_if(|(_, it)| it.since + LEAD_IN_MS + 3 * SWEEP_MS < held.since).is_some() {}
+        self.0.push_back((key, held));
+    }
+}
+
+/// The samples of a time that is put on the tape afterwards: its lead-in, and any stall of the sender.
 pub struct Backlog {
-    stall: Range<Ms>,
+    from: Ms,
+    begun_at: Ms,
+    /// When it last got a late sample.
+    added_at: Ms,
+    /// Each is written as of its `since`.
     samples: Vec<(Digest, Held)>,
 }
 
@@ -33,12 +59,9 @@ pub struct Backlog {
 type Batch = Vec<(Digest, RouterIndex, Vec<Compact>)>;
 
 impl Backlog {
-    pub fn of(stall: Range<Ms>) -> Self {
-        Self { stall: stall.start.max(stall.end - LATEST_MS)..stall.end, samples: Vec::new() }
-    }
-
     pub fn add(&mut self, key: Digest, held: Held) {
-        if self.stall.contains(&held.entry.at) {
+        if held.entry.at >= self.from {
+            self.added_at = if held.is_late { held.since } else { self.added_at };
             self.samples.push((key, Held { is_late: false, since: held.entry.at, ..held }));
         }
     }
@@ -64,44 +87,108 @@ impl Forwarder {
         }
     }
 
+    /// No judge may have heard the time from `unheard_from` on.
+    pub(super) fn backlog_from(&self, unheard_from: Ms, now: Ms) -> Backlog {
+        let earliest = self.first_polled_at.unwrap_or(now).max(now - LATEST_MS).max(self.taped_until + 1);
+        let from = (unheard_from - LEAD_IN_MS).max(earliest);
+        let whole_from = self.recent.0.front().map_or(Ms::MAX, |(_, held)| held.since);
+        let mut samples = Vec::new();
+        for (&key, rise) in &self.rises {
+            let all = rise.routers.values().flat_map(|forwarded| forwarded.draft.samples());
+            samples.extend(all.filter(|held| held.since < whole_from).map(|&held| (key, held)));
+        }
+        samples.extend(&self.recent.0);
+        samples.retain_mut(|(_, held)| {
+            let is_untaped = held.since > self.taped_until;
+            held.since = if held.is_late { held.since } else { held.entry.at };
+            // A thin flood needs its older samples, but one that stands for seconds would misdate and missize a dense one.
+            is_untaped && (held.since > from - SWEEP_MS || held.merged == 1.0)
+        });
+        Backlog { from, begun_at: now, added_at: now, samples }
+    }
+
+    /// Alarms wait for a stall's tape, so it is written as soon as the tracker has weighed all that had queued.
+    pub(super) fn write_stall(&mut self, context @ Context { now, .. }: Context, shards: &Shards) {
+        let has_caught_up = |it: &Backlog| {
+            now >= it.added_at + CAUGHT_UP_MS && !shards.all.iter().any(|it| it.has_backlog(now))
+        };
+        if let Some(backlog) =
+            self.backlog.take_if(|it| has_caught_up(it) || now >= it.begun_at + 2 * SWEEP_MS)
+        {
+            self.write_backlog(context, shards, backlog);
+            self.keep_tape(now);
+            self.stock_at = LONG_AGO;
+        }
+    }
+
     /// Call it in each sweep.
     pub(super) fn write_tape(&mut self, context @ Context { now, routers, .. }: Context, shards: &Shards) {
         self.recorder.retry_failed_save();
-        if let Some(backlog) = self.backlog.take_if(|it| now >= it.stall.end + SWEEP_MS) {
-            self.write_backlog(context, shards, backlog);
-        }
         let Some(asked_at) = self.asked_at.filter(|&at| now >= at + SWEEP_MS && self.backlog.is_none())
         else {
-            let all = self.rises.values_mut().flat_map(|rise| rise.routers.values_mut());
-            return all.for_each(|forwarded| forwarded.untaped = None);
+            return self.stop_taping(now);
         };
         if routers.all_complete_until > self.live_until + CALM_MS {
+            return self.stop_taping(now);
+        }
+        if !self.is_taping {
+            self.write_backlog(context, shards, self.backlog_from(asked_at, now));
+        } else if self.taped_until < now {
+            self.write_sweep(context, shards);
+        }
+        if now + SWEEP_MS >= asked_at + IN_VAIN_AFTER_MS {
+            self.keep_tape(now);
+        }
+    }
+
+    fn keep_tape(&mut self, now: Ms) {
+        self.recorder.keep();
+        self.taped_until = now;
+    }
+
+    fn stop_taping(&mut self, now: Ms) {
+        if !std::mem::take(&mut self.is_taping) {
             return;
         }
+        let all = self.rises.values_mut().flat_map(|rise| rise.routers.values_mut());
+        all.for_each(|forwarded| forwarded.untaped = None);
+        // The live pages are played after the tape, and can follow it only from whole excerpts.
+        if now < self.taped_until + 2 * SWEEP_MS {
+            self.lines.iter_mut().for_each(|line| line.on_lacked(now, now));
+        }
+    }
+
+    fn write_sweep(&mut self, context @ Context { now, .. }: Context, shards: &Shards) {
         let mut batch = Batch::new();
         for (&digest, rise) in self.rises.iter_mut().filter(|(_, rise)| now < rise.live_until) {
             let Some(key) = shards.key(digest).map(|key| key.prefix) else { continue };
-            let most = SAMPLES[usize::from(now > rise.news_at + LONGEST_WINDOW_MS)];
             for (&router, forwarded) in &mut rise.routers {
-                let samples = forwarded.take_untaped(now, self.taped_until, key, most, &mut self.dice);
+                let most = match now > rise.news_at.max(forwarded.draft.resumed_at) + LONGEST_WINDOW_MS {
+                    true if key.is_host() => STEADY_SAMPLES / 2,
+                    true => STEADY_SAMPLES,
+                    false => SAMPLES,
+                };
+                let samples = forwarded.take_untaped(now, self.written_until, key, most, &mut self.dice);
                 batch.extend(samples.map(|samples| (digest, router, samples)));
             }
         }
         self.write_batch(context, shards, batch);
-        if now + SWEEP_MS >= asked_at + IN_VAIN_AFTER_MS {
-            self.recorder.keep();
-            self.taped_until = now;
-        }
     }
 
-    /// Writes the pages that the sender would have written if it had been awake.
-    fn write_backlog(&mut self, context: Context, shards: &Shards, Backlog { stall, mut samples }: Backlog) {
-        samples.sort_by_key(|(_, held)| Reverse(held.entry.at));
-        let mut drafts = BTreeMap::<_, Draft>::new();
-        for now in (stall.start..context.now).step_by(SWEEP_MS as usize) {
+    /// Writes the pages that the sender would have written if it had been taping.
+    fn write_backlog(
+        &mut self,
+        context: Context,
+        shards: &Shards,
+        Backlog { from, mut samples, .. }: Backlog,
+    ) {
+        samples.sort_by_key(|(_, held)| Reverse(held.since));
+        let (mut drafts, mut sharing) = (BTreeMap::<_, Draft>::new(), BTreeMap::<_, BTreeSet<_>>::new());
+        for now in (from..context.now).step_by(SWEEP_MS as usize).chain([context.now]) {
             let mut due = BTreeSet::new();
-            while let Some((key, held)) = samples.pop_if(|(_, held)| held.entry.at <= now) {
+            while let Some((key, held)) = samples.pop_if(|(_, held)| held.since <= now) {
                 drafts.entry((key, held.entry.router)).or_default().add(held, false, &mut self.dice);
+                sharing.entry(key).or_default().insert(held.entry.router);
                 due.insert(key);
             }
             let mut batch = Batch::new();
@@ -109,18 +196,22 @@ impl Forwarder {
                 let Some((rise, key)) = self.rises.get(&digest).zip(shards.key(digest)) else {
                     continue;
                 };
-                for &router in rise.routers.keys() {
+                // The rise knows only the routers whose samples were young enough for the live pages.
+                for router in BTreeSet::from_iter(rise.routers.keys().chain(&sharing[&digest]).copied()) {
                     let (key, draft) = (key.prefix, drafts.entry((digest, router)).or_default());
-                    let fresh = draft.thin_for_sending(now, key, SAMPLES[0], Lack::Nothing, &mut self.dice);
-                    batch.push((digest, router, draft.latest(now, key, fresh)));
+                    let fresh = draft.thin_for_sending(now, key, SAMPLES, Lack::Nothing, &mut self.dice);
+                    let mut samples = draft.latest(now, key, fresh);
+                    if now == from && now > self.taped_until + 1 {
+                        samples.iter_mut().for_each(Compact::count_as_sent_at_once);
+                    }
+                    batch.push((digest, router, samples));
                 }
             }
             if !(drafts.is_empty() && samples.is_empty()) {
                 self.write_batch(Context { now, ..context }, shards, batch);
             }
         }
-        self.recorder.keep();
-        self.taped_until = context.now;
+        (self.is_taping, self.written_until) = (true, context.now);
     }
 
     fn write_batch(&mut self, Context { now, routers, .. }: Context, shards: &Shards, batch: Batch) {

@@ -9,7 +9,7 @@ use crate::forward::rise::{
     ASK_MS, REPEAT_MS, UNANSWERED_REPEAT_MS, WHOLE_AFTER_MS, affordable, next_blind_repeat_at, next_multiple,
 };
 use crate::forward::round::Round;
-use crate::forward::tape::Stock;
+use crate::forward::tape::{SEEK_MS, Stock};
 use crate::routers::RouterIndex;
 use crate::shard::Context;
 use crate::shards::Shards;
@@ -153,11 +153,16 @@ impl Forwarder {
             // A judge can ask only those who speak whether they [carry](crate::forward::carriers) a victim.
             || shards.all.iter().any(|shard| shard.may_forward(now));
         let rides_along = routers.len() <= FEW_ROUTERS && pager.has_begun_a_page();
-        if !is_needed || !rides_along && now < next_multiple(self.progress_at, repeat_ms) {
+        let is_due = is_needed && (rides_along || now >= next_multiple(self.progress_at, repeat_ms));
+        let seeks_judge = self.recorder.has_unsent() && now >= self.judges_busy_until;
+        if is_due || seeks_judge && now >= next_multiple(self.stock_at, SEEK_MS) {
+            self.stock_at = now;
+            pager.push(&Item::Stock(stock), false, self.recorder.has_unsent());
+        }
+        if !is_due {
             return;
         }
         self.progress_at = now;
-        pager.push(&Item::Stock(stock), false, self.recorder.has_unsent());
         // A thin flood takes up to a window to rise again after a restart. Until then its lack here must end nothing.
         let may_lack_floods = self.first_polled_at.is_some_and(|at| now < at + LONGEST_WINDOW_MS);
         for (index, router) in routers.iter() {

@@ -7,16 +7,15 @@
 use std::collections::BTreeMap;
 
 use floodwatch_model::names::VantageId;
-use floodwatch_model::run::RunIds;
+use floodwatch_model::run::{Run, RunIds};
 use floodwatch_model::wire::MAX_BODY;
 use rustc_hash::FxHashMap;
 
 use super::playback::{Playback, Reel};
 use super::spares::Spares;
-use super::{LONGEST_MS, Piece, Stage, Stock, most_bytes};
+use super::{LONGEST_MS, Piece, SEEK_MS, Stage, Stock, most_bytes};
 use crate::forward::received::{Origin, Source};
 use crate::forward::services::Services;
-use crate::report::Report;
 use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms};
 use crate::tracker::Tracker;
 
@@ -42,8 +41,8 @@ pub struct Deck {
     /// When the first and the last piece came that has not been played.
     gathering: Option<(Ms, Ms)>,
     playback: Option<Box<Playback>>,
-    /// When a sender last told of a tape that the deck lacks.
-    announced_at: Option<Ms>,
+    /// The senders that have tapes which the deck lacks, each with when it last said so.
+    announced: BTreeMap<Source, Ms>,
     /// When the last playback ended, and the last whose runs the ledger has.
     played_at: Ms,
     recorded_at: Ms,
@@ -82,6 +81,9 @@ impl Deck {
         {
             let received = piece.offset.saturating_add(piece.bytes.len() as u32);
             *state = if received < piece.tape_bytes { State::Arriving { received } } else { State::Whole };
+            if *state == State::Whole {
+                self.announced.remove(&origin.source());
+            }
             reel.extend(&piece.bytes, most_bytes(routers.len(), roster) + MAX_BODY);
             self.gathering = Some((self.gathering.map_or(now, |(first, _)| first), now));
         }
@@ -94,8 +96,12 @@ impl Deck {
             Stock::Empty if whole.is_none() => _ = self.tapes.remove(&origin.source()),
             Stock::Empty => {}
             Stock::Only(id) if [whole, self.released.get(&origin.source()).copied()].contains(&Some(id)) => {}
-            Stock::Only(_) | Stock::Unsent => return self.announced_at = Some(origin.at),
+            Stock::Only(_) | Stock::Unsent => {
+                self.announced.insert(origin.source(), origin.at);
+                return;
+            }
         }
+        self.announced.remove(&origin.source());
         self.emptied_at.extend(routers.iter().map(|&router| (router, origin.at)));
     }
 
@@ -124,10 +130,18 @@ impl Deck {
         self.is_busy() && now < *self.awaited_since.get_or_insert(now) + LONGEST_AWAITED_MS
     }
 
-    /// Whether tapes are on their way that may tell when a flood began, which was found at that time.
-    pub fn may_date(&self, now: Ms, found_at: Ms) -> bool {
-        (self.is_busy() || self.announced_at > Some(now - QUIET_MS))
-            && now < found_at + 2 * LONGEST_AWAITED_MS
+    /// Whether any tape has yet to be played, of those that it knows of.
+    pub fn has_more_to_tell(&self) -> bool {
+        self.is_busy() || !self.announced.is_empty()
+    }
+
+    /// Whether no sender of the router has lately said that it has no more.
+    pub fn may_lack_tape_of(&self, now: Ms, router: VantageId) -> bool {
+        self.emptied_at.get(&router).is_none_or(|&at| at + QUIET_MS < now)
+    }
+
+    pub fn is_playing(&self) -> bool {
+        self.playback.is_some()
     }
 
     fn is_busy(&self) -> bool {
@@ -151,18 +165,23 @@ impl Deck {
     }
 
     /// It does a bounded amount of work. The tapes are weighed as the `live` tracker would weigh them now.
+    /// `is_urgent` says that an alarm waits for them.
     pub fn poll(
         &mut self,
         now: Ms,
+        is_urgent: bool,
         live: &Tracker,
         services: &mut Services,
         ids: &mut RunIds,
-        emit: &mut dyn FnMut(Report),
+        emit: &mut dyn FnMut(Run),
     ) {
+        self.announced.retain(|_, at| now < *at + QUIET_MS);
         // A verdict cannot be taken back, and a late tape would have added to its size.
         let patience_ms = if self.awaited_since.is_some() { QUIET_MS } else { LONGEST_AWAITED_MS };
         if let Some((first, last)) = self.gathering.filter(|_| self.playback.is_none())
-            && (now >= (last + patience_ms).min(first + LONGEST_GATHERING_MS) || self.lacks_no_tape(live))
+            && (now >= (last + patience_ms).min(first + LONGEST_GATHERING_MS)
+                || self.announced.is_empty()
+                    && (is_urgent && now >= first + SEEK_MS || self.lacks_no_tape(live)))
         {
             self.gathering = None;
             self.move_on(State::Whole, State::Playing);
@@ -170,7 +189,11 @@ impl Deck {
             self.playback =
                 Some(Playback::new(now, live, ids.another_series(), reels.collect(), &self.spares).into());
         }
-        if self.playback.take_if(|playback| playback.play_some(live, services, emit).is_break()).is_some() {
+        if self
+            .playback
+            .take_if(|playback| playback.play_some(is_urgent, live, services, emit).is_break())
+            .is_some()
+        {
             self.played_at = now.max(self.played_at + 1);
             self.move_on(State::Playing, State::Played { at: self.played_at });
             self.awaited_since.take_if(|_| self.gathering.is_none());

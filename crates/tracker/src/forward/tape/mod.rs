@@ -20,6 +20,9 @@ pub const LONGEST_MS: Ms = 23 * 3_600_000;
 /// No flood needs more calm than this for its end.
 pub const CALM_MS: Ms = 2 * LONGEST_WINDOW_MS;
 
+/// How often a sender with a tape asks for a judge. Alarms wait for the tapes, so one that returns must soon know of all.
+pub const SEEK_MS: Ms = 48;
+
 /// A part of a tape. One with no bytes asks how far the judges have got.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Piece {

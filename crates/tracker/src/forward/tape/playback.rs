@@ -6,13 +6,15 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use floodwatch_model::names::VantageId;
-use floodwatch_model::run::{Run, RunIds};
+use floodwatch_model::run::{Period, Run, RunIds};
 
 use super::spares::{Spare, Spares};
 use super::{CALM_MS, LONGEST_MS, take_page};
 use crate::forward::Assembler;
+use crate::forward::forwarder::{SWEEP_MS, TAIL_MS};
 use crate::forward::page::SamplesPage;
 use crate::forward::received::Origin;
+use crate::forward::rise::REPEAT_MS;
 use crate::forward::services::Services;
 use crate::report::Report;
 use crate::time::{LONGEST_WINDOW_MS, Ms, mono};
@@ -22,6 +24,8 @@ use crate::tracker::Tracker;
 const STEP_MS: Ms = 240;
 /// So many pages or steps are played at once. No live page then waits for over a millisecond or so.
 const AT_ONCE: usize = 32;
+/// While an alarm waits for them, it is that many times more.
+const URGENT_TURNS: usize = 8;
 
 /// One sender's tape.
 #[derive(Clone)]
@@ -68,15 +72,15 @@ impl Reel {
 }
 
 /// The live pages from the time of the tapes, and of the calm that ends their last floods.
-/// A tape has its own sender's samples, up to a window before each page.
+/// Each page of a tape has its own sender's samples since the sweep before.
 fn spares_beside(reels: &[Reel], spares: &Spares) -> VecDeque<Spare> {
     let each = BTreeMap::from_iter(reels.iter().map(|reel| (reel.anchor.source(), reel.page_times())));
     let all = each.values().flatten().copied().collect();
     let is_wanted = |(origin, _): &&Spare| {
-        let has_page =
-            |times: &BTreeSet<Ms>, from| times.range(from..=origin.at + LONGEST_WINDOW_MS).next().is_some();
-        has_page(&all, origin.at - CALM_MS)
-            && !each.get(&origin.source()).is_some_and(|own| has_page(own, origin.at))
+        let has_page = |times: &BTreeSet<Ms>, span| times.range(span).next().is_some();
+        let is_on = |own| has_page(own, origin.at..origin.at + SWEEP_MS + REPEAT_MS);
+        has_page(&all, origin.at - CALM_MS..origin.at + LONGEST_WINDOW_MS)
+            && !each.get(&origin.source()).is_some_and(is_on)
     };
     spares.iter().filter(is_wanted).cloned().collect()
 }
@@ -88,6 +92,8 @@ pub struct Playback {
     spares: VecDeque<Spare>,
     /// A flood that none of these shows has been weighed live.
     taped_routers: BTreeSet<VantageId>,
+    /// The number of the last run that has begun.
+    newest: Option<u64>,
     /// Each reel's next page. These times are [`LONGEST_MS`] ahead of the judge's, whose clock may have begun later.
     due: BinaryHeap<(Reverse<Ms>, usize)>,
     now: Ms,
@@ -103,6 +109,7 @@ impl Playback {
             ids,
             spares: spares_beside(&reels, spares),
             taped_routers: reels.iter().flat_map(|reel| &reel.routers).copied().collect(),
+            newest: None,
             reels,
             due,
             now,
@@ -113,30 +120,46 @@ impl Playback {
     /// Its assembler borrows the `services` of the live one.
     pub fn play_some(
         &mut self,
+        is_urgent: bool,
         live: &Tracker,
         services: &mut Services,
-        emit: &mut dyn FnMut(Report),
+        emit: &mut dyn FnMut(Run),
     ) -> ControlFlow<()> {
+        let mut reports = Vec::new();
         std::mem::swap(services, &mut self.assembler.services);
-        let flow = self.play(live, emit);
+        let flow =
+            (0..if is_urgent { URGENT_TURNS } else { 1 }).try_for_each(|_| self.advance(live, &mut reports));
         std::mem::swap(services, &mut self.assembler.services);
+        for report in reports {
+            let Report::Run(run) = report else { continue };
+            let number = run.id.number;
+            // Nothing of the past may be shown as if it went on.
+            if !run.is_active() && run.witnesses.iter().any(|it| self.taped_routers.contains(&it.vantage)) {
+                emit(run);
+            } else if self.newest < Some(number)
+                && let Some(calm) = self.calm_before(&run)
+            {
+                emit(run.to_handover().absent(self.ids.next_id(), calm));
+            }
+            self.newest = self.newest.max(Some(number));
+        }
         flow
     }
 
-    fn play(&mut self, live: &Tracker, emit: &mut dyn FnMut(Report)) -> ControlFlow<()> {
+    /// The tapes may have too little of a victim's earlier flood to name that. Without this, the time between the two would
+    /// be silence, which joins them.
+    fn calm_before(&self, run: &Run) -> Option<Period> {
+        let tracker = &self.assembler.tracker;
+        let calm = Period {
+            from: run.first_seen_at - run.end_delay(),
+            until: run.first_seen_at - run.end_delay() / 3,
+        };
+        (tracker.unheard_witnesses(run, Period { until: run.first_seen_at, ..calm }) == 0).then_some(calm)
+    }
+
+    fn advance(&mut self, live: &Tracker, reports: &mut Vec<Report>) -> ControlFlow<()> {
         for _ in 0..AT_ONCE {
-            // Nothing of the past may be shown as if it went on. A flood that outlasts the tapes has had its verdict from
-            // the live tracker, and an earlier date would make a second attack.
-            let is_over = self.due.is_empty();
-            let goes_on = |run: &Run| {
-                is_over && run.calm().is_none() && run.victim.is_some_and(|it| live.has_flood_on(it.into()))
-            };
-            let is_taped =
-                |run: &Run| run.witnesses.iter().any(|it| self.taped_routers.contains(&it.vantage));
-            let mut emit = |report: Report| {
-                _ = matches!(&report, Report::Run(run) if !run.is_active() && is_taped(run) && !goes_on(run))
-                    .then(|| emit(report))
-            };
+            let mut emit = |report| reports.push(report);
             let is_silent = self.now > self.last_page_at + LONGEST_WINDOW_MS;
             let spare = self.spares.front().map(|(origin, _)| (origin.at + LONGEST_MS, None));
             let taped = self.due.peek().map(|&(Reverse(at), reel)| (at, Some(reel)));
@@ -147,7 +170,7 @@ impl Playback {
                 }
                 Some((at, Some(reel))) if at <= self.now + STEP_MS => self.play_page(at, reel),
                 Some((at, None)) if at <= self.now + STEP_MS => self.play_spare(at),
-                None if is_silent => {
+                None if self.now > self.last_page_at + TAIL_MS => {
                     self.assembler.tracker.abandon(mono(self.now), &mut self.ids, emit);
                     return ControlFlow::Break(());
                 }

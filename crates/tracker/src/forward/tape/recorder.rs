@@ -67,6 +67,10 @@ impl Recorder {
         self.kept_bytes = self.written.len();
     }
 
+    pub fn drop_unkept(&mut self) {
+        self.written.truncate(self.kept_bytes);
+    }
+
     pub fn take_unsaved(&mut self) -> Option<Unsaved> {
         let (sent, kept) =
             (self.sending.as_ref().map_or(&[][..], |it| &it.bytes), &self.written[..self.kept_bytes]);
@@ -101,7 +105,7 @@ impl Recorder {
 
     /// `id` must differ from those of the sender's earlier tapes, also before a restart.
     pub fn on_answer(&mut self, now: Ms, id: u32, stage: Option<(u32, Stage)>, routers: &Routers) {
-        self.written.truncate(self.kept_bytes);
+        self.drop_unkept();
         match (&mut self.sending, stage) {
             (Some(sending), Some((id, Stage::LacksFrom(offset)))) if sending.id == id => {
                 sending.offset = sending.offset.min(offset as usize)
@@ -112,10 +116,18 @@ impl Recorder {
             (Some(sending), Some((id, Stage::Recorded))) if sending.id == id => sending.is_recorded = true,
             _ => {}
         }
-        let gives_way =
-            |it: &mut Sending| it.is_recorded && (self.kept_bytes > 0 || now > it.since + LONGEST_MS);
-        if let Some(recorded) = self.sending.take_if(gives_way) {
-            self.splice(now, &recorded.bytes, most_bytes(routers.iter().count(), routers.roster));
+        let most_bytes = || most_bytes(routers.iter().count(), routers.roster);
+        // A flood may reach from one tape into the next, so they are played as one if they fit.
+        let gives_way = |it: &mut Sending| match it.is_recorded {
+            true => self.kept_bytes > 0 || now > it.since + LONGEST_MS,
+            false => {
+                self.kept_bytes > 0
+                    && it.offset == it.bytes.len()
+                    && it.offset + self.kept_bytes <= most_bytes()
+            }
+        };
+        if let Some(sent) = self.sending.take_if(gives_way) {
+            self.splice(now, &sent.bytes, most_bytes());
         }
         if self.has_unsent() && self.sending.is_none() {
             self.sending = Some(Sending {
@@ -131,7 +143,7 @@ impl Recorder {
         }
     }
 
-    /// Puts the tape that has been recorded before the next, without the pages that are too old or too many.
+    /// Puts the tape that has been sent before the next, without the pages that are too old or too many.
     fn splice(&mut self, now: Ms, mut rest: &[u8], most_bytes: usize) {
         let is_recent = |mut tape: &[u8]| {
             let written_at = take_page(&mut tape).and_then(<[u8]>::first_chunk);
