@@ -516,3 +516,12 @@ fn limit_a_flood_of_the_usual_mix_at_a_cold_start_is_learned() {
     player.play(10_000, MIMIC);
     assert!(!player.is_calm(), "the flood was learned");
 }
+
+#[test]
+#[should_panic(expected = "no witness")]
+fn known_bug_a_quiet_link_of_a_small_cell_needs_the_floor_of_a_host() {
+    let mut player = Player::cold(1.0, 10);
+    player.play(8000, (0.01, 0.0));
+    player.link.share_floor(7, floodwatch_model::link::Level::of(PPS as f32));
+    assert!(player.play(2000, (0.01, 0.05)).contains(&true), "it is no witness");
+}

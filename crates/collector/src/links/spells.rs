@@ -10,7 +10,7 @@ use std::time::Duration;
 use floodwatch_model::link::{AXES, Alarm, Rise};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{OwnerClock, Period};
-use floodwatch_model::time::{LEASE, Mono, TICK};
+use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::wire::note::Note;
 use floodwatch_model::wire::spells::{MAX_SPELLS, Spell, SpellsPage, most_pages};
 use rustc_hash::FxBuildHasher;
@@ -28,6 +28,10 @@ pub(crate) struct Spells {
     /// Those that have ended since the last note.
     ended: Vec<(Spell, Hearing)>,
     pages: Vec<SpellsPage>,
+    /// From before the machine's reboot, with true dates. They wait until the true time is known here.
+    pub inherited: Vec<SpellsPage>,
+    /// Whether `clock` was right when a judge last answered.
+    pub is_clock_right: bool,
     /// When a judge with a quorum last answered.
     noted_at: Option<Mono>,
     /// How many pages have yet to go in this round, and when the next may begin.
@@ -51,8 +55,21 @@ enum Hearing {
 impl Spells {
     pub fn new(clock: OwnerClock) -> Self {
         let (open, ended, pages, noted_at, unsent, next_round, next_page) = Default::default();
-        let (flooded_at, saved_until) = Default::default();
-        Self { clock, open, ended, pages, noted_at, unsent, next_round, next_page, flooded_at, saved_until }
+        let (flooded_at, saved_until, inherited, is_clock_right) = Default::default();
+        Self {
+            clock,
+            open,
+            ended,
+            pages,
+            noted_at,
+            unsent,
+            next_round,
+            next_page,
+            flooded_at,
+            saved_until,
+            inherited,
+            is_clock_right,
+        }
     }
 
     /// The link shows a flood on these `axes`. Its sender has so many `routers`.
@@ -79,6 +96,13 @@ impl Spells {
             spell.period.until = spell.period.until.max(at);
             spell.rise = if rise.pps() >= spell.rise.pps() { rise } else { spell.rise };
         }
+    }
+
+    /// A judge has answered, which it does only if the wall clock agrees with its own.
+    pub fn on_true_time(&mut self, now: Now) {
+        let date = self.clock.date(now.mono);
+        self.is_clock_right = (now.wall - LEASE..now.wall + LEASE).contains(&date);
+        self.pages.extend(self.inherited.drain(..).map(|page| redated(page, |at| date - now.wall.since(at))));
     }
 
     /// From a judge with a quorum. Such notes are due `every` so often.
@@ -140,9 +164,14 @@ impl Spells {
         [self.pages.clone(), pages_of(unsure, false), self.unheard_parts()].concat()
     }
 
-    pub fn restore(&mut self, page: SpellsPage) {
-        self.pages.push(page);
+    pub fn restore(&mut self, page: SpellsPage, redate: impl Fn(UnixMs) -> UnixMs) {
+        self.pages.push(redated(page, redate));
     }
+}
+
+fn redated(mut page: SpellsPage, redate: impl Fn(UnixMs) -> UnixMs) -> SpellsPage {
+    page.spells.iter_mut().for_each(|spell| spell.period = spell.period.map(&redate));
+    SpellsPage { sent_at: redate(page.sent_at), ..page }
 }
 
 /// In the order of time, so that one flood's spells travel together. Until it is sent, a page has the date of its first.

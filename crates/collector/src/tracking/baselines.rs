@@ -81,6 +81,8 @@ pub struct SavedSpells {
     machine: Option<MachineBoot>,
     /// The date of that clock's zero, by the clock of the spells.
     booted_at: UnixMs,
+    /// Whether a judge has borne that clock out.
+    is_true: bool,
 }
 
 /// Whether others may know more of a router.
@@ -113,8 +115,13 @@ impl Collector {
         for cell in &self.cells {
             saved.baselines.push(cell.baselines(now));
             let (machine, booted_at) = (self.machine, self.clock.date(Mono::default()));
-            let pages = cell.feeds.lock().links.spells.save();
-            saved.spells.extend(pages.into_iter().map(|page| SavedSpells { page, machine, booted_at }));
+            {
+                let spells = &mut cell.feeds.lock().links.spells;
+                let saved_by =
+                    |machine, is_true| move |page| SavedSpells { page, machine, booted_at, is_true };
+                saved.spells.extend(spells.save().into_iter().map(saved_by(machine, spells.is_clock_right)));
+                saved.spells.extend(spells.inherited.iter().cloned().map(saved_by(None, true)));
+            }
             let exporters = cell.feeds.lock().exporters.clone();
             for (&vantage, exporter) in cell.plan.routers.iter().zip(&*exporters) {
                 saved.templates.extend(exporter.lock().decoder.save().map(|templates| (vantage, templates)));
@@ -126,14 +133,17 @@ impl Collector {
     /// Call it before any traffic.
     pub fn restore(&self, now: Mono, saved: &Saved) {
         self.offer(now, &saved.baselines);
-        for SavedSpells { mut page, machine, booted_at } in saved.spells.iter().cloned() {
+        for SavedSpells { page, machine, booted_at, is_true } in saved.spells.iter().cloned() {
+            let Some((cell, _)) = page.spells.iter().find_map(|spell| self.place_of(spell.vantage)) else {
+                continue;
+            };
+            let spells = &mut self.cells[cell].feeds.lock().links.spells;
             if machine.is_some() && machine == self.machine {
-                let redate = |at: UnixMs| self.clock.date(Mono(at.since(booted_at)));
-                page.spells.iter_mut().for_each(|spell| spell.period = spell.period.map(redate));
-                page.sent_at = redate(page.sent_at);
-            }
-            if let Some((cell, _)) = page.spells.iter().find_map(|spell| self.place_of(spell.vantage)) {
-                self.cells[cell].feeds.lock().links.spells.restore(page);
+                spells.restore(page, |at| self.clock.date(Mono(at.since(booted_at))));
+            } else if is_true {
+                spells.inherited.push(page);
+            } else {
+                spells.restore(page, |at| at);
             }
         }
         if self.clock.date(now).since(saved.at) <= Baseline::SHELF_LIFE {

@@ -162,6 +162,7 @@ impl Collector {
                 decoding.checked_clock = Some(now);
             }
             let mut feeds = cell.feeds.lock();
+            feeds.links.spells.on_true_time(now);
             if feeds.links.is_forced_by(&note) {
                 feeds.exporters.iter().for_each(|exporter| exporter.lock().decoder.forgive_lag());
             }

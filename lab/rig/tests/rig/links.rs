@@ -156,8 +156,7 @@ fn a_flood_that_needs_both_a_heard_sender_and_one_that_is_cut_off_is_recorded() 
 
 /// The rig's collectors take each start for their machine's.
 #[test]
-#[should_panic(expected = "whole links")]
-fn known_bug_a_twin_that_reboots_after_a_step_of_its_clock_records_floods_again() {
+fn a_twin_that_reboots_after_a_step_of_its_clock_records_no_flood_again() {
     let twin = || Collectors(0..1);
     let scene = scene(72.0).with_all(pulses()).fault(28.0..56.0, Fault::Isolate(twin()));
     let outcome =
