@@ -40,6 +40,15 @@ impl Flood {
         let mut flood =
             Self::new(kind, shape, peak.sure.bps as f32 / peak.sure.pps.max(1) as f32, key, terms, routers);
         flood.is_adopted = true;
+        // What the key has presumed since the flood began is only an excuse, as it was for the former owner.
+        if let Some(former) = handover.signature.filter(|_| baseline.is_some() && !flood.is_key_cold) {
+            let own = &mut flood.facts.baseline;
+            let grown_pps =
+                (own.sure_pps(routers.liars()) - former.baseline_pps as f32).min(own.prior_pps).max(0.0);
+            own.prior_pps -= grown_pps;
+            flood.explained_before_pps -= RISE * grown_pps;
+            flood.facts.set_limits(&terms.limits, routers);
+        }
         if handover.signature.is_none() && role == Role::Shaped {
             flood.facts.most_baseline_pps = peak.sure.pps as f32 / RISE;
             flood.facts.set_limits(&terms.limits, routers);

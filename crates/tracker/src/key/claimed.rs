@@ -6,12 +6,13 @@ use floodwatch_rule::tiers::is_harmless;
 
 use super::Key;
 use super::baselines::RISE;
+use super::ramps::explained_by;
 use crate::classes::ClassSet;
 use crate::prefix::Prefix;
 use crate::routers::Routers;
 use crate::time::Ms;
 
-/// With so many samples a second, a class's share of its service is known.
+/// With so many samples a second, a class's share of its service is known. A thinner one is taken to have that many.
 const TELLING_PER_S: f32 = 1.0;
 
 /// The recent means of the classes other than one.
@@ -33,11 +34,19 @@ pub struct FormerBaseline {
 
 impl Key {
     pub(super) fn traffic_beside(&self, classes: ClassSet, routers: &Routers) -> Vec<TrafficBeside> {
-        let beside = |class: Class| TrafficBeside {
-            pps: self.sum_levels(routers, |other, level| {
-                f32::from(other != class && is_harmless(other)) * level.recent
-            }),
-            explained_pps: self.usually_explained_pps(Shape::Only(class), routers),
+        // A prior turns into rows as a young key learns, which is no growth.
+        let of_priors = |share: &dyn Fn(Class) -> f32| {
+            Class::ALL.into_iter().map(|other| share(other) * self.prior_pps(other, routers)).sum::<f32>()
+        };
+        let beside = |class: Class| {
+            let is_other = |other| f32::from(other != class && is_harmless(other));
+            let (shape, explained_by) = (Shape::Only(class), explained_by(Shape::Only(class)));
+            let explains = |other: Class| f32::from(!shape.is_amplified()) * explained_by[other as usize];
+            TrafficBeside {
+                pps: self.sum_levels(routers, |other, level| is_other(other) * level.recent)
+                    + of_priors(&is_other),
+                explained_pps: self.usually_explained_pps(shape, routers) + of_priors(&explains),
+            }
         };
         classes.iter().map(beside).collect()
     }
@@ -45,8 +54,8 @@ impl Key {
     /// A service that grows during a flood has more packets of the flood's class too, and those cannot be learned. So
     /// that they are no rise afterwards, the class's threshold grows by as much as the other traffic explains.
     ///
-    /// One request explains 200 acknowledgements, so mere noise would hide the next flood. Where the service's own mix
-    /// is known, the class therefore grows only in proportion, or by as many packets as the others have.
+    /// One request explains 200 acknowledgements, so mere noise would hide the next flood. The class
+    /// therefore grows only in proportion, or by as many packets as the others have.
     pub(super) fn grow_with_other_traffic(
         &mut self,
         claimed: ClassSet,
@@ -58,13 +67,10 @@ impl Key {
             let (weight, usual_per_s) =
                 (self.policy().thinned(class, routers.typical_weight), self.gauges.baseline_per_s(class));
             let growth_pps = after.explained_pps - before.explained_pps;
-            let most_per_s = match usual_per_s >= TELLING_PER_S {
-                true => f32::max(
-                    usual_per_s * growth_pps.abs() / before.explained_pps.max(1.0),
-                    (after.pps - before.pps).abs() / weight,
-                ),
-                false => f32::MAX,
-            };
+            let most_per_s = f32::max(
+                usual_per_s.max(TELLING_PER_S) * growth_pps.abs() / before.explained_pps.max(1.0),
+                (after.pps - before.pps).abs() / weight,
+            );
             let prior = &mut self.baselines.shared[class as usize].prior;
             *prior = (*prior + (growth_pps / weight / RISE).clamp(-most_per_s, most_per_s)).max(0.0);
         }

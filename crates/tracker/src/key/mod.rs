@@ -270,9 +270,11 @@ impl Key {
 
     /// The most packets a second of a class that a part of a block usually has.
     pub fn most_pps_in(&self, part: Prefix, class: Class, routers: &Routers) -> f32 {
-        let prior = self.baselines.shared[class as usize].prior
-            * self.policy().thinned(class, routers.typical_weight);
-        prior + self.baselines.areas.most_pps(self.prefix, part, class).0
+        self.prior_pps(class, routers) + self.baselines.areas.most_pps(self.prefix, part, class).0
+    }
+
+    fn prior_pps(&self, class: Class, routers: &Routers) -> f32 {
+        self.baselines.shared[class as usize].prior * self.policy().thinned(class, routers.typical_weight)
     }
 
     /// The baselines for a part of a block that becomes a key of its own. They are upper bounds.

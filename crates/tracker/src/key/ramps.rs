@@ -152,7 +152,7 @@ impl Key {
 }
 
 /// How many packets of a shape each packet of another class excuses.
-fn explained_by(shape: Shape) -> [f32; Class::ALL.len()] {
+pub(super) fn explained_by(shape: Shape) -> [f32; Class::ALL.len()] {
     let (demand, own) = (Demand::of(shape), sieve::classes(shape));
     Class::ALL.map(|class| match class {
         _ if own.contains(&class) => 0.0,

@@ -101,3 +101,39 @@ fn a_restart_makes_no_part_of_a_flood_out_of_a_service_that_came_later() {
     let scene = scene(90.0).checked_every(199).fault(55.0..56.0, Fault::Kill(ALL_SENDERS));
     assert_peak(run(scene.with_all(traffic)).assert_one(HOST, WARM..31.0, 70.0..75.0), 3e4, 0.25);
 }
+
+/// Carpets of ACKs on eight blocks, each with a server whose baselines are young.
+fn carpets_over_servers(scene: Scene, pulses: &[Range<f64>]) -> Outcome {
+    let traffic = (1..=8).flat_map(|case| {
+        let carpets = pulses.iter().map(move |it| acks(&format!("10.{case}.0.0/24"), 3e5, it.clone()));
+        carpets.chain([web(&format!("10.{case}.0.77"), 5e3 * f64::from(case))])
+    });
+    run(scene.sampling(0..8, 2048).checked_every(999).with_all(traffic))
+}
+
+#[test]
+fn a_restart_ends_no_carpet_over_a_server_with_young_baselines() {
+    for seed in 1..4 {
+        let scene = scene(80.0).seed(seed).fault(54.0..54.5, Fault::Kill(ALL_SENDERS));
+        let outcome = carpets_over_servers(scene, &[26.0..50.0, 50.0..80.0]);
+        let attacks = outcome.attacks();
+        assert!(attacks.len() >= 8 && attacks.iter().all(|it| it.shown.end > 80.0), "{outcome}");
+    }
+}
+
+#[test]
+fn nor_does_such_a_carpet_hide_the_next() {
+    for seed in 1..4 {
+        let outcome = carpets_over_servers(scene(100.0).seed(seed), &[26.0..60.0, 80.0..100.0]);
+        let is_named = |case| outcome.flooded(&format!("10.{case}.0.200")).iter().any(|it| it.end > 90.0);
+        assert!((1..=8).all(is_named), "{outcome}");
+    }
+}
+
+#[test]
+fn a_crowd_that_was_learned_in_a_flood_does_not_hold_it_after_a_restart() {
+    for flood in [syn(2e5, WARM..200.0), acks(HOST, 1e6, WARM..200.0)] {
+        let scene = long_scene(225.0).with_all([flood, web(HOST, 4e5).during(40.0..225.0)]);
+        run(scene.fault(180.0..181.0, Fault::Kill(ALL_SENDERS))).assert_one(HOST, WARM..33.0, 200.0..220.0);
+    }
+}
