@@ -18,7 +18,7 @@ pub const MEMORY_MS: Ms = 300_000;
 /// Where more routers may lie, a name takes the samples of hundreds, and whole links raise the alarm first.
 pub const MANY_LIARS: usize = 128;
 /// A router's baselines say something once this much of its time has been learned.
-const WARM_MS: Ms = 6400;
+pub const WARM_MS: Ms = 6400;
 /// A key with enough traffic to pass for a flood is picked within this long.
 pub const PICKING_MS: Ms = 5000;
 /// For how many seconds back a key can ask how much of a router's time had been learned.
@@ -101,6 +101,10 @@ impl Router {
 
     pub fn is_warm(&self) -> bool {
         self.exposure_ms >= WARM_MS
+    }
+
+    fn unlearned_quiet_ms(&self) -> Ms {
+        self.coverage.heard_ms(self.learnable_until..self.coverage.complete_until() - PICKING_MS)
     }
 
     /// How much of its time after `from` has become learnable.
@@ -317,9 +321,19 @@ impl Routers {
 
     /// How much more time has been heard, but for the last seconds, in which a busy key may not have been picked yet.
     pub fn unlearned_quiet_ms(&self) -> Ms {
-        self.all.get(self.eldest).map_or(0, |Router { coverage, learnable_until, .. }| {
-            coverage.heard_ms(*learnable_until..coverage.complete_until() - PICKING_MS)
-        })
+        self.all.get(self.eldest).map_or(0, Router::unlearned_quiet_ms)
+    }
+
+    /// Whether they are cold, but the keys that are not followed are known to have been quiet for long enough.
+    pub fn are_nearly_warm(&self) -> bool {
+        !self.is_warm() && self.exposure_ms() + self.unlearned_quiet_ms() >= WARM_MS
+    }
+
+    /// The exposure that outlasts a restart. That loses the logs, so a cold router would learn the next seconds in their
+    /// place, with any flood that has begun.
+    pub fn lasting_exposure_ms(&self, router: &Router) -> Ms {
+        let is_enough = self.are_nearly_warm() && router.exposure_ms + router.unlearned_quiet_ms() >= WARM_MS;
+        if is_enough { WARM_MS } else { router.exposure_ms }
     }
 
     /// How far a baseline may be short, in samples a second: as if it had missed two in all the time that it covers.

@@ -24,7 +24,7 @@ use crate::key::baselines::LENGTH_LEVELS;
 use crate::key::level::Level;
 use crate::key::surplus::Slot;
 use crate::prefix::Prefix;
-use crate::routers::{Routers, Standing};
+use crate::routers::{Routers, Standing, WARM_MS};
 use crate::shard::Context;
 use crate::shard::unwatched::Extent;
 use crate::shards::Shards;
@@ -111,7 +111,7 @@ impl Snapshot {
         let saved = routers.iter().map(|(_, router)| SavedRouter {
             vantage: router.vantage,
             weight: router.weight,
-            exposure_ms: router.exposure_ms.cast_unsigned(),
+            exposure_ms: routers.lasting_exposure_ms(router).cast_unsigned(),
         });
         // The counters are not saved, and they are all that is known of the keys that had no room.
         let overrun = shards.all.iter().flat_map(|shard| shard.room.overrun_blocks(now, routers.liars()));
@@ -212,7 +212,9 @@ impl SavedKey {
         });
         let (rows, surpluses) = (baselines.rows.iter(), baselines.surpluses.0.iter());
         // What is known only in part is learned anew.
-        let is_whole = !key.lacks_annexes(routers) && baselines.cold_classes(routers).is_none();
+        let is_whole = !key.lacks_annexes(routers)
+            && baselines.cold_classes(routers).is_none()
+            && !(routers.are_nearly_warm() && baselines.exposure_ms < WARM_MS);
         Self {
             net: key.prefix.into(),
             exposure_ms: if is_whole { baselines.exposure_ms.cast_unsigned() } else { 0 },

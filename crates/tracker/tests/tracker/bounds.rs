@@ -136,8 +136,7 @@ fn a_liar_with_twice_its_room_for_samples_thins_no_flood() {
 }
 
 #[test]
-#[should_panic(expected = "it has no name")]
-fn known_bug_a_flood_that_begins_as_its_routers_run_out_of_room_has_no_name() {
+fn a_flood_that_begins_as_its_routers_run_out_of_room_is_named() {
     let mut cell = Cell::new([services(1.6e4, ALWAYS), gre(HOST, 6e4, 13.0..f64::MAX)]);
     let victims: Vec<_> = cell.run(14.0).restart().run(30.0).runs().iter().map(|run| run.0).collect();
     assert!(victims == [host(HOST)], "it has no name");

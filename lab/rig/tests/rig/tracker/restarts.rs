@@ -197,3 +197,24 @@ fn a_quorum_that_returns_just_after_a_pulse_records_no_attack_on_whole_links_bes
         outcome.assert_victims([HOST; 2]);
     }
 }
+
+fn after_an_early_restart(scene: Scene, at_s: f64) -> Outcome {
+    let hubs = (0..40).map(|case| gre_hub(&format!("10.{}.2.3", 2 + case), 4e3 + 1e3 * f64::from(case)));
+    let scene = scene.with_all(hubs).with(spray(HOST, 1e5, 13.0..50.0));
+    run(scene.fault(at_s..at_s + 0.3, Fault::Kill(ALL_SENDERS)))
+}
+
+#[test]
+fn a_restart_just_before_a_first_start_is_warm_keeps_what_was_known_to_be_quiet() {
+    for scene in layouts(60.0) {
+        for at_s in [15.5, 17.0] {
+            after_an_early_restart(scene.clone(), at_s).assert_one(HOST, 13.0..at_s + 2.0, 52.0..53.0);
+        }
+    }
+}
+
+#[test]
+#[should_panic = "the victims are not"]
+fn known_bug_an_earlier_restart_learns_a_flood_that_has_just_begun() {
+    after_an_early_restart(scene(60.0).checked_every(199), 14.0).assert_victims([HOST]);
+}
