@@ -255,8 +255,9 @@ impl Item {
     fn is_well_formed(&self) -> bool {
         match self {
             Self::Excerpt(excerpt) => excerpt.is_well_formed(),
-            Self::Service(Service { baseline, .. }) => {
-                baseline.is_well_formed() && baseline.classes.len() == 1 && baseline.details.len() <= 1
+            Self::Service(Service { key, baseline, .. }) => {
+                let grids = Grid::all(Class::Udp, (*key).into()).count();
+                baseline.is_well_formed() && baseline.classes.len() == 1 && baseline.details.len() <= grids
             }
             _ => true,
         }

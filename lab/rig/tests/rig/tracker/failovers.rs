@@ -19,6 +19,7 @@ fn it_is_no_attack() {
         game(HOST, 9e5),
         game(HOST, 8e4).bytes(1382..=1382),
         gre_hub("10.1.2.0/26", 3e5),
+        gre_hub("2001:db8:100:4::/62", 3e5),
     ];
     for scene in layouts(90.0) {
         services.iter().for_each(|it| _ = run(failover(scene.clone(), it.clone())).assert_victims([]));
