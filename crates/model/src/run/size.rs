@@ -15,7 +15,7 @@ const MAX_STEPS: usize = 8;
 /// A flood that enters 90/5/5 cannot be told from a small one and a liar, so it has two sizes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Size {
-    /// The figure that the tolerated liars cannot inflate.
+    /// The figure that does not believe the f loudest routers.
     pub sure: Rate,
     /// The plain sum of what the entrances report.
     pub reported: Rate,
