@@ -13,3 +13,5 @@
 **Cost** Each server reads each verdict once more. Those that were recorded before it started are left to its peers.
 
 **Test** `the_first_moments_of_an_attack_that_is_recorded_late_are_listed_by_no_server`. The task that reads the verdicts has no test of its own.
+
+`record.test.js` shows it in a browser, on a real deployment.

@@ -13,3 +13,5 @@
 **Cost** A slow ramp gets a verdict for each 5%, at most one a second. That was not measured. A rise in the last second, or one of under 5%, still shows only at the end.
 
 **Test** `the_open_attack_of_a_noisy_flood_has_the_peak_that_its_end_records`.
+
+In a browser, `record.test.js` compares the wall's last peak with the search's. Builds from before the fix pass that too, with each of five shapes of flood that were tried.

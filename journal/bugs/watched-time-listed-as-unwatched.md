@@ -13,3 +13,5 @@
 **Cost.** A true gap is listed 5 s after its end, and costs a minute of heartbeats.
 
 **Test.** `crates/node/tests/node/folding.rs`: `a_twins_restart_leaves_no_unwatched_time_while_the_other_watches`.
+
+`record.test.js` shows it in a browser, on a real deployment.

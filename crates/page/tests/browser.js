@@ -37,3 +37,16 @@ export async function assertFitsAPhone(page) {
   );
   assert.deepEqual(faults, []);
 }
+
+/** Gives a function that lists each text which the element has had since, however briefly. */
+export async function record(page, selector) {
+  const texts = await page.evaluateHandle((selector) => {
+    const texts = [];
+    new MutationObserver(() => {
+      const text = document.querySelector(selector)?.textContent;
+      if (text && text !== texts.at(-1)) texts.push(text);
+    }).observe(document.body, { subtree: true, childList: true, characterData: true });
+    return texts;
+  }, selector);
+  return () => texts.jsonValue();
+}

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { reads } from "./browser.js";
+import { reads, record } from "./browser.js";
 import { startSite } from "./site.js";
 
 const limit = { timeout: 600_000 };
@@ -24,41 +24,27 @@ async function start(t, more = {}) {
   return { site, page };
 }
 
-/** Gives a function that lists each text which the element has had since, however briefly. */
-async function record(page, selector) {
-  const texts = await page.evaluateHandle((selector) => {
-    const texts = [];
-    new MutationObserver(() => {
-      const text = document.querySelector(selector)?.textContent;
-      if (text && text !== texts.at(-1)) texts.push(text);
-    }).observe(document.body, { subtree: true, childList: true, characterData: true });
-    return texts;
-  }, selector);
-  return () => texts.jsonValue();
-}
-
-test("a search gives the peak that the wall last showed, and no flood is called unrecorded at the end", limit, async (t) => {
+test("a search gives the peak that the wall last showed", limit, async (t) => {
   const { site, page } = await start(t);
   const peaks = await record(page, "#attacks [data-heading=peak]");
-  const flood = { vector: "ntp", victim: "10.0.0.77", routers: site.routers, samples: 1000 };
+  const flood = { vector: "ntp", victim: "10.0.0.77", routers: site.routers, samples: 500, backlogMs: 80 };
   site.floods.add(flood);
   await reads(page, "ams", "attack");
-  // Each rise is a minor one. None falls in the last seconds, where only the end could tell of it.
-  for (const samples of [1040, 1080, 1120, 1160, 1200, 1240, 500, 500, 500]) {
-    await sleep(2000);
+  // Each rise is a minor one, and the last comes after many. None falls in the last seconds, where only the end could tell of it.
+  for (const samples of [...Array.from({ length: 18 }, (_, k) => 500 + k), 595, 500, 500]) {
     flood.samples = samples;
+    await sleep(2000);
   }
-  const readings = await record(page, ".tile");
   site.floods.delete(flood);
   await reads(page, "ams", "clear");
-  assert.doesNotMatch((await readings()).join("\n"), /not recorded yet/);
 
   const last = (await peaks()).at(-1);
   await go(page, "#/search");
-  const found = await page.locator("#view [data-heading=peak]").first().innerText();
+  const found = await page.locator("#view [data-heading=peak]", { hasText: "Gbit" }).last().textContent();
   const sure = (text) => Number((/([\d.]+) Gbit\/s sure/.exec(text) ?? /([\d.]+) Gbit/.exec(text))[1]);
   // A rise of under 5% gets no verdict, and each figure is rounded to three digits.
-  assert.ok(sure(last) <= sure(found) && sure(found) <= 1.06 * sure(last), `${last}, and then ${found}`);
+  t.diagnostic(`${last}, and then ${found}`);
+  assert.ok(sure(last) <= sure(found) && sure(found) <= 1.06 * sure(last));
 });
 
 test("an attack that is recorded late is not among the unconfirmed floods", limit, async (t) => {

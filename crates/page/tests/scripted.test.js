@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { assertFitsAPhone, readsNow, tile } from "./browser.js";
+import { assertFitsAPhone, readsNow, record, tile } from "./browser.js";
 import { SERVER_TIME, open } from "./scripted.js";
 
 const limit = { timeout: 120_000 };
@@ -181,4 +181,16 @@ test("with 600 attacks open, the keyboard stays on its attack, and a route that 
     (await rows()).forEach((id) => seen.add(id));
   }
   assert.equal(await page.getByRole("button", { name: "Next" }).count(), 0);
+});
+
+test("a region reads nothing else between its last attack and clear, though one server still owes that end", limit, async (t) => {
+  const { page, say, connected } = await open(t);
+  await connected();
+  for (const server of [0, 1]) await say(server, "attack", 1);
+  const readings = await record(page, '.tile[data-region="eu"]');
+  await say(0, "clear", 2);
+  await say(1, "unknown", 2, { reason: "a flood was seen, and its alarm is not recorded yet", valid_until_ms: null });
+  await say(1, "clear", 2);
+  assert.match((await readings()).at(-1), /clear/);
+  assert.doesNotMatch((await readings()).join(), /unknown|not recorded/);
 });

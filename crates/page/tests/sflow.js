@@ -31,16 +31,17 @@ function sample(number, vector, victim) {
 /**
  * `routers` have an `agent`, and the `hosts` that their normal traffic goes to. Each may be made `isSilent`.
  * Floods are `{vector, victim, routers, samples}`, with the samples a second at each of those routers.
+ * After a stall of this process, a flood makes up for `backlogMs` at most.
  */
 export function play(routers, from, [host, ...ports]) {
   const [socket, floods, began] = [createSocket("udp4").bind(0, from), new Set(), performance.now()];
   let last = began;
   const timer = setInterval(() => {
     const now = performance.now();
-    const some = (rate, make) => Array.from({ length: Math.floor((rate * Math.min(now - last, 1000)) / 1000 + Math.random()) }, make);
+    const some = (rate, make, backlogMs = 1000) => Array.from({ length: Math.floor((rate * Math.min(now - last, backlogMs)) / 1000 + Math.random()) }, make);
     for (const router of routers.filter(({ isSilent }) => !isSilent)) {
       const packets = some(150, () => ["web", `${router.hosts}.${randomInt(256)}.${randomInt(256)}`]);
-      for (const flood of floods) if (flood.routers.includes(router)) packets.push(...some(flood.samples, () => [flood.vector, flood.victim]));
+      for (const flood of floods) if (flood.routers.includes(router)) packets.push(...some(flood.samples, () => [flood.vector, flood.victim], flood.backlogMs));
       while (packets.length) {
         const samples = packets.splice(0, SAMPLES_IN_A_DATAGRAM).map((packet) => sample((router.samples = (router.samples ?? 0) + 1), ...packet));
         const head = [5, 1, address(router.agent), 0, (router.datagrams = (router.datagrams ?? 0) + 1), 3_600_000 + now - began, samples.length];
