@@ -8,7 +8,7 @@
 
 **Fix.** A witness and a spell carry one more byte: the rise, and whether it is aimed at one block. The [rules](../../docs/links.md#in-the-judge) use both, alike for the present and the past.
 
-**What did not work.** With the f largest rises counted as the next, liars made an alarm of a crowd of 10 times on 15% of the links. The usual mix now leaves them out. Three options were dropped on paper.
+**What did not work.** With the f largest rises counted as the next, liars made an alarm of a crowd of 10 times on 15% of the links. The usual mix now leaves them out. The sum alone still alarmed on that crowd, so the average link must grow as much. Three options were dropped on paper.
 
 - Four spare bits would have kept an entry at six bytes, but give a rise only to within 40%.
 - Holding the usual mix against what other links have lost lets f liars hide it: they claim a failover. And a crowd that comes through three peers loses nothing either. So it must triple the cell's sum.

@@ -321,7 +321,12 @@ impl Judge {
         }
         let witnesses = |axis: Axis| count.witnesses[axis as usize];
         let showing = |judge: &Self, axis| {
-            judge.showing(axis, witnesses(axis), judge.rises_on(axis), if is_closed { 1.0 } else { FALL })
+            judge.showing(
+                axis,
+                witnesses(axis),
+                judge.rises_on(now.wall, axis),
+                if is_closed { 1.0 } else { FALL },
+            )
         };
         let flooded = Axis::ALL.into_iter().skip(1).filter(|&class| showing(self, class) == Showing::Flood);
         if let Some(class) = flooded.rev().max_by_key(|&class| witnesses(class)) {

@@ -2,9 +2,10 @@
 //!
 //! - One tunnel or scanner can make witnesses of a few quiet links. So those must pass the cell's floor together.
 //! - A game or a time service is short UDP, but it is aimed. That is left to the test for victims.
-//! - A failover has the usual mix, but it adds nothing to the cell's sum. So that sum must about triple.
+//! - A failover has the usual mix, but it adds nothing to the cell's sum. So that sum must about triple, as must the average link.
 
 use floodwatch_model::link::{Axis, CELL_FLOOR_PPS, Rise};
+use floodwatch_model::time::UnixMs;
 use floodwatch_rule::trim::trimmed;
 
 use super::Judge;
@@ -23,8 +24,11 @@ pub(super) enum Showing {
 }
 
 impl Judge {
-    pub(super) fn rises_on(&self, axis: Axis) -> impl Iterator<Item = Rise> + Clone {
-        self.words.iter().filter(move |word| word.anomalous & axis.bit() != 0).map(|word| word.rise)
+    /// Each with its seat.
+    pub(super) fn rises_on(&self, now: UnixMs, axis: Axis) -> impl Iterator<Item = (usize, Rise)> + Clone {
+        let serving = (0..self.seats.len()).filter(|&seat| self.is_serving[seat]);
+        let words = serving.filter_map(move |seat| Some((seat, self.seats[seat].word(now)?)));
+        words.filter(move |(_, word)| word.anomalous & axis.bit() != 0).map(|(seat, word)| (seat, word.rise))
     }
 
     /// There are so many `witnesses`, with these `rises`. They need only this `part` of each threshold.
@@ -32,7 +36,7 @@ impl Judge {
         &self,
         axis: Axis,
         witnesses: usize,
-        rises: impl Iterator<Item = Rise> + Clone,
+        rises: impl Iterator<Item = (usize, Rise)> + Clone,
         part: f32,
     ) -> Showing {
         let (liars, needed, fewest) =
@@ -40,15 +44,22 @@ impl Judge {
         if witnesses < fewest {
             return Showing::Nothing;
         }
-        let pps = |rise: Rise| rise.pps() / part;
+        let pps = |(_, rise): (usize, Rise)| rise.pps() / part;
         let passes_floor = || levelled(rises.clone().map(pps).collect(), liars) >= CELL_FLOOR_PPS;
-        let scattered = || rises.clone().filter(|rise| !rise.is_aimed()).map(pps);
+        let scattered = || rises.clone().filter(|(_, rise)| !rise.is_aimed());
         let is_scattered = || scattered().count() >= fewest;
         let is_flood = match axis {
             Axis::Packets => {
                 let Some(normals) = self.normal_rates() else { return Showing::Nothing };
-                // A crowd on a few links is harmless, so the liars must add nothing to it.
-                let honest = trimmed(scattered(), liars);
+                // A crowd on a few links is harmless, also on the largest, and the liars must add nothing to it.
+                let times = trimmed(
+                    scattered().filter_map(|it| Some(pps(it) / self.normals.levels[it.0]?.pps())),
+                    liars,
+                );
+                if times < VOLUME_RISE * normals.len() as f32 {
+                    return Showing::Nothing;
+                }
+                let honest = trimmed(scattered().map(pps), liars);
                 let dwarfs =
                     |normal: f32| is_scattered() && honest >= CELL_FLOOR_PPS.max(VOLUME_RISE * normal);
                 let is_flood = dwarfs(normals.iter().sum());
@@ -58,7 +69,7 @@ impl Judge {
                 is_flood
             }
             Axis::SmallUdp if witnesses < needed => {
-                is_scattered() && levelled(scattered().collect(), liars) >= CELL_FLOOR_PPS
+                is_scattered() && levelled(scattered().map(pps).collect(), liars) >= CELL_FLOOR_PPS
             }
             Axis::SmallUdp => {
                 witnesses >= liars + BEYOND_A_SERVICE || scattered().count() >= needed || passes_floor()
