@@ -14,6 +14,7 @@ use smol_str::{SmolStr, format_smolstr};
 
 use super::incidents::OpenIncident;
 use super::notice::{Flood, Notice, Severity, Step};
+use super::single::Single;
 
 /// A first notice waits this long, in which most of a campaign is recorded.
 pub const GATHER_FOR: Duration = Duration::from_secs(2);
@@ -38,15 +39,6 @@ pub struct Digest {
     #[serde(skip)]
     recent: VecDeque<Mono>,
     notices: Vec<Notice>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-struct Single {
-    flood: Flood,
-    /// Set once a restored ledger has given the flood another id.
-    incident: Option<SmolStr>,
-    told_bps: u64,
-    severity: Severity,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -137,6 +129,7 @@ impl Digest {
             {
                 (single.told_bps, single.severity) = (flood.peak_bps, scale.severity(flood));
                 self.notices.push(single.notice(Step::Grew));
+                self.share(key);
             }
         } else if let Some(campaign) = self.campaigns.iter_mut().find(|own| own.members.contains_key(key)) {
             let known_bps = campaign.members[key];
@@ -163,6 +156,7 @@ impl Digest {
         is_wanted: impl Fn(&Flood) -> bool,
     ) {
         let all = || ended.iter().map(|(key, flood)| (key, flood)).chain(open);
+        let mut gone = Vec::new();
         for mut single in mem::take(&mut self.singles).into_values() {
             let old = &single.flood;
             let heirs = all().filter(|(key, new)| {
@@ -177,9 +171,11 @@ impl Digest {
                     }
                     self.singles.insert(key.clone(), single);
                 }
-                None => self.notices.push(single.notice(Step::Ended)),
+                None => gone.push((single.incident(), single.notice(Step::Ended))),
             }
         }
+        gone.retain(|(incident, _)| !self.is_open(incident));
+        self.notices.extend(BTreeMap::from_iter(gone).into_values());
         self.gathered.retain(|key, flood| flood.ended_ms.is_some() || open.contains_key(key));
         let ended = BTreeSet::from_iter(ended.iter().map(|(key, _)| key));
         for place in 0..self.campaigns.len() {
@@ -208,6 +204,11 @@ impl Digest {
             }
             self.take_gathered(floods, scale, now);
             self.take_gathered(passed, scale, now);
+            // These were begun all the same, since PagerDuty drops an end that had no beginning.
+            let over = self.singles.iter().filter(|(_, own)| own.flood.ended_ms.is_some());
+            for key in Vec::from_iter(over.map(|(key, _)| key.clone())) {
+                self.end_single(&key);
+            }
         }
         self.campaigns.retain_mut(|campaign| {
             let is_over = campaign.members.is_empty() && !campaign.is_open(now);
@@ -225,7 +226,9 @@ impl Digest {
     }
 
     fn take_gathered(&mut self, mut floods: Vec<(SmolStr, Flood)>, scale: Scale, now: Mono) {
-        floods.sort_by_key(|(_, flood)| Reverse(size(flood)));
+        // One victim's floods keep the order of their keys, so that every controller names their incident alike.
+        let sizes = HashMap::<_, _>::from_iter(floods.iter().map(|(_, flood)| (flood.victim, size(flood))));
+        floods.sort_by_key(|(_, flood)| Reverse(sizes[&flood.victim]));
         self.recent.retain(|began| now.since(*began) < RECENT);
         if let Some(place) = self.campaigns.iter().position(|own| own.is_open(now)) {
             for (key, flood) in floods {
@@ -250,45 +253,41 @@ impl Digest {
         self.recent.back().is_none_or(|last| now.since(*last) >= CLOSES_AFTER)
     }
 
+    /// An attack joins the incident of one on its victim in another region, since both have their sum as their size.
     fn begin_single(&mut self, key: SmolStr, flood: Flood, scale: Scale) {
-        let single =
-            Single { told_bps: flood.peak_bps, severity: scale.severity(&flood), flood, incident: None };
-        // Also for one that is over, since PagerDuty drops an end that had no beginning.
-        self.notices.push(single.notice(Step::Began));
-        if single.flood.ended_ms.is_some() {
-            self.notices.push(single.notice(Step::Ended));
-        } else {
-            self.singles.insert(key, single);
+        let (told_bps, severity) = (flood.peak_bps, scale.severity(&flood));
+        let mut single = Single { told_bps, severity, flood, incident: None, elsewhere: BTreeMap::new() };
+        let mut event = Step::Began;
+        if let Some(other) = self.singles.values().find(|own| own.flood.is_one_with(&single.flood)) {
+            (single.incident, event) = (Some(other.incident()), Step::Grew);
+            single.learn_of(other);
         }
+        match self.notices.iter_mut().rfind(|own| Some(&own.incident) == single.incident.as_ref()) {
+            Some(waiting) => *waiting = single.notice(waiting.event),
+            None => self.notices.push(single.notice(event)),
+        }
+        self.singles.insert(key.clone(), single);
+        self.share(&key);
+    }
+
+    /// Brings the incident's other floods up to date with this one.
+    fn share(&mut self, key: &str) {
+        let Some((key, single)) = self.singles.remove_entry(key) else { return };
+        self.singles
+            .values_mut()
+            .filter(|own| own.incident() == single.incident())
+            .for_each(|own| own.learn_of(&single));
+        self.singles.insert(key, single);
+    }
+
+    fn is_open(&self, incident: &str) -> bool {
+        self.singles.values().any(|own| own.incident() == incident)
     }
 
     fn end_single(&mut self, key: &str) {
-        self.notices.extend(self.singles.remove(key).map(|single| single.notice(Step::Ended)));
-    }
-}
-
-impl Single {
-    fn incident(&self) -> SmolStr {
-        match (&self.incident, &self.flood.id) {
-            (Some(incident), _) => incident.clone(),
-            (None, Some(id)) => format_smolstr!("{id}-{}", self.flood.began_ms.0),
-            // Servers date an unconfirmed flood differently.
-            (None, None) => self.flood.key(),
-        }
-    }
-
-    fn notice(&self, event: Step) -> Notice {
-        let Flood { id, customer, .. } = &self.flood;
-        Notice {
-            event,
-            incident: self.incident(),
-            severity: self.severity,
-            campaign: false,
-            confirmed: id.is_some(),
-            count: 1,
-            customers: customer.iter().len(),
-            floods: vec![self.flood.clone()],
-        }
+        self.share(key);
+        let last = self.singles.remove(key).filter(|single| !self.is_open(&single.incident()));
+        self.notices.extend(last.map(|single| single.notice(Step::Ended)));
     }
 }
 

@@ -11,6 +11,7 @@ mod notice;
 mod notifier;
 mod record;
 mod services;
+mod single;
 mod task;
 #[cfg(test)]
 mod tests;

@@ -33,9 +33,32 @@ impl Flood {
         }
     }
 
-    pub fn words(&self) -> String {
+    /// Whether both are attacks on one victim, at one time, in two regions.
+    pub fn is_one_with(&self, other: &Self) -> bool {
+        let meets = |a: &Self, b: &Self| a.id.is_some() && a.ended_ms.is_none_or(|ended| b.began_ms <= ended);
+        self.victim.is_some()
+            && (self.victim, &self.customer) == (other.victim, &other.customer)
+            && self.region != other.region
+            && meets(self, other)
+            && meets(other, self)
+    }
+
+    fn words(&self, regions: &str) -> String {
         let flood = words::flood(&self.vectors, self.victim, self.customer.as_deref());
-        format!("{flood} in {}, {}", self.region, words::size(self.peak_pps, self.peak_bps))
+        format!("{flood} in {regions}, {}", words::size(self.peak_pps, self.peak_bps))
+    }
+
+    /// Each region's peak is that of the sum over all.
+    fn joined(mut self, other: &Self) -> Self {
+        let new = Vec::from_iter(other.vectors.iter().filter(|vector| !self.vectors.contains(vector)));
+        self.vectors.extend(new);
+        Self {
+            began_ms: self.began_ms.min(other.began_ms),
+            ended_ms: self.ended_ms.zip(other.ended_ms).map(|(own, theirs)| own.max(theirs)),
+            peak_pps: self.peak_pps.max(other.peak_pps),
+            peak_bps: self.peak_bps.max(other.peak_bps),
+            ..self
+        }
     }
 }
 
@@ -100,15 +123,18 @@ impl Message {
         let (summary, lines) = if *campaign {
             let whose = (*customers > 0).then(|| format!(" on {}", words::count(*customers, "customer")));
             let heading = if *event == Step::Grew { "The largest of the new ones:" } else { "The largest:" };
-            let lines = std::iter::once(heading.into()).chain(floods.iter().map(Flood::words));
+            let lines = std::iter::once(heading.into())
+                .chain(floods.iter().map(|own| own.words(own.region.as_str())));
             (format!("{}{}", words::count(*count, "flood"), whose.unwrap_or_default()), lines.collect())
         } else {
+            let first = floods.iter().fold(first.clone(), Flood::joined);
+            let regions = Vec::from_iter(floods.iter().map(|own| own.region.as_str())).join(" and ");
             let lasted = first
                 .ended_ms
                 .map(|ended| format!(", and lasted {}", words::age(ended.since(first.began_ms))));
             let began =
                 format!("It began at {:.0}{}.", words::timestamp(first.began_ms), lasted.unwrap_or_default());
-            (first.words(), vec![began])
+            (first.words(&regions), vec![began])
         };
         let link = match &first.id {
             Some(id) if !campaign => format!("{page_url}/#/attack/{id}"),

@@ -212,7 +212,7 @@ impl Notifier {
         for own in self.unsent.iter_mut().skip(self.is_sending.into()) {
             let hears_of_it = match own.notice.campaign {
                 true => regions.is_subset(its_regions),
-                false => its_regions.contains(&own.notice.floods[0].region),
+                false => own.notice.floods.iter().all(|flood| its_regions.contains(&flood.region)),
             };
             // The senior knows nothing of a second try, whose end must follow its beginning.
             let is_own = own.refusal.is_some() || self.told_late.contains(&own.notice.incident);

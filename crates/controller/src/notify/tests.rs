@@ -427,3 +427,31 @@ fn what_a_twin_that_is_down_has_left_open_is_ended_once() {
         }
     }
 }
+
+#[test]
+fn a_flood_that_enters_by_several_regions_is_one_incident_until_it_has_left_them_all() {
+    let mut rig = Rig::new("");
+    let [ams, fra, lon] = ["ams", "fra", "lon"].map(|region| Flood {
+        id: format!("{region}-1-1").parse().ok(),
+        region: region.parse().unwrap(),
+        ..rig.flood(1, GIGA / 2)
+    });
+    _ = [&fra, &ams].map(|flood| rig.set(flood));
+    assert_eq!(rig.wait(9), ["Attack"]);
+    rig.set(&lon);
+    assert_eq!(rig.wait(9), ["Attack has grown"]);
+    _ = [&ams, &fra, &lon].map(|flood| rig.set(&Flood { peak_bps: GIGA, ..flood.clone() }));
+    assert_eq!(rig.wait(9), ["Attack has grown"]);
+    rig.end(&ams);
+    rig.open[0].remove(&fra.key());
+    rig.restart();
+    assert!(rig.wait(9).is_empty());
+    rig.end(&lon);
+    assert_eq!(rig.wait(9), ["Attack has ended"]);
+    assert!(rig.told.iter().all(|notice| notice.incident == "ams-1-1-0"));
+    let Message { title, notice, .. } = Message::new(rig.told.pop().unwrap(), "");
+    assert!(title.contains(" in ams and fra and lon, ") && notice.severity == Severity::Critical, "{title}");
+
+    _ = [&ams, &fra].map(|flood| rig.end(flood));
+    assert_eq!(rig.wait(9), ["Attack", "Attack has ended"]);
+}

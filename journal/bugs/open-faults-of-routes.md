@@ -1,0 +1,11 @@
+# Faults of routes that have no fix
+
+These arguments are on paper. None of the remedies was built.
+
+| fault | why it stays |
+|---|---|
+| Routes stay at an output that leaves the rules while the folder is lost | Its address is then on no disk. The servers' copy of the report could hold it, but readers can fetch that, and a URL may be a secret. |
+| `announced` at a router whose import policy discards the route | BGP has no acknowledgement of a route, so both routers send the same bytes. Only a second channel, such as BMP, could tell. |
+| Two controllers exceed a shared budget for 2 s | Each would have to ask the other before every route. A dead twin would then delay all mitigation until it counts as down. |
+| A route is not held for discards that f routers or fewer see | Those routers may all lie, and could then keep a customer blackholed for ever. |
+| One early withdrawal on an overloaded machine | No log, seed or script of that run was found. |
