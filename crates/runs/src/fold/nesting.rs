@@ -11,7 +11,7 @@ use floodwatch_model::ids::GroupId;
 use floodwatch_model::run::{Period, Run};
 use floodwatch_model::time::UnixMs;
 use floodwatch_record::Key;
-use floodwatch_record::folded::{HeldRun, Victim, VictimEdit};
+use floodwatch_record::folded::{Admission, HeldRun, Victim, VictimEdit};
 use ipnet::IpNet;
 
 use super::context::Context;
@@ -38,9 +38,15 @@ pub(super) struct Recorded<'a> {
 impl Recorded<'_> {
     /// Whether any victim has a flood, even one that has come with this fold and waits to be recorded.
     pub(super) fn has_victims(self) -> bool {
-        let edited = self.edits.iter().map(|(victim, _)| victim);
+        let are_refused =
+            |runs: &[HeldRun]| !runs.is_empty() && runs.iter().all(|it| it.admission == Admission::Refused);
+        let edited = self
+            .edits
+            .iter()
+            .filter(|(_, edit)| !matches!(edit, VictimEdit::Changed { put, .. } if are_refused(put)));
+        let held = self.context.folds().victims().iter().filter(|(_, state)| !are_refused(&state.runs));
         self.draft.open_count() > 0
-            || self.context.folds().victims().keys().chain(edited).any(Option::is_some)
+            || held.map(|(victim, _)| victim).chain(edited.map(|(victim, _)| victim)).any(Option::is_some)
     }
 
     /// Of an attack that was open before this verdict, or begins in it.

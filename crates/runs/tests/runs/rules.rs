@@ -345,6 +345,17 @@ fn a_judges_run_that_rests_on_withdrawn_keys_is_refused_until_it_knows_of_them()
 }
 
 #[test]
+fn a_refused_run_does_not_hold_back_an_alarm_on_whole_links() {
+    let mut bench = Bench::new();
+    let mut strangers = bench.draft(0, 0, HOST, 1000);
+    strangers.witnesses.iter_mut().for_each(|witness| witness.vantage.0 += 9000);
+    bench.put(strangers);
+    flood_links(&mut bench);
+    bench.until(150);
+    assert_eq!([bench.dates(HOST), bench.dates(LINKS)], [vec![], vec![(0, None)]]);
+}
+
+#[test]
 fn a_leg_ends_when_its_group_or_its_prefix_is_removed() {
     for next in
         [topology(|parts| _ = parts.cells.pop()), topology(|parts| parts.prefixes = list("11.0.0.0/8"))]
