@@ -57,6 +57,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [shapes](shapes.md) | What may excuse a flood's shape |
 | [sizes-for-people](sizes-for-people.md) | Sizes, totals and gaps as people see them |
 | [sizing-a-flood](sizing-a-flood.md) | Sizes come from closed stretches of time |
+| [the-bound-on-a-sure-size](the-bound-on-a-sure-size.md) | No size is both right for honest routers and beyond the liars' reach |
 | [unconfirmed-floods](unconfirmed-floods.md) | Unconfirmed floods leave a trace |
 | [updates-and-orders](updates-and-orders.md) | Verdicts, statuses and orders as one event |
 | [watermark](watermark.md) | Time has a watermark |

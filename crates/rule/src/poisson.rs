@@ -47,6 +47,17 @@ fn a_difference_says_less_the_shorter_the_baseline() {
     assert_eq!(nats, [5.0, 17.0, 24.0]);
 }
 
+/// The log-likelihood ratio that two kinds of sample come in other proportions in `one` lot than in the `other`.
+pub fn change_of_mix_nats(one: [f32; 2], other: [f32; 2]) -> f32 {
+    let nats = |lot: [f32; 2]| {
+        lot.iter()
+            .filter(|&&count| count > 0.0)
+            .map(|count| count * (count / (lot[0] + lot[1])).ln())
+            .sum::<f32>()
+    };
+    nats(one) + nats(other) - nats([one[0] + other[0], one[1] + other[1]])
+}
+
 /// The most samples that are likely where so many are `expected`. Under a quarter of a sample that is less than one.
 pub fn by_chance(expected: f32) -> f32 {
     (expected + 3.0 * expected.sqrt() - 0.75).max(0.0)

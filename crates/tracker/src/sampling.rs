@@ -106,7 +106,9 @@ impl SamplingPolicy {
     /// How much one sample is of the count at which a key is picked to be followed.
     #[inline]
     pub fn pick_share(self, class: Class, weight: f32, length: u16) -> f32 {
-        let policy = &POLICIES[class as usize];
+        // A block keeps few of its ACKs until it is followed, so it must not wait for many.
+        let policy =
+            &POLICIES[if class == Ack && self.breadth == Breadth::Block { Syn } else { class } as usize];
         let (floors, more_samples) = if self.breadth == Breadth::Host { (1.0, 0.0) } else { (2.5, 2.0) };
         let share = if self.can_flood(class) { self.share } else { 1.0 };
         let by_volume =

@@ -40,6 +40,7 @@ struct Division<'a> {
 pub fn find<'a>(block: Evidence<'a>, demand: &Demand, outcome: &mut Outcome) -> Vec<Evidence<'a>> {
     let (window, key) = (block.window, block.window.of.key);
     let division = divide(&block, demand);
+    outcome.wants_finer_samples |= block.clone().unexcused().is_worth_finer_samples(demand);
     if division.is_close {
         outcome.fall_short(window, UNDECIDED_SHORTFALL);
         outcome.is_suspect |= demand.is_certain && window.of.is_warm() && window.may_hold_calm();

@@ -157,7 +157,8 @@ impl EndTest {
         let may_be_thin = is_strong && lull.reach_ms > EDGE_MS && excess_samples > THINNEST_PER_S * heard_s;
         let is_ruled_out =
             !may_be_thin && samples < if_flooded && haste * deviance(samples, if_flooded) >= END_NATS;
-        if lull.length_ms >= LEAST_CALM_MS && is_ruled_out || haste * heard_s >= seconds(MOST_CALM_MS) {
+        let calm_ms = lull.length_ms - if lull.reach_ms <= EDGE_MS { lull.reach_ms } else { 0 };
+        if calm_ms >= LEAST_CALM_MS && is_ruled_out || haste * heard_s >= seconds(MOST_CALM_MS) {
             return Decision::Calm;
         }
         Decision::Undecided

@@ -231,6 +231,16 @@ impl Key {
         self.claims.sort_by_key(|claim| (!claim.selector.victim.length(), claim.role));
     }
 
+    /// A judge needs hundreds of samples to name a carpet of TCP, and one sender's few cannot tell whether this is one.
+    pub fn forwards_a_thinned_rise(&self, routers: &Routers) -> bool {
+        self.is_forwarded
+            && !self.prefix.is_host()
+            && self.is_warm(routers)
+            && [Class::Ack, Class::Bulk, Class::Request]
+                .into_iter()
+                .any(|class| self.rise.forwarded.1.has(class))
+    }
+
     /// A pause that a window could span counts as fine too, which can only raise what is expected.
     pub fn log_finely(&mut self, span: Range<Ms>) {
         let from = if span.start < self.fine.end + LONGEST_WINDOW_MS { self.fine.start } else { span.start };

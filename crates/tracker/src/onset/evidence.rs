@@ -379,7 +379,7 @@ impl<'a> Evidence<'a> {
             return prior;
         }
         let samples = self.window.routers.iter().flat_map(|own| own.entries).filter(|it| it.class == class);
-        let samples = samples.count() as f32 * self.window.strides[class as usize] as f32;
+        let samples = samples.count() as f32 / self.window.fineness(class);
         prior * (by_chance(samples + PROMISING_SAMPLES) / expected).min(1.0)
     }
 

@@ -20,7 +20,7 @@ mod trial;
 mod tunnels;
 pub mod window;
 
-use floodwatch_model::shape::{Class, Shape, Size};
+use floodwatch_model::shape::{Shape, Size};
 use floodwatch_rule::tiers::{self, Demand};
 
 use self::anchor::{Anchor, POLL_LAG_MS};
@@ -31,7 +31,6 @@ use self::trial::Verdict;
 use self::window::Window;
 use crate::carpets;
 use crate::classes::ClassSet;
-use crate::group::Group;
 use crate::key::Key;
 use crate::key::baselines::{LEAST_LEARNED_MS, RISE, doubt_per_s};
 use crate::listings::Terms;
@@ -113,21 +112,6 @@ impl Weighing<'_> {
             }
         }
         outcome
-    }
-
-    /// For a sender, which names nothing. It may hear no more routers than can lie, so it believes them all.
-    pub fn wants_finer_samples(&self, windows: usize) -> bool {
-        let risen = self.key.rise.classes & [Class::Ack, Class::Bulk, Class::Request].into_iter().collect();
-        self.key.is_forwarded && !self.key.prefix.is_host() && self.is_warm() && !risen.is_empty() && {
-            let length_ms = WINDOWS_MS[windows - 1];
-            let gathered = self.gather(&Anchor::at(self.now), length_ms);
-            let window = Window { liars: 0, ..self.window(&Group::Cell, &gathered, length_ms) };
-            let is_worth_them = |shape| {
-                Evidence::new(&window, &window.sieve(shape), self.key.prefix)
-                    .is_worth_finer_samples(&Demand::of(shape))
-            };
-            window.shapes(risen).into_iter().any(is_worth_them)
-        }
     }
 
     pub fn is_warm(&self) -> bool {
@@ -216,7 +200,6 @@ fn weigh_window(window: &Window, risen: ClassSet, outcome: &mut Outcome) {
         } else if evidence.is_of_a_tunnel() || evidence.is_of_an_upload() {
             (outcome.tunnel, demand) = (Some(shape), demand.beyond_luck(shape));
         }
-        outcome.wants_finer_samples |= evidence.is_worth_finer_samples(&demand);
         let least = suspicion.as_ref().unwrap_or(&demand);
         let victims = match evidence.victim.is_host() {
             true => Vec::from_iter(evidence.could_stand(least).then_some(evidence)),

@@ -61,14 +61,20 @@ impl<'a> Evidence<'a> {
         let listed = |each: usize| self.sum(loudest, |router| router.samples.min(each as f32));
         let doubling = std::iter::successors(Some(1), |each| (*each < SOURCES).then_some(2 * each));
         let each = doubling.into_iter().find(|&each| listed(each) >= SOURCES as f32).unwrap_or(SOURCES);
-        let list = |router: &RouterEvidence<'a>| {
+        let list = |router: &RouterEvidence<'a>, each: usize| -> Vec<u16> {
             let apart = (router.samples as usize / each).max(1);
             self.shaped(router).step_by(apart).take(each).map(|entry| entry.source).collect()
         };
-        let mut lists: Vec<Vec<u16>> = self.routers.iter().map(list).collect();
+        let mut lists: Vec<_> = self.routers.iter().map(|router| list(router, each)).collect();
         share_out(&mut lists.iter_mut().collect::<Vec<_>>());
-        let repeats = self.routers.iter().zip(&lists).map(|(router, list)| {
-            let share = 1.0 - list.len() as f32 / router.samples.clamp(1.0, each as f32);
+        let repeats = self.routers.iter().zip(&lists).map(|(router, shared)| {
+            // By chance, half of a short list can be a crowd's sources.
+            let mut own = list(router, SOURCES);
+            own.sort_unstable();
+            own.dedup();
+            let repeated =
+                |list: &[u16], each: usize| 1.0 - list.len() as f32 / router.samples.clamp(1.0, each as f32);
+            let share = repeated(shared, each).max(repeated(&own, SOURCES));
             if share > 0.5 { share * router.samples } else { 0.0 }
         });
         let with_service = f32::from(trimmed(repeats, loudest) >= unexplained / 2.0);

@@ -351,17 +351,26 @@ fn outweighs_a_lull(
 }
 
 /// While a baseline is made of few samples, many areas are quiet by chance. So each may have had two more.
+/// Traffic that misses some areas by chance leaves as many others with only a few samples (Good, 1953).
 fn has_risen_in_quiet_areas(window: &Window, areas: AreaSet) -> bool {
     let (&Weighing { key, routers, .. }, grid, class) = (window.of, areas.grid, areas.grid.class);
     let entries = window.routers.iter().flat_map(|own| own.entries);
     let entries = entries.filter(|it| !key.baselines.surpluses.has_area_of(grid, key.prefix, it));
-    let samples =
-        entries.filter(|it| it.class == class && areas.has(key.prefix, it.destination)).count() as f32;
+    let entries = entries.filter(|it| it.class == class && areas.has(key.prefix, it.destination));
+    let floor_s: f32 = entries.clone().map(|entry| floor_seconds(entry.weight, entry.length)).sum();
+    if floor_s < key.policy().least_floor_s(class) * window.seconds() {
+        return false;
+    }
+    let samples = entries.count() as f32;
     let pps = key.baselines.areas.quiet_in(grid).map_or(0.0, |(_, pps)| pps);
     let weight = key.policy().thinned(class, routers.typical_weight);
-    let learned = key.baselines.areas.usual_pps(grid).iter().sum::<f32>() / weight * learned_s(window);
-    let doubted = areas.count() as f32 * (FEW_SAMPLES_PER_AREA * AREAS as f32 / learned).min(1.0);
-    let per_s = pps / weight + 2.0 * doubted.max(1.0) / learned_s(window);
+    let learned = key.baselines.areas.usual_pps(grid).map(|pps| pps / weight * learned_s(window));
+    let thin = learned.iter().filter(|&&samples| 0.0 < samples && samples < FEW_SAMPLES_PER_AREA).count();
+    let doubted = (thin as f32).min(areas.count() as f32)
+        * (FEW_SAMPLES_PER_AREA * AREAS as f32 / learned.iter().sum::<f32>()).min(1.0);
+    let per_s = pps / weight
+        + key.baselines.shared[class as usize].prior
+        + 2.0 * doubted.max(1.0) / learned_s(window);
     rise_nats(
         [Count { samples, expected: window.fineness(class) * window.expected(per_s) }].into_iter(),
         0.0,

@@ -87,15 +87,7 @@ impl Shard {
             work += self.tap_if_risen(context, id, &terms, windows);
         }
         if !listings.duty.names_floods() {
-            let weighing = Weighing {
-                now,
-                routers,
-                key: &self.keys[id],
-                terms: &terms,
-                attacks: &[],
-                seeks_unconfirmed: false,
-            };
-            let wants_finer_samples = weighing.wants_finer_samples(windows);
+            let wants_finer_samples = self.keys[id].forwards_a_thinned_rise(routers);
             self.conclude(
                 context,
                 id,

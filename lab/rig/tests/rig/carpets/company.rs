@@ -215,8 +215,7 @@ fn a_busy_host_hides_no_carpet_on_the_addresses_next_to_it() {
 }
 
 #[test]
-#[should_panic = "the victims are not"]
-fn known_bug_a_busy_host_that_is_known_for_half_a_minute_hides_a_carpet() {
+fn nor_does_one_that_is_known_for_half_a_minute() {
     carpet_next_to_a_busy_host(WARM);
 }
 
@@ -239,7 +238,7 @@ fn nor_does_one_in_ipv6_however_close_it_lies() {
         ("2001:dbc:1::1", "2001:dbc:10::/44"),
     ];
     let traffic = pairs.map(|(served, carpet)| [service(Role::Web, served, 3e6), syn(carpet, 1.2e5)]);
-    for scene in layouts(40.0).take(2) {
+    for scene in layouts(40.0) {
         let outcome = run(&scene, traffic.concat());
         pairs.iter().for_each(|(_, carpet)| assert_covered(&outcome, carpet, 38..40));
         assert!(
@@ -259,6 +258,26 @@ fn a_crowd_that_comes_before_or_after_it_hides_no_carpet_of_acks_or_of_udp_to_on
             let crowd = service(role, "10.1.2.0/26", pps).during(from_s..44.0);
             run(&scene, [crowd, flood.clone().during(34.0..44.0)]).assert_victims([carpet]);
         }
+    }
+}
+
+#[test]
+fn nor_does_it_behind_lone_vantages_or_within_a_second() {
+    let carpet = "10.1.2.192/26";
+    for (layout, from_s) in [(Layout::Lone, 36.0), (Layout::Split, 35.0), (Layout::Split, 33.0)] {
+        let crowd = service(Role::Web, "10.1.2.0/26", 1e6).during(from_s..40.0);
+        run(&scene(40.0).layout(layout), [crowd, acks(carpet, 4e5).during(34.0..40.0)])
+            .assert_victims([carpet]);
+    }
+}
+
+#[test]
+fn chance_does_not_part_the_services_of_a_site_that_begin_together() {
+    let sites = prefixes(12, "2.0/26").into_iter().zip(prefixes(12, "2.192/26"));
+    let traffic = sites.flat_map(|(web, cache)| [service(Role::Web, &web, 5e5), acks(&cache, 6e5)]);
+    for seed in seeds(2) {
+        run(&scene(30.0).seed(seed).checked_every(999), traffic.clone().map(|it| it.during(20.0..30.0)))
+            .assert_victims([]);
     }
 }
 
