@@ -46,6 +46,11 @@ impl Prefix {
         self.first() | host_mask(self.length)
     }
 
+    /// The addresses just before and after it.
+    pub fn beside(self) -> [u128; 2] {
+        [self.first().wrapping_sub(1), self.last().wrapping_add(1)]
+    }
+
     /// The other half of the prefix that is one bit wider.
     pub fn sibling(self) -> Self {
         Self::new(self.first() ^ 1 << (128 - self.length().max(1)), self.length())

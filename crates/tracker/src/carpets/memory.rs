@@ -3,6 +3,7 @@
 use floodwatch_model::shape::Shape;
 use floodwatch_rule::sieve;
 
+use super::Fringe;
 use crate::classes::ClassSet;
 use crate::flood::Flood;
 use crate::flood::selector::{Mark, Selector};
@@ -112,6 +113,8 @@ pub struct Naming {
     pub baseline_around: Option<BaselineAround>,
     /// As of this weighing.
     pub released: Vec<Released>,
+    /// Those that are the key's to name, as of this weighing.
+    pub fringes: Vec<Fringe>,
     /// The floods that have begun on narrower keys. Each fades as the samples that it took would have aged.
     taken_victims: f32,
     taken_at: Ms,

@@ -1,8 +1,10 @@
 //! Floods that are spread over the addresses of a block. This joins [`crate::names`] to the rule and the floods.
 
 mod company;
+mod fringe;
 mod leftover;
 mod memory;
+pub mod motion;
 pub mod open;
 
 use floodwatch_model::shape::{Class, Shape};
@@ -10,7 +12,9 @@ use floodwatch_rule::sieve;
 use floodwatch_rule::tiers::{self, Demand};
 use floodwatch_rule::trim::honest_most;
 
+pub use self::fringe::Fringe;
 pub use self::memory::{BaselineAround, Naming, Released, Share, Undecided};
+use self::motion::Trail;
 use crate::intake::Entry;
 use crate::key::areas::AreaSet;
 use crate::key::baselines::RISE;
@@ -102,15 +106,22 @@ fn divide<'a>(whole: &Evidence<'a>, demand: &Demand) -> Division<'a> {
     let class = sieve::classes(block.shape())[0];
     let alike = key.rise.naming.carpets.iter().filter(|carpet| carpet.classes.has(class));
     let holes = outermost(alike.map(|carpet| carpet.victim));
+    let lasted_ms = (timing.first_ms - timing.latest_ms).max(BURST_MS);
+    let floor_s = floor_seconds(block, loudest);
+    let fringes = key.rise.naming.fringes.iter().filter(|it| it.shape == block.shape());
+    let in_floors = |it: &Fringe| (it.prefix, it.limit_pps * floor_s / block.sum(loudest, |it| it.packets));
     let scope = Scope {
         block: block.victim,
         liars: loudest,
-        floors_per_sample: floors_per_sample(block, loudest, timing),
+        // The rate is taken up to the last sample, so that the silence after a flood puts no host under its floor.
+        floors_per_sample: floor_s / block.sum(loudest, |it| it.samples) / seconds(lasted_ms),
         age: if timing.first_ms < YOUNG_MS { Age::Young(timing.first_ms) } else { Age::Settled },
         calm: &|_| calm,
         open: &open,
         holes: &holes,
-        taken_victims: key.rise.naming.taken_victims(window.of.now),
+        fringes: &Vec::from_iter(fringes.map(in_floors)),
+        taken_victims: key.rise.naming.taken_victims(window.of.now)
+            + brief_parts(block, lasted_ms, loudest) as f32,
     };
     let hits = hits(block);
     let names = names::choose(&scope, &hits);
@@ -183,10 +194,15 @@ fn hit(entry: &Entry) -> Hit {
     Hit { address: entry.destination, router: entry.router.into() }
 }
 
-/// The rate is taken up to the last sample, so that the silence after a flood does not put its hosts under their floor.
-fn floors_per_sample(block: &Evidence, loudest: usize, timing: Timing) -> f32 {
+fn brief_parts(block: &Evidence, lasted_ms: Ms, loudest: usize) -> usize {
+    let routers =
+        block.routers.iter().take_while(|_| block.victim.length() < names::part_length(block.victim));
+    let entries = routers.flat_map(|router| block.shaped(router));
+    Trail::from_iter(entries.copied()).brief_parts(block.victim, lasted_ms, loudest)
+}
+
+/// How long a host at its floor takes to get as much.
+fn floor_seconds(block: &Evidence, loudest: usize) -> f32 {
     let floor = tiers::floor(Prefix::host(block.victim.first()).into(), &block.window.of.terms.limits);
-    let floor_s = block.sum(loudest, |router| f32::max(router.packets / floor.pps, router.bits / floor.bps));
-    let lasted_s = seconds((timing.first_ms - timing.latest_ms).max(BURST_MS));
-    floor_s / block.sum(loudest, |router| router.samples) / lasted_s
+    block.sum(loudest, |router| f32::max(router.packets / floor.pps, router.bits / floor.bps))
 }

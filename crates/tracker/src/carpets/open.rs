@@ -15,14 +15,15 @@ use rustc_hash::FxHashMap;
 
 use super::Share;
 use super::leftover::Leftover;
+use super::motion::Trail;
 use crate::group::Group;
 use crate::intake::{Entry, Observation};
 use crate::key::baselines::RISE;
-use crate::names::{self, Age, Hit, Scope};
+use crate::names::{self, Age, Scope};
 use crate::onset::timing::BURST_MS;
-use crate::prefix::Prefix;
+use crate::prefix::{Prefix, outermost};
 use crate::routers::{RouterIndex, Routers};
-use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
+use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, seconds};
 
 /// A review looks at about so many samples, and as many again for each liar. That finds a host with 1% of the carpet.
 const REVIEWED_SAMPLES: usize = 1024;
@@ -38,6 +39,8 @@ const BUNCH_MS: Ms = 50;
 const SURGE_MS: Ms = 1000;
 /// After a stall, the held samples are also reviewed in slices of this length.
 const SLICE_MS: Ms = 2500;
+/// A carpet that has been seen to move is taken to go on for this long, since a review can have too few samples to show it.
+const MOVING_MS: Ms = 2500;
 
 pub struct OpenCarpet {
     held: Vec<Observation>,
@@ -45,7 +48,11 @@ pub struct OpenCarpet {
     /// The samples a second of that review.
     reviewed_per_s: f32,
     pace: Pace,
+    pub opened_at: Ms,
     pub share: Share,
+    /// When it was last seen to walk through its addresses, and its hits while it does.
+    pub moved_at: Ms,
+    swept: Reviewed,
     /// A thin carpet's hits, which are reviewed again when they span the longest window.
     earlier: Reviewed,
     /// Whether those came after the rate had halved. They may all be for a part, so they are reviewed each time.
@@ -98,7 +105,7 @@ impl Releases {
 pub struct Review<'a> {
     pub now: Ms,
     pub carpet: Prefix,
-    /// The parts that it has released. Sorted.
+    /// The parts that it has released, or that have names of their own. Sorted.
     pub holes: &'a [Prefix],
     pub routers: &'a Routers,
     /// Only its routers have a say.
@@ -109,10 +116,16 @@ pub struct Review<'a> {
     pub calm_pps: &'a dyn Fn(Prefix) -> f32,
 }
 
+impl Review<'_> {
+    fn liars(&self) -> usize {
+        self.group.liars(self.routers)
+    }
+}
+
 /// Some hits, and what they stand for without the loudest routers.
 #[derive(Default)]
 struct Reviewed {
-    hits: Vec<Hit>,
+    trail: Trail,
     samples: f32,
     packets: f32,
     bits: f32,
@@ -138,7 +151,10 @@ impl OpenCarpet {
             reviewed_at: now,
             reviewed_per_s: 0.0,
             pace: Pace::Steady { samples_per_s, excess: 0.0, at: now },
+            opened_at: now,
             share: Share::default(),
+            moved_at: LONG_AGO,
+            swept: Reviewed::default(),
             earlier: Reviewed::default(),
             has_fallen: false,
             leftover: Leftover::default(),
@@ -192,11 +208,12 @@ impl OpenCarpet {
         let period_ms = (review.now - self.reviewed_at).max(BURST_MS);
         let entries = self.held.iter().map(|observation| &observation.entry);
         let entries = entries.filter(|entry| review.group.counts(&review.routers[entry.router]));
-        let mut latest = Reviewed::of(entries.clone(), period_ms, review.group.liars(review.routers));
-        let mut apart = latest.apart(review);
+        let mut latest = Reviewed::of(entries.clone(), period_ms, review.liars());
+        let mut apart = latest.apart(review, review.liars());
         if period_ms > 2 * SLICE_MS {
             apart.extend(apart_in_slices(review, entries.collect()));
         }
+        self.keep_moving_parts(review, &mut latest.trail, &mut apart);
         if let (Some(_), Pace::Surging { since, .. }) = (self.holds_until(review.now), &self.pace) {
             let since = *since;
             self.release(review.now, apart);
@@ -211,16 +228,22 @@ impl OpenCarpet {
             (self.earlier, self.has_fallen) = (Reviewed::default(), true);
         }
         let is_thin = latest.samples < THIN_SAMPLES;
-        if !is_thin || !apart.is_empty() {
+        if self.is_moving(review.now) {
+            self.earlier = Reviewed::default();
+            self.swept.append(latest);
+            if self.swept.seconds >= seconds(LONGEST_WINDOW_MS) {
+                apart.extend(std::mem::take(&mut self.swept).apart(review, review.liars()));
+            }
+        } else if !is_thin || !apart.is_empty() {
             self.earlier = Reviewed::default();
         } else {
             self.earlier.append(latest);
         }
         if self.earlier.seconds >= seconds(LONGEST_WINDOW_MS) || self.earlier.samples >= THIN_SAMPLES {
-            apart.extend(std::mem::take(&mut self.earlier).apart(review));
-            self.has_fallen = false;
+            apart.extend(self.apart_in_earlier(review));
+            (self.earlier, self.has_fallen) = (Reviewed::default(), false);
         } else if self.has_fallen {
-            apart.extend(self.earlier.apart(review));
+            apart.extend(self.apart_in_earlier(review));
         }
         self.release(review.now, apart);
         let own = self.held.iter().filter(|it| !self.has_released(review.now, it.entry.destination)).count();
@@ -240,6 +263,45 @@ impl OpenCarpet {
             }
         }
         held
+    }
+
+    /// The hosts that stand apart in the held samples, in the view of another group than that of its reviews.
+    pub fn loud_hosts(&self, review: &Review, liars: usize) -> Vec<Prefix> {
+        let entries = self.held.iter().map(|observation| &observation.entry);
+        let entries = entries.filter(|entry| review.group.counts(&review.routers[entry.router]));
+        let apart =
+            Reviewed::of(entries, (review.now - self.reviewed_at).max(BURST_MS), liars).apart(review, liars);
+        apart.into_iter().filter(|it| it.is_host()).collect()
+    }
+
+    /// That of the host's latest held sample.
+    pub fn router_of(&self, host: Prefix) -> Option<RouterIndex> {
+        self.held.iter().rfind(|it| host.has(it.entry.destination)).map(|it| it.entry.router)
+    }
+
+    fn apart_in_earlier(&mut self, review: &Review) -> Vec<Prefix> {
+        let (mut apart, mut trail) =
+            (self.earlier.apart(review, review.liars()), std::mem::take(&mut self.earlier.trail));
+        self.keep_moving_parts(review, &mut trail, &mut apart);
+        self.earlier.trail = trail;
+        apart
+    }
+
+    /// A carpet that walks through its addresses has not narrowed to those where it is now. Its parts are judged by
+    /// a whole longest window.
+    fn keep_moving_parts(&mut self, review: &Review, trail: &mut Trail, apart: &mut Vec<Prefix>) {
+        let hosts = outermost(apart.iter().copied().filter(|it| it.is_host()));
+        if apart.iter().any(|it| !it.is_host()) && trail.moves(&hosts, review.liars()) {
+            self.moved_at = review.now;
+        }
+        match self.is_moving(review.now) {
+            true => *apart = hosts,
+            false => self.swept = Reviewed::default(),
+        }
+    }
+
+    fn is_moving(&self, now: Ms) -> bool {
+        now < self.moved_at + MOVING_MS
     }
 
     /// Whether the `latest` samples are surely under half of what the last review had.
@@ -273,8 +335,7 @@ impl OpenCarpet {
             review.group.counts(&review.routers[entry.router])
                 && !self.has_released(review.now, entry.destination)
         });
-        let Reviewed { packets, seconds, .. } =
-            Reviewed::of(kept, period_ms, review.group.liars(review.routers));
+        let Reviewed { packets, seconds, .. } = Reviewed::of(kept, period_ms, review.liars());
         let released: f64 = self.released.0.iter().map(|release| release.prefix.addresses()).sum();
         packets / seconds / (review.carpet.addresses() - released).max(1.0) as f32
     }
@@ -282,7 +343,7 @@ impl OpenCarpet {
     /// A backlog reaches beyond the window in which the carpet was found, and may hold other floods there.
     pub fn review_backlog<'e>(&mut self, review: &Review, entries: impl Iterator<Item = &'e Entry> + Clone) {
         let entries = entries.filter(|entry| review.group.counts(&review.routers[entry.router]));
-        let apart = Reviewed::of(entries, BURST_MS, review.group.liars(review.routers)).apart(review);
+        let apart = Reviewed::of(entries, BURST_MS, review.liars()).apart(review, review.liars());
         self.release(review.now, apart);
     }
 
@@ -294,6 +355,14 @@ impl OpenCarpet {
             .add(prefixes.into_iter().map(|prefix| Release { prefix, until: now + LONGEST_WINDOW_MS }));
     }
 
+    /// The part's own flood is over. In the hits so far, the part would pass for one that is spared.
+    pub fn take_back(&mut self, part: Prefix) {
+        [&mut self.released, &mut self.lapsed]
+            .iter_mut()
+            .for_each(|it| it.0.retain(|it| !part.contains(it.prefix)));
+        self.earlier = Reviewed::default();
+    }
+
     pub fn check_invariants(&self, carpet: Prefix) {
         let prefixes = self.released.0.iter().map(|release| release.prefix);
         assert!(prefixes.clone().all(|it| carpet.contains(it) && it != carpet), "only a part is released");
@@ -303,10 +372,12 @@ impl OpenCarpet {
 
 /// In a long backlog, a short flood's mean rate is under its floor.
 fn apart_in_slices(review: &Review, mut entries: Vec<&Entry>) -> Vec<Prefix> {
-    let (liars, slice_of) = (review.group.liars(review.routers), |it: &&Entry| it.at.div_euclid(SLICE_MS));
+    let (liars, slice_of) = (review.liars(), |it: &&Entry| it.at.div_euclid(SLICE_MS));
     entries.sort_by_key(slice_of);
     let slices = entries.chunk_by(|one, next| slice_of(one) == slice_of(next));
-    slices.flat_map(|slice| Reviewed::of(slice.iter().copied(), SLICE_MS, liars).apart(review)).collect()
+    slices
+        .flat_map(|slice| Reviewed::of(slice.iter().copied(), SLICE_MS, liars).apart(review, liars))
+        .collect()
 }
 
 impl Reviewed {
@@ -324,14 +395,14 @@ impl Reviewed {
         let is_taken = |entry: &&Entry| {
             totals.get_mut(&entry.router).is_some_and(|total| total.take_next(entry.router, samples))
         };
-        let hits = entries.filter(is_taken).map(super::hit).collect();
+        let trail = entries.filter(is_taken).copied().collect();
         // A cache's export covers more time than has passed since the last review.
         let seconds_of = |total: &RouterTotal| seconds(period_ms.max(total.last_at - total.first_at));
         let sum = |figure: &dyn Fn(&RouterTotal) -> f32| trimmed(totals.values().map(figure), liars);
         let (packets, pps) = (sum(&|total| total.packets), sum(&|total| total.packets / seconds_of(total)));
         let seconds = if pps > 0.0 { packets / pps } else { seconds(period_ms) };
         Self {
-            hits,
+            trail,
             samples: sum(&|total| total.taken as f32),
             packets,
             bits: sum(&|total| total.bits),
@@ -340,30 +411,32 @@ impl Reviewed {
     }
 
     fn append(&mut self, mut later: Self) {
-        self.hits.append(&mut later.hits);
+        self.trail.0.append(&mut later.trail.0);
         self.samples += later.samples;
         self.packets += later.packets;
         self.bits += later.bits;
         self.seconds += later.seconds;
     }
 
-    fn apart(&mut self, review: &Review) -> Vec<Prefix> {
+    fn apart(&self, review: &Review, liars: usize) -> Vec<Prefix> {
         if self.samples == 0.0 {
             return Vec::new();
         }
-        self.hits.sort_unstable();
+        let mut hits = Vec::from_iter(self.trail.0.iter().map(|&(_, hit)| hit));
+        hits.sort_unstable();
         let floor_s = f32::max(self.packets / review.floor.pps, self.bits / review.floor.bps);
         let scope = Scope {
             block: review.carpet,
-            liars: review.group.liars(review.routers),
+            liars,
             floors_per_sample: floor_s / self.seconds / self.samples,
             age: Age::Settled,
             calm: &|prefix| (review.calm_pps)(prefix) * self.seconds * self.samples / self.packets,
             open: &[review.carpet],
             holes: review.holes,
+            fringes: &[],
             taken_victims: 0.0,
         };
-        names::open::apart_from(&scope, &self.hits)
+        names::open::apart_from(&scope, &hits)
     }
 }
 

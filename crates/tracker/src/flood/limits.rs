@@ -131,7 +131,7 @@ impl Facts {
 
     pub(super) fn thresholds_of(&self, limit: Limit, packet_bits: f32) -> Thresholds {
         let FloodLimits { baseline_pps, paused_pps, .. } = self.limits;
-        let limit_pps = in_pps(limit.size, packet_bits);
+        let limit_pps = in_pps(limit.size, packet_bits).min(self.fringe_limit_pps);
         let lasts_pps =
             limit_pps * if limit.keeps_services_out { LASTING_SHARE } else { LASTING_SHARE_OF_FLOOR };
         let risen_pps = LASTING_SHARE * RISE * (baseline_pps + paused_pps) - baseline_pps;

@@ -73,6 +73,8 @@ pub struct Facts {
     /// How much of it is put down to its victim's other traffic, and to the carpets around it.
     excused_pps: f32,
     limits: FloodLimits,
+    /// No limit is higher while it is the [fringe](crate::carpets::Fringe) of a carpet.
+    pub fringe_limit_pps: f32,
     /// All that the rule counted of it, if this tracker named it.
     named_pps: f32,
     /// A flood of unknown shape takes more than its own kind of packet, whose baseline was at most this.
@@ -208,6 +210,7 @@ impl Flood {
             followed_until: Ms::MAX,
             gappy_until: LONG_AGO,
             limits: FloodLimits::default(),
+            fringe_limit_pps: f32::INFINITY,
             named_pps: f32::INFINITY,
             most_baseline_pps: f32::INFINITY,
             successor_named_by: LONG_AGO,
@@ -531,6 +534,15 @@ impl Flood {
         let is_followed = |router: RouterIndex| guards().any(|(_, guard)| guard.counts(&routers[router]));
         !self.facts.groups[place].is_guard()
             && self.tracks[place].tallies.all().iter().all(|it| is_followed(it.router))
+    }
+
+    /// The rate that keeps it open.
+    pub fn lasting_pps(&self) -> f32 {
+        self.facts.thresholds().lasts_pps
+    }
+
+    pub fn groups(&self) -> &[Group] {
+        &self.facts.groups
     }
 
     pub fn last_size(&self) -> Option<SizeNow> {

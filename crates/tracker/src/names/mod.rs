@@ -55,8 +55,10 @@ pub struct Scope<'a> {
     pub open: &'a [Prefix],
     /// The narrower carpets that take their own samples of the shape. Sorted. A name need not spare those.
     pub holes: &'a [Prefix],
+    /// The prefixes that need less than their floor, each with what it needs as a multiple of a host's.
+    pub fringes: &'a [(Prefix, f32)],
     /// How many victims have lately been named, and have taken their samples away. Those that are left are the
-    /// unlucky ones, and look thinner than they are.
+    /// unlucky ones, and look thinner than they are. So do those that were flooded for only some of the time.
     pub taken_victims: f32,
 }
 
@@ -161,10 +163,15 @@ impl Scope<'_> {
             address_bits: 128 - prefix.length(),
             part_bits: 128 - part.length(),
             nameable_hosts: (floors + self.taken_victims).max(tree::FEWEST_ADDRESSES).into(),
-            nameable_parts: (floors / floor_of(part) + self.taken_victims).into(),
+            nameable_parts: ((floors / floor_of(part)).max(tree::FEWEST_ADDRESSES) + self.taken_victims)
+                .into(),
             calm_share: (calm / (calm + samples)).into(),
         };
-        candidate.has_enough_hosts(hits, self.liars, burden)
+        // A short range that lies across the middle of a wide prefix does not fill that, however thin it is.
+        let [first, last] =
+            [hits.first(), hits.last()].map(|it| Prefix::new(it.map_or(0, |it| it.address), part.length()));
+        2.0 * ((last.last() - first.first()) as f64 + 1.0) > prefix.addresses()
+            && candidate.has_enough_hosts(hits, self.liars, burden)
             && candidate.has_enough_parts(hits, self.liars, burden)
     }
 
@@ -178,14 +185,23 @@ impl Scope<'_> {
             * (samples + unsent + DEVIATIONS * samples.sqrt()).min(MOST_RATE_ERROR * samples)
     }
 
+    fn floor_of(&self, prefix: Prefix) -> f32 {
+        self.fringes.iter().filter(|it| it.0 == prefix).map(|it| it.1).fold(floor_of(prefix), f32::min)
+    }
+
+    /// No name needs less.
+    fn least_floor(&self) -> f32 {
+        self.fringes.iter().map(|it| it.1).fold(1.0, f32::min)
+    }
+
     fn may_reach_floor(&self, prefix: Prefix, samples: f32) -> bool {
-        self.most_floors(samples) >= floor_of(prefix)
+        self.most_floors(samples) >= self.floor_of(prefix)
     }
 
     /// Whether a prefix that may reach its floor can be relied on to, so that no wider name need stand in for it.
     fn will_reach_floor(&self, prefix: Prefix, samples: f32) -> bool {
         self.age != Age::Settled
-            || self.floors_per_sample * (samples - DEVIATIONS * samples.sqrt()) >= floor_of(prefix)
+            || self.floors_per_sample * (samples - DEVIATIONS * samples.sqrt()) >= self.floor_of(prefix)
     }
 }
 
@@ -195,6 +211,6 @@ fn floor_of(prefix: Prefix) -> f32 {
 }
 
 /// The length of a /24, or in IPv6 of a /48.
-fn part_length(prefix: Prefix) -> u8 {
+pub fn part_length(prefix: Prefix) -> u8 {
     if prefix.is_v4() { 96 + PART_LENGTH_V4 } else { PART_LENGTH_V6 }
 }

@@ -9,7 +9,7 @@ use floodwatch_rule::spread::Burden;
 use floodwatch_rule::trim::excess;
 
 use super::counts::{Counter, within, without};
-use super::tree::unclaimed;
+use super::tree::{STRAY_SHARE, unclaimed};
 use super::{Hit, Scope, choose, floor_of, part_length};
 use crate::prefix::{Prefix, outermost};
 
@@ -128,12 +128,21 @@ fn scattered_victims(scope: &Scope, hits: &[Hit], counter: &mut Counter) -> Vec<
     let mut victims = choose(scope, hits).victims;
     // The carpet must go on standing in for those that might get no name.
     victims.retain(|&victim| scope.will_reach_floor(victim, counter.trimmed(within(hits, victim))));
+    // What is thinner than the whole is the rest of it.
+    let density = |prefix, samples| f64::from(samples) / unclaimed(scope, prefix, hits);
+    victims.retain(|&it| density(it, counter.trimmed(within(hits, it))) >= density(carpet, samples));
     let victims = outermost(victims);
-    let each = counter.pairs(&without(hits, &victims), hits).into_iter();
+    let rest = without(hits, &victims);
+    let each = counter.pairs(&rest, hits).into_iter();
     // Names that spare few addresses have most samples of any carpet, so they must leave less.
     let named: f64 = victims.iter().map(|&victim| unclaimed(scope, victim, hits)).sum();
     let left_share = LEFT_SHARE * (1.0 - named / unclaimed(scope, carpet, hits)) as f32;
     let leads = each.map(|[left, all]| all - left / left_share);
     let is_dissolved = left_share > 0.0 && excess(leads, scope.liars, scope.liars, 0.0) >= FEWEST_SAMPLES;
-    if is_dissolved { victims } else { Vec::new() }
+    // Nor may it leave the end of its range with no name. That has more than strays, but too few to keep the carpet open.
+    let left = counter.trimmed(&rest) - by_chance((scope.calm)(carpet));
+    let has_fringe = named >= f64::from(LEFT_SHARE) * unclaimed(scope, carpet, hits)
+        && left > STRAY_SHARE as f32 * samples
+        && !scope.will_reach_floor(carpet, left);
+    if is_dissolved && !has_fringe { victims } else { Vec::new() }
 }

@@ -89,6 +89,7 @@ impl Scene {
                 calm,
                 open: &[],
                 holes: &[],
+                fringes: &[],
                 taken_victims: 0.0,
             };
             if let Some(found) = look(&scope, &hits) {

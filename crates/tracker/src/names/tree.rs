@@ -20,7 +20,7 @@ const FEWEST_SAMPLES: f32 = 4.0;
 /// An even carpet looks like some narrower names once in e^NAME_NATS tries: 10,000.
 const NAME_NATS: f64 = 9.2;
 /// This share of a flood's samples may lie outside its names.
-const STRAY_SHARE: f64 = 1.0 / 32.0;
+pub const STRAY_SHARE: f64 = 1.0 / 32.0;
 /// No choice is surer than so many samples make it. Otherwise any gap, however small, would break up a loud carpet.
 /// So up to four names are worth sparing a quarter of a prefix, and ten are worth sparing half.
 const TELLING_SAMPLES: f64 = 128.0;
@@ -89,7 +89,7 @@ impl<'h> Pass<'_, 'h> {
         let all = self.counter.trimmed(hits);
         let samples = flood_samples(self.scope, prefix, all);
         // A flood can be lost in a node's calm traffic, and yet stand out in a quiet part of it.
-        if all < FEWEST_SAMPLES || self.scope.most_floors(all) < 1.0 {
+        if all < FEWEST_SAMPLES || self.scope.most_floors(all) < self.scope.least_floor() {
             return all;
         }
         let own = self.pieces.len();

@@ -10,6 +10,7 @@ use floodwatch_rule::tiers::{self, Demand};
 
 use super::evidence::{Evidence, Trust};
 use super::timing::{BURST_MS, Timing};
+use crate::carpets::Fringe;
 use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
 
 /// A rate overrules an excuse only if it passes its limit by this many deviations of sampling.
@@ -70,7 +71,9 @@ impl Evidence<'_> {
         let (rate, noise) = (timing.rate(self, trust.loudest), timing.noise(self, trust.loudest));
         let multiple_of = |rate: Size, limit: Size| (rate.pps / limit.pps).max(rate.bps / limit.bps);
 
-        let limit = tiers::limit(shape, victim, limits);
+        let mut limit = tiers::limit(shape, victim, limits);
+        limit.pps =
+            limit.pps.min(Fringe::limit_pps(&self.window.of.key.rise.naming.fringes, shape, self.victim));
         let multiple = multiple_of(rate, limit);
         let usual_multiple =
             multiple * self.expected(trust.loudest) / self.sum(trust.loudest, |it| it.samples);

@@ -44,7 +44,10 @@ impl Shard {
         mut finding: Finding,
         reporter: &mut Reporter,
     ) {
+        let swept = self.swept_prefix(context, id, &finding);
+        let (id, victim) = swept.unwrap_or((id, finding.kind.selector.victim));
         let (key, selector) = (&mut self.keys[id], &mut finding.kind.selector);
+        selector.victim = victim;
         let is_sibling = |claim: &&Claim| claim.selector.victim == selector.victim && claim.flood().is_some();
         if key.claims.iter().filter(is_sibling).count() >= MOST_MARKED_FLOODS {
             selector.mark = Mark::Any;
@@ -69,7 +72,8 @@ impl Shard {
         };
         let backlog = key.log.late().iter().filter(|it| selector.selects(it) && is_news(it));
         let backlog_from = backlog.map(|it| it.at).min().filter(|_| !finding.is_earliest);
-        let carpet = open_carpet(context, key, terms, &flood, &finding);
+        let mut carpet = open_carpet(context, key, terms, &flood, &finding);
+        carpet.moved_at = swept.map_or(LONG_AGO, |_| context.now);
         // How much more the log holds depends on when the key last learned, which must not date a ramp.
         // Nor must the moment of this weighing, so the time is counted back from the flood's latest sample.
         let from = match (context.routers.senders, backlog_from) {
@@ -94,6 +98,7 @@ impl Shard {
             flood.facts.gappy_until = self.room.overflowed_at;
         }
         flood.set_carriers(self.carriers(context, id, terms));
+        flood.facts.fringe_limit_pps = self.fringe_limit_pps(&flood);
         flood.begin(context.now, finding, backlog_from.is_some(), &terms.limits, context.routers, reporter);
         self.install(context, id, flood, carpet);
         // Once a part is released, its block's copies of the carpet's first samples would pass for a flood of that time.
@@ -256,9 +261,10 @@ impl Shard {
                 .filter(|it| it.facts.kind.role != Role::Part);
             self.floods[id].facts.followed_until = leading.map(Flood::last_seen).max().unwrap_or(Ms::MAX);
         }
-        // Half of an excuse counts against a flood that is open, so a host goes on with twice its share.
-        let carpets_pps = 2.0 * (RISE - 1.0) * self.share_of_carpets_pps(&self.floods[id]);
+        // Half of an excuse counts against a flood that is open, so a part goes on with twice its share.
+        let carpets_pps = 2.0 * (RISE - 1.0) * self.share_of_carpets_pps(id);
         let parts_named_by = self.parts_named_by(context, id);
+        self.floods[id].facts.fringe_limit_pps = self.fringe_limit_pps(&self.floods[id]);
         let flood = &mut self.floods[id];
         // A victim that is no longer protected gets no more samples, so its flood ends by itself.
         if self.relisted.remove(&id)
@@ -310,7 +316,6 @@ impl Shard {
 
     fn end(&mut self, context: Context, id: FloodId, reporter: &mut Reporter) {
         let flood = self.floods.remove(id);
-        self.carpets.remove(&id);
         let key = self.keys.find(flood.key).expect("a key is kept while it has a flood");
         let key = &mut self.keys[key];
         let claim =
@@ -318,6 +323,9 @@ impl Shard {
         claim.holder = Holder::Ended { until: context.now.min(flood.last_seen() + LEAST_CALM_MS) };
         key.stale_classes |= claim.selector.classes;
         key.former_baselines.extend(flood.former_baseline(context.now, context.routers));
+        if self.carpets.remove(&id).is_some() {
+            self.return_to_carpets(&flood);
+        }
         let siblings: Vec<_> = self.siblings(&flood).collect();
         siblings.iter().for_each(|&other| self.floods[other].on_sibling_stopped(flood.last_seen()));
         if siblings.iter().all(|&other| self.floods[other].facts.kind.role == Role::Part) {

@@ -12,6 +12,7 @@ pub mod haste;
 mod picker;
 mod relisting;
 mod reviews;
+mod sweeps;
 pub mod table;
 pub mod tap;
 mod trail;

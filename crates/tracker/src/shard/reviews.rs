@@ -6,18 +6,20 @@ use rustc_hash::FxHashMap;
 use super::table::KeyId;
 use super::{Context, Shard};
 use crate::carpets::open::{OpenCarpet, Review};
-use crate::carpets::{BaselineAround, Released};
+use crate::carpets::{BaselineAround, Fringe, Released};
 use crate::classes::ClassSet;
 use crate::flood::ending::LEAST_CALM_MS;
 use crate::flood::{Flood, FloodId};
+use crate::group::Group;
 use crate::intake::Entry;
+use crate::key::baselines::RISE;
 use crate::key::{Claim, Key};
 use crate::listings::Terms;
 use crate::onset::Weighing;
 use crate::onset::beside::OtherTraffic;
-use crate::onset::finding::Finding;
+use crate::onset::finding::{Finding, Role};
 use crate::prefix::{Prefix, outermost};
-use crate::time::{LONGEST_WINDOW_MS, Ms};
+use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms};
 
 /// A part must first stand apart and get a key, and the rule can then take a longest window to name it.
 const NARROWING_MS: Ms = LONGEST_WINDOW_MS * 3 / 2;
@@ -72,6 +74,11 @@ pub fn open_carpet(
     carpet
 }
 
+fn is_part_of(part: &Flood, whole: &Flood) -> bool {
+    let is_alike = !(whole.facts.kind.vectors & part.facts.kind.vectors).is_empty();
+    is_alike && whole.victim() != part.victim() && whole.victim().contains(part.victim())
+}
+
 impl Shard {
     pub(super) fn note_carpets_within(&mut self, id: KeyId) {
         let block = self.keys[id].prefix;
@@ -111,19 +118,51 @@ impl Shard {
         self.keys[id].rise.naming.released = released;
     }
 
-    /// How many packets a second of a host's flood are only its share of the carpets around it.
-    pub(super) fn share_of_carpets_pps(&self, flood: &Flood) -> f32 {
-        let own = (flood.victim().is_host() && !self.carpets.is_empty())
-            .then(|| self.keys.find(flood.key))
-            .flatten();
-        let blocks = own.into_iter().flat_map(|id| self.keys.around(flood.key, self.keys[id].listed.length));
+    /// Those that are the key's to name. A fringe lies in the same listed prefix as its carpet.
+    pub(super) fn fringes_in(&self, id: KeyId) -> Vec<Fringe> {
+        let Key { prefix: key, listed, .. } = self.keys[id];
+        if key.is_host() || self.carpets.is_empty() {
+            return Vec::new();
+        }
+        let beside = key.beside().into_iter().filter(|&it| Prefix::new(key.first(), listed.length).has(it));
+        let blocks = beside.flat_map(|it| self.keys.around(Prefix::host(it), listed.length)).chain([id]);
+        let blocks = blocks.map(|it| &self.keys[it]).filter(|it| it.listed.length == listed.length);
+        let carpets = blocks.flat_map(Key::floods).map(|it| &self.floods[it]);
+        let fringes = carpets.filter(|it| it.facts.kind.role == Role::Shaped).flat_map(Fringe::all_of);
+        fringes.filter(|it| it.prefix.narrowest_key(listed.length) == Some(key)).collect()
+    }
+
+    pub(super) fn fringe_limit_pps(&self, flood: &Flood) -> f32 {
+        let may_be_one = !flood.victim().is_host() && flood.facts.kind.role == Role::Shaped;
+        let fringes = may_be_one.then(|| self.keys.find(flood.key)).flatten().map(|id| self.fringes_in(id));
+        Fringe::limit_pps(&fringes.unwrap_or_default(), flood.facts.shape, flood.victim())
+    }
+
+    /// The open floods on wider prefixes that share a vector with it.
+    fn carpets_around(&self, flood: &Flood) -> impl Iterator<Item = FloodId> {
+        let own = (!self.carpets.is_empty()).then(|| self.keys.find(flood.key)).flatten();
+        let blocks = own
+            .into_iter()
+            .flat_map(|id| self.keys.around(flood.key, self.keys[id].listed.length).chain([id]));
+        blocks.flat_map(|block| self.keys[block].floods()).filter(|&id| is_part_of(flood, &self.floods[id]))
+    }
+
+    pub(super) fn return_to_carpets(&mut self, part: &Flood) {
+        for id in Vec::from_iter(self.carpets_around(part)) {
+            self.carpets.entry(id).and_modify(|carpet| carpet.take_back(part.victim()));
+        }
+    }
+
+    /// How many packets a second of a flood are only its share of the carpets around it.
+    pub(super) fn share_of_carpets_pps(&self, id: FloodId) -> f32 {
+        let part = self.floods[id].victim().addresses();
+        // A carpet that has narrowed to this part still has its last size.
+        let outlasted_at = self.carpets.get(&id).map_or(LONG_AGO, |it| it.opened_at + LEAST_CALM_MS);
         let share_pps = |carpet: &Flood| {
-            let is_alike = !(carpet.facts.kind.vectors & flood.facts.kind.vectors).is_empty();
-            let size =
-                carpet.last_size().filter(|_| is_alike && carpet.victim().contains(flood.victim()))?.size;
-            Some(size.sure.pps as f32 / carpet.victim().addresses() as f32)
+            let size = carpet.last_size().filter(|_| carpet.last_seen() >= outlasted_at)?.size;
+            Some(size.sure.pps as f32 * (part / (carpet.victim().addresses() - part)) as f32)
         };
-        blocks.flat_map(|block| self.keys[block].floods()).filter_map(|id| share_pps(&self.floods[id])).sum()
+        self.carpets_around(&self.floods[id]).filter_map(|id| share_pps(&self.floods[id])).sum()
     }
 
     /// If enough is left of a carpet for a part to get a name of its own, until when the carpet's end waits for that.
@@ -147,7 +186,8 @@ impl Shard {
         let left = carpet.leftover.rate(flood, routers, is_named)?;
         let weighing = Weighing { now, routers, key, terms, attacks: &[], seeks_unconfirmed: false };
         let explained_pps = OtherTraffic { weighing, victim, carpet: None }
-            .explained_pps(shape, flood.complete_until(now, routers));
+            .explained_pps(shape, flood.complete_until(now, routers))
+            + (RISE - 1.0) * self.share_of_carpets_pps(id);
         let limit = tiers::limit(shape, Prefix::host(victim.first()).into(), &terms.limits);
         let share = (1.0 - explained_pps / left.pps) * f32::max(left.pps / limit.pps, left.bps / limit.bps);
         (share >= LEFT_SHARE_OF_LIMIT).then_some(now + left_ms)
@@ -161,21 +201,28 @@ impl Shard {
     pub(super) fn review(&mut self, context: Context, id: FloodId) -> usize {
         let Context { now, routers, listings, .. } = context;
         let Some(carpet) = self.carpets.get_mut(&id) else { return 0 };
+        let (whole, own) = (&self.floods[id], self.keys.find(self.floods[id].key));
+        let others = self.keys.blocks_within(whole.victim()).chain(own).flat_map(|it| self.keys[it].floods());
+        let parts = others.map(|it| &self.floods[it]).filter(|it| is_part_of(it, whole)).map(Flood::victim);
+        let holes =
+            &outermost(parts.chain(carpet.released_of(now, whole.victim())).filter(|it| !it.is_host()));
         let flood = &mut self.floods[id];
         let (victim, group) = (flood.victim(), flood.surest_group(routers));
         let limits = listings.terms(victim).map(|terms| terms.limits).unwrap_or_default();
         let floor = tiers::floor(Prefix::host(victim.first()).into(), &limits);
         let calm_pps = flood.facts.baseline.trimmed_pps(group.liars(routers));
-        let holes = &outermost(carpet.released_of(now, victim).filter(|it| !it.is_host()));
-        let mut held = carpet.review(&Review {
-            now,
-            carpet: victim,
-            holes,
-            routers,
-            group,
-            floor,
-            calm_pps: &|_| calm_pps,
-        });
+        let review = Review { now, carpet: victim, holes, routers, group, floor, calm_pps: &|_| calm_pps };
+        for group in flood.groups().iter().filter(|&other| other != group) {
+            let hosts = carpet.loud_hosts(&Review { group, ..review }, group.liars(routers));
+            carpet.release(now, hosts);
+        }
+        // A guard's other routers are heard elsewhere, so one here may be all that its judge lacks.
+        let is_forwarded = listings.listed(victim).is_some_and(|it| it.forwarded_share.is_some());
+        let loud = is_forwarded.then(|| carpet.loud_hosts(&Review { group: &Group::Cell, ..review }, 0));
+        let for_judges =
+            Vec::from_iter(loud.into_iter().flatten().filter_map(|it| Some((it, carpet.router_of(it)?))));
+        let classes = flood.facts.kind.selector.classes;
+        let mut held = carpet.review(&review);
         let work = held.len();
         held.retain(|observation| {
             let is_released = carpet.has_released(now, observation.entry.destination);
@@ -192,6 +239,11 @@ impl Shard {
             // They have been forwarded already, if they are to be.
             held.iter_mut().for_each(|observation| observation.listed.forwarded_share = None);
             self.count(context, &held);
+        }
+        for (host, router) in for_judges {
+            if self.open_key(context, host, router).is_some() {
+                self.tap_on_demand(context, host, classes);
+            }
         }
         work
     }

@@ -100,6 +100,7 @@ impl Shard {
         self.note_carpets_within(id);
         self.note_baseline_around(context, id);
         self.note_releases(now, id);
+        self.keys[id].rise.naming.fringes = self.fringes_in(id);
         loop {
             work += self.drop_claimed_samples(now, id) / DROPPED_PER_WORK;
             let key = &self.keys[id];

@@ -173,3 +173,23 @@ fn a_later_carpet_does_not_hold_a_hosts_attack_open() {
         [net("10.1.2.0/26")]
     );
 }
+
+#[test]
+fn nor_does_a_carpet_hold_that_of_a_part_open() {
+    let pairs =
+        [["10.2.0.0/21", "10.2.2.0/24"], ["10.4.0.0/24", "10.4.0.64/26"], ["10.6.0.0/23", "10.6.1.0/24"]];
+    let floods = pairs
+        .map(|[carpet, part]| [ntp(carpet, 2.5e5).during(WARM..50.0), ntp(part, 2e6).during(35.0..40.0)]);
+    for scene in layouts(50.0) {
+        let outcome = run(&scene, floods.concat());
+        assert_eq!(
+            still_open(outcome.assert_victims(pairs.concat())),
+            pairs.map(|it| net(it[0])),
+            "{outcome}"
+        );
+        assert!(
+            pairs.iter().all(|it| (attack_on(&outcome, it[1]).dated.end - 40.0).abs() < 1.0),
+            "{outcome}"
+        );
+    }
+}

@@ -8,6 +8,8 @@ mod ends;
 mod liars;
 mod names;
 mod parts;
+mod random;
+mod ranges;
 mod revisions;
 
 use std::ops::Range;

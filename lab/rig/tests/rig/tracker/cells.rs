@@ -155,3 +155,16 @@ fn size_beside_a_hider_and_a_standby(until_s: f64) {
         assert_peak(outcome.assert_victims([HOST]).attacks()[0], pps, 0.12);
     }
 }
+
+#[test]
+fn a_carpet_hides_no_host_that_only_another_group_can_confirm() {
+    let cases = [(0..8, 0..3, 3..5), (0..1, 0..1, 1..4), (3..4, 0..3, 3..4)];
+    for (seed, (guarding, of_carpet, of_host)) in (1..=12).zip(cases.into_iter().cycle()) {
+        let listing = Listing { guards: vec![guard(guarding)], ..listing("10.1.0.0/16") };
+        let carpet = flood(Vector::Syn, "10.1.2.0/24", 2e5).during(WARM..48.0).through(of_carpet);
+        let scene = two_cells(48.0).seed(seed).listing([listing]);
+        let outcome = scene.with_all([carpet, syn(1.2e6, 36.0..44.0).through(of_host)]).run();
+        let attacks = outcome.assert_victims(["10.1.2.0/24", HOST]).attacks();
+        assert!(attacks[0].peak.pps < 400_000 && attacks[1].shown.start < 37.0, "{outcome}");
+    }
+}

@@ -1,0 +1,67 @@
+//! What the times of a carpet's samples add to their addresses.
+//!
+//! In one second, a carpet that walks through its addresses looks like a narrower one. In ten, a few short carpets
+//! look like one that is thin and wide.
+
+use floodwatch_rule::trim::{excess, honest_most, trimmed};
+use rustc_hash::FxHashMap;
+
+use crate::intake::Entry;
+use crate::names::{Hit, part_length};
+use crate::prefix::Prefix;
+use crate::time::Ms;
+
+/// A prime, so that its multiples shuffle any number of samples.
+const SHUFFLE: usize = 1_000_003;
+/// A flood that stays in place has so many votes once in some hundred tries, and far less often if it has many samples.
+const FEWEST_VOTES: f32 = 4.0;
+/// The samples of a part that is flooded throughout lie so close together once in 400 times.
+const BRIEF_NATS: f32 = 6.0;
+
+/// Hits, each with its time.
+#[derive(Default)]
+pub struct Trail(pub Vec<(Ms, Hit)>);
+
+impl FromIterator<Entry> for Trail {
+    fn from_iter<T: IntoIterator<Item = Entry>>(entries: T) -> Self {
+        Self(entries.into_iter().map(|it| (it.at, super::hit(&it))).collect())
+    }
+}
+
+impl Trail {
+    /// Whether three samples in four lie closer to the next in time than to any one other. In a flood that stays in
+    /// place, half do. The `loud` hosts are sorted, and are left out.
+    pub fn moves(&mut self, loud: &[Prefix], liars: usize) -> bool {
+        self.0.sort_by_key(|&(at, _)| at);
+        let hits = self.0.iter().map(|&(_, hit)| hit);
+        let mut hits =
+            Vec::from_iter(hits.filter(|it| loud.binary_search(&Prefix::host(it.address)).is_err()));
+        hits.dedup_by_key(|hit| hit.address);
+        let mut votes = FxHashMap::<u32, f32>::default();
+        for (place, pair) in hits.windows(2).enumerate() {
+            let other = (place + 2 + place * SHUFFLE % (hits.len() - 2).max(1)) % hits.len();
+            let [to_next, to_other] = [pair[1], hits[other]].map(|it| it.address.abs_diff(pair[0].address));
+            *votes.entry(pair[0].router).or_default() += if to_next < to_other { 0.5 } else { -1.5 };
+        }
+        excess(votes.into_values(), liars, 0, 0.0) >= FEWEST_VOTES
+    }
+
+    /// How many parts of the block were surely flooded for only some of the `lasted_ms`.
+    pub fn brief_parts(mut self, block: Prefix, lasted_ms: Ms, liars: usize) -> usize {
+        let part_of = |(_, hit): &(Ms, Hit)| Prefix::new(hit.address, part_length(block));
+        self.0.sort_unstable_by_key(|it| (part_of(it), it.1.router, it.0));
+        let is_brief = |part: &[(Ms, Hit)]| {
+            let routers = part.chunk_by(|one, next| one.1.router == next.1.router);
+            let first = -honest_most(routers.clone().map(|own| -own[0].0), liars)?;
+            let last = honest_most(routers.clone().map(|own| own[own.len() - 1].0), liars)?;
+            let between =
+                routers.map(|own| own.iter().filter(|it| first < it.0 && it.0 < last).count() as f32);
+            let rarity = (lasted_ms as f32 / (last - first).max(1) as f32).ln();
+            Some(2 * (last - first) < lasted_ms && trimmed(between, liars) * rarity >= BRIEF_NATS)
+        };
+        self.0
+            .chunk_by(|one, next| part_of(one) == part_of(next))
+            .filter(|it| is_brief(it) == Some(true))
+            .count()
+    }
+}

@@ -1,0 +1,91 @@
+//! Carpets that fill no prefix, or not all of it at once.
+
+use std::net::Ipv4Addr;
+
+use super::*;
+
+pub type Kind = fn(&str, f64) -> Traffic;
+
+/// UDP of any size to one port, which needs the ceiling.
+pub fn surge(victim: &str, pps: f64) -> Traffic {
+    flood(Vector::Udp, victim, pps).packets(only(udp(Port::Any, Port::Is(80), [300, 1300])))
+}
+
+/// The addresses are counted from the start of a /16.
+pub fn address(block: u8, place: u32) -> Ipv4Addr {
+    (u32::from(Ipv4Addr::new(10, 2 * block, 0, 0)) + place).into()
+}
+
+/// The prefixes that make up a range, each with its share of it.
+pub fn pieces(block: u8, range: Range<u32>) -> impl Iterator<Item = (String, f64)> {
+    let pieces = ipnet::Ipv4Subnets::new(address(block, range.start), address(block, range.end - 1), 0);
+    pieces.map(move |it| (it.to_string(), f64::from(1 << (32 - it.prefix_len())) / range.len() as f64))
+}
+
+pub fn attacks_in(outcome: &Outcome, block: u8) -> Vec<&Attack> {
+    let block = net(&format!("{}/16", address(block, 0)));
+    outcome.attacks().into_iter().filter(|it| it.victim.is_some_and(|it| block.contains(&it))).collect()
+}
+
+#[test]
+fn the_end_of_a_range_is_named_though_it_is_under_its_own_limit() {
+    let ranges = [0..160, 0..1280, 0..2560, 96..256, 1792..3072];
+    for scene in layouts(70.0) {
+        for (kind, pps) in [(syn as Kind, 1.5e5), (surge, 2.5e6)] {
+            let all = || (1..).zip(ranges.clone()).flat_map(|(block, range)| pieces(block, range));
+            let floods = all().map(|(to, share)| kind(&to, share * pps).during(WARM..70.0));
+            let outcome = run(&scene.clone().sampling(0..8, 2048), floods);
+            all().for_each(|(to, _)| assert_covered(&outcome, &to, 45..70));
+        }
+    }
+}
+
+#[test]
+fn a_trickle_beside_a_carpet_is_no_end_of_it() {
+    for scene in layouts(50.0) {
+        let floods = [syn("10.2.0.0/22", 1e6), syn("10.2.4.0/24", 3e4), syn("10.2.9.0/28", 2.5e4)];
+        run(&scene, floods.map(|it| it.during(WARM..50.0))).assert_victims(["10.2.0.0/22"]);
+    }
+}
+
+#[test]
+fn a_carpet_that_walks_through_its_addresses_comes_to_stay_named() {
+    let sweeps = [(256, 2.0), (256, 3.0), (256, 4.0), (256, 6.0), (1024, 5.0)];
+    let floods = (1..).zip(sweeps).flat_map(|(block, (addresses, round_s))| {
+        (0..256).map(move |step| {
+            let (each, step_s) = (addresses / 256, round_s / 256.0);
+            let (to, _) = pieces(block, step * each..(step + 1) * each).next().unwrap();
+            ntp(&to, 3e5).during(WARM + f64::from(step) * step_s..70.0).pulsed(step_s, round_s - step_s)
+        })
+    });
+    for scene in layouts(70.0) {
+        let outcome = run(&scene.sampling(0..8, 2048), floods.clone());
+        for (block, (addresses, _)) in (1..).zip(sweeps) {
+            let attacks = Vec::from_iter(attacks_in(&outcome, block).iter().map(ToString::to_string));
+            assert!(attacks.len() <= 16, "{}: {attacks:#?}", outcome.title);
+            pieces(block, 0..addresses).for_each(|(to, _)| assert_covered(&outcome, &to, 45..70));
+        }
+    }
+}
+
+#[test]
+fn short_carpets_in_turn_do_not_make_their_block_one() {
+    for (scene, hops) in layouts(60.0).flat_map(|scene| [3, 8].map(|hops| (scene.clone(), hops))) {
+        let floods = (1..=8).flat_map(|block| {
+            (1..=hops).map(move |hop| {
+                let (to, at_s) = (address(block, 256 * (hop * 95 % 256)), 27.0 + f64::from(3 * hop));
+                let pps = if hop < hops { 3e4 + 5e3 * f64::from(block) } else { 9e4 };
+                ntp(&format!("{to}/24"), pps).during(at_s..if hop < hops { at_s + 1.0 } else { 60.0 })
+            })
+        });
+        let victims = run(&scene.sampling(0..8, 2048), floods).victims();
+        assert!(victims.len() >= 8 && victims.iter().all(|it| it.prefix_len() >= 24), "{victims:?}");
+    }
+}
+
+#[test]
+#[should_panic = "has no name"]
+fn known_bug_a_range_across_the_middle_of_a_wide_prefix_needs_the_limit_on_one_side() {
+    let floods = pieces(1, 15_360..17_408).map(|(to, share)| surge(&to, share * 1.9e6));
+    assert_covered(&run(&scene(40.0), floods), "10.2.60.0/22", 39..40);
+}
