@@ -167,6 +167,10 @@ impl Trackers {
         }
     }
 
+    pub fn on_cut_off(&mut self, now: Mono) {
+        self.all.values_mut().for_each(|assembler| assembler.on_cut_off(now));
+    }
+
     pub fn set_busy(&mut self, is_busy: bool) {
         self.all.values_mut().for_each(|assembler| assembler.set_busy(is_busy));
     }

@@ -81,6 +81,9 @@ impl Samples {
     pub fn deliver(&self, now: Mono, answer: impl FnOnce(&[u8])) -> Result<(), DropReason> {
         let page = SamplesPage::read(&self.body, &self.routers)?;
         let mut trackers = self.trackers.lock();
+        if self.is_cut_off {
+            trackers.on_cut_off(now);
+        }
         trackers.on_page(now, self.cell, self.sender, self.written, &page);
         if let Some(mut weighed) = trackers.answer(now, self.cell, self.sender, &page, self.asks) {
             weighed.is_cut_off = self.is_cut_off;

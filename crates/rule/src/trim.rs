@@ -223,6 +223,12 @@ mod tests {
     }
 
     #[test]
+    #[should_panic = "too small"]
+    fn known_bug_an_uneven_flood_through_two_routers_has_half_of_its_size() {
+        assert!(pps(&[30.0, 10.0], 1, Sharing::Among(40)) >= 40.0, "it is too small");
+    }
+
+    #[test]
     fn an_even_flood_has_its_size_if_it_fills_its_cell_or_one_router_may_lie() {
         assert_eq!(pps(&[10.0; 40], 10, Sharing::Among(40)), 400.0);
         assert_eq!(pps(&[10.0; 2], 1, Sharing::Among(40)), 20.0);

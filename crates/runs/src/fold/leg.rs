@@ -148,6 +148,10 @@ impl Extent {
                     calm.map(|calm| calm.until).into_iter().chain(closes_at).fold(presumed, UnixMs::min);
                 unfinished(sure_until, presumed.max(sure_until + JOIN_WITHIN), standing)
             }
+            // A judge tells the end of its silence only roughly, and a tape may show the flood until then.
+            (None, Some(calm)) if is_forwarded(run) && !run.is_active() => {
+                over(likely_until, calm.until.min(silence_until))
+            }
             (None, Some(calm)) => over(
                 calm.from.clamp(likely_until - DATING_ERROR, likely_until),
                 calm.until.min(silence_until),

@@ -15,7 +15,8 @@ use floodwatch_record::{Begin, Profile};
 use serde::Serialize;
 
 use super::leg::{
-    Extent, LONGEST_CALM, Standing, is_forwarded, is_found_after, needs_handover, sure_last_sight,
+    Extent, JOIN_WITHIN, LONGEST_CALM, Standing, is_forwarded, is_found_after, needs_handover,
+    sure_last_sight,
 };
 use super::nesting::Recorded;
 use super::profile::{Parts, former_release};
@@ -29,6 +30,7 @@ const FRESH_FOR: Duration = CALM_BEFORE_CLEAR;
 /// How long late word of an end waits for that of the other owners, who come back at about the same time. Each
 /// has then repeated all of its batches twice.
 const GATHER_FOR: Duration = REPEAT_AFTER.saturating_mul(2);
+const GATHER_TAPES_FOR: Duration = Duration::from_secs(3);
 /// How long a flood on whole links waits for a victim that may explain it.
 const EXPLAINED_WITHIN: Duration = Duration::from_secs(1);
 /// How long late word of a flood that goes on waits for theirs, which may show that it began earlier.
@@ -293,7 +295,7 @@ impl<'a> Review<'a> {
                 self.go_on(stretch, ends);
             } else if place >= unfinished || self.outcome.events.len() >= MAX_PAST_ATTACKS {
                 unrecorded.push(place);
-            } else if self.is_time_known() && self.wait_for(GATHER_FOR) && self.may_begin() {
+            } else if self.is_time_known() && self.wait_for(self.gathering_for(stretch)) && self.may_begin() {
                 self.outcome.events.push(Event::Passed(self.begin_of(stretch), self.ending_of(stretch)));
             } else {
                 self.hold(stretch);
@@ -361,7 +363,20 @@ impl<'a> Review<'a> {
         let runs = ended.runs.iter().map(|&place| &self.runs[place].run);
         let due_at =
             runs.map(|run| run.last_seen_at + run.end_delay()).fold(ended.extent.joins_until, UnixMs::max);
-        due_at + LEASE >= self.now.at || self.wait_for(GATHER_FOR)
+        let wait = self.gathering_for(ended);
+        let due_at = if wait > GATHER_FOR { ended.extent.joins_until } else { due_at };
+        due_at + LEASE >= self.now.at || self.wait_for(wait)
+    }
+
+    /// Senders deliver their tapes only to a server with a quorum. Those may show calm in a silence that joins two runs.
+    fn gathering_for(&self, stretch: &Stretch) -> Duration {
+        let mut until = stretch.extent.flooded.from;
+        let has_silence = stretch.runs.iter().any(|&place| {
+            let (flooded, before) = (self.extent(place).flooded, until);
+            until = until.max(flooded.until);
+            is_forwarded(&self.runs[place].run) && before + JOIN_WITHIN < flooded.from
+        });
+        if has_silence { GATHER_TAPES_FOR } else { GATHER_FOR }
     }
 
     fn open(&mut self, stretch: &Stretch) {
@@ -404,7 +419,12 @@ impl<'a> Review<'a> {
             let Extent { flooded, sure_until, joins_until, standing, .. } = self.extent(place);
             if flooded.from <= active_until {
                 attack.until = attack.until.max(flooded.from);
-                active_until = active_until.max(sure_until + self.runs[place].run.end_delay());
+                // The delay of a run that fell silent includes that silence, which is no sign of a flood.
+                let run = &self.runs[place].run;
+                let was_heard =
+                    run.is_active() || run.calm().is_some_and(|calm| calm.from <= run.last_seen_at);
+                let longest = if was_heard { Duration::MAX } else { JOIN_WITHIN + DATING_ERROR };
+                active_until = active_until.max(sure_until + run.end_delay().min(longest));
                 if matches!(standing, Standing::Followed { .. }) {
                     active_until = active_until.max(joins_until);
                 }

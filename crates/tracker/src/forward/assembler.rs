@@ -394,6 +394,11 @@ impl Assembler {
         self.deck.on_recorded(millis(played_at));
     }
 
+    /// Its server has no quorum.
+    pub fn on_cut_off(&mut self, now: Mono) {
+        self.withheld.cut_off_at = millis(now);
+    }
+
     /// Whether the judge drops pages for lack of time.
     pub fn set_busy(&mut self, is_busy: bool) {
         self.withheld.is_busy = is_busy;

@@ -29,6 +29,8 @@ const MOST_LOST_PAGES: i32 = 4;
 pub struct Withheld {
     pub is_busy: bool,
     busy_at: Ms,
+    /// When its server last had no quorum. No tape comes until it has one, and no verdict either.
+    pub cut_off_at: Ms,
     /// Each sender's last page, and when it came.
     last_pages: BTreeMap<Source, (u32, Ms)>,
     /// Until then too many pages are lost for a tape to come soon.
@@ -105,8 +107,8 @@ impl Withheld {
             let may_lack_one = run.witnesses.iter().any(|it| deck.may_lack_tape_of(now, it.vantage));
             let awaits_tapes = (deck.has_more_to_tell() || may_lack_one)
                 && (*found_at <= self.busy_at || is_patchy(run, live))
-                && now < self.busy_at.max(*found_at) + for_tapes_ms;
-            !(self.is_busy || awaits_tapes) || now >= *found_at + longest_ms
+                && now < self.busy_at.max(self.cut_off_at).max(*found_at) + for_tapes_ms;
+            !(self.is_busy || awaits_tapes) || now >= self.cut_off_at.max(*found_at) + longest_ms
         });
         for (number, (_, run)) in due {
             self.dates.insert(number, None);

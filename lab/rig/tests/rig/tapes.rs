@@ -203,7 +203,7 @@ fn a_flood_that_resumes_does_not_wait_for_tapes() {
 }
 
 fn tape_half_of_a_flood(from_s: f64, fault: Fault) {
-    let scene = Scene::new(70.0).servers(1).layout(Layout::Lone).with(narrow_flood().during(WARM..35.0));
+    let scene = Scene::new(60.0).servers(1).layout(Layout::Lone).with(narrow_flood().during(WARM..35.0));
     let outcome = scene.fault(from_s..50.0, fault).checked_every(20).run();
     assert_dates(outcome.assert_victims([HOST]), HOST, &[[WARM, 35.0]]);
     assert_peak(&outcome, 2e5, 0.2);
@@ -268,4 +268,37 @@ fn pulses_round_random_outages_each_have_their_own_record() {
     for seed in [13, 14, 16, 25, 45, 50, 83, 97, 99, 100, 105, 139, 221] {
         assert_eq!(floodwatch_rig::pulses::play(seed, 1).2, [""; 0], "seed {seed}");
     }
+}
+
+#[test]
+fn so_do_pulses_round_three_faults_at_once() {
+    for seed in [1063, 1069, 1085, 1115, 1127] {
+        let flaws = floodwatch_rig::pulses::play(seed, 3).2;
+        assert!(flaws.iter().all(|&flaw| flaw == "nameless"), "seed {seed}: {flaws:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "0 attacks")]
+fn known_bug_a_flood_is_lost_if_its_judges_restart_between_its_live_half_and_its_tape() {
+    let scene = Scene::new(70.0).servers(1).layout(Layout::Lone).with(narrow_flood().during(WARM..35.0));
+    let scene = scene.fault(28.0..55.0, Fault::Isolate(Collectors(0..1)));
+    scene.fault(48.0..50.0, Fault::Kill(Servers(0..1))).checked_every(20).run().assert_victims([HOST]);
+}
+
+#[test]
+#[should_panic(expected = "it is joined")]
+fn known_bug_three_faults_at_once_can_join_two_pulses() {
+    for seed in [1091, 1082, 1058, 1141] {
+        assert!(!floodwatch_rig::pulses::play(seed, 3).2.contains(&"joined"), "it is joined");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is lost")]
+fn known_bug_a_flood_that_comes_after_the_tapes_are_full_is_lost() {
+    let campaign = flood(Vector::Syn, "10.64.0.0/10", 2e7).scattered(100, 32).through(0..2);
+    let scene = Scene::new(100.0).servers(1).layout(Layout::Lone).with(campaign.during(WARM..60.0));
+    let scene = scene.with(narrow_flood().during(62.0..65.0)).fault(28.0..80.0, Fault::Kill(Servers(0..1)));
+    assert!(!scene.checked_every(2000).run().flooded(HOST).is_empty(), "it is lost");
 }
