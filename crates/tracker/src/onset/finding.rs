@@ -3,9 +3,10 @@
 use floodwatch_model::attack::{REFLECTORS, Vector};
 pub use floodwatch_model::run::Role;
 use floodwatch_model::run::VectorSet;
-use floodwatch_model::shape::{Class, Shape, Size};
+use floodwatch_model::shape::{Class, FULL_SEGMENT, Shape, Size};
 use floodwatch_rule::survey::Survey;
-use floodwatch_rule::tiers;
+use floodwatch_rule::tiers::{self, Demand};
+use floodwatch_rule::trim::{share_out, trimmed};
 
 use super::evidence::Evidence;
 use super::parts::Attack;
@@ -15,10 +16,12 @@ use crate::group::Group;
 use crate::intake::Entry;
 use crate::prefix::Prefix;
 use crate::routers::RouterIndex;
-use crate::time::Ms;
+use crate::time::{LONGEST_WINDOW_MS, Ms};
 
 /// An amplifier is named if it sends this share of the answers.
 const NAMED_SHARE: f32 = 1.0 / 16.0;
+/// So many samples, each from a source of its own, seldom come from fewer sources than any flood of fragments needs.
+const FRAGMENT_SOURCES: f32 = 8.0;
 const NTP_PORT: u16 = 123;
 /// With so many long NTP packets for each short one, the rule for `ntp` drops nearly all of a flood.
 const LONG_FOR_EACH_SHORT: f32 = 8.0;
@@ -65,7 +68,7 @@ impl Evidence<'_> {
         let showing = self.routers.iter().filter(|router| router.samples > 2.0 * router.expected);
         let entrances = showing.map(|router| (router.own.index, timing.rate_of(self, router)));
         Some(Finding {
-            kind: self.kind(loudest)?,
+            kind: self.kind(loudest, timing)?,
             apart: self.apart.clone(),
             shape: self.shape(),
             group: self.window.group.clone(),
@@ -83,7 +86,7 @@ impl Evidence<'_> {
         self.sum(loudest, |router| self.shaped(router).filter(|entry| is_wanted(entry)).count() as f32)
     }
 
-    fn kind(&self, loudest: usize) -> Option<Kind> {
+    fn kind(&self, loudest: usize, timing: Timing) -> Option<Kind> {
         let shape = self.shape();
 
         let mut kind = Kind {
@@ -98,8 +101,9 @@ impl Evidence<'_> {
         let samples = self.sum(loudest, |router| router.samples);
         if shape.is_amplified() {
             let answers = self.count(loudest, |entry| entry.class == Class::Amplified);
-            let named = self.name_reflectors(&mut kind, loudest, answers * NAMED_SHARE, false)?;
-            kind.selector.mark = Mark::Reflectors(named);
+            let named = self.name_reflectors(&mut kind, loudest, answers * NAMED_SHARE, false);
+            let only_fragments = || self.has_waited_for_an_answer(loudest, timing).then_some(0);
+            kind.selector.mark = Mark::Reflectors(named.or_else(only_fragments)?);
         } else if kind.vectors.contains(Vector::Volume) {
             kind.role = Role::Volume;
         } else if kind.vectors.contains(Vector::Ack) {
@@ -126,6 +130,21 @@ impl Evidence<'_> {
             }
         }
         Some(kind)
+    }
+
+    /// Only a first fragment tells its reflector, and a thin flood may never show one at more than f routers. Its later
+    /// ones then name it. A tunnel cuts a packet in two, so none of its later fragments is full.
+    fn has_waited_for_an_answer(&self, loudest: usize, timing: Timing) -> bool {
+        let samples = self.sum(loudest, |router| router.samples);
+        if timing.first_ms <= LONGEST_WINDOW_MS / 2 || samples >= THIN_SAMPLES as f32 {
+            return false;
+        }
+        let mut sources =
+            Vec::from_iter(self.routers.iter().map(|it| Vec::from_iter(self.shaped(it).map(|it| it.source))));
+        share_out(&mut Vec::from_iter(&mut sources));
+        let sources = trimmed(sources.iter().map(|own| own.len() as f32), loudest);
+        self.count(loudest, |it| it.length >= FULL_SEGMENT) >= Demand::of(self.shape()).samples
+            && sources >= FRAGMENT_SOURCES.max(samples)
     }
 
     /// Calls the flood after the reflectors that have more than `least` samples each, and returns a bit for each.

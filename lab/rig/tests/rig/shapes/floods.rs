@@ -166,3 +166,22 @@ fn mixes_like_those_of_real_floods_are_named_at_100_000_packets_a_second() {
         assert!(attack.shown.start < 31.0 && attack.vectors.contains(vector), "{attack}");
     }
 }
+
+/// On how many of 40 hosts so many sources' thin fragments are named, if only one router samples any first one.
+fn named_by_fragments(sources: f64, bytes: u16) -> usize {
+    let part = |case, which, bytes| {
+        let shape = fragment(which, udp(Is(53), Is(80), [bytes; 2]));
+        traffic(&host(case), sources, &[(2e4, shape)]).during(120.0..130.0)
+    };
+    let both = |case| {
+        [part(case, Fragment::Later, bytes).through(0..8), part(case, Fragment::First, 1500).through(0..1)]
+    };
+    scene(135.0).sampling(0..8, 24_576).with_all((0..40).flat_map(both)).run().attacks().len()
+}
+
+#[test]
+fn full_later_fragments_name_a_thin_flood_whose_first_ones_only_one_router_has() {
+    let named = [(FORGED, 1500), (5.0, 1500), (FORGED, 700)]
+        .map(|(sources, bytes)| named_by_fragments(sources, bytes));
+    assert!(named[0] >= 10 && named[1] == 0 && named[2] < 3, "{named:?}");
+}
