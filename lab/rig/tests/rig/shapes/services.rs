@@ -154,3 +154,10 @@ fn known_bug_a_new_vpn_with_88_per_cent_of_full_packets_is_now_and_then_named() 
         scene(50.0).seed(seed).tolerating(0).sampling(0..8, 4096).with_all(vpns).run().assert_victims([]);
     }
 }
+
+#[test]
+#[should_panic = "the victims are not"]
+fn known_bug_quic_from_port_80_of_many_caches_is_named() {
+    let quic = traffic(HOST, 32.0, &[(2e5, udp(Is(80), Any, [1378; 2]))]);
+    scene(45.0).with(quic.during(WARM..45.0)).run().assert_victims([]);
+}
