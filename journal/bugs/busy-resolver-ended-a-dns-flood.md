@@ -6,10 +6,12 @@
 
 **Cause** Counts cannot tell a flood that other traffic has joined from a service that has taken its place at the same rate. So [the last fix](crowd-holds-an-ended-flood.md) had guessed: a service for DNS, and a flood for the rest.
 
-**Fix** A flood notes its commonest destination port and length while nothing explains it (`flood/likeness.rs`). Other traffic excuses it in full once one of those is gone, by 16 nats. For other floods than DNS that counts only within 9.6 s of the other traffic's start, so a flood that hops ports beside a crowd goes on.
+**Fix** A flood notes its commonest destination port and length while nothing explains it (`flood/likeness.rs`). A resolver excuses it only once one of those is gone, by 16 nats, and no other value has taken its place.
 
-**What did not work** A service with the flood's own port and length still holds it. The old guess stays for a DNS flood to scattered ports with under 8 samples a second, since that shows neither a fall nor a port.
+**What did not work** The first fix gave any flood the full excuse when a value was gone. That also freed the crowd of SYNs. But an independent test, run by a model, moved a flood to another port or length beside a crowd, and it read clear. A crowd's SYNs have one port and length themselves, so that part was undone.
 
-**Cost** Floods of handshakes and ICMP now keep up to 128 samples, or 3 KB. The time for that was not measured. A flood that changes its port or length just as explaining traffic comes is ended.
+The old guess stays for a DNS flood to scattered ports with under 8 samples a second, since that shows neither a fall nor a port.
 
-**Test** `short_answers_end_no_dns_flood_however_many_and_early_they_are`, `a_small_dns_flood_lasts_just_as_long_beside_a_resolver_that_gets_very_busy` and `a_crowd_whose_syns_replace_a_floods_does_not_hold_it`, in the rig.
+**Cost** A resolver that replaces a flood with random ports and its own lengths, at the same rate and moment, holds the attack open.
+
+**Test** `short_answers_end_no_dns_flood_however_many_and_early_they_are` and the two after it, in the rig.

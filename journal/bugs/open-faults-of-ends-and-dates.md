@@ -1,6 +1,6 @@
 # Faults of ends, dates and services that are still open
 
-They were found by independent tests, run by a model. Nothing was built for them this time: each idea below was rejected by argument.
+They were found by independent tests, run by a model. Only the last idea was built. The others were rejected by argument.
 
 | fault | cause | idea, and why not |
 |---|---|---|
@@ -12,3 +12,4 @@ They were found by independent tests, run by a model. Nothing was built for them
 | A restart redates a slow carpet | Twins learn a ramp differently, and each thins a block's samples by its own dice | [The cure for hosts](../one-try.md#a-third-look) needs the same samples at both |
 | Ends during an upgrade are dated late | By reading: 0.6.0 stores no last sight, so the takeover puts that at the new server's start | An earlier guess would record calm in a flood |
 | 2% of the floods with 15 samples have no name | [Mostly shapes that a service could send](../one-try.md#the-floods-that-are-still-missed) | [One cause](thin-fragments-had-no-name.md) is mended |
+| A late report opens an attack 3 s after its flood | It was sent before its sender had heard 2 s of calm | We let judges hold a run for a second if its last sample was 2 to 4 s old. The test still failed, probably since its run is a collector's own, so that was dropped |

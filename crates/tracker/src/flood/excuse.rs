@@ -2,10 +2,9 @@
 //!
 //! A crowd that comes during a flood brings packets of its kind, which must not hold it open. But an attacker can send
 //! what looks like a crowd, and that explains nothing which was there before it. So a flood ends by falling under its
-//! excuse or by losing its [`Likeness`], and never because the excuse has grown over it.
+//! excuse, and never because the excuse has grown over it. Only a resolver can take its place, if its [`Likeness`] goes.
 
-use floodwatch_model::shape::Shape;
-use floodwatch_rule::sieve;
+use floodwatch_model::shape::{Class, Shape};
 
 use super::LASTING_SHARE;
 use super::ending::LEAST_CALM_MS;
@@ -17,8 +16,8 @@ use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms};
 const COUNTED_SHARE: f32 = 0.5;
 /// If its kind of packet has grown so many times along with the excuse, the flood's own end would not show.
 const DROWNING_GROWTH: f32 = 2.0;
-/// So much of what plain DNS answers explain counts for a flood that has too few samples to show a fall, unless it goes
-/// to one port. That is one large answer for 16 plain ones, which is just a resolver.
+/// So much of what plain DNS answers explain counts if the flood may have given way to a resolver. That is one large
+/// answer for 16 plain ones.
 const RESOLVERS_SHARE: f32 = 0.5;
 /// A likeness is sought in so much of the latest time. The thinner a flood is, the more it takes.
 const LIKENESS_MS: [Ms; 3] = [LEAST_CALM_MS, LONGEST_WINDOW_MS, 4 * LONGEST_WINDOW_MS];
@@ -29,7 +28,6 @@ pub struct RecentRate {
     pub pps: f32,
     /// Beyond the noise of sampling.
     pub sure_pps: f32,
-    pub until: Ms,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -37,8 +35,8 @@ pub struct Excuse {
     pub pps: f32,
     /// The most that it has been. What is explained is noisy, and may dip just as the flood falls.
     highest_pps: f32,
-    /// The flood when it was last more than the other traffic would explain.
-    unexplained: Option<(RecentRate, Likeness)>,
+    /// The flood's rate and likeness when it was last more than the other traffic would explain.
+    unexplained: Option<(f32, Likeness)>,
 }
 
 impl Excuse {
@@ -48,20 +46,21 @@ impl Excuse {
 
     /// The other traffic would explain so much now. `latest` gives the flood's samples of so much time.
     pub fn follow(&mut self, explained_pps: f32, rate: RecentRate, shape: Shape, latest: impl Fn(Ms) -> Mix) {
-        let class = sieve::classes(shape)[0];
         self.unexplained.take_if(|_| explained_pps < rate.pps);
-        let (before, likeness) =
-            *self.unexplained.get_or_insert_with(|| (rate, Likeness::of(&latest(LATEST_MS), class)));
-        let is_drowned = rate.sure_pps > DROWNING_GROWTH * before.pps;
-        // A flood that stops later than its crowd came shows that by a fall, so a later change is the flood's own.
-        let is_replaced = (shape.is_amplified() || rate.until < before.until + LONGEST_WINDOW_MS)
-            && explained_pps >= rate.pps
-            && LIKENESS_MS.into_iter().any(|length_ms| likeness.is_gone_from(&latest(length_ms), class));
+        let likeness = || match shape.is_amplified() {
+            true => Likeness::of(&latest(LATEST_MS), Class::Amplified),
+            false => Likeness::default(),
+        };
+        let (before_pps, likeness) = *self.unexplained.get_or_insert_with(|| (rate.pps, likeness()));
+        let is_drowned = rate.sure_pps > DROWNING_GROWTH * before_pps;
+        let shows_nothing = 2.0 * rate.sure_pps < rate.pps && !likeness.is_to_one_port();
+        let is_replaced =
+            || LIKENESS_MS.into_iter().any(|it| likeness.is_gone_from(&latest(it), Class::Amplified));
         let may_be_a_resolver =
-            shape.is_amplified() && 2.0 * rate.sure_pps < rate.pps && !likeness.is_to_one_port();
+            shape.is_amplified() && (shows_nothing || explained_pps >= rate.pps && is_replaced());
         let most_pps = self.highest_pps.max(LASTING_SHARE * rate.sure_pps / COUNTED_SHARE);
         let most_pps = most_pps.max(f32::from(may_be_a_resolver) * RESOLVERS_SHARE * explained_pps);
-        self.pps = if is_drowned || is_replaced { explained_pps } else { explained_pps.min(most_pps) };
+        self.pps = if is_drowned { explained_pps } else { explained_pps.min(most_pps) };
         self.highest_pps = self.highest_pps.max(self.pps);
     }
 }

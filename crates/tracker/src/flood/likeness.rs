@@ -33,9 +33,11 @@ impl Likeness {
         self.common[0].is_some()
     }
 
+    /// Whether a value is gone, and no other has taken its place.
     pub fn is_gone_from(&self, survey: &impl Survey, class: Class) -> bool {
-        FIELDS.into_iter().zip(self.common).any(|(field, common)| {
-            let Some((value, before)) = common else { return false };
+        let changes = self.common.into_iter().zip(Self::of(survey, class).common);
+        FIELDS.into_iter().zip(changes).any(|(field, change)| {
+            let (Some((value, before)), None) = change else { return false };
             let [with, without] = [true, false]
                 .map(|has| survey.count(|header| header.class == class && (field(header) == value) == has));
             let scale = (with + without) / self.samples;

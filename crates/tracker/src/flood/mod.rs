@@ -202,7 +202,7 @@ impl Flood {
         let baseline = Baseline::none(weight);
         let (groups, carriers) = (terms.groups.clone(), Vec::new());
         let facts = Facts {
-            specimens: Specimens::of(&kind.selector, can_be_explained(shape, &kind)),
+            specimens: Specimens::of(&kind.selector, kind.vectors.contains(Vector::Dns)),
             kind,
             shape,
             baseline,
@@ -500,8 +500,9 @@ impl Flood {
         }
     }
 
+    /// Of amplifiers' answers, only those of DNS come with a service.
     pub fn can_be_explained(&self) -> bool {
-        can_be_explained(self.facts.shape, &self.facts.kind)
+        !self.facts.shape.is_amplified() || self.facts.kind.vectors.contains(Vector::Dns)
     }
 
     fn has_other_amplifiers_than_dns(&self, now: Ms, routers: &Routers) -> bool {
@@ -575,9 +576,4 @@ impl Flood {
         assert!(lasts_pps <= begins_pps, "what begins a flood keeps it going");
         self.tracks.iter().for_each(Track::check_invariants);
     }
-}
-
-/// Of amplifiers' answers, only those of DNS come with a service.
-fn can_be_explained(shape: Shape, kind: &Kind) -> bool {
-    !shape.is_amplified() || kind.vectors.contains(Vector::Dns)
 }

@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 
 use super::selector::{Mark, Selector};
 use super::stretch::Stretch;
+use crate::classes::ClassSet;
 use crate::intake::Entry;
 use crate::routers::RouterIndex;
 use crate::time::{Ms, WINDOWS_MS};
@@ -42,9 +43,9 @@ pub struct Specimens {
 
 impl Specimens {
     /// None are kept of a flood that no service's packets could join.
-    pub fn of(selector: &Selector, can_be_explained: bool) -> Self {
+    pub fn of(selector: &Selector, may_be_answers: bool) -> Self {
         let room = match selector.mark {
-            _ if !can_be_explained => 0,
+            _ if (selector.classes - ClassSet::NEVER_LEARNED).is_empty() && !may_be_answers => 0,
             Mark::Any if selector.classes.has(Udp) => FOR_SHAPES,
             _ => FOR_SOURCES,
         };

@@ -112,7 +112,7 @@ impl Track {
     pub fn recent_rate(&self, scope: &Scope) -> RecentRate {
         let pps = trimmed(self.witnesses.rates().map(|(_, pps)| pps), scope.liars);
         let samples = pps * seconds(LISTED_MS) / self.witnesses.typical_weight(scope);
-        RecentRate { pps, sure_pps: sure_pps(pps, samples), until: self.last_seen }
+        RecentRate { pps, sure_pps: sure_pps(pps, samples) }
     }
 
     pub fn latest_mix(&self, scope: &Scope, length_ms: Ms) -> Mix {

@@ -173,16 +173,8 @@ fn a_resolver_that_starts_just_as_a_flood_stops_does_not_hold_it() {
 }
 
 #[test]
-fn a_crowd_whose_syns_replace_a_floods_does_not_hold_it() {
-    for scene in layouts(75.0) {
-        let traffic = [syn(3e4, WARM..50.0).bytes(40..=40), web(HOST, 4e5).during(50.0..75.0)];
-        assert_lasts_until(scene.with_all(traffic), HOST, 50.0);
-    }
-}
-
-#[test]
 #[should_panic = "it was not shown from"]
-fn known_bug_a_crowd_whose_syns_have_a_floods_port_and_length_holds_it_open() {
+fn known_bug_a_crowd_whose_syns_replace_a_floods_holds_it_open() {
     let traffic = [syn(3e4, WARM..50.0), web(HOST, 4e5).during(50.0..75.0)];
     assert_lasts_until(scene(75.0).checked_every(199).with_all(traffic), HOST, 50.0);
 }
@@ -235,5 +227,24 @@ fn a_small_dns_flood_lasts_just_as_long_beside_a_resolver_that_gets_very_busy() 
             HOST,
             70.0,
         );
+    }
+}
+
+#[test]
+fn nor_does_a_flood_end_that_changes_its_port_or_length_as_a_crowd_comes() {
+    let answers = |pps, seconds, bytes| ntp(pps, seconds).source_port(53).bytes(bytes);
+    let dns = |pps| {
+        [
+            answers(pps, WARM..50.0, 1400..=1400),
+            answers(pps, 50.0..70.0, 1450..=1450),
+            answers(2.5e5, 36.0..90.0, 150..=400),
+        ]
+    };
+    let syns =
+        [syn(4e4, WARM..41.0).port(443), syn(4e4, 41.0..70.0).port(80), web(HOST, 2.5e5).during(40.0..90.0)];
+    for scene in layouts(90.0) {
+        for traffic in [dns(3e4), dns(1.2e4), syns.clone()] {
+            assert_lasts_until(scene.clone().with_all(traffic), HOST, 70.0);
+        }
     }
 }
