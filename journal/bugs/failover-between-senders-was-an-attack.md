@@ -13,3 +13,5 @@
 **Cost** Up to about 500 bytes a second for each router, and 262,144 baselines in a judge for each split cell. A flood through other routers than its victim's service must now be twice that service, as at one collector. CPU was not measured.
 
 **Test** `lab/rig/tests/rig/tracker/failovers.rs`.
+
+**Afterwards** An independent test, run by a model, found a later flood on such a service dated 5 to 9 s early. The search for its onset counted the service as flood. A judge now seeks a flood's edges at no less than twice the paused baseline.

@@ -9,6 +9,7 @@ use floodwatch_rule::trim::{excess, honest_most, listed, trimmed};
 use super::ending::calm_needed_ms;
 use super::tallies::Tally;
 use super::{LASTING_SHARE_OF_FLOOR, Scope};
+use crate::key::baselines::RISE;
 use crate::routers::RouterIndex;
 use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, SHORTEST_STRETCH_MS, seconds};
 
@@ -230,9 +231,11 @@ impl EdgeSearch<'_> {
         let poisoned = kept.iter().take(loudest).take_while(|sum| sum.baseline_pps > flood_pps).count();
         loud.extend(kept.drain(..poisoned).map(|sum| sum.tally.router));
         loud.sort_unstable();
+        // A judge has a service that has failed over only as a paused one, which must not pass for the flood.
+        let returned_pps = f32::from(scope.is_judge()) * (RISE - 1.0) * scope.facts.baseline.paused_pps;
         let drain_pps = kept.iter().map(|sum| sum.baseline_pps).sum::<f32>()
             + stretch.shared_pps
-            + EDGE_SHARE * flood_pps;
+            + returned_pps.max(EDGE_SHARE * flood_pps);
 
         // No flood is dated from a rate that would not keep it open. Each tracker has logged and learned that differently.
         let lasting_pps = LASTING_SHARE_OF_FLOOR * scope.facts.thresholds().begins_pps;
