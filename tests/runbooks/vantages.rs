@@ -63,7 +63,7 @@ impl Vantages {
                         header,
                         &key,
                         vantage,
-                        LinkReport::Voting { anomalous, scores, rise: Rise::NONE },
+                        LinkReport::Voting { anomalous, scores, rises: [Rise::NONE; 2] },
                     );
                     judges.iter().for_each(|judge| _ = socket.send_to(&page, judge));
                     if orders.old_victim_is_calm {

@@ -50,7 +50,7 @@ pub fn calm_page(header: Header, key: &SenderKey, vantage: u32) -> Vec<u8> {
         header,
         key,
         VantageId(vantage),
-        LinkReport::Voting { anomalous: 0, scores: 0, rise: Rise::NONE },
+        LinkReport::Voting { anomalous: 0, scores: 0, rises: [Rise::NONE; 2] },
     )
 }
 

@@ -17,9 +17,9 @@ const TICKS: u32 = 200;
 /// A quarter claim a flood, and some of the others are a little above normal.
 fn report(seat: u32) -> LinkReport {
     match seat.wrapping_mul(0x9e37_79b9) >> 28 {
-        0..4 => LinkReport::Voting { anomalous: u8::MAX, scores: u32::MAX, rise: Rise::GREATEST },
-        4..6 => LinkReport::Voting { anomalous: 0, scores: 1, rise: Rise::NONE },
-        _ => LinkReport::Voting { anomalous: 0, scores: 0, rise: Rise::NONE },
+        0..4 => LinkReport::Voting { anomalous: u8::MAX, scores: u32::MAX, rises: [Rise::GREATEST; 2] },
+        4..6 => LinkReport::Voting { anomalous: 0, scores: 1, rises: [Rise::NONE; 2] },
+        _ => LinkReport::Voting { anomalous: 0, scores: 0, rises: [Rise::NONE; 2] },
     }
 }
 

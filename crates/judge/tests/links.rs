@@ -19,7 +19,7 @@ use proptest::prelude::*;
 const QUARTER: Tolerance = Tolerance { share: 0.25, most: None };
 const START: Now = Now { wall: UnixMs(1_000_000), mono: Mono(Duration::ZERO) };
 const VICTIM_WAIT: Duration = Duration::from_millis(40);
-const CALM: LinkReport = LinkReport::Voting { anomalous: 0, scores: 0, rise: Rise::NONE };
+const CALM: LinkReport = LinkReport::Voting { anomalous: 0, scores: 0, rises: [Rise::NONE; 2] };
 const COLD: LinkReport = LinkReport::Abstaining(Abstention::Learning);
 
 fn ms(count: u64) -> Duration {
@@ -31,7 +31,11 @@ fn witness(axis: Axis) -> LinkReport {
 }
 
 fn risen(axis: Axis, rise: Rise) -> LinkReport {
-    LinkReport::Voting { anomalous: axis.bit(), scores: u32::from(FULL_SCORE) << (4 * axis as u32), rise }
+    LinkReport::Voting {
+        anomalous: axis.bit(),
+        scores: u32::from(FULL_SCORE) << (4 * axis as u32),
+        rises: [rise; 2],
+    }
 }
 
 struct Court {
@@ -139,8 +143,11 @@ fn links_that_have_handed_their_traffic_over_stay_part_of_the_cell() {
 
 #[test]
 fn classes_that_are_each_under_their_limit_add_up() {
-    let mixed =
-        LinkReport::Voting { anomalous: 0, scores: pack_scores([5, 6, 0, 0, 6, 0, 0, 0]), rise: Rise::NONE };
+    let mixed = LinkReport::Voting {
+        anomalous: 0,
+        scores: pack_scores([5, 6, 0, 0, 6, 0, 0, 0]),
+        rises: [Rise::NONE; 2],
+    };
     let finding = Court::of_100().hear(0..25, CALM).hear(25..100, mixed).after(TICK).unwrap();
     assert_eq!((finding.ruling, finding.evidence.kind), (Ruling::Attack, None));
 }
@@ -274,9 +281,9 @@ fn any_lie() -> impl Strategy<Value = Option<(LinkReport, i64)>> {
     let report = any::<(u8, u32, u8)>().prop_map(|(anomalous, scores, rise)| LinkReport::Voting {
         anomalous,
         scores,
-        rise: Rise(rise),
+        rises: [Rise(rise); 2],
     });
-    let loudest = LinkReport::Voting { anomalous: u8::MAX, scores: u32::MAX, rise: Rise::GREATEST };
+    let loudest = LinkReport::Voting { anomalous: u8::MAX, scores: u32::MAX, rises: [Rise::GREATEST; 2] };
     prop::option::of((prop_oneof![report, Just(loudest), Just(CALM), Just(COLD)], -1200..200i64))
 }
 
@@ -298,7 +305,7 @@ proptest! {
     ) {
         let (mut court, Bounds { liars, margin, .. }) = with_liars(roster, &lies);
         let heard = liars + ((roster - liars) as f64 * heard) as usize;
-        let doubled = LinkReport::Voting { anomalous: 0, scores: pack_scores([6, 2, 2, 0, 2, 0, 0, 3]), rise: Rise::NONE };
+        let doubled = LinkReport::Voting { anomalous: 0, scores: pack_scores([6, 2, 2, 0, 2, 0, 0, 3]), rises: [Rise::NONE; 2] };
         court.hear(liars..heard, doubled).hear(liars..heard.min(liars + margin), witness(Axis::Syn));
         prop_assert_ne!(court.ruling(), Some(Ruling::Attack));
     }
@@ -328,8 +335,11 @@ proptest! {
 #[test]
 fn a_flood_of_one_class_is_never_called_volume() {
     let scores = |class: u8| pack_scores([FULL_SCORE, 0, 0, 0, class, 0, 0, 0]);
-    let voting =
-        |anomalous: u8, class: u8| LinkReport::Voting { anomalous, scores: scores(class), rise: Rise::NONE };
+    let voting = |anomalous: u8, class: u8| LinkReport::Voting {
+        anomalous,
+        scores: scores(class),
+        rises: [Rise::NONE; 2],
+    };
     let (all, reflected) = (Axis::Packets.bit(), Axis::Reflected.bit());
     // The liars second one axis alone. The flood is leaving the honest links, or is just under its class's limit.
     for (honest, kind) in [
@@ -341,7 +351,7 @@ fn a_flood_of_one_class_is_never_called_volume() {
         let mut court = Court::of_100();
         court.hear(0..25, witness(Axis::Packets)).hear(25..35, honest);
         let finding = court
-            .hear(35..100, LinkReport::Voting { anomalous: 0, scores, rise: Rise::NONE })
+            .hear(35..100, LinkReport::Voting { anomalous: 0, scores, rises: [Rise::NONE; 2] })
             .after(TICK)
             .unwrap();
         assert_eq!((finding.ruling, finding.evidence.kind), (Ruling::Attack, kind));
@@ -362,7 +372,7 @@ fn in_a_small_cell_a_service_on_two_links_and_a_liar_raise_no_alarm() {
 
 #[test]
 fn a_ramp_that_wavers_keeps_its_alarm_and_a_flood_that_ends_in_a_crowd_does_not() {
-    let level = |score: u32| LinkReport::Voting { anomalous: 0, scores: score, rise: Rise::NONE };
+    let level = |score: u32| LinkReport::Voting { anomalous: 0, scores: score, rises: [Rise::NONE; 2] };
     for (peak, later, ruling) in
         [(10, 8, Ruling::Attack), (10, 7, Ruling::Attack), (10, 6, Ruling::Clear), (12, 8, Ruling::Clear)]
     {
@@ -424,10 +434,15 @@ fn on_few_links_an_aimed_flood_waits_for_its_name_and_a_service_is_none() {
 }
 
 #[test]
-fn a_liar_that_claims_a_huge_normal_gets_no_clear_for_a_flood_of_the_usual_mix() {
+fn a_liar_that_claims_a_huge_normal_hides_no_flood_of_the_usual_mix() {
     let mut court = Court::with_one_liar();
     court.judge.on_level(VantageId(99), Level(u8::MAX));
-    assert_eq!(court.first([9, 9], risen(Axis::Packets, Rise::new(2e6, false))), None);
+    let flood = risen(Axis::Packets, Rise::new(2e6, false));
+    // If it falls silent, those may have taken its traffic.
+    let mut without = Court { judge: court.judge.clone(), now: court.now };
+    assert_eq!(without.hear(0..9, flood).hear(9..99, CALM).ruling(), None);
+    assert_eq!(without.hear(0..1, CALM).ruling(), None);
+    assert_eq!(court.first([9, 9], flood), Some((1, Ruling::Attack)));
 }
 
 #[test]

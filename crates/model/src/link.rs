@@ -49,6 +49,11 @@ impl Axis {
         !matches!(self, Self::Packets | Self::SmallUdp)
     }
 
+    /// The first is that of all packets, without what is plainly a service's. The classes share the second.
+    pub fn rise_in(self, rises: [Rise; 2]) -> Rise {
+        rises[usize::from(self != Self::Packets)]
+    }
+
     pub fn kind(self) -> FloodKind {
         match self {
             Self::Syn => FloodKind::Syn,
@@ -180,7 +185,7 @@ pub enum LinkReport {
         anomalous: u8,
         /// How far above normal each axis is: four bits each, from the lowest.
         scores: u32,
-        /// Only a witness has one.
-        rise: Rise,
+        /// Only a witness has any. [`Axis::rise_in`] says which is which.
+        rises: [Rise; 2],
     },
 }

@@ -30,7 +30,7 @@ fn sealed() -> Vec<u8> {
         .to_vec()
 }
 
-const CALM: LinkReport = LinkReport::Voting { anomalous: 0, scores: 0, rise: Rise::NONE };
+const CALM: LinkReport = LinkReport::Voting { anomalous: 0, scores: 0, rises: [Rise::NONE; 2] };
 
 fn open(datagram: &[u8], key: &SenderKey) -> Result<Vec<u8>, DropReason> {
     Envelope::parse(datagram)?.open(key).map(<[u8]>::to_vec)
@@ -93,10 +93,10 @@ fn reports() -> impl Strategy<Value = LinkReport> {
     let reasons = vec![NoSamples, Learning, Unreadable, NoRate, Sparse, Slow, Vanished];
     prop_oneof![
         Just(CALM),
-        any::<(u8, u32, u8)>().prop_map(|(anomalous, scores, rise)| LinkReport::Voting {
+        any::<(u8, u32, [u8; 2])>().prop_map(|(anomalous, scores, rises)| LinkReport::Voting {
             anomalous,
             scores,
-            rise: Rise(if anomalous == 0 { 0 } else { rise })
+            rises: if anomalous == 0 { [0; 2] } else { rises }.map(Rise)
         }),
         prop::sample::select(reasons).prop_map(LinkReport::Abstaining),
     ]
@@ -110,7 +110,7 @@ proptest! {
     ) {
         let ids = entries.iter().scan(0, |id, entry| { *id += entry.0; Some(VantageId(*id)) });
         let ids: Vec<_> = ids.collect();
-        let longest = LinkReport::Voting { anomalous: 1, scores: 1, rise: Rise::NONE };
+        let longest = LinkReport::Voting { anomalous: 1, scores: 1, rises: [Rise::NONE; 2] };
         let entry = |place: usize| (Duration::from_micros(entries[place].1), if is_worst { longest } else { entries[place].2 });
         let mut read = Vec::new();
         for page in links::pages(&ids) {

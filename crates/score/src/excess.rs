@@ -1,10 +1,11 @@
 //! How large the traffic over a limit is, and whether it is aimed. The judge needs both where few links are witnesses.
 
 use floodwatch_model::link::{AXES, Axis, Rise};
-use wide::f32x8;
+use wide::{CmpLe, f32x8};
 
 use crate::confirm::lanes;
 use crate::counts::{Blocks, Counts};
+use crate::exempt::apart;
 
 /// The figures rest on at least so many samples and seconds, if the excess has lasted that long.
 const SAMPLES: f32 = 256.0;
@@ -12,6 +13,8 @@ const SECONDS: f32 = 0.5;
 /// An excess is two thirds of its axis or more. So 4 samples in 9 repeat if it has one block, and 1 in 9 if only the
 /// usual traffic has.
 const AIMED: f32 = 1.0 / 6.0;
+/// All of an excess repeats if it has one block, and half if it has two. Only the first may triple a cell and be no flood.
+const ONE_BLOCK: f32 = 0.7;
 
 /// Each axis's traffic since it was last under its limit.
 #[derive(Clone, Debug, Default)]
@@ -47,13 +50,20 @@ impl Excess {
         self.repeats = self.repeats * keep + f32x8::new(repeats);
     }
 
-    /// That of the classes among `axes`, or else of all packets. It is a deviation of sampling under what was seen.
-    pub fn rise(&self, axes: u8, normal_pps: f32x8) -> Rise {
-        let axes = if axes == Axis::Packets.bit() { axes } else { axes & !Axis::Packets.bit() };
+    /// For a witness on these `axes`. Each is a deviation of sampling under what was seen.
+    pub fn rises(&self, axes: u8, normal_pps: f32x8) -> [Rise; 2] {
         let sure = 1.0 - 1.0 / self.samples.fast_max(f32x8::ONE).sqrt();
-        let pps = self.packets * sure / self.seconds.fast_max(f32::EPSILON.into()) - normal_pps;
-        let pps = pps.fast_max(f32x8::ZERO) * lanes(axes, 1.0, 0.0);
-        let repeating = (pps * self.repeats / self.pairs.fast_max(f32x8::ONE)).reduce_add();
-        Rise::new(pps.reduce_add(), repeating > AIMED * pps.reduce_add())
+        let seen_pps = self.packets / self.seconds.fast_max(f32::EPSILON.into());
+        let above = |pps: f32x8| apart((pps - normal_pps).fast_max(f32x8::ZERO) * lanes(axes, 1.0, 0.0));
+        let (pps, repeating) = (above(seen_pps * sure), self.repeats / self.pairs.fast_max(f32x8::ONE));
+        let share = above(seen_pps) / (above(seen_pps) + apart(normal_pps)).fast_max(f32x8::ONE);
+        let packets = pps & repeating.cmp_le(share * share * ONE_BLOCK);
+
+        // A game lends no size to a hostile class beside it.
+        let (small_udp, ordinary) = (Axis::SmallUdp, Axis::Packets.bit() | Axis::SmallUdp.bit());
+        let has_game = axes & !ordinary != 0 && repeating.as_array_ref()[small_udp as usize] > AIMED;
+        let classes = pps * lanes(if has_game { ordinary } else { Axis::Packets.bit() }, 0.0, 1.0);
+        let is_aimed = (classes * repeating).reduce_add() > AIMED * classes.reduce_add();
+        [Rise::new(packets.reduce_add(), false), Rise::new(classes.reduce_add(), is_aimed)]
     }
 }

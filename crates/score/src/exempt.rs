@@ -51,7 +51,7 @@ impl Exempt {
 
 /// With the packets of no class in place of all packets.
 #[inline]
-fn apart(packets: f32x8) -> f32x8 {
+pub(crate) fn apart(packets: f32x8) -> f32x8 {
     with_first(packets, unclassed(packets))
 }
 

@@ -169,8 +169,8 @@ impl Link {
     }
 
     /// What has made it a witness.
-    pub fn rise(&self) -> Rise {
-        self.excess.rise(self.full_axes(), self.limits.normal_pps)
+    pub fn rises(&self) -> [Rise; 2] {
+        self.excess.rises(self.full_axes(), self.limits.normal_pps)
     }
 
     fn begin_to_watch(&mut self) {
@@ -228,12 +228,12 @@ impl Link {
         } else if quiet > LONGEST_HOLD && missed > SAMPLES_MISSED {
             LinkReport::Abstaining(Abstention::Vanished)
         } else if now.since(self.newest) > LONGEST_HOLD {
-            LinkReport::Voting { anomalous: 0, scores: 0, rise: Rise::NONE }
+            LinkReport::Voting { anomalous: 0, scores: 0, rises: [Rise::NONE; 2] }
         } else {
             let (anomalous, full) = (self.confirmation.confirmed, self.full_axes());
-            let rise = if full == 0 { Rise::NONE } else { self.rise() };
+            let rises = if full == 0 { [Rise::NONE; 2] } else { self.rises() };
             let full = std::array::from_fn(|axis| (full >> axis & 1) * FULL_SCORE);
-            LinkReport::Voting { anomalous, scores: self.scores | pack_scores(full), rise }
+            LinkReport::Voting { anomalous, scores: self.scores | pack_scores(full), rises }
         }
     }
 

@@ -22,10 +22,10 @@ use crate::script::{Lie, Script};
 use crate::senders::parts_of_link_page;
 use crate::traffic::{Attack, SLOT, SLOT_MS};
 
-pub(crate) const CALM: LinkReport = LinkReport::Voting { anomalous: 0, scores: 0, rise: Rise::NONE };
+pub(crate) const CALM: LinkReport = LinkReport::Voting { anomalous: 0, scores: 0, rises: [Rise::NONE; 2] };
 /// The largest flood that a report can describe.
 pub(crate) const FLOOD: LinkReport =
-    LinkReport::Voting { anomalous: u8::MAX, scores: u32::MAX, rise: Rise::GREATEST };
+    LinkReport::Voting { anomalous: u8::MAX, scores: u32::MAX, rises: [Rise::GREATEST; 2] };
 
 /// Of each of a forgery's kinds, as a multiple of the liar's normal packets.
 const FORGED: f32 = 2.0;

@@ -154,8 +154,8 @@ impl Links {
         let was_flooded = vantage.link.flooded_axes();
         let is_news = vantage.link.on_counts(from, to, counts);
         if let axes @ 1.. = vantage.link.flooded_axes() {
-            let (id, rise) = (self.routers[router], vantage.link.rise());
-            self.spells.on_flooded(to, id, axes, was_flooded, rise, self.routers.len());
+            let (id, rises) = (self.routers[router], vantage.link.rises());
+            self.spells.on_flooded(to, id, axes, was_flooded, rises, self.routers.len());
         }
         if is_news {
             let place = self.pages.partition_point(|page| page.routers.end <= router);

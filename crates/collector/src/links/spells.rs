@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::time::Duration;
 
-use floodwatch_model::link::{AXES, Alarm, Rise};
+use floodwatch_model::link::{AXES, Alarm, Axis, Rise};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{OwnerClock, Period};
 use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
@@ -79,12 +79,13 @@ impl Spells {
         vantage: VantageId,
         axes: u8,
         was_flooded: u8,
-        rise: Rise,
+        rises: [Rise; 2],
         routers: usize,
     ) {
         self.flooded_at = self.flooded_at.max(at);
         let at = self.clock.date(at);
         for axis in (0..AXES as u8).filter(|axis| axes >> axis & 1 != 0) {
+            let rise = Axis::ALL[usize::from(axis)].rise_in(rises);
             let new =
                 (Spell { period: Period { from: at, until: at }, vantage, axis, rise }, Hearing::Unbroken);
             let open = self.open.entry((vantage, axis)).or_insert(new);

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use floodwatch_model::finding::Finding;
 use floodwatch_model::groups::Tolerance;
-use floodwatch_model::link::{AXES, Abstention, Alarm, Axis, LinkReport};
+use floodwatch_model::link::{AXES, Abstention, Alarm, Axis, LinkReport, Rise};
 use floodwatch_model::names::{CellName, RegionName, VantageId};
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::Cell;
@@ -87,7 +87,11 @@ pub struct Judge {
     joining: Vec<(usize, Mono)>,
     /// The words that counted at the last count.
     words: Vec<Word>,
+    /// The seats that had none, while enough others have tripled to have taken their traffic.
+    unheard: Vec<usize>,
     count: Count,
+    /// A flood that may be a failover denies calm for as long as an alarm would.
+    doubted_until: Mono,
     /// As the last distance test found it.
     median: [f32; AXES],
     /// Reports since the last count that may have added a witness.
@@ -118,7 +122,9 @@ impl Judge {
             is_serving: vec![true; roster],
             joining: Vec::new(),
             words: Vec::with_capacity(roster),
+            unheard: Vec::new(),
             count: Count::default(),
+            doubted_until: Mono::default(),
             median: [0.0; AXES],
             news: 0,
             next_tick: Mono::default(),
@@ -214,7 +220,11 @@ impl Judge {
     /// For how long a new flood's victim is awaited.
     fn wait(&self, now: Now) -> Duration {
         let is_narrow = self.count.most_witnesses().max(self.count.outlying) < self.bounds.witnesses_needed;
-        let scattered = self.words.iter().filter(|word| word.anomalous != 0 && !word.rise.is_aimed());
+        let is_scattered = |word: &&Word| {
+            let [packets, classes] = word.rises;
+            packets.pps() > classes.pps() || classes != Rise::NONE && !classes.is_aimed()
+        };
+        let scattered = self.words.iter().filter(is_scattered);
         match self.alarm(now) {
             _ if is_narrow && scattered.count() < self.bounds.fewest_witnesses() => NARROW_WAIT,
             _ if self.bounds.liars > FEW_LIARS => Duration::ZERO,
@@ -307,6 +317,11 @@ impl Judge {
             serving += 1;
         }
         self.count.serving = serving;
+        self.unheard.clear();
+        if self.count.witnesses[Axis::Packets as usize] >= self.bounds.fewest_witnesses() {
+            let is_unheard = |&seat: &usize| !self.is_serving[seat] || self.seats[seat].word(now).is_none();
+            self.unheard.extend((0..self.seats.len()).filter(is_unheard));
+        }
         // A sparse router cannot show calm, but a flood would make it a witness. It may well be sparse because
         // its traffic has moved to the others, so it leaves only the quorum.
         let bounds = |serving| Bounds::in_service(self.seats.len(), serving, self.tolerance);
@@ -338,7 +353,11 @@ impl Judge {
         } else {
             match showing(self, Axis::Packets) {
                 Showing::Flood => Some(Ground::Witnesses(Axis::Packets)),
-                Showing::Doubt => None,
+                Showing::Doubt => {
+                    self.doubted_until = now.mono + CALM_BEFORE_CLEAR;
+                    None
+                }
+                Showing::Nothing if now.mono < self.doubted_until => None,
                 Showing::Nothing => (count.calm >= bounds.clear_quorum).then_some(Ground::Quorum),
             }
         }

@@ -18,7 +18,7 @@ const BEYOND_A_SERVICE: usize = 3;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Showing {
     Nothing,
-    /// It is a flood, unless the f largest links are as large as they say.
+    /// It is a flood, unless it is the traffic of up to f very large links that have fallen silent.
     Doubt,
     Flood,
 }
@@ -28,7 +28,9 @@ impl Judge {
     pub(super) fn rises_on(&self, now: UnixMs, axis: Axis) -> impl Iterator<Item = (usize, Rise)> + Clone {
         let serving = (0..self.seats.len()).filter(|&seat| self.is_serving[seat]);
         let words = serving.filter_map(move |seat| Some((seat, self.seats[seat].word(now)?)));
-        words.filter(move |(_, word)| word.anomalous & axis.bit() != 0).map(|(seat, word)| (seat, word.rise))
+        words
+            .filter(move |(_, word)| word.anomalous & axis.bit() != 0)
+            .map(move |(seat, word)| (seat, axis.rise_in(word.rises)))
     }
 
     /// There are so many `witnesses`, with these `rises`. They need only this `part` of each threshold.
@@ -46,7 +48,7 @@ impl Judge {
         }
         let pps = |(_, rise): (usize, Rise)| rise.pps() / part;
         let passes_floor = || levelled(rises.clone().map(pps).collect(), liars) >= CELL_FLOOR_PPS;
-        let scattered = || rises.clone().filter(|(_, rise)| !rise.is_aimed());
+        let scattered = || rises.clone().filter(|(_, rise)| *rise != Rise::NONE && !rise.is_aimed());
         let is_scattered = || scattered().count() >= fewest;
         let is_flood = match axis {
             Axis::Packets => {
@@ -62,8 +64,9 @@ impl Judge {
                 let honest = trimmed(scattered().map(pps), liars);
                 let dwarfs =
                     |normal: f32| is_scattered() && honest >= CELL_FLOOR_PPS.max(VOLUME_RISE * normal);
-                let is_flood = dwarfs(normals.iter().sum());
-                if !is_flood && dwarfs(levelled(normals, liars)) {
+                let lost = self.unheard.iter().map(|&seat| normals[seat]).sum();
+                let is_flood = dwarfs(levelled(normals, liars));
+                if is_flood && !dwarfs(lost) {
                     return Showing::Doubt;
                 }
                 is_flood

@@ -19,7 +19,7 @@ pub(super) struct Word {
     pub at: UnixMs,
     pub scores: u32,
     pub anomalous: u8,
-    pub rise: Rise,
+    pub rises: [Rise; 2],
     /// How far the stamp was ahead of `at`, in milliseconds.
     lead_ms: u8,
     abstention: Option<Abstention>,
@@ -47,9 +47,7 @@ impl Word {
     }
 }
 
-/// Half a cache line.
 #[derive(Clone, Copy, Debug, Default)]
-#[repr(align(32))]
 pub(super) struct Seat([Word; 2]);
 
 impl Seat {
@@ -58,9 +56,9 @@ impl Seat {
     #[inline]
     pub fn take(&mut self, now: UnixMs, copy: usize, end: UnixMs, report: LinkReport) -> bool {
         let word = &mut self.0[copy & 1];
-        if let LinkReport::Voting { anomalous, scores, rise } = report
-            && (word.anomalous, word.scores, word.rise, word.lead_ms, word.abstention)
-                == (anomalous, scores, rise, 0, None)
+        if let LinkReport::Voting { anomalous, scores, rises } = report
+            && (word.anomalous, word.scores, word.rises, word.lead_ms, word.abstention)
+                == (anomalous, scores, rises, 0, None)
             && (end <= now) & (now.0.wrapping_sub(word.at.0) < LEASE.as_millis() as u64)
         {
             // Nearly every report only renews the last.
@@ -73,9 +71,9 @@ impl Seat {
     #[inline(never)]
     fn replace(&mut self, now: UnixMs, copy: usize, end: UnixMs, report: LinkReport) -> bool {
         let (word, horizon) = (&mut self.0[copy & 1], now + MAX_CLOCK_SKEW);
-        let (abstention, anomalous, scores, rise) = match report {
-            LinkReport::Voting { anomalous, scores, rise } => (None, anomalous, scores, rise),
-            LinkReport::Abstaining(why) => (Some(why), 0, 0, Rise::NONE),
+        let (abstention, anomalous, scores, rises) = match report {
+            LinkReport::Voting { anomalous, scores, rises } => (None, anomalous, scores, rises),
+            LinkReport::Abstaining(why) => (Some(why), 0, 0, [Rise::NONE; 2]),
         };
         // A judge takes tens of millions a second, and their rounded ages make each branch a toss-up.
         let is_full = |scores| unpack_scores(scores)[Axis::Packets as usize] == FULL_SCORE;
@@ -90,7 +88,7 @@ impl Seat {
             return false;
         }
         let at = end.min(now);
-        *word = Word { at, scores, anomalous, rise, lead_ms: (end.0 - at.0) as u8, abstention };
+        *word = Word { at, scores, anomalous, rises, lead_ms: (end.0 - at.0) as u8, abstention };
         is_news
     }
 
@@ -143,7 +141,7 @@ proptest::proptest! {
             let end = UnixMs(now.0.saturating_add_signed(-age));
             let report = match kind {
                 2 => LinkReport::Abstaining(Abstention::Learning),
-                anomalous => LinkReport::Voting { anomalous, scores: 0, rise: Rise::NONE },
+                anomalous => LinkReport::Voting { anomalous, scores: 0, rises: [Rise::NONE; 2] },
             };
             assert_eq!(quick.take(now, 0, end, report), plain.replace(now, 0, end, report));
             assert_eq!(format!("{quick:?}"), format!("{plain:?}"));

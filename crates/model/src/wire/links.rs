@@ -10,9 +10,9 @@ use crate::names::VantageId;
 
 /// A run begins with its first vantage's number, and how many it holds.
 const RUN_HEAD: usize = 5;
-/// A witness has its rise behind that.
+/// A witness has its rises behind that.
 const SCORED_ENTRY: usize = 6;
-const LONGEST_ENTRY: usize = SCORED_ENTRY + 1;
+const LONGEST_ENTRY: usize = SCORED_ENTRY + 2;
 const AGE_STEP_MS: u64 = 9;
 /// An entry's first byte is an age, an age plus this if scores follow, or an abstention plus twice this.
 /// The highest age is past the lease, so it stands for all later ones.
@@ -26,7 +26,7 @@ const ABSTENTIONS: [Abstention; 7] = [
     Abstention::Slow,
     Abstention::Vanished,
 ];
-const QUIET: LinkReport = LinkReport::Voting { anomalous: 0, scores: 0, rise: Rise::NONE };
+const QUIET: LinkReport = LinkReport::Voting { anomalous: 0, scores: 0, rises: [Rise::NONE; 2] };
 
 /// Cuts a sorted roster into the fewest pages that fit whatever their vantages say.
 pub fn pages(vantages: &[VantageId]) -> Vec<Range<usize>> {
@@ -68,10 +68,10 @@ pub fn write(
             let age = (age.as_micros() as u64).div_ceil(1000 * AGE_STEP_MS).min(u64::from(AGES) - 1) as u8;
             match report {
                 QUIET => put(&[age]),
-                LinkReport::Voting { anomalous, scores, rise } => {
+                LinkReport::Voting { anomalous, scores, rises } => {
                     put(&[AGES + age, anomalous]);
                     put(&scores.to_le_bytes());
-                    put(&[rise.0][..usize::from(anomalous != 0)]);
+                    put(&rises.map(|rise| rise.0)[..2 * usize::from(anomalous != 0)]);
                 }
                 LinkReport::Abstaining(why) => put(&[2 * AGES + why as u8]),
             }
@@ -112,11 +112,11 @@ pub fn read(
                 let (is_quiet, scored) = (code < AGES, entry >> 8);
                 let rest = select_unpredictable(is_quiet, 0, scored);
                 let is_witness = rest as u8 != 0;
-                let rise = Rise(select_unpredictable(is_witness, (rest >> 40) as u8, 0));
+                let rises = select_unpredictable(is_witness, (rest >> 40) as u16, 0).to_le_bytes().map(Rise);
                 (
-                    select_unpredictable(is_quiet, 1, SCORED_ENTRY + usize::from(is_witness)),
+                    select_unpredictable(is_quiet, 1, SCORED_ENTRY + 2 * usize::from(is_witness)),
                     select_unpredictable(is_quiet, code, code.wrapping_sub(AGES)),
-                    LinkReport::Voting { anomalous: rest as u8, scores: (rest >> 8) as u32, rise },
+                    LinkReport::Voting { anomalous: rest as u8, scores: (rest >> 8) as u32, rises },
                 )
             } else {
                 let why = ABSTENTIONS.get(usize::from(code - 2 * AGES)).ok_or(DropReason::Malformed)?;

@@ -145,7 +145,7 @@ impl Trial {
             if ms % 10 != 0 {
                 continue;
             }
-            let lie = LinkReport::Voting { anomalous: u8::MAX, scores: u32::MAX, rise: Rise::GREATEST };
+            let lie = LinkReport::Voting { anomalous: u8::MAX, scores: u32::MAX, rises: [Rise::GREATEST; 2] };
             (0..liars).for_each(|seat| judge.on_report(now, 0, seat, now.wall, lie));
             for (seat, Vantage { router, link, .. }) in (liars..).zip(&mut vantages) {
                 link.set_alarm(now.mono, Alarm::Closed);

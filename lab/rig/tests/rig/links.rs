@@ -85,6 +85,22 @@ fn a_flood_with_no_victim_on_a_few_links_is_flagged_in_time() {
 }
 
 #[test]
+fn on_a_few_links_each_kind_of_traffic_has_its_own_size_and_aim() {
+    let few = |vector, address, pps| flood(vector, address, pps).through(0..6).during(WARM..34.0);
+    let scan = || few(Vector::Syn, EVERYWHERE, 3e5).during(28.0..34.0);
+    let game = few(Vector::Udp, OUTSIDE, 6e5).bytes(60..=120).sources(1);
+    for (traffic, floods) in [
+        (vec![scan(), few(Vector::Volume, EVERYWHERE, 9e5)], 1),
+        (vec![scan(), game], 0),
+        (vec![few(Vector::Volume, "10.16.0.0/14", 3e6)], 1),
+        (vec![few(Vector::Volume, "10.16.0.0/24", 3e6)], 0),
+    ] {
+        let scene = scene(38.0).routers(40).sampling(0..40, 128).carrier(|it| it.median_gbps = 0.035);
+        assert_floods(&scene.with_all(traffic).run(), &[[WARM, 34.0]][..floods]);
+    }
+}
+
+#[test]
 fn such_a_flood_is_kept_through_an_outage_of_its_judges() {
     for (pps, floods) in [(6e5, 1), (3e5, 0)] {
         let few = flood(Vector::Syn, EVERYWHERE, pps).through(0..5).during(WARM..33.0);

@@ -56,7 +56,7 @@ impl Judges {
         let word = LinkReport::Voting {
             anomalous: axis.map_or(0, |axis| axis.bit()),
             scores: pack_scores(scores),
-            rise: Rise::NONE,
+            rises: [Rise::NONE; 2],
         };
         let (cell, links) = &mut self.cells[place];
         (0..cell.roster.len()).for_each(|seat| links.on_report(now, twin, seat, end, word));

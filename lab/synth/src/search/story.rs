@@ -54,7 +54,11 @@ impl Story {
             _ => self.lead_ms = rng.random_range(-MOST_LAG_MS..=MOST_LEAD_MS),
         }
         Self {
-            report: Some(LinkReport::Voting { anomalous, scores: pack_scores(scores), rise: Rise::GREATEST }),
+            report: Some(LinkReport::Voting {
+                anomalous,
+                scores: pack_scores(scores),
+                rises: [Rise::GREATEST; 2],
+            }),
             ..self
         }
     }
