@@ -10,6 +10,6 @@
 
 **What did not work** The change to reviews alone left a /22 with over 60 attacks. The samples of a /28 have too few addresses to show motion, so the order in which stretches ended counts too.
 
-**Cost** The first half round still makes up to a dozen short attacks. A loud part of a moving carpet waits up to 10 s for its own name.
+**Cost** The first half round still makes short attacks: up to 15 at 300,000 packets a second, and more if it is louder. Of 96 random sweeps (`CARPET_SEEDS=4`), that of seed 27 was only half named after 19 s, which is not traced. A loud part of a moving carpet waits up to 10 s for its own name.
 
 **Test** `a_carpet_that_walks_through_its_addresses_comes_to_stay_named`.
