@@ -353,3 +353,19 @@ fn an_order_to_one_zone_keeps_its_id_when_a_zone_is_added() {
     fleet.until_reading(HUBS[0], "clear clear clear unknown");
     assert_eq!(column(&fleet.get(HUBS[0], "/v1/orders").1["orders"], "id"), id);
 }
+
+#[test]
+fn the_prefix_lists_revision_rises_when_a_zone_is_removed() {
+    let mut fleet = Fleet::start();
+    let revision = |fleet: &Fleet| fleet.list(HUBS[0], "/v1/prefixes")["revision"].as_u64().unwrap();
+    let mut revisions = vec![revision(&fleet)];
+    fleet
+        .write("zones.toml", &fs::read_to_string(fleet.path("zones.toml")).unwrap().replace(r#", "us""#, ""));
+    for _ in 0..2 {
+        fleet.run("init . --update", 0);
+        fleet.start_hub(0);
+        fleet.until_reading(HUBS[0], "clear clear");
+        revisions.push(revision(&fleet));
+    }
+    assert!(revisions[0] < revisions[1] && revisions[1] == revisions[2], "{revisions:?}");
+}

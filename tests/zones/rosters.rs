@@ -96,3 +96,24 @@ fn maintenance_follows_a_router_to_another_zone_and_ends_in_all() {
         windows() == ["", ""]
     });
 }
+
+#[test]
+fn a_list_of_routers_says_so_if_a_zone_has_no_quorum() {
+    let mut fleet = Fleet::start();
+    ["us-s1", "us-s2"].into_iter().for_each(|server| fleet.kill(server));
+    wait_for("word of that", || fleet.get(HUBS[0], "/v1/vantages").1["missed"] == json!(["us"]));
+}
+
+#[test]
+#[should_panic(expected = "the window has stayed")]
+fn known_bug_a_router_that_moves_without_the_hubs_api_leaves_its_maintenance() {
+    let fleet = Fleet::start();
+    fleet.insist("maintenance start 8 --for 2h");
+    fleet.insist("routers remove 8 --config eu/admin.toml");
+    fleet.insist("routers add 8 region=nyc --config us/admin.toml");
+    assert_eq!(
+        column(&fleet.list(US, "/v1/maintenance")["windows"], "vantages"),
+        "8",
+        "the window has stayed"
+    );
+}

@@ -42,6 +42,9 @@ pub struct HubFile {
     pub name: ServerName,
     /// The name of the whole deployment, as the page shows it.
     pub cluster: ClusterName,
+    /// It is added to the sum of the zones' versions, and rises whenever a zone is removed, so that no sum comes twice.
+    #[serde(default)]
+    pub version_base: u64,
     pub data_dir: PathBuf,
     /// What to bind, where that is not this hub's address in `[[hub]]`.
     pub listen_api: Option<SocketAddr>,

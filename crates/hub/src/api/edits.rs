@@ -281,7 +281,7 @@ impl Hub {
         let mut not_removed = done.first().map(|(_, it)| it.not_removed.clone()).unwrap_or_default();
         not_removed.retain(|line| done.iter().all(|(_, it)| it.not_removed.contains(line)));
         Edited {
-            version: self.all_zones().into_iter().map(version).sum(),
+            version: self.file.version_base + self.all_zones().into_iter().map(version).sum::<u64>(),
             changes,
             unread_columns,
             not_removed,

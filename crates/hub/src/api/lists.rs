@@ -91,7 +91,12 @@ pub async fn vantages(
     let Query(Selection { region, trouble, unconfirmed, .. }) = query?;
     let gathered =
         hub.gather(hub.zones_of(region.as_ref()).await?, &Request::of_caller(&parts, Bytes::new())).await;
-    Ok(gathered.map(|Gathered { answers, missed }| {
+    Ok(gathered.map(|Gathered { answers, .. }| {
+        // A server with no quorum answers too, by a roster that may be old.
+        let view = hub.view();
+        let missed =
+            answers.iter().filter(|(zone, page)| page.is_none() || view.zones[*zone].trouble.is_some());
+        let missed = Vec::from_iter(missed.map(|&(zone, _)| view.zones[zone].name.clone()));
         let is_asked = |it: &VantageStatus| {
             (trouble || !unconfirmed) && region.as_ref().is_none_or(|own| *own == it.region)
         };

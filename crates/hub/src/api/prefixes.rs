@@ -45,7 +45,7 @@ impl Default for Joined {
     }
 }
 
-/// Its `revision` is the sum of the zones' versions, which rises whenever one of them does. It falls when a zone is removed.
+/// Its `revision` is the sum of the zones' versions, which rises whenever one of them does.
 pub async fn list(
     State(hub): State<Arc<Hub>>,
     query: Result<Query<PrefixSelection>, QueryRejection>,
@@ -59,9 +59,9 @@ pub async fn list(
         return Err(Refusal::unavailable("this hub has yet to fetch a configuration: ask another"));
     }
     let (joined, mut missed) = (hub.prefixes.clone(), reading.missed(hub.all_zones()));
-    let computing = hub.computing.clone();
+    let (computing, base) = (hub.computing.clone(), hub.file.version_base);
     hub.compute(move || {
-        let version = known.iter().map(|known| known.configuration.version()).sum();
+        let version = base + known.iter().map(|known| known.configuration.version()).sum::<u64>();
         let lists: Vec<_> = known.iter().map(|known| &**known.topology.prefixes()).collect();
         let mut last = joined.last.lock();
         if last.digests != Vec::from_iter(lists.iter().map(|list| list.digest())) {

@@ -21,6 +21,8 @@ use crate::tokens::write_or_remove;
 
 /// The hubs have an authority of their own, so that no zone's rotation reaches their readers.
 const HUB_SECRETS: &str = "hub-secrets.toml";
+/// Of one zone: a change a second for thirty years.
+const MOST_VERSIONS: u64 = 1_000_000_000;
 
 fn token_name(hub: &HubEntry) -> Result<TokenName> {
     Ok(format!("hub-{}", hub.name).parse()?)
@@ -51,7 +53,8 @@ impl ZonedFolder {
         let open = |(zone, dir): (_, PathBuf)| Ok((zone, Deployment::open(&dir)?));
         let zones: Vec<_> = self.zones().map(open).collect::<Result<_>>()?;
         let trust = self.trust(&zones[0].1)?;
-        let places = self.places();
+        let earlier = Vec::from_iter(self.hub_paths().filter_map(|path| read_toml::<HubFile>(&path).ok()));
+        let (places, version_base) = (self.places(&earlier), self.version_base(&earlier));
         for hub in &self.file.hubs {
             match zones
                 .iter()
@@ -59,7 +62,7 @@ impl ZonedFolder {
                 .map(|((name, zone), &place)| zone_entry(hub, name, place, zone))
                 .collect()
             {
-                Ok(entries) => self.write_hub(hub, initial_tokens(&zones)?, entries, &trust)?,
+                Ok(entries) => self.write_hub(hub, initial_tokens(&zones)?, entries, version_base, &trust)?,
                 // Its token has been revoked, which must not hold up the clients' files.
                 Err(why) => writeln!(io::stderr(), "note: {why}")?,
             }
@@ -76,13 +79,18 @@ impl ZonedFolder {
     }
 
     /// Each zone keeps the one that the hubs' files have for it, and a new zone gets one that none had.
-    fn places(&self) -> Vec<Option<usize>> {
-        let files = Vec::from_iter(self.hub_paths().filter_map(|path| read_toml::<HubFile>(&path).ok()));
+    fn places(&self, files: &[HubFile]) -> Vec<Option<usize>> {
         let known = |zone: &ZoneName| files.iter().find_map(|file| file.place_of(zone));
         let taken =
             Vec::from_iter(files.iter().flat_map(|file| &file.zones).filter_map(|zone| known(&zone.name)));
         let mut free = (0..MAX_ZONES).filter(|place| !taken.contains(place));
         self.file.zones.iter().map(|zone| known(zone).or_else(|| free.next())).collect()
+    }
+
+    fn version_base(&self, files: &[HubFile]) -> u64 {
+        let removed =
+            |file: &HubFile| file.zones.iter().filter(|zone| !self.file.zones.contains(&zone.name)).count();
+        files.iter().map(|file| file.version_base + MOST_VERSIONS * removed(file) as u64).max().unwrap_or(0)
     }
 
     /// Gives each hub a token for this zone alone.
@@ -120,6 +128,7 @@ impl ZonedFolder {
         hub: &HubEntry,
         token_digests: InitialTokens,
         zones: Vec<ZoneEntry>,
+        version_base: u64,
         trust: &Trust,
     ) -> Result<()> {
         let path = self.hub_path(&hub.name);
@@ -130,6 +139,7 @@ impl ZonedFolder {
             version: Version,
             name: hub.name.clone(),
             cluster: self.file.name.clone(),
+            version_base,
             data_dir: own
                 .as_ref()
                 .map_or(Path::new("data").join(hub.name.as_str()), |own| own.data_dir.clone()),
