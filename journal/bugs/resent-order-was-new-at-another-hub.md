@@ -14,4 +14,4 @@
 
 **Test** `a_hub_that_never_copied_an_orders_first_try_ranks_the_second_by_its_key`, which was expected to fail before.
 
-**Later** A hub that lacks a fresh copy also asks the other hubs for the first try, and for the highest stamp in that zone. So a second try under its own key keeps its rank, and a zone gets a stamp if any hub has a fresh copy of it. That costs a round trip between hubs, and up to 1.2 s in the 3 s before a silent hub is known to be so. If the hubs are cut off from each other too, nothing in reach knows of the first try. The test is `a_hub_learns_of_an_orders_first_try_from_the_other`.
+**Later** A hub that lacks a fresh copy also asks the other hubs for the first try, and for the highest stamp in that zone. So a second try under its own key keeps its rank. That costs a round trip between hubs, and up to 1.2 s in the 3 s before a silent hub is known to be so. If the hubs are cut off from each other too, nothing in reach knows of the first try. The test is `a_hub_learns_of_an_orders_first_try_from_the_other`.

@@ -6,7 +6,7 @@
 
 **Cause** A hub that heard no zone dated orders by its own clock.
 
-**Fix** It goes by the zones' time as it last read it, or as another hub tells it. If it has reached neither since its start, the `resend_key` is the order's own key, with no date.
+**Fix** It goes by the zones' time as it last read it, or as another hub tells it. If it has reached neither since its start, it sends nothing, and answers 503 with no `resend_key`.
 
 **What did not work** On paper, no date whenever no zone was reached. A blackhole that is sent again would then overtake its release, also at a hub that knows the time.
 

@@ -16,6 +16,8 @@ pub struct Link {
     pub is_cut: AtomicBool,
     /// It holds up each request for the configuration, as a long prefix list would.
     pub is_slow: AtomicBool,
+    /// It holds up each new stream of slots, so the copy stands still as on a full disk.
+    pub is_uncopied: AtomicBool,
     /// Everything takes `LONG_WAY`.
     pub is_far: AtomicBool,
     /// It holds up each request of an operator, and then sets `has_held`.
@@ -45,12 +47,16 @@ fn carry(mut from: TcpStream, mut to: TcpStream, links: &[Arc<Link>]) {
     loop {
         let count = from.read(&mut bytes).unwrap_or(0);
         let is_long = bytes[..count].starts_with(b"POST /v1/replica/configuration");
+        let is_copy = bytes[..count].starts_with(b"GET /v1/replica/stream");
         let any =
             |flag: fn(&Link) -> &AtomicBool| links.iter().any(|link| flag(link).load(Ordering::Relaxed));
         if any(|link| &link.is_far) {
             thread::sleep(LONG_WAY);
         }
-        while any(|link| &link.is_cut) || is_long && any(|link| &link.is_slow) {
+        while any(|link| &link.is_cut)
+            || is_long && any(|link| &link.is_slow)
+            || is_copy && any(|link| &link.is_uncopied)
+        {
             thread::sleep(PAUSE);
         }
         for link in links.iter().filter(|_| bytes[..count].starts_with(b"POST /v1/admin/")) {

@@ -8,7 +8,7 @@ use serde_json::json;
 
 use crate::administration::start_controller_of;
 use crate::fleet::{EU, Fleet, HUBS, US, column};
-use crate::support::wait_for;
+use crate::support::{eventually, wait_for};
 
 fn routes(fleet: &Fleet) -> String {
     column(&fleet.list(EU, "/v1/diversions")["diversions"], "prefix")
@@ -70,12 +70,12 @@ fn a_hub_that_has_heard_no_zones_time_dates_no_order() {
         (0..2).for_each(|zone| fleet.cut(0, zone, true));
         fleet.post(HUBS[0], "orders", json!({"kind": "pause", "key": "k"})).1["resend_key"].clone()
     };
-    assert_ne!(resend_key(&fleet), "k");
+    assert!(resend_key(&fleet).is_string());
     fleet.start_hub(0);
-    wait_for("the other hub's time", || resend_key(&fleet) != "k");
+    wait_for("the other hub's time", || resend_key(&fleet).is_string());
     fleet.kill("h1");
     fleet.start_hub(0);
-    assert_eq!(resend_key(&fleet), "k");
+    assert!(resend_key(&fleet).is_null());
 }
 
 #[test]
@@ -133,4 +133,35 @@ fn a_hub_learns_of_an_orders_first_try_from_the_other() {
         });
     }
     assert_eq!(column(&fleet.list(US, "/v1/orders")["orders"], "kind"), "release");
+}
+
+#[test]
+fn an_order_has_one_rank_in_all_zones_though_no_hub_has_a_fresh_copy_of_one() {
+    let mut fleet = Fleet::start();
+    let stamp = fleet.list(US, "/v1/orders")["now_ms"].as_u64().unwrap() + 3_600_000;
+    fleet.kill("h1");
+    fleet.link_to_us.is_uncopied.store(true, Ordering::Relaxed);
+    fleet.start_hub(0);
+    // Each try is on a host of its own, since one that has missed the zone cannot know of that stamp.
+    let mut hosts = (1..).map(|host| format!("10.7.{}.{}", host / 256, host % 256));
+    wait_for("a release that ends the blackhole in both zones", || {
+        let host = hosts.next();
+        let blackhole = |zone| {
+            let order = json!({"kind": "blackhole", "prefix": host, "key": "k", "for_s": 30});
+            let request =
+                fleet.http.post(format!("{zone}/v1/admin/orders")).bearer_auth(&fleet.token).json(&order);
+            request
+                .header("floodwatch-order-stamp", stamp)
+                .send()
+                .unwrap()
+                .json::<serde_json::Value>()
+                .unwrap()
+        };
+        blackhole(US);
+        let is_released = fleet.post(HUBS[0], "orders", json!({"kind": "release", "prefix": host})).0 == 200
+            && blackhole(US)["ended_by"].is_u64();
+        let late = || eventually("the order", || Some(blackhole(EU)).filter(|it| it["id"].is_u64()));
+        assert!(!is_released || late()["ended_by"].is_u64(), "the zones rank them differently");
+        is_released
+    });
 }

@@ -7,24 +7,25 @@ use axum::Json;
 use axum::body::Bytes;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Path, Query, State};
+use axum::http::Method;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use floodwatch_client::clock;
 use floodwatch_config::HubFile;
 use floodwatch_model::mitigation::{NewOrder, Order, OrderKind, OrderPage};
-use floodwatch_model::names::ZoneName;
 use floodwatch_model::time::UnixMs;
 use floodwatch_record::OrderRank;
 use floodwatch_server::shared::{
-    Answer, FirstTry, ORDER_EXPIRES, ORDER_STAMP, Refusal, order_nonce, read_order,
+    Answer, FirstTry, ORDER_EXPIRES, ORDER_STAMP, Refusal, order_nonce, read_order, replica,
 };
+use futures_util::future::join_all;
 use hex::FromHex;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::changes::Outcomes;
 use super::one_zone::Named;
-use super::{Hub, listed};
+use super::{Hub, LIST_WITHIN, listed};
 use crate::merge::{Dates, Reading};
 use crate::zone::Request;
 
@@ -97,8 +98,6 @@ pub async fn pass_to_new_zone(State(hub): State<Arc<Hub>>, name: Named, parts: P
 /// What a hub tells another, which lacks a fresh copy, so that it can rank an order.
 #[derive(Serialize, Deserialize)]
 pub struct Ranking {
-    /// The zones whose every order this takes in.
-    fresh: Vec<ZoneName>,
     time: Option<UnixMs>,
     least_stamp: u64,
     first_try: Option<Dates>,
@@ -106,11 +105,10 @@ pub struct Ranking {
 
 pub async fn ranking(State(hub): State<Arc<Hub>>, Path(nonce): Path<String>) -> Answer<Json<Ranking>> {
     let nonce = <[u8; 16]>::from_hex(nonce).map_err(Refusal::bad_parameter)?;
-    let Reading { view, is_fresh, .. } = hub.read(&hub.all_zones()).await;
+    let view = hub.read(&hub.all_zones()).await.view;
     Ok(Json(Ranking {
-        fresh: hub.zones.iter().filter(|zone| is_fresh[zone.index]).map(|zone| zone.name.clone()).collect(),
         time: view.known_time(clock::now()),
-        least_stamp: view.least_stamp(UnixMs(0)),
+        least_stamp: view.least_stamp(UnixMs(*hub.stamps.last.lock() + 1)),
         first_try: view.copied_try(nonce, view.time(clock::now())),
     }))
 }
@@ -122,8 +120,7 @@ fn request_for(parts: &Parts, order: &NewOrder) -> Request {
 }
 
 impl Hub {
-    /// A zone of which no hub has a fresh copy gets a new order with no stamp, since that might rank below one that it
-    /// is meant to end. It also gives the key for another try.
+    /// It also gives the key for another try.
     async fn give_stamped(
         &self,
         parts: &Parts,
@@ -131,18 +128,31 @@ impl Hub {
         zones: &[usize],
     ) -> Answer<(Outcomes, String)> {
         let Reading { view, is_fresh, .. } = self.read_within(&self.all_zones(), FRESH_WITHIN).await;
-        let told: Vec<Option<Ranking>> = match is_fresh.contains(&false) {
-            true => {
-                self.ask_other_hubs(parts, &format!("{RANKING}{}", hex::encode(order_nonce(order)))).await
+        let path = format!("{RANKING}{}", hex::encode(order_nonce(order)));
+        let of_hubs = async {
+            if is_fresh.contains(&false) {
+                self.ask_other_hubs::<Ranking>(parts, &path).await
+            } else {
+                Vec::new()
             }
-            false => Vec::new(),
         };
+        let mut uncopied = self.zones.clone();
+        uncopied.retain(|zone| !is_fresh[zone.index] && zone.has_quorum());
+        let of_zones = uncopied.into_iter().map(async |zone| {
+            let request = zone.own_request(Method::GET, replica::LEAST_STAMP, Bytes::new());
+            zone.ask_any(&request, LIST_WITHIN).await?.json::<u64>()
+        });
+        let (told, of_zones) = tokio::join!(of_hubs, join_all(of_zones));
         let (now, told) = (clock::now(), Vec::from_iter(told.into_iter().flatten()));
+        // No stamp rests on this machine's clock alone.
         let time = view.known_time(now).or(told.iter().find_map(|it| it.time));
-        // No zone gets a stamp that rests on this machine's clock alone, and no later try may.
-        let (is_guessed, time) = (time.is_none(), time.unwrap_or(now.wall));
+        let time = time.ok_or_else(|| self.out_of_reach(zones[0]))?;
         let first_try = view.first_try(order, time, told.iter().filter_map(|it| it.first_try));
-        let least = told.iter().map(|it| it.least_stamp).fold(view.least_stamp(time), u64::max);
+        let least = told
+            .iter()
+            .map(|it| it.least_stamp)
+            .chain(of_zones.into_iter().flatten())
+            .fold(view.least_stamp(time), u64::max);
         let stamp = first_try.map_or_else(|| self.stamps.next(least), |it| it.stamp);
         let expires = first_try.and_then(|it| it.expires);
         // A zone dates the first try by its end and its length, whatever length this try states.
@@ -153,16 +163,12 @@ impl Hub {
         let stamped = |zone: usize| {
             let in_zone = expires.map(|end| (end.0 + view.zones[zone].time(now).0).saturating_sub(time.0));
             let mut request = request_for(parts, order);
-            let is_ranked = is_fresh[zone] || told.iter().any(|it| it.fresh.contains(&view.zones[zone].name));
-            if is_ranked || first_try.is_some() {
-                request.headers.insert(ORDER_STAMP, stamp.into());
-            }
+            request.headers.insert(ORDER_STAMP, stamp.into());
             in_zone.into_iter().for_each(|end| _ = request.headers.insert(ORDER_EXPIRES, end.into()));
             (zone, request)
         };
         let outcomes = self.change(parts, zones.iter().copied().map(stamped).collect()).await?;
-        let ranked = FirstTry { nonce: order_nonce(order), stamp, for_s }.key_for(order);
-        Ok((outcomes, order.key.clone().filter(|_| is_guessed).unwrap_or(ranked)))
+        Ok((outcomes, FirstTry { nonce: order_nonce(order), stamp, for_s }.key_for(order)))
     }
 }
 

@@ -71,6 +71,11 @@ impl Zone {
         (0..route.rooms.len()).any(|server| route.contact.lock().is_heard(server, clock::now().mono))
     }
 
+    pub fn has_quorum(&self) -> bool {
+        let (route, now) = (self.route(), clock::now().mono);
+        route.contact.lock().answered_at.iter().flatten().any(|&at| now.since(at) <= LEASE)
+    }
+
     pub fn is_fresh(&self, began: Mono) -> bool {
         *self.fresh_as_of.borrow() >= Some(began)
     }

@@ -200,6 +200,7 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route(replica::HEAD, get(replica::head))
         .route(replica::CONFIGURATION, post(replica::configuration))
         .route(replica::SKIP, get(replica::skip))
+        .route(replica::LEAST_STAMP, get(replica::least_stamp))
         .route(replica::UNWATCHED, get(replica::unwatched))
         .route(replica::SIZES, get(replica::sizes))
         .route_layer(only(Role::Hub));

@@ -30,6 +30,7 @@ pub const HEAD: &str = "/v1/replica/head";
 pub const CONFIGURATION: &str = "/v1/replica/configuration";
 pub const SKIP: &str = "/v1/replica/skip";
 pub const SIZES: &str = "/v1/replica/sizes";
+pub const LEAST_STAMP: &str = "/v1/replica/least-stamp";
 pub const UNWATCHED: &str = "/v1/replica/unwatched";
 /// Room for the inventory of the largest configuration.
 const MAX_BODY_BYTES: usize = 8 << 20;
@@ -169,4 +170,12 @@ pub(super) async fn sizes(State(api): State<Arc<Api>>) -> Answer<Bytes> {
 pub(super) async fn unwatched(State(api): State<Arc<Api>>) -> Answer<Json<Vec<Unwatched>>> {
     api.confirmed_read().await?;
     api.call(|node, now| node.unwatched(now)).await.map(Json)
+}
+
+/// For a hub whose copy is behind: the least stamp that ranks a new order above all that this zone has.
+pub(super) async fn least_stamp(State(api): State<Arc<Api>>) -> Answer<Json<u64>> {
+    api.confirmed_read().await?;
+    api.call(|node, _| node.orders().ranked(|_| true).map(|(rank, ..)| rank.stamp + 1).fold(0, u64::max))
+        .await
+        .map(Json)
 }
