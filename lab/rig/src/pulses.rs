@@ -32,15 +32,29 @@ struct Pulse {
 
 /// Prints what is wrong. Gives the layout and the first fault in words, the number of pulses, and their flaws.
 pub fn play(seed: u64, faults: u64) -> (String, usize, Vec<&'static str>) {
+    play_on(seed, faults, |block| format!("10.{block}.1.9"), 1.0)
+}
+
+/// The same for carpets.
+pub fn play_carpets(seed: u64, faults: u64) -> (String, usize, Vec<&'static str>) {
+    play_on(seed, faults, |block| format!("10.{block}.4.0/{}", [24, 22, 26][block % 3]), 3.0)
+}
+
+fn play_on(
+    seed: u64,
+    faults: u64,
+    victim_in: fn(usize) -> String,
+    scale: f64,
+) -> (String, usize, Vec<&'static str>) {
     let (rng, (layout, senders)) =
         (&mut SmallRng::seed_from_u64(seed), LAYOUTS[seed as usize % LAYOUTS.len()]);
     let (mut scene, mut pulses) =
         (Scene::new(115.0).seed(seed).layout(layout).checked_every(200), Vec::new());
-    for victim in (1..=VICTIMS).map(|block| format!("10.{block}.1.9")) {
+    for victim in (1..=VICTIMS).map(victim_in) {
         let vector = *[Vector::Syn, Vector::Ntp, Vector::Icmp].choose(rng).expect("one");
         let count = rng.random_range(2..=4);
         let (routers, pps) =
-            ((0..8).choose_multiple(rng, count), count as f64 * rng.random_range(4e4..1.2e5));
+            ((0..8).choose_multiple(rng, count), scale * count as f64 * rng.random_range(4e4..1.2e5));
         let mut at_s = WARM + rng.random_range(0.0..10.0);
         while at_s < 70.0 {
             let span = at_s..at_s + rng.random_range(0.0..4.5f64).exp2();

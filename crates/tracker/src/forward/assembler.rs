@@ -445,6 +445,9 @@ impl Assembler {
             &mut |run| runs.push(run),
         );
         for run in runs {
+            if run.state == RunState::Unheard && self.is_part_of_a_live_carpet(&run) {
+                continue;
+            }
             self.withheld.on_played(now, &run);
             // The tapes have ended before its calm was long enough, so the live tracker goes on with that.
             let last_seen = self.tracker.time_of(run.last_seen_at);
@@ -453,6 +456,15 @@ impl Assembler {
             }
             emit(Report::Run(run));
         }
+    }
+
+    /// A playback that joins a carpet in mid-flood may name its blocks first. Adopted, those would take the carpet apart.
+    fn is_part_of_a_live_carpet(&mut self, run: &Run) -> bool {
+        let (context, shard) = self.tracker.parts();
+        let block = run.victim.filter(|it| it.prefix_len() < it.max_prefix_len());
+        let wider = std::iter::successors(block, |it| it.supernet()).skip(1);
+        let mut floods = wider.flat_map(|victim| shard.floods_on(context, victim.into()));
+        floods.any(|id| !(shard.floods[id].facts.kind.vectors & run.vectors).is_empty())
     }
 
     /// In place of [`Tracker::calm_until`].

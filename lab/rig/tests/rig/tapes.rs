@@ -302,3 +302,16 @@ fn known_bug_a_flood_that_comes_after_the_tapes_are_full_is_lost() {
     let scene = scene.with(narrow_flood().during(62.0..65.0)).fault(28.0..80.0, Fault::Kill(Servers(0..1)));
     assert!(!scene.checked_every(2000).run().flooded(HOST).is_empty(), "it is lost");
 }
+
+#[test]
+fn a_paused_twins_tape_does_not_take_a_live_carpet_apart() {
+    assert!(!floodwatch_rig::pulses::play_carpets(21, 1).2.contains(&"misdated"));
+}
+
+#[test]
+#[should_panic(expected = "it has pieces")]
+fn known_bug_a_carpets_blocks_can_be_recorded_beside_it_when_a_sender_returns() {
+    for seed in [22, 14, 11] {
+        assert!(!floodwatch_rig::pulses::play_carpets(seed, 1).2.contains(&"invented"), "it has pieces");
+    }
+}

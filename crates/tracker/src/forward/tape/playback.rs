@@ -92,6 +92,8 @@ pub struct Playback {
     spares: VecDeque<Spare>,
     /// A flood that none of these shows has been weighed live.
     taped_routers: BTreeSet<VantageId>,
+    /// So has one that was over by then.
+    taped_from: Ms,
     /// The number of the last run that has begun.
     newest: Option<u64>,
     /// Each reel's next page. These times are [`LONGEST_MS`] ahead of the judge's, whose clock may have begun later.
@@ -103,13 +105,14 @@ pub struct Playback {
 impl Playback {
     pub fn new(now: Ms, live: &Tracker, ids: RunIds, mut reels: Vec<Reel>, spares: &Spares) -> Self {
         let first = |(place, reel): (usize, &mut Reel)| Some((Reverse(reel.wind()? + LONGEST_MS), place));
-        let due = reels.iter_mut().enumerate().filter_map(first).collect();
+        let due: BinaryHeap<_> = reels.iter_mut().enumerate().filter_map(first).collect();
         Self {
             assembler: Assembler::new(live.blank_copy(LONGEST_MS)),
             ids,
             spares: spares_beside(&reels, spares),
             taped_routers: reels.iter().flat_map(|reel| &reel.routers).copied().collect(),
             newest: None,
+            taped_from: due.peek().map_or(Ms::MIN, |&(Reverse(at), _)| at),
             reels,
             due,
             now,
@@ -134,7 +137,10 @@ impl Playback {
             let Report::Run(run) = report else { continue };
             let number = run.id.number;
             // Nothing of the past may be shown as if it went on.
-            if !run.is_active() && run.witnesses.iter().any(|it| self.taped_routers.contains(&it.vantage)) {
+            if !run.is_active()
+                && self.assembler.tracker.time_of(run.last_seen_at) >= self.taped_from
+                && run.witnesses.iter().any(|it| self.taped_routers.contains(&it.vantage))
+            {
                 emit(run);
             } else if self.newest < Some(number)
                 && let Some(calm) = self.calm_before(&run)
@@ -187,6 +193,9 @@ impl Playback {
 
     fn play_spare(&mut self, at: Ms) {
         if let Some((origin, page)) = self.spares.pop_front() {
+            if self.last_page_at + LONGEST_WINDOW_MS < at {
+                self.assembler.tracker.routers_mut(mono(at)).heard_since = at;
+            }
             self.last_page_at = self.last_page_at.max(at);
             self.assembler.take_in_order(mono(at), Origin { at, ..origin }, &page);
         }
