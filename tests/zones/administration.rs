@@ -332,7 +332,9 @@ fn a_folder_that_conflicts_in_the_last_zone_or_between_two_changes_none() {
     let roster = std::fs::read_to_string(fleet.path("roster.csv")).unwrap();
     fleet.write("longer.csv", &format!("{roster}20,par,eu,,,\n"));
     fleet.run("init . --update --roster longer.csv", 0);
-    wait_for("the clash", || fleet.attempt("apply .").1.contains("vantage 20 is in both"));
+    for command in ["apply . --dry-run", "apply ."] {
+        wait_for("the clash", || fleet.attempt(command).1.contains("vantage 20 is in both"));
+    }
 
     fleet.insist("prefixes add 203.0.113.0/24 customer=acme vantages=9-10");
     fleet.write("prefixes.csv", "prefix,customer,vantages\n198.51.100.0/24,shop,9-10\n");

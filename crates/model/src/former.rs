@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-const MOST_FORMER: usize = 32;
+pub const MOST_FORMER: usize = 32;
 
-/// Of too many versions, oldest first, it drops the one that was in force most briefly for its age.
-pub fn thin<T>(former: &mut Vec<T>, replaced_ago: impl Fn(&T) -> Duration) {
+/// Of over `most` versions, oldest first, it drops the one that was in force most briefly for its age.
+pub fn thin<T>(former: &mut Vec<T>, most: usize, replaced_ago: impl Fn(&T) -> Duration) {
     let brevity = |&place: &usize| {
         let (from, until) = (replaced_ago(&former[place - 1]), replaced_ago(&former[place]));
         from.as_micros() / (1 + from.saturating_sub(until).as_millis())
     };
-    if let Some(place) = (1..former.len()).max_by_key(brevity).filter(|_| former.len() > MOST_FORMER) {
+    if let Some(place) = (1..former.len()).max_by_key(brevity).filter(|_| former.len() > most) {
         former.remove(place);
     }
 }

@@ -2,14 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use floodwatch_model::former::thin;
+use floodwatch_model::former::{MOST_FORMER, thin};
 use floodwatch_model::groups::{Guard, Prefix};
 use floodwatch_model::ids::{CellId, GroupId};
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::{JudgeId, Owner, Run, RunState};
-use floodwatch_model::time::Mono;
+use floodwatch_model::time::UnixMs;
 use floodwatch_model::topology::{Cell, Collector, Topology};
 use floodwatch_record::folded::Victim;
 use ipnet::IpNet;
@@ -32,15 +31,8 @@ pub struct Roster {
 #[derive(Clone, Debug)]
 struct Former {
     roster: Arc<Roster>,
-    /// It had been replaced for `age` by then. The clock may not reach back to before a restart.
-    noted_at: Mono,
-    age: Duration,
-}
-
-impl Former {
-    fn replaced_ago(&self, now: Mono) -> Duration {
-        now.since(self.noted_at) + self.age
-    }
+    /// By the ledger's time.
+    replaced_at: UnixMs,
 }
 
 impl Roster {
@@ -57,35 +49,29 @@ impl Roster {
     }
 
     /// The roster of a later version, which comes into force `now`.
-    pub fn followed_by(&self, now: Mono, topology: Arc<Topology>, version: u64) -> Self {
+    pub fn followed_by(&self, now: UnixMs, topology: Arc<Topology>, version: u64) -> Self {
         let mut last = self.clone();
         let mut former = std::mem::take(&mut last.former);
         let next = last.successor(topology, version);
         former.retain(|it| it.roster.version < version);
-        former.extend((last.version < version).then(|| Former {
-            roster: last.into(),
-            noted_at: now,
-            age: Duration::ZERO,
-        }));
-        thin(&mut former, |it| it.replaced_ago(now));
+        former.extend((last.version < version).then(|| Former { roster: last.into(), replaced_at: now }));
+        thin(&mut former, MOST_FORMER, |it| now.since(it.replaced_at));
         Self { former, ..next }
     }
 
-    /// Takes up the versions from before a restart, oldest first, each with the time since it was replaced.
-    pub fn remember(&mut self, now: Mono, former: Vec<(Arc<Topology>, Duration)>) {
-        let of_topology = |(topology, age): (Arc<Topology>, _)| Former {
+    /// Takes up the versions from before a restart, oldest first, each with when it was replaced.
+    pub fn remember(&mut self, former: Vec<(Arc<Topology>, UnixMs)>) {
+        let of_topology = |(topology, replaced_at): (Arc<Topology>, _)| Former {
             roster: Self::new(topology.clone(), topology.version()).into(),
-            noted_at: now,
-            age,
+            replaced_at,
         };
         self.former =
             former.into_iter().map(of_topology).filter(|it| it.roster.version < self.version).collect();
     }
 
-    /// The version that was in force `age` ago, or a later one that the run's owner knew of.
-    pub(crate) fn earlier(&self, run: &Run, now: Mono, age: Duration) -> &Self {
-        let was_in_force =
-            |it: &&Former| run.judged_under.config <= it.roster.version && it.replaced_ago(now) < age;
+    /// The version that was in force at that time, or a later one that the run's owner knew of.
+    pub(crate) fn earlier(&self, run: &Run, at: UnixMs) -> &Self {
+        let was_in_force = |it: &&Former| run.judged_under.config <= it.roster.version && at < it.replaced_at;
         self.former.iter().find(was_in_force).map_or(self, |it| &it.roster)
     }
 

@@ -182,7 +182,7 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
             );
         }
         let mut node = Node::new(Arc::new(config.topology.clone()), name, start, clock.now());
-        node.remember(clock.now(), former);
+        node.remember(former);
         node.learn_also_from(links.peers.keys().cloned());
         let (unspent, reads, feeds) = (token.map(|_| config), VecDeque::new(), publish);
         scribe_thread.start(node.detach_scribe().expect("the node is new"), to_node.clone())?;

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use floodwatch_config::Configuration;
-use floodwatch_model::former::thin;
+use floodwatch_model::former::{MOST_FORMER, thin};
 use floodwatch_model::time::UnixMs;
 use floodwatch_tables::{Blob, Blobs, Digest};
 use tracing::warn;
@@ -26,6 +26,10 @@ const BLOBS: &str = "revision-blobs-";
 const BLOBS_IN_A_FILE: usize = 512;
 /// A start reads every file. Merging them after this many changes adds 1/256 of the tables to the cost of each change.
 const MOST_SPARE_FILES: usize = 256;
+/// Versions share their prefixes, but each has its own index of routers and customers, which a start builds again.
+/// This many entries take about 100 MB and a second.
+const MOST_FORMER_ENTRIES: usize = 4_000_000;
+const ENTRIES_PER_ROUTER: usize = 12;
 
 /// Its calls wait for the disk.
 pub struct SavedVersions {
@@ -111,7 +115,12 @@ impl SavedVersions {
         let last = self.in_force.clone().filter(is_new);
         self.former.extend(last.map(|last| (last, now)));
         self.former.retain(|(it, _)| it.version() < next.version());
-        thin(&mut self.former, |(_, at)| now.since(*at));
+        let tables = next.in_force();
+        let routers: usize = tables.cells.iter().map(|cell| cell.vantages.iter().count()).sum();
+        let entries = 1 + ENTRIES_PER_ROUTER * routers + tables.prefixes.values().count();
+        thin(&mut self.former, (MOST_FORMER_ENTRIES / entries).clamp(2, MOST_FORMER), |(_, at)| {
+            now.since(*at)
+        });
         let mut blobs: HashSet<_> = next.blobs().map(Blob::digest).collect();
         let most_blobs = 2 * (blobs.len() + BLOBS_IN_A_FILE);
         let fitting = self.former.iter().rev().take_while(|(it, _)| {

@@ -70,7 +70,11 @@ struct Contents {
 pub async fn run(Args { dir, dry_run, replace, cluster }: Args) -> Result<()> {
     let undoes = if replace { Undoes::Everything } else { Undoes::Nothing };
     let to_one = async |dir: &Path, client| apply(dir, client, dry_run, undoes).await;
-    match cluster.whole_folder(&dir)?.filter(|_| !dry_run) {
+    let whole_folder = cluster.whole_folder(&dir)?;
+    if let Some((folder, hubs)) = &whole_folder {
+        super::apply_zones::check_all(folder, hubs, undoes).await.context("nothing was changed")?;
+    }
+    match whole_folder.filter(|_| !dry_run) {
         Some((folder, hubs)) => super::apply_zones::run(&folder, &hubs, undoes).await,
         None => cluster.in_folders(&dir, to_one).await,
     }?;

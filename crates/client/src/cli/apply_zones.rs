@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -28,7 +28,6 @@ const MOST_ROUNDS: usize = 5;
 
 pub async fn run(folder: &ZonedFolder, hubs: &Client, undoes: Undoes) -> Result<()> {
     let dirs: BTreeMap<_, _> = folder.zones().collect();
-    check_all(&dirs, hubs, undoes).await.context("nothing was changed")?;
     let failures = Mutex::new(Vec::new());
     let outcome = each(dirs.keys().copied().cloned().collect(), async |name| {
         writeln!(io::stdout(), "zone {name}:")?;
@@ -53,16 +52,16 @@ pub async fn run(folder: &ZonedFolder, hubs: &Client, undoes: Undoes) -> Result<
 }
 
 /// Fails for a conflict in any zone, or between two. A zone that cannot say holds up no other.
-async fn check_all(dirs: &BTreeMap<&ZoneName, PathBuf>, hubs: &Client, undoes: Undoes) -> Result<()> {
+pub async fn check_all(folder: &ZonedFolder, hubs: &Client, undoes: Undoes) -> Result<()> {
     let mut changes = Vec::new();
-    for (&zone, dir) in dirs {
+    for (zone, dir) in folder.zones() {
         let (client, in_zone) = (hubs.clone().for_zone(zone), || format!("in zone {zone}"));
-        if let Err(why) = check(dir, &client, undoes).await
+        if let Err(why) = check(&dir, &client, undoes).await
             && matches!(why.downcast_ref(), None | Some(Error::Refused { status: StatusCode::CONFLICT, .. }))
         {
             return Err(why.context(in_zone()));
         }
-        changes.push((zone, client, changed_names(dir).with_context(in_zone)?));
+        changes.push((zone, client, changed_names(&dir).with_context(in_zone)?));
     }
     let may_clash = undoes == Undoes::Nothing && changes.iter().any(|(.., [added, _])| !added.is_empty());
     let mut names = Vec::new();

@@ -24,6 +24,8 @@ use crate::zone::{Known, Reply, Request};
 
 /// A zone refuses a change that arrives later than this. The hub waits at least as long before it calls the zone missed.
 const ARRIVES_WITHIN: Duration = Duration::from_secs(2);
+/// From a zone to a hub, anywhere on Earth. A round trip may also have been measured across a stall.
+const LONGEST_WAY: Duration = Duration::from_millis(300);
 /// For the zone's answer. The page waits 4.5 s for an order, and a long list of prefixes takes longer.
 const ANSWER_WITHIN: Duration = Duration::from_secs(4);
 const LARGE_ANSWER_WITHIN: Duration = Duration::from_secs(600);
@@ -114,7 +116,9 @@ impl Hub {
         }
         let now = view.zones[index].time(began);
         request.headers.insert(NOT_AFTER, (now + ARRIVES_WITHIN).0.into());
-        request.headers.insert(FIRST_SENT, (now - sent_at.elapsed()).0.into());
+        // The zone's time has come a long way, so it reads early.
+        let age = sent_at.elapsed().saturating_sub(zone.round_trip().min(LONGEST_WAY));
+        request.headers.insert(FIRST_SENT, (now - age).0.into());
         let is_configuration =
             ["prefixes", "routers", "cluster"].iter().any(|end| request.path.contains(end));
         let give_up = async {

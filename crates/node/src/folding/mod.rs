@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_model::run::{Boot, Incarnation, JudgeId, Owner, OwnerClock};
-use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::topology::{Cell, Collector, Topology};
 use floodwatch_model::wire::runs::{News, RunsPage, encoded_len};
 use floodwatch_record::{Entry, State};
@@ -74,8 +74,8 @@ impl Folding {
         self.regions.entry(name.clone()).or_insert_with(new)
     }
 
-    pub(crate) fn set_topology(&mut self, now: Mono, topology: Arc<Topology>) {
-        let next = self.roster.followed_by(now, topology.clone(), topology.version());
+    pub(crate) fn set_topology(&mut self, now: Mono, topology: Arc<Topology>, since: UnixMs) {
+        let next = self.roster.followed_by(since, topology.clone(), topology.version());
         let before = std::mem::replace(&mut self.roster, next);
         let collectors = before.topology().collectors().iter();
         let doubted: Vec<_> = collectors

@@ -18,7 +18,7 @@ use floodwatch_ledger::{Gap, Ledger, LedgerId, Link, Members, Setup, Slot, Stand
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::run::Boot;
-use floodwatch_model::time::{Mono, Now, TICK};
+use floodwatch_model::time::{Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::Topology;
 use floodwatch_record::{ConfigVersion, Given, State};
 
@@ -179,13 +179,17 @@ impl Node {
     }
 
     /// Takes the regions, cells and servers of a new configuration. The members follow the log alone.
-    pub fn set_topology(&mut self, now: Now, topology: Arc<Topology>) {
+    /// It returns when that came into force.
+    pub fn set_topology(&mut self, now: Now, topology: Arc<Topology>) -> UnixMs {
         if self.replaces_a_stale_version(now.mono, &topology) {
             self.outbox.forget_floods();
         }
-        let input = Input::Configured { now: now.mono, topology: topology.clone() };
+        let revised = self.state.revised().filter(|_| self.version() == Some(topology.version()));
+        let since = revised.map(|it| it.at).unwrap_or_else(|| self.time(now).best);
+        let input = Input::Configured { now: now.mono, topology: topology.clone(), since };
         self.recording.add(input, Need::Vital);
         self.adopt(now.mono, topology);
+        since
     }
 
     fn adopt(&mut self, now: Mono, topology: Arc<Topology>) {

@@ -52,9 +52,8 @@ impl Node {
     }
 
     /// Call it at the start, with the earlier versions, oldest first, and when each was replaced.
-    pub fn remember(&mut self, now: Now, former: Vec<(Arc<Topology>, UnixMs)>) {
-        let former = former.into_iter().map(|(topology, at)| (topology, now.wall.since(at)));
-        self.recording.add(Input::Remembered(now.mono, former.collect()), Need::Vital);
+    pub fn remember(&mut self, former: Vec<(Arc<Topology>, UnixMs)>) {
+        self.recording.add(Input::Remembered(former), Need::Vital);
     }
 
     /// Until the next topology. The servers of an old disk's revision may all be gone.

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use floodwatch_ledger::{LedgerId, Slot};
@@ -32,11 +31,13 @@ pub struct Round {
 pub(crate) enum Input {
     Applied(Mono, Slot),
     Restored(Box<State>),
-    /// The versions from before this start, and how long ago each was replaced.
-    Remembered(Mono, Vec<(Arc<Topology>, Duration)>),
+    /// The versions from before this start, and when each was replaced.
+    Remembered(Vec<(Arc<Topology>, UnixMs)>),
     Configured {
         now: Mono,
         topology: Arc<Topology>,
+        /// When the ledger put it in force.
+        since: UnixMs,
     },
     /// The calm that this server has heard was found under a configuration that was not in force.
     CalmIsVoid,

@@ -30,14 +30,14 @@ pub(super) struct Runs {
 impl Runs {
     pub(super) fn new(topology: Arc<Topology>, me: &ServerName, now: Now, boot: Boot, kept: &[u8]) -> Self {
         let mut folding = Folding::new(now, topology.clone(), me, boot, Kept::read(kept));
-        folding.set_topology(now.mono, topology);
+        folding.set_topology(now.mono, topology, now.wall);
         Self { folding, is_urgent: false }
     }
 
     pub(super) fn take(&mut self, state: &State, input: Input, context: &Context, outcome: &mut Outcome) {
         match input {
-            Input::Configured { now, topology, .. } => self.folding.set_topology(now, topology),
-            Input::Remembered(now, former) => self.folding.roster.remember(now, former),
+            Input::Configured { now, topology, since } => self.folding.set_topology(now, topology, since),
+            Input::Remembered(former) => self.folding.roster.remember(former),
             Input::CalmIsVoid => {
                 self.folding.regions.values_mut().for_each(|region| region.links.forget_calm())
             }

@@ -275,3 +275,13 @@ fn a_flood_on_whole_links_that_was_found_by_an_old_revision_counts_if_it_has_wit
 fn it_is_kept_even_if_the_liars_of_all_cells_together_could_be_as_many() {
     assert!(is_recorded_after_f_was_raised([100, 100]), "the real flood is recorded");
 }
+
+#[test]
+fn a_server_that_takes_a_version_late_dates_it_as_the_ledger_does() {
+    let mut cluster = at_revision_1();
+    log(&mut cluster, 2);
+    let logged_by = cluster.now(0).wall;
+    cluster.run(30_000);
+    let now = cluster.now(0);
+    assert!(cluster.hosts[0].node.set_topology(now, second(0, None)) <= logged_by);
+}

@@ -72,7 +72,7 @@ impl<'a> Context<'a> {
     }
 
     pub(super) fn roster_at(&self, run: &Run, at: UnixMs) -> &'a Roster {
-        self.roster.earlier(run, self.time.mono, self.time.best.since(at))
+        self.roster.earlier(run, at)
     }
 
     pub(super) fn folds(&self) -> &'a FoldState {

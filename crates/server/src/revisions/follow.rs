@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use floodwatch_config::{Configuration, ServerConfig};
 use floodwatch_model::names::{ServerName, list};
+use floodwatch_model::time::UnixMs;
 use floodwatch_node::Node;
 use floodwatch_record::Revision;
 use floodwatch_setup::differing;
@@ -144,9 +145,8 @@ impl Follower {
             warn!("revision {number} gives this server other addresses: restart it to listen on them");
         }
         let last = old.configuration.as_ref();
-        if last.map(Configuration::digest) != Some(configuration.digest()) {
-            self.hand_over(&old, config).await;
-        }
+        let is_running = last.map(Configuration::digest) == Some(configuration.digest());
+        let since = if is_running { None } else { self.hand_over(&old, config).await }.unwrap_or_default();
         // That frees the tables of the versions before.
         let changed = self.revisions.trail.lock().after(old.topology.version());
         spawn_blocking(move || changed.iter().for_each(|rows| _ = LazyLock::force(rows)));
@@ -161,14 +161,14 @@ impl Follower {
         }
         // A full or slow disk must not hold it up. Without the files, the next start fetches it again.
         let (revisions, next) = (self.revisions.clone(), configuration.clone());
-        let now = self.node.call(|_, now| now.wall).await.unwrap_or_default();
-        if let Ok(Err(error)) = spawn_blocking(move || revisions.saved.lock().succeed(&next, now)).await {
+        if let Ok(Err(error)) = spawn_blocking(move || revisions.saved.lock().succeed(&next, since)).await {
             warn!("cannot save revision {number}: {error}");
         }
         Ok(())
     }
 
-    async fn hand_over(&self, old: &ServerConfig, config: Arc<ServerConfig>) {
+    /// Returns when that came into force.
+    async fn hand_over(&self, old: &ServerConfig, config: Arc<ServerConfig>) -> Option<UnixMs> {
         let (ingest, age) = (self.ingest.clone(), self.node.call(Node::revised_ago).await.flatten());
         let next = config.clone();
         let reconfigure = move || {
@@ -176,11 +176,12 @@ impl Follower {
             Arc::new(next.topology.clone())
         };
         let topology = spawn_blocking(reconfigure).await.expect("a panic aborts");
-        self.node.call(|node, now| node.set_topology(now, topology)).await;
+        let since = self.node.call(|node, now| node.set_topology(now, topology)).await;
         self.metrics.set_configuration(config.configuration.as_ref());
         if old.topology.cells() != config.topology.cells() {
             self.metrics.forget_cells();
         }
+        since
     }
 
     fn forget_those_that_left(&self, members: &BTreeSet<ServerName>) {
