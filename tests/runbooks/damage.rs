@@ -47,7 +47,8 @@ fn flip(site: &Site, k: usize, verdict: usize) {
     edit(site, k, "log/slots", |bytes| {
         // A record begins with its region, its `seq`, and an epoch of several bytes.
         let is_record = |start: &[u8]| start[..4] == [2, b'r', b'0', verdict as u8 + 1] && start[4] >= 0x80;
-        let at = bytes.windows(5).position(is_record).unwrap();
+        // A start appends the unsettled slots again, and only the last copy is read.
+        let at = bytes.windows(5).rposition(is_record).unwrap();
         bytes[at + 5] ^= 1;
     });
 }

@@ -6,7 +6,7 @@ use std::io::{BufRead, BufReader};
 use std::net::{Ipv4Addr, UdpSocket};
 use std::path::PathBuf;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, LazyLock, Mutex, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -16,6 +16,7 @@ use nix::unistd::Pid;
 use reqwest::blocking::Client;
 use serde_json::Value;
 use tempfile::TempDir;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::relay;
 use crate::support::{Process, enter_private_network, eventually, floodwatch, wait_for};
@@ -39,6 +40,14 @@ pub struct Fleet {
     pub http: Client,
     pub token: String,
     dir: TempDir,
+    _turn: SemaphorePermit<'static>,
+}
+
+/// Tests run one to a core, but a fleet is ten processes.
+fn wait_for_cores() -> SemaphorePermit<'static> {
+    static TURNS: LazyLock<Semaphore> =
+        LazyLock::new(|| Semaphore::new(thread::available_parallelism().unwrap().get().div_ceil(3)));
+    tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(TURNS.acquire()).unwrap()
 }
 
 impl Fleet {
@@ -53,6 +62,7 @@ impl Fleet {
             http: Client::builder().no_proxy().timeout(None).build().unwrap(),
             token: String::new(),
             dir: TempDir::new().unwrap(),
+            _turn: wait_for_cores(),
         };
         let row = |k: usize| {
             let (region, zone, port) = REGIONS[(k - 1) / 4];

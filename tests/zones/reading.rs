@@ -236,7 +236,7 @@ fn history_is_oldest_first_across_regions_and_names_the_customer_of_an_end() {
     let rows: Vec<Vec<_>> = history.lines().skip(1).map(|row| row.split(',').collect()).collect();
     let ends: Vec<_> = rows
         .iter()
-        .filter(|row| row[4] == "ended" && !row[6].is_empty())
+        .filter(|row| row.get(4) == Some(&"ended") && !row[6].is_empty())
         .map(|row| [row[1], row[7]])
         .collect();
     assert_eq!(ends, [["nyc", "acme"], ["ams", "acme"]], "{history}");
