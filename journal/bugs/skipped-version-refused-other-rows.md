@@ -6,9 +6,9 @@
 
 **Cause** A server that skipped a version did not know which rows that had changed, so it doubted all of them for a request that had waited half a second.
 
-**Fix** It works the rows out for each skipped version that it holds, and that the log has named.
+**Fix** It works the rows out for each skipped version that it holds, and that the log has named. If it lacks one, it doubts only the rows that the API has touched in this revision.
 
-**What did not work** Nothing else was tried. A version that never reached the server still makes it doubt all rows.
+**What did not work** The first half alone failed again, since a version need not reach a busy server. One that also skips across an `apply` still doubts all rows.
 
 **Cost** One more comparison of two lists for each skipped version, off the path of a change.
 

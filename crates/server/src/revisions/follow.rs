@@ -238,7 +238,7 @@ impl Revisions {
                 let (last, next) = (last.in_force().clone(), step.in_force().clone());
                 Arc::new(LazyLock::new(Box::new(move || differing(&last, &next)) as _))
             });
-            self.trail.lock().push(Instant::now(), step.version(), changed);
+            self.trail.lock().push(Instant::now(), step.version(), step.revision(), changed);
         }
     }
 }

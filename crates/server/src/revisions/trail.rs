@@ -30,14 +30,21 @@ pub struct Trail(VecDeque<Step>);
 struct Step {
     at: Instant,
     version: u64,
+    revision: u64,
     /// None if they are not known.
     rows: Option<ChangedRows>,
 }
 
+impl Step {
+    fn is_after(&self, basis: Basis) -> bool {
+        basis.version.map_or(self.at > basis.sent_at, |known| self.version > known)
+    }
+}
+
 impl Trail {
     /// The server is about to run that version. `rows` are against the one that it ran before.
-    pub fn push(&mut self, now: Instant, version: u64, rows: Option<ChangedRows>) {
-        self.0.push_back(Step { at: now, version, rows });
+    pub fn push(&mut self, now: Instant, version: u64, revision: u64, rows: Option<ChangedRows>) {
+        self.0.push_back(Step { at: now, version, revision, rows });
         while self.0.get(1).is_some_and(|second| now - second.at > KEPT_FOR) {
             self.0.pop_front();
         }
@@ -50,13 +57,15 @@ impl Trail {
         later.filter_map(|step| step.rows.clone()).collect()
     }
 
+    pub fn revision_at(&self, basis: Basis) -> Option<u64> {
+        self.0.iter().rfind(|step| !step.is_after(basis)).map(|step| step.revision)
+    }
+
     /// None if that may be any row. A busy server skips a version now and then. But if it has stalled, or the request was
     /// held up, those may be a client's whole retry, and a later change that put the row back.
     pub fn changed_since(&self, basis: Basis) -> Option<Vec<ChangedRows>> {
-        let is_later =
-            |step: &Step| basis.version.map_or(step.at > basis.sent_at, |known| step.version > known);
         let (mut changed, mut has_skipped, mut was_held_up) = (Vec::new(), false, basis.was_held_up);
-        for (place, step) in self.0.iter().enumerate().rev().take_while(|(_, step)| is_later(step)) {
+        for (place, step) in self.0.iter().enumerate().rev().take_while(|(_, step)| step.is_after(basis)) {
             changed.push(step.rows.clone()?);
             let before = &self.0[place - 1];
             has_skipped |= step.version > before.version + 1;
@@ -76,11 +85,11 @@ fn it_gives_the_steps_after_a_basis_unless_some_are_forgotten_or_were_missed_in_
     };
     [(0, 1), (5_000, 2), (9_000, 4)]
         .into_iter()
-        .for_each(|(ms, version)| trail.push(at(ms), version, rows()));
+        .for_each(|(ms, version)| trail.push(at(ms), version, 1, rows()));
     assert_eq!([count(&trail, 8_900, Some(4)), count(&trail, 8_900, Some(2))], [Some(0), Some(1)]);
     assert_eq!([count(&trail, 9_100, None), count(&trail, 7_000, None)], [Some(0), None]);
     assert!(trail.changed_since(Basis { sent_at: at(8_600), version: None, was_held_up: true }).is_none());
     assert_eq!(count(&trail, 8_400, Some(2)), None, "it stalled just after it had read the request");
-    trail.push(at(900_000), 5, rows());
+    trail.push(at(900_000), 5, 1, rows());
     assert_eq!([count(&trail, 9_100, Some(4)), count(&trail, 8_900, Some(2))], [Some(1), None]);
 }

@@ -126,7 +126,7 @@ impl State {
             Wish::File(file) => file.follow(self, around.is_revision_recovered)?,
             Wish::Edit { edit, may_blank } => (self.edited(edit, *may_blank)?, Vec::new()),
         };
-        request.ensure_unmoved(around.trail, || differing(&self.in_force, &next.in_force))?;
+        request.ensure_unmoved(around.trail, self, || differing(&self.in_force, &next.in_force))?;
         let out = &around.in_maintenance;
         check_service(
             (&self.topology, out),

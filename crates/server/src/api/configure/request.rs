@@ -4,9 +4,10 @@
 //! undo. A proxy can hide that it has hung up. So a request changes no row that has changed since it came.
 
 use floodwatch_config::{Rows, Undoes};
-use floodwatch_setup::{Edit, name_some};
+use floodwatch_setup::{Edit, differing_among, name_some};
 use parking_lot::Mutex;
 
+use super::draft::State;
 use super::succession::{WholeFile, conflict};
 use crate::api::Api;
 use crate::api::access::Permit;
@@ -69,7 +70,12 @@ impl Request {
     }
 
     /// `own` gives the rows that it would change.
-    pub(super) fn ensure_unmoved(&self, trail: &Mutex<Trail>, own: impl FnOnce() -> Rows) -> Answer<()> {
+    pub(super) fn ensure_unmoved(
+        &self,
+        trail: &Mutex<Trail>,
+        state: &State,
+        own: impl FnOnce() -> Rows,
+    ) -> Answer<()> {
         // These say themselves what they knew. Before the first version, nothing was changed.
         let is_merged = matches!(&self.wish, Wish::File(file) if file.undoes == Undoes::Nothing);
         let has_a_base = is_merged || self.if_version.is_some() || self.origin.basis.version == Some(0);
@@ -80,6 +86,11 @@ impl Request {
         let own = own();
         let moved = match steps {
             Some(steps) => steps.iter().find_map(|rows| name_some(&own.also_in(rows))),
+            None if trail.lock().revision_at(self.origin.basis) == Some(state.in_force.revision) => {
+                let mut ever_changed = differing_among(&own, &state.applied, &state.in_force);
+                ever_changed.extend(state.taken_back.among(own));
+                name_some(&ever_changed)
+            }
             None => name_some(&own),
         };
         moved.map_or(Ok(()), |rows| Err(Refusal::overtaken(&rows)))
