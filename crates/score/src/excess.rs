@@ -13,8 +13,10 @@ const SECONDS: f32 = 0.5;
 /// An excess is two thirds of its axis or more. So 4 samples in 9 repeat if it has one block, and 1 in 9 if only the
 /// usual traffic has.
 const AIMED: f32 = 1.0 / 6.0;
-/// All of an excess repeats if it has one block, and half if it has two. Only the first may triple a cell and be no flood.
+/// All of an excess repeats if it has one block, and half if it has two. Only the first passes for a service.
 const ONE_BLOCK: f32 = 0.7;
+/// A game repeats so much less than it should about once in 700 times.
+const DEVIATIONS: f32 = 3.0;
 
 /// Each axis's traffic since it was last under its limit.
 #[derive(Clone, Debug, Default)]
@@ -61,9 +63,18 @@ impl Excess {
 
         // A game lends no size to a hostile class beside it.
         let (small_udp, ordinary) = (Axis::SmallUdp, Axis::Packets.bit() | Axis::SmallUdp.bit());
-        let has_game = axes & !ordinary != 0 && repeating.as_array_ref()[small_udp as usize] > AIMED;
-        let classes = pps * lanes(if has_game { ordinary } else { Axis::Packets.bit() }, 0.0, 1.0);
-        let is_aimed = (classes * repeating).reduce_add() > AIMED * classes.reduce_add();
+        let [repeats, if_one, pairs] =
+            [repeating, share * share, self.pairs].map(|it| it.as_array_ref()[small_udp as usize]);
+        let by_chance = DEVIATIONS * (if_one * (1.0 - if_one) / pairs.max(1.0)).sqrt();
+        let is_game = repeats > (if_one * ONE_BLOCK).min(if_one - by_chance).max(AIMED);
+        let is_hostile = axes & !ordinary != 0;
+        let classes =
+            pps * lanes(if is_hostile && is_game { ordinary } else { Axis::Packets.bit() }, 0.0, 1.0);
+        let is_aimed = if is_hostile {
+            (classes * repeating).reduce_add() > AIMED * classes.reduce_add()
+        } else {
+            is_game
+        };
         [Rise::new(packets.reduce_add(), false), Rise::new(classes.reduce_add(), is_aimed)]
     }
 }

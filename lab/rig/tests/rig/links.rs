@@ -94,6 +94,7 @@ fn on_a_few_links_each_kind_of_traffic_has_its_own_size_and_aim() {
         (vec![scan(), game], 0),
         (vec![few(Vector::Volume, "10.16.0.0/14", 3e6)], 1),
         (vec![few(Vector::Volume, "10.16.0.0/24", 3e6)], 0),
+        (vec![scan(), few(Vector::Udp, "10.16.0.0/15", 2e5).bytes(60..=120)], 1),
     ] {
         let scene = scene(38.0).routers(40).sampling(0..40, 128).carrier(|it| it.median_gbps = 0.035);
         assert_floods(&scene.with_all(traffic).run(), &[[WARM, 34.0]][..floods]);
