@@ -52,14 +52,15 @@ fn a_denser_part_of_an_open_carpet_is_not_named_by_halves() {
     let floods = names.iter().flat_map(|[carpet, part]| {
         [flood(Vector::Ntp, carpet, 6e5).during(WARM..36.0), flood(Vector::Ntp, part, 6e5).during(32.0..36.0)]
     });
-    let scene = Scene::new(36.0).layout(Layout::Single).servers(1).checked_every(199);
-    let outcome = scene.with_all(floods).run();
-    assert!(outcome.victims().len() > names.len(), "{outcome}");
-    assert!(
-        outcome.victims().iter().all(|it| [22, 24].contains(&it.prefix_len())),
-        "{:?}",
-        outcome.victims()
-    );
+    for scene in layouts(36.0) {
+        let outcome = run(&scene.checked_every(199), floods.clone());
+        assert!(outcome.victims().len() > names.len(), "{outcome}");
+        assert!(
+            outcome.victims().iter().all(|it| [22, 24].contains(&it.prefix_len())),
+            "{:?}",
+            outcome.victims()
+        );
+    }
 }
 
 #[test]
@@ -89,11 +90,22 @@ fn a_carpet_that_outlasts_a_wider_one_gets_one_attack_and_its_own_name() {
     }
 }
 
+fn begin_with_denser_quarters(layout: Layout) {
+    let victims = [prefixes(40, "0.0/22"), prefixes(40, "1.0/24")].concat();
+    let scene = scene(40.0).layout(layout).sampling(0..8, 2048).checked_every(999);
+    run(&scene, victims.iter().map(|it| ntp(it, 5e5))).assert_victims(victims.iter().map(String::as_str));
+}
+
 #[test]
 fn a_carpet_that_begins_with_a_denser_quarter_is_not_named_by_halves() {
-    let victims = [prefixes(40, "0.0/22"), prefixes(40, "1.0/24")].concat();
-    run(&scene(40.0).sampling(0..8, 2048).checked_every(999), victims.iter().map(|it| ntp(it, 5e5)))
-        .assert_victims(victims.iter().map(String::as_str));
+    begin_with_denser_quarters(Layout::Single);
+    begin_with_denser_quarters(Layout::Split);
+}
+
+#[test]
+#[should_panic = "the victims are not"]
+fn known_bug_behind_lone_vantages_it_can_be_named_by_halves() {
+    begin_with_denser_quarters(Layout::Lone);
 }
 
 /// Each host needs nearly a longest window of samples, which is as long as a release lasts.
