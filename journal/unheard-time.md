@@ -26,6 +26,7 @@ Each row adds to the one before, and is a count of wrong pulses. The seeds overl
 
 - **A lead-in from the drafts.** We took their 10 s to be evenly thinned. On a small budget one sample stands for all of it, so the lead-in showed calm in mid-flood. A sender now keeps its last 4 s whole.
 - **Waiting for tapes in any case.** With 95% of the pages lost, every calm router is unheard and no tape ever arrives, so each alarm came 3 s late. A judge that is losing pages does not wait.
+- **Taking a leap of five page numbers for loss.** Real servers take pages out of order, so they never waited, and recorded a long flood as two attacks. The rig did not show it. A judge now counts the pages of 50 ms or more.
 - **Waiting only for tapes that were announced.** The first excerpts overtake the announcement.
 - **Holding the alarm, and nothing else.** The region read clear for a moment, between the first word and the first weighing. The prompt alarm had hidden that.
 - **Holding only the victim.** The links then raised an alarm with no victim. They now wait with it.

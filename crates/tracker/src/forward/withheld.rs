@@ -10,6 +10,7 @@ use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, UnixMs};
 use ipnet::IpNet;
 use rustc_hash::FxHashMap;
 
+use super::loss::Arrivals;
 use super::received::Source;
 use super::rise::IN_VAIN_AFTER_MS;
 use super::tape::{CALM_MS, Deck};
@@ -22,8 +23,6 @@ const LONGEST_ACTIVE_MS: Ms = 15_000;
 /// Neither long tapes nor liars delay the alarm of a flood that goes on by more than this.
 const LONGEST_DELAY_MS: Ms = 3000;
 const ON_TIME: Duration = Duration::from_millis(150);
-/// So many pages in a row may only have been overtaken.
-const MOST_LOST_PAGES: i32 = 4;
 
 #[derive(Default)]
 pub struct Withheld {
@@ -31,8 +30,7 @@ pub struct Withheld {
     busy_at: Ms,
     /// When its server last had no quorum. No tape comes until it has one, and no verdict either.
     pub cut_off_at: Ms,
-    /// Each sender's last page, and when it came.
-    last_pages: BTreeMap<Source, (u32, Ms)>,
+    arrivals: BTreeMap<Source, Arrivals>,
     /// Until then too many pages are lost for a tape to come soon.
     lossy_until: Ms,
     /// By number, each with the time at which it was found.
@@ -65,10 +63,7 @@ fn began_unheard(run: &Run, live: &Tracker) -> bool {
 
 impl Withheld {
     pub fn on_page(&mut self, now: Ms, source: Source, number: u32) {
-        if let Some((last, at)) = self.last_pages.insert(source, (number, now))
-            && now < at + IN_VAIN_AFTER_MS
-            && number.wrapping_sub(last).cast_signed() > MOST_LOST_PAGES
-        {
+        if self.arrivals.entry(source).or_default().shows_loss(now, number) {
             self.lossy_until = now + IN_VAIN_AFTER_MS;
         }
     }
