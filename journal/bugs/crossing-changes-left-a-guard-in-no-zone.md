@@ -6,10 +6,10 @@
 
 **Cause** Each added in one zone and removed in the other, at once. The check afterwards ignored guards, and took a router in no zone for a later removal.
 
-**Fix** The zone that gets it is written last. Each removal then comes before its own addition, so one addition outlasts both. The check sees a guard in two zones, as it did a router.
+**Fix** The check sees a guard in two zones, as it did a router. A change is also made again if no zone has its router or guard, and its own write has removed one: each of two such moves has removed the other's.
 
-**What did not work** On paper, making the change again if no zone has it. That undoes a removal that really came later.
+**What did not work** Writing the zone that gets it last. That rules out none, but an independent test showed that a client which ended between the two writes left the router in no zone, in 3 of 5 tries.
 
-**Cost** One more round trip. A request that gives guards or routers to several zones still writes those at once.
+**Cost** A removal that crosses a move, before that has been answered, can count as the earlier of the two. The check goes by whole requests, so one with several rows can still lose one.
 
 **Test** `changes_that_cross_leave_a_router_or_a_guard_in_one_zone`.

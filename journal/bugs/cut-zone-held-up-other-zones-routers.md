@@ -6,9 +6,9 @@
 
 **Cause** [The last fix](hub-went-by-an-old-roster.md) sent each removal to every zone. A hub also made the parts of the zones in reach, whatever the missed one would say.
 
-**Fix** A hub with an old copy asks the other hubs for their version of that zone. Unless one has a later one, it goes by its copy, sends the zone only what concerns it, and names it in `missed`. A router leaves its zone only if its new one has checked the row. A new region needs every hub's word, since its history cannot be undone. A command prints the earlier hub's error beside a refusal.
+**Fix** A hub with an old copy asks the other hubs for their version of that zone. Unless one has a later one, it goes by its copy, sends the zone only what concerns it, and names it in `missed`. A router leaves its zone only if its new one has checked the row. A new region needs a fresh copy of every other zone, since its history cannot be undone. A command prints the earlier hub's error beside a refusal.
 
-**What did not work** On paper, going by the copy alone, which brings the last bug back. And refusing whenever a hub is silent: a cut-off continent takes its hub with it.
+**What did not work** Taking the other hubs' word for a new region too. An independent test added one at the cut-off zone's own servers, and the hubs made it again elsewhere. On paper, going by the copy alone, which brings the last bug back. And refusing whenever a hub is silent: a cut-off continent takes its hub with it.
 
 **Cost** In a cut, a change of routers takes a round trip between hubs. Two sides that cannot reach each other can each add a router of one number. The next change of that router at a hub that reaches both leaves one.
 

@@ -21,7 +21,8 @@ fn a_zone_that_is_cut_off_holds_up_no_change_of_anothers_routers() {
     let mut fleet = Fleet::start();
     HUBS.iter().for_each(|hub| _ = fleet.list(hub, "/v1/prefixes"));
     (0..2).for_each(|hub| fleet.cut(hub, 1, true));
-    fleet.insist("routers add 21 region=par zone=eu");
+    assert!(fleet.insist("routers add 21 region=fra").contains("cannot reach these zones"));
+    fleet.run("routers add 22 region=par zone=eu", 2);
     fleet.kill("h1");
     for (command, is_in) in
         [("add 20 region=ams --dry-run", false), ("add 20 region=ams", true), ("remove 20", false)]

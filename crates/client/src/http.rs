@@ -446,7 +446,7 @@ impl Client {
         Err(Error::Refused { server: server.clone(), status, message })
     }
 
-    fn on_missed(&self, zones: &HeaderValue) {
+    pub(crate) fn on_missed(&self, zones: &HeaderValue) {
         if self.missed.lock().expect("nothing panics under this lock").replace(zones.clone()).as_ref()
             != Some(zones)
         {

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use floodwatch_config::{
-    Base, Inventory, Lineage, Outline, Rows, STAMP_HEADER, ServerFile, Submission, Tables, Undoes, read_text,
+    Base, Inventory, Lineage, MISSED_HEADER, Outline, Rows, STAMP_HEADER, ServerFile, Submission, Tables,
+    Undoes, read_text,
 };
 use floodwatch_model::names::{ServerName, list};
 use floodwatch_setup::{Provisioned, ZonedFolder, differing_among, name_some, names_in, take_turn};
@@ -269,7 +270,9 @@ async fn patiently<T: DeserializeOwned>(
     request: RequestBuilder,
 ) -> Result<T, Error> {
     let answer = async {
-        let answer = client.send(server, request).await?.json().await;
+        let answer = client.send(server, request).await?;
+        answer.headers().get(MISSED_HEADER).into_iter().for_each(|zones| client.on_missed(zones));
+        let answer = answer.json().await;
         answer.map_err(|error| Error::unavailable(&client.servers()[server], error))
     };
     tokio::select! {

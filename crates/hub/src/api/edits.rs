@@ -3,8 +3,8 @@
 //! Two changes of one row can reach the zones in different orders. So a change succeeds only if the zones agree on its
 //! rows after its last write. If they go on differing, it is made again. Whoever wrote last has then seen the zones agree.
 //!
-//! A guard or a router that is in no zone looks like one that a later change has removed. So the zone that gets it is
-//! written last: two changes that cross can then leave it in two zones, which the check shows, but not in none.
+//! Two moves that cross can leave a guard or a router in no zone. Each has then removed the other's, so a change that has
+//! removed none takes that for the work of a later one.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -91,8 +91,15 @@ async fn edit(hub: &Hub, options: EditOptions, parts: Parts, body: Body, split: 
     hub.check_may_move(&parts, &windows)?;
 
     // One bad row refuses the whole request, so every zone that answers checks its part before any makes it.
-    let mut edit = Edit { hub, parts, shares, replace: options.replace.unwrap_or(true), missed: Vec::new() };
-    let mut checks = edit.send(true, edit.replace, |_| true).await?;
+    let mut edit = Edit {
+        hub,
+        parts,
+        shares,
+        replace: options.replace.unwrap_or(true),
+        missed: Vec::new(),
+        has_removed: false,
+    };
+    let mut checks = edit.send(true, edit.replace).await?;
     let is_refusal =
         |outcome: &Result<Reply, _>| outcome.as_ref().is_ok_and(|reply| reply.status.is_client_error());
     if let Some((.., Ok(refusal))) = checks.0.extract_if(.., |(.., outcome)| is_refusal(outcome)).next() {
@@ -129,6 +136,8 @@ struct Edit<'a> {
     replace: bool,
     /// The zones that have not checked their parts, and so get none.
     missed: Vec<usize>,
+    /// Whether it has taken a router or a guard from some zone.
+    has_removed: bool,
 }
 
 impl Edit<'_> {
@@ -137,12 +146,7 @@ impl Edit<'_> {
         !add.is_empty() || !remove.is_empty()
     }
 
-    async fn send(
-        &self,
-        is_dry_run: bool,
-        replace: bool,
-        among: impl Fn(&usize) -> bool,
-    ) -> Answer<Outcomes> {
+    async fn send(&self, is_dry_run: bool, replace: bool) -> Answer<Outcomes> {
         let request = |zone: usize| {
             let body = serde_json::to_vec(&self.shares.requests[zone]).expect("it came as JSON");
             let mut request = Request::of_caller(&self.parts, body.into());
@@ -151,13 +155,14 @@ impl Edit<'_> {
             (zone, request)
         };
         let mut zones = self.hub.all_zones();
-        zones.retain(|zone| self.concerns(*zone) && !self.missed.contains(zone) && among(zone));
+        zones.retain(|zone| self.concerns(*zone) && !self.missed.contains(zone));
         self.hub.change(&self.parts, zones.into_iter().map(request).collect()).await
     }
 
-    async fn make(&self) -> Answer<Outcomes> {
-        let mut outcomes = self.send(false, self.replace, |zone| !self.shares.homes.contains(zone)).await?;
-        outcomes.0.extend(self.send(false, self.replace, |zone| self.shares.homes.contains(zone)).await?.0);
+    async fn make(&mut self) -> Answer<Outcomes> {
+        let outcomes = self.send(false, self.replace).await?;
+        self.has_removed |=
+            changes_in(&outcomes).iter().flatten().flatten().any(|line| says("removes", line));
         Ok(outcomes)
     }
 
@@ -170,7 +175,7 @@ impl Edit<'_> {
             // From here on it acts on what this check shows, and no longer on what its client knew.
             let began = Instant::now();
             self.parts.extensions.get_mut::<Connection>().expect("every request has one").sent_at = began;
-            let mut check = self.send(true, true, |_| true).await?;
+            let mut check = self.send(true, true).await?;
             let uneven = self.fail_uneven(&mut check);
             if uneven.is_none() || round == MOST_CHECKS {
                 return Ok(if check.failed().is_empty() { outcomes } else { check });
@@ -188,18 +193,17 @@ impl Edit<'_> {
 
     /// For a dry run after every zone has made it. It fails the zones in which other changes have undone it, unless
     /// those have left the zones in agreement, and gives what it would change in each.
-    fn fail_uneven(&self, Outcomes(check): &mut Outcomes) -> Option<Vec<Vec<String>>> {
-        let changes = check.iter().map(|(.., it)| Some(it.as_ref().ok()?.json::<Edited>()?.changes));
-        let changes: Vec<_> = changes.collect::<Option<_>>()?;
-        let is_a_second = |line: &String| {
-            ["removes vantages: ", "removes a guard of: "].iter().any(|start| line.starts_with(start))
-        };
+    fn fail_uneven(&self, check: &mut Outcomes) -> Option<Vec<Vec<String>>> {
+        let (changes, check) = (changes_in(check)?, &mut check.0);
+        let would = |verb| changes.iter().flatten().any(|line| says(verb, line));
         let mut at_home =
             check.iter().zip(&changes).filter(|((zone, ..), _)| self.shares.homes.contains(zone));
-        let is_twice = at_home.any(|(_, own)| own.is_empty()) && changes.iter().flatten().any(is_a_second);
+        let is_twice = at_home.any(|(_, own)| own.is_empty()) && would("removes");
+        let is_lost = self.has_removed && would("adds") && !would("removes");
         let in_common =
             |own: &[String]| Vec::from_iter(own.iter().filter(|it| !it.contains(" a guard of: ")).cloned());
         let is_uneven = is_twice
+            || is_lost
             || self.shares.routers.is_empty()
                 && changes.iter().any(|own| in_common(own) != in_common(&changes[0]));
         for ((_, zone, outcome), own) in check.iter_mut().zip(&changes) {
@@ -227,6 +231,17 @@ impl Edit<'_> {
     }
 }
 
+/// None unless every zone has answered.
+fn changes_in(Outcomes(outcomes): &Outcomes) -> Option<Vec<Vec<String>>> {
+    outcomes.iter().map(|(.., it)| Some(it.as_ref().ok()?.json::<Edited>()?.changes)).collect()
+}
+
+/// Whether that line of changes does so to a router or a guard.
+fn says(verb: &str, line: &str) -> bool {
+    line.strip_prefix(verb)
+        .is_some_and(|rest| [" vantages: ", " a guard of: "].iter().any(|it| rest.starts_with(it)))
+}
+
 impl Hub {
     /// It fails while a zone's roster is not known, since anything may be in that zone.
     fn homes(&self, view: &View) -> Answer<Homes> {
@@ -244,8 +259,8 @@ impl Hub {
         let may_have_it = |&(zone, currency): &(usize, &Currency)| {
             shares.homes.iter().any(|&home| home != zone)
                 && match currency {
-                    Currency::Newest => false,
-                    Currency::Unchecked => shares.has_new_region,
+                    Currency::Fresh => false,
+                    Currency::Newest => shares.has_new_region,
                     Currency::Outdated => shares.has_new_region || shares.has_new_cell,
                 }
         };

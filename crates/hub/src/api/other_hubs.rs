@@ -54,11 +54,11 @@ impl OtherHubs {
 }
 
 /// How a copy of a zone's configuration stands to those of the other hubs.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Currency {
+    Fresh,
+    /// No hub in reach has a later one, but the zone itself may.
     Newest,
-    /// Some hub has not answered.
-    Unchecked,
     Outdated,
 }
 
@@ -100,12 +100,12 @@ impl Hub {
             false => Vec::new(),
         };
         let of_zones = homes.0.iter().zip(&reading.is_fresh).map(|(home, is_fresh)| {
-            let compared = answers.iter().filter(|_| !is_fresh).map(|answer| match answer {
-                Some(theirs) if theirs.get(&home.zone) > Some(&home.topology.version()) => Currency::Outdated,
-                Some(_) => Currency::Newest,
-                None => Currency::Unchecked,
-            });
-            compared.max().unwrap_or(Currency::Newest)
+            let is_later = |theirs: &Versions| theirs.get(&home.zone) > Some(&home.topology.version());
+            match is_fresh {
+                true => Currency::Fresh,
+                false if answers.iter().flatten().any(is_later) => Currency::Outdated,
+                false => Currency::Newest,
+            }
         });
         of_zones.collect()
     }
