@@ -248,3 +248,12 @@ fn nor_does_a_flood_end_that_changes_its_port_or_length_as_a_crowd_comes() {
         }
     }
 }
+
+#[test]
+#[should_panic = "it was not shown from"]
+fn known_bug_a_dns_flood_ends_if_its_ports_become_random_beside_very_many_short_answers() {
+    let answers = |pps, seconds, bytes| ntp(pps, seconds).source_port(53).bytes(bytes);
+    let scattered = ntp(1.2e4, 50.0..70.0).packets(only(udp(Port::Is(53), Port::Any, [1400; 2])));
+    let traffic = [answers(1.2e4, WARM..50.0, 1400..=1400), scattered, answers(2.8e5, 40.0..90.0, 150..=400)];
+    assert_lasts_until(scene(90.0).checked_every(199).with_all(traffic), HOST, 70.0);
+}

@@ -106,3 +106,14 @@ fn a_backlog_does_not_raise_the_peak_of_a_flood_that_is_thinned() {
         assert_peak(outcome.assert_one(HOST, WARM..33.1, 39.0..41.0), pps, 0.15);
     }
 }
+
+#[test]
+#[should_panic = "are named"]
+fn known_bug_the_least_baseline_hides_thin_answers_from_coarse_routers() {
+    let hosts = (0..200).map(|case| format!("{}.{}.2.3", 20 + case / 100, 2 * (case % 100)));
+    let answers = only(udp(Port::Is(389), Port::Is(80), [1100; 2]));
+    let floods =
+        hosts.map(|host| flood(Vector::Cldap, &host, 3.5e3).packets(answers.clone()).during(200.0..210.0));
+    let named = run(long_scene(215.0).with_all(floods)).attacks().len();
+    assert!(named >= 40, "only {named} are named");
+}
