@@ -23,6 +23,8 @@ pub struct Entry {
     pub tenure: Tenure,
     /// Whether an earlier run sent it. All the reasons for a route of this run are known, so none is merely tolerated.
     pub is_inherited: bool,
+    /// Whether the last run reported it for a cause that the folder lacks. The end of the folder's cause then says nothing.
+    pub has_unread_cause: bool,
     /// What only another controller, or a run that left no record, can have announced: one route for each action.
     pub strays: Vec<Sent>,
     /// Another action that the last run reported. It takes the place of `sent` once nothing is under way.
@@ -101,6 +103,7 @@ impl Entry {
             _ if stage == Stage::Starting => false,
             (_, Tenure::Evicted) => true,
             (_, Tenure::Unclaimed) if stage != Stage::Current && self.announceable(stage).is_none() => false,
+            (None, _) if stage != Stage::Current && self.has_unread_cause => false,
             (Some(wanted), _) => wanted.route.measure != route.measure,
             (None, _) => !self.is_tolerated(),
         }

@@ -138,11 +138,13 @@ impl Register {
     /// Takes a route that the last run reported. It needs a place and a withdrawal, just like one in the state folder.
     pub fn take_reported(&mut self, reported: Sent, effects: &mut Effects) {
         let Route { target, measure, .. } = reported.route;
+        let is_newer = self.sent(target).is_none_or(|sent| sent.route.cause < reported.route.cause);
         match self.sent(target).filter(|sent| !sent.is_refused) {
             None => self.restore(reported, effects),
             Some(sent) if self.takes_tables() || sent.route.measure.action == measure.action => {}
             Some(_) => self.change(target, effects, |entry| entry.reported = Some(reported)),
         }
+        self.change(target, effects, |entry| entry.has_unread_cause = is_newer);
     }
 
     /// A hold that has stood still here may be over at another controller, which has then withdrawn the route under the
@@ -188,7 +190,9 @@ impl Register {
 
     /// The route is not to wait for the ledger to be read.
     pub fn disclaim(&mut self, target: Target, effects: &mut Effects) {
-        self.change(target, effects, |entry| entry.tenure = Tenure::AsDesired);
+        self.change(target, effects, |entry| {
+            (entry.tenure, entry.has_unread_cause) = (Tenure::AsDesired, false)
+        });
     }
 
     /// Has a route withdrawn once it is neither wanted nor tolerated. A speaker says what it has, and needs no guess.

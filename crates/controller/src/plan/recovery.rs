@@ -207,13 +207,11 @@ impl Plan {
         self.needs_last_report() && self.recovery.orders_came_at.is_none_or(is_recent)
     }
 
-    /// Whether the folder lacks an order of which only the last report says what it has refused or approved.
+    /// Whether the folder lacks an order. Only the last report says what a later run has made of it.
     pub(super) fn awaits_report(&mut self, standing: &[Order]) -> bool {
         self.recovery.orders_came_at.get_or_insert(self.effects.now.mono);
-        let is_lacked = |order: &Order| {
-            (ordered_route(order).is_some() || order.kind == OrderKind::Confirm)
-                && !self.planner.orders().has(order.id)
-        };
+        let is_lacked =
+            |order: &Order| order.kind != OrderKind::Acknowledge && !self.planner.orders().has(order.id);
         !self.recovery.has_orders && self.waits_for_report() && standing.iter().any(is_lacked)
     }
 

@@ -438,7 +438,7 @@ impl Rig {
         }
     }
 
-    fn read_orders(&mut self) {
+    pub fn read_orders(&mut self) {
         self.orders.retain(|order| order.expires_ms.is_none_or(|expires| self.now.wall < expires));
         self.plan.on_orders(&self.orders, self.now.wall);
         if self.plan.needs_last_report() {

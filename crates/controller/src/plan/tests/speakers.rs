@@ -355,3 +355,30 @@ fn a_withdrawal_at_one_output_says_nothing_of_the_same_route_at_another() {
     rig.restart();
     assert_eq!(speaker(&mut rig).tables.values().flat_map(|own| own.routes()).count(), 1);
 }
+
+#[test]
+fn a_release_that_an_old_folder_lacks_does_not_interrupt_a_later_attacks_hold() {
+    for is_released_again in [false, true] {
+        let mut rig = Rig::new(SPEAKER);
+        let first = rig.begin("10.0.1.7");
+        let copy = rig.saved.clone();
+        rig.end(&first);
+        rig.wait(1);
+        rig.order(Release, A);
+        rig.wait(1);
+        let second = rig.begin("10.0.1.7");
+        rig.end(&second);
+        rig.wait(1);
+        if is_released_again {
+            rig.give(Release, A, None);
+        }
+        rig.saved = copy;
+        rig.restart_without_cluster();
+        rig.read_orders();
+        rig.list_open_attacks();
+        rig.flush();
+        rig.settle();
+        assert_eq!(speaker(&mut rig).withdrawals, 1 + usize::from(is_released_again));
+        assert_eq!(rig.in_force.is_empty(), is_released_again);
+    }
+}
