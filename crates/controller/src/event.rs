@@ -254,10 +254,10 @@ pub fn rule(target: Target, measure: Measure) -> Option<String> {
     })
 }
 
-/// Whether [`rule`] gives these words for `target` at some rate.
-pub fn is_rule_for(words: &str, target: Target) -> bool {
+/// The rate at which [`rule`] gives these words for `target`, if there is any.
+pub fn rate_of_rule(words: &str, target: Target) -> Option<Option<u64>> {
     let rate_bps = words.strip_suffix(" bit/s").and_then(|words| words.rsplit(' ').next()?.parse().ok());
-    rule(target, Measure { action: Action::Flowspec, rate_bps }).as_deref() == Some(words)
+    (rule(target, Measure { action: Action::Flowspec, rate_bps })? == words).then_some(rate_bps)
 }
 
 impl fmt::Display for News {

@@ -57,6 +57,7 @@ impl Planner {
         }
         self.inherit(victim, &mut attack);
         if is_unseen {
+            self.former_approvals.mark(&mut attack);
             self.suspect_attack(victim, &mut attack);
         }
         let held = Phase::Held(self.holds.clock(&victim.region));

@@ -11,8 +11,8 @@ use floodwatch_model::mitigation::{Action, Approval, Order, OrderKind};
 
 use super::{Case, Planner};
 use crate::event::{Route, Target};
-use crate::rules::Rules;
-use crate::state::{AttackState, Victim};
+use crate::rules::{Lengths, Rules};
+use crate::state::{AttackState, Confirmation, Victim};
 
 /// What the last run's report shows of the confirmations that it had taken.
 #[derive(Debug, Default)]
@@ -31,6 +31,14 @@ impl FormerApprovals {
             }
         }
         Self { had_policies, in_force }
+    }
+
+    /// An ended attack's confirmation is read after the attack. Until then an empty one keeps it from being forgotten.
+    pub fn mark(&self, attack: &mut AttackState) {
+        if attack.id.as_ref().is_some_and(|id| self.in_force.contains_key(id)) {
+            let (routers, approved) = (attack.routers, Some(BTreeSet::new()));
+            attack.confirmation = Some(Confirmation { routers, approved, ..Confirmation::default() });
+        }
     }
 
     /// Any confirmation from now on is newer than that run.
@@ -71,9 +79,7 @@ impl Planner {
         let case = Case { victim, attack, rules: &self.rules };
         let FormerApprovals { had_policies, in_force } = &self.former_approvals;
         let mut approved = order.attack.as_ref().and_then(|id| in_force.get(id)).cloned().unwrap_or_default();
-        if case.has_policies_of(order, *had_policies) {
-            approved.extend(case.asked_from_the_start());
-        }
+        approved.extend(case.approved_unlisted(order, *had_policies));
         attack.confirm(order, approved);
         self.set(victim, Some(state));
         true
@@ -81,14 +87,28 @@ impl Planner {
 }
 
 impl Case<'_> {
-    fn has_policies_of(self, order: &Order, had_policies: bool) -> bool {
+    fn approved_unlisted(self, order: &Order, had_policies: bool) -> Vec<(Target, Action)> {
         let Self { victim, attack, rules: rules @ Rules { policies, .. } } = self;
         let has_moved =
             policies.is_list_known() && policies.differ_from_list(victim.net, attack.customer.as_deref());
         let names = |digest| order.approves.as_ref().map(|approval| approval.policies.contains(digest));
-        !has_moved
-            && (names(rules.policy_digest.as_str()) == Some(true)
-                || !had_policies && names(Approval::UNKNOWN_POLICIES) != Some(false))
+        let counts = |action| match (names(rules.policy_digest.as_str()), names(Approval::UNKNOWN_POLICIES)) {
+            (Some(true), _) => true,
+            // The policies may have gained that blackhole since.
+            (_, Some(is_unknown)) => is_unknown && !had_policies && action != Action::Blackhole,
+            (_, None) => !had_policies,
+        };
+        // Wider bounds must add nothing to a blackhole.
+        let within_bounds = |(target, action): (Target, Action)| {
+            let pieces = match action {
+                Action::Blackhole => rules.bounds.prefixes(target.prefix, Lengths::HOST).unwrap_or_default(),
+                _ => vec![target.prefix],
+            };
+            pieces.into_iter().map(move |prefix| (Target { prefix, ..target }, action))
+        };
+        let asked =
+            self.asked_from_the_start().into_iter().filter(|&(_, action)| !has_moved && counts(action));
+        asked.flat_map(within_bounds).collect()
     }
 
     /// What the policies ask for at any size, and for each of the attack's vectors alone.

@@ -13,7 +13,7 @@ use smol_str::SmolStr;
 
 use super::orders::is_released_by;
 use super::request::Reason;
-use crate::event::{Ending, Measure, Target, rule};
+use crate::event::{Ending, Measure, Target, rate_of_rule, rule};
 use crate::flowspec;
 use crate::rules::{Lengths, Policy, Profile, Rules, Size, Zone, halves, overlaps};
 use crate::state::{AttackState, Grant, Victim};
@@ -273,7 +273,18 @@ impl<'a> Case<'a> {
                 let Some((action, _)) = profile.does(asked) else { return };
                 let measure = Measure { action, rate_bps: filter.and(policy.rate_bps()) };
                 let target = Target { prefix: zone.net, filter };
-                let approval = attack.confirmation.as_ref().filter(|given| given.approves(target, action));
+                let is_meant = |words: Option<&str>| match words.map(|words| rate_of_rule(words, target)) {
+                    // A proposal of 0.6.0 did not say which rules it was for.
+                    None => !is_broad,
+                    // A limit that no policy has any more has been edited.
+                    Some(rate) => rate.is_some_and(|rate| {
+                        let is_asked = |own: &Policy| own.action() == Some(action) && own.rate_bps() == rate;
+                        rate == measure.rate_bps
+                            || measure.rate_bps.is_some() && !zone.policies().any(is_asked)
+                    }),
+                };
+                let approval =
+                    attack.confirmation.as_ref().filter(|given| given.approves(target, action, is_meant));
                 // The flood may spread to more routers, but what was confirmed must stay as it was proposed.
                 // A part of a zone is joined with the rest instead, once that needs no person.
                 let routers = approval.filter(|_| !zone.is_cut).map_or(attack.routers, |given| given.routers);

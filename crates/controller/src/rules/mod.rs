@@ -185,7 +185,7 @@ impl RulesFile {
             Some(format!("{} {:?}", own.blackholes_diversions, own.actions.get(&Action::Blackhole)?))
         });
         let policy_digest =
-            digest(&format!("{:?} {:?}", policies.written(), BTreeSet::from_iter(blackholes)));
+            digest(&format!("{bounds:?} {:?} {:?}", policies.written(), BTreeSet::from_iter(blackholes)));
         Ok(Rules {
             bounds,
             policies,

@@ -193,7 +193,10 @@ mod tests {
         let state = load(FILE, include_bytes!("../../tests/fixtures/state-v5.jsonl")).unwrap();
         let given = state.victims.values().find_map(|own| own.latest.confirmation.as_ref()).unwrap();
         let victim = crate::event::Target::route("10.7.3.9/32".parse().unwrap());
-        assert_eq!([Action::Divert, Action::Blackhole].map(|own| given.approves(victim, own)), [true, false]);
+        assert_eq!(
+            [Action::Divert, Action::Blackhole].map(|own| given.approves(victim, own, |_| true)),
+            [true, false]
+        );
         let text =
             state.rules.as_ref().unwrap().text.replace("https://hidden.invalid", "http://127.0.0.1:8090/");
         let (routes, mut after) = (state.routes.clone(), state.clone());

@@ -12,7 +12,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::event::{Cause, Target, is_rule_for};
+use crate::event::{Cause, Target};
 use crate::rules::halves;
 
 /// A victim in one region. An unconfirmed flood is kept apart, so that it never passes for an attack.
@@ -86,12 +86,10 @@ pub struct Confirmation {
 }
 
 impl Confirmation {
-    /// A rule is approved whatever its rate.
-    pub fn approves(&self, target: Target, action: Action) -> bool {
+    /// `is_meant` says whether the rule of a proposal stands for the target's.
+    pub fn approves(&self, target: Target, action: Action, is_meant: impl Fn(Option<&str>) -> bool) -> bool {
         let Some(approved) = &self.approved else { return true };
-        // A proposal of 0.6.0 did not say which rules it was for.
-        let is_alike =
-            |own: &Proposal| own.action == action && own.rule.iter().all(|rule| is_rule_for(rule, target));
+        let is_alike = |own: &Proposal| own.action == action && is_meant(own.rule.as_deref());
         iter::successors(Some(target.prefix), IpNet::supernet).any(|prefix| {
             approved.contains(&(Target { prefix, ..target }, action))
                 || self.proposals_from(prefix).take_while(|own| own.prefix == prefix).any(is_alike)

@@ -280,3 +280,45 @@ fn a_refused_order_waits_for_the_last_report_however_late_the_cluster_answers() 
     rig.settle();
     assert_eq!((rig.count("blackhole"), rig.reasons(Refused).len()), (0, 1));
 }
+
+#[test]
+fn wider_bounds_add_nothing_to_a_blackhole_that_has_no_threshold() {
+    let policy = "[[policy]]\naction = 'blackhole'\nconfirm = true";
+    let mut rig = confirmed_under(&format!("allow = ['{A}']\n{policy}"), "10.0.0.0/22");
+    rig.reload(policy);
+    rig.has(&["10.0.1.0/24 blackhole"]);
+    rig.restart_empty();
+    rig.has(&["10.0.1.0/24 blackhole"]);
+}
+
+#[test]
+fn a_confirmed_limit_approves_no_sterner_rule_of_a_later_size() {
+    for sterner in ["", "rate_bps = 1e6"] {
+        let policy = "[[policy]]\naction = 'flowspec'\nconfirm = true";
+        let rules = format!("{policy}\nfrom_bps = 9\nrate_bps = 2e6\n{policy}\nfrom_bps = 4e9\n{sterner}");
+        let mut rig = confirmed_under(&rules, "10.0.1.7");
+        let limits = rig.in_force.clone();
+        grow(&mut rig, &"r0-1-1".parse().unwrap());
+        assert_eq!((&rig.in_force, rig.reasons(Proposed).len()), (&limits, 2));
+    }
+}
+
+#[test]
+fn a_confirmation_under_unknown_policies_approves_no_unlisted_blackhole() {
+    let mut rig = Rig::new(&LADDER.replace("from_bps = 4e9", ""));
+    (rig.is_up, rig.report.1.policies) = (false, None);
+    let attack = rig.begin("10.0.1.7");
+    rig.order(Confirm, &attack.to_string());
+    rig.restart();
+    rig.has(&[A]);
+}
+
+#[test]
+fn a_confirmed_blackhole_that_a_new_attack_keeps_outlasts_the_folder() {
+    let mut rig = confirmed_under("[[policy]]\naction = 'blackhole'\nconfirm = true", "10.0.1.7");
+    rig.end(&"r0-1-1".parse().unwrap());
+    rig.begin_with("r0", "10.0.1.7", |began| began.vectors = vec![Vector::Ntp]);
+    rig.orders.clear();
+    rig.restart_empty();
+    rig.has(&[BLACKHOLE]);
+}
