@@ -1,11 +1,11 @@
-# Faults of routes that have no fix
+# Faults of routes that are still open
 
-These arguments are on paper. None of the remedies was built.
+These arguments are on paper. None of the remedies was built. Only the second and fourth rows argue that the present design has none.
 
 | fault | why it stays |
 |---|---|
-| Routes stay at an output that leaves the rules while the folder is lost | Its address is then on no disk. The servers' copy of the report could hold it, but readers can fetch that, and a URL may be a secret. |
+| Routes stay at an output that leaves the rules while the folder is lost | Its address is then on no disk. The servers' copy of the report could hold it, but readers can fetch that, and a URL may be a secret. It could be stored encrypted, under a key that is kept outside the folder. |
 | `announced` at a router whose import policy discards the route | BGP has no acknowledgement of a route, so both routers send the same bytes. Only a second channel, such as BMP, could tell. |
-| Two controllers exceed a shared budget for 2 s | Each would have to ask the other before every route. A dead twin would then delay all mitigation until it counts as down. |
+| Two controllers exceed a shared budget for 2 s | Each would have to ask the other before it takes more than half of the free places. A dead twin would then delay those routes until it counts as down. |
 | A route is not held for discards that f routers or fewer see | Those routers may all lie, and could then keep a customer blackholed for ever. |
-| One early withdrawal on an overloaded machine | No log, seed or script of that run was found. |
+| One early withdrawal on an overloaded machine | It is untraced. No log, seed or script of that run was found. |
