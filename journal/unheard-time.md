@@ -22,6 +22,8 @@ Each row adds to the one before, and is a count of wrong pulses. The seeds overl
 | A silence's last 2.4 s no longer count as heard. A playback reports the calm before a flood, and hands its last floods to the live tracker | 4,708 | 0 | 8 | 5 | 1 |
 | The lead-in comes from whole samples. A heavy sample in a lull is a sight | 6,223 | 0 | 2 | 0 | 2 |
 
+Those seeds guided the work. On 120 fresh ones, after all changes, none of 3,128 pulses was lost or misdated. Two were joined, four were parted, all of those under overload, and three were missized. Two of those read nearly twice the truth. We guess that the first live excerpt after a tape brings a merged sample of taped time. Seven attacks with no victim were recorded beside the floods.
+
 ## What failed
 
 - **A lead-in from the drafts.** We took their 10 s to be evenly thinned. On a small budget one sample stands for all of it, so the lead-in showed calm in mid-flood. A sender now keeps its last 4 s whole.

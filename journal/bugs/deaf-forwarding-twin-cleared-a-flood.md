@@ -2,7 +2,7 @@
 
 **Found by** an independent test, run by a model.
 
-**How it showed** In a split cell, one collector of a pair lost its exports, or got them 3 s late. Attacks ended in mid-flood, and the region read clear.
+**How it showed** In a split cell, one collector of a pair lost its exports, or got them 3 s late. Attacks ended in mid-flood, and the region read clear. An earlier campaign had once seen an attack end 2 s early, and the next pulse lost, when one collector stopped hearing its routers. We take that for the same bug by its trigger, without a trace. One replay of its seed with the fix lost no flood.
 
 **Cause** The judge kept taking the excerpts from that collector, since it still spoke, and took the watermark from its twin.
 

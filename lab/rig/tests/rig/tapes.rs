@@ -315,3 +315,12 @@ fn known_bug_a_carpets_blocks_can_be_recorded_beside_it_when_a_sender_returns() 
         assert!(!floodwatch_rig::pulses::play_carpets(seed, 1).2.contains(&"invented"), "it has pieces");
     }
 }
+
+#[test]
+#[should_panic(expected = "it is wrong")]
+fn known_bug_one_fault_can_part_join_or_missize_a_pulse() {
+    for seed in [5041, 5078, 5102, 5114] {
+        let flaws = floodwatch_rig::pulses::play(seed, 1).2;
+        assert!(flaws.iter().all(|&flaw| flaw == "nameless"), "it is wrong");
+    }
+}
