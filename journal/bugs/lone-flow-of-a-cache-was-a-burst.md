@@ -8,7 +8,7 @@
 
 **Fix.** So does a count of 16 or more that is no multiple of the sampling rate.
 
-**What did not work.** Nothing else was tried. A cache with a rate of 1 still shows only by a record that has waited.
+**What did not work.** At first a router that had backed off 128 times passed for a cache too, and its attack ended very late. So a power of two shows none. A cache with a rate of 1 still shows only by a record that has waited.
 
 **Cost.** None known.
 
