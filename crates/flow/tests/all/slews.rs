@@ -106,3 +106,11 @@ fn a_link_that_is_a_little_too_slow_supports_no_clear_whether_its_buffer_fills_o
         play(arrivals).assert_never_known(100_000..900_000);
     }
 }
+
+#[test]
+#[should_panic(expected = "at 1000000 ms")]
+fn known_bug_a_level_queue_that_grew_while_traffic_was_up_passes_for_a_slew() {
+    let agent = Agent { calm_pps: 100_000.0, flood: (30_000..70_000, 30_000.0), ..Agent::default() };
+    play(delayed(agent.run(0..1_020_000), ramp(12, 3000)))
+        .assert_status(1_000_000..1_020_000, Err(NoSamples));
+}
