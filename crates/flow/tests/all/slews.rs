@@ -109,8 +109,10 @@ fn a_link_that_is_a_little_too_slow_supports_no_clear_whether_its_buffer_fills_o
 
 #[test]
 #[should_panic(expected = "at 1000000 ms")]
-fn known_bug_a_level_queue_that_grew_while_traffic_was_up_passes_for_a_slew() {
-    let agent = Agent { calm_pps: 100_000.0, flood: (30_000..70_000, 30_000.0), ..Agent::default() };
-    play(delayed(agent.run(0..1_020_000), ramp(12, 3000)))
-        .assert_status(1_000_000..1_020_000, Err(NoSamples));
+fn known_bug_a_level_queue_now_and_then_passes_for_a_slew() {
+    for seed in 0..20 {
+        let agent = Agent { seed, calm_pps: 100_000.0, ..Agent::default() };
+        play(delayed(agent.run(0..1_020_000), ramp(12, 1500)))
+            .assert_status(1_000_000..1_020_000, Err(NoSamples));
+    }
 }
