@@ -7,7 +7,7 @@ use std::time::SystemTime;
 use serde_json::{Value, json};
 
 use crate::fleet::{Fleet, HUBS, US, column};
-use crate::support::{eventually, wait_for};
+use crate::support::{eventually, floodwatch, wait_for};
 
 const REGIONS: [&str; 3] = ["ams", "fra", "nyc"];
 
@@ -232,11 +232,15 @@ fn history_is_oldest_first_across_regions_and_names_the_customer_of_an_end() {
         fleet.calm();
         fleet.until_reading(HUBS[0], "clear clear clear");
     }
-    let history = fleet.insist("history --csv --after 2 --config reader.toml");
+    let history = eventually("the history", || {
+        let output =
+            floodwatch(fleet.path("."), "history --csv --after 2 --config reader.toml").output().unwrap();
+        output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
+    });
     let rows: Vec<Vec<_>> = history.lines().skip(1).map(|row| row.split(',').collect()).collect();
     let ends: Vec<_> = rows
         .iter()
-        .filter(|row| row.get(4) == Some(&"ended") && !row[6].is_empty())
+        .filter(|row| row[4] == "ended" && !row[6].is_empty())
         .map(|row| [row[1], row[7]])
         .collect();
     assert_eq!(ends, [["nyc", "acme"], ["ams", "acme"]], "{history}");
