@@ -32,6 +32,6 @@ The first row shows that no rule keeps both sentences: one router has only a thi
 | The lesser of the sum and 4/3 T | 24 of 40 would read 78%. But liars would add their third to every flood, where today they add a mean router's worth unless it fills most of the cell |
 | T as a third figure, for blackholes alone | Liars could no longer get a flood blackholed. But each honest one would need up to twice today's size for that, and runs, the ledger, hubs and the API would gain a field |
 
-None was built. The rule stays, and the manual states both of its errors. A blackhole that only the reported size reaches is still proposed to the operator.
+None was built. The last would cure the inflation for blackholes, so that stays an open bug. The rule stays, and the manual states both of its errors. A blackhole that only the reported size reaches is still proposed to the operator.
 
 A guard is a special case only if its routers are known to share evenly. Its rule assumes that, and so counts a router that shows nothing as a typical one.

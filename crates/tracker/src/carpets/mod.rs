@@ -21,7 +21,7 @@ use crate::key::baselines::RISE;
 use crate::names::{self, Age, Hit, Names, Scope};
 use crate::onset::Outcome;
 use crate::onset::evidence::{Evidence, Trust};
-use crate::onset::timing::{BURST_MS, Timing};
+use crate::onset::timing::{BURST_MS, THIN_SAMPLES, Timing};
 use crate::prefix::{Prefix, outermost};
 use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
 
@@ -29,6 +29,9 @@ use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
 const YOUNG_MS: Ms = 4000;
 /// The evidence for a carpet grows with the square of its samples, so this share more adds half to it.
 const UNDECIDED_SHORTFALL: f32 = 0.25;
+
+/// Finer samples are not taken for fewer addresses than this. They would name each step of a carpet that sweeps its /24.
+pub const MANY_ADDRESSES: u128 = 256;
 
 /// What some of a block's samples form.
 #[derive(Default)]
@@ -38,6 +41,8 @@ struct Division<'a> {
     undecided: Option<Undecided>,
     /// Whether a prefix lacks only more samples to be a carpet.
     is_close: bool,
+    /// Whether its samples come so slowly that thinning them delays a name.
+    is_thin: bool,
 }
 
 /// The evidence for each carpet that a block's samples of one shape may be. One that lies in another comes before it.
@@ -46,6 +51,8 @@ pub fn find<'a>(block: Evidence<'a>, demand: &Demand, outcome: &mut Outcome) -> 
     let division = divide(&block, demand);
     outcome.wants_finer_samples |= block.clone().unexcused().is_worth_finer_samples(demand);
     if division.is_close {
+        outcome.wants_finer_samples |=
+            division.is_thin && window.of.is_warm() && window.of.routers.senders.is_none();
         outcome.fall_short(window, UNDECIDED_SHORTFALL);
         outcome.is_suspect |= demand.is_certain && window.of.is_warm() && window.may_hold_calm();
     }
@@ -157,6 +164,9 @@ fn divide<'a>(whole: &Evidence<'a>, demand: &Demand) -> Division<'a> {
     Division {
         carpets: own.filter(|part| stands_out(part) != Some(false)).flat_map(trusted).collect(),
         is_close: loudest == window.liars && !names.undecided.is_empty(),
+        is_thin: hits.len() < THIN_SAMPLES
+            && timing.first_ms > BURST_MS
+            && names.undecided.iter().any(|it| it.addresses() >= MANY_ADDRESSES as f64),
         undecided: (has_onset && loudest == window.liars)
             .then(|| undecided(block, timing, &scope, &hits, &names)),
     }

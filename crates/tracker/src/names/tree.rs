@@ -149,8 +149,12 @@ pub fn possible_wider_name(
     let [own, other] = [unclaimed(scope, prefix, piece.hits), unclaimed(scope, prefix.sibling(), others)];
     let gain =
         Split { node: wider, routers, inside: samples, share_of_addresses: own / (own + other) }.gain(scope);
+    // Beside a denser part, the other half's few samples pass for strays.
+    let beside = flood_samples(scope, wider, counter.trimmed(within(others, wider)));
+    let has_company =
+        f64::from(samples) < TELLING_SAMPLES && beside > by_chance(STRAY_SHARE as f32 * samples);
     // If the wider name fits far better, it has been tried and has failed the tests of spread.
-    (gain.abs() < NAME_NATS).then_some(wider)
+    (gain.abs() < NAME_NATS || gain > 0.0 && has_company).then_some(wider)
 }
 
 /// For a piece that needs more samples. Its own key may get those first, so it must know if the other half has some too.

@@ -114,3 +114,11 @@ fn a_forwarding_twin_that_hears_less_than_the_other_changes_nothing() {
         crate::forwarding::assert_peak(&outcome, 2e5, 0.3);
     }
 }
+
+#[test]
+#[should_panic = "the victims are not"]
+fn known_bug_a_split_cell_loses_a_flood_that_ended_long_before_its_paused_senders_woke() {
+    let scene = Scene::new(75.0).layout(Layout::Split).servers(1).checked_every(199);
+    let scene = scene.with(flood(Vector::Ntp, "10.1.2.3", 9e5).during(32.0..37.0));
+    scene.fault(31.0..51.0, Fault::Pause(Collectors(0..8))).run().assert_victims(["10.1.2.3"]);
+}

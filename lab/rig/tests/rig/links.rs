@@ -239,7 +239,7 @@ fn a_carpet_through_a_few_routers_is_named_before_their_links_raise_an_alarm() {
 #[test]
 #[should_panic(expected = "on whole links too")]
 fn known_bug_an_alarm_that_comes_before_its_carpets_name_stays_on_record() {
-    assert_only_the_carpet(scene(33.0), 1e6, 4);
+    LAYOUTS.into_iter().for_each(|layout| assert_only_the_carpet(scene(33.0).layout(layout), 1e6, 4));
 }
 
 #[test]

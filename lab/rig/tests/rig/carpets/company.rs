@@ -239,13 +239,7 @@ fn nor_does_one_in_ipv6_however_close_it_lies() {
     ];
     let traffic = pairs.map(|(served, carpet)| [service(Role::Web, served, 3e6), syn(carpet, 1.2e5)]);
     for scene in layouts(40.0) {
-        let outcome = run(&scene, traffic.concat());
-        pairs.iter().for_each(|(_, carpet)| assert_covered(&outcome, carpet, 38..40));
-        assert!(
-            outcome.victims().iter().all(|it| pairs.iter().any(|pair| net(pair.1).contains(it))),
-            "{outcome}"
-        );
-        attack_on(&outcome, pairs[0].1);
+        run(&scene, traffic.concat()).assert_victims(pairs.map(|(_, carpet)| carpet));
     }
 }
 

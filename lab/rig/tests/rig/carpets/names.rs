@@ -147,26 +147,16 @@ fn a_carpet_on_any_run_of_addresses_is_named_throughout() {
     }
 }
 
-fn assert_named_among_downloads(within_s: f64) {
+#[test]
+fn a_carpet_among_downloads_has_its_name_at_once_in_any_layout() {
     for scene in layouts(38.0) {
         for carpet in
             ["10.1.2.64/26", "10.1.2.0/24", "10.1.4.0/22", "10.1.16.0/20", "10.1.0.0/16", "2001:db8:5::/48"]
         {
             let traffic = [service(Role::NatPool, "10.1.0.0/16", 2e6), ntp(carpet, 2e6).during(WARM..34.0)];
-            run(&scene, traffic).assert_one(carpet, WARM..WARM + within_s, 36.0..37.0);
+            run(&scene, traffic).assert_one(carpet, WARM..WARM + 0.3, 36.0..37.0);
         }
     }
-}
-
-#[test]
-fn a_carpet_among_downloads_has_its_name_at_once_in_any_layout() {
-    assert_named_among_downloads(0.5);
-}
-
-#[test]
-#[should_panic = "it was not shown from"]
-fn known_bug_a_wide_carpet_takes_longer_to_name_than_in_0_6() {
-    assert_named_among_downloads(0.3);
 }
 
 #[test]
@@ -250,4 +240,21 @@ fn a_carpet_of_bare_acks_is_not_thinned_away() {
 #[should_panic = "the victims are not"]
 fn known_bug_lone_vantages_thin_a_carpet_of_bare_acks_away() {
     among_web_servers(Layout::Lone, "10.1.2.0/24", 1e5).assert_victims(["10.1.2.0/24"]);
+}
+
+fn assert_carpets_of_a_second_are_named(layout: Layout) {
+    let carpets = prefixes(16, "2.0/24");
+    let traffic = carpets.iter().map(|carpet| ntp(carpet, 1.5e5).through(2..6).during(WARM..31.0));
+    run(&scene(36.0).layout(layout), traffic).assert_victims(carpets.iter().map(String::as_str));
+}
+
+#[test]
+fn a_thin_carpet_of_a_second_is_not_thinned_away() {
+    assert_carpets_of_a_second_are_named(Layout::Single);
+}
+
+#[test]
+#[should_panic = "the victims are not"]
+fn known_bug_a_split_cell_loses_a_thin_carpet_of_a_second() {
+    assert_carpets_of_a_second_are_named(Layout::Split);
 }
