@@ -28,6 +28,24 @@ fn a_seed_replays_exactly() {
     }
 }
 
+#[test]
+#[should_panic(expected = "unknown with no cause")]
+fn known_bug_a_twin_that_died_in_an_outage_is_waited_for_after_it() {
+    assert_eq!(run(93035530).breaches, []);
+}
+
+#[test]
+#[should_panic(expected = "dated to a time with no flood")]
+fn known_bug_a_slow_clock_at_a_restart_backdates_a_kept_run() {
+    assert_eq!(run(93008658).breaches, []);
+}
+
+#[test]
+#[should_panic(expected = "never recorded")]
+fn known_bug_a_woken_judge_drops_the_only_sight_of_a_flood() {
+    assert_eq!(run(93009280).breaches, []);
+}
+
 /// A seed fixes the plan, but the course of a run shifts with the code. So each of these bugs also has
 /// a direct test in the crate that had it.
 macro_rules! once_failed {
@@ -42,6 +60,8 @@ macro_rules! once_failed {
 }
 
 once_failed! {
+    a_flood_on_whole_links_keeps_no_handover_from_the_collectors: 93016837;
+    a_judge_is_not_doubted_for_an_earlier_flood: 93015116;
     a_quiet_link_in_a_small_cell_delays_no_alarm: 10593373, 70137939, 9557846;
     no_flood_waits_long_for_clocks_that_were_ahead_for_a_moment: 12004261, 12005421;
     a_guest_takes_no_revision_that_is_out_of_force: 12000649;

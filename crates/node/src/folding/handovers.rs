@@ -41,9 +41,8 @@ impl Handovers {
             for run in state.handovers(group, victim).take_while(|run| run.victim == victim) {
                 let moved = roster.after_move(region, run);
                 let run = moved.as_ref().unwrap_or(run);
-                for &owner in
-                    owners.entry(run.group).or_insert_with(|| owners_of(state, roster, run, me)).iter()
-                {
+                let kind = (run.group, victim.is_some());
+                for &owner in owners.entry(kind).or_insert_with(|| owners_of(state, roster, run, me)).iter() {
                     parts.entry(owner).or_default().push(run.to_handover());
                 }
             }

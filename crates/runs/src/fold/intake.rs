@@ -159,7 +159,10 @@ impl News {
         }
         let current_at = correct(batch.heartbeat.current_at).max(known.unwrap_or_default().current_at);
         let is_behind = batch.heartbeat.current_at + LEASE / 4 < batch.heartbeat.at;
-        let doubted_at = known.and_then(|state| state.doubted_at).filter(|&at| now.uptime < at + HEARTBEAT);
+        // Uptime stands still between floods, so a doubt ends with the runs that it was about.
+        let doubted_at = known
+            .and_then(|state| state.doubted_at)
+            .filter(|&at| now.uptime < at + HEARTBEAT && senders.had_active_run(sender));
         senders.put(
             sender,
             SenderState { marks, heard_at: now.uptime, current_at, is_behind, is_live: true, doubted_at },

@@ -33,6 +33,11 @@ impl<'a> Senders<'a> {
         self.edits.insert(sender, Some(state));
     }
 
+    /// Before this fold.
+    pub(super) fn had_active_run(&self, sender: Incarnation) -> bool {
+        self.state.active_runs_of(sender).next().is_some()
+    }
+
     /// An owner that has started again will say no more under its earlier boots, so nothing waits for those.
     fn retire_earlier_boots(&mut self) {
         let all = BTreeSet::from_iter(self.state.senders().keys().chain(self.edits.keys()).copied());
