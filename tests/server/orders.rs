@@ -177,7 +177,8 @@ fn an_attack_lists_the_orders_that_stood_when_it_began() {
     fleet.flood(true);
     let id = eventually("an attack", || {
         let open = cluster.get(0, "/v1/attacks?open=true").send().ok()?.json::<AttackPage>().ok()?;
-        Some(open.attacks.first()?.id.clone())
+        // One with no victim ends as soon as the victim is named.
+        Some(open.attacks.iter().find(|attack| attack.victim.is_some())?.id.clone())
     });
     order(&cluster, "resume");
     let orders = page(&cluster, 0, &format!("?attack={id}")).orders;
