@@ -35,12 +35,6 @@ fn known_bug_a_twin_that_died_in_an_outage_is_waited_for_after_it() {
 }
 
 #[test]
-#[should_panic(expected = "dated to a time with no flood")]
-fn known_bug_a_slow_clock_at_a_restart_backdates_a_kept_run() {
-    assert_eq!(run(93008658).breaches, []);
-}
-
-#[test]
 #[should_panic(expected = "never recorded")]
 fn known_bug_a_woken_judge_drops_the_only_sight_of_a_flood() {
     assert_eq!(run(93009280).breaches, []);
@@ -60,6 +54,7 @@ macro_rules! once_failed {
 }
 
 once_failed! {
+    a_slow_clock_at_a_restart_backdates_no_kept_run: 93008658;
     a_flood_on_whole_links_keeps_no_handover_from_the_collectors: 93016837;
     a_judge_is_not_doubted_for_an_earlier_flood: 93015116;
     a_quiet_link_in_a_small_cell_delays_no_alarm: 10593373, 70137939, 9557846;

@@ -172,7 +172,9 @@ impl News {
         self.watched
             .extend(watched.map(|watched| Watched { period: watched.period.map(correct), ..*watched }));
         let told_at = correct(batch.heartbeat.at);
-        let started_at = told_at - Duration::from_millis(batch.heartbeat.uptime_ms.into());
+        // While the time is unknown, nothing corrects a slow stamp, which would put the start too early.
+        let told_by = if time.latest.is_some() { told_at } else { now.at };
+        let started_at = told_by - Duration::from_millis(batch.heartbeat.uptime_ms.into());
         for run in &batch.runs {
             let mut run = run.clone();
             if run.id.by == sender {
