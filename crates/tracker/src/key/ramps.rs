@@ -90,7 +90,7 @@ impl Key {
     }
 
     /// Whether the host's least baseline has half of its share even with long packets, and so needs no allowance.
-    fn has_ample_least_baseline(&self, class: Class, routers: &Routers, limits: &Limits) -> bool {
+    pub fn has_ample_least_baseline(&self, class: Class, routers: &Routers, limits: &Limits) -> bool {
         ClassSet::NEVER_LEARNED.has(class) && self.is_own_host(routers) && {
             let floor_pps = self.in_pps(class, tiers::floor(self.prefix.into(), limits));
             floor_pps / routers.typical_weight >= 2.0 * THINNEST_PER_S

@@ -5,8 +5,8 @@
 //! the plain count of a whole longest window passes the floor, which every tracker finds at the same sample.
 
 use floodwatch_rule::poisson::difference_nats;
-use floodwatch_rule::tiers;
 use floodwatch_rule::trim::trimmed;
+use floodwatch_rule::{sieve, tiers};
 
 use super::evidence::{Evidence, RouterEvidence};
 use super::window::Window;
@@ -45,6 +45,13 @@ impl Evidence<'_> {
                     (0.0, router.explained + std::mem::take(&mut router.credit));
             }
             let least = least_baseline_per_s(floor_samples / self.window.seconds()) * self.window.seconds();
+            // Where samples are coarser, twins learn a ramp's growth and differ anyway, so it would only cost names.
+            let is_ample = weighing.key.has_ample_least_baseline(
+                sieve::classes(self.shape())[0],
+                weighing.routers,
+                &weighing.terms.limits,
+            );
+            let least = if is_ample { least } else { 0.0 };
             (self.shared_expected, self.shared_credit) = (expected.max(least), 0.0);
             self.has_least_baseline = true;
         }

@@ -108,8 +108,7 @@ fn a_backlog_does_not_raise_the_peak_of_a_flood_that_is_thinned() {
 }
 
 #[test]
-#[should_panic = "are named"]
-fn known_bug_the_least_baseline_hides_thin_answers_from_coarse_routers() {
+fn no_least_baseline_hides_thin_answers_from_coarse_routers() {
     let hosts = (0..200).map(|case| format!("{}.{}.2.3", 20 + case / 100, 2 * (case % 100)));
     let answers = only(udp(Port::Is(389), Port::Is(80), [1100; 2]));
     let floods =
