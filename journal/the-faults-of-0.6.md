@@ -4,42 +4,46 @@ What was found, fixed and left open on the way to 0.7.0. Each fix has its cause,
 
 | independent tests, run by models | finds | still open, wholly or partly |
 |---|---|---|
-| Before the switch, on both trees | about 100 | Failovers between senders; a paused sender that joins floods |
-| The core under faults, and large cells with liars | 19 | Liars' part in a sure size; a half-taped flood after a long pause; kept floods and clocks across restarts |
+| Before the switch, on both trees | about 100 | A judge that starts just after a failover |
+| The core under faults, and large cells with liars | 19 | Liars' part in a sure size; kept floods and clocks across lost disks and reboots |
 | Zones, hubs and connectors | 17 | One script was judged wrong, by the author of the fixes |
 | The operator's tools | 5 | The recovery with a damaged index was not played again |
-| Of the first fixes to detection and the upgrade | 7, four of them regressions | Very many short answers still end a DNS attack |
+| Of the first fixes to detection and the upgrade | 7, four of them regressions | Short answers can end a DNS attack whose ports turn random |
 | Of the first fixes to tokens, changes and orders | 11, seven of them regressions | None |
-| Routes and messages, with 569 rounds of faults | 12 | One of 122 later rounds lost a held route |
+| Routes and messages, with 569 rounds of faults | 12 | In one of 669 later rounds, the speaker got no routes |
 | Clients' records at hubs and in zones, through 1,263 faults | 14 | A false attack after a pause of all servers |
 | The operator's tools, with 116 random stories | 9 | Late ends after an upgrade. A restore names a row that it cannot decide |
 | Of the second fixes to detection | 5 regressions | A sure size that reads low |
-| Of the second fixes to changes and zones | 5, four of them regressions | A stalled hub behind a proxy; routers' changes while another zone is cut off |
-| Of the second fixes to routes and messages | 11, four of them regressions | All |
+| Of the second fixes to changes and zones | 5, four of them regressions | None |
+| Of the second fixes to routes and messages | 11, four of them regressions | None |
+| The operator's tools, with real upgrades from 0.5.0 and 0.6.0 | 8 | None |
+| The core, with 179 faults and 1,887 floods | 7 | The thin end of a range; one very loud sweep |
+| Hubs and zones, with 764 faults | 13 | Maintenance after a move by `apply` |
+| Of the third fixes to changes and kept floods | 4, two of them regressions | A start with 100,000 routers takes twice the CPU; a zone that fails in mid-`apply` |
+| Of the third fixes to detection | 7, two of them regressions | Short carpets in split cells |
+| Of the third fixes to routes and zones | 9, four of them regressions | Three faults of messages |
 
-**Fixes caused 24 new bugs,** and half an hour of testing each set found them. Most came from a guess that held in the fix's own scene: that a lag is a second clock, or that every difference from an export is the API's.
-The later fixes to carpets, tapes, whole links and the page have had no such test yet, and nor have the mends of those regressions.
+**Fixes caused 32 new bugs,** and half an hour of testing each set found them. Most came from a guess that held in the fix's own scene: that a lag is a second clock, or that every difference from an export is the API's.
+The last fixes to carpets, thin floods, outages, incidents and the page have had no such test yet, and nor have the mends of the third round's regressions.
 
 ## Causes of open bugs, found by reading
 
 | bug | cause |
 |---|---|
-| Liars add to a sure size, or it reads low | One rule cannot both count a hiding router and discount a lying one. `trim::trimmed` never inflates, but reads lower still |
-| A reload withdraws confirmed routes | `Case::approves` needs the same text of the rule, and every present piece to have been proposed |
-| `confirm` does nothing | `approval` reads only that server's copy of the controller's report. Orders and reports of 0.6.0 lack what it needs |
-| A refused blackhole goes out | `Orders::with_refusals` copies 0.6.0's empty list. A start waits only 1 s for the last report |
-| A failover between senders | Only a sender at which a key has risen forwards its baseline, so the judge never sees the fall |
-| A flood to an unlisted address reads clear | The fix for exempt and outbound traffic has links count only what goes to watched prefixes |
-| A stalled hub sends an abandoned change on | It judges staleness only on arrival, and dates each try to a zone afresh |
+| Liars add to a sure size, or it reads low | One rule cannot both count a hiding router and discount a lying one. `trim::trimmed` never inflates, but reads lower still. See [the bound](the-bound-on-a-sure-size.md) |
+| A collector with an empty disk misses an outage's floods | Its file has neither routers nor prefixes. Routers alone would not do, since without the list's ceilings and exemptions it would name services. No fix was built |
+| An abandoned change undoes a later request that changed nothing | That request leaves no trace in the log. A version for each would fill it, and refusing every request that waited would fail patient clients. No fix was built |
+| A 503 is wanted for a prefix list without a quorum | The server marks it `incomplete`, which an outside checker does not read. That and joined floods failed all 14 of its last runs |
 
 [Carpets](carpets-still-open.md) has more.
 
 ## Tests
 
 [A review](review-of-limits-and-tests.md) checked the tests that changed with fixes, and found eight looser. Four are restored: the simulator's healing, and the scenes of the standby, the busy neighbour and the short answers. Those that then failed are expected failures.
-Still looser are the sure size of 30 and 10, the half-taped flood's wait, the alarm on few links and the link of one class, and from before, `answers_larger_than_the_room…`.
+The half-taped flood's wait and `answers_larger_than_the_room…` are restored too, and the sure size of 30 and 10 is an expected failure. The link of one class still needs 9 s, not 8. [A second review](second-review-of-limits-and-tests.md) covers later changes.
 
 `damage_under_a_running_server_is_repaired` failed once under load. It emptied and rewrote a file that the server was reading, which by reading can count as more damage. It now flips the bit in place.
 `routers_are_added_moved_and_removed` failed once, with seven times as many busy threads as cores. An alarm took 565 ms, and the region rightly read unknown meanwhile.
-Two tests of `access` and `an_attack_lists_the_orders_that_stood_when_it_began` each failed once under such a load, and their errors were not kept.
-10,000 fresh seeds of the simulator passed at 837c620d. Seed 81000888 fails with `--real`, and is not traced.
+Two tests of `access` each failed once under such a load, and their errors were not kept.
+10,000 fresh seeds of the simulator passed at 837c620d. Of later fresh seeds, 93015116 and 93016837 failed.
+`rig gate intervals` was replayed at 4c497423. Seeds 850003 and 850008 still record a carpet's parts beside it after a restart, and the second also ends one attack early.
