@@ -258,17 +258,22 @@ impl Room {
     /// Whether the key may have been busy for long, and refused by honest routers.
     pub fn may_have_refused(&self, now: Ms, key: Prefix, liars: usize) -> bool {
         [key.widest_block(), Prefix::default()].iter().any(|block| self.refused_blocks.has(now, block))
-            && self.refusals(now).nth(liars).is_some()
+            && self.is_overrun(now, liars)
     }
 
     /// Prefixes that contain all such keys.
     pub fn overrun_blocks(&self, now: Ms, liars: usize) -> impl Iterator<Item = Prefix> {
-        let is_overrun = self.refusals(now).nth(liars).is_some();
+        let is_overrun = self.is_overrun(now, liars);
         self.refused_blocks
             .0
             .keys()
             .copied()
             .filter(move |block| is_overrun && self.refused_blocks.has(now, block))
+    }
+
+    /// Whether more routers than may lie have lately been refused room.
+    pub fn is_overrun(&self, now: Ms, liars: usize) -> bool {
+        self.refusals(now).nth(liars).is_some()
     }
 
     fn hold_key(&mut self, payer: Payer) -> Payer {

@@ -241,7 +241,7 @@ impl Shard {
             // The window is weighed again before this has passed, if the traffic goes on.
             self.doubts.be_blind_until(now + window_ms.min(RECENT_MS) + 2 * UNHURRIED_REST_MS);
         }
-        if outcome.wants_finer_samples {
+        if outcome.wants_finer_samples && !self.room.is_overrun(now, context.routers.liars()) {
             self.fine_until = now + FINE_MS;
             key.log_finely(now..self.fine_until);
         }
