@@ -45,5 +45,7 @@ The half-taped flood's wait and `answers_larger_than_the_room…` are restored t
 `damage_under_a_running_server_is_repaired` failed once under load. It emptied and rewrote a file that the server was reading, which by reading can count as more damage. It now flips the bit in place.
 `routers_are_added_moved_and_removed` failed once, with seven times as many busy threads as cores. An alarm took 565 ms, and the region rightly read unknown meanwhile.
 Two tests of `access` each failed once under such a load, and their errors were not kept.
-10,000 fresh seeds of the simulator passed at 837c620d. Of later fresh seeds, 93015116 and 93016837 failed.
-`rig gate intervals` was replayed at 4c497423. Seeds 850003 and 850008 still record a carpet's parts beside it after a restart, and the second also ends one attack early.
+10,000 fresh seeds of the simulator passed at 837c620d. A later sweep of 60,000 was stopped unfinished, with five failures. Three are fixed, and 93035530 and 93009280 are open.
+`rig gate intervals` was replayed at 4c497423. Seeds 850003 and 850008 still record a carpet's parts beside it after a restart, and the second also ends one attack early. Seed 850004 fails once in its restarts.
+
+The tests of zones now run one fleet for each three cores, where they ran one for each core. With twelve times as many busy threads as cores, 24 of 51 had failed, most of them before the fleet first read clear. No scene or bound changed, but the second review counts that as easing their load. It has not been shown whether they pass without that bound on an idle machine.

@@ -154,10 +154,13 @@ impl Fleet {
         kill(Pid::from_raw(self.running[name].0.id() as i32), signal).unwrap();
     }
 
-    /// As an admin.
+    /// As an admin. The status is 0 if nothing listens yet.
     pub fn post(&self, base: &str, what: &str, body: Value) -> (u16, Value) {
         let request = self.http.post(format!("{base}/v1/admin/{what}")).bearer_auth(&self.token);
-        let answer = request.json(&body).timeout(crate::support::PATIENCE).send().unwrap();
+        let answer = match request.json(&body).timeout(crate::support::PATIENCE).send() {
+            Err(error) if error.is_connect() => return (0, Value::Null),
+            answer => answer.unwrap(),
+        };
         (answer.status().as_u16(), answer.json().unwrap())
     }
 

@@ -100,11 +100,6 @@ fn begin_with_denser_quarters(layout: Layout) {
 fn a_carpet_that_begins_with_a_denser_quarter_is_not_named_by_halves() {
     begin_with_denser_quarters(Layout::Single);
     begin_with_denser_quarters(Layout::Split);
-}
-
-#[test]
-#[should_panic = "the victims are not"]
-fn known_bug_behind_lone_vantages_it_can_be_named_by_halves() {
     begin_with_denser_quarters(Layout::Lone);
 }
 
