@@ -1,6 +1,6 @@
 # The faults of 0.6, and of runs
 
-What was found, fixed and left open on the way to 0.7.0. Each fix has its cause, test and cost in [`bugs/`](bugs/). Only [the switch](the-switch.md) has been timed. [Known issues](../docs/known-issues.md) lists what is open.
+What was found, fixed and left open on the way to 0.7.0. Each fix has its cause, test and cost in [`bugs/`](bugs/). No single fix but [the switch](the-switch.md) has been timed. [Known issues](../docs/known-issues.md) lists what is open.
 
 | independent tests, run by models | finds | still open, wholly or partly |
 |---|---|---|
@@ -25,6 +25,17 @@ What was found, fixed and left open on the way to 0.7.0. Each fix has its cause,
 
 **Fixes caused 32 new bugs,** and half an hour of testing each set found them. Most came from a guess that held in the fix's own scene: that a lag is a second clock, or that every difference from an export is the API's.
 The last fixes to carpets, thin floods, outages, incidents and the page have had no such test yet, and nor have the mends of the third round's regressions.
+
+## What the last fixes cost
+
+An outside load generator played c31fa108 and 8bdcdcf1 on 32 idle cores, with the same fresh seeds. Each figure is one run, so a difference may be noise. Neither gave a wrong answer.
+
+| workload | c31fa108 | 8bdcdcf1 | limit |
+|---|---|---|---|
+| 10,000 hosts: from verdict to webhook, p99 | 241 ms | 293 ms, on a busier host | 100 ms |
+| Two outages: the slowest fresh flood | 556 ms | 456 ms | 500 ms |
+| Eight regions: the last victim | 2.66 s | 2.64 s | met |
+| Many carpets: the last | 2.36 s | 2.75 s | 0.3 s |
 
 ## Causes of open bugs, found by reading
 
