@@ -10,7 +10,7 @@
 
 **What failed.** Letting the answered senders tape too was dropped on paper. One dead sender would make all others tape for ever, and each tape would call for the others' earlier pages.
 
-**Still open.** The pages are lost if all judges restart. The same scene with a pause of 20 s in place of the cut still loses the flood, which is not traced.
+**Still open.** The pages are lost if all judges restart.
 
 **Cost.** A copy of each page from a sender that forwards, and up to 128 MiB for each of a judge's trackers. It has not been timed.
 

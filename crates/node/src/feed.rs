@@ -107,6 +107,7 @@ pub struct Feed {
     pub(crate) version: u64,
     pub(crate) made: Mono,
     pub(crate) confirmed: bool,
+    pub(crate) is_stalled: bool,
     pub(crate) revision: u64,
     pub(crate) ledger: Option<LedgerId>,
     pub(crate) tail: Arc<Tail>,
@@ -118,6 +119,11 @@ impl Feed {
     /// its heads are behind no verdict that any server showed before the read began.
     pub fn is_confirmed(&self) -> bool {
         self.confirmed
+    }
+
+    /// Whether what this server's judges find may never be recorded: it has no quorum, or the members cannot write.
+    pub fn is_cut_off(&self) -> bool {
+        !self.confirmed || self.is_stalled
     }
 
     /// The number of the configuration's version that the log names, or 0.

@@ -60,7 +60,16 @@ impl Publisher {
     ) -> Feed {
         self.version += 1;
         let (version, tail) = (self.version, self.tail.clone());
-        Feed { version, made, confirmed, revision, ledger, tail, statuses: Shared::new(statuses) }
+        Feed {
+            version,
+            made,
+            confirmed,
+            is_stalled: false,
+            revision,
+            ledger,
+            tail,
+            statuses: Shared::new(statuses),
+        }
     }
 
     pub(crate) fn due(&self) -> Option<Mono> {

@@ -226,7 +226,7 @@ impl Driver {
         self.metrics.recorder_busy_seconds.set(busy_for.as_secs_f64());
         self.metrics.recorder_dropped.inc_by(dropped_items - self.metrics.recorder_dropped.get());
         self.disk.store().on_lost(self.node.lost_slots());
-        self.ingest.set_cut_off(!feed.is_confirmed());
+        self.ingest.set_cut_off(feed.is_cut_off());
         self.ingest.confirm_revision(feed.is_confirmed().then(|| feed.config_version()));
         self.pulse.beat(trouble(&feed));
         let last = self.feeds.send_replace(Some(feed.clone()));

@@ -266,7 +266,10 @@ impl Tracker {
         let Some(polled_at) = self.polled_at.as_mut() else { return };
         let is_first = *polled_at == Ms::MIN;
         if std::mem::replace(polled_at, now) <= now - millis(Mono(LEASE)) {
-            self.shards.all.iter_mut().for_each(|shard| shard.doubts.be_blind_until(now + WAKING_MS));
+            for shard in &mut self.shards.all {
+                shard.doubts.be_blind_until(now + WAKING_MS);
+                shard.woke_at = now;
+            }
             self.cell.routers.are_marks_stale = !is_first;
         }
         // A key that was picked just before a stall must find the time of the stall in the seconds that it learns.

@@ -134,7 +134,7 @@ impl Process {
 
     pub fn on_feed(&mut self, feed: Arc<Feed>) {
         if let Detection::Real(judges) = &mut self.detection {
-            judges.regions().iter_mut().for_each(|judge| judge.set_cut_off(!feed.is_confirmed()));
+            judges.regions().iter_mut().for_each(|judge| judge.set_cut_off(feed.is_cut_off()));
         }
         self.feed = Some(feed);
     }

@@ -26,7 +26,7 @@ const LULL: Duration = Duration::from_millis(250);
 #[derive(Clone, Debug)]
 pub(crate) struct LinkRuns {
     pub(super) me: Incarnation,
-    pub(super) outbox: Outbox,
+    pub(crate) outbox: Outbox,
     clock: OwnerClock,
     /// Whether the members' time has ever borne `clock` out.
     is_clock_checked: bool,

@@ -185,7 +185,8 @@ impl Node {
         let statuses =
             Statuses { regions, now_ms, ledger: ledger.map(|id| id.to_string()), ..Statuses::default() };
         let is_confirmed = self.is_confirmed(now) && self.needed_revision(now.mono, None).is_none();
-        self.publisher.feed(now.mono, statuses, ledger, is_confirmed, revision)
+        let feed = self.publisher.feed(now.mono, statuses, ledger, is_confirmed, revision);
+        Feed { is_stalled: self.recording.is_stalled, ..feed }
     }
 
     fn status(&self, time: Time, name: &RegionName) -> RegionStatus {

@@ -57,6 +57,8 @@ pub(super) struct Recording {
     pub receipts: Vec<ReceiptPage>,
     ungreeted: BTreeMap<ServerName, Ungreeted>,
     pub dropped_items: u64,
+    /// As in the last outcome.
+    pub is_stalled: bool,
 }
 
 /// Where the recorder runs.
@@ -208,8 +210,17 @@ impl Node {
 
     /// Its items go out under the `source` of its round, so that a slow round makes them no fresher than they are.
     fn take_outcome(&mut self, now: Now, source: Source, outcome: Outcome) {
-        let Outcome { greetings, urgent_for_all, urgent_for_voters, tick_news, receipts, offer, owed, held } =
-            outcome;
+        let Outcome {
+            greetings,
+            urgent_for_all,
+            urgent_for_voters,
+            tick_news,
+            receipts,
+            offer,
+            owed,
+            held,
+            is_stalled,
+        } = outcome;
         for (peer, items) in greetings {
             self.send_urgent(now, source, std::slice::from_ref(&peer), items);
             self.release(now, &peer);
@@ -218,7 +229,7 @@ impl Node {
             self.send_urgent(now, source, &self.servers(), urgent_for_all);
             self.send_urgent(now, source, &self.voters(), urgent_for_voters);
         }
-        self.held = held;
+        (self.held, self.recording.is_stalled) = (held, is_stalled);
         if let Some(news) = tick_news {
             self.note_own_sizes(now.mono, &news.for_all);
             self.send_late_news(now);

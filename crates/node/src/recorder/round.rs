@@ -97,6 +97,8 @@ pub struct Outcome {
     pub(crate) offer: Option<Offer>,
     pub(crate) held: Arc<HeldBatches>,
     pub(crate) owed: BTreeMap<RegionName, Owed>,
+    /// Whether the ledger has stopped taking the runs of this server's judges.
+    pub(crate) is_stalled: bool,
 }
 
 impl Outcome {

@@ -97,6 +97,7 @@ impl Runs {
         }
         for (name, region) in &mut self.folding.regions {
             outcome.owed.extend(region.owed(state.region(name)).map(|owed| (name.clone(), owed)));
+            outcome.is_stalled |= region.own.outbox.is_stalled(time.mono);
             if let Some(ledger) = ledger_tag(context) {
                 outcome.receipts.extend(region.take_receipts(state.region(name).folds(), ledger, time));
             }

@@ -53,7 +53,11 @@ impl InFlight {
 
     /// Whether the ledger has stopped taking this lane's batches.
     pub(super) fn is_stalled(&self, now: Mono) -> bool {
-        !self.batches.is_empty() && now.since(self.progress_at) >= LEASE
+        !self.batches.is_empty() && self.stands_still(now)
+    }
+
+    pub(super) fn stands_still(&self, now: Mono) -> bool {
+        now.since(self.progress_at) >= LEASE
     }
 
     pub(super) fn push(&mut self, now: Mono, batch: Batch) {

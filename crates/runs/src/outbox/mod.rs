@@ -276,6 +276,13 @@ impl Outbox {
             || [Lane::New, Lane::Changes].into_iter().any(|lane| self.needs_batch(now, lane))
     }
 
+    /// Whether it holds runs, and the ledger has stopped taking its batches.
+    pub fn is_stalled(&self, now: Mono) -> bool {
+        !self.entries.is_empty()
+            && self.lanes.iter().any(|lane| lane.is_stalled(now))
+            && self.lanes.iter().all(|lane| lane.stands_still(now))
+    }
+
     /// The newest version of each run that is active, or that the ledger lacks.
     pub fn runs(&self) -> impl ExactSizeIterator<Item = &Run> {
         self.entries.values().map(|entry| &entry.run)

@@ -298,6 +298,12 @@ impl Flood {
             (key.prefix, key.usually_explained_pps(self.facts.shape, routers));
     }
 
+    /// None if it has no run, or began under another owner.
+    pub fn first_seen(&self) -> Option<Ms> {
+        let accounts = self.tracks.iter().filter_map(Track::account);
+        accounts.map(|account| account.first_seen).min().filter(|_| !self.is_adopted)
+    }
+
     pub fn victim(&self) -> Prefix {
         self.facts.kind.selector.victim
     }

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Handover, Run, RunIds, RunState};
-use floodwatch_model::time::Mono;
+use floodwatch_model::time::{LEASE, Mono};
+use ipnet::IpNet;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::carriers::Questions;
@@ -444,8 +445,11 @@ impl Assembler {
             ids,
             &mut |run| runs.push(run),
         );
+        let unfinished = runs.iter().filter(|run| run.state == RunState::Unheard);
+        let onsets =
+            FxHashMap::from_iter(unfinished.map(|it| (it.victim, self.tracker.time_of(it.first_seen_at))));
         for run in runs {
-            if run.state == RunState::Unheard && self.is_part_of_a_live_carpet(&run) {
+            if run.state == RunState::Unheard && self.is_part_of_a_live_carpet(&run, &onsets) {
                 continue;
             }
             self.withheld.on_played(now, &run);
@@ -459,12 +463,17 @@ impl Assembler {
     }
 
     /// A playback that joins a carpet in mid-flood may name its blocks first. Adopted, those would take the carpet apart.
-    fn is_part_of_a_live_carpet(&mut self, run: &Run) -> bool {
+    /// A block that was flooded before the carpet began is no such part. The tapes' `onsets` know best when that was.
+    fn is_part_of_a_live_carpet(&mut self, run: &Run, onsets: &FxHashMap<Option<IpNet>, Ms>) -> bool {
+        let began_by = self.tracker.time_of(run.first_seen_at + LEASE);
         let (context, shard) = self.tracker.parts();
         let block = run.victim.filter(|it| it.prefix_len() < it.max_prefix_len());
         let wider = std::iter::successors(block, |it| it.supernet()).skip(1);
-        let mut floods = wider.flat_map(|victim| shard.floods_on(context, victim.into()));
-        floods.any(|id| !(shard.floods[id].facts.kind.vectors & run.vectors).is_empty())
+        let floods = wider.flat_map(|victim| shard.floods_on(context, victim.into()));
+        floods.map(|id| &shard.floods[id]).any(|carpet| {
+            let onset = onsets.get(&Some(carpet.victim().into())).copied().or(carpet.first_seen());
+            !(carpet.facts.kind.vectors & run.vectors).is_empty() && onset <= Some(began_by)
+        })
     }
 
     /// In place of [`Tracker::calm_until`].

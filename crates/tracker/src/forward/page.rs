@@ -325,7 +325,7 @@ pub struct WeighedPage {
     /// The routers whose excerpts must all be repeated, since the judge has lost some.
     pub(super) lacking: Vec<VantageId>,
     pub(super) tape: Option<(u32, Stage)>,
-    /// The judge's server has no quorum, so what it has heard may never be recorded.
+    /// The judge's server has no quorum that can write, so what it has heard may never be recorded.
     pub is_cut_off: bool,
     /// The judge is short of time, so no repeat would help it.
     pub(super) is_busy: bool,

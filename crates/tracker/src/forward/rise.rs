@@ -36,6 +36,8 @@ pub struct Rise {
     pub since: Ms,
     /// When it last rose in another class, or doubled.
     pub news_at: Ms,
+    /// How long the sender's tape was when it last rose in another class.
+    pub earlier_tape_bytes: usize,
     pub live_until: Ms,
     pub flooded_until: Ms,
     /// Whether it has risen above a baseline. With none, every busy key has risen.
@@ -96,6 +98,7 @@ impl Rise {
             classes: ClassSet::default(),
             since: LONG_AGO,
             news_at: LONG_AGO,
+            earlier_tape_bytes: 0,
             live_until: LONG_AGO,
             flooded_until: LONG_AGO,
             is_warm: false,

@@ -81,6 +81,8 @@ pub struct Shard {
     fine_until: Ms,
     /// By then a key that can be forwarded will have learned again, if there still is one.
     forwardable_until: Ms,
+    /// When the tracker last woke from a stall.
+    pub woke_at: Ms,
     /// Until then some block has an annex.
     annexes_until: Ms,
     /// The carpets that are due for an early review.
@@ -122,6 +124,7 @@ impl Shard {
             carpets: Carpets::default(),
             fine_until: LONG_AGO,
             forwardable_until: LONG_AGO,
+            woke_at: LONG_AGO,
             annexes_until: LONG_AGO,
             surging: Vec::new(),
             relisted: FxHashSet::default(),

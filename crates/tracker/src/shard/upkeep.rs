@@ -17,6 +17,8 @@ use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms, PROMPT_MS};
 
 /// How often a young key learns. An old one changes slowly, and learns half as often.
 const LEARN_EVERY_MS: Ms = 3000;
+/// A sender has put the samples of a stall on its tape this long after it woke.
+const TAPED_WITHIN_MS: Ms = 1000;
 /// What it costs to look at a key, in samples.
 const LEAST_WORK: usize = 32;
 /// A key is given up once its recent samples and its baseline are under these shares of the count that picks one.
@@ -40,7 +42,13 @@ impl Shard {
 
     pub(super) fn learn_next(&mut self, context: Context, reporter: &mut Reporter) -> Option<usize> {
         let Context { now, day, routers, listings } = context;
-        let (_, id) = self.to_learn.take_due(now)?;
+        let (due, id) = self.to_learn.take_due(now)?;
+        // A stall's tape must get the baselines from before its floods.
+        let may_be_taped = |key: &Key| key.listed.forwarded_share.is_some() && !key.rise.is_over(now);
+        if due < self.woke_at + TAPED_WITHIN_MS && may_be_taped(&self.keys[id]) {
+            self.to_learn.add(self.woke_at + TAPED_WITHIN_MS, id);
+            return Some(LEAST_WORK);
+        }
         let mut work = LEAST_WORK + self.drop_claimed_samples(now, id);
         // A flood that has waited this long must not become its own baseline.
         if self.keys[id].rise.waited_ms(now) > PROMPT_MS {

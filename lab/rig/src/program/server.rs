@@ -129,7 +129,7 @@ impl Server {
     }
 
     fn publish(&mut self, shell: &mut Shell, feed: &Feed) {
-        self.judges.regions().iter_mut().for_each(|judge| judge.set_cut_off(!feed.is_confirmed()));
+        self.judges.regions().iter_mut().for_each(|judge| judge.set_cut_off(feed.is_cut_off()));
         for status in &feed.statuses().regions {
             let shown = self.shown.insert(status.region.clone(), feed.head(&status.region)).unwrap_or(0);
             // What is only in the store, some server has shown before. If not, the reader finds a gap.

@@ -116,9 +116,19 @@ fn a_forwarding_twin_that_hears_less_than_the_other_changes_nothing() {
 }
 
 #[test]
-#[should_panic = "the victims are not"]
-fn known_bug_a_split_cell_loses_a_flood_that_ended_long_before_its_paused_senders_woke() {
+fn a_split_cell_records_a_flood_that_ended_long_before_its_paused_senders_woke() {
     let scene = Scene::new(75.0).layout(Layout::Split).servers(1).checked_every(199);
     let scene = scene.with(flood(Vector::Ntp, "10.1.2.3", 9e5).during(32.0..37.0));
     scene.fault(31.0..51.0, Fault::Pause(Collectors(0..8))).run().assert_victims(["10.1.2.3"]);
+}
+
+#[test]
+fn paused_senders_do_not_learn_a_flood_that_is_too_old_for_their_live_pages() {
+    let pulses = [(2e5, 32.0..40.0), (1e5, 70.0..73.0)];
+    let scene = Scene::new(78.0).layout(Layout::Lone).servers(1).with(service(Role::Web, HOST, 5e4));
+    let scene = scene.with_all(pulses.clone().map(|(pps, span)| flood(Vector::Syn, HOST, pps).during(span)));
+    let outcome = scene.fault(31.0..51.0, Fault::Pause(Collectors(0..8))).checked_every(199).run();
+    for (attack, (pps, _)) in outcome.assert_victims([HOST; 2]).attacks().iter().zip(pulses) {
+        assert!((attack.peak.pps as f64 / pps - 1.0).abs() < 0.12, "{outcome}");
+    }
 }

@@ -295,12 +295,38 @@ fn known_bug_three_faults_at_once_can_join_two_pulses() {
 }
 
 #[test]
-#[should_panic(expected = "it is lost")]
-fn known_bug_a_flood_that_comes_after_the_tapes_are_full_is_lost() {
+fn a_campaign_leaves_room_on_the_tapes_for_a_later_flood() {
     let campaign = flood(Vector::Syn, "10.64.0.0/10", 2e7).scattered(100, 32).through(0..2);
     let scene = Scene::new(100.0).servers(1).layout(Layout::Lone).with(campaign.during(WARM..60.0));
     let scene = scene.with(narrow_flood().during(62.0..65.0)).fault(28.0..80.0, Fault::Kill(Servers(0..1)));
-    assert!(!scene.checked_every(2000).run().flooded(HOST).is_empty(), "it is lost");
+    let outcome = scene.checked_every(2000).run();
+    assert_dates(&outcome, HOST, &[[62.0, 65.0]]);
+    assert_eq!(outcome.attacks().len(), 101, "{outcome}");
+}
+
+#[test]
+fn floods_outlast_judges_that_could_not_write_and_then_restart() {
+    let spans = [[WARM, 37.0], [42.0, 43.0], [48.0, 51.0]];
+    let pulses = spans.map(|[from_s, until_s]| narrow_flood().during(from_s..until_s));
+    for from_s in [28.0, 33.0, 41.0] {
+        let scene = Scene::new(75.0).with_all(pulses.clone()).fault(from_s..63.0, Fault::StuckDisks);
+        for outcome in outcomes(scene.fault(62.0..64.0, Fault::Kill(Servers(0..3)))) {
+            assert_dates(outcome.assert_victims([HOST; 3]), HOST, &spans);
+        }
+    }
+}
+
+#[test]
+fn a_taped_carpet_is_recorded_though_it_widens_just_before_its_judges_return() {
+    for from_s in [WARM, 37.0] {
+        let block = flood(Vector::Ntp, "10.7.4.0/24", 6e5).through(0..3).during(from_s..43.5);
+        let wider = flood(Vector::Ntp, "10.7.4.0/22", 1.5e6).through(0..3).during(42.0..52.0);
+        let scene = Scene::new(60.0).servers(1).with(block).with(wider);
+        for outcome in outcomes(scene.fault(28.0..44.0, Fault::Kill(Servers(0..1)))) {
+            assert_dates(&outcome, "10.7.4.4", &[[from_s, 52.0]]);
+            assert_dates(&outcome, "10.7.7.7", &[[42.0, 52.0]]);
+        }
+    }
 }
 
 #[test]

@@ -220,6 +220,7 @@ impl Forwarder {
             return;
         }
         rise.classes |= classes;
+        rise.earlier_tape_bytes = self.recorder.written_bytes();
         (self.news_at, rise.news_at) = (now, now);
         // A router that has lost its usual traffic counts too, or a failover would look like a rise.
         for row in risen.baselines.rows.iter().filter(|row| classes.has(row.class)) {

@@ -55,14 +55,27 @@ pub struct Backlog {
     samples: Vec<(Digest, Held)>,
 }
 
-/// The new samples of each excerpt.
-type Batch = Vec<(Digest, RouterIndex, Vec<Compact>)>;
+/// The new samples of each excerpt, after the number of routers that share its key's baselines.
+type Batch = Vec<(Digest, RouterIndex, usize, Vec<Compact>)>;
 
 impl Backlog {
     pub fn add(&mut self, key: Digest, held: Held) {
         if held.entry.at >= self.from {
             self.added_at = if held.is_late { held.since } else { self.added_at };
             self.samples.push((key, Held { is_late: false, since: held.entry.at, ..held }));
+        }
+    }
+
+    /// Only a judge can say that a rise is no flood, and none answers for samples that are too old for the live pages.
+    fn keep_from_learning(&self, Context { now, routers, .. }: Context, shards: &mut Shards) {
+        let until = now - LONGEST_WINDOW_MS;
+        let old = self.samples.iter().filter(|(_, held)| held.entry.at <= until);
+        for (digest, router) in BTreeSet::from_iter(old.map(|(key, held)| (*key, held.entry.router))) {
+            if let Some(key) = shards.key_mut(digest).filter(|key| key.is_warm(routers))
+                && key.distrusted.iter().all(|it| it.router != router)
+            {
+                key.distrust(router, until);
+            }
         }
     }
 }
@@ -108,13 +121,14 @@ impl Forwarder {
     }
 
     /// Alarms wait for a stall's tape, so it is written as soon as the tracker has weighed all that had queued.
-    pub(super) fn write_stall(&mut self, context @ Context { now, .. }: Context, shards: &Shards) {
+    pub(super) fn write_stall(&mut self, context @ Context { now, .. }: Context, shards: &mut Shards) {
         let has_caught_up = |it: &Backlog| {
             now >= it.added_at + CAUGHT_UP_MS && !shards.all.iter().any(|it| it.has_backlog(now))
         };
         if let Some(backlog) =
             self.backlog.take_if(|it| has_caught_up(it) || now >= it.begun_at + 2 * SWEEP_MS)
         {
+            backlog.keep_from_learning(context, shards);
             self.write_backlog(context, shards, backlog);
             self.keep_tape(now);
             self.stock_at = LONG_AGO;
@@ -162,6 +176,7 @@ impl Forwarder {
         let mut batch = Batch::new();
         for (&digest, rise) in self.rises.iter_mut().filter(|(_, rise)| now < rise.live_until) {
             let Some(key) = shards.key(digest).map(|key| key.prefix) else { continue };
+            let sharing = rise.routers.len();
             for (&router, forwarded) in &mut rise.routers {
                 let most = match now > rise.news_at.max(forwarded.draft.resumed_at) + LONGEST_WINDOW_MS {
                     true if key.is_host() => STEADY_SAMPLES / 2,
@@ -169,7 +184,7 @@ impl Forwarder {
                     false => SAMPLES,
                 };
                 let samples = forwarded.take_untaped(now, self.written_until, key, most, &mut self.dice);
-                batch.extend(samples.map(|samples| (digest, router, samples)));
+                batch.extend(samples.map(|samples| (digest, router, sharing, samples)));
             }
         }
         self.write_batch(context, shards, batch);
@@ -197,14 +212,15 @@ impl Forwarder {
                     continue;
                 };
                 // The rise knows only the routers whose samples were young enough for the live pages.
-                for router in BTreeSet::from_iter(rise.routers.keys().chain(&sharing[&digest]).copied()) {
+                let routers = BTreeSet::from_iter(rise.routers.keys().chain(&sharing[&digest]).copied());
+                for &router in &routers {
                     let (key, draft) = (key.prefix, drafts.entry((digest, router)).or_default());
                     let fresh = draft.thin_for_sending(now, key, SAMPLES, Lack::Nothing, &mut self.dice);
                     let mut samples = draft.latest(now, key, fresh);
                     if now == from && now > self.taped_until + 1 {
                         samples.iter_mut().for_each(Compact::count_as_sent_at_once);
                     }
-                    batch.push((digest, router, samples));
+                    batch.push((digest, router, routers.len(), samples));
                 }
             }
             if !(drafts.is_empty() && samples.is_empty()) {
@@ -214,12 +230,16 @@ impl Forwarder {
         (self.is_taping, self.written_until) = (true, context.now);
     }
 
-    fn write_batch(&mut self, Context { now, routers, .. }: Context, shards: &Shards, batch: Batch) {
-        if self.recorder.is_full(routers) {
+    fn write_batch(&mut self, Context { now, routers, .. }: Context, shards: &Shards, mut batch: Batch) {
+        let has_room = self.recorder.room(routers);
+        batch.retain(|(key, ..)| self.rises.get(key).is_some_and(|it| has_room(it.earlier_tape_bytes)));
+        let lacks_floods =
+            self.rises.values().any(|it| now < it.live_until && !has_room(it.earlier_tape_bytes));
+        if lacks_floods && batch.is_empty() || !has_room(self.recorder.written_bytes()) {
             return;
         }
         let mut pager = Pager::new(now, 0, |page: Outgoing| self.recorder.write(page.body));
-        for (digest, router, samples) in batch {
+        for (digest, router, sharing, samples) in batch {
             let Some((rise, key)) = self.rises.get(&digest).zip(shards.key(digest)) else {
                 continue;
             };
@@ -227,7 +247,7 @@ impl Forwarder {
             *serial = serial.wrapping_add(1);
             let excerpt = Excerpt {
                 serial: *serial,
-                baseline: Some(baseline_of(key, router, routers, rise.routers.len(), rise.classes)),
+                baseline: Some(baseline_of(key, router, routers, sharing, rise.classes)),
                 samples,
                 ..excerpt::empty(now, &routers[router], key.prefix, rise.classes, now + TAIL_MS)
             };
@@ -236,7 +256,9 @@ impl Forwarder {
         for (index, router) in routers.iter() {
             let serial = self.lines[usize::from(index)].taped_serial;
             if let Some(progress) = excerpt::progress_of(now, router, self.counts_from) {
-                pager.push(&Item::Progress(Progress { serial, ..progress }), false, false);
+                // What is left out must not pass for calm.
+                let unread_age_ms = lacks_floods.then_some(0).or(progress.unread_age_ms);
+                pager.push(&Item::Progress(Progress { serial, unread_age_ms, ..progress }), false, false);
             }
         }
         pager.finish();

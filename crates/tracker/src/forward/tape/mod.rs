@@ -51,10 +51,10 @@ pub enum Stock {
     Unsent,
 }
 
-/// The most that a sender of so many routers keeps. A router's part holds a quarter of an hour of one flood, unless the whole
-/// cell would then need over 128 MiB at each judge.
+/// The most that a sender of so many routers keeps. Half of a router's part holds a quarter of an hour of one flood, unless
+/// the whole cell would then need over 256 MiB at each judge.
 fn most_bytes(routers: usize, roster: usize) -> usize {
-    routers * ((128 << 20) / roster.max(64))
+    routers * ((256 << 20) / roster.max(64))
 }
 
 /// Each page of a tape follows its length, in two bytes. None at the end, or if the page is cut short.

@@ -53,8 +53,16 @@ struct Sending {
 }
 
 impl Recorder {
-    pub fn is_full(&self, routers: &Routers) -> bool {
-        self.written.len() + 2 + MAX_BODY > most_bytes(routers.iter().count(), routers.roster)
+    pub fn written_bytes(&self) -> usize {
+        self.written.len()
+    }
+
+    /// Tells whether there is room for a rise that began when so many bytes had been written. Each may go on until half
+    /// of what was left then is used, so that long floods leave room for later ones.
+    pub fn room(&self, routers: &Routers) -> impl Fn(usize) -> bool + use<> {
+        let most_bytes = most_bytes(routers.iter().count(), routers.roster);
+        let needed_bytes = self.written.len() + 2 + MAX_BODY;
+        move |earlier_bytes| needed_bytes <= most_bytes.midpoint(earlier_bytes)
     }
 
     pub fn write(&mut self, page: &[u8]) {
