@@ -7,7 +7,7 @@
 //! Controllers tell which of two orders came later by their ids, and each zone counts for itself. So the id at a hub is
 //! made of the order's rank, by which the zones go too. Hubs with equal copies give equal ids.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use floodwatch_config::MAX_ZONES;
@@ -98,7 +98,8 @@ impl OrderBook {
             id = copies.least_id(zones).max(id + 1);
             ids.extend(copies.0.iter().map(|(zone, kept)| ((*zone, kept.order.id), id)));
         }
-        let mut joined = Vec::from_iter(orders.iter().map(|copies| copies.join(zones, &ids)));
+        let arrived = HashSet::from_iter(ids.iter().map(|(&(zone, _), &id)| (zone, id)));
+        let mut joined = Vec::from_iter(orders.iter().map(|copies| copies.join(zones, &ids, &arrived)));
         apply_across_zones(&mut joined);
         let standing = joined.iter().filter(|kept| kept.stands).map(|kept| kept.order.clone()).collect();
         let progress =
@@ -206,7 +207,13 @@ impl Copies<'_> {
         stamp * MAX_ZONES as u64 + low as u64
     }
 
-    fn join(&self, zones: &[Arc<ZoneView>], ids: &HashMap<(usize, u64), u64>) -> Kept {
+    /// `arrived` has each zone's orders, by their ids here.
+    fn join(
+        &self,
+        zones: &[Arc<ZoneView>],
+        ids: &HashMap<(usize, u64), u64>,
+        arrived: &HashSet<(usize, u64)>,
+    ) -> Kept {
         let Self(copies) = self;
         let id = ids[&(copies[0].0, copies[0].1.order.id)];
         // Orders with no stamp may have ended each other, in different zones. The later one counts.
@@ -218,6 +225,13 @@ impl Copies<'_> {
             copies.iter().filter_map(here).find(|&other| other >= id || is_agreed)
         };
         let standing = copies.iter().filter(|(_, kept)| kept.stands);
+        // A wider release with an older preview ends this one only in the zones where it is about no fewer attacks.
+        let outlasts = |other: u64| {
+            copies[0].1.order.kind == Release
+                && standing.clone().any(|(zone, _)| arrived.contains(&(*zone, other)))
+        };
+        let ended_by = later(|it| it.ended_by);
+        let is_only_covered = ended_by.is_some_and(outlasts);
         // Events' keys hold the date, so it must not depend on which zone was copied first. A wrong clock may have
         // pushed the stamps far ahead, though.
         let (stamp, logged) = (UnixMs(self.rank().stamp), copies[0].1.order.given_ms);
@@ -225,7 +239,7 @@ impl Copies<'_> {
         let mut order = Order {
             id,
             given_ms: if is_date { stamp } else { logged },
-            ended_by: later(|it| it.ended_by),
+            ended_by: ended_by.filter(|_| !is_only_covered),
             replaced_by: later(|it| it.replaced_by),
             arrived_after: Vec::new(),
             zones: standing.map(|(zone, kept)| (zones[*zone].name.clone(), kept.order.id)).collect(),
@@ -241,7 +255,9 @@ impl Copies<'_> {
         if stands && order.attack.is_none() {
             // The zones log an expiry at slightly different times, which is no fault.
             let has = |index| {
-                copies.iter().any(|(zone, it)| *zone == index && (it.stands || it.order.ended_by.is_none()))
+                copies.iter().any(|(zone, it)| {
+                    *zone == index && (it.stands || it.order.ended_by.is_none() || is_only_covered)
+                })
             };
             let lacking = zones.iter().enumerate().filter(|(index, _)| !has(*index));
             order.missed = lacking.map(|(_, zone)| zone.name.clone()).collect();

@@ -290,3 +290,19 @@ fn a_zone_still_knows_of_a_release_after_thousands_of_other_orders() {
     entries.into_iter().chain((0..4_100).map(other)).for_each(|entry| state.apply(&entry));
     assert_eq!(state.orders().with_nonce([4; 16]).and_then(|it| it.ended_by), Some(2));
 }
+
+#[test]
+fn a_release_is_listed_as_ended_only_if_a_wider_one_has_ended_it_in_its_attacks_zone() {
+    for (previewed, standing) in [(4, &["1", "2"][..]), (5, &["2"])] {
+        let mut scene = Scene::new();
+        for (key, prefix, seq) in [(1, PREFIXES[1], 5), (2, PREFIXES[0], previewed)] {
+            let release = order(key, Release, prefix);
+            let up_to = [("r0".parse().unwrap(), seq)].into();
+            scene.give(0, &Given { up_to, ..release.clone() }, &[1]);
+            scene.give(0, &release, &[0, 2]);
+        }
+        let listed = scene.list(0).orders;
+        assert_eq!(Vec::from_iter(listed.iter().map(|it| it.by.as_str())), standing);
+        assert!(listed.iter().all(|it| it.ended_by.is_none() && it.missed.is_empty()), "{listed:?}");
+    }
+}
