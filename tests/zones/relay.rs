@@ -22,6 +22,8 @@ pub struct Link {
     pub is_far: AtomicBool,
     /// It holds up each request of an operator, and then sets `has_held`.
     pub holds_changes: AtomicBool,
+    /// The same, but only for a change of routers that is no dry run.
+    pub holds_moves: AtomicBool,
     pub has_held: AtomicBool,
 }
 
@@ -48,6 +50,7 @@ fn carry(mut from: TcpStream, mut to: TcpStream, links: &[Arc<Link>]) {
         let count = from.read(&mut bytes).unwrap_or(0);
         let is_long = bytes[..count].starts_with(b"POST /v1/replica/configuration");
         let is_copy = bytes[..count].starts_with(b"GET /v1/replica/stream");
+        let is_move = bytes[..count].starts_with(b"POST /v1/admin/routers?dry_run=false");
         let any =
             |flag: fn(&Link) -> &AtomicBool| links.iter().any(|link| flag(link).load(Ordering::Relaxed));
         if any(|link| &link.is_far) {
@@ -60,7 +63,9 @@ fn carry(mut from: TcpStream, mut to: TcpStream, links: &[Arc<Link>]) {
             thread::sleep(PAUSE);
         }
         for link in links.iter().filter(|_| bytes[..count].starts_with(b"POST /v1/admin/")) {
-            while link.holds_changes.load(Ordering::Relaxed) {
+            while link.holds_changes.load(Ordering::Relaxed)
+                || is_move && link.holds_moves.load(Ordering::Relaxed)
+            {
                 link.has_held.store(true, Ordering::Relaxed);
                 thread::sleep(PAUSE);
             }

@@ -75,6 +75,44 @@ fn changes_that_cross_leave_a_router_or_a_guard_in_one_zone() {
 }
 
 #[test]
+fn a_request_with_several_routers_that_another_overtakes_in_one_zone_loses_none() {
+    let fleet = Fleet::start();
+    let (link, row) = (&fleet.links[0][1], |vantage, region| json!({"vantage": vantage, "region": region}));
+    let change = |hub: usize, body: Value| {
+        wait_for("the change", || fleet.post(HUBS[hub], "routers", body.clone()).0 == 200)
+    };
+    change(0, json!({"add": [row(21, "fra")]}));
+    link.holds_moves.store(true, Ordering::Relaxed);
+    thread::scope(|scope| {
+        scope.spawn(|| change(0, json!({"add": [row(20, "ams")], "remove": [21]})));
+        wait_for("its first half", || homes(&fleet)[0]);
+        change(1, json!({"add": [row(20, "nyc"), row(21, "ams")]}));
+        link.holds_moves.store(false, Ordering::Relaxed);
+    });
+    assert!(matches!(homes(&fleet), [true, false] | [false, true]));
+}
+
+#[test]
+fn maintenance_follows_a_router_that_apply_moves_to_another_zone() {
+    let fleet = Fleet::start();
+    let roster = std::fs::read_to_string(fleet.path("roster.csv")).unwrap();
+    let moved = roster.replace("8,fra,eu,", "8,nyc,us,").replace(".8,127.0.0.1:6343", ".8,127.0.0.1:6344");
+    let apply = |roster: &str| {
+        fleet.write("roster.csv", roster);
+        fleet.run("init . --update --roster roster.csv", 0);
+        fleet.insist("apply .");
+    };
+    let out = |zone| column(&fleet.list(zone, "/v1/maintenance")["windows"], "vantages");
+    // An `apply` that misses a zone at its last step asks the operator to do that, and its repeat does not.
+    wait_for("the window's move", || {
+        apply(&roster);
+        fleet.insist("maintenance start 1,8 --for 2h");
+        apply(&moved);
+        [EU, US].map(out) == ["1", "8"]
+    });
+}
+
+#[test]
 fn maintenance_follows_a_router_to_another_zone_and_ends_in_all() {
     let fleet = Fleet::start();
     let windows = || [EU, US].map(|zone| column(&fleet.list(zone, "/v1/maintenance")["windows"], "note"));
@@ -107,7 +145,7 @@ fn a_list_of_routers_says_so_if_a_zone_has_no_quorum() {
 
 #[test]
 #[should_panic(expected = "the window has stayed")]
-fn known_bug_a_router_that_moves_without_the_hubs_api_leaves_its_maintenance() {
+fn known_bug_a_router_that_moves_at_the_zones_own_servers_leaves_its_maintenance() {
     let fleet = Fleet::start();
     fleet.insist("maintenance start 8 --for 2h");
     fleet.insist("routers remove 8 --config eu/admin.toml");

@@ -24,6 +24,8 @@ pub const MAX_ZONES: usize = 64;
 pub const OWED_TOKENS_PATH: &str = "/v1/replica/tokens/";
 /// Where, after `/zones/NAME`, `apply` has a hub give a new zone the standing orders. The answer is their number.
 pub const OWED_ORDERS_PATH: &str = "/v1/replica/orders";
+/// Where, before a zone's name, `apply` has a hub bring along the maintenance of the routers that have moved there.
+pub const OWED_WINDOWS_PATH: &str = "/v1/replica/windows/";
 
 /// The tokens of a revision that `apply` could not bring to a zone.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use floodwatch_config::{
-    Base, ClusterFile, OWED_ORDERS_PATH, OWED_TOKENS_PATH, Outline, OwedTokens, Undoes, parse_toml, read_text,
+    Base, ClusterFile, OWED_ORDERS_PATH, OWED_TOKENS_PATH, OWED_WINDOWS_PATH, Outline, OwedTokens, Undoes,
+    VantageIds, parse_toml, read_text,
 };
 use floodwatch_model::listed::Edited;
 use floodwatch_model::names::ZoneName;
@@ -17,7 +18,7 @@ use reqwest::{Method, StatusCode};
 use tokio::time::timeout;
 
 use super::admin::in_turn;
-use super::apply::{apply, change, changed_names, check, lineage_of};
+use super::apply::{added_vantages, apply, change, changed_names, check, lineage_of};
 use super::configuration::file_in_force;
 use super::zones::each;
 use crate::words::printable;
@@ -28,6 +29,8 @@ const MOST_ROUNDS: usize = 5;
 
 pub async fn run(folder: &ZonedFolder, hubs: &Client, undoes: Undoes) -> Result<()> {
     let dirs: BTreeMap<_, _> = folder.zones().collect();
+    let added =
+        dirs.iter().map(|(&name, dir)| Ok((name, added_vantages(dir)?))).collect::<Result<Vec<_>>>()?;
     let failures = Mutex::new(Vec::new());
     let outcome = each(dirs.keys().copied().cloned().collect(), async |name| {
         writeln!(io::stdout(), "zone {name}:")?;
@@ -48,7 +51,20 @@ pub async fn run(folder: &ZonedFolder, hubs: &Client, undoes: Undoes) -> Result<
             }
         }
     }
-    outcome
+    let mut moved = Ok(());
+    for (name, added) in added {
+        if added.count() > 0 && failures.iter().all(|(failed, _)| failed != name) {
+            moved = moved.and(bring_windows(&added, name, hubs).await);
+        }
+    }
+    moved.and(outcome)
+}
+
+async fn bring_windows(added: &VantageIds, zone: &ZoneName, hubs: &Client) -> Result<()> {
+    let post = |hub| hubs.request(hub, Method::POST, &format!("{OWED_WINDOWS_PATH}{zone}")).json(added);
+    in_turn(hubs, async |hub| Ok(change::<()>(hubs, hub, post(hub)).await?)).await.map(drop).with_context(
+        || format!("zone {zone} has its new routers, but if any was in maintenance, start that again"),
+    )
 }
 
 /// Fails for a conflict in any zone, or between two. A zone that cannot say holds up no other.

@@ -87,7 +87,7 @@ async fn edit(hub: &Hub, options: EditOptions, parts: Parts, body: Body, split: 
     };
     let currency = if shares.routers.is_empty() { Vec::new() } else { currency().await };
     hub.check_names(&shares, &currency)?;
-    let windows = maintenance::moves(&reading.view, &shares);
+    let windows = maintenance::moves(&reading.view, |vantage| *shares.routers.get(&vantage)?);
     hub.check_may_move(&parts, &windows)?;
 
     // One bad row refuses the whole request, so every zone that answers checks its part before any makes it.
@@ -119,7 +119,7 @@ async fn edit(hub: &Hub, options: EditOptions, parts: Parts, body: Body, split: 
         outcomes.0.extend(edit.make_until_even().await?.0);
         outcomes.0.sort_by_key(|&(zone, ..)| zone);
         if outcomes.failed().is_empty() {
-            edit.move_windows(windows).await?;
+            maintenance::carry_out(hub, &edit.parts, windows).await?;
         }
     } else if let Some(&zone) = outcomes.failed().first() {
         return Err(hub.out_of_reach(zone));
@@ -176,7 +176,7 @@ impl Edit<'_> {
             let began = Instant::now();
             self.parts.extensions.get_mut::<Connection>().expect("every request has one").sent_at = began;
             let mut check = self.send(true, true).await?;
-            let uneven = self.fail_uneven(&mut check);
+            let uneven = self.fail_uneven(&mut check).await;
             if uneven.is_none() || round == MOST_CHECKS {
                 return Ok(if check.failed().is_empty() { outcomes } else { check });
             }
@@ -193,13 +193,16 @@ impl Edit<'_> {
 
     /// For a dry run after every zone has made it. It fails the zones in which other changes have undone it, unless
     /// those have left the zones in agreement, and gives what it would change in each.
-    fn fail_uneven(&self, check: &mut Outcomes) -> Option<Vec<Vec<String>>> {
+    async fn fail_uneven(&self, check: &mut Outcomes) -> Option<Vec<Vec<String>>> {
         let (changes, check) = (changes_in(check)?, &mut check.0);
         let would = |verb| changes.iter().flatten().any(|line| says(verb, line));
-        let mut at_home =
-            check.iter().zip(&changes).filter(|((zone, ..), _)| self.shares.homes.contains(zone));
-        let is_twice = at_home.any(|(_, own)| own.is_empty()) && would("removes");
-        let is_lost = self.has_removed && would("adds") && !would("removes");
+        let is_at_home = check
+            .iter()
+            .zip(&changes)
+            .any(|((zone, ..), own)| self.shares.homes.contains(zone) && own.is_empty());
+        let is_twice = is_at_home && would("removes");
+        let is_lost =
+            self.has_removed && would("adds") && (!would("removes") || self.has_a_row_in_no_zone().await);
         let in_common =
             |own: &[String]| Vec::from_iter(own.iter().filter(|it| !it.contains(" a guard of: ")).cloned());
         let is_uneven = is_twice
@@ -214,20 +217,12 @@ impl Edit<'_> {
         is_uneven.then_some(changes)
     }
 
-    async fn move_windows(&self, steps: Vec<(usize, MaintenanceChange)>) -> Answer<()> {
-        for (zone, change) in steps {
-            let request = maintenance::request_for(&self.parts, &change);
-            let (status, why) = match self.hub.change_one(&self.parts, zone, request).await {
-                Ok(reply) if reply.status.is_success() => continue,
-                Ok(reply) => (reply.status, reply.complaint()),
-                Err(why) => (StatusCode::SERVICE_UNAVAILABLE, why.to_string()),
-            };
-            let vantages = change.vantages;
-            let why =
-                format!("the rows are in force, but the maintenance of {vantages} has not moved: {why}");
-            return Err(Refusal::new(status, why));
-        }
-        Ok(())
+    /// A dry run only sums up, so one row that a later change has moved would hide another that is lost.
+    async fn has_a_row_in_no_zone(&self) -> bool {
+        let reading = self.hub.read_configurations().await;
+        let is_known = |zone: usize| reading.is_fresh[zone] || self.missed.contains(&zone);
+        self.hub.all_zones().into_iter().all(is_known)
+            && self.hub.homes(&reading.view).is_ok_and(|homes| homes.lack_any_of(&self.shares))
     }
 }
 

@@ -10,11 +10,12 @@ use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use floodwatch_client::clock;
+use floodwatch_config::VantageIds;
 use floodwatch_model::names::VantageId;
 use floodwatch_server::shared::{Answer, MaintenanceChange, Refusal};
-use floodwatch_setup::Shares;
 use serde_json::{Value, json};
 
+use super::one_zone::Named;
 use super::{Hub, lists};
 use crate::merge::View;
 use crate::zone::Request;
@@ -50,13 +51,13 @@ pub async fn change(State(hub): State<Arc<Hub>>, parts: Parts, body: Bytes) -> A
     })
 }
 
-/// The steps, each for one zone, by which the windows follow the routers that an edit moves.
-pub fn moves(view: &View, shares: &Shares) -> Vec<(usize, MaintenanceChange)> {
+/// The steps, each for one zone, by which the windows follow the routers that get a `new_home`.
+pub fn moves(view: &View, new_home: impl Fn(VantageId) -> Option<usize>) -> Vec<(usize, MaintenanceChange)> {
     let (now, mut steps) = (view.time(clock::now()), Vec::new());
     for (from, zone) in view.zones.iter().enumerate() {
-        for &to in shares.homes.iter().filter(|&&to| to != from) {
+        for to in (0..view.zones.len()).filter(|&to| to != from) {
             for window in zone.maintenance.open(now) {
-                let moved = window.vantages.iter().filter(|it| shares.routers.get(it) == Some(&Some(to)));
+                let moved = window.vantages.iter().filter(|&&it| new_home(it) == Some(to));
                 let start = MaintenanceChange {
                     vantages: moved.copied().collect(),
                     for_s: window.until.since(now).as_secs() as u32,
@@ -71,7 +72,39 @@ pub fn moves(view: &View, shares: &Shares) -> Vec<(usize, MaintenanceChange)> {
     steps
 }
 
-pub fn request_for(parts: &Parts, change: &MaintenanceChange) -> Request {
+pub async fn carry_out(hub: &Hub, parts: &Parts, steps: Vec<(usize, MaintenanceChange)>) -> Answer<()> {
+    for (zone, change) in steps {
+        let request = request_for(parts, &change);
+        let (status, why) = match hub.change_one(parts, zone, request).await {
+            Ok(reply) if reply.status.is_success() => continue,
+            Ok(reply) => (reply.status, reply.complaint()),
+            Err(why) => (StatusCode::SERVICE_UNAVAILABLE, why.to_string()),
+        };
+        let vantages = change.vantages;
+        let why = format!("the rows are in force, but the maintenance of {vantages} has not moved: {why}");
+        return Err(Refusal::new(status, why));
+    }
+    Ok(())
+}
+
+/// The body lists the routers that `apply` has given this zone.
+pub async fn follow_apply(
+    State(hub): State<Arc<Hub>>,
+    name: Named,
+    parts: Parts,
+    body: Bytes,
+) -> Answer<Json<()>> {
+    let zone = hub.zone_named(&name?.0)?;
+    let added: VantageIds = serde_json::from_slice(&body).map_err(Refusal::bad_parameter)?;
+    let reading = hub.read_configurations().await;
+    let has = |zone, vantage| hub.known(zone).is_some_and(|known| known.topology.seat(vantage).is_some());
+    let mut steps = moves(&reading.view, |vantage| added.contains(vantage).then_some(zone));
+    // A zone that has missed the revision still needs its windows.
+    steps.retain(|(own, change)| *own == zone || !change.vantages.iter().any(|vantage| has(*own, vantage)));
+    carry_out(&hub, &parts, steps).await.map(Json)
+}
+
+fn request_for(parts: &Parts, change: &MaintenanceChange) -> Request {
     Request {
         path: "/v1/admin/maintenance".into(),
         ..Request::of_caller(parts, json!(change).to_string().into())

@@ -26,7 +26,9 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post, put};
 use axum::{Json, Router};
 use floodwatch_client::clock;
-use floodwatch_config::{HubFile, MISSED_HEADER, OWED_ORDERS_PATH, OWED_TOKENS_PATH, Role};
+use floodwatch_config::{
+    HubFile, MISSED_HEADER, OWED_ORDERS_PATH, OWED_TOKENS_PATH, OWED_WINDOWS_PATH, Role,
+};
 use floodwatch_model::names::{RegionName, ZoneName, list};
 use floodwatch_node::REVISION_GRACE;
 use floodwatch_server::shared::{
@@ -145,6 +147,7 @@ impl Hub {
             .route("/v1/admin/changes", get(whole))
             .route(&format!("{OWED_TOKENS_PATH}{{zone}}"), post(tokens::owe))
             .route(&format!("/zones/{{zone}}{OWED_ORDERS_PATH}"), post(orders::pass_to_new_zone))
+            .route(&format!("{OWED_WINDOWS_PATH}{{zone}}"), post(maintenance::follow_apply))
             .route("/zones/{zone}/v1/admin/backup", post(one_zone::backup))
             .route("/zones/{zone}/v1/admin/cluster", get(zone).put(zone).post(zone))
             .route("/zones/{zone}/v1/admin/changes", get(zone))

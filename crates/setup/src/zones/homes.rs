@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use floodwatch_config::VantageIds;
 use floodwatch_model::names::{CellName, RegionName, VantageId, ZoneName, list};
 use floodwatch_model::topology::Topology;
+use ipnet::IpNet;
 
 use crate::edits::{field, rows};
 use crate::table::{Row, whole};
@@ -31,6 +32,8 @@ pub struct Shares {
     pub homes: BTreeSet<usize>,
     /// The zone of each router that is named. None if it is removed.
     pub routers: BTreeMap<VantageId, Option<usize>>,
+    /// The prefixes that get a guard.
+    pub guarded: Vec<IpNet>,
     pub has_new_cell: bool,
     pub has_new_region: bool,
 }
@@ -40,11 +43,25 @@ impl Homes {
         self.0.iter().position(|home| home.topology.seat(vantage).is_some())
     }
 
+    /// Whether no zone has one of the routers that the change adds, or any guard of a listed prefix that it guards.
+    pub fn lack_any_of(&self, shares: &Shares) -> bool {
+        let is_unguarded = |&net: &IpNet| {
+            let rows = self.0.iter().filter_map(|home| home.topology.prefixes().get(net));
+            rows.map(|row| row.guards.len()).max() == Some(0)
+        };
+        shares.routers.iter().any(|(&vantage, home)| home.is_some() && self.of_vantage(vantage).is_none())
+            || shares.guarded.iter().any(is_unguarded)
+    }
+
     /// Every zone gets every row. Only the zone of a row's guard gets that guard.
     pub fn split_prefixes(&self, request: &EditRequest) -> Result<Shares> {
-        Edit::of_prefixes(request)?;
+        let Edit::Prefixes(patch, _) = Edit::of_prefixes(request)? else {
+            unreachable!("these are prefixes")
+        };
         let whole_share = |_| EditRequest { add: Vec::new(), remove: request.remove.clone() };
         let mut shares = Shares { requests: self.0.iter().map(whole_share).collect(), ..Shares::default() };
+        let guarded = patch.edits().iter().filter(|(_, row)| row.iter().any(|row| !row.guards.is_empty()));
+        shares.guarded = guarded.map(|&(net, _)| net).collect();
         for (line, row) in (1..).zip(&request.add) {
             let guard = whole(&field(&row["vantages"])?).parse::<VantageIds>().ok();
             let home = guard.and_then(|guard| guard.iter().next()).map(|first| {
