@@ -126,30 +126,70 @@ fn a_try_that_was_given_up_at_a_paused_server_undoes_no_later_change() {
     assert_eq!(listed(&site, 1), ["10.0.0.0/24", "10.1.0.0/24"]);
 }
 
+fn address_of_the_first(site: &Site) -> &str {
+    site.api(0).split('/').nth(2).unwrap()
+}
+
+fn request_text(site: &Site, line: &str, body: &str) -> String {
+    let (address, token, length) = (address_of_the_first(site), &site.token, body.len());
+    let head = format!("Host: {address}\r\nAuthorization: Bearer {token}\r\nContent-Length: {length}");
+    format!("{line} HTTP/1.1\r\n{head}\r\nConnection: close\r\n\r\n{body}")
+}
+
 /// As behind a proxy, the connection stays open.
 fn send_to_the_first(site: &Site, line: &str, body: &str) -> TcpStream {
-    let address = site.api(0).split('/').nth(2).unwrap();
-    let (mut stream, token, length) = (TcpStream::connect(address).unwrap(), &site.token, body.len());
-    let head = format!("Host: {address}\r\nAuthorization: Bearer {token}\r\nContent-Length: {length}");
-    write!(stream, "{line} HTTP/1.1\r\n{head}\r\nConnection: close\r\n\r\n{body}").unwrap();
+    let mut stream = TcpStream::connect(address_of_the_first(site)).unwrap();
+    stream.write_all(request_text(site, line, body).as_bytes()).unwrap();
     stream
 }
 
 #[test]
-#[should_panic(expected = "the row is gone")]
-fn known_bug_an_abandoned_removal_undoes_a_later_request_that_changed_nothing() {
+fn a_removal_that_lay_at_a_stalled_server_undoes_no_later_request_that_changed_nothing() {
     let site = with_a_prefix();
-    add(&site, 0, "10.1.0.0/24", "acme");
-    // A server that has just resumed may also lack its quorum.
-    wait_for("a removal that is carried out", || {
-        site.signal(&[0], Signal::SIGSTOP);
-        let removal = send_to_the_first(&site, "POST /v1/admin/prefixes", r#"{"remove": ["10.1.0.0/24"]}"#);
-        sleep(Duration::from_millis(600));
+    // The end of a large body reaches the kernel only once the server reads again.
+    for padding in [0, 7 << 20] {
         add(&site, 1, "10.1.0.0/24", "acme");
-        site.signal(&[0], Signal::SIGCONT);
-        std::io::read_to_string(removal).unwrap().starts_with("HTTP/1.1 200")
-    });
+        assert_eq!(listed(&site, 0).len(), 2);
+        site.signal(&[0], Signal::SIGSTOP);
+        sleep(Duration::from_millis(200));
+        let body = r#"{"remove": ["10.1.0.0/24"]}"#.to_owned() + &" ".repeat(padding);
+        let removal = TcpStream::connect(address_of_the_first(&site)).unwrap();
+        let request = request_text(&site, "POST /v1/admin/prefixes", &body);
+        let (start, rest) = request.as_bytes().split_at(request.len().min(1_000));
+        (&removal).write_all(start).unwrap();
+        scope(|scope| {
+            scope.spawn(|| (&removal).write_all(rest).unwrap());
+            sleep(Duration::from_millis(1_500));
+            add(&site, 1, "10.1.0.0/24", "acme");
+            site.signal(&[0], Signal::SIGCONT);
+        });
+        let answer = std::io::read_to_string(removal).unwrap();
+        assert!(answer.starts_with("HTTP/1.1 503") && answer.contains("held up"), "{padding}: {answer}");
+        assert_eq!(listed(&site, 1).len(), 2);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the row is gone")]
+fn known_bug_a_removal_with_no_stamp_that_a_proxy_has_held_up_undoes_a_later_change() {
+    let site = with_a_prefix();
+    add(&site, 1, "10.1.0.0/24", "acme");
+    // It was sent before that change, but nothing in it says so.
+    wait_for("the removal", || post(&site, 0, "prefixes", json!({"remove": ["10.1.0.0/24"]})).0 != 503);
     assert_eq!(listed(&site, 1).len(), 2, "the row is gone");
+}
+
+#[test]
+fn a_server_with_no_quorum_gives_no_prefix_list_and_says_that_its_roster_may_be_old() {
+    let site = with_a_prefix();
+    let mark = |path| site.get(0, path).map(|page| page.json::<Value>().unwrap()["incomplete"].clone());
+    let marks = || ["/v1/vantages", "/v1/coverage"].map(mark);
+    wait_for("whole lists", || marks().iter().all(|mark| *mark == Some(Value::Null)));
+    site.signal(&[1, 2], Signal::SIGSTOP);
+    wait_for("the marks", || marks().iter().all(|mark| *mark == Some(json!(true))));
+    assert!(admin(&site, "vantages", 0).contains("may be old"));
+    let list = site.http().get(format!("{}v1/prefixes", site.api(0))).bearer_auth(&site.token);
+    assert_eq!(list.send().unwrap().status(), 503);
 }
 
 #[test]

@@ -50,7 +50,8 @@ fn a_prefix_list_says_so_if_a_zone_has_other_terms_or_no_quorum() {
     wait_for("the list", || fleet.get(HUBS[0], &path).1["prefixes"].is_array());
 
     ["us-s1", "us-s2"].into_iter().for_each(|server| fleet.kill(server));
-    assert!(fleet.insist("prefixes list --config us/reader.toml").contains("no server can vouch"));
+    assert!(fleet.run("prefixes list --config us/reader.toml", 2).contains("503"));
+    assert!(fleet.insist("prefixes list").contains("no server can vouch"));
 }
 
 #[test]

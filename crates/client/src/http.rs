@@ -248,6 +248,18 @@ impl Client {
         self.fetch_checked(path, |_| Ok(())).await
     }
 
+    /// The same, but an answer that `may_be_old` is taken only if no server has a better one.
+    pub(crate) async fn fetch_current<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        may_be_old: impl Fn(&T) -> bool,
+    ) -> Result<T, Error> {
+        match self.fetch_checked(path, |it| (!may_be_old(it)).then_some(()).context("it may be old")).await {
+            Err(_) => self.fetch(path).await,
+            current => current,
+        }
+    }
+
     /// `GET path` from every server. Gives the answers that are whole in time.
     pub(crate) async fn fetch_each<T: DeserializeOwned>(&self, path: &str, within: Duration) -> Vec<T> {
         let fetch = async |server| {

@@ -146,4 +146,7 @@ impl VantageStatus {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct VantagePage {
     pub vantages: Vec<VantageStatus>,
+    /// Present and true if the roster and its maintenance may be old, as at a server with no quorum.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub incomplete: bool,
 }

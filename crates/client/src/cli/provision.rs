@@ -174,11 +174,8 @@ async fn list(customer: Option<String>, json: bool, cluster: &ClusterArgs) -> Re
         let given = query.into_iter().filter_map(|(name, value)| Some((name, value?)));
         let query = form_urlencoded::Serializer::new(String::new()).extend_pairs(given).finish();
         let path = format!("/v1/prefixes?{query}");
-        let is_whole = |page: &Page| (!page.incomplete || may_be_old).then_some(()).context("it may be old");
-        let Page { prefixes, next, incomplete } = match client.fetch_checked(&path, is_whole).await {
-            Ok(page) => page,
-            Err(_) => client.fetch(&path).await?,
-        };
+        let Page { prefixes, next, incomplete } =
+            client.fetch_current(&path, |page: &Page| page.incomplete && !may_be_old).await?;
         if incomplete && !std::mem::replace(&mut may_be_old, true) {
             eprintln!("warning: no server can vouch that this list is in force everywhere");
         }

@@ -35,11 +35,16 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         args.unconfirmed.then(|| "unconfirmed=true".into()),
     ];
     let query = parameters.into_iter().flatten().collect::<Vec<_>>().join("&");
-    let answer: Value = args.cluster.client()?.fetch(&format!("/v1/vantages?{query}")).await?;
+    // The client itself compares the hubs' answers, and names the zones that they have `missed`.
+    let may_be_old = |page: &Value| page["incomplete"] == true && page["missed"].is_null();
+    let answer = args.cluster.client()?.fetch_current(&format!("/v1/vantages?{query}"), may_be_old).await?;
+    if may_be_old(&answer) {
+        eprintln!("warning: no server with a quorum has answered, so this roster may be old");
+    }
     if args.json {
         return Ok(write_json_line(&mut io::stdout(), &answer)?);
     }
-    let VantagePage { vantages } = serde_json::from_value(answer)?;
+    let VantagePage { vantages, .. } = serde_json::from_value(answer)?;
     let row = |row: VantageStatus| {
         let until = row.maintenance_until_ms.map(|until| format!("until {:.0}", words::timestamp(until)));
         let floods = (row.unconfirmed > 0)

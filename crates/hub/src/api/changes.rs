@@ -96,9 +96,7 @@ impl Hub {
         };
         permit.caller()?;
         // A zone would take it for new.
-        if connection.is_stale {
-            return Err(Refusal::unavailable("the request was held up, so it may be out of date"));
-        }
+        connection.ensure_fresh()?;
         let send = async |(zone, request): (usize, Request)| {
             (zone, self.zones[zone].name.clone(), self.send(zone, request, connection.sent_at).await)
         };

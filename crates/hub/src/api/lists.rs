@@ -94,8 +94,9 @@ pub async fn vantages(
     Ok(gathered.map(|Gathered { answers, .. }| {
         // A server with no quorum answers too, by a roster that may be old.
         let view = hub.view();
-        let missed =
-            answers.iter().filter(|(zone, page)| page.is_none() || view.zones[*zone].trouble.is_some());
+        let missed = answers.iter().filter(|(zone, page): &&(usize, Option<VantagePage>)| {
+            page.as_ref().is_none_or(|page| page.incomplete) || view.zones[*zone].trouble.is_some()
+        });
         let missed = Vec::from_iter(missed.map(|&(zone, _)| view.zones[zone].name.clone()));
         let is_asked = |it: &VantageStatus| {
             (trouble || !unconfirmed) && region.as_ref().is_none_or(|own| *own == it.region)
@@ -104,7 +105,8 @@ pub async fn vantages(
             Some(page) => page.vantages,
             None => hub.unheard_vantages(zone).into_iter().filter(is_asked).collect(),
         };
-        listed(VantagePage { vantages: answers.into_iter().flat_map(of_zone).collect() }, &missed)
+        let vantages = answers.into_iter().flat_map(of_zone).collect();
+        listed(VantagePage { vantages, incomplete: false }, &missed)
     }))
 }
 

@@ -75,7 +75,7 @@ pub async fn list(
         );
         missed.sort();
         missed.dedup();
-        let (header, missed) = (missed_header(&missed), Some(missed).filter(|it| !it.is_empty()));
+        let header = missed_header(&missed);
         (header, selection.answer(version, &last.list, &joined.lists, missed, &computing)).into_response()
     })
     .await

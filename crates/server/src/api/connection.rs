@@ -1,7 +1,9 @@
 //! Lets a handler ask when its request came, and whether the client still waits for the answer.
 
+use std::io;
 use std::os::fd::AsFd;
 use std::sync::{Arc, LazyLock, Weak};
+use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use axum::http::{HeaderMap, HeaderValue};
@@ -10,12 +12,13 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::socket::getsockopt;
 use nix::{getsockopt_impl, libc, sockopt_impl};
 use parking_lot::Mutex;
+use tokio::io::ReadBuf;
 use tokio::net::TcpStream;
 
 use super::error::{Answer, Refusal};
 use crate::revisions::PROMPT;
 
-pub type SharedSocket = Arc<Mutex<TcpStream>>;
+pub type SharedSocket = Arc<Mutex<Socket>>;
 
 // The start of `struct tcp_info`, which every kernel fills. Its last field here is `tcpi_rtt`.
 sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, [u32; 18]);
@@ -39,24 +42,61 @@ fn stamped_at(headers: &HeaderMap) -> Option<Instant> {
     STAMPS.1.checked_add(Duration::from_millis(ms))
 }
 
+pub struct Socket {
+    pub tcp: TcpStream,
+    /// When the start of the next request came, if that then lay unread for long.
+    held_up_since: Option<Instant>,
+}
+
+impl Socket {
+    pub fn shared(tcp: TcpStream) -> SharedSocket {
+        Arc::new(Mutex::new(Self { tcp, held_up_since: None }))
+    }
+
+    /// Call it before the start of a request is read. Reading makes room for the rest of a large body, or lets a TLS
+    /// handshake go on, and the kernel dates only the latest bytes.
+    pub fn poll_start(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+        ready!(self.tcp.poll_peek(cx, &mut ReadBuf::new(&mut [0])))?;
+        self.held_up_since =
+            self.held_up_since.or(Some(self.last_arrival()).filter(|at| at.elapsed() > PROMPT));
+        Poll::Ready(Ok(()))
+    }
+
+    fn last_arrival(&self) -> Instant {
+        let age_ms = getsockopt(&self.tcp, TcpInfo).map_or(0, |info| info[TCPI_LAST_DATA_RECV]);
+        Instant::now() - Duration::from_millis(age_ms.into())
+    }
+
+    fn take_arrival(&mut self) -> Instant {
+        self.held_up_since.take().unwrap_or_else(|| self.last_arrival())
+    }
+}
+
 /// The connection that a request came by. It does not keep that open.
 #[derive(Clone)]
 pub struct Connection {
-    socket: Weak<Mutex<TcpStream>>,
+    socket: Weak<Mutex<Socket>>,
     /// The time of the request's stamp, or else when the kernel got it. A stalled server reads it much later.
     pub sent_at: Instant,
     /// Its client may have given up, and done other things, before it was read.
-    pub is_stale: bool,
+    is_stale: bool,
 }
 
 impl Connection {
     /// Call it as a request's head has been read.
-    pub fn of(socket: &Weak<Mutex<TcpStream>>, headers: &HeaderMap) -> Self {
-        let now = Instant::now();
-        let info = socket.upgrade().and_then(|socket| getsockopt(&*socket.lock(), TcpInfo).ok());
-        let unread_for = Duration::from_millis(info.map_or(0, |info| info[TCPI_LAST_DATA_RECV].into()));
-        let sent_at = stamped_at(headers).unwrap_or(now).min(now - unread_for);
-        Self { socket: socket.clone(), sent_at, is_stale: unread_for > PROMPT || now - sent_at > LONGEST_WAY }
+    pub fn of(socket: &Weak<Mutex<Socket>>, headers: &HeaderMap) -> Self {
+        let came_at = socket.upgrade().map_or_else(Instant::now, |socket| socket.lock().take_arrival());
+        let sent_at = stamped_at(headers).unwrap_or(came_at).min(came_at);
+        let is_stale = came_at.elapsed() > PROMPT || sent_at.elapsed() > LONGEST_WAY;
+        Self { socket: socket.clone(), sent_at, is_stale }
+    }
+
+    /// A later request that changed nothing leaves no trace, so a change that was held up is refused whatever it touches.
+    pub fn ensure_fresh(&self) -> Answer<()> {
+        match self.is_stale {
+            true => Err(Refusal::unavailable("the request was held up, so it may be out of date")),
+            false => Ok(()),
+        }
     }
 
     /// For a request that a hub got `age` ago.
@@ -82,7 +122,7 @@ impl Connection {
     pub fn is_closed(&self) -> bool {
         self.socket.upgrade().is_none_or(|socket| {
             let (socket, hang_up) = (socket.lock(), PollFlags::from_bits_retain(libc::POLLRDHUP));
-            poll(&mut [PollFd::new(socket.as_fd(), hang_up)], PollTimeout::ZERO) != Ok(0)
+            poll(&mut [PollFd::new(socket.tcp.as_fd(), hang_up)], PollTimeout::ZERO) != Ok(0)
         })
     }
 }

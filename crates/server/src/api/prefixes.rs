@@ -62,7 +62,7 @@ pub struct Page {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     next: Option<IpNet>,
-    /// Present and true if the list may be old: at a server with no quorum, or at a hub for the `missed` zones.
+    /// Present and true at a hub, if the list may be old for the `missed` zones.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     incomplete: bool,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -91,10 +91,10 @@ struct Row {
 
 /// The prefix list, with each prefix's customer
 ///
-/// With a quorum, it has every change that any server had confirmed when the request began.
+/// It has every change that any server had confirmed when the request began.
 #[utoipa::path(get, path = "/v1/prefixes", operation_id = "prefixes", params(Selection), responses(
     (status = 200, description = "The list", body = Page),
-    (status = 503, description = "This server has yet to fetch the configuration", body = Refusal),
+    (status = 503, description = "This server has no quorum, or has yet to fetch the configuration", body = Refusal),
 ))]
 pub async fn list(
     State(api): State<Arc<Api>>,
@@ -102,12 +102,11 @@ pub async fn list(
 ) -> Answer<Response> {
     let Query(selection) = query?;
     selection.check()?;
-    let feed = api.read().await?;
-    let (config, is_whole) = (api.config_from(feed.config_version().max(1)).await?, feed.is_confirmed());
+    let config = api.config_from(api.confirmed_read().await?.config_version().max(1)).await?;
     let shared = api.clone();
     api.compute(move || {
         let (version, list) = (config.topology.version(), config.topology.prefixes());
-        selection.answer(version, list, shared.ingest.lists(), (!is_whole).then(Vec::new), &shared.computing)
+        selection.answer(version, list, shared.ingest.lists(), Vec::new(), &shared.computing)
     })
     .await
 }
@@ -129,13 +128,12 @@ impl Selection {
         Ok(())
     }
 
-    /// `missed` is None unless the list may be old.
     pub fn answer(
         self,
         version: u64,
         list: &PrefixList,
         lists: &Mutex<Lists>,
-        missed: Option<Vec<ZoneName>>,
+        missed: Vec<ZoneName>,
         computing: &Computing,
     ) -> Response {
         let digest = ListDigest(list.digest());
@@ -145,8 +143,8 @@ impl Selection {
             prefixes: None,
             removed: None,
             next: None,
-            incomplete: missed.is_some(),
-            missed: missed.unwrap_or_default(),
+            incomplete: !missed.is_empty(),
+            missed,
         };
         let patch = {
             let mut lists = lists.lock();
@@ -254,7 +252,7 @@ async fn a_long_list_comes_in_short_pieces_that_make_up_one_page() {
         (json!({"customer": "nobody"}), (0..0).step_by(1), None),
     ] {
         let (selection, lists) = (Selection::deserialize(query).unwrap(), Lists::new(list.clone()).into());
-        let body = selection.answer(3, &list, &lists, None, &Computing::new(1)).into_body();
+        let body = selection.answer(3, &list, &lists, Vec::new(), &Computing::new(1)).into_body();
         let pieces: Vec<_> = body.into_data_stream().try_collect().await.unwrap();
         assert!(pieces.iter().all(|piece| piece.len() < 64 << 10));
         let page: Value = serde_json::from_slice(&pieces.concat()).unwrap();

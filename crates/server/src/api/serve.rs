@@ -21,7 +21,6 @@ use hyper_util::service::TowerToHyperService;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::socket::setsockopt;
 use nix::{libc, setsockopt_impl, sockopt_impl};
-use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -29,7 +28,7 @@ use tokio_rustls::TlsAcceptor;
 use tracing::warn;
 
 use super::access::Source;
-use super::connection::{Connection, stamp};
+use super::connection::{Connection, Socket, stamp};
 use super::distant::{Path, port_for_copies};
 use super::error::Refusal;
 use super::metered::{Metered, charged};
@@ -151,7 +150,7 @@ async fn converse(
     SockRef::from(&tcp).set_tcp_thin_linear_timeouts(true)?;
     // Kernels before 6.15 refuse this, and keep their 200 ms.
     _ = setsockopt(&tcp, LeastTimeoutUs, &LEAST_TIMEOUT_US);
-    let tcp = Arc::new(Mutex::new(tcp));
+    let tcp = Socket::shared(tcp);
     let (socket, tcp) = (Arc::downgrade(&tcp), Metered::new(tcp, place.clone()));
     let stream: Stream = match tls {
         Some(tls) => {

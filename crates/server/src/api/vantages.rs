@@ -48,6 +48,9 @@ pub struct Coverage {
 pub struct CoveragePage {
     #[schema(value_type = BTreeMap<String, Coverage>)]
     coverage: BTreeMap<RegionName, Coverage>,
+    /// As in `/v1/vantages`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    incomplete: bool,
 }
 
 /// The vantages and their states
@@ -63,7 +66,7 @@ pub async fn list(
     query: Result<Query<Selection>, QueryRejection>,
 ) -> Answer<Json<VantagePage>> {
     let Query(Selection { region, trouble, unconfirmed }) = query?;
-    let Views { topology, cells, until, now } = api.vantage_views(region.clone()).await?;
+    let Views { topology, cells, until, now, incomplete } = api.vantage_views(region.clone()).await?;
     if let Some(region) = region.filter(|_| cells.is_empty()) {
         return Err(Refusal::no_region(&region));
     }
@@ -84,7 +87,7 @@ pub async fn list(
             ..VantageStatus::of(cell, seat, view)
         })
     });
-    Ok(Json(VantagePage { vantages: vantages.collect() }))
+    Ok(Json(VantagePage { vantages: vantages.collect(), incomplete }))
 }
 
 /// How many of each region's vantages are not heard
@@ -92,11 +95,11 @@ pub async fn list(
     (status = 200, description = "The counts of /v1/vantages, by region", body = CoveragePage),
 ))]
 pub async fn coverage(State(api): State<Arc<Api>>) -> Answer<Json<CoveragePage>> {
-    let Views { topology, cells, .. } = api.vantage_views(None).await?;
+    let Views { topology, cells, incomplete, .. } = api.vantage_views(None).await?;
     let region = |place: usize| &topology.cells()[place].region;
     let views =
         cells.iter().flat_map(|(place, views)| views.iter().map(|view| (region(*place).clone(), *view)));
-    Ok(Json(CoveragePage { coverage: count_coverage(views) }))
+    Ok(Json(CoveragePage { coverage: count_coverage(views), incomplete }))
 }
 
 pub fn count_coverage(
@@ -125,6 +128,7 @@ struct Views {
     /// When each one's maintenance ends.
     until: HashMap<VantageId, UnixMs>,
     now: UnixMs,
+    incomplete: bool,
 }
 
 impl Api {
@@ -136,7 +140,8 @@ impl Api {
             let time = node.time(now).best;
             let windows = node.maintenance().open(time);
             let until = windows.flat_map(|window| window.vantages.iter().map(|&it| (it, window.until)));
-            Views { topology: node.topology().clone(), cells, until: until.collect(), now: time }
+            let (topology, incomplete) = (node.topology().clone(), !node.is_ready(now));
+            Views { topology, cells, until: until.collect(), now: time, incomplete }
         });
         let mut views = views.await?;
         for (place, own) in &mut views.cells {

@@ -20,8 +20,6 @@ pub struct Basis {
     pub sent_at: Instant,
     /// The version in force then. None if the server could not find out in time.
     pub version: Option<u64>,
-    /// Before it was read.
-    pub was_held_up: bool,
 }
 
 #[derive(Default)]
@@ -61,10 +59,10 @@ impl Trail {
         self.0.iter().rfind(|step| !step.is_after(basis)).map(|step| step.revision)
     }
 
-    /// None if that may be any row. A busy server skips a version now and then. But if it has stalled, or the request was
-    /// held up, those may be a client's whole retry, and a later change that put the row back.
+    /// None if that may be any row. A busy server skips a version now and then. But if it has stalled, those may be a
+    /// client's whole retry, and a later change that put the row back.
     pub fn changed_since(&self, basis: Basis) -> Option<Vec<ChangedRows>> {
-        let (mut changed, mut has_skipped, mut was_held_up) = (Vec::new(), false, basis.was_held_up);
+        let (mut changed, mut has_skipped, mut was_held_up) = (Vec::new(), false, false);
         for (place, step) in self.0.iter().enumerate().rev().take_while(|(_, step)| step.is_after(basis)) {
             changed.push(step.rows.clone()?);
             let before = &self.0[place - 1];
@@ -80,15 +78,13 @@ fn it_gives_the_steps_after_a_basis_unless_some_are_forgotten_or_were_missed_in_
     let (start, mut trail) = (Instant::now(), Trail::default());
     let at = |ms| start + Duration::from_millis(ms);
     let rows = || Some(Arc::new(LazyLock::new(Box::new(Rows::default) as _)));
-    let count = |trail: &Trail, ms, version| {
-        Some(trail.changed_since(Basis { sent_at: at(ms), version, was_held_up: false })?.len())
-    };
+    let count =
+        |trail: &Trail, ms, version| Some(trail.changed_since(Basis { sent_at: at(ms), version })?.len());
     [(0, 1), (5_000, 2), (9_000, 4)]
         .into_iter()
         .for_each(|(ms, version)| trail.push(at(ms), version, 1, rows()));
     assert_eq!([count(&trail, 8_900, Some(4)), count(&trail, 8_900, Some(2))], [Some(0), Some(1)]);
     assert_eq!([count(&trail, 9_100, None), count(&trail, 7_000, None)], [Some(0), None]);
-    assert!(trail.changed_since(Basis { sent_at: at(8_600), version: None, was_held_up: true }).is_none());
     assert_eq!(count(&trail, 8_400, Some(2)), None, "it stalled just after it had read the request");
     trail.push(at(900_000), 5, 1, rows());
     assert_eq!([count(&trail, 9_100, Some(4)), count(&trail, 8_900, Some(2))], [Some(1), None]);

@@ -40,11 +40,11 @@ pub struct Origin {
 impl Origin {
     /// Call it before the body is read, which can take any time.
     pub async fn of(api: &Api, permit: Permit, mut connection: Connection) -> Answer<Self> {
+        connection.ensure_fresh()?;
         let feed = api.confirmed_read().await?;
         permit.check_is_awaited(&feed)?;
         connection.backdate(permit.age(&feed));
-        let mut basis =
-            Basis { sent_at: connection.sent_at, version: None, was_held_up: connection.is_stale };
+        let mut basis = Basis { sent_at: connection.sent_at, version: None };
         if connection.was_just_sent() {
             let running = api.config_from(feed.config_version()).await?.topology.version();
             basis.version = Some(if connection.was_just_sent() { running } else { feed.config_version() });
