@@ -4,7 +4,7 @@
 
 **How it showed** Behind a proxy, a removal lay at a paused server, and its client added the row again elsewhere. The server resumed, and removed it.
 
-**Cause** There were two. A request that changes nothing leaves no trace, so the row seemed untouched. And the kernel dates only a connection's latest bytes: the first read made room for the rest of a large body, which then looked new.
+**Cause** There were two. A request that changes nothing leaves no trace, so the row seemed untouched. And the kernel dates only a connection's latest bytes: the first read made room for the rest of a large body, which then looked new. That showed in 3 of 3 tries with Ethernet's segments, and in none with loopback's, which my first test used.
 
 **Fix** A server refuses any change of the configuration that it has left unread for half a second, as hubs do. It asks the kernel for the date before its first read. That also covers a request that waited for the TLS handshake.
 

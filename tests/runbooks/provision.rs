@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
+use std::os::fd::AsRawFd;
 use std::thread::{scope, sleep};
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use floodwatch_config::{ClientFile, ServerEntry};
 use floodwatch_model::status::Status;
 use floodwatch_store::{Folder, SavedVersions, Store};
 use nix::sys::signal::Signal;
+use nix::sys::socket::{AddressFamily, SockFlag, SockType, SockaddrIn, connect, setsockopt, socket, sockopt};
 use serde_json::{Value, json};
 
 use crate::network::{Network, SETTLE};
@@ -143,6 +145,14 @@ fn send_to_the_first(site: &Site, line: &str, body: &str) -> TcpStream {
     stream
 }
 
+/// With loopback's large segments, a server's first read makes no room for another.
+fn connect_as_over_ethernet(address: &str) -> TcpStream {
+    let own = socket(AddressFamily::Inet, SockType::Stream, SockFlag::SOCK_CLOEXEC, None).unwrap();
+    setsockopt(&own, sockopt::TcpMaxSeg, &1_400).unwrap();
+    connect(own.as_raw_fd(), &address.parse::<SockaddrIn>().unwrap()).unwrap();
+    own.into()
+}
+
 #[test]
 fn a_removal_that_lay_at_a_stalled_server_undoes_no_later_request_that_changed_nothing() {
     let site = with_a_prefix();
@@ -153,7 +163,7 @@ fn a_removal_that_lay_at_a_stalled_server_undoes_no_later_request_that_changed_n
         site.signal(&[0], Signal::SIGSTOP);
         sleep(Duration::from_millis(200));
         let body = r#"{"remove": ["10.1.0.0/24"]}"#.to_owned() + &" ".repeat(padding);
-        let removal = TcpStream::connect(address_of_the_first(&site)).unwrap();
+        let removal = connect_as_over_ethernet(address_of_the_first(&site));
         let request = request_text(&site, "POST /v1/admin/prefixes", &body);
         let (start, rest) = request.as_bytes().split_at(request.len().min(1_000));
         (&removal).write_all(start).unwrap();
