@@ -11,6 +11,7 @@ use std::thread::{scope, sleep};
 use std::time::Duration;
 
 use floodwatch_config::ClientFile;
+use floodwatch_store::SavedVersions;
 use nix::sys::signal::Signal;
 use rand::prelude::*;
 use serde_json::{Value, json};
@@ -125,10 +126,14 @@ impl Story {
     }
 
     fn recover(&mut self) {
-        // A backup waits until its server has stored all.
+        // A backup waits until its server has stored the log. The configuration is saved apart from that.
         let backup = self.site.http().post(format!("{}v1/admin/backup", self.site.api(self.members[0])));
         let backup = || backup.try_clone().unwrap().bearer_auth(&self.site.token).send();
         wait_for("the survivor", || backup().is_ok_and(|it| it.status() == 200));
+        let page: Value =
+            eventually("the list", || self.site.get(self.members[0], "/v1/prefixes")?.json().ok());
+        let saved = || SavedVersions::peek(&self.site.data(self.members[0]));
+        wait_for("its configuration", || saved().is_some_and(|it| page["revision"] == it.version()));
         self.site.kill(&self.members);
         self.site.wipe(&self.members[1..]);
         self.refound("recover --accept-risk");
