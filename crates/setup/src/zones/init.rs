@@ -333,9 +333,9 @@ impl ZonedFolder {
         if is_update {
             writeln!(
                 out,
-                "If a zone's members or authorities have changed, or a zone is new, give each hub its file,"
+                "Give each hub its file. Reload it if a zone's authorities have changed, and restart it"
             )?;
-            writeln!(out, "and restart it. Put the update in force with:\n  {}", self.apply_command())?;
+            writeln!(out, "if a zone is new. Put the update in force with:\n  {}", self.apply_command())?;
             return Ok(());
         }
         let (_, zone) = self.zones().next().expect("a roster has a router");
