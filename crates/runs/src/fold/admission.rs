@@ -51,9 +51,11 @@ pub(super) fn admits(context: &Context, groups: &mut Groups, run: &Run, last_see
             || (doubtful.binary_search(&vantage).is_ok()
                 && (is_rekeyed(vantage) || has_no_key(context, vantage)))
     };
-    let is_absent = |vantage| {
-        context.ledger.absences().of(vantage, run.first_seen_at, last_seen_at) > Some(known.maintenance)
-    };
+    // One sample of usual traffic can date a flood a moment before the maintenance in which it began.
+    let begun_by =
+        run.confirmed_at.min(last_seen_at).clamp(run.first_seen_at, run.first_seen_at + DATING_ERROR);
+    let is_absent =
+        |vantage| context.ledger.absences().of(vantage, begun_by, last_seen_at) > Some(known.maintenance);
     let is_out = |vantage| is_revoked(vantage) || is_absent(vantage);
 
     // The routers that the run does not list may be any of its group.
@@ -65,9 +67,13 @@ pub(super) fn admits(context: &Context, groups: &mut Groups, run: &Run, last_see
         return true;
     }
     let liars = context.roster.topology().tolerance().liars(members.len());
-    let trusted = run.entrances().iter().filter(|witness| !is_revoked(witness.vantage));
-    unlisted + run.entrances().len() - out > liars
-        && trimmed_pps(trusted, liars) >= trimmed_pps(run.entrances().iter(), liars) / 2
+    let counted = unlisted + run.entrances().len() - out;
+    // One sample of usual traffic can also make a router a witness, but that happens to only a few at once.
+    let serving = members.len() - doubtful.iter().filter(|&&vantage| is_out(vantage)).count();
+    let is_widespread = 2 * counted.saturating_sub(liars) > serving;
+    let is_trusted = |vantage| if is_widespread { !is_revoked(vantage) } else { !is_out(vantage) };
+    let trusted = run.entrances().iter().filter(|witness| is_trusted(witness.vantage));
+    counted > liars && trimmed_pps(trusted, liars) >= trimmed_pps(run.entrances().iter(), liars) / 2
 }
 
 fn revocation(context: &Context, vantage: VantageId) -> Option<(u64, UnixMs)> {

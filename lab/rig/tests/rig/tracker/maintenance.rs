@@ -24,6 +24,35 @@ fn nor_before_their_collector_has_been_told() {
     run(scene.fault(29.0..35.0, Fault::Lossy(Servers(0..1), 1.0))).assert_victims([]);
 }
 
+/// Three routers go into maintenance just as a flood begins, so their collector confirms that before it is told.
+fn flooded_as_they_leave(seed: u32, pps: f64) -> (Scene, f64) {
+    let at_s = 32.0 + 0.013 * f64::from(seed);
+    let scene = scene(40.0).seed(seed.into()).checked_every(199).sampling(0..8, 1000);
+    let scene = scene.with_all([web(HOST, 6e4), syn(pps, at_s..40.0).through(0..3)]);
+    (scene.fault(at_s..99.0, Fault::Maintenance(0..3)), at_s)
+}
+
+#[test]
+fn nor_do_a_few_usual_samples_of_other_routers_bear_them_out() {
+    (1..=20).for_each(|seed| _ = run(flooded_as_they_leave(seed, 4.5e5).0).assert_victims([]));
+}
+
+#[test]
+fn a_flood_that_others_show_too_is_named_however_much_louder_those_in_maintenance_are() {
+    for (seed, others) in (1..=12).zip([3..8, 3..5].into_iter().cycle()) {
+        let (scene, at_s) = flooded_as_they_leave(seed, 6e6);
+        let outcome = run(scene.with(syn(3e5, at_s..40.0).through(others)));
+        let is_named = |it: &&Attack| it.victim == Some(net(HOST)) && it.shown.contains(&(at_s + 4.0));
+        assert!(outcome.attacks().iter().any(is_named), "{outcome}");
+    }
+}
+
+#[test]
+fn an_even_flood_is_kept_if_its_collector_is_never_told_that_most_routers_are_out() {
+    let scene = scene(50.0).with(syn(4e5, 32.0..36.0)).fault(WARM..50.0, Fault::Maintenance(0..5));
+    assert!(run(scene.fault(29.0..42.0, Fault::Lossy(Servers(0..1), 1.0))).victims().contains(&net(HOST)));
+}
+
 #[test]
 fn routers_that_were_in_maintenance_make_neither_twin_wait_for_the_other() {
     let scene = scene(110.0).layout(Layout::Twins).checked_every(199).with(spray(HOST, 8e4, 83.0..100.0));
