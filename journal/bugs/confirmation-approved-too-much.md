@@ -10,6 +10,6 @@
 
 **What did not work** Nothing else was tried.
 
-**Cost** A limit that is edited into a discard is proposed anew. With no threshold, a confirmed limit still approves the same match at any rate.
+**Cost** A limit that is edited into a discard is proposed anew. With no threshold, a confirmed limit still approved the same match at any rate, until [a later fix](confirmed-limit-approved-a-sterner-rule.md).
 
 **Test** `a_confirmed_limit_approves_no_sterner_rule_of_a_later_size`, `a_confirmation_under_unknown_policies_approves_no_unlisted_blackhole`, `wider_bounds_add_nothing_to_a_blackhole_that_has_no_threshold`.

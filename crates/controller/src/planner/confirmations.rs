@@ -10,8 +10,8 @@ use floodwatch_model::attack::{AttackId, Rate};
 use floodwatch_model::mitigation::{Action, Approval, Order, OrderKind};
 
 use super::{Case, Planner};
-use crate::event::{Route, Target};
-use crate::rules::{Lengths, Rules};
+use crate::event::{Measure, Route, Target};
+use crate::rules::{Policy, Rules};
 use crate::state::{AttackState, Confirmation, Victim};
 
 /// What the last run's report shows of the confirmations that it had taken.
@@ -19,7 +19,7 @@ use crate::state::{AttackState, Confirmation, Victim};
 pub struct FormerApprovals {
     /// Whether that run named its policies. If so, it has taken every confirmation that names none.
     had_policies: bool,
-    in_force: BTreeMap<AttackId, BTreeSet<(Target, Action)>>,
+    in_force: BTreeMap<AttackId, BTreeSet<(Target, Measure)>>,
 }
 
 impl FormerApprovals {
@@ -27,7 +27,7 @@ impl FormerApprovals {
         let mut in_force = BTreeMap::<_, BTreeSet<_>>::new();
         for route in routes.filter(|route| route.by.is_some()) {
             for id in &route.attacks {
-                in_force.entry(id.clone()).or_default().insert((route.target, route.measure.action));
+                in_force.entry(id.clone()).or_default().insert((route.target, route.measure));
             }
         }
         Self { had_policies, in_force }
@@ -80,14 +80,15 @@ impl Planner {
         let FormerApprovals { had_policies, in_force } = &self.former_approvals;
         let mut approved = order.attack.as_ref().and_then(|id| in_force.get(id)).cloned().unwrap_or_default();
         approved.extend(case.approved_unlisted(order, *had_policies));
-        attack.confirm(order, approved);
+        let limits = case.policies().filter_map(Policy::rate_bps).collect();
+        attack.confirm(order, approved, limits);
         self.set(victim, Some(state));
         true
     }
 }
 
 impl Case<'_> {
-    fn approved_unlisted(self, order: &Order, had_policies: bool) -> Vec<(Target, Action)> {
+    fn approved_unlisted(self, order: &Order, had_policies: bool) -> Vec<(Target, Measure)> {
         let Self { victim, attack, rules: rules @ Rules { policies, .. } } = self;
         let has_moved =
             policies.is_list_known() && policies.differ_from_list(victim.net, attack.customer.as_deref());
@@ -98,21 +99,12 @@ impl Case<'_> {
             (_, Some(is_unknown)) => is_unknown && !had_policies && action != Action::Blackhole,
             (_, None) => !had_policies,
         };
-        // Wider bounds must add nothing to a blackhole.
-        let within_bounds = |(target, action): (Target, Action)| {
-            let pieces = match action {
-                Action::Blackhole => rules.bounds.prefixes(target.prefix, Lengths::HOST).unwrap_or_default(),
-                _ => vec![target.prefix],
-            };
-            pieces.into_iter().map(move |prefix| (Target { prefix, ..target }, action))
-        };
-        let asked =
-            self.asked_from_the_start().into_iter().filter(|&(_, action)| !has_moved && counts(action));
-        asked.flat_map(within_bounds).collect()
+        let asked = self.asked_from_the_start().into_iter();
+        asked.filter(|(_, measure)| !has_moved && counts(measure.action)).collect()
     }
 
     /// What the policies ask for at any size, and for each of the attack's vectors alone.
-    pub(super) fn asked_from_the_start(self) -> BTreeSet<(Target, Action)> {
+    pub(super) fn asked_from_the_start(self) -> BTreeSet<(Target, Measure)> {
         let small =
             AttackState { peak: Rate::default(), reported_peak: Rate::default(), ..self.attack.clone() };
         let asked = |vectors| Case { attack: &AttackState { vectors, ..small.clone() }, ..self }.asked();

@@ -99,15 +99,24 @@ impl<'a> Case<'a> {
         earned
     }
 
-    /// All that the policies ask for each part of the victim, whether or not a person must confirm it.
-    pub fn asked(self) -> BTreeSet<(Target, Action)> {
+    /// All that the policies ask for each part of the victim, whether or not a person must confirm it. A blackhole is
+    /// given as it would be sent, so that other bounds or lengths add nothing to it.
+    pub fn asked(self) -> BTreeSet<(Target, Measure)> {
         let mut asked = BTreeSet::new();
         for zone in self.zones(self.victim.net) {
-            let steps =
-                self.rules.profiles.values().flat_map(|own| self.steps(&zone, own, &mut BTreeSet::new()));
-            asked.extend(
-                steps.map(|step| (Target { prefix: zone.net, filter: step.filter }, step.measure.action)),
-            );
+            for profile in self.rules.profiles.values() {
+                for step in self.steps(&zone, profile, &mut BTreeSet::new()) {
+                    let prefixes = match step.measure.action {
+                        Action::Blackhole => self.widen(zone.net, &step, profile, true),
+                        _ => vec![zone.net],
+                    };
+                    asked.extend(
+                        prefixes
+                            .into_iter()
+                            .map(|prefix| (Target { prefix, filter: step.filter }, step.measure)),
+                    );
+                }
+            }
         }
         asked
     }
@@ -165,9 +174,15 @@ impl<'a> Case<'a> {
             || unasked.iter().any(|&prefix| self.doubt_of_width(action, prefix).is_some());
         let is_confirmed = was_proposed && step.is_approved;
 
-        for prefix in if is_confirmed { once_confirmed.clone() } else { unasked } {
+        let prefixes = match is_confirmed {
+            true => Vec::from_iter(
+                once_confirmed.iter().flat_map(|&prefix| self.by_approval(prefix, action, parts)),
+            ),
+            false => unasked.into_iter().map(|prefix| (prefix, step.is_approved)).collect(),
+        };
+        for (prefix, is_approved) in prefixes {
             let doubt = step.doubt.clone().or_else(|| self.doubt_of_width(action, prefix));
-            let proposal = doubt.clone().filter(|_| !step.is_approved).map(|why| {
+            let proposal = doubt.clone().filter(|_| !is_approved).map(|why| {
                 let sent = once_confirmed.iter().copied().find(|route| route.contains(&prefix));
                 let rule = rule(Target { prefix, filter: step.filter }, step.measure);
                 Note {
@@ -187,7 +202,7 @@ impl<'a> Case<'a> {
                 // The order that takes the release back would approve such a blackhole, so its giver must see it.
                 let is_at_stake = |_: &Note| {
                     (order.kind, action) == (OrderKind::Release, Action::Blackhole)
-                        && self.asked_from_the_start().iter().any(|&(_, asked)| asked == action)
+                        && self.asked_from_the_start().iter().any(|(_, asked)| asked.action == action)
                 };
                 earned.notes.extend(proposal.filter(is_at_stake));
             } else if let Some(proposal) = proposal {
@@ -213,6 +228,16 @@ impl<'a> Case<'a> {
                 });
             }
         }
+    }
+
+    /// New rules may have widened a confirmed blackhole of `parts` to `prefix`. That is then not approved, but the pieces
+    /// that a person has seen still are.
+    fn by_approval(self, prefix: IpNet, action: Action, parts: &[IpNet]) -> Vec<(IpNet, bool)> {
+        let given = self.attack.confirmation.as_ref().filter(|_| action == Action::Blackhole);
+        let mut pieces = given.map_or_else(|| vec![prefix], |given| joined(given.blackholes_in(prefix)));
+        pieces.retain(|&piece| parts.iter().any(|&part| overlaps(piece, part)));
+        let added = (pieces != [prefix]).then_some((prefix, false));
+        pieces.into_iter().map(|piece| (piece, true)).chain(added).collect()
     }
 
     /// An attack names the customer of the moment when it began. Where the list differs, either may be the newer, until
@@ -273,14 +298,20 @@ impl<'a> Case<'a> {
                 let Some((action, _)) = profile.does(asked) else { return };
                 let measure = Measure { action, rate_bps: filter.and(policy.rate_bps()) };
                 let target = Target { prefix: zone.net, filter };
+                let edited_limit = || {
+                    let known = &attack.confirmation.as_ref()?.known_limits;
+                    zone.policies().filter_map(Policy::rate_bps).filter(|rate| !known.contains(rate)).max()
+                };
                 let is_meant = |words: Option<&str>| match words.map(|words| rate_of_rule(words, target)) {
                     // A proposal of 0.6.0 did not say which rules it was for.
                     None => !is_broad,
-                    // A limit that no policy has any more has been edited.
+                    // A limit that no policy has any more has been edited. Of several new ones it stands for the mildest.
                     Some(rate) => rate.is_some_and(|rate| {
                         let is_asked = |own: &Policy| own.action() == Some(action) && own.rate_bps() == rate;
                         rate == measure.rate_bps
-                            || measure.rate_bps.is_some() && !zone.policies().any(is_asked)
+                            || measure.rate_bps.is_some()
+                                && measure.rate_bps == edited_limit()
+                                && !zone.policies().any(is_asked)
                     }),
                 };
                 let approval =

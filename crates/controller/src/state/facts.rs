@@ -14,7 +14,7 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use super::victim::{Victim, VictimState};
+use super::victim::{Grant, Victim, VictimState};
 use crate::event::{Cause, Ending, Route, Target};
 use crate::planner::Orders;
 use crate::rules::{Customers, Destination, Rules};
@@ -158,10 +158,16 @@ impl State {
 
     /// A confirmation that an earlier release saved approves what is in force for its attack, and no more.
     pub fn limit_old_confirmations(&mut self) {
+        let sent = |grant: &Grant| {
+            let measure = self.routes.get(&(grant.output.clone(), grant.target))?.route.measure;
+            (measure.action == grant.action).then_some((grant.target, measure))
+        };
         for attack in self.victims.values_mut().flat_map(VictimState::attacks_mut) {
-            if let Some(given) = &mut attack.confirmation {
-                let in_force = attack.grants.iter().map(|grant| (grant.target, grant.action));
-                given.approved.get_or_insert_with(|| in_force.collect());
+            if let Some(given) = attack.confirmation.as_mut().filter(|given| given.approved.is_none()) {
+                // A grant has no rate, so only a rule that was sent shows it.
+                let unsent = attack.grants.iter().filter(|grant| sent(grant).is_none());
+                given.approved = Some(unsent.map(|grant| (grant.target, grant.action)).collect());
+                given.approve(attack.grants.iter().filter_map(sent));
             }
         }
     }

@@ -12,7 +12,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::event::{Cause, Target};
+use crate::event::{Cause, Measure, Target, rule};
 use crate::rules::halves;
 
 /// A victim in one region. An unconfirmed flood is kept apart, so that it never passes for an attack.
@@ -77,15 +77,28 @@ pub struct Confirmation {
     pub by: SmolStr,
     /// How many routers saw the attack when it was first confirmed.
     pub routers: u32,
-    /// What the policies of its time asked for at any size. None stands for everything, and is never saved.
+    /// The routes that the policies of its time asked for at any size. None stands for everything, and is never saved.
     #[serde(default)]
     pub approved: Option<BTreeSet<(Target, Action)>>,
-    /// What was proposed at its time.
+    /// What was proposed at its time, and the rules that were asked for at any size. A rule's words hold its rate.
     #[serde(default)]
     pub proposals: BTreeSet<Proposal>,
+    /// The rate limits that the victim's policies had then. None of them is an edit of an approved one.
+    #[serde(default)]
+    pub known_limits: BTreeSet<u64>,
 }
 
 impl Confirmation {
+    pub fn approve(&mut self, asked: impl IntoIterator<Item = (Target, Measure)>) {
+        let routes = self.approved.get_or_insert_default();
+        for (target, measure @ Measure { action, .. }) in asked {
+            match rule(target, measure) {
+                None => routes.insert((target, action)),
+                rule => self.proposals.insert(Proposal { prefix: target.prefix, action, rule }),
+            };
+        }
+    }
+
     /// `is_meant` says whether the rule of a proposal stands for the target's.
     pub fn approves(&self, target: Target, action: Action, is_meant: impl Fn(Option<&str>) -> bool) -> bool {
         let Some(approved) = &self.approved else { return true };
@@ -94,6 +107,14 @@ impl Confirmation {
             approved.contains(&(Target { prefix, ..target }, action))
                 || self.proposals_from(prefix).take_while(|own| own.prefix == prefix).any(is_alike)
         })
+    }
+
+    /// The parts of `net` that it lets be blackholed.
+    pub fn blackholes_in(&self, net: IpNet) -> Vec<IpNet> {
+        if self.approves(Target::route(net), Action::Blackhole, |_| true) {
+            return vec![net];
+        }
+        halves(net).filter(|_| self.cuts(net)).flat_map(|half| self.blackholes_in(half)).collect()
     }
 
     /// Whether it may approve something for only a part of `net`.
@@ -204,12 +225,15 @@ impl AttackState {
         self.grants.is_empty() && self.suspected.is_empty()
     }
 
-    pub fn confirm(&mut self, order: &Order, approved: BTreeSet<(Target, Action)>) {
+    pub fn confirm(&mut self, order: &Order, approved: BTreeSet<(Target, Measure)>, limits: BTreeSet<u64>) {
         let first = Confirmation { routers: self.routers, ..Confirmation::default() };
         let given = self.confirmation.get_or_insert(first);
         (given.order, given.by) = (order.id, order.by.clone());
         given.proposals.extend(order.approves.iter().flat_map(|approval| approval.proposals.clone()));
-        given.approved.get_or_insert_default().extend(approved);
+        given.approve(approved);
+        if given.known_limits.is_empty() {
+            given.known_limits = limits;
+        }
     }
 
     pub fn raise_peaks(&mut self, sure: Rate, reported: Rate) {

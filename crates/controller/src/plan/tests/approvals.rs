@@ -5,7 +5,7 @@ use floodwatch_model::mitigation::DiversionState::{Proposed, Refused};
 use floodwatch_model::mitigation::OrderKind::{Blackhole, Confirm, Release};
 
 use super::A;
-use super::rig::Rig;
+use super::rig::{COMMAND, Rig};
 use super::speakers::{SPEAKER, speaker};
 
 const LADDER: &str =
@@ -321,4 +321,81 @@ fn a_confirmed_blackhole_that_a_new_attack_keeps_outlasts_the_folder() {
     rig.orders.clear();
     rig.restart_empty();
     rig.has(&[BLACKHOLE]);
+}
+
+#[test]
+fn a_limit_with_no_threshold_or_from_the_last_report_approves_no_sterner_rule() {
+    for (threshold, sterner) in [("", ""), ("", "rate_bps = 1e6"), ("from_bps = 9", "")] {
+        let policy = "[[policy]]\naction = 'flowspec'\nconfirm = true";
+        let rules = format!("{policy}\n{threshold}\nrate_bps = 2e6\n{policy}\nfrom_bps = 4e9\n{sterner}");
+        let mut rig = confirmed_under(&rules, "10.0.1.7");
+        let limits = rig.in_force.clone();
+        grow(&mut rig, &"r0-1-1".parse().unwrap());
+        for step in [Rig::settle, Rig::restart, Rig::restart_empty] {
+            step(&mut rig);
+            assert_eq!((&rig.in_force, limits.len(), rig.reasons(Proposed).len()), (&limits, 2, 2));
+        }
+        rig.order(Confirm, "r0-1-1");
+        assert!(rig.in_force != limits && rig.reasons(Proposed).is_empty());
+    }
+}
+
+#[test]
+fn a_limit_that_is_edited_or_removed_approves_no_other_policys() {
+    let policy = |from, rate| {
+        format!("[[policy]]\naction = 'flowspec'\nconfirm = true\nfrom_bps = {from}\nrate_bps = {rate}\n")
+    };
+    for (first, second, expected) in
+        [(policy(9.0, 2e7), 1e5, 2), (policy(9.0, 2e7), 2e5, 2), (String::new(), 1e5, 0)]
+    {
+        let mut rig = confirmed_under(&(policy(9.0, 1e7) + &policy(4e9, 1e5)), "10.0.1.7");
+        grow(&mut rig, &"r0-1-1".parse().unwrap());
+        rig.reload(&(first + &policy(4e9, second)));
+        for step in [Rig::settle, Rig::restart, Rig::restart_empty] {
+            step(&mut rig);
+            assert!(
+                rig.in_force.values().all(|(_, rule)| rule.as_ref().unwrap().ends_with(" 20000000 bit/s"))
+            );
+            assert_eq!((rig.in_force.len(), rig.reasons(Proposed).len()), (expected, 2));
+        }
+    }
+}
+
+#[test]
+fn new_rules_widen_no_confirmed_blackhole() {
+    let rules = |never, length| {
+        format!(
+            "never = [{never}]\n[[policy]]\naction = 'blackhole'\nconfirm = true\n{COMMAND}blackhole = {{ length_v4 = {length} }}"
+        )
+    };
+    for (before, approved) in
+        [(rules("", 32), BLACKHOLE), (rules("'10.0.1.128/28'", 24), "10.0.1.0/25 blackhole")]
+    {
+        for is_up in [true, false] {
+            let mut rig = Rig::new(&before);
+            rig.is_up = is_up;
+            rig.begin("10.0.1.7");
+            rig.order(Confirm, "r0-1-1");
+            rig.restart();
+            rig.has(&[approved]);
+            rig.reload(&rules("", 24));
+            for step in [Rig::settle, Rig::restart, Rig::restart_empty] {
+                step(&mut rig);
+                rig.has(&[approved]);
+                assert_eq!(rig.reasons(Proposed).len(), 1);
+            }
+            rig.order(Confirm, "r0-1-1");
+            rig.has(&["10.0.1.0/24 blackhole"]);
+        }
+    }
+}
+
+#[test]
+#[should_panic = "widened unasked"]
+fn known_bug_new_rules_widen_a_confirmed_flowspec_rule() {
+    let policy = "[[policy]]\naction = 'flowspec'\nconfirm = true";
+    let mut rig = confirmed_under(&format!("never = ['10.0.1.128/25']\n{policy}"), "10.0.1.0/24");
+    let approved = rig.in_force.clone();
+    rig.reload(policy);
+    assert!(rig.in_force == approved, "widened unasked");
 }
