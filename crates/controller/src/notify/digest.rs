@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::mem;
 use std::time::Duration;
 
+use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Mono, UnixMs};
 use serde::{Deserialize, Serialize};
 use smol_str::{SmolStr, format_smolstr};
@@ -60,6 +61,9 @@ struct Campaign {
     /// With the size in bits a second at which each was last news.
     #[serde(skip)]
     members: HashMap<SmolStr, u64>,
+    /// False from a restart until every region has been read.
+    #[serde(skip)]
+    has_all_members: bool,
     /// Both are None after a restart.
     #[serde(skip)]
     joined_at: Option<Mono>,
@@ -98,6 +102,18 @@ impl Digest {
         !self.gathered.is_empty()
     }
 
+    /// When the floods ended that are over, and have had no notice yet.
+    pub fn untold_ends(&self) -> impl Iterator<Item = UnixMs> {
+        self.gathered.values().filter_map(|flood| flood.ended_ms)
+    }
+
+    /// Takes those of `other`'s untold floods that are over. It hears of the open ones by itself.
+    pub fn take_untold(&mut self, other: &mut Self, is_wanted: impl Fn(&Flood) -> bool) {
+        self.gathered
+            .extend(other.gathered.extract_if(.., |_, flood| flood.ended_ms.is_some() && is_wanted(flood)));
+        self.notices.extend(other.notices.extract_if(.., |notice| notice.floods.iter().any(&is_wanted)));
+    }
+
     pub fn incidents(&self) -> impl Iterator<Item = (SmolStr, OpenIncident)> {
         let singles =
             self.singles.values().map(|own| OpenIncident::named(own.notice(Step::Ended), own.flood.began_ms));
@@ -122,11 +138,9 @@ impl Digest {
     pub fn set(&mut self, key: &SmolStr, flood: &Flood, scale: Scale, now: Mono) {
         if let Some(single) = self.singles.get_mut(key) {
             single.flood = flood.clone();
-            if flood.ended_ms.is_some() {
-                self.end_single(key);
-            } else if scale.severity(flood) > single.severity
-                || flood.peak_bps / GROWTH_WORTH_TELLING > single.told_bps
-            {
+            let has_grown = scale.severity(flood) > single.severity
+                || flood.peak_bps / GROWTH_WORTH_TELLING > single.told_bps;
+            if has_grown && flood.ended_ms.is_none() {
                 (single.told_bps, single.severity) = (flood.peak_bps, scale.severity(flood));
                 self.notices.push(single.notice(Step::Grew));
                 self.share(key);
@@ -147,17 +161,22 @@ impl Digest {
         }
     }
 
-    /// These are all the `open` floods, and some that have `ended`. Call it before `set` is given any of them. A restored
-    /// ledger may have given a flood another id, and its id to another flood. So an incident goes with its victim.
+    /// These are all the `open` floods outside the `unread` regions, and some that have `ended`. Call it before `set` is
+    /// given any of them.
+    ///
+    /// A restored ledger may have given a flood another id, and its id to another flood. So an incident goes with its victim.
     pub fn keep_only(
         &mut self,
         open: &HashMap<SmolStr, Flood>,
         ended: &[(SmolStr, Flood)],
+        unread: &BTreeSet<RegionName>,
         is_wanted: impl Fn(&Flood) -> bool,
     ) {
         let all = || ended.iter().map(|(key, flood)| (key, flood)).chain(open);
         let mut gone = Vec::new();
-        for mut single in mem::take(&mut self.singles).into_values() {
+        let needs_heir =
+            |_: &_, own: &mut Single| own.flood.ended_ms.is_none() && !unread.contains(&own.flood.region);
+        for (_, mut single) in Vec::from_iter(self.singles.extract_if(.., needs_heir)) {
             let old = &single.flood;
             let heirs = all().filter(|(key, new)| {
                 (&new.region, new.victim) == (&old.region, old.victim)
@@ -179,9 +198,10 @@ impl Digest {
         self.gathered.retain(|key, flood| flood.ended_ms.is_some() || open.contains_key(key));
         let ended = BTreeSet::from_iter(ended.iter().map(|(key, _)| key));
         for place in 0..self.campaigns.len() {
-            let Campaign { members, told_at, last_began_ms, .. } = &mut self.campaigns[place];
+            let Campaign { members, has_all_members, last_began_ms, .. } = &mut self.campaigns[place];
             let gone = members.extract_if(|key, _| !open.contains_key(key) && !ended.contains(key)).count();
-            let (is_restarted, last_began_ms) = (told_at.is_none(), *last_began_ms);
+            let (is_restarted, last_began_ms) = (!*has_all_members, *last_began_ms);
+            *has_all_members |= unread.is_empty();
             for (key, flood) in
                 open.iter().filter(|(_, flood)| is_restarted || gone > 0 && flood.id.is_some())
             {
@@ -193,7 +213,7 @@ impl Digest {
     }
 
     /// Call it several times a second, and not before `keep_only`.
-    pub fn poll(&mut self, scale: Scale, now: Mono) -> Vec<Notice> {
+    pub fn poll(&mut self, unread: &BTreeSet<RegionName>, scale: Scale, now: Mono) -> Vec<Notice> {
         self.gathers_until.take_if(|until| now >= *until);
         if self.gathers_until.is_none() {
             let (mut floods, mut passed): (Vec<_>, Vec<_>) =
@@ -204,14 +224,19 @@ impl Digest {
             }
             self.take_gathered(floods, scale, now);
             self.take_gathered(passed, scale, now);
-            // These were begun all the same, since PagerDuty drops an end that had no beginning.
-            let over = self.singles.iter().filter(|(_, own)| own.flood.ended_ms.is_some());
-            for key in Vec::from_iter(over.map(|(key, _)| key.clone())) {
-                self.end_single(&key);
-            }
+        }
+        // One that had passed was begun all the same, since PagerDuty drops an end that had no beginning.
+        let is_over = |flood: &Flood| {
+            flood.ended_ms.is_some() && !self.gathered.values().any(|next| next.is_one_with(flood))
+        };
+        let over = self.singles.iter().filter(|(_, own)| is_over(&own.flood));
+        for key in Vec::from_iter(over.map(|(key, _)| key.clone())) {
+            self.end_single(&key);
         }
         self.campaigns.retain_mut(|campaign| {
-            let is_over = campaign.members.is_empty() && !campaign.is_open(now);
+            let is_over = campaign.members.is_empty()
+                && !campaign.is_open(now)
+                && (campaign.has_all_members || unread.is_empty());
             let quiet = now.since(*campaign.told_at.get_or_insert(now));
             let is_due = quiet >= if campaign.is_open(now) { RECENT } else { CLOSES_AFTER }
                 || campaign.untold.iter().any(|flood| scale.severity(flood) > campaign.severity);
@@ -226,9 +251,9 @@ impl Digest {
     }
 
     fn take_gathered(&mut self, mut floods: Vec<(SmolStr, Flood)>, scale: Scale, now: Mono) {
-        // One victim's floods keep the order of their keys, so that every controller names their incident alike.
+        // One victim's floods go by their starts and then their keys, so that every controller names their incident alike.
         let sizes = HashMap::<_, _>::from_iter(floods.iter().map(|(_, flood)| (flood.victim, size(flood))));
-        floods.sort_by_key(|(_, flood)| Reverse(sizes[&flood.victim]));
+        floods.sort_by_key(|(_, flood)| (Reverse(sizes[&flood.victim]), flood.began_ms));
         self.recent.retain(|began| now.since(*began) < RECENT);
         if let Some(place) = self.campaigns.iter().position(|own| own.is_open(now)) {
             for (key, flood) in floods {
@@ -306,6 +331,7 @@ impl Campaign {
             has_told_links: false,
             last_began_ms,
             members,
+            has_all_members: true,
             joined_at,
             told_at,
         }

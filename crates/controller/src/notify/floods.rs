@@ -133,6 +133,12 @@ impl Floods {
         self.is_read(Lane::Attacks) && !statuses.is_empty() && statuses.iter().all(is_at_head)
     }
 
+    /// Those of whose open attacks the record knows nothing, as in a zone that has been cut off since a first start.
+    pub fn unread_regions(&self) -> BTreeSet<RegionName> {
+        let listed = self.subscription.board().statuses(clock::now()).into_iter().map(|status| status.region);
+        listed.filter(|region| !self.record.places.contains_key(region)).collect()
+    }
+
     /// Those whose verdicts reach it now.
     pub fn heard_regions(&self) -> BTreeSet<RegionName> {
         let statuses = self.subscription.board().statuses(clock::now());
@@ -147,6 +153,7 @@ impl Floods {
                 own.is_reading && own.next_read_at.is_none() && !self.record.places.contains_key(name)
             };
             if !self.is_read(Lane::Attacks)
+                && self.cluster_time.is_some()
                 && !self.record.places.is_empty()
                 && !self.regions.iter().any(is_surveying)
             {

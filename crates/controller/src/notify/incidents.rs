@@ -3,9 +3,10 @@
 //! Each notifier groups floods by when it hears of them, so it cannot work out another's incidents. Each therefore
 //! reports its open ones, with the notice that would end them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use floodwatch_model::names::RegionName;
 use floodwatch_model::time::UnixMs;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -51,6 +52,18 @@ pub struct OpenIncident {
 impl OpenIncident {
     pub fn named(end: Notice, last_began_ms: UnixMs) -> (SmolStr, Self) {
         (end.incident.clone(), Self { end, last_began_ms })
+    }
+
+    /// A campaign lists only its largest floods, so the others may lie anywhere.
+    pub fn may_lie_in(&self, regions: &BTreeSet<RegionName>) -> bool {
+        match self.end.campaign {
+            true => !regions.is_empty(),
+            false => self
+                .end
+                .floods
+                .iter()
+                .any(|flood| flood.ended_ms.is_none() && regions.contains(&flood.region)),
+        }
     }
 
     pub fn is_over(&self, open: &Open, is_wanted: impl Fn(&Flood) -> bool) -> bool {

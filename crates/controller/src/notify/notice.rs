@@ -128,13 +128,14 @@ impl Message {
             (format!("{}{}", words::count(*count, "flood"), whose.unwrap_or_default()), lines.collect())
         } else {
             let first = floods.iter().fold(first.clone(), Flood::joined);
-            let regions = Vec::from_iter(floods.iter().map(|own| own.region.as_str())).join(" and ");
+            let mut regions = Vec::from_iter(floods.iter().map(|own| own.region.as_str()));
+            regions.dedup();
             let lasted = first
                 .ended_ms
                 .map(|ended| format!(", and lasted {}", words::age(ended.since(first.began_ms))));
             let began =
                 format!("It began at {:.0}{}.", words::timestamp(first.began_ms), lasted.unwrap_or_default());
-            (first.words(&regions), vec![began])
+            (first.words(&regions.join(" and ")), vec![began])
         };
         let link = match &first.id {
             Some(id) if !campaign => format!("{page_url}/#/attack/{id}"),

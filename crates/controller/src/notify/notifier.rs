@@ -49,6 +49,9 @@ pub struct Notifier {
     /// Those that it has told of when their floods were over. A senior's end of one may have come before that.
     #[serde(default)]
     told_late: BTreeSet<SmolStr>,
+    /// A run whose folder is lost may have told late of any flood that had ended by this time.
+    #[serde(default)]
+    pub lost_run_until_ms: Option<UnixMs>,
     /// A digest of where its messages go.
     #[serde(default)]
     pub destination: SmolStr,
@@ -93,7 +96,14 @@ struct Waiting {
 
 impl Notifier {
     /// `open` are those of the change's lane.
-    pub fn on_change(&mut self, change: &Change, open: &Open, keys: &Common, now: Mono) {
+    pub fn on_change(
+        &mut self,
+        change: &Change,
+        open: &Open,
+        unread: &BTreeSet<RegionName>,
+        keys: &Common,
+        now: Mono,
+    ) {
         let digest = &mut self.digests[change.lane as usize];
         let set = |digest: &mut Digest, key, flood| {
             if wants(keys, flood) || digest.knows(SmolStr::as_str(key)) {
@@ -101,7 +111,7 @@ impl Notifier {
             }
         };
         if change.is_replaced {
-            digest.keep_only(open, &change.floods, |flood| wants(keys, flood));
+            digest.keep_only(open, &change.floods, unread, |flood| wants(keys, flood));
         }
         change.floods.iter().for_each(|(key, flood)| set(digest, key, flood));
         if change.is_replaced {
@@ -109,10 +119,23 @@ impl Notifier {
         }
     }
 
-    /// Call it for each lane that has been read. Returns whether there is anything new to save.
-    pub fn poll(&mut self, lane: Lane, open: &Open, keys: &Common, now: Mono, cluster_time: UnixMs) -> bool {
+    /// Call it for each lane that has been read. `open` lacks the floods of the `unread` regions. Returns whether there is
+    /// anything new to save.
+    pub fn poll(
+        &mut self,
+        lane: Lane,
+        open: &Open,
+        unread: &BTreeSet<RegionName>,
+        keys: &Common,
+        now: Mono,
+        cluster_time: UnixMs,
+    ) -> bool {
         let digest = &mut self.digests[lane as usize];
-        let mut notices = digest.poll(Scale { critical_bps: keys.critical_bps() }, now);
+        let mut notices = digest.poll(unread, Scale { critical_bps: keys.critical_bps() }, now);
+        notices.retain(|notice| {
+            notice.event != Step::Ended
+                || !self.adopted.get(&notice.incident).is_some_and(|theirs| theirs.may_lie_in(unread))
+        });
         for end in notices.iter_mut().filter(|notice| notice.event == Step::Ended) {
             if let Some(theirs) = self.adopted.remove(&end.incident) {
                 end.severity = end.severity.max(theirs.end.severity);
@@ -123,7 +146,9 @@ impl Notifier {
             let mut kept = self.open_at_twin.clone();
             kept.extend(digest.incidents().map(|(name, _)| name));
             let over = self.adopted.extract_if(.., |name, own| {
-                !kept.contains(name) && is_over(own, lane, open, keys) == Some(true)
+                !kept.contains(name)
+                    && !own.may_lie_in(unread)
+                    && is_over(own, lane, open, keys) == Some(true)
             });
             notices.extend(over.map(|(_, own)| own.end));
         }
@@ -157,6 +182,33 @@ impl Notifier {
 
     pub fn adopt(&mut self, theirs: OpenIncidents) {
         self.adopted.extend(theirs.into_iter().filter(|(_, own)| !own.end.floods.is_empty()));
+    }
+
+    /// Takes the incidents of its own customers, with their messages, from a `removed` notifier of the same destination.
+    pub fn take_over(&mut self, removed: &mut Self, keys: &Common) {
+        let is_served = |flood: &Flood| serves(keys, flood.customer.as_deref());
+        let mut incidents = removed.incidents();
+        let waiting = removed.unsent.iter().chain(&removed.refused).map(|own| &own.notice);
+        let notices = waiting.chain(incidents.values().map(|own| &own.end));
+        let served = notices.filter(|notice| notice.floods.iter().any(is_served));
+        let names = BTreeSet::from_iter(served.map(|notice| notice.incident.clone()));
+        for ending in removed.unsent.iter().filter(|own| own.notice.event == Step::Ended) {
+            incidents.remove(&ending.notice.incident);
+        }
+        incidents.retain(|name, _| names.contains(name));
+        self.adopt(incidents);
+        self.told_late.extend(removed.told_late.intersection(&names).cloned());
+        for (own, theirs) in
+            [(&mut self.unsent, &mut removed.unsent), (&mut self.refused, &mut removed.refused)]
+        {
+            let (mut taken, left) =
+                theirs.drain(..).partition(|waiting| names.contains(&waiting.notice.incident));
+            own.append(&mut taken);
+            *theirs = left;
+        }
+        for (own, theirs) in self.digests.iter_mut().zip(&mut removed.digests) {
+            own.take_untold(theirs, is_served);
+        }
     }
 
     /// Takes on each incident of this lane that twins report, once. A twin that is `up` ends those that are over by itself.
@@ -224,6 +276,10 @@ impl Notifier {
         let (mut sent, before) = (notifying.queued..shared, self.unsent.len());
         for own in std::mem::take(&mut self.unsent) {
             match own.senior_reports > Some(SENIOR_LAG_REPORTS) && sent.next().is_some() {
+                true if own.notice.event == Step::Ended && Some(own.as_of_ms) <= self.lost_run_until_ms => {
+                    self.told_late.insert(own.notice.incident.clone());
+                    self.unsent.push_back(Waiting { senior_reports: None, ..own });
+                }
                 true => self.settle(Waiting { senior_reports: None, ..own }, None),
                 false => self.unsent.push_back(own),
             }
@@ -243,7 +299,8 @@ impl Notifier {
 
     /// The time of the oldest news that it has not delivered.
     pub fn owes_since(&self) -> Option<UnixMs> {
-        self.unsent.iter().map(|own| own.as_of_ms).filter(|&time| time > UnixMs(0)).min()
+        let untold = self.digests.iter().flat_map(Digest::untold_ends);
+        self.unsent.iter().map(|own| own.as_of_ms).chain(untold).filter(|&time| time > UnixMs(0)).min()
     }
 
     pub fn error(&self) -> Option<String> {

@@ -2,20 +2,22 @@
 
 use std::collections::BTreeMap;
 
-use floodwatch_model::names::RegionName;
 use serde::{Deserialize, Serialize};
 use smol_str::{SmolStr, format_smolstr};
 
 use super::notice::{Flood, Notice, Severity, Step};
+
+/// Beyond so many floods, an incident forgets its smallest that is over, unless that was its first.
+const MAX_FLOODS: usize = 16;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Single {
     pub flood: Flood,
     /// Set if it has joined another region's incident, or once a restored ledger has given the flood another id.
     pub incident: Option<SmolStr>,
-    /// The incident's latest flood in each other region. Each of those that is open is a `Single` too.
+    /// The incident's other floods, by their keys. Each of those that is open is a `Single` too.
     #[serde(default)]
-    pub elsewhere: BTreeMap<RegionName, Flood>,
+    pub elsewhere: BTreeMap<SmolStr, Flood>,
     pub told_bps: u64,
     pub severity: Severity,
 }
@@ -25,11 +27,17 @@ impl Single {
         (self.told_bps, self.severity) =
             (self.told_bps.max(other.told_bps), self.severity.max(other.severity));
         self.elsewhere = other.floods();
-        self.elsewhere.remove(&self.flood.region);
+        self.elsewhere.remove(&self.flood.key());
+        let first_began_ms = self.elsewhere.values().map(|flood| flood.began_ms).min();
+        let later = self.elsewhere.values().filter(|flood| Some(flood.began_ms) > first_began_ms);
+        let smallest = later.filter(|flood| flood.ended_ms.is_some()).min_by_key(|flood| flood.peak_bps);
+        if let Some(key) = smallest.filter(|_| self.elsewhere.len() >= MAX_FLOODS).map(Flood::key) {
+            self.elsewhere.remove(&key);
+        }
     }
 
-    fn floods(&self) -> BTreeMap<RegionName, Flood> {
-        self.elsewhere.clone().into_iter().chain([(self.flood.region.clone(), self.flood.clone())]).collect()
+    fn floods(&self) -> BTreeMap<SmolStr, Flood> {
+        self.elsewhere.values().chain([&self.flood]).map(|flood| (flood.key(), flood.clone())).collect()
     }
 
     pub fn incident(&self) -> SmolStr {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use floodwatch_client::{Client, clock};
 use floodwatch_model::controller_report::ControllerReport;
-use floodwatch_model::mitigation::OutputStatus;
+use floodwatch_model::mitigation::{DOWN_AFTER, OutputStatus};
 use floodwatch_model::time::UnixMs;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -42,7 +42,8 @@ pub struct Notifications {
     statuses: watch::Receiver<ControllerReport>,
     /// None until the first read, for which messages wait.
     others: watch::Sender<Option<Others>>,
-    last_run: watch::Sender<ControllerReport>,
+    /// Its last report, and when that was heard.
+    last_run: watch::Sender<(ControllerReport, UnixMs)>,
 }
 
 struct Others {
@@ -82,7 +83,7 @@ impl Notifications {
         let had = |name: &SmolStr| report.outputs.iter().any(|own| own.name == table_of(name));
         let ran_until = self.settings.borrow().1.keys().any(had).then(|| heard_at - NOTICE_LAG);
         let notified_until_ms = report.notified_until_ms.or(ran_until);
-        self.last_run.send_replace(ControllerReport { notified_until_ms, ..report.clone() });
+        self.last_run.send_replace((ControllerReport { notified_until_ms, ..report.clone() }, heard_at));
     }
 
     pub fn add_to(&self, report: &mut ControllerReport) {
@@ -90,7 +91,7 @@ impl Notifications {
         report.outputs.extend(own.outputs);
         (report.notifying, report.notified_regions) = (own.notifying, own.notified_regions);
         // The last run's word stands until this one has caught up, or else a folder that is lost now would take it along.
-        let last = self.last_run.borrow();
+        let (last, _) = &*self.last_run.borrow();
         (report.notified_until_ms, report.incidents) = match own.notified_until_ms {
             None if !self.settings.borrow().1.is_empty() => (last.notified_until_ms, last.incidents.clone()),
             _ => (own.notified_until_ms, own.incidents),
@@ -135,7 +136,7 @@ async fn run(
     mut settings: watch::Receiver<(Client, Channels)>,
     statuses: watch::Sender<ControllerReport>,
     others: watch::Receiver<Option<Others>>,
-    mut last_run: watch::Receiver<ControllerReport>,
+    mut last_run: watch::Receiver<(ControllerReport, UnixMs)>,
 ) {
     let Saved { notifiers, mut record, version } = load(&file).unwrap_or_else(|error| {
         tracing::error!("open attacks are told of again, since {} is unreadable: {error:#}", file.display());
@@ -153,8 +154,8 @@ async fn run(
                 Err(_) => return,
             },
             Ok(()) = last_run.changed() => {
-                let last = last_run.borrow().clone();
-                task.on_last_run(&last, is_blank.then(|| settings.borrow().clone()));
+                let (last, heard_at) = last_run.borrow().clone();
+                task.on_last_run(&last, heard_at, is_blank.then(|| settings.borrow().clone()));
             }
             Some(change) = async { Some(task.floods.as_mut()?.next().await) } => task.on_change(&change),
             Some(sent) = task.sending.join_next() => task.on_sent(sent.expect("a delivery does not panic")),
@@ -226,7 +227,12 @@ impl Task {
     }
 
     /// It is given the `settings` if the folder had no record.
-    fn on_last_run(&mut self, last: &ControllerReport, settings: Option<(Client, Channels)>) {
+    fn on_last_run(
+        &mut self,
+        last: &ControllerReport,
+        heard_at: UnixMs,
+        settings: Option<(Client, Channels)>,
+    ) {
         (self.has_last_run, self.read_until) = (true, last.notified_until_ms.map(|time| time + NOTICE_LAG));
         // No message has waited for this. It reads again, from where that run had stopped.
         if let (Some(settings), Some(until)) = (settings, last.notified_until_ms) {
@@ -235,6 +241,7 @@ impl Task {
             self.configure(settings, Some(Record { since_ms, ..Record::default() }));
             for (name, notifier) in &mut self.notifiers {
                 notifier.adopt(decode(last.incidents.get(&self.channels[name].audience)));
+                notifier.lost_run_until_ms = (!self.is_of_format_1).then(|| heard_at + DOWN_AFTER);
             }
         }
     }
@@ -263,6 +270,12 @@ impl Task {
                 (channel.audience.clone(), channel.keys.customers.clone());
             notifier.retry_now();
         }
+        for (_, own) in removed.iter().filter(|(name, _)| !renamed.values().any(|former| former == name)) {
+            let mut joined = own.saved_copy();
+            for (name, heir) in notifiers.iter_mut().filter(|(_, heir)| heir.destination == own.destination) {
+                heir.take_over(&mut joined, &channels[name].keys);
+            }
+        }
         let with_unconfirmed = channels.values().any(|channel| channel.keys.unconfirmed);
         let record = self.floods.take().map(|floods| floods.record).or(saved).unwrap_or_default();
         self.floods = (!channels.is_empty()).then(|| Floods::new(client, with_unconfirmed, record));
@@ -272,16 +285,17 @@ impl Task {
     }
 
     fn on_change(&mut self, change: &Change) {
-        let Some(open) = self.floods.as_ref().map(|floods| floods.open(change.lane)) else { return };
+        let Some(floods) = &self.floods else { return };
+        let (open, unread) = (floods.open(change.lane), floods.unread_regions());
         self.is_unsaved |= !change.floods.is_empty() || change.is_replaced && change.lane == Lane::Attacks;
         for (name, notifier) in &mut self.notifiers {
-            notifier.on_change(change, open, &self.channels[name].keys, clock::now().mono);
+            notifier.on_change(change, open, &unread, &self.channels[name].keys, clock::now().mono);
         }
     }
 
     fn on_tick(&mut self, others: Option<&Others>) {
         let (Some(Others { seniors, twins }), Some(floods)) = (others, &self.floods) else { return };
-        let has_read_all = floods.has_caught_up();
+        let (has_read_all, unread) = (floods.has_caught_up(), floods.unread_regions());
         if self.has_last_run {
             let caught_up_at = floods.cluster_time.filter(|_| has_read_all);
             self.read_until = caught_up_at.or(self.read_until).or(floods.record.since_ms);
@@ -298,7 +312,8 @@ impl Task {
                     self.is_unsaved |= twins
                         .iter()
                         .any(|own| notifier.on_twins(own, lane, floods.open(lane), &channel.keys));
-                    self.is_unsaved |= notifier.poll(lane, floods.open(lane), &channel.keys, now, time);
+                    self.is_unsaved |=
+                        notifier.poll(lane, floods.open(lane), &unread, &channel.keys, now, time);
                 }
             }
             self.is_unsaved |=

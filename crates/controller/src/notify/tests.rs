@@ -1,8 +1,10 @@
 //! One notifier in virtual time.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use floodwatch_model::controller_report::Notifying;
+use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Mono, UnixMs};
 
 use super::floods::{Change, Lane, Open};
@@ -20,6 +22,7 @@ struct Rig {
     notifier: Notifier,
     keys: Common,
     open: [Open; 2],
+    unread: BTreeSet<RegionName>,
     now: Mono,
     failure: Option<Failure>,
     /// With the one region that it hears of.
@@ -51,7 +54,7 @@ impl Rig {
         open.remove(&flood.key());
         open.extend(flood.ended_ms.is_none().then(|| (flood.key(), flood.clone())));
         let change = Change { lane, floods: vec![(flood.key(), flood.clone())], is_replaced: false };
-        self.notifier.on_change(&change, open, &self.keys, self.now);
+        self.notifier.on_change(&change, open, &self.unread, &self.keys, self.now);
     }
 
     fn begin(&mut self, host: u32, peak_bps: u64) -> Flood {
@@ -67,7 +70,7 @@ impl Rig {
     fn restart(&mut self) {
         self.notifier = serde_json::from_str(&serde_json::to_string(&self.notifier).unwrap()).unwrap();
         let change = Change { lane: Lane::Attacks, floods: Vec::new(), is_replaced: true };
-        self.notifier.on_change(&change, &self.open[0], &self.keys, self.now);
+        self.notifier.on_change(&change, &self.open[0], &self.unread, &self.keys, self.now);
     }
 
     /// Returns the titles of what was told meanwhile, up to their colons.
@@ -79,6 +82,7 @@ impl Rig {
                 self.notifier.poll(
                     lane,
                     &self.open[lane as usize],
+                    &self.unread,
                     &self.keys,
                     self.now,
                     UnixMs(self.now.0.as_millis() as u64),
@@ -454,4 +458,116 @@ fn a_flood_that_enters_by_several_regions_is_one_incident_until_it_has_left_them
 
     _ = [&ams, &fra].map(|flood| rig.end(flood));
     assert_eq!(rig.wait(9), ["Attack", "Attack has ended"]);
+}
+
+#[test]
+fn a_lost_runs_incident_stays_open_until_its_regions_have_been_read() {
+    for (hosts, is_also_here) in [(1, false), (20, false), (1, true)] {
+        let mut rig = Rig::new("");
+        let here = Flood { id: "ams-1-1".parse().ok(), region: "ams".parse().unwrap(), ..rig.flood(0, GIGA) };
+        let here = Some(here).filter(|_| is_also_here);
+        here.iter().for_each(|flood| rig.set(flood));
+        (0..hosts).for_each(|host| _ = rig.begin(host, GIGA));
+        rig.wait(9);
+        let theirs = std::mem::take(&mut rig.notifier).incidents();
+        rig.notifier.adopt(theirs);
+        rig.unread.insert("test".parse().unwrap());
+        rig.open[0].retain(|_, flood| !rig.unread.contains(&flood.region));
+        rig.restart();
+        rig.wait(9);
+        here.iter().for_each(|flood| rig.end(flood));
+        let ends = |rig: &Rig| rig.told.iter().filter(|own| own.event == Step::Ended).count();
+        for expected in [0, 1] {
+            rig.wait(100);
+            assert_eq!(ends(&rig), expected);
+            rig.unread.clear();
+        }
+    }
+}
+
+#[test]
+fn a_junior_with_a_lost_folder_repeats_only_the_ends_that_its_last_run_may_have_owed() {
+    for (lost_run_until_ms, expected) in [(9_000, &["Attack has ended"][..]), (1_000, &[])] {
+        let mut rig = Rig::new("");
+        rig.senior = Some((Notifying { since_ms: UnixMs(0), queued: 0 }, "test"));
+        rig.notifier.lost_run_until_ms = Some(UnixMs(lost_run_until_ms));
+        rig.wait(5);
+        let flood = rig.begin(1, GIGA);
+        rig.end(&flood);
+        assert_eq!(rig.wait(30), expected);
+    }
+}
+
+#[test]
+fn a_past_flood_is_owed_even_before_it_has_a_message() {
+    let mut rig = Rig::new("");
+    rig.wait(5);
+    let flood = rig.begin(1, GIGA);
+    rig.end(&flood);
+    assert_eq!(rig.notifier.owes_since(), Some(UnixMs(5_000)));
+}
+
+#[test]
+fn a_state_with_no_record_keeps_its_incidents_until_their_regions_have_been_read() {
+    for (hosts, end) in [(1, "Attack has ended"), (20, "Campaign has ended")] {
+        let mut rig = Rig::new("");
+        let floods = Vec::from_iter((0..hosts).map(|host| rig.begin(host, GIGA)));
+        rig.wait(9);
+        let open = std::mem::take(&mut rig.open);
+        for (unread, open) in
+            [(["test".parse().unwrap()].into(), Default::default()), (BTreeSet::new(), open)]
+        {
+            (rig.unread, rig.open) = (unread, open);
+            rig.restart();
+            assert!(rig.wait(100).is_empty());
+        }
+        floods.iter().for_each(|flood| rig.end(flood));
+        assert_eq!(rig.wait(9), [end]);
+    }
+}
+
+#[test]
+fn an_incident_passes_from_region_to_region_and_ends_with_all_its_floods() {
+    for pause_s in [0, 5] {
+        let mut rig = Rig::new("");
+        let floods =
+            [("ams-1-1", 0), ("lon-1-1", 10), ("fra-1-1", 20), ("ams-3-1", 30)].map(|(id, began)| Flood {
+                id: id.parse().ok(),
+                region: id[..3].parse().unwrap(),
+                began_ms: UnixMs(began),
+                ended_ms: Some(UnixMs(began + 12)),
+                ..rig.flood(1, GIGA)
+            });
+        rig.set(&Flood { ended_ms: None, ..floods[0].clone() });
+        rig.wait(5);
+        for pair in floods.windows(2) {
+            rig.set(&Flood { ended_ms: None, ..pair[1].clone() });
+            rig.wait(pause_s);
+            rig.set(&pair[0]);
+        }
+        assert!(rig.wait(9).iter().all(|title| title == "Attack has grown"));
+        rig.set(&floods[3]);
+        assert_eq!(rig.wait(9), ["Attack has ended"]);
+        let Message { title, notice, .. } = Message::new(rig.told.pop().unwrap(), "");
+        assert_eq!((notice.incident.as_str(), notice.floods.len()), ("ams-1-1-0", 4));
+        assert!(title.contains(" in ams and fra and lon, "), "{title}");
+    }
+}
+
+#[test]
+#[should_panic = "two ends"]
+fn known_bug_a_late_twin_ends_an_incident_of_several_regions_under_two_names() {
+    let mut rig = Rig::new("");
+    let first = Flood { id: "ams-1-1".parse().ok(), region: "ams".parse().unwrap(), ..rig.flood(1, GIGA) };
+    rig.set(&first);
+    let last = rig.begin(1, GIGA);
+    rig.wait(9);
+    rig.end(&first);
+    rig.wait(9);
+    let twins = TwinIncidents { down: std::mem::take(&mut rig.notifier).incidents(), ..Default::default() };
+    rig.restart();
+    rig.notifier.on_twins(&twins, Lane::Attacks, &rig.open[0], &rig.keys);
+    rig.wait(9);
+    rig.end(&last);
+    assert!(rig.wait(9).len() < 2, "two ends");
 }

@@ -15,8 +15,8 @@ fn a_state_of_format_1_keeps_its_open_incident_and_its_unsent_message() {
         load("tests/fixtures/notifications-v1.json".as_ref()).unwrap().notifiers.remove("noc").unwrap();
     let (keys, mut now) = Default::default();
     let all_over = Change { lane: Lane::Attacks, floods: Vec::new(), is_replaced: true };
-    notifier.on_change(&all_over, &Default::default(), &keys, now);
-    notifier.poll(Lane::Attacks, &Default::default(), &keys, now, Default::default());
+    notifier.on_change(&all_over, &Default::default(), &Default::default(), &keys, now);
+    notifier.poll(Lane::Attacks, &Default::default(), &Default::default(), &keys, now, Default::default());
     for step in [Step::Began, Step::Ended] {
         let notice = notifier.start(now).unwrap();
         assert_eq!((notice.event, notice.floods[0].victim), (step, "10.1.0.7/32".parse().ok()));
@@ -80,7 +80,7 @@ async fn an_upgrade_reads_again_only_what_0_6_0_may_have_been_gathering() {
     let mut task = Task { is_of_format_1: true, ..Task::default() };
     let last =
         ControllerReport { notified_until_ms: Some(UnixMs(100_000) - NOTICE_LAG), ..Default::default() };
-    task.on_last_run(&last, Some(settings_of("noc")));
+    task.on_last_run(&last, UnixMs(100_000), Some(settings_of("noc")));
     assert_eq!(task.floods.unwrap().record.since_ms, Some(UnixMs(98_000)));
 }
 
@@ -91,4 +91,18 @@ async fn a_younger_twins_incidents_count_where_each_controller_sends_its_own() {
     task.configure(settings_of("noc"), None);
     let twin = Twin { is_up: false, is_older: false, incidents: task.report().incidents };
     assert_eq!(TwinIncidents::of([twin].iter(), &task.channels["noc"]).down.len(), 1);
+}
+
+#[tokio::test]
+async fn a_table_that_replaces_two_of_one_destination_gets_the_messages_and_incidents_of_both() {
+    let beta = "customers = ['beta']";
+    for (table, keys, expected) in [("beta", "", 1), ("all", "", 1), ("noc", "", 1), ("beta", beta, 0)] {
+        let Saved { notifiers, .. } = load("tests/fixtures/notifications-v1.json".as_ref()).unwrap();
+        let mut task = Task { notifiers, ..Task::default() };
+        task.configure(settings_of("noc"), None);
+        task.configure(settings_with(&[("beta", beta), ("noc", "customers = ['acme']")]), None);
+        task.configure(settings_with(&[(table, keys)]), None);
+        let joined = &task.notifiers[table];
+        assert_eq!([joined.queued(), joined.incidents().len()], [expected; 2], "{table} {keys}");
+    }
 }
