@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use floodwatch_model::controller_report::EndedOrder;
 use floodwatch_model::mitigation::Order;
 use floodwatch_model::names::ZoneName;
 use floodwatch_model::order_rule::add_released;
@@ -83,21 +84,11 @@ impl StandingOrders {
 
 /// An order stays over, though the only zone that ended it may be removed, or forget it.
 fn keep_ended(held: &[Order], told: &mut Arc<[Order]>) {
-    let place = |list: &[Order], id| list.binary_search_by_key(&id, |order| order.id).ok();
-    for own in held {
-        // A repeat only takes its place.
-        let is_repeat =
-            |id| place(held, id).is_some_and(|at| (held[at].kind, held[at].prefix) == (own.kind, own.prefix));
-        let ended_by = own.ended_by.filter(|&id| id > own.id && !is_repeat(id));
-        let Some(at) = place(told, own.id) else { continue };
-        let now = &told[at];
-        let is_kept = |piece| now.released.iter().any(|it| it.contains(piece));
-        let replaced_by = own.replaced_by.filter(|&id| id > own.id).max(now.replaced_by);
-        let ended_by = ended_by.or(now.ended_by);
-        if (ended_by, replaced_by) != (now.ended_by, now.replaced_by) || !own.released.iter().all(is_kept) {
-            let order = &mut Arc::make_mut(told)[at];
-            (order.ended_by, order.replaced_by) = (ended_by, replaced_by);
-            own.released.iter().for_each(|&piece| add_released(&mut order.released, piece));
+    for ended in EndedOrder::all_of(held) {
+        if let Ok(at) = told.binary_search_by_key(&ended.id, |order| order.id)
+            && let Some(order) = ended.applied_to(&told[at])
+        {
+            Arc::make_mut(told)[at] = order;
         }
     }
 }

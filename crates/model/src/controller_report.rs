@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use utoipa::ToSchema;
 
-use crate::mitigation::{Diversion, OutputStatus};
+use crate::mitigation::{Diversion, Order, OutputStatus};
 use crate::names::RegionName;
+use crate::order_rule::add_released;
 use crate::time::{Epoch, UnixMs};
 
 pub const MAX_REPORT_BYTES: usize = 8 << 20;
@@ -46,6 +47,8 @@ pub struct ControllerReport {
     pub policies: Option<SmolStr>,
     #[serde(default)]
     pub refusals: Vec<RefusedOrder>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ended_orders: Vec<EndedOrder>,
     /// By a digest of each notifier, the incidents that it has left open. A server only keeps them.
     #[serde(default)]
     #[schema(value_type = BTreeMap<String, String>)]
@@ -68,6 +71,52 @@ pub struct RefusedOrder {
     pub given_ms: UnixMs,
     #[schema(value_type = Vec<String>)]
     pub parts: Vec<IpNet>,
+}
+
+/// How far some zone has ended an order that the hubs still list. That zone may be removed, or forget it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EndedOrder {
+    pub id: u64,
+    pub ended_by: Option<u64>,
+    pub replaced_by: Option<u64>,
+    #[schema(value_type = Vec<String>)]
+    pub released: Vec<IpNet>,
+}
+
+impl EndedOrder {
+    /// Both lists are sorted by id.
+    pub fn all_of(orders: &[Order]) -> impl Iterator<Item = Self> {
+        orders.iter().filter(|order| !order.zones.is_empty()).filter_map(|order| {
+            // A repeat only takes its place.
+            let is_repeat = |id| {
+                let place = orders.binary_search_by_key(&id, |other| other.id);
+                place.is_ok_and(|at| (orders[at].kind, orders[at].prefix) == (order.kind, order.prefix))
+            };
+            let ended_by = order.ended_by.filter(|&id| id > order.id && !is_repeat(id));
+            let (replaced_by, released) =
+                (order.replaced_by.filter(|&id| id > order.id), order.released.clone());
+            (ended_by.or(replaced_by).is_some() || !released.is_empty()).then_some(Self {
+                id: order.id,
+                ended_by,
+                replaced_by,
+                released,
+            })
+        })
+    }
+
+    /// None if the order shows all of it already.
+    pub fn applied_to(&self, order: &Order) -> Option<Order> {
+        let (ended_by, replaced_by) =
+            (self.ended_by.or(order.ended_by), self.replaced_by.max(order.replaced_by));
+        let is_kept = |piece| order.released.iter().any(|own| own.contains(piece));
+        if (ended_by, replaced_by) == (order.ended_by, order.replaced_by) && self.released.iter().all(is_kept)
+        {
+            return None;
+        }
+        let mut order = Order { ended_by, replaced_by, ..order.clone() };
+        self.released.iter().for_each(|&piece| add_released(&mut order.released, piece));
+        Some(order)
+    }
 }
 
 /// By receiver. With these, a run that has lost its state folder goes on where the last one stopped.

@@ -36,6 +36,8 @@ const WAIT_FOR_PLAN: Duration = Duration::from_secs(3);
 const WAIT_FOR_HISTORY: Duration = Duration::from_secs(60);
 /// The longest pause between two looks for the last verdicts of a region that is no longer listed.
 const LOOK_AT_REMOVED_EVERY: Duration = Duration::from_secs(600);
+/// Far longer than a list of orders can be held up.
+const REMEMBER_EXPIRY_FOR: Duration = Duration::from_hours(1);
 /// Less is the jitter of a request.
 const SKEW_WORTH_SAVING_MS: u64 = 500;
 
@@ -197,13 +199,15 @@ impl Plan {
             return;
         }
         self.note_orders(orders);
+        self.note_expiries(time);
         // After an outage the ledger lists an order for a moment before it records that the order has expired.
         let stands = |order: &&Order| {
             let is_obeyed = self.planner.orders().has(order.id);
-            order.kind != OrderKind::Acknowledge
-                && (is_obeyed || order.expires_ms.is_none_or(|expires| time < expires))
+            let has_expired = order.expires_ms.is_some_and(|expires| expires <= time)
+                || self.expired_orders.contains_key(&(order.id, order.given_ms));
+            order.kind != OrderKind::Acknowledge && (is_obeyed || !has_expired)
         };
-        let standing = self.recovery.with_refusals(orders.iter().filter(stands));
+        let standing = self.recovery.as_last_reported(orders.iter().filter(stands));
         self.planner.set_orders(standing, &mut self.effects);
         self.expire_orders();
         self.recovery.has_orders = true;
@@ -231,9 +235,21 @@ impl Plan {
         self.cluster_time.map(|(time, at)| time + self.effects.now.mono.since(at))
     }
 
+    /// Until the first list, `time` rests on this machine's clock, which may be wrong.
+    fn note_expiries(&mut self, time: UnixMs) {
+        let now = self.effects.now.mono;
+        let has_expired = |order: &&Order| order.expires_ms.is_some_and(|expires| expires <= time);
+        let mut expired = self.planner.orders().all().iter().filter(has_expired).peekable();
+        if self.recovery.has_orders && expired.peek().is_some() {
+            self.expired_orders.retain(|_, seen_at| now.since(*seen_at) < REMEMBER_EXPIRY_FOR);
+            self.expired_orders.extend(expired.map(|order| ((order.id, order.given_ms), now)));
+        }
+    }
+
     /// For when the cluster cannot say so. It waits a little, so that a list which is on its way revives none.
     pub(super) fn expire_orders(&mut self) {
         let Some(time) = self.cluster_now() else { return };
+        self.note_expiries(time);
         let stands = |order: &&Order| order.expires_ms.is_none_or(|expires| time < expires + LEASE);
         let orders = self.planner.orders().all();
         if !orders.iter().all(|order| stands(&order)) {

@@ -43,6 +43,9 @@ pub struct Plan {
     customers: Customers,
     /// As it was last saved. No hub that knows less can bring an order back.
     order_progress: OrderProgress,
+    /// When each recent order was seen to have run out, by its id and date. A list that was held up has an earlier time,
+    /// and a zone that took the order late has a later expiry. Neither may bring the order back.
+    expired_orders: BTreeMap<(u64, UnixMs), Mono>,
     /// The cluster's time, when the monotonic clock read so.
     cluster_time: Option<(UnixMs, Mono)>,
     /// By how much the cluster's time is ahead, as it was last saved.

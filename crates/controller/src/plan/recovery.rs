@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use floodwatch_model::controller_report::RefusedOrder;
+use floodwatch_model::controller_report::{EndedOrder, RefusedOrder};
 use floodwatch_model::mitigation::{Order, OrderKind, is_hubs_id};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Mono, Now, UnixMs};
@@ -42,6 +42,8 @@ pub struct Recovery {
     orders_came_at: Option<Mono>,
     /// What the last run reported to have refused.
     pub refusals: Vec<RefusedOrder>,
+    /// What it knew that some zone had ended.
+    pub ended_orders: Vec<EndedOrder>,
     /// The rules that the folder had at the start, until it is known what they may have left in force.
     former_rules: Option<Rules>,
     /// What was last given to be saved.
@@ -64,13 +66,15 @@ pub struct Recovery {
 }
 
 impl Recovery {
-    pub fn with_refusals<'a>(&self, orders: impl Iterator<Item = &'a Order>) -> Vec<Order> {
+    pub fn as_last_reported<'a>(&self, orders: impl Iterator<Item = &'a Order>) -> Vec<Order> {
         let refusals =
             BTreeMap::from_iter(self.refusals.iter().map(|own| ((own.id, own.given_ms), &own.parts)));
+        let ends = BTreeMap::from_iter(self.ended_orders.iter().map(|own| (own.id, own)));
         let marked = |order: &Order| {
             let refused =
                 refusals.get(&(order.id, order.given_ms)).copied().unwrap_or(&order.refused).clone();
-            Order { refused, ..order.clone() }
+            let ended = ends.get(&order.id).and_then(|end| end.applied_to(order));
+            Order { refused, ..ended.unwrap_or_else(|| order.clone()) }
         };
         orders.map(marked).collect()
     }
@@ -122,6 +126,7 @@ impl Plan {
                 orders_came_at: None,
                 was_empty: state.is_incomplete && state.rules.is_none(),
                 refusals: Vec::new(),
+                ended_orders: Vec::new(),
                 saved_after: state
                     .marks
                     .values()
@@ -131,6 +136,7 @@ impl Plan {
             },
             customers: state.customers.clone(),
             order_progress: state.order_progress.clone(),
+            expired_orders: BTreeMap::new(),
             cluster_time: state
                 .skew_ms
                 .map(|skew_ms| (UnixMs(now.wall.0.saturating_add_signed(skew_ms)), now.mono)),
@@ -266,7 +272,7 @@ impl Plan {
         self.check_numbering(orders);
         let missed = self
             .recovery
-            .with_refusals(orders.iter().filter(|order| Some(order.id) > self.recovery.last_order));
+            .as_last_reported(orders.iter().filter(|order| Some(order.id) > self.recovery.last_order));
         self.add_strays_of_orders(&missed);
 
         self.planner.recover_confirmations(&missed);

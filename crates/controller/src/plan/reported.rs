@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodwatch_model::controller_report::{ControllerReport, Deliveries, RefusedOrder};
+use floodwatch_model::controller_report::{ControllerReport, Deliveries, EndedOrder, RefusedOrder};
 use floodwatch_model::mitigation::{Diversion, DiversionState};
 use floodwatch_model::time::UnixMs;
 use smol_str::SmolStr;
@@ -28,6 +28,10 @@ impl Plan {
     pub fn add_to(&self, report: &mut ControllerReport) {
         (report.receivers, report.delivered) = (self.receivers(), self.delivered());
         (report.policies, report.refusals) = (Some(self.rules().policy_digest.clone()), self.refusals());
+        report.ended_orders = match self.recovery.has_orders {
+            true => EndedOrder::all_of(self.orders()).collect(),
+            false => self.recovery.ended_orders.clone(),
+        };
     }
 
     fn refusals(&self) -> Vec<RefusedOrder> {
@@ -60,7 +64,8 @@ impl Plan {
         report: &ControllerReport,
     ) {
         (self.recovery.reported_at, self.recovery.refusals) = (heard_at, report.refusals.clone());
-        self.planner.set_orders(self.recovery.with_refusals(self.orders().iter()), &mut self.effects);
+        self.recovery.ended_orders.clone_from(&report.ended_orders);
+        self.planner.set_orders(self.recovery.as_last_reported(self.orders().iter()), &mut self.effects);
         for outlet in self.outlets.values_mut() {
             let blank = outlet.reports.as_mut().filter(|reports| reports.trail.is_blank());
             if let Some((reports, delivered)) = blank.zip(report.delivered.get(&outlet.profile.receiver)) {

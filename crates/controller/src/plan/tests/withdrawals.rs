@@ -83,6 +83,53 @@ fn a_timed_order_ends_with_no_cluster_whatever_this_machines_clock_says() {
 }
 
 #[test]
+fn an_order_that_has_run_out_does_not_return_with_an_old_list_or_a_later_expiry() {
+    for (lateness, extension) in [(3, 0), (0, 3)] {
+        let mut rig = Rig::new("");
+        rig.give(Blackhole, "10.0.1.7", SECONDS_5);
+        let mut list = rig.orders.clone();
+        list[0].expires_ms = list[0].expires_ms.map(|time| time + Duration::from_secs(extension));
+        rig.wait(7);
+        for _ in 0..2 {
+            rig.plan.on_orders(&list, rig.now.wall - Duration::from_secs(lateness));
+            rig.flush();
+        }
+        assert_eq!(rig.told, ["blackhole 10.0.1.7/32", "unblackhole 10.0.1.7/32"]);
+    }
+}
+
+#[test]
+fn an_order_returns_that_only_this_machines_wrong_clock_had_ended() {
+    let mut rig = Rig::new("");
+    rig.give(Blackhole, "10.0.1.7", SECONDS_5);
+    rig.settle();
+    let mut now = rig.now;
+    now.wall.0 += 60_000;
+    rig.plan = Plan::new(now, "test".into(), rules(""), rig.saved.clone());
+    rig.list_open_attacks();
+    rig.settle();
+    rig.has(&["10.0.1.7/32 blackhole"]);
+}
+
+#[test]
+fn an_order_that_only_a_removed_zone_had_ended_stays_over_though_the_folder_is_lost() {
+    let mut rig = Rig::new("");
+    rig.give(Blackhole, "10.0.1.7", None);
+    rig.give(Divert, B, None);
+    for order in &mut rig.orders {
+        order.zones.insert("eu".parse().unwrap(), order.id);
+    }
+    rig.orders[0].ended_by = Some(3);
+    rig.settle();
+    rig.orders[0].ended_by = None;
+    for _ in 0..2 {
+        rig.restart_empty();
+        rig.has(&[B]);
+    }
+    assert_eq!(rig.count("blackhole"), 0);
+}
+
+#[test]
 fn a_refused_order_ends_nothing_and_only_a_diversion_resumes() {
     let mut rig = Rig::new(&format!("{COMMAND}actions = ['divert']"));
     rig.order(Divert, A);
