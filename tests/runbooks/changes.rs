@@ -133,7 +133,9 @@ impl Story {
         let page: Value =
             eventually("the list", || self.site.get(self.members[0], "/v1/prefixes")?.json().ok());
         let saved = || SavedVersions::peek(&self.site.data(self.members[0]));
-        wait_for("its configuration", || saved().is_some_and(|it| page["revision"] == it.version()));
+        wait_for("its configuration", || {
+            saved().is_some_and(|it| page["revision"].as_u64().unwrap() <= it.version())
+        });
         self.site.kill(&self.members);
         self.site.wipe(&self.members[1..]);
         self.refound("recover --accept-risk");
