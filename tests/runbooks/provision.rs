@@ -203,6 +203,16 @@ fn a_server_with_no_quorum_gives_no_prefix_list_and_says_that_its_roster_may_be_
 }
 
 #[test]
+fn an_order_that_may_stand_though_its_command_has_failed_is_named_by_its_key() {
+    let mut site = with_a_prefix();
+    site.kill(&[1, 2]);
+    let said = admin(&site, "divert 10.0.0.0/24", 2);
+    assert!(said.contains("may stand") && said.contains("--key "), "{said}");
+    site.kill(&[0]);
+    assert!(!admin(&site, "divert 10.0.0.0/24", 2).contains("may stand"), "it was never sent");
+}
+
+#[test]
 fn no_request_that_has_waited_at_a_stalled_server_undoes_what_was_done_meanwhile() {
     let site = with_a_prefix();
     site.apply(0);

@@ -200,16 +200,24 @@ fn last_heard(page: &DiversionPage, order: &Order) -> UnixMs {
 
 /// The next hub may not have copied any zone that took the first try, so it gets that try's rank.
 async fn give(client: &Client, order: NewOrder) -> Result<Order> {
-    let first_try = OnceLock::new();
+    let (first_try, unanswered) = (OnceLock::new(), OnceLock::new());
     let ask = async |server| {
         let key = first_try.get().or(order.key.as_ref()).cloned();
         let outcome = client.give(server, &NewOrder { key, ..order.clone() }).await;
         if let Err(crate::Error::ZonesMissed { resend_key, .. }) = &outcome {
             first_try.get_or_init(|| resend_key.clone());
+        } else if let (Err(crate::Error::Unavailable { .. }), Some(key)) = (&outcome, &order.key) {
+            unanswered.get_or_init(|| key.clone());
         }
         Ok(outcome?)
     };
-    Ok(in_turn(client, ask).await?.1)
+    let outcome = in_turn(client, ask).await.map(|(_, order)| order);
+    // A hub's own refusal names a better key.
+    match unanswered.get().filter(|_| first_try.get().is_none()) {
+        Some(key) => outcome
+            .map_err(|why| why.context(format!("the order may stand, so send it again with --key {key}"))),
+        None => outcome,
+    }
 }
 
 fn confirm_width(prefix: IpNet, asks: bool) -> Result<()> {
