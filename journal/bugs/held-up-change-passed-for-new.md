@@ -8,9 +8,11 @@
 
 **Fix** A server refuses any change of the configuration that it has left unread for half a second, as hubs do. It asks the kernel for the date before its first read. That also covers a request that waited for the TLS handshake.
 
-**Cost** Two more system calls for each request, which were not timed. A client that has waited out a stall gets 503, and must retry.
+**What did not work** The first fix looked only as the head was read. An independent test stalled a server after `100 Continue`: that request passed, and the next was refused in its place. A server now looks again after the body.
 
-**Test** `a_removal_that_lay_at_a_stalled_server_undoes_no_later_request_that_changed_nothing`.
+**Cost** Two more system calls for each request, which were not timed. A client that has waited out a stall gets 503, and must retry. So must one whose stamp is over 5 s old.
+
+**Test** `a_removal_that_lay_at_a_stalled_server_undoes_no_later_request_that_changed_nothing` and `a_body_that_lay_at_a_stalled_server_after_its_head_was_read_is_refused_too`.
 
 ## What was weighed for the rest
 

@@ -13,6 +13,8 @@ use floodwatch_model::status::Status;
 use floodwatch_store::{Folder, SavedVersions, Store};
 use nix::sys::signal::Signal;
 use nix::sys::socket::{AddressFamily, SockFlag, SockType, SockaddrIn, connect, setsockopt, socket, sockopt};
+use nix::sys::wait::{WaitPidFlag, waitpid};
+use nix::unistd::Pid;
 use serde_json::{Value, json};
 
 use crate::network::{Network, SETTLE};
@@ -145,6 +147,12 @@ fn send_to_the_first(site: &Site, line: &str, body: &str) -> TcpStream {
     stream
 }
 
+/// Returns once all its threads have stopped.
+fn stop_the_first(site: &Site) {
+    site.signal(&[0], Signal::SIGSTOP);
+    waitpid(Pid::from_raw(site.pid(0) as i32), Some(WaitPidFlag::WUNTRACED)).unwrap();
+}
+
 /// With loopback's large segments, a server's first read makes no room for another.
 fn connect_as_over_ethernet(address: &str) -> TcpStream {
     let own = socket(AddressFamily::Inet, SockType::Stream, SockFlag::SOCK_CLOEXEC, None).unwrap();
@@ -160,8 +168,7 @@ fn a_removal_that_lay_at_a_stalled_server_undoes_no_later_request_that_changed_n
     for padding in [0, 7 << 20] {
         add(&site, 1, "10.1.0.0/24", "acme");
         assert_eq!(listed(&site, 0).len(), 2);
-        site.signal(&[0], Signal::SIGSTOP);
-        sleep(Duration::from_millis(200));
+        stop_the_first(&site);
         let body = r#"{"remove": ["10.1.0.0/24"]}"#.to_owned() + &" ".repeat(padding);
         let removal = connect_as_over_ethernet(address_of_the_first(&site));
         let request = request_text(&site, "POST /v1/admin/prefixes", &body);
@@ -177,6 +184,22 @@ fn a_removal_that_lay_at_a_stalled_server_undoes_no_later_request_that_changed_n
         assert!(answer.starts_with("HTTP/1.1 503") && answer.contains("held up"), "{padding}: {answer}");
         assert_eq!(listed(&site, 1).len(), 2);
     }
+}
+
+#[test]
+fn a_body_that_lay_at_a_stalled_server_after_its_head_was_read_is_refused_too() {
+    let site = with_a_prefix();
+    let removal = r#"{"remove": ["10.0.0.0/24"]}"#;
+    let head = request_text(&site, "POST /v1/admin/prefixes", removal).replace(removal, "");
+    let mut stream = TcpStream::connect(address_of_the_first(&site)).unwrap();
+    stream.write_all(head.replace("Host:", "Expect: 100-continue\r\nHost:").as_bytes()).unwrap();
+    stream.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).unwrap();
+    stop_the_first(&site);
+    stream.write_all(removal.as_bytes()).unwrap();
+    sleep(Duration::from_millis(600));
+    site.signal(&[0], Signal::SIGCONT);
+    let answer = std::io::read_to_string(stream).unwrap();
+    assert!(answer.starts_with("HTTP/1.1 503"), "{answer}");
 }
 
 #[test]

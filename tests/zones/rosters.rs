@@ -92,24 +92,36 @@ fn a_request_with_several_routers_that_another_overtakes_in_one_zone_loses_none(
     assert!(matches!(homes(&fleet), [true, false] | [false, true]));
 }
 
+/// Moves router 8 to us, or back. Gives the routers that are then in maintenance in eu and us.
+fn move_by_apply(fleet: &Fleet, to_us: bool) -> [String; 2] {
+    let rows = ["8,fra,eu,127.0.0.1,10.0.0.8,127.0.0.1:6343", "8,nyc,us,127.0.0.1,10.0.0.8,127.0.0.1:6344"];
+    let roster = std::fs::read_to_string(fleet.path("roster.csv")).unwrap();
+    fleet.write("roster.csv", &roster.replace(rows[usize::from(!to_us)], rows[usize::from(to_us)]));
+    fleet.run("init . --update --roster roster.csv", 0);
+    fleet.insist("apply .");
+    [EU, US].map(|zone| column(&fleet.list(zone, "/v1/maintenance")["windows"], "vantages"))
+}
+
 #[test]
 fn maintenance_follows_a_router_that_apply_moves_to_another_zone() {
     let fleet = Fleet::start();
-    let roster = std::fs::read_to_string(fleet.path("roster.csv")).unwrap();
-    let moved = roster.replace("8,fra,eu,", "8,nyc,us,").replace(".8,127.0.0.1:6343", ".8,127.0.0.1:6344");
-    let apply = |roster: &str| {
-        fleet.write("roster.csv", roster);
-        fleet.run("init . --update --roster roster.csv", 0);
-        fleet.insist("apply .");
-    };
-    let out = |zone| column(&fleet.list(zone, "/v1/maintenance")["windows"], "vantages");
+    fleet.cut(0, 0, true);
     // An `apply` that misses a zone at its last step asks the operator to do that, and its repeat does not.
     wait_for("the window's move", || {
-        apply(&roster);
-        fleet.insist("maintenance start 1,8 --for 2h");
-        apply(&moved);
-        [EU, US].map(out) == ["1", "8"]
+        move_by_apply(&fleet, false);
+        fleet.insist("maintenance start 1,8 --for 2h --config eu/admin.toml");
+        move_by_apply(&fleet, true) == ["1", "8"]
     });
+}
+
+#[test]
+fn apply_opens_no_ended_window_from_a_hubs_old_copy() {
+    let fleet = Fleet::start();
+    fleet.insist("maintenance start 8 --for 2h");
+    fleet.list(HUBS[0], "/v1/maintenance");
+    fleet.cut(0, 0, true);
+    fleet.insist("maintenance end 8 --config eu/admin.toml");
+    assert_eq!(move_by_apply(&fleet, true), ["", ""]);
 }
 
 #[test]

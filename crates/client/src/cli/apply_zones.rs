@@ -12,7 +12,7 @@ use floodwatch_config::{
     VantageIds, parse_toml, read_text,
 };
 use floodwatch_model::listed::Edited;
-use floodwatch_model::names::ZoneName;
+use floodwatch_model::names::{ZoneName, list};
 use floodwatch_setup::{EditRequest, ZonedFolder, check_apart, names_in};
 use reqwest::{Method, StatusCode};
 use tokio::time::timeout;
@@ -60,11 +60,24 @@ pub async fn run(folder: &ZonedFolder, hubs: &Client, undoes: Undoes) -> Result<
     moved.and(outcome)
 }
 
+/// Each hub brings those of the zones that it reaches.
 async fn bring_windows(added: &VantageIds, zone: &ZoneName, hubs: &Client) -> Result<()> {
-    let post = |hub| hubs.request(hub, Method::POST, &format!("{OWED_WINDOWS_PATH}{zone}")).json(added);
-    in_turn(hubs, async |hub| Ok(change::<()>(hubs, hub, post(hub)).await?)).await.map(drop).with_context(
-        || format!("zone {zone} has its new routers, but if any was in maintenance, start that again"),
-    )
+    let advice = |place: &str| {
+        format!("zone {zone} has its new routers, but if any was in maintenance in {place}, start that again")
+    };
+    let (mut missed, mut errors) = (None::<Vec<ZoneName>>, Vec::new());
+    for hub in hubs.awake_first().await.with_context(|| advice("another"))? {
+        let post = hubs.request(hub, Method::POST, &format!("{OWED_WINDOWS_PATH}{zone}")).json(added);
+        match change::<Vec<ZoneName>>(hubs, hub, post).await {
+            Ok(own) => missed.get_or_insert_with(|| own.clone()).retain(|zone| own.contains(zone)),
+            Err(error) => errors.push(error),
+        }
+        if missed.as_ref().is_some_and(Vec::is_empty) {
+            return Ok(());
+        }
+    }
+    let missed = missed.ok_or(Error::AllFailed(errors)).with_context(|| advice("another"))?;
+    Ok(writeln!(io::stderr(), "warning: {}", advice(&list(&missed)))?)
 }
 
 /// Fails for a conflict in any zone, or between two. A zone that cannot say holds up no other.

@@ -87,7 +87,8 @@ async fn edit(hub: &Hub, options: EditOptions, parts: Parts, body: Body, split: 
     };
     let currency = if shares.routers.is_empty() { Vec::new() } else { currency().await };
     hub.check_names(&shares, &currency)?;
-    let windows = maintenance::moves(&reading.view, |vantage| *shares.routers.get(&vantage)?);
+    let windows =
+        maintenance::moves(&reading.view, &hub.all_zones(), |vantage| *shares.routers.get(&vantage)?);
     hub.check_may_move(&parts, &windows)?;
 
     // One bad row refuses the whole request, so every zone that answers checks its part before any makes it.

@@ -11,7 +11,7 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use floodwatch_client::clock;
 use floodwatch_config::VantageIds;
-use floodwatch_model::names::VantageId;
+use floodwatch_model::names::{VantageId, ZoneName};
 use floodwatch_server::shared::{Answer, MaintenanceChange, Refusal};
 use serde_json::{Value, json};
 
@@ -51,12 +51,16 @@ pub async fn change(State(hub): State<Arc<Hub>>, parts: Parts, body: Bytes) -> A
     })
 }
 
-/// The steps, each for one zone, by which the windows follow the routers that get a `new_home`.
-pub fn moves(view: &View, new_home: impl Fn(VantageId) -> Option<usize>) -> Vec<(usize, MaintenanceChange)> {
+/// The steps, each for one zone, by which the windows follow the routers that leave the zones `from`.
+pub fn moves(
+    view: &View,
+    from: &[usize],
+    new_home: impl Fn(VantageId) -> Option<usize>,
+) -> Vec<(usize, MaintenanceChange)> {
     let (now, mut steps) = (view.time(clock::now()), Vec::new());
-    for (from, zone) in view.zones.iter().enumerate() {
+    for &from in from {
         for to in (0..view.zones.len()).filter(|&to| to != from) {
-            for window in zone.maintenance.open(now) {
+            for window in view.zones[from].maintenance.open(now) {
                 let moved = window.vantages.iter().filter(|&&it| new_home(it) == Some(to));
                 let start = MaintenanceChange {
                     vantages: moved.copied().collect(),
@@ -87,21 +91,25 @@ pub async fn carry_out(hub: &Hub, parts: &Parts, steps: Vec<(usize, MaintenanceC
     Ok(())
 }
 
-/// The body lists the routers that `apply` has given this zone.
+/// The body lists the routers that `apply` has given this zone. The answer names the other zones of which this hub
+/// has no fresh copy. Their windows stay, since they may have ended.
 pub async fn follow_apply(
     State(hub): State<Arc<Hub>>,
     name: Named,
     parts: Parts,
     body: Bytes,
-) -> Answer<Json<()>> {
+) -> Answer<Json<Vec<ZoneName>>> {
     let zone = hub.zone_named(&name?.0)?;
     let added: VantageIds = serde_json::from_slice(&body).map_err(Refusal::bad_parameter)?;
     let reading = hub.read_configurations().await;
     let has = |zone, vantage| hub.known(zone).is_some_and(|known| known.topology.seat(vantage).is_some());
-    let mut steps = moves(&reading.view, |vantage| added.contains(vantage).then_some(zone));
+    let others = hub.all_zones().into_iter().filter(|&other| other != zone);
+    let (fresh, old): (Vec<_>, Vec<_>) = others.partition(|&other| reading.is_fresh[other]);
+    let mut steps = moves(&reading.view, &fresh, |vantage| added.contains(vantage).then_some(zone));
     // A zone that has missed the revision still needs its windows.
     steps.retain(|(own, change)| *own == zone || !change.vantages.iter().any(|vantage| has(*own, vantage)));
-    carry_out(&hub, &parts, steps).await.map(Json)
+    carry_out(&hub, &parts, steps).await?;
+    Ok(Json(reading.missed(old)))
 }
 
 fn request_for(parts: &Parts, change: &MaintenanceChange) -> Request {

@@ -93,7 +93,9 @@ impl Connection {
 
     /// A later request that changed nothing leaves no trace, so a change that was held up is refused whatever it touches.
     pub fn ensure_fresh(&self) -> Answer<()> {
-        match self.is_stale {
+        // A body that follows `100 Continue` has a start of its own.
+        let body_held_up_since = self.socket.upgrade().and_then(|socket| socket.lock().held_up_since.take());
+        match self.is_stale || body_held_up_since.is_some() {
             true => Err(Refusal::unavailable("the request was held up, so it may be out of date")),
             false => Ok(()),
         }

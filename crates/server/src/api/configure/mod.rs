@@ -80,6 +80,7 @@ impl Queue {
 
 /// Unless it is a dry run, it succeeds once the change is durable.
 pub async fn submit(api: &Arc<Api>, request: Request, dry_run: bool) -> Answer<Done> {
+    request.ensure_fresh()?;
     if dry_run {
         return draft(api, [request].into(), false).await?.outcomes.remove(0);
     }

@@ -65,6 +65,11 @@ impl Request {
         }
     }
 
+    /// Call it once the body has been read.
+    pub(super) fn ensure_fresh(&self) -> Answer<()> {
+        self.origin.connection.ensure_fresh()
+    }
+
     pub(super) fn is_given_up(&self) -> bool {
         self.origin.connection.is_closed()
     }
