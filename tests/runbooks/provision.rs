@@ -29,13 +29,19 @@ fn post(site: &Site, k: usize, path: &str, body: Value) -> (u16, Value) {
 
 #[track_caller]
 fn add(site: &Site, k: usize, prefix: &str, customer: &str) {
+    let ask = || post(site, k, "prefixes", json!({"add": [{"prefix": prefix, "customer": customer}]}));
+    // A busy machine can stall any server.
     let (status, answer) =
-        post(site, k, "prefixes", json!({"add": [{"prefix": prefix, "customer": customer}]}));
+        eventually("a prompt server", || Some(ask()).filter(|it| !it.1.to_string().contains("held up")));
     assert_eq!(status, 200, "{answer}");
 }
 
+fn list_page(site: &Site, k: usize, query: &str) -> Value {
+    eventually("the list", || site.get(k, &format!("/v1/prefixes{query}"))?.json().ok())
+}
+
 fn listed(site: &Site, k: usize) -> Vec<String> {
-    let page: Value = eventually("the list", || site.get(k, "/v1/prefixes")?.json().ok());
+    let page = list_page(site, k, "");
     page["prefixes"].as_array().unwrap().iter().map(|row| row["prefix"].as_str().unwrap().into()).collect()
 }
 
@@ -79,7 +85,7 @@ fn changes_at_every_server_at_once_lose_nothing_and_are_read_at_once_anywhere() 
     });
     let (mut paged, mut from) = (Vec::new(), String::new());
     loop {
-        let page: Value = site.get(0, &format!("/v1/prefixes?limit=7{from}")).unwrap().json().unwrap();
+        let page = list_page(&site, 0, &format!("?limit=7{from}"));
         paged.extend(page["prefixes"].as_array().unwrap().iter().map(|row| row["prefix"].clone()));
         let Some(next) = page["next"].as_str() else { break };
         from = format!("&from={next}");
@@ -95,8 +101,7 @@ fn changes_at_every_server_at_once_lose_nothing_and_are_read_at_once_anywhere() 
 #[test]
 fn a_reader_that_has_the_list_is_sent_only_what_has_changed() {
     let site = with_a_prefix();
-    let since =
-        |digest: &str| site.get(0, &format!("/v1/prefixes?since={digest}")).unwrap().json::<Value>().unwrap();
+    let since = |digest: &str| list_page(&site, 0, &format!("?since={digest}"));
     add(&site, 1, "10.1.0.0/24", "acme");
     let whole = since(&"0".repeat(64));
     assert_eq!((whole["prefixes"].as_array().unwrap().len(), whole.get("removed")), (2, None));

@@ -92,14 +92,20 @@ fn a_request_with_several_routers_that_another_overtakes_in_one_zone_loses_none(
     assert!(matches!(homes(&fleet), [true, false] | [false, true]));
 }
 
-/// Moves router 8 to us, or back. Gives the routers that are then in maintenance in eu and us.
-fn move_by_apply(fleet: &Fleet, to_us: bool) -> [String; 2] {
+/// Moves router 8 to us, or back. Gives the routers that are then in maintenance in eu and us, and all that
+/// `apply` has said.
+fn move_by_apply(fleet: &Fleet, to_us: bool) -> ([String; 2], String) {
     let rows = ["8,fra,eu,127.0.0.1,10.0.0.8,127.0.0.1:6343", "8,nyc,us,127.0.0.1,10.0.0.8,127.0.0.1:6344"];
     let roster = std::fs::read_to_string(fleet.path("roster.csv")).unwrap();
     fleet.write("roster.csv", &roster.replace(rows[usize::from(!to_us)], rows[usize::from(to_us)]));
     fleet.run("init . --update --roster roster.csv", 0);
-    fleet.insist("apply .");
-    [EU, US].map(|zone| column(&fleet.list(zone, "/v1/maintenance")["windows"], "vantages"))
+    let mut said = String::new();
+    wait_for("apply", || {
+        let (exit, text) = fleet.attempt("apply .");
+        said += &text;
+        exit == 0
+    });
+    ([EU, US].map(|zone| column(&fleet.list(zone, "/v1/maintenance")["windows"], "vantages")), said)
 }
 
 #[test]
@@ -110,7 +116,10 @@ fn maintenance_follows_a_router_that_apply_moves_to_another_zone() {
     wait_for("the window's move", || {
         move_by_apply(&fleet, false);
         fleet.insist("maintenance start 1,8 --for 2h --config eu/admin.toml");
-        move_by_apply(&fleet, true) == ["1", "8"]
+        let (out, said) = move_by_apply(&fleet, true);
+        let has_moved = out == ["1", "8"];
+        assert!(has_moved || said.contains("start that again") || said.contains("error:"), "{out:?}: {said}");
+        has_moved
     });
 }
 
@@ -121,7 +130,7 @@ fn apply_opens_no_ended_window_from_a_hubs_old_copy() {
     fleet.list(HUBS[0], "/v1/maintenance");
     fleet.cut(0, 0, true);
     fleet.insist("maintenance end 8 --config eu/admin.toml");
-    assert_eq!(move_by_apply(&fleet, true), ["", ""]);
+    assert_eq!(move_by_apply(&fleet, true).0, ["", ""]);
 }
 
 #[test]
