@@ -10,7 +10,7 @@
 
 **What failed.** Letting the answered senders tape too was dropped on paper. One dead sender would make all others tape for ever, and each tape would call for the others' earlier pages.
 
-**Still open.** The pages are lost if all judges restart.
+**Still open.** The pages are lost if all judges restart. Three cures were weighed, and none was built. Senders could tape while another is away, but one dead sender would then have each later outage replay hours of recorded floods. They could keep their live pages for a judge to ask for, but 2 MiB hold only minutes of those. Judges could save the pages, which changes no behaviour and seems best, but needs a new stored format.
 
 **Cost.** A copy of each page from a sender that forwards, and up to 128 MiB for each of a judge's trackers. It has not been timed.
 

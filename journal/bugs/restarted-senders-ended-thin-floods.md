@@ -10,6 +10,6 @@
 
 **Second fix.** At three samples a second, a key need not rise within that window. So a judge now asks each witness's sender for the keys of its unheard and adopted floods. In the rig, 9 of 60 seeds had a wrong number of attacks before, and none after. The test is `restarted_senders_are_asked_for_the_floods_that_do_not_rise_again`.
 
-**Cost.** A flood that stops just as its senders restart ends up to 10 s later, with the right date.
+**Cost.** The first fix [joined floods](restarted-sender-joined-floods.md) that lay up to 11 s apart.
 
 **Test.** `lab/rig/tests/rig/hearing.rs`: `senders_that_restart_together_end_no_thin_flood`.

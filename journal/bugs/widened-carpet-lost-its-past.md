@@ -10,6 +10,8 @@
 
 **What did not work** Nothing else was tried.
 
-**Cost** None is known.
+**Still open** If the narrower flood stops before the judges return, its end is dated up to 2 s late.
+
+**Cost** None was measured.
 
 **Test** `a_taped_carpet_is_recorded_though_it_widens_just_before_its_judges_return`.

@@ -272,8 +272,11 @@ impl Flood {
         self.facts.set_limits(limits, routers);
     }
 
-    pub fn awaited_routers(&self) -> impl Iterator<Item = RouterIndex> {
-        self.tracks.iter().flat_map(Track::awaited_routers)
+    pub fn awaited_routers(
+        &self,
+        doubts: impl Fn(RouterIndex) -> bool + Copy,
+    ) -> impl Iterator<Item = RouterIndex> {
+        self.tracks.iter().flat_map(move |track| track.awaited_routers(doubts))
     }
 
     /// Whether it may have kept a service from ever being learned.

@@ -95,10 +95,11 @@ impl Track {
         }
     }
 
-    /// The routers from which it has yet to hear whether the flood goes on.
-    pub fn awaited_routers(&self) -> impl Iterator<Item = RouterIndex> {
+    /// The routers from which it has yet to hear whether the flood goes on, or which it `doubts`.
+    pub fn awaited_routers(&self, doubts: impl Fn(RouterIndex) -> bool) -> impl Iterator<Item = RouterIndex> {
         let waits = matches!(self.state, State::Adopted(_) | State::Unheard { .. });
-        self.witnesses.rates().take_while(move |_| waits).map(|(router, _)| router)
+        let witnesses = self.witnesses.rates().take_while(|_| !self.is_quiet());
+        witnesses.map(|(router, _)| router).filter(move |&router| waits || doubts(router))
     }
 
     pub fn is_newly_adopted(&self, now: Ms) -> bool {

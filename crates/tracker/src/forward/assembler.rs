@@ -43,7 +43,7 @@ const SHARED_EXCERPTS: usize = 1 << 20;
 /// So many floods are remembered for an excerpt's next answer.
 const MOST_FLOODS: usize = 8;
 /// A router's sender is asked for so many keys at a time. They leave room in an answer.
-const MOST_WANTED: usize = 32;
+pub(super) const MOST_WANTED: usize = 32;
 
 /// How many excerpts one of so many `routers` may have, while all have `held`.
 fn room_for_excerpts(held: usize, routers: usize) -> usize {
@@ -68,6 +68,8 @@ pub struct Assembler {
     questions: Questions,
     /// The floods whose keys a witness's sender does not forward.
     wanted: FxHashMap<VantageId, Vec<WantedKey>>,
+    /// When a sender of each router last said that it may lack floods, as one does after a restart.
+    unsure_at: FxHashMap<VantageId, Ms>,
     /// In a large cell, the routers for which one sender suffices, and until when its twin is passed over.
     leads: FxHashMap<VantageId, (Sender, Ms)>,
     forwarded: Vec<(VantageId, Mono)>,
@@ -97,6 +99,7 @@ impl Assembler {
             services: Services::default(),
             questions,
             wanted: FxHashMap::default(),
+            unsure_at: FxHashMap::default(),
             leads: FxHashMap::default(),
             forwarded: Vec::new(),
             deck: Deck::default(),
@@ -298,6 +301,7 @@ impl Assembler {
     }
 
     fn on_progress(&mut self, now: Mono, origin: Origin, progress: Progress) {
+        self.unsure_at.extend((progress.unread_age_ms == Some(0)).then_some((progress.vantage, millis(now))));
         if self.is_spare(origin.sender, origin.at, progress.vantage) {
             return;
         }
@@ -554,12 +558,16 @@ impl Assembler {
     fn list_wanted_keys(&mut self) {
         let (context, shard) = self.tracker.parts();
         self.wanted.clear();
+        self.unsure_at.retain(|_, at| context.now < *at + TAIL_MS);
+        let is_unsure = |router| self.unsure_at.contains_key(&context.routers[router].vantage);
         for (_, flood) in &shard.floods {
-            for router in flood.awaited_routers() {
+            for router in flood.awaited_routers(is_unsure) {
                 let digest = shard.keys.digester.of(flood.key);
                 let received = self.keys.get(&digest).and_then(|key| key.get(&router));
-                let holding = received
-                    .and_then(|it| self.routers[usize::from(router)].excerpts.get(&(it.origin.at, digest)));
+                let state = &self.routers[usize::from(router)];
+                let holding = received.and_then(|it| state.excerpts.get(&(it.origin.at, digest)));
+                // It may be from before the restart, or from a twin.
+                let holding = holding.filter(|it| !is_unsure(router) || state.is_from_its_only_sender(it));
                 let wanted = self.wanted.entry(context.routers[router].vantage).or_default();
                 if wanted.len() < MOST_WANTED && holding.is_none_or(|it| it.lasts_until < context.now) {
                     wanted.push(WantedKey {

@@ -111,6 +111,11 @@ impl Holdings {
         !self.senders.get(&sender).is_some_and(is_warm) && self.senders.values().any(is_warm)
     }
 
+    /// Whether the router has one sender, of which nothing has been lost since the excerpt.
+    pub fn is_from_its_only_sender(&self, holding: &Holding) -> bool {
+        self.senders.len() == 1 && self.unbroken_source(holding).is_some()
+    }
+
     fn unbroken_source(&self, holding: &Holding) -> Option<&Follower> {
         self.senders.get(&holding.sender).filter(|follower| follower.losses == holding.losses)
     }

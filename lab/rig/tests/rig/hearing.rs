@@ -91,6 +91,17 @@ fn restarted_senders_are_asked_for_the_floods_that_do_not_rise_again() {
 }
 
 #[test]
+fn restarted_senders_soon_vouch_for_the_calm_between_two_floods() {
+    let pulses = [WARM..37.0, 44.0..46.0].map(|span| crate::forwarding::narrow_flood().during(span));
+    let scene = Scene::new(52.0).servers(1).with_all(pulses);
+    for down in [34.0..36.4, 36.9..37.1] {
+        for outcome in crate::forwarding::outcomes(scene.clone().fault(down, Fault::Kill(Collectors(0..8)))) {
+            outcome.assert_victims([HOST; 2]);
+        }
+    }
+}
+
+#[test]
 fn a_lossy_judge_delays_no_end() {
     let pulses = CLOSE_PULSES.map(|[from_s, until_s]| flood(Vector::Syn, HOST, 6e5).during(from_s..until_s));
     let scene =

@@ -5,11 +5,12 @@ use std::collections::hash_map::Entry;
 use super::{Forwarder, SWEEP_MS};
 use crate::chance::Digest;
 use crate::flood::selector::Selector;
-use crate::forward::page::{Judgment, WeighedPage};
+use crate::forward::assembler::MOST_WANTED;
+use crate::forward::page::{Judgment, WantedKey, WeighedPage};
 use crate::forward::rise::{ANSWER_LASTS_MS, BUSY_LASTS_MS, REPEAT_MS, Rise, next_multiple};
 use crate::routers::RouterIndex;
 use crate::shard::Shard;
-use crate::time::Ms;
+use crate::time::{LONG_AGO, Ms};
 use crate::tracker::Tracker;
 
 impl Forwarder {
@@ -29,6 +30,18 @@ impl Forwarder {
             let line = self.lines.get_mut(usize::from(router));
             line.into_iter().for_each(|line| line.on_lacked(written_at, next_multiple(now, REPEAT_MS)));
         }
+        let is_new = |it: &WantedKey| {
+            self.rises.get(&shards.digester.of(it.key.into())).is_none_or(|rise| now >= rise.live_until)
+        };
+        // A judge asks only for the routers whose progress it is told.
+        let is_whole = !(answer.is_busy || answer.is_cut_off)
+            && answer.wanted.len() < MOST_WANTED
+            && self.start.may_lack_floods(now)
+            && context
+                .routers
+                .iter()
+                .all(|(_, it)| it.coverage.complete_until() > LONG_AGO || !it.is_in_service());
+        self.start.on_answer(now, !is_whole || answer.wanted.iter().any(is_new));
         for wanted in &answer.wanted {
             shards.of_mut(wanted.key.into()).tap_on_demand(context, wanted.key.into(), wanted.classes);
         }

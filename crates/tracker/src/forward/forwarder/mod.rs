@@ -1,6 +1,7 @@
 //! The sender's side: which excerpts there are, and when each is sent.
 
 mod answers;
+mod start;
 mod taping;
 mod writing;
 
@@ -10,6 +11,7 @@ use floodwatch_model::run::Handover;
 use floodwatch_model::time::Mono;
 use rustc_hash::FxHashMap;
 
+use self::start::Start;
 use self::taping::{Backlog, Recent};
 use super::carriers;
 use super::line::Line;
@@ -60,7 +62,7 @@ pub struct Forwarder {
     questions: BTreeSet<Question>,
     /// The rises that last longer than the judges have been told.
     extended: BTreeSet<Digest>,
-    first_polled_at: Option<Ms>,
+    start: Start,
     polled_at: Ms,
     next_round_at: Ms,
     next_sweep_at: Ms,
@@ -102,7 +104,7 @@ impl Forwarder {
             last_line: 0,
             questions: BTreeSet::new(),
             extended: BTreeSet::new(),
-            first_polled_at: None,
+            start: Start::default(),
             polled_at: LONG_AGO,
             next_round_at: LONG_AGO,
             next_sweep_at: LONG_AGO,
@@ -153,7 +155,7 @@ impl Forwarder {
         let (context, shards) = tracker.shards();
         let now = context.now;
         let is_unhurried = is_unhurried(context.routers);
-        self.first_polled_at.get_or_insert(now);
+        self.start.at.get_or_insert(now);
         let polled_at = std::mem::replace(&mut self.polled_at, now);
         if (0..now - TAIL_MS).contains(&polled_at) && self.backlog.is_none() {
             self.recorder.drop_unkept();

@@ -102,7 +102,7 @@ impl Forwarder {
 
     /// No judge may have heard the time from `unheard_from` on.
     pub(super) fn backlog_from(&self, unheard_from: Ms, now: Ms) -> Backlog {
-        let earliest = self.first_polled_at.unwrap_or(now).max(now - LATEST_MS).max(self.taped_until + 1);
+        let earliest = self.start.at.unwrap_or(now).max(now - LATEST_MS).max(self.taped_until + 1);
         let from = (unheard_from - LEAD_IN_MS).max(earliest);
         let whole_from = self.recent.0.front().map_or(Ms::MAX, |(_, held)| held.since);
         let mut samples = Vec::new();

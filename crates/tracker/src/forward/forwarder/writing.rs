@@ -163,8 +163,7 @@ impl Forwarder {
             return;
         }
         self.progress_at = now;
-        // A thin flood takes up to a window to rise again after a restart. Until then its lack here must end nothing.
-        let may_lack_floods = self.first_polled_at.is_some_and(|at| now < at + LONGEST_WINDOW_MS);
+        let may_lack_floods = self.start.may_lack_floods(now);
         for (index, router) in routers.iter() {
             let Some(progress) = excerpt::progress_of(now, router, self.counts_from) else { continue };
             let line = &self.lines[usize::from(index)];
@@ -175,7 +174,7 @@ impl Forwarder {
                 unread_age_ms: may_lack_floods.then_some(0).or(progress.unread_age_ms),
                 ..progress
             };
-            pager.push(&Item::Progress(progress), false, false);
+            pager.push(&Item::Progress(progress), false, may_lack_floods);
         }
         self.tour.step(context, shards).iter().for_each(|service| pager.push(service, false, false));
     }
