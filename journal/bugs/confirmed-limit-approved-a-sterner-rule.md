@@ -6,10 +6,10 @@
 
 **Cause** What a confirmation approved beyond its proposals was kept with no rate. So was what the last report showed in force. A rate that no policy had any more stood for every limit.
 
-**Fix** Each approved rule has its rate. A confirmation also keeps the limits that the policies had when it was taken, and an edited limit stands only for the mildest that is new since then.
+**Fix** Each approved rule has its rate. A confirmation also keeps the limits that the policies had when it was given, if the controller knows those, and an edited limit stands only for the mildest that is new since then.
 
-**What did not work** On paper, the nearest rate, and the mildest of all. Both approve the sterner policy's limit once the confirmed policy is removed.
+**What did not work** On paper, the nearest rate, and the mildest of all. Both approve the sterner policy's limit once the confirmed policy is removed. I first kept the limits of the moment at which a controller read the order. An independent test showed that a controller which read it after an edit then withdrew the rule in mid-flood.
 
-**Cost** If two confirmed limits are edited at once, the sterner is proposed anew. So is an edited limit at a controller that first hears of the confirmation after the edit. One reload that removes the confirmed policy and edits the other's rate still passes for an edit.
+**Cost** If two confirmed limits are edited at once, the sterner is proposed anew. Removing the confirmed policy still passes for an edit if another rate changes too, or if the controller never had the old rules.
 
 **Test** `a_limit_with_no_threshold_or_from_the_last_report_approves_no_sterner_rule`, `a_limit_that_is_edited_or_removed_approves_no_other_policys`.

@@ -8,7 +8,7 @@
 
 **Fix** An incident stays open while its region is listed and has not been read. A campaign waits for every region, since its members are not saved.
 
-**What did not work** My first fix covered only the incidents from the last report, and so missed the upgrade.
+**What did not work** My first fix covered only the incidents from the last report, and so missed the upgrade. My second made every campaign wait for every region after any restart, which an independent test found.
 
 **Cost** After such a start, a campaign's `ended` waits until every zone has been heard or removed.
 

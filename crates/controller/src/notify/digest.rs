@@ -61,9 +61,9 @@ struct Campaign {
     /// With the size in bits a second at which each was last news.
     #[serde(skip)]
     members: HashMap<SmolStr, u64>,
-    /// False from a restart until every region has been read.
-    #[serde(skip)]
-    has_all_members: bool,
+    /// Whether the saved record has all its floods. That of 0.6.0 has none until every region has been read.
+    #[serde(default)]
+    is_on_record: bool,
     /// Both are None after a restart.
     #[serde(skip)]
     joined_at: Option<Mono>,
@@ -198,10 +198,10 @@ impl Digest {
         self.gathered.retain(|key, flood| flood.ended_ms.is_some() || open.contains_key(key));
         let ended = BTreeSet::from_iter(ended.iter().map(|(key, _)| key));
         for place in 0..self.campaigns.len() {
-            let Campaign { members, has_all_members, last_began_ms, .. } = &mut self.campaigns[place];
+            let Campaign { members, told_at, is_on_record, last_began_ms, .. } = &mut self.campaigns[place];
             let gone = members.extract_if(|key, _| !open.contains_key(key) && !ended.contains(key)).count();
-            let (is_restarted, last_began_ms) = (!*has_all_members, *last_began_ms);
-            *has_all_members |= unread.is_empty();
+            let (is_restarted, last_began_ms) = (told_at.is_none() || !*is_on_record, *last_began_ms);
+            *is_on_record |= unread.is_empty();
             for (key, flood) in
                 open.iter().filter(|(_, flood)| is_restarted || gone > 0 && flood.id.is_some())
             {
@@ -236,7 +236,7 @@ impl Digest {
         self.campaigns.retain_mut(|campaign| {
             let is_over = campaign.members.is_empty()
                 && !campaign.is_open(now)
-                && (campaign.has_all_members || unread.is_empty());
+                && (campaign.is_on_record || unread.is_empty());
             let quiet = now.since(*campaign.told_at.get_or_insert(now));
             let is_due = quiet >= if campaign.is_open(now) { RECENT } else { CLOSES_AFTER }
                 || campaign.untold.iter().any(|flood| scale.severity(flood) > campaign.severity);
@@ -331,7 +331,7 @@ impl Campaign {
             has_told_links: false,
             last_began_ms,
             members,
-            has_all_members: true,
+            is_on_record: true,
             joined_at,
             told_at,
         }

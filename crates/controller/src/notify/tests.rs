@@ -513,6 +513,8 @@ fn a_state_with_no_record_keeps_its_incidents_until_their_regions_have_been_read
         let mut rig = Rig::new("");
         let floods = Vec::from_iter((0..hosts).map(|host| rig.begin(host, GIGA)));
         rig.wait(9);
+        let as_of_0_6_0 = serde_json::to_string(&rig.notifier).unwrap().replace("is_on_record", "unknown");
+        rig.notifier = serde_json::from_str(&as_of_0_6_0).unwrap();
         let open = std::mem::take(&mut rig.open);
         for (unread, open) in
             [(["test".parse().unwrap()].into(), Default::default()), (BTreeSet::new(), open)]
@@ -570,4 +572,14 @@ fn known_bug_a_late_twin_ends_an_incident_of_several_regions_under_two_names() {
     rig.wait(9);
     rig.end(&last);
     assert!(rig.wait(9).len() < 2, "two ends");
+}
+
+#[test]
+fn a_campaign_ends_after_a_restart_though_another_region_was_never_read() {
+    let mut rig = Rig { unread: ["far".parse().unwrap()].into(), ..Rig::default() };
+    let floods = Vec::from_iter((0..20).map(|host| rig.begin(host, GIGA)));
+    rig.wait(9);
+    rig.restart();
+    floods.iter().for_each(|flood| rig.end(flood));
+    assert_eq!(rig.wait(9), ["Campaign has ended"]);
 }

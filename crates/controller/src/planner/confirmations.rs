@@ -80,7 +80,11 @@ impl Planner {
         let FormerApprovals { had_policies, in_force } = &self.former_approvals;
         let mut approved = order.attack.as_ref().and_then(|id| in_force.get(id)).cloned().unwrap_or_default();
         approved.extend(case.approved_unlisted(order, *had_policies));
-        let limits = case.policies().filter_map(Policy::rate_bps).collect();
+        let is_of_these_policies = order
+            .approves
+            .as_ref()
+            .is_some_and(|given| given.policies.contains(self.rules.policy_digest.as_str()));
+        let limits = case.policies().filter(|_| is_of_these_policies).filter_map(Policy::rate_bps).collect();
         attack.confirm(order, approved, limits);
         self.set(victim, Some(state));
         true

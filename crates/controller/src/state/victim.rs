@@ -83,7 +83,8 @@ pub struct Confirmation {
     /// What was proposed at its time, and the rules that were asked for at any size. A rule's words hold its rate.
     #[serde(default)]
     pub proposals: BTreeSet<Proposal>,
-    /// The rate limits that the victim's policies had then. None of them is an edit of an approved one.
+    /// The rate limits that the victim's policies had when it was first confirmed, if those are known. None of them is an
+    /// edit of an approved limit.
     #[serde(default)]
     pub known_limits: BTreeSet<u64>,
 }
@@ -228,12 +229,12 @@ impl AttackState {
     pub fn confirm(&mut self, order: &Order, approved: BTreeSet<(Target, Measure)>, limits: BTreeSet<u64>) {
         let first = Confirmation { routers: self.routers, ..Confirmation::default() };
         let given = self.confirmation.get_or_insert(first);
+        if given.by.is_empty() {
+            given.known_limits = limits;
+        }
         (given.order, given.by) = (order.id, order.by.clone());
         given.proposals.extend(order.approves.iter().flat_map(|approval| approval.proposals.clone()));
         given.approve(approved);
-        if given.known_limits.is_empty() {
-            given.known_limits = limits;
-        }
     }
 
     pub fn raise_peaks(&mut self, sure: Rate, reported: Rate) {

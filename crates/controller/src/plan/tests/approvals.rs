@@ -340,18 +340,19 @@ fn a_limit_with_no_threshold_or_from_the_last_report_approves_no_sterner_rule() 
     }
 }
 
+fn limit(from_bps: f64, rate_bps: f64) -> String {
+    format!("[[policy]]\naction = 'flowspec'\nconfirm = true\nfrom_bps = {from_bps}\nrate_bps = {rate_bps}\n")
+}
+
 #[test]
 fn a_limit_that_is_edited_or_removed_approves_no_other_policys() {
-    let policy = |from, rate| {
-        format!("[[policy]]\naction = 'flowspec'\nconfirm = true\nfrom_bps = {from}\nrate_bps = {rate}\n")
-    };
     for (first, second, expected) in
-        [(policy(9.0, 2e7), 1e5, 2), (policy(9.0, 2e7), 2e5, 2), (String::new(), 1e5, 0)]
+        [(limit(9.0, 2e7), 1e5, 2), (limit(9.0, 2e7), 2e5, 2), (String::new(), 1e5, 0)]
     {
-        let mut rig = confirmed_under(&(policy(9.0, 1e7) + &policy(4e9, 1e5)), "10.0.1.7");
+        let mut rig = confirmed_under(&(limit(9.0, 1e7) + &limit(4e9, 1e5)), "10.0.1.7");
         grow(&mut rig, &"r0-1-1".parse().unwrap());
-        rig.reload(&(first + &policy(4e9, second)));
-        for step in [Rig::settle, Rig::restart, Rig::restart_empty] {
+        rig.reload(&(first + &limit(4e9, second)));
+        for step in [Rig::settle, Rig::restart] {
             step(&mut rig);
             assert!(
                 rig.in_force.values().all(|(_, rule)| rule.as_ref().unwrap().ends_with(" 20000000 bit/s"))
@@ -398,4 +399,24 @@ fn known_bug_new_rules_widen_a_confirmed_flowspec_rule() {
     let approved = rig.in_force.clone();
     rig.reload(policy);
     assert!(rig.in_force == approved, "widened unasked");
+}
+
+#[test]
+fn an_edited_limit_stays_approved_at_a_controller_that_never_had_the_old_one() {
+    let mut rig = confirmed_under(&(limit(9.0, 1e7) + &limit(4e9, 1e5)), "10.0.1.7");
+    grow(&mut rig, &"r0-1-1".parse().unwrap());
+    rig.next_rules = Some(super::rig::rules(&(limit(9.0, 2e7) + &limit(4e9, 1e5))));
+    rig.restart_empty();
+    assert!(rig.in_force.values().all(|(_, rule)| rule.as_ref().unwrap().ends_with(" 20000000 bit/s")));
+    assert_eq!((rig.in_force.len(), rig.reasons(Proposed).len()), (2, 2));
+}
+
+#[test]
+#[should_panic = "sent unasked"]
+fn known_bug_a_removed_limit_approves_another_policys_once_the_folder_is_lost() {
+    let mut rig = confirmed_under(&(limit(9.0, 1e7) + &limit(4e9, 1e5)), "10.0.1.7");
+    grow(&mut rig, &"r0-1-1".parse().unwrap());
+    rig.reload(&limit(4e9, 1e5));
+    rig.restart_empty();
+    assert!(rig.in_force.is_empty(), "sent unasked");
 }
