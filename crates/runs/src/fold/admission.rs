@@ -71,7 +71,13 @@ pub(super) fn admits(context: &Context, groups: &mut Groups, run: &Run, last_see
     // One sample of usual traffic can also make a router a witness, but that happens to only a few at once.
     let serving = members.len() - doubtful.iter().filter(|&&vantage| is_out(vantage)).count();
     let is_widespread = 2 * counted.saturating_sub(liars) > serving;
-    let is_trusted = |vantage| if is_widespread { !is_revoked(vantage) } else { !is_out(vantage) };
+    // An owner that is in touch hears of a maintenance at once, and a flood that rests on it then stops.
+    let is_brief = last_seen_at < run.first_seen_at + DATING_ERROR;
+    let has_just_left = |vantage| {
+        let before = run.first_seen_at - DATING_ERROR;
+        is_absent(vantage) && context.ledger.absences().of(vantage, before, before).is_none()
+    };
+    let is_trusted = |vantage| !(is_revoked(vantage) || is_brief && !is_widespread && has_just_left(vantage));
     let trusted = run.entrances().iter().filter(|witness| is_trusted(witness.vantage));
     counted > liars && trimmed_pps(trusted, liars) >= trimmed_pps(run.entrances().iter(), liars) / 2
 }

@@ -48,9 +48,23 @@ fn a_flood_that_others_show_too_is_named_however_much_louder_those_in_maintenanc
 }
 
 #[test]
-fn an_even_flood_is_kept_if_its_collector_is_never_told_that_most_routers_are_out() {
-    let scene = scene(50.0).with(syn(4e5, 32.0..36.0)).fault(WARM..50.0, Fault::Maintenance(0..5));
-    assert!(run(scene.fault(29.0..42.0, Fault::Lossy(Servers(0..1), 1.0))).victims().contains(&net(HOST)));
+fn such_a_flood_is_kept_if_its_collector_is_cut_off_and_never_told() {
+    let floods = [syn(9e5, 32.0..36.0).through(0..3), syn(2.4e5, 32.0..36.0).through(3..5)];
+    for from_s in [WARM, 31.8] {
+        let scene = scene(50.0).with_all(floods.clone()).fault(from_s..50.0, Fault::Maintenance(0..3));
+        run(scene.fault(29.0..42.0, Fault::Lossy(Servers(0..1), 1.0))).assert_victims([HOST]);
+    }
+}
+
+#[test]
+#[should_panic = "the victims are not"]
+fn known_bug_usual_samples_bear_them_out_while_their_collector_is_cut_off() {
+    for seed in 1..=40 {
+        let scene = scene(38.0).seed(seed).checked_every(199).sampling(0..8, 1000);
+        let scene = scene.with_all([web(HOST, 1.2e4), syn(4.5e5, 32.0..38.0).through(0..3)]);
+        let scene = scene.fault(WARM..99.0, Fault::Maintenance(0..3));
+        run(scene.fault(29.0..36.0, Fault::Lossy(Servers(0..1), 1.0))).assert_victims([]);
+    }
 }
 
 #[test]
