@@ -51,7 +51,7 @@ pub(super) fn admits(context: &Context, groups: &mut Groups, run: &Run, last_see
             || (doubtful.binary_search(&vantage).is_ok()
                 && (is_rekeyed(vantage) || has_no_key(context, vantage)))
     };
-    // One sample of usual traffic can date a flood a moment before the maintenance in which it began.
+    // A flood can be dated a moment before the maintenance in which it began.
     let begun_by =
         run.confirmed_at.min(last_seen_at).clamp(run.first_seen_at, run.first_seen_at + DATING_ERROR);
     let is_absent =
@@ -67,19 +67,9 @@ pub(super) fn admits(context: &Context, groups: &mut Groups, run: &Run, last_see
         return true;
     }
     let liars = context.roster.topology().tolerance().liars(members.len());
-    let counted = unlisted + run.entrances().len() - out;
-    // One sample of usual traffic can also make a router a witness, but that happens to only a few at once.
-    let serving = members.len() - doubtful.iter().filter(|&&vantage| is_out(vantage)).count();
-    let is_widespread = 2 * counted.saturating_sub(liars) > serving;
-    // An owner that is in touch hears of a maintenance at once, and a flood that rests on it then stops.
-    let is_brief = last_seen_at < run.first_seen_at + DATING_ERROR;
-    let has_just_left = |vantage| {
-        let before = run.first_seen_at - DATING_ERROR;
-        is_absent(vantage) && context.ledger.absences().of(vantage, before, before).is_none()
-    };
-    let is_trusted = |vantage| !(is_revoked(vantage) || is_brief && !is_widespread && has_just_left(vantage));
-    let trusted = run.entrances().iter().filter(|witness| is_trusted(witness.vantage));
-    counted > liars && trimmed_pps(trusted, liars) >= trimmed_pps(run.entrances().iter(), liars) / 2
+    let trusted = run.entrances().iter().filter(|witness| !is_revoked(witness.vantage));
+    unlisted + run.entrances().len() - out > liars
+        && trimmed_pps(trusted, liars) >= trimmed_pps(run.entrances().iter(), liars) / 2
 }
 
 fn revocation(context: &Context, vantage: VantageId) -> Option<(u64, UnixMs)> {

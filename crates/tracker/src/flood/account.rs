@@ -11,7 +11,6 @@ use super::tallies::Tallies;
 use super::track::Progress;
 use super::witnesses::{GRACE_MS, Witnesses, most_unreported};
 use crate::report::{Report, Reporter};
-use crate::routers::Standing;
 use crate::time::Ms;
 
 /// By how many deviations of sampling a size is lowered before it can be a peak. The rule's window was the lucky
@@ -37,8 +36,6 @@ pub struct Account {
     unclosed: Option<Measurement>,
     /// The peak and the last change of size that were last reported. None before the first report.
     reported: Option<(Size, Option<UnixMs>)>,
-    /// Whether a witness was in maintenance at the last look. The fold may refuse the run until the others outweigh it.
-    had_absent_witness: bool,
 }
 
 impl Account {
@@ -59,7 +56,6 @@ impl Account {
             late_sizer: sizer,
             unclosed,
             reported: None,
-            had_absent_witness: false,
         }
     }
 
@@ -165,11 +161,7 @@ impl Account {
             scope.facts.baseline.for_run.filter(|_| progress.last_seen >= scope.facts.baseline.holds_from);
         let outlasts_faults = witnesses.outlast_faults(scope);
         let kind = &scope.facts.kind;
-        let had_absent_witness =
-            std::mem::replace(&mut self.had_absent_witness, witnesses.has_any(scope, Standing::Maintenance));
         let has_changed = !is_sized_alike
-            || (had_absent_witness || self.had_absent_witness)
-                && self.run.witnesses != witnesses.for_run(scope)
             || self.run.source_ports != kind.source_ports
             || self.run.baseline != baseline
             || self.run.judged_under != reporter.versions

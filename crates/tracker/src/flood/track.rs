@@ -22,7 +22,7 @@ use super::{KEEN_MS, LASTING_SHARE_OF_FLOOR, Onset, Scope};
 use crate::names::open::stands_out;
 use crate::onset::timing::BURST_MS;
 use crate::report::{Report, Reporter};
-use crate::routers::{RouterIndex, Standing};
+use crate::routers::RouterIndex;
 use crate::time::{LATEST_MS, LONG_AGO, LONGEST_WINDOW_MS, Ms, seconds};
 
 /// The test takes complete time in steps of at most this, so that it finds the gaps in a backlog too.
@@ -228,7 +228,7 @@ impl Track {
     /// Takes in the time that has become complete. A quiet track can begin only if it `may_begin`.
     pub fn advance(&mut self, scope: &Scope, may_begin: bool, reporter: &mut Reporter) {
         // The fold adds a run to those of other cells only while all its witnesses are in its own.
-        if matches!(self.state, State::Active(_)) && self.witnesses.has_any(scope, Standing::Departed) {
+        if matches!(self.state, State::Active(_)) && self.witnesses.has_any_departed(scope) {
             self.abandon(scope, reporter);
         }
         while !self.is_quiet() || may_begin && self.try_to_begin(scope, scope.now, reporter) {

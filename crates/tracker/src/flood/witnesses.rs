@@ -181,8 +181,8 @@ impl Witnesses {
         routers.filter(|it| it.coverage.lacks_pages && !it.is_slow).count() > scope.liars
     }
 
-    pub fn has_any(&self, scope: &Scope, standing: Standing) -> bool {
-        self.list.iter().any(|witness| scope.routers[witness.router].standing == standing)
+    pub fn has_any_departed(&self, scope: &Scope) -> bool {
+        self.list.iter().any(|witness| scope.routers[witness.router].standing == Standing::Departed)
     }
 
     fn covered_ms(&self, scope: &Scope, span: Range<Ms>) -> Option<Ms> {

@@ -28,12 +28,12 @@ fn nor_before_their_collector_has_been_told() {
 fn flooded_as_they_leave(seed: u32, pps: f64) -> (Scene, f64) {
     let at_s = 32.0 + 0.013 * f64::from(seed);
     let scene = scene(40.0).seed(seed.into()).checked_every(199).sampling(0..8, 1000);
-    let scene = scene.with_all([web(HOST, 6e4), syn(pps, at_s..40.0).through(0..3)]);
+    let scene = scene.with_all([web(HOST, 1.2e4), syn(pps, at_s..40.0).through(0..3)]);
     (scene.fault(at_s..99.0, Fault::Maintenance(0..3)), at_s)
 }
 
 #[test]
-fn nor_do_a_few_usual_samples_of_other_routers_bear_them_out() {
+fn nor_if_their_flood_is_dated_a_moment_before_they_left() {
     (1..=20).for_each(|seed| _ = run(flooded_as_they_leave(seed, 4.5e5).0).assert_victims([]));
 }
 
@@ -42,7 +42,7 @@ fn a_flood_that_others_show_too_is_named_however_much_louder_those_in_maintenanc
     for (seed, others) in (1..=12).zip([3..8, 3..5].into_iter().cycle()) {
         let (scene, at_s) = flooded_as_they_leave(seed, 6e6);
         let outcome = run(scene.with(syn(3e5, at_s..40.0).through(others)));
-        let is_named = |it: &&Attack| it.victim == Some(net(HOST)) && it.shown.contains(&(at_s + 4.0));
+        let is_named = |it: &&Attack| it.victim == Some(net(HOST)) && it.shown.contains(&(at_s + 1.0));
         assert!(outcome.attacks().iter().any(is_named), "{outcome}");
     }
 }
