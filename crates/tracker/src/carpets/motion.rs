@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use crate::intake::Entry;
 use crate::names::{Hit, part_length};
 use crate::prefix::Prefix;
-use crate::time::Ms;
+use crate::time::{LONGEST_WINDOW_MS, Ms};
 
 /// A prime, so that its multiples shuffle any number of samples.
 const SHUFFLE: usize = 1_000_003;
@@ -17,6 +17,8 @@ const SHUFFLE: usize = 1_000_003;
 const FEWEST_VOTES: f32 = 4.0;
 /// The samples of a part that is flooded throughout lie so close together once in 400 times.
 const BRIEF_NATS: f32 = 6.0;
+/// So many carpets of a second fit in the longest window, one after another.
+const FEW_IN_TURN: usize = LONGEST_WINDOW_MS as usize / 1000;
 
 /// Hits, each with its time.
 #[derive(Default)]
@@ -46,22 +48,29 @@ impl Trail {
         excess(votes.into_values(), liars, 0, 0.0) >= FEWEST_VOTES
     }
 
-    /// How many parts of the block were surely flooded for only some of the `lasted_ms`.
+    /// How many parts of the block were surely flooded for only some of the `lasted_ms`, and may be floods of their own.
+    /// A long succession of such parts is one carpet that hops, so only a few count beyond those that came together.
     pub fn brief_parts(mut self, block: Prefix, lasted_ms: Ms, liars: usize) -> usize {
         let part_of = |(_, hit): &(Ms, Hit)| Prefix::new(hit.address, part_length(block));
         self.0.sort_unstable_by_key(|it| (part_of(it), it.1.router, it.0));
-        let is_brief = |part: &[(Ms, Hit)]| {
+        let brief_span = |part: &[(Ms, Hit)]| {
             let routers = part.chunk_by(|one, next| one.1.router == next.1.router);
             let first = -honest_most(routers.clone().map(|own| -own[0].0), liars)?;
             let last = honest_most(routers.clone().map(|own| own[own.len() - 1].0), liars)?;
             let between =
                 routers.map(|own| own.iter().filter(|it| first < it.0 && it.0 < last).count() as f32);
             let rarity = (lasted_ms as f32 / (last - first).max(1) as f32).ln();
-            Some(2 * (last - first) < lasted_ms && trimmed(between, liars) * rarity >= BRIEF_NATS)
+            let is_brief = 2 * (last - first) < lasted_ms && trimmed(between, liars) * rarity >= BRIEF_NATS;
+            is_brief.then_some(first..=last)
         };
-        self.0
-            .chunk_by(|one, next| part_of(one) == part_of(next))
-            .filter(|it| is_brief(it) == Some(true))
-            .count()
+        let parts = self.0.chunk_by(|one, next| part_of(one) == part_of(next));
+        let spans = Vec::from_iter(parts.filter_map(brief_span));
+        let mut edges = Vec::from_iter(spans.iter().flat_map(|it| [(*it.start(), 1), (*it.end(), -1)]));
+        edges.sort_unstable();
+        let at_once = edges.iter().scan(0, |open, &(_, step)| {
+            *open += step;
+            Some(*open)
+        });
+        spans.len().min(at_once.fold(0, i32::max) as usize + FEW_IN_TURN)
     }
 }

@@ -53,6 +53,8 @@ pub struct OpenCarpet {
     /// When it was last seen to walk through its addresses, and its hits while it does.
     pub moved_at: Ms,
     swept: Reviewed,
+    /// The last seconds' hits, if it is thin and has lately moved.
+    wake: Trail,
     /// A thin carpet's hits, which are reviewed again when they span the longest window.
     earlier: Reviewed,
     /// Whether those came after the rate had halved. They may all be for a part, so they are reviewed each time.
@@ -155,6 +157,7 @@ impl OpenCarpet {
             share: Share::default(),
             moved_at: LONG_AGO,
             swept: Reviewed::default(),
+            wake: Trail::default(),
             earlier: Reviewed::default(),
             has_fallen: false,
             leftover: Leftover::default(),
@@ -213,6 +216,9 @@ impl OpenCarpet {
         if period_ms > 2 * SLICE_MS {
             apart.extend(apart_in_slices(review, entries.collect()));
         }
+        if self.moves_on(review, &latest.trail, &hosts_among(&apart)) {
+            self.moved_at = review.now;
+        }
         self.keep_moving_parts(review, &mut latest.trail, &mut apart);
         if let (Some(_), Pace::Surging { since, .. }) = (self.holds_until(review.now), &self.pace) {
             let since = *since;
@@ -227,6 +233,7 @@ impl OpenCarpet {
         if self.falls_to(&latest) {
             (self.earlier, self.has_fallen) = (Reviewed::default(), true);
         }
+        self.add_to_wake(review.now, &latest);
         let is_thin = latest.samples < THIN_SAMPLES;
         if self.is_moving(review.now) {
             self.earlier = Reviewed::default();
@@ -290,13 +297,27 @@ impl OpenCarpet {
     /// A carpet that walks through its addresses has not narrowed to those where it is now. Its parts are judged by
     /// a whole longest window.
     fn keep_moving_parts(&mut self, review: &Review, trail: &mut Trail, apart: &mut Vec<Prefix>) {
-        let hosts = outermost(apart.iter().copied().filter(|it| it.is_host()));
+        let hosts = hosts_among(apart);
         if apart.iter().any(|it| !it.is_host()) && trail.moves(&hosts, review.liars()) {
             self.moved_at = review.now;
         }
         match self.is_moving(review.now) {
             true => *apart = hosts,
             false => self.swept = Reviewed::default(),
+        }
+    }
+
+    /// The `latest` samples of a thin carpet are too few to show that it still moves, so those before them count too.
+    fn moves_on(&self, review: &Review, latest: &Trail, loud: &[Prefix]) -> bool {
+        !self.wake.0.is_empty() && Trail([&self.wake.0[..], &latest.0].concat()).moves(loud, review.liars())
+    }
+
+    fn add_to_wake(&mut self, now: Ms, latest: &Reviewed) {
+        if latest.samples < THIN_SAMPLES && now < self.moved_at + LONGEST_WINDOW_MS {
+            self.wake.0.extend(&latest.trail.0);
+            self.wake.0.retain(|&(at, _)| now < at + MOVING_MS);
+        } else {
+            self.wake = Trail::default();
         }
     }
 
@@ -368,6 +389,10 @@ impl OpenCarpet {
         assert!(prefixes.clone().all(|it| carpet.contains(it) && it != carpet), "only a part is released");
         assert!(prefixes.is_sorted_by(|one, next| one.last() < next.first()), "releases lie apart");
     }
+}
+
+fn hosts_among(apart: &[Prefix]) -> Vec<Prefix> {
+    outermost(apart.iter().copied().filter(|it| it.is_host()))
 }
 
 /// In a long backlog, a short flood's mean rate is under its floor.

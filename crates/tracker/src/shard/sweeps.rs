@@ -3,8 +3,6 @@
 //! Each stretch of such a carpet passes the rule by itself, takes its samples away, and ends before the carpet returns.
 //! So no block would ever see the whole.
 
-use std::cmp::Ordering::{Greater, Less};
-
 use super::table::KeyId;
 use super::{Context, Shard};
 use crate::carpets::motion::Trail;
@@ -15,7 +13,7 @@ use crate::onset::window::RECENT_MS;
 use crate::prefix::{Prefix, outermost};
 use crate::time::{LONGEST_WINDOW_MS, Ms};
 
-/// So many carpets end in the order of their addresses by chance once in 360 times.
+/// So many stretches that end one after another are one carpet, whether that walks or hops.
 const ORDERED_ENDS: usize = 6;
 
 impl Shard {
@@ -47,16 +45,12 @@ impl Shard {
         let swept = (shortest..victim.length()).map(|it| Prefix::new(victim.first(), it)).find(is_filled)?;
 
         let end_of = |it: &&Claim| match it.holder {
-            Holder::Ended { until } => Some((until, it.selector.victim.last())),
+            Holder::Ended { until } => Some(until),
             Holder::Flood(_) => None,
         };
         let mut ends = Vec::from_iter(inside(swept).filter_map(end_of));
         ends.sort_unstable();
-        let is_in_order = |ends: &[(Ms, u128); ORDERED_ENDS]| {
-            [Less, Greater]
-                .iter()
-                .any(|&order| ends.is_sorted_by(|one, next| one.0 < next.0 && one.1.cmp(&next.1) == order))
-        };
+        let is_in_order = |ends: &[Ms; ORDERED_ENDS]| ends.is_sorted_by(|one, next| one < next);
         let recent = key.log.since(now - finding.age_ms - RECENT_MS);
         let samples = recent.filter(|it| own.selects(it) && finding.group.counts(&routers[it.router]));
         // A narrow stretch has too few addresses to show its motion, but then there are many stretches.

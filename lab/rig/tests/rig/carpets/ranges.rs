@@ -48,16 +48,19 @@ fn a_trickle_beside_a_carpet_is_no_end_of_it() {
     }
 }
 
+pub fn sweep(block: u8, addresses: u32, round_s: f64, pps: f64) -> impl Iterator<Item = Traffic> + Clone {
+    (0..256).map(move |step| {
+        let (each, step_s) = (addresses / 256, round_s / 256.0);
+        let (to, _) = pieces(block, step * each..(step + 1) * each).next().unwrap();
+        ntp(&to, pps).during(WARM + f64::from(step) * step_s..70.0).pulsed(step_s, round_s - step_s)
+    })
+}
+
 #[test]
 fn a_carpet_that_walks_through_its_addresses_comes_to_stay_named() {
     let sweeps = [(256, 2.0), (256, 3.0), (256, 4.0), (256, 6.0), (1024, 5.0)];
-    let floods = (1..).zip(sweeps).flat_map(|(block, (addresses, round_s))| {
-        (0..256).map(move |step| {
-            let (each, step_s) = (addresses / 256, round_s / 256.0);
-            let (to, _) = pieces(block, step * each..(step + 1) * each).next().unwrap();
-            ntp(&to, 3e5).during(WARM + f64::from(step) * step_s..70.0).pulsed(step_s, round_s - step_s)
-        })
-    });
+    let floods =
+        (1..).zip(sweeps).flat_map(|(block, (addresses, round_s))| sweep(block, addresses, round_s, 3e5));
     for scene in layouts(70.0) {
         let outcome = run(&scene.sampling(0..8, 2048), floods.clone());
         for (block, (addresses, _)) in (1..).zip(sweeps) {
@@ -66,6 +69,77 @@ fn a_carpet_that_walks_through_its_addresses_comes_to_stay_named() {
             pieces(block, 0..addresses).for_each(|(to, _)| assert_covered(&outcome, &to, 45..70));
         }
     }
+}
+
+#[test]
+fn a_carpet_that_hops_between_the_parts_of_its_block_comes_to_stay_named() {
+    let carpets = [(256, 0.1), (16, 0.2)];
+    let floods = (1..).zip(carpets).flat_map(|(block, (parts, stay_s))| {
+        (0..(30.0 / stay_s) as u32).map(move |hop| {
+            let part = ((hop * hop).wrapping_mul(0x9e37_79b1) >> 24) % parts;
+            let at_s = WARM + f64::from(hop) * stay_s;
+            ntp(&format!("{}/24", address(block, 256 * part)), 3e5).during(at_s..at_s + stay_s)
+        })
+    });
+    for scene in layouts(60.0) {
+        let outcome = run(&scene.sampling(0..8, 1000), floods.clone());
+        ["10.2.0.0/16", "10.4.0.0/20"].iter().for_each(|it| assert_covered(&outcome, it, 42..60));
+    }
+}
+
+#[test]
+fn the_stretches_of_a_thin_carpet_that_walks_are_seldom_named_inside_it() {
+    for scene in layouts(70.0) {
+        let outcome =
+            run(&scene.sampling(0..8, 1000), (1..=8).flat_map(|block| sweep(block, 4096, 5.0, 6e4)));
+        let is_last = |&block: &u8| {
+            let attacks = attacks_in(&outcome, block).into_iter();
+            attacks.skip_while(|it| it.victim.is_some_and(|it| it.prefix_len() > 20)).count() == 1
+        };
+        assert!((1..=8).filter(is_last).count() >= 7, "{outcome}");
+    }
+}
+
+#[test]
+fn a_thin_carpet_that_stops_walking_narrows() {
+    for scene in layouts(70.0) {
+        let steps = (0..192).map(|step| {
+            let at_s = WARM + f64::from(step) * 5.0 / 64.0;
+            ntp(&format!("{}/26", address(1, step % 64 * 64)), 6e4).during(at_s..at_s + 5.0 / 64.0)
+        });
+        let outcome =
+            run(&scene.sampling(0..8, 1000), steps.chain([ntp("10.2.3.0/24", 6e4).during(45.0..70.0)]));
+        assert!(attack_on(&outcome, "10.2.0.0/20").shown.end < 60.0, "{outcome}");
+        assert_covered(&outcome, "10.2.3.0/24", 45..70);
+    }
+}
+
+#[test]
+#[should_panic = "has no name"]
+fn known_bug_a_restart_ends_a_carpet_that_walks() {
+    let scene = scene(60.0).sampling(0..8, 1000).fault(50.0..50.5, Fault::Kill(Collectors(0..1)));
+    let outcome = run(&scene, (1..=6).flat_map(|block| sweep(block, 256, 3.0 + f64::from(block) / 2.0, 1e5)));
+    prefixes(6, "0.0/24").iter().for_each(|it| assert_covered(&outcome, it, 50..60));
+}
+
+fn assert_many_short_carpets_name_no_block(layout: Layout) {
+    let floods = (1..=3).flat_map(|block| {
+        let part = move |part: u32| ntp(&format!("{}/24", address(block, 256 * (part * 95 % 256))), 3e4);
+        (1..=30).map(move |it| part(it).during(WARM..31.0)).chain([part(0).during(34.0..50.0)])
+    });
+    let outcome = run(&scene(45.0).layout(layout).sampling(0..8, 2048), floods);
+    assert!(outcome.victims().iter().all(|it| it.prefix_len() > 20), "a block is named: {outcome}");
+}
+
+#[test]
+fn many_short_carpets_at_once_do_not_make_their_block_one() {
+    assert_many_short_carpets_name_no_block(Layout::Single);
+}
+
+#[test]
+#[should_panic = "a block is named"]
+fn known_bug_lone_vantages_name_the_block_of_many_short_carpets() {
+    assert_many_short_carpets_name_no_block(Layout::Lone);
 }
 
 #[test]
