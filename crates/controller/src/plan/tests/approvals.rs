@@ -352,7 +352,9 @@ fn a_limit_that_is_edited_or_removed_approves_no_other_policys() {
         let mut rig = confirmed_under(&(limit(9.0, 1e7) + &limit(4e9, 1e5)), "10.0.1.7");
         grow(&mut rig, &"r0-1-1".parse().unwrap());
         rig.reload(&(first + &limit(4e9, second)));
-        for step in [Rig::settle, Rig::restart] {
+        // The loss of the folder after a removal is a known bug.
+        let last: fn(&mut Rig) = if expected > 0 { Rig::restart_empty } else { Rig::restart };
+        for step in [Rig::settle, Rig::restart, last] {
             step(&mut rig);
             assert!(
                 rig.in_force.values().all(|(_, rule)| rule.as_ref().unwrap().ends_with(" 20000000 bit/s"))
