@@ -15,6 +15,8 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [the-fold-under-test](the-fold-under-test.md) | What older tests, an upgrade and paused daemons found in the fold |
 | [the-switch](the-switch.md) | The switch from claims to runs: its cost, and the three tries that were taken back |
 | [the-faults-of-0.6](the-faults-of-0.6.md) | What was found, fixed and left open for 0.7.0 |
+| [what-0.7-costs](what-0.7-costs.md) | 0.7.0 beside 0.6.0: speed, CPU, floods caught and broken promises |
+| [figures-before-0.7](figures-before-0.7.md) | The figures of 0.4.0 and 0.5.0, which the manual no longer gives |
 | [vanished-tests](vanished-tests.md) | The tests that went with the claims, and their ports |
 | [bgp-speaker](bgp-speaker.md) | A BGP speaker of our own |
 | [collector-threads](collector-threads.md) | A collector's threads, and a tracker that keeps up |

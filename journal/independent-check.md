@@ -447,7 +447,7 @@ three times each with 0.4.0 and with 0.5.0 at `1fcfd35`, in turn. All 24 runs he
 
 ## What 0.5.0's fixes cost
 
-[Performance](../docs/performance.md#what-the-fixes-of-050-cost) has the table. Over all five workloads, a run's CPU time rose from a median of 1,549 s (1,509 to 1,559) to 1,644 s (1,611 to 1,723), generators included.
+[The earlier figures](figures-before-0.7.md#what-the-fixes-of-050-cost) have the table. Over all five workloads, a run's CPU time rose from a median of 1,549 s (1,509 to 1,559) to 1,644 s (1,611 to 1,723), generators included.
 Cores in calm rose in 14 of 15 pairs, mostly in the collectors. One seed's median over the mix rose from 1,258 to 1,315 ms. No fix was timed by itself, and the loss in sizing was not traced.
 
 A second comparison, on `61ce2e2`, replaced that table. It added two mixes, and the carrier. Cores in calm rose in 10 of 12 pairs.
