@@ -446,6 +446,16 @@ fn a_liar_that_claims_a_huge_normal_hides_no_flood_of_the_usual_mix() {
 }
 
 #[test]
+fn a_rise_that_triples_the_cell_through_its_largest_links_is_never_clear() {
+    for (pps, ruling) in [(1e6, Some(Ruling::Clear)), (3.2e6, None), (5e6, Some(Ruling::Attack))] {
+        let mut court = Court::of(12, Tolerance { most: Some(1), ..QUARTER });
+        (0..12).for_each(|it| court.judge.on_level(VantageId(it), Level::of(if it < 3 { 4e5 } else { 4e4 })));
+        court.hear(0..3, risen(Axis::Packets, Rise::new(pps, false))).hear(3..12, CALM);
+        assert_eq!(court.ruling(), ruling, "{pps}");
+    }
+}
+
+#[test]
 fn liars_make_no_flood_of_a_crowd_on_a_few_links() {
     let mut court = Court::of_100();
     (0..100).for_each(|it| court.judge.on_level(VantageId(it), Level(64)));
@@ -476,4 +486,22 @@ fn known_bug_in_a_small_cell_a_large_service_on_two_links_and_a_liar_raise_an_al
     let mut court = Court::of(7, QUARTER);
     let ruling = court.hear(0..3, risen(Axis::SmallUdp, Rise::new(2e5, true))).hear(3..7, CALM).ruling();
     assert_ne!(ruling, Some(Ruling::Attack), "a service and a liar raised an alarm");
+}
+
+#[test]
+#[should_panic(expected = "a failover")]
+fn known_bug_a_failover_from_one_huge_link_raises_an_alarm() {
+    let mut court = Court::with_one_liar();
+    court.judge.on_level(VantageId(99), Level::of(4e7));
+    let ruling = court.hear(0..9, risen(Axis::Packets, Rise::new(2e6, false))).hear(9..100, CALM).ruling();
+    assert_ne!(ruling, Some(Ruling::Attack), "a failover raised an alarm");
+}
+
+#[test]
+#[should_panic(expected = "withheld the alarm")]
+fn known_bug_a_liar_that_claims_a_huge_normal_and_falls_silent_makes_a_flood_unknown() {
+    let mut court = Court::with_one_liar();
+    court.judge.on_level(VantageId(99), Level(u8::MAX));
+    let ruling = court.hear(0..9, risen(Axis::Packets, Rise::new(2e6, false))).hear(9..99, CALM).ruling();
+    assert_eq!(ruling, Some(Ruling::Attack), "the liar withheld the alarm");
 }

@@ -18,7 +18,8 @@ const BEYOND_A_SERVICE: usize = 3;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Showing {
     Nothing,
-    /// It is a flood, unless it is the traffic of up to f very large links that have fallen silent.
+    /// It is a flood, unless it is a crowd on the largest links, or the traffic of up to f very large ones that have
+    /// fallen silent.
     Doubt,
     Flood,
 }
@@ -58,15 +59,13 @@ impl Judge {
                     scattered().filter_map(|it| Some(pps(it) / self.normals.levels[it.0]?.pps())),
                     liars,
                 );
-                if times < VOLUME_RISE * normals.len() as f32 {
-                    return Showing::Nothing;
-                }
+                let may_be_crowd = times < VOLUME_RISE * normals.len() as f32;
                 let honest = trimmed(scattered().map(pps), liars);
                 let dwarfs =
                     |normal: f32| is_scattered() && honest >= CELL_FLOOR_PPS.max(VOLUME_RISE * normal);
                 let lost = self.unheard.iter().map(|&seat| normals[seat]).sum();
                 let is_flood = dwarfs(levelled(normals, liars));
-                if is_flood && !dwarfs(lost) {
+                if is_flood && (may_be_crowd || !dwarfs(lost)) {
                     return Showing::Doubt;
                 }
                 is_flood
