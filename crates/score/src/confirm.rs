@@ -83,7 +83,7 @@ fn fill(bucket: f32x8, excess: f32x8) -> f32x8 {
 }
 
 #[inline]
-fn bits(mask: f32x8) -> u8 {
+pub(crate) fn bits(mask: f32x8) -> u8 {
     mask.move_mask() as u8
 }
 

@@ -28,11 +28,13 @@ pub struct Aim {
     pub(crate) samples: u16,
     pub(crate) repeats: u16,
     pub(crate) last: Blocks,
+    /// What the last of those repeats had in common with the sample before it.
+    pub(crate) repeated: Blocks,
 }
 
 /// Digests of the blocks that a sample goes to and comes from, or zero for one that says nothing of its aim.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(crate) struct Blocks([u16; 2]);
+pub(crate) struct Blocks(pub [u16; 2]);
 
 impl Blocks {
     #[inline]
@@ -48,9 +50,11 @@ impl Blocks {
         ])
     }
 
+    /// The blocks that both have, if any.
     #[inline]
-    pub fn repeats(self, other: Self) -> bool {
-        self.0.into_iter().zip(other.0).any(|(own, other)| own != 0 && own == other)
+    pub fn shared(self, other: Self) -> Option<Self> {
+        let shared = [0, 1].map(|end| self.0[end] * u16::from(self.0[end] == other.0[end]));
+        (shared != [0; 2]).then_some(Self(shared))
     }
 }
 
@@ -71,7 +75,9 @@ impl Counts {
                 exempt[axis as usize] += u64::from(sample.weight);
             } else if let Some(samples) = aim.samples.checked_add(1) {
                 let last = Blocks::of(sample, axis, protection);
-                *aim = Aim { samples, repeats: aim.repeats + u16::from(last.repeats(aim.last)), last };
+                let shared = last.shared(aim.last);
+                let repeats = aim.repeats + u16::from(shared.is_some());
+                *aim = Aim { samples, repeats, last, repeated: shared.unwrap_or(aim.repeated) };
             }
         }
         let [packets, exempt] = [packets, exempt].map(|mut packets| {

@@ -16,6 +16,7 @@ mod exempt;
 mod learn;
 mod link;
 mod peaks;
+mod visits;
 
 pub use self::baseline::Baseline;
 pub use self::counts::Counts;

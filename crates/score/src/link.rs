@@ -121,7 +121,8 @@ impl Link {
             let were_rising = self.confirmation.rising();
             self.confirm(Evidence { from, to, seconds, seen, limit }, borrowed);
             if self.confirmation.rising() != 0 {
-                self.excess.add(were_rising, seconds + borrowed, scored, self.weight, counts);
+                let (axes, normal_pps) = ([were_rising, self.confirmation.confirmed], self.limits.normal_pps);
+                self.excess.add(axes, seconds + borrowed, scored, self.weight, counts, normal_pps);
             }
             // A plain flood's scores end with it, and not half a second later.
             if was_confirmed != 0 && self.confirmation.confirmed == 0 && self.average.is_off_scale() {

@@ -525,3 +525,40 @@ fn known_bug_a_quiet_link_of_a_small_cell_needs_the_floor_of_a_host() {
     player.link.share_floor(7, floodwatch_model::link::Level::of(PPS as f32));
     assert!(player.play(2000, (0.01, 0.05)).contains(&true), "it is no witness");
 }
+
+/// Plays 3 s of the usual mix at ten times normal. For each 10 ms, whether that counts as a rise.
+fn is_scattered(block_at: impl Fn(u64) -> u64) -> Vec<bool> {
+    let mut player = Player::warm(1000.0, 10);
+    let span = |ms| {
+        let destination = u128::from(0xffff_0a00_0000 + (block_at(ms) << 16));
+        let ack = Sample {
+            destination,
+            weight: 1000,
+            protocol: Sample::TCP,
+            flags: Sample::ACK,
+            ..Sample::default()
+        };
+        let (from, to) = (at(player.ms), at(player.ms + 10));
+        player.ms += 10;
+        player.link.on_counts(from, to, &Counts::of(&[ack; 20]));
+        if ms % 100 == 0 {
+            // A datagram that comes together with the last gives its class a huge rate.
+            player.link.on_counts(to, to, &Counts::of(&[Sample { flags: Sample::SYN, ..ack }]));
+        }
+        player.link.rises()[0].pps() > 1e6
+    };
+    (0..3000).step_by(10).map(span).collect()
+}
+
+#[test]
+fn a_walk_through_blocks_is_a_rise_throughout_and_one_crowd_after_another_is_none() {
+    assert!(!is_scattered(|ms| ms / 60)[30..].contains(&false));
+    assert!(!is_scattered(|ms| (ms / 1000).min(1)).contains(&true));
+}
+
+#[test]
+#[should_panic(expected = "passes for a service")]
+fn known_bug_a_flood_that_takes_two_blocks_in_turn_is_no_rise() {
+    let rises = is_scattered(|ms| ms / 60 % 2);
+    assert!(rises.contains(&true), "it passes for a service");
+}

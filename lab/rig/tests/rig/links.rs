@@ -102,6 +102,39 @@ fn on_a_few_links_each_kind_of_traffic_has_its_own_size_and_aim() {
 }
 
 #[test]
+fn a_flood_that_walks_from_block_to_block_is_no_service() {
+    // The number of steps in a round, the prefix of each, the seconds that each lasts, and whether that is a flood.
+    let walks = [
+        (32, "33.N.0.0/16", 0.0625, true),
+        (4, "33.N.0.0/16", 0.125, true),
+        (2, "33.N.0.0/16", 2.0, false),
+        (32, "33.1.N.0/24", 0.0625, false),
+    ];
+    for (steps, prefix, stay_s, is_flood) in walks {
+        for (vector, pps) in [(Vector::Udp, 6e5), (Vector::Volume, 4e6)] {
+            let step = |step: u8| {
+                let visit = flood(vector, &prefix.replace('N', &step.to_string()), pps).through(0..6);
+                let visit = if vector == Vector::Udp { visit.bytes(60..=120).port(27015) } else { visit };
+                visit
+                    .during(WARM + f64::from(step) * stay_s..34.0)
+                    .pulsed(stay_s, f64::from(steps - 1) * stay_s)
+            };
+            let scene = scene(38.0).routers(40).sampling(0..40, 128).carrier(|it| it.median_gbps = 0.035);
+            let outcome = scene.with_all((0..steps).map(step)).run();
+            assert_floods(&outcome, &[[WARM, 34.0]][..usize::from(is_flood)]);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "passes for a service")]
+fn known_bug_a_flood_on_few_links_is_missed_if_it_comes_from_one_block() {
+    let few = flood(Vector::Udp, EVERYWHERE, 1e6).bytes(60..=120).sources(1).through(0..5);
+    let outcome = scene(34.0).routers(40).with(few.during(WARM..33.0)).run();
+    assert!(!outcome.history.attacks.is_empty(), "it passes for a service");
+}
+
+#[test]
 fn such_a_flood_is_kept_through_an_outage_of_its_judges() {
     for (pps, floods) in [(6e5, 1), (3e5, 0)] {
         let few = flood(Vector::Syn, EVERYWHERE, pps).through(0..5).during(WARM..33.0);
