@@ -1,6 +1,6 @@
 # The faults of 0.6, and of runs
 
-What was found, fixed and left open on the way to 0.7.0. Each fix has its cause, test and cost in [`bugs/`](bugs/). No single fix but [the switch](the-switch.md) has been timed. [Known issues](../docs/known-issues.md) lists what is open.
+What was found, fixed and left open on the way to 0.7.0. Each fix has its cause, test and cost in [`bugs/`](bugs/). No single fix but [the switch](the-switch.md) has been timed; [their joint cost](what-0.7-costs.md) has, and at scale it is high. [Known issues](../docs/known-issues.md) lists what is open.
 
 | independent tests, run by models | finds | still open, wholly or partly |
 |---|---|---|
@@ -18,15 +18,20 @@ What was found, fixed and left open on the way to 0.7.0. Each fix has its cause,
 | Of the second fixes to routes and messages | 11, four of them regressions | None |
 | The operator's tools, with real upgrades from 0.5.0 and 0.6.0 | 8 | None |
 | The core, with 179 faults and 1,887 floods | 7 | The thin end of a range; one very loud sweep |
-| Hubs and zones, with 764 faults | 13 | Maintenance after a move by `apply` |
+| Hubs and zones, with 764 faults | 13 | Maintenance after a move by `apply --zone` |
 | Of the third fixes to changes and kept floods | 4, two of them regressions | A start with 100,000 routers takes twice the CPU; a zone that fails in mid-`apply` |
 | Of the third fixes to detection | 7, two of them regressions | Short carpets in split cells |
-| Of the third fixes to routes and zones | 9, four of them regressions | Three faults of messages |
+| Of the third fixes to routes and zones | 9, four of them regressions | None |
+| The core, with 130 faults and 1,682 floods | 10 | Sizes, vectors and extra attacks after an outage of a split cell's judges; a late second controller's names |
+| Upgrades, the package, restores and 1,375 orders | 3, and six gaps in the changelog | Dates after the upgrade of a collector with no twin |
+| Of the fourth fixes to carpets, links and approvals | 6, two of them regressions | Carpets that hop or walk; approvals across an edit of the rules |
+| Of the last fixes to routes and zones | 5, four of them regressions | An edited or removed rate limit |
+| Of the last fixes to detection and outages | 2, both regressions | Three games in turn alarm on whole links. That fix stays, since the false clear that it cures was worse |
 
-**Fixes caused 32 new bugs,** and half an hour of testing each set found them. Most came from a guess that held in the fix's own scene: that a lag is a second clock, or that every difference from an export is the API's.
-The last fixes to carpets, thin floods, outages, incidents and the page have had no such test yet, and nor have the mends of the third round's regressions.
+**Fixes caused 40 new bugs,** and half an hour of testing each set found them. Most came from a guess that held in the fix's own scene: that a lag is a second clock, or that every difference from an export is the API's.
+The last fixes to the page have had no such test. The mends of the last regressions in routes and zones were checked only by their authors, with the tester's scripts.
 
-## What the last fixes cost
+## What the third fixes cost
 
 An outside load generator played c31fa108 and 8bdcdcf1 on 32 idle cores, with the same fresh seeds. Each figure is one run, so a difference may be noise. Neither gave a wrong answer.
 
@@ -43,8 +48,7 @@ An outside load generator played c31fa108 and 8bdcdcf1 on 32 idle cores, with th
 |---|---|
 | Liars add to a sure size, or it reads low | One rule cannot both count a hiding router and discount a lying one. `trim::trimmed` never inflates, but reads lower still. See [the bound](the-bound-on-a-sure-size.md) |
 | A collector with an empty disk misses an outage's floods | Its file has neither routers nor prefixes. Routers alone would not do, since without the list's ceilings and exemptions it would name services. No fix was built |
-| An abandoned change undoes a later request that changed nothing | That request leaves no trace in the log. A version for each would fill it, and refusing every request that waited would fail patient clients. No fix was built |
-| A 503 is wanted for a prefix list without a quorum | The server marks it `incomplete`, which an outside checker does not read. That and joined floods failed all 14 of its last runs |
+| The drill across sites is late, and its servers need over twice the CPU | Not found. On a busy machine c31fa108 failed it too, beside a run of 0.6.0 that passed. In a profile, the threads that weigh forwarded samples took two thirds of the servers' time, with no function over 4% of theirs. So no small change was in sight, and none was tried |
 
 [Carpets](carpets-still-open.md) has more.
 
