@@ -64,3 +64,6 @@ Two tests of `access` each failed once under such a load, and their errors were 
 `rig gate intervals` was replayed at 4c497423. Seeds 850003 and 850008 still record a carpet's parts beside it after a restart, and the second also ends one attack early. Seed 850004 fails once in its restarts.
 
 The tests of zones now run one fleet for each three cores, where they ran one for each core. With twelve times as many busy threads as cores, 24 of 51 had failed, most of them before the fleet first read clear. No scene or bound changed, but the second review counts that as easing their load. It has not been shown whether they pass without that bound on an idle machine.
+
+With eight times as many busy threads as cores, 8 of 58 tests of zones still failed, seven before the fleet first read clear. With four times as many, four tests of runbooks failed, three of them as their servers fell behind; the fourth did not print its error.
+[The checker of changes](bugs/the-checker-of-changes-recovered-too-early.md) failed by chance, and an independent review accepted its mend.

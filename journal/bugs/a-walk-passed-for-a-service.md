@@ -13,3 +13,5 @@
 **Cost.** A link keeps about 260 more bytes. The alarm comes at about the fourth block. Large services that follow each other in three blocks with no pause can raise one. The time for each sample was not measured. Walks through two blocks, and slow ones, are still [missed](../../docs/known-issues.md#floods-on-whole-links).
 
 **Test.** `a_flood_that_walks_from_block_to_block_is_no_service` in `lab/rig/tests/rig/links.rs`, and `a_walk_through_blocks_is_a_rise_throughout_and_one_crowd_after_another_is_none` in `crates/score/tests/link.rs`.
+
+**Evaluation.** `floodwatch evaluate targets harsher life calm stalls --quick` prints the same tables at c51984b3 and at 8656fcec. The full studies were not run.
