@@ -13,7 +13,7 @@ disks. A hop takes half the round trip, plus an exponential jitter with a mean o
 takes 1 ms, plus as much again on average. CPU time is not counted. All three members propose, within 2 ms.
 
 ```sh
-cargo run --release -p raft-trial -- commits --seeds 300    # or: tune (50 seeds), stalls (60), disks (100)
+cargo run --release --manifest-path experiments/raft/Cargo.toml -- commits --seeds 300    # or: tune (50 seeds), stalls (60), disks (100)
 ```
 
 The deadline is 160 ms + 4 round trips from the onset. Detection takes about 70 ms, and the report and the stream one

@@ -1,6 +1,6 @@
 //! The leaderless ledger against openraft. journal/ledger-against-raft.md discusses the results.
 //!
-//!     cargo run --release -p raft-trial -- tune|commits|stalls|disks [--seeds N]
+//!     cargo run --release --manifest-path experiments/raft/Cargo.toml -- tune|commits|stalls|disks [--seeds N]
 //!
 //! A seed fixes the links, the syncs and the faults. openraft draws its own timeouts, so its figures
 //! differ a little from run to run.
