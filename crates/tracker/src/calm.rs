@@ -2,10 +2,8 @@
 
 use std::collections::VecDeque;
 
+use crate::thresholds::SUSPICION_MS;
 use crate::time::{LONG_AGO, Ms};
-
-/// For how long calm waits for a suspect rise to be named. The lease in hand outlasts it, so no status blinks.
-const SUSPICION_MS: Ms = 500;
 
 pub struct Doubts {
     /// Until then there may be a flood of any age that the tracker cannot tell yet.

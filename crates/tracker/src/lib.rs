@@ -9,14 +9,19 @@
 //! 4. When a key rises, the rule in `onset` weighs its log. What passes begins a flood, and leaves the log.
 //! 5. What is still in the log once its time is complete is learned.
 //!
+//! Each module imports only those before it: `thresholds`, `claim`, `baseline`, `names`, `key`, `onset`, `flood`,
+//! `carpets`, `shard`.
+//!
 //! Where no collector hears a whole group, its senders `forward` the keys that rise to a tracker in each judge.
 //!
 //! Every decision is made without the f loudest routers, and every bound on memory or work is charged to the router
 //! that caused it. So f liars can begin no flood, hide none, widen no name and hold none open.
 
+mod baseline;
 mod calm;
 mod carpets;
 mod chance;
+mod claim;
 mod classes;
 mod coverage;
 mod duty;
@@ -37,6 +42,7 @@ mod sampling;
 mod shard;
 mod shards;
 mod snapshot;
+mod thresholds;
 mod time;
 mod tracker;
 

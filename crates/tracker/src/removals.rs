@@ -16,7 +16,7 @@ use crate::shards::Shards;
 use crate::time::Ms;
 
 /// After this long, a baseline would have been replaced by newer traffic anyway.
-pub const REMEMBERED_MS: Ms = MEMORY_MS;
+pub const REMOVED_ROW_MS: Ms = MEMORY_MS;
 
 struct Removal {
     at: Ms,
@@ -39,8 +39,8 @@ impl Removals {
         shards: &Shards,
     ) -> Listings {
         let Context { now, routers, listings, .. } = context;
-        let is_recent = |removal: &Removal| now < removal.at + REMEMBERED_MS;
-        if now >= self.swept_at + REMEMBERED_MS {
+        let is_recent = |removal: &Removal| now < removal.at + REMOVED_ROW_MS;
+        if now >= self.swept_at + REMOVED_ROW_MS {
             self.rows.retain(|_, removal| is_recent(removal));
             self.swept_at = now;
         }

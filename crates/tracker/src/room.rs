@@ -109,7 +109,7 @@ impl RefusedBlocks {
     }
 }
 
-pub struct Room {
+pub struct MemoryQuota {
     usage: Vec<Usage>,
     refused_at: Vec<Ms>,
     refused_blocks: RefusedBlocks,
@@ -132,7 +132,7 @@ pub struct Room {
     dice: Dice,
 }
 
-impl Room {
+impl MemoryQuota {
     /// A quarter of the memory is for keys, and the rest for their logs.
     pub fn new(memory_bytes: usize, shards: usize, seed: u64) -> Self {
         let half = |bytes: usize, each: usize| u32::try_from(bytes / 2 / each).unwrap_or(u32::MAX / 2);

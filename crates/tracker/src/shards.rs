@@ -7,7 +7,7 @@ use crate::chance::{Digest, Digester};
 use crate::key::Key;
 use crate::prefix::Prefix;
 use crate::report::Reporter;
-use crate::room::Room;
+use crate::room::MemoryQuota;
 use crate::shard::{Context, Shard};
 
 /// Waking other threads is worth it if they can take this many samples' worth of work off the busiest shard's.
@@ -73,7 +73,7 @@ impl Shards {
     /// As [`Shard::poll`].
     pub fn poll(&mut self, context: Context, reporter: &mut Reporter) -> usize {
         if self.all.len() > 1 {
-            Room::compare_notes(&mut Vec::from_iter(self.all.iter_mut().map(|shard| &mut shard.room)));
+            MemoryQuota::compare_notes(&mut Vec::from_iter(self.all.iter_mut().map(|shard| &mut shard.room)));
         }
         let each = || self.all.iter().map(Shard::likely_work);
         let is_storm = each().sum::<usize>() >= SHARED_WORK + each().max().unwrap_or(0);

@@ -11,16 +11,12 @@ use rustc_hash::FxHashMap;
 
 use crate::flood::Flood;
 use crate::intake::Entry;
-use crate::onset::timing::BURST_MS;
 use crate::routers::{RouterIndex, Routers};
+use crate::thresholds::{BURST_MS, EDGE_MS, FEWEST_LEFTOVER_SAMPLES};
 use crate::time::{Ms, seconds};
 
 /// So many of each router's latest samples are kept.
-const KEPT: usize = 32;
-/// Fewer samples than this are strays.
-const FEWEST_SAMPLES: f32 = 2.0;
-/// The carpet's own last samples lie up to this long after its last sight.
-const EDGE_MS: Ms = 250;
+const KEPT_BY_ROUTER: usize = 32;
 
 #[derive(Default)]
 pub struct Leftover(FxHashMap<RouterIndex, VecDeque<Entry>>);
@@ -35,7 +31,7 @@ struct Part {
 impl Leftover {
     pub fn add(&mut self, entry: &Entry) {
         let own = self.0.entry(entry.router).or_default();
-        own.truncate(KEPT - 1);
+        own.truncate(KEPT_BY_ROUTER - 1);
         own.push_front(*entry);
     }
 
@@ -44,7 +40,10 @@ impl Leftover {
     pub fn rate(&self, carpet: &Flood, routers: &Routers, is_named: impl Fn(&Entry) -> bool) -> Option<Size> {
         let (group, baseline) = (carpet.surest_group(routers), &carpet.facts.baseline);
         let part = |(&router, own): (&RouterIndex, &VecDeque<Entry>)| {
-            let from = own.get(KEPT - 1).map_or(Ms::MIN, Entry::passed_at).max(carpet.last_seen() + EDGE_MS);
+            let from = own
+                .get(KEPT_BY_ROUTER - 1)
+                .map_or(Ms::MIN, Entry::passed_at)
+                .max(carpet.last_seen() + EDGE_MS);
             let left = || own.iter().filter(|it| it.passed_at() >= from && !is_named(it));
             let until = left().map(|it| it.at).fold(routers[router].coverage.complete_until(), Ms::max);
             let rate = |figure: fn(&Entry) -> f32| {
@@ -60,7 +59,7 @@ impl Leftover {
         let pps = excess(parts.iter().map(|it| it.rate.pps - it.usual_pps), liars, liars, 0.0)
             - baseline.shared_pps(group);
         let expected = samples * (1.0 - pps / all_pps).max(0.0);
-        (samples >= FEWEST_SAMPLES + by_chance(expected).floor())
+        (samples >= FEWEST_LEFTOVER_SAMPLES + by_chance(expected).floor())
             .then(|| Size { pps, bps: sum(|it| it.rate.bps) * pps / all_pps })
     }
 }

@@ -13,34 +13,23 @@ use floodwatch_rule::poisson::by_chance;
 use floodwatch_rule::trim::trimmed;
 use rustc_hash::FxHashMap;
 
-use super::Share;
 use super::leftover::Leftover;
-use super::motion::Trail;
 use crate::group::Group;
 use crate::intake::{Entry, Observation};
-use crate::key::baselines::RISE;
+use crate::key::naming::Share;
+use crate::names::motion::TimedHits;
 use crate::names::{self, Age, Scope};
-use crate::onset::timing::BURST_MS;
 use crate::prefix::{Prefix, outermost};
 use crate::routers::{RouterIndex, Routers};
+use crate::thresholds::{BURST_MS, DATAGRAM_BUNCH_MS, MOVING_MS, RISE, SURGE_MS, SURGE_RATES, SURGE_SAMPLES};
 use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, seconds};
 
 /// A review looks at about so many samples, and as many again for each liar. That finds a host with 1% of the carpet.
 const REVIEWED_SAMPLES: usize = 1024;
 /// Fewer than this are kept, and reviewed again together with later ones.
-const THIN_SAMPLES: f32 = REVIEWED_SAMPLES as f32 / 2.0;
-/// A surge is so many samples beyond this many times the carpet's rate. So a heavy flood on one of its hosts is named
-/// about as soon as it would be by itself.
-const SURGE_SAMPLES: f32 = 64.0;
-const SURGE_RATES: f32 = 2.0;
-/// Datagrams bunch samples for up to this long.
-const BUNCH_MS: Ms = 50;
-/// For how long the tracks wait in a surge.
-const SURGE_MS: Ms = 1000;
+const THIN_REVIEW_SAMPLES: f32 = REVIEWED_SAMPLES as f32 / 2.0;
 /// After a stall, the held samples are also reviewed in slices of this length.
 const SLICE_MS: Ms = 2500;
-/// A carpet that has been seen to move is taken to go on for this long, since a review can have too few samples to show it.
-const MOVING_MS: Ms = 2500;
 
 pub struct OpenCarpet {
     held: Vec<Observation>,
@@ -54,7 +43,7 @@ pub struct OpenCarpet {
     pub moved_at: Ms,
     swept: Reviewed,
     /// The last seconds' hits, if it is thin and has lately moved.
-    wake: Trail,
+    wake: TimedHits,
     /// A thin carpet's hits, which are reviewed again when they span the longest window.
     earlier: Reviewed,
     /// Whether those came after the rate had halved. They may all be for a part, so they are reviewed each time.
@@ -127,7 +116,7 @@ impl Review<'_> {
 /// Some hits, and what they stand for without the loudest routers.
 #[derive(Default)]
 struct Reviewed {
-    trail: Trail,
+    hits: TimedHits,
     samples: f32,
     packets: f32,
     bits: f32,
@@ -157,7 +146,7 @@ impl OpenCarpet {
             share: Share::default(),
             moved_at: LONG_AGO,
             swept: Reviewed::default(),
-            wake: Trail::default(),
+            wake: TimedHits::default(),
             earlier: Reviewed::default(),
             has_fallen: false,
             leftover: Leftover::default(),
@@ -191,7 +180,7 @@ impl OpenCarpet {
             Pace::Steady { samples_per_s, excess, at } => {
                 let drained = SURGE_RATES * *samples_per_s * seconds(now - std::mem::replace(at, now));
                 *excess = (*excess - drained).max(0.0) + 1.0;
-                let is_surge = *excess > SURGE_SAMPLES + *samples_per_s * seconds(BUNCH_MS);
+                let is_surge = *excess > SURGE_SAMPLES + *samples_per_s * seconds(DATAGRAM_BUNCH_MS);
                 if is_surge {
                     self.pace = Pace::Surging { since: now, samples: 0 };
                 }
@@ -216,10 +205,10 @@ impl OpenCarpet {
         if period_ms > 2 * SLICE_MS {
             apart.extend(apart_in_slices(review, entries.collect()));
         }
-        if self.moves_on(review, &latest.trail, &hosts_among(&apart)) {
+        if self.moves_on(review, &latest.hits, &hosts_among(&apart)) {
             self.moved_at = review.now;
         }
-        self.keep_moving_parts(review, &mut latest.trail, &mut apart);
+        self.keep_moving_parts(review, &mut latest.hits, &mut apart);
         if let (Some(_), Pace::Surging { since, .. }) = (self.holds_until(review.now), &self.pace) {
             let since = *since;
             self.release(review.now, apart);
@@ -234,7 +223,7 @@ impl OpenCarpet {
             (self.earlier, self.has_fallen) = (Reviewed::default(), true);
         }
         self.add_to_wake(review.now, &latest);
-        let is_thin = latest.samples < THIN_SAMPLES;
+        let is_thin = latest.samples < THIN_REVIEW_SAMPLES;
         if self.is_moving(review.now) {
             self.earlier = Reviewed::default();
             self.swept.append(latest);
@@ -246,7 +235,7 @@ impl OpenCarpet {
         } else {
             self.earlier.append(latest);
         }
-        if self.earlier.seconds >= seconds(LONGEST_WINDOW_MS) || self.earlier.samples >= THIN_SAMPLES {
+        if self.earlier.seconds >= seconds(LONGEST_WINDOW_MS) || self.earlier.samples >= THIN_REVIEW_SAMPLES {
             apart.extend(self.apart_in_earlier(review));
             (self.earlier, self.has_fallen) = (Reviewed::default(), false);
         } else if self.has_fallen {
@@ -287,18 +276,18 @@ impl OpenCarpet {
     }
 
     fn apart_in_earlier(&mut self, review: &Review) -> Vec<Prefix> {
-        let (mut apart, mut trail) =
-            (self.earlier.apart(review, review.liars()), std::mem::take(&mut self.earlier.trail));
-        self.keep_moving_parts(review, &mut trail, &mut apart);
-        self.earlier.trail = trail;
+        let (mut apart, mut hits) =
+            (self.earlier.apart(review, review.liars()), std::mem::take(&mut self.earlier.hits));
+        self.keep_moving_parts(review, &mut hits, &mut apart);
+        self.earlier.hits = hits;
         apart
     }
 
     /// A carpet that walks through its addresses has not narrowed to those where it is now. Its parts are judged by
     /// a whole longest window.
-    fn keep_moving_parts(&mut self, review: &Review, trail: &mut Trail, apart: &mut Vec<Prefix>) {
+    fn keep_moving_parts(&mut self, review: &Review, hits: &mut TimedHits, apart: &mut Vec<Prefix>) {
         let hosts = hosts_among(apart);
-        if apart.iter().any(|it| !it.is_host()) && trail.moves(&hosts, review.liars()) {
+        if apart.iter().any(|it| !it.is_host()) && hits.moves(&hosts, review.liars()) {
             self.moved_at = review.now;
         }
         match self.is_moving(review.now) {
@@ -308,16 +297,17 @@ impl OpenCarpet {
     }
 
     /// The `latest` samples of a thin carpet are too few to show that it still moves, so those before them count too.
-    fn moves_on(&self, review: &Review, latest: &Trail, loud: &[Prefix]) -> bool {
-        !self.wake.0.is_empty() && Trail([&self.wake.0[..], &latest.0].concat()).moves(loud, review.liars())
+    fn moves_on(&self, review: &Review, latest: &TimedHits, loud: &[Prefix]) -> bool {
+        !self.wake.0.is_empty()
+            && TimedHits([&self.wake.0[..], &latest.0].concat()).moves(loud, review.liars())
     }
 
     fn add_to_wake(&mut self, now: Ms, latest: &Reviewed) {
-        if latest.samples < THIN_SAMPLES && now < self.moved_at + LONGEST_WINDOW_MS {
-            self.wake.0.extend(&latest.trail.0);
+        if latest.samples < THIN_REVIEW_SAMPLES && now < self.moved_at + LONGEST_WINDOW_MS {
+            self.wake.0.extend(&latest.hits.0);
             self.wake.0.retain(|&(at, _)| now < at + MOVING_MS);
         } else {
-            self.wake = Trail::default();
+            self.wake = TimedHits::default();
         }
     }
 
@@ -334,7 +324,7 @@ impl OpenCarpet {
     /// A host with most of the held samples, but too few to stand apart. They may be the first of its own flood, and
     /// would pass for a sight of a carpet that has stopped. So they wait for the next review.
     fn undecided_host(&self, review: &Review, period_ms: Ms) -> Option<u128> {
-        if !(2..THIN_SAMPLES as usize).contains(&self.held.len()) {
+        if !(2..THIN_REVIEW_SAMPLES as usize).contains(&self.held.len()) {
             return None;
         }
         let mut addresses: Vec<_> = self.held.iter().map(|it| it.entry.destination).collect();
@@ -420,14 +410,14 @@ impl Reviewed {
         let is_taken = |entry: &&Entry| {
             totals.get_mut(&entry.router).is_some_and(|total| total.take_next(entry.router, samples))
         };
-        let trail = entries.filter(is_taken).copied().collect();
+        let hits = entries.filter(is_taken).copied().collect();
         // A cache's export covers more time than has passed since the last review.
         let seconds_of = |total: &RouterTotal| seconds(period_ms.max(total.last_at - total.first_at));
         let sum = |figure: &dyn Fn(&RouterTotal) -> f32| trimmed(totals.values().map(figure), liars);
         let (packets, pps) = (sum(&|total| total.packets), sum(&|total| total.packets / seconds_of(total)));
         let seconds = if pps > 0.0 { packets / pps } else { seconds(period_ms) };
         Self {
-            trail,
+            hits,
             samples: sum(&|total| total.taken as f32),
             packets,
             bits: sum(&|total| total.bits),
@@ -436,7 +426,7 @@ impl Reviewed {
     }
 
     fn append(&mut self, mut later: Self) {
-        self.trail.0.append(&mut later.trail.0);
+        self.hits.0.append(&mut later.hits.0);
         self.samples += later.samples;
         self.packets += later.packets;
         self.bits += later.bits;
@@ -447,7 +437,7 @@ impl Reviewed {
         if self.samples == 0.0 {
             return Vec::new();
         }
-        let mut hits = Vec::from_iter(self.trail.0.iter().map(|&(_, hit)| hit));
+        let mut hits = Vec::from_iter(self.hits.0.iter().map(|&(_, hit)| hit));
         hits.sort_unstable();
         let floor_s = f32::max(self.packets / review.floor.pps, self.bits / review.floor.bps);
         let scope = Scope {

@@ -5,23 +5,17 @@ use std::ops::Range;
 use floodwatch_model::run::{Handover, MAX_WITNESSES, Period, Run, RunState, Signature, Size, SizeNow};
 use floodwatch_model::time::UnixMs;
 
-use super::Scope;
+use super::TrackScope;
 use super::sizes::{Measurement, Sizer, share_of};
 use super::tallies::Tallies;
 use super::track::Progress;
-use super::witnesses::{GRACE_MS, Witnesses, most_unreported};
+use super::witnesses::{Witnesses, most_unreported};
 use crate::report::{Report, Reporter};
+use crate::thresholds::{
+    CLOSED_DEVIATIONS, GRACE_MS, LUCKY_WINDOW_DEVIATIONS, OPEN_DEVIATIONS, REPORTED_GROWTH_PERCENT,
+    SHOWN_SAMPLES,
+};
 use crate::time::Ms;
-
-/// By how many deviations of sampling a size is lowered before it can be a peak. The rule's window was the lucky
-/// one, and an open stretch is looked at again and again.
-const ONSET_DEVIATIONS: f32 = 3.0;
-const OPEN_DEVIATIONS: f32 = 2.0;
-const CLOSED_DEVIATIONS: f32 = 1.0;
-/// An open stretch is the size now once it has this many samples.
-const SHOWN_SAMPLES: f32 = 48.0;
-/// A peak is reported when it has grown by this many per cent, and exactly when the run closes.
-const REPORTED_GROWTH: u64 = 5;
 
 pub struct Account {
     run: Run,
@@ -39,12 +33,12 @@ pub struct Account {
 }
 
 impl Account {
-    pub fn open(scope: &Scope, first: Measurement, reporter: &mut Reporter) -> Self {
+    pub fn open(scope: &TrackScope, first: Measurement, reporter: &mut Reporter) -> Self {
         let kind = &scope.facts.kind;
         let (id, group) = (reporter.ids.next_id(), scope.group.id(reporter.cell));
         let mut run = Run::new(id, group, Some(kind.selector.victim.into()), reporter.date(first.from));
         run.confirmed_at = reporter.date(scope.now);
-        let (size_now, sizer) = (first.lower_bound(ONSET_DEVIATIONS), Sizer::starting_at(first.from));
+        let (size_now, sizer) = (first.lower_bound(LUCKY_WINDOW_DEVIATIONS), Sizer::starting_at(first.from));
         run.sizes.record(run.first_seen_at, size_now);
         let unclosed = Some(Measurement { size: size_now, ..first });
         Self {
@@ -60,7 +54,7 @@ impl Account {
     }
 
     /// The flood has been seen up to `until`, which the group's watermark has passed.
-    pub fn measure(&mut self, scope: &Scope, tallies: &Tallies, until: Ms) {
+    pub fn measure(&mut self, scope: &TrackScope, tallies: &Tallies, until: Ms) {
         let Some(measured) = self.sizer.measure(scope, tallies, until) else { return };
         self.measured_until = until;
         if measured.is_closed || measured.samples >= SHOWN_SAMPLES || self.unclosed.is_some() {
@@ -84,7 +78,7 @@ impl Account {
     }
 
     /// Caches take a timeout to complete a flood's first second. What they have exported of it so far is a lower bound.
-    pub fn measure_early(&mut self, scope: &Scope, tallies: &Tallies) {
+    pub fn measure_early(&mut self, scope: &TrackScope, tallies: &Tallies) {
         let (mut sizer, until) = (self.sizer, self.sizer.from + GRACE_MS);
         if self.unclosed.is_some()
             && until + GRACE_MS <= scope.now
@@ -97,7 +91,7 @@ impl Account {
     }
 
     /// Adds what the routers that the watermark leaves out have shown. Returns from when it still needs the tallies.
-    pub fn measure_late_routers(&mut self, scope: &Scope, tallies: &Tallies, last_seen: Ms) -> Ms {
+    pub fn measure_late_routers(&mut self, scope: &TrackScope, tallies: &Tallies, last_seen: Ms) -> Ms {
         let complete_until = scope.routers.all_complete_until;
         if complete_until + 2 * GRACE_MS >= scope.now {
             self.late_sizer = self.sizer;
@@ -109,7 +103,7 @@ impl Account {
     }
 
     /// The flood is over, so what has come of its last stretches must do.
-    pub fn measure_rest(&mut self, scope: &Scope, tallies: &Tallies, last_seen: Ms) {
+    pub fn measure_rest(&mut self, scope: &TrackScope, tallies: &Tallies, last_seen: Ms) {
         let ends = (self.late_sizer.from..last_seen)
             .step_by(GRACE_MS as usize)
             .map(|from| last_seen.min(from + GRACE_MS));
@@ -148,15 +142,15 @@ impl Account {
 
     pub fn report_changes(
         &mut self,
-        scope: &Scope,
+        scope: &TrackScope,
         progress: Progress,
         witnesses: &Witnesses,
         reporter: &mut Reporter,
     ) {
         let (peak, last_change) = (self.run.sizes.peak(), self.run.sizes.changes().next_back());
-        let is_sized_alike = self
-            .reported
-            .is_some_and(|before| !peak.exceeds(before.0, REPORTED_GROWTH) && before.1 == last_change);
+        let is_sized_alike = self.reported.is_some_and(|before| {
+            !peak.exceeds(before.0, REPORTED_GROWTH_PERCENT) && before.1 == last_change
+        });
         let baseline =
             scope.facts.baseline.for_run.filter(|_| progress.last_seen >= scope.facts.baseline.holds_from);
         let outlasts_faults = witnesses.outlast_faults(scope);
@@ -192,7 +186,7 @@ impl Account {
     }
 
     /// A flood through more routers than a run lists shows other ones every second, and any of them would do.
-    fn has_other_witnesses(&self, scope: &Scope, witnesses: &Witnesses) -> bool {
+    fn has_other_witnesses(&self, scope: &TrackScope, witnesses: &Witnesses) -> bool {
         let is_listed = |vantage| self.run.witnesses.iter().any(|listed| listed.vantage == vantage);
         let reported = self.run.routers as usize;
         match witnesses.count {

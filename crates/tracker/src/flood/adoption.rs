@@ -7,18 +7,18 @@ use floodwatch_model::shape::{Class, Shape};
 use floodwatch_rule::tiers;
 
 use super::baseline::Baseline;
-use super::selector::{Mark, Selector};
 use super::track::Track;
-use super::witnesses::{LONGEST_TIMEOUT_MS, Witness};
-use super::{Flood, Scope};
+use super::witnesses::Witness;
+use super::{Flood, TrackScope};
+use crate::claim::{Mark, Role, Selector};
 use crate::group::Group;
 use crate::key::Key;
-use crate::key::baselines::RISE;
 use crate::listings::Terms;
-use crate::onset::finding::{Kind, Role};
+use crate::onset::finding::Kind;
 use crate::prefix::Prefix;
 use crate::report::Reporter;
 use crate::routers::Routers;
+use crate::thresholds::{LONGEST_TIMEOUT_MS, RISE};
 use crate::time::Ms;
 
 impl Flood {
@@ -86,7 +86,7 @@ impl Flood {
                 })
             };
             let witnesses = handover.witnesses.iter().filter_map(witness).collect();
-            self.tracks[place].adopt(&Scope::new(now, routers, &self.facts, place), handover, witnesses);
+            self.tracks[place].adopt(&TrackScope::new(now, routers, &self.facts, place), handover, witnesses);
         }
     }
 
@@ -96,7 +96,7 @@ impl Flood {
         for place in (0..self.tracks.len()).rev() {
             if !terms.groups.contains(&self.facts.groups[place]) {
                 let mut track = self.tracks.remove(place);
-                track.abandon(&Scope::new(now, routers, &self.facts, place), reporter);
+                track.abandon(&TrackScope::new(now, routers, &self.facts, place), reporter);
                 left.extend(track.handover());
                 self.facts.groups.remove(place);
             }

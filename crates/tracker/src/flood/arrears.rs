@@ -5,16 +5,16 @@
 
 use std::ops::Range;
 
-use super::Scope;
-use super::sizes::GOOD_SAMPLES;
+use super::TrackScope;
 use super::stretch::Stretch;
 use super::tallies::Tallies;
+use crate::thresholds::GOOD_SAMPLES;
 use crate::time::{Ms, seconds};
 
 /// For how much of the span every slot has the rate that begins the flood, without the loudest routers. A pause of
 /// `calm_ms` would end it, and would hold a whole slot. It stops at as many samples as make one size, so that no peak is
 /// averaged away.
-pub fn unbroken_ms(scope: &Scope, tallies: &Tallies, span: Range<Ms>, calm_ms: Ms) -> Ms {
+pub fn unbroken_ms(scope: &TrackScope, tallies: &Tallies, span: Range<Ms>, calm_ms: Ms) -> Ms {
     let (slot_ms, begins_pps) = (calm_ms / 2, scope.facts.thresholds().begins_pps);
     let (mut until, mut samples) = (span.start, 0.0);
     while until + slot_ms <= span.end && samples < GOOD_SAMPLES {

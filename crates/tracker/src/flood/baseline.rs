@@ -5,10 +5,10 @@ use floodwatch_model::run::Handover;
 use floodwatch_model::shape::Shape;
 use floodwatch_rule::trim::{honest_most, trimmed};
 
-use super::selector::{Mark, Selector};
+use crate::baseline::Row;
+use crate::claim::{Mark, Selector};
 use crate::group::Group;
 use crate::key::Key;
-use crate::key::baselines::Row;
 use crate::routers::{RouterIndex, Routers};
 use crate::time::{LONG_AGO, Ms};
 

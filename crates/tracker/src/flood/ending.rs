@@ -10,32 +10,12 @@
 
 use std::ops::Range;
 
-use floodwatch_model::time::CALM_BEFORE_CLEAR;
-
-use super::NOISE_DEVIATIONS;
 use super::stretch::Trimmed;
-use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
-
-/// Floods that are less than this apart are one.
-pub const LEAST_CALM_MS: Ms = CALM_BEFORE_CLEAR.as_millis() as Ms;
-/// This much heard calm ends even the thinnest flood.
-const MOST_CALM_MS: Ms = 15_000;
-/// A flood that goes on at half its rate passes for calm once in e^END_NATS stretches: nine million.
-const END_NATS: f32 = 16.0;
-/// Just after another flood on its victim has stopped, once in 400 will do.
-const JOINT_END_NATS: f32 = 6.0;
-/// Floods that stop together are last seen up to this far apart, since routers hold their samples for a second.
-pub const JOINT_END_MS: Ms = 1000;
-/// The bulk of a flood is this many times the rest.
-const BULK_FACTOR: f32 = 8.0;
-/// Calm passes for the flood once in e^SIGHT_NATS stretches: 8,000. That only delays an end.
-const SIGHT_NATS: f32 = 9.0;
-/// No flood with fewer samples a second is ever named. So a few strays hold nothing for long.
-pub const THINNEST_PER_S: f32 = 4e3 / LONGEST_WINDOW_MS as f32;
-/// Samples that lie this close to a flood's edge are its own last ones, and no sign of a thin one.
-const EDGE_MS: Ms = 250;
-/// The estimate of a flood's rate follows a change in about this long.
-const FOLLOW_S: f32 = 1.0;
+use crate::thresholds::{
+    BULK_FACTOR, EDGE_MS, END_NATS, FOLLOW_S, JOINT_END_MS, JOINT_END_NATS, LEAST_CALM_MS, MOST_CALM_MS,
+    SIGHT_NATS, SURE_DEVIATIONS, THINNEST_PER_S,
+};
+use crate::time::{Ms, seconds};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Decision {
@@ -93,7 +73,7 @@ impl Thresholds {
 
 /// A lower bound on a rate that was picked for its luck.
 pub fn sure_pps(pps: f32, samples: f32) -> f32 {
-    pps * (-NOISE_DEVIATIONS / samples.max(1.0).sqrt()).exp()
+    pps * (-SURE_DEVIATIONS / samples.max(1.0).sqrt()).exp()
 }
 
 impl EndTest {

@@ -6,19 +6,13 @@
 
 use floodwatch_model::shape::{Class, Shape};
 
-use super::LASTING_SHARE;
-use super::ending::LEAST_CALM_MS;
+use super::latest_samples::Mix;
 use super::likeness::Likeness;
-use super::specimens::Mix;
+use crate::thresholds::{
+    COUNTED_EXCUSE_SHARE, DROWNING_FACTOR, LASTING_SHARE, LEAST_CALM_MS, RESOLVERS_SHARE,
+};
 use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms};
 
-/// Only this share of an excuse counts against a flood that is open, so that it does not end where it could begin.
-const COUNTED_SHARE: f32 = 0.5;
-/// If its kind of packet has grown so many times along with the excuse, the flood's own end would not show.
-const DROWNING_GROWTH: f32 = 2.0;
-/// So much of what plain DNS answers explain counts if the flood may have given way to a resolver. That is one large
-/// answer for 16 plain ones.
-const RESOLVERS_SHARE: f32 = 0.5;
 /// A likeness is sought in so much of the latest time. The thinner a flood is, the more it takes.
 const LIKENESS_MS: [Ms; 3] = [LEAST_CALM_MS, LONGEST_WINDOW_MS, 4 * LONGEST_WINDOW_MS];
 
@@ -41,7 +35,7 @@ pub struct Excuse {
 
 impl Excuse {
     pub fn lasting_pps(pps: f32) -> f32 {
-        COUNTED_SHARE * pps
+        COUNTED_EXCUSE_SHARE * pps
     }
 
     /// The other traffic would explain so much now. `latest` gives the flood's samples of so much time.
@@ -52,13 +46,13 @@ impl Excuse {
             false => Likeness::default(),
         };
         let (before_pps, likeness) = *self.unexplained.get_or_insert_with(|| (rate.pps, likeness()));
-        let is_drowned = rate.sure_pps > DROWNING_GROWTH * before_pps;
+        let is_drowned = rate.sure_pps > DROWNING_FACTOR * before_pps;
         let shows_nothing = 2.0 * rate.sure_pps < rate.pps && !likeness.is_to_one_port();
         let is_replaced =
             || LIKENESS_MS.into_iter().any(|it| likeness.is_gone_from(&latest(it), Class::Amplified));
         let may_be_a_resolver =
             shape.is_amplified() && (shows_nothing || explained_pps >= rate.pps && is_replaced());
-        let most_pps = self.highest_pps.max(LASTING_SHARE * rate.sure_pps / COUNTED_SHARE);
+        let most_pps = self.highest_pps.max(LASTING_SHARE * rate.sure_pps / COUNTED_EXCUSE_SHARE);
         let most_pps = most_pps.max(f32::from(may_be_a_resolver) * RESOLVERS_SHARE * explained_pps);
         self.pps = if is_drowned { explained_pps } else { explained_pps.min(most_pps) };
         self.highest_pps = self.highest_pps.max(self.pps);

@@ -5,11 +5,9 @@ use floodwatch_model::shape::Class;
 use floodwatch_rule::poisson::difference_nats;
 use floodwatch_rule::survey::{Header, Survey};
 
+use crate::thresholds::{END_NATS, GONE_SHARE};
+
 const FIELDS: [fn(&Header) -> u16; 2] = [|header| header.destination_port, |header| header.length];
-/// A flood that goes on seems to have lost a value once in e^GONE_NATS looks: nine million.
-const GONE_NATS: f32 = 16.0;
-/// A value is gone once it has under this part of its former share.
-const GONE_SHARE: f32 = 0.25;
 
 #[derive(Clone, Copy, Default)]
 pub struct Likeness {
@@ -43,7 +41,7 @@ impl Likeness {
             let scale = (with + without) / self.samples;
             let nats = |count, before| difference_nats(count, scale * before, scale.recip());
             with < GONE_SHARE * scale * before
-                && nats(with, before) + nats(without, self.samples - before) >= GONE_NATS
+                && nats(with, before) + nats(without, self.samples - before) >= END_NATS
         })
     }
 }

@@ -6,20 +6,16 @@ use floodwatch_model::groups::Limits;
 use floodwatch_model::shape::{Shape, Size};
 use floodwatch_rule::tiers;
 
+use super::Facts;
 use super::baseline::Baseline;
 use super::ending::Thresholds;
 use super::excuse::Excuse;
-use super::selector::Mark;
-use super::stretch::{CARRIES_BASELINES, Stretch, Trimmed};
-use super::{Facts, LASTING_SHARE, LASTING_SHARE_OF_FLOOR};
+use super::stretch::{Stretch, Trimmed};
+use crate::claim::{Mark, Role};
 use crate::classes::ClassSet;
-use crate::key::baselines::RISE;
-use crate::onset::finding::Role;
 use crate::routers::Routers;
+use crate::thresholds::{AT_CEILING_SHARE, CARRIES_BASELINES, LASTING_SHARE, LASTING_SHARE_OF_FLOOR, RISE};
 use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms};
-
-/// Usual traffic with this share of a ceiling is within the error of a size from it.
-const AT_CEILING: f32 = 15.0 / 16.0;
 
 #[derive(Clone, Copy, Default)]
 pub struct Limit {
@@ -64,7 +60,8 @@ impl Facts {
         // An operator's ceiling is on all traffic. If the usual is most of that and about reaches it, the usual is the flood.
         let is_slight =
             shape == Shape::Volume && self.baseline.sure_pps(liars) >= LASTING_SHARE * self.named_pps;
-        if is_slight && self.baseline.trimmed_pps(liars) >= AT_CEILING * in_pps(size, self.packet_bits) {
+        if is_slight && self.baseline.trimmed_pps(liars) >= AT_CEILING_SHARE * in_pps(size, self.packet_bits)
+        {
             let for_run = self.baseline.for_run.map(|_| Default::default());
             self.baseline = Baseline { for_run, ..Baseline::none(self.baseline.shared_weight) };
         }
@@ -110,7 +107,7 @@ impl Facts {
         let [if_hostile, otherwise] = [floor, ceiling].map(|limit| lasts_pps(limit, packet_bits));
         let is_hostile_since = |from| {
             let is_enough = |it: Size| it.pps >= lasts_pps(floor, it.bps / it.pps) / 2.0;
-            self.specimens.during(from..span.end, stretch, loudest).is_hostile(
+            self.latest_samples.during(from..span.end, stretch, loudest).is_hostile(
                 self.shape,
                 &self.kind.selector,
                 is_enough,
@@ -137,7 +134,7 @@ impl Facts {
         let risen_pps = LASTING_SHARE * RISE * (baseline_pps + paused_pps) - baseline_pps;
         let (begins_pps, lasts_pps) = match self.shape {
             Shape::Volume => {
-                let rise_pps = limit_pps - baseline_pps.min(AT_CEILING * limit_pps);
+                let rise_pps = limit_pps - baseline_pps.min(AT_CEILING_SHARE * limit_pps);
                 (rise_pps, (lasts_pps - baseline_pps).max(rise_pps / RISE))
             }
             _ => (limit_pps.max((RISE - 1.0) * baseline_pps + RISE * paused_pps), lasts_pps.max(risen_pps)),

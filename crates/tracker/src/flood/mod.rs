@@ -1,6 +1,6 @@
 //! A flood that has been named: one victim and vector, with a [`track`] for each of the victim's groups.
 //!
-//! From its beginning on, a flood takes the samples that its [`selector`] picks, and no log sees them. Each costs one
+//! From its beginning on, a flood takes the samples that its [`Selector`] picks, and no log sees them. Each costs one
 //! [`tallies`] entry. About once a second the tracks take in the time that has become complete: the test of
 //! [`ending`] decides whether the flood is still there, [`sizes`] measures it, and the [`account`] reports what has changed.
 
@@ -10,11 +10,10 @@ mod arrears;
 pub mod baseline;
 pub mod ending;
 mod excuse;
+mod latest_samples;
 mod likeness;
 mod limits;
-pub mod selector;
 mod sizes;
-mod specimens;
 mod stretch;
 mod tallies;
 mod track;
@@ -31,39 +30,32 @@ use floodwatch_rule::survey::Survey;
 use floodwatch_rule::{sieve, tiers};
 
 use self::baseline::Baseline;
-use self::ending::{LEAST_CALM_MS, Thresholds};
+use self::ending::Thresholds;
 use self::excuse::Excuse;
+use self::latest_samples::{LatestSamples, Mix};
 use self::limits::{FloodLimits, Limit};
-use self::selector::{Mark, Selector};
-use self::specimens::{Mix, Specimens};
-use self::stretch::{CARRIES_BASELINES, Stretch, Trimmed};
+use self::stretch::{Stretch, Trimmed};
 use self::track::Track;
+use crate::claim::{Mark, Role, Selector};
 use crate::group::Group;
 use crate::intake::Entry;
 use crate::key::Key;
 use crate::key::claimed::FormerBaseline;
 use crate::listings::Terms;
-use crate::onset::finding::{Finding, Kind, Role};
-use crate::onset::parts::Attack;
+use crate::onset::finding::{Finding, Kind};
+use crate::onset::parts::VictimFloods;
 use crate::prefix::Prefix;
 use crate::report::Reporter;
 use crate::routers::{RouterIndex, Routers};
 use crate::sampling::{Breadth, SamplingPolicy};
+use crate::thresholds::{CARRIES_BASELINES, LEAST_CALM_MS, SURE_DEVIATIONS};
 use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, WINDOWS_MS};
-
-/// A flood's place in its shard.
-pub type FloodId = usize;
 
 /// How often a steady flood is looked at, and one that is young or fading.
 const STEADY_MS: Ms = 1000;
 const KEEN_MS: Ms = 250;
 /// Most senders have told a new judge of all their services within this long.
 const TOLD_WITHIN_MS: Ms = 60_000;
-/// Sampling puts a router this far from its mean once in 30,000 looks.
-const NOISE_DEVIATIONS: f32 = 4.0;
-/// A flood goes on while it has this share of a limit that keeps services out, or of the default floor.
-pub const LASTING_SHARE: f32 = 0.75;
-const LASTING_SHARE_OF_FLOOR: f32 = 0.5;
 
 /// What all of a flood's tracks share.
 pub struct Facts {
@@ -73,13 +65,13 @@ pub struct Facts {
     /// How much of it is put down to its victim's other traffic, and to the carpets around it.
     excused_pps: f32,
     limits: FloodLimits,
-    /// No limit is higher while it is the [fringe](crate::carpets::Fringe) of a carpet.
+    /// No limit is higher while it is the [fringe](crate::key::naming::Fringe) of a carpet.
     pub fringe_limit_pps: f32,
     /// All that the rule counted of it, if this tracker named it.
     named_pps: f32,
     /// A flood of unknown shape takes more than its own kind of packet, whose baseline was at most this.
     most_baseline_pps: f32,
-    specimens: Specimens,
+    latest_samples: LatestSamples,
     /// If it may have turned into another flood, that will have been named by then. Its end waits for that.
     pub successor_named_by: Ms,
     /// A part of an attack is followed only as far as the floods that it came with have been seen.
@@ -96,7 +88,7 @@ pub struct Facts {
 }
 
 /// What one track is lent while it works.
-struct Scope<'a> {
+struct TrackScope<'a> {
     now: Ms,
     routers: &'a Routers,
     facts: &'a Facts,
@@ -105,7 +97,7 @@ struct Scope<'a> {
     is_behind: bool,
 }
 
-impl<'a> Scope<'a> {
+impl<'a> TrackScope<'a> {
     fn new(now: Ms, routers: &'a Routers, facts: &'a Facts, track: usize) -> Self {
         let group = &facts.groups[track];
         Self { now, routers, facts, group, liars: group.liars(routers), is_behind: false }
@@ -142,7 +134,7 @@ impl<'a> Scope<'a> {
     fn is_beyond_chance(&self, router: RouterIndex, excess_pps: f32, seconds: f32) -> bool {
         self.facts.carrying_baselines() < CARRIES_BASELINES
             || excess_pps
-                > NOISE_DEVIATIONS
+                > SURE_DEVIATIONS
                     * (self.facts.baseline.pps_of(router) * self.weight_of(router) / seconds).sqrt()
     }
 }
@@ -202,7 +194,7 @@ impl Flood {
         let baseline = Baseline::none(weight);
         let (groups, carriers) = (terms.groups.clone(), Vec::new());
         let facts = Facts {
-            specimens: Specimens::of(&kind.selector, kind.vectors.contains(Vector::Dns)),
+            latest_samples: LatestSamples::of(&kind.selector, kind.vectors.contains(Vector::Dns)),
             kind,
             shape,
             baseline,
@@ -337,20 +329,20 @@ impl Flood {
     /// Up to when its witnesses have told of their traffic. Flow caches do so seconds late.
     pub fn complete_until(&self, now: Ms, routers: &Routers) -> Ms {
         let following = self.tracks.iter().enumerate().filter(|(_, track)| !track.is_quiet());
-        let marks =
-            following.map(|(place, it)| it.complete_until(&Scope::new(now, routers, &self.facts, place)));
+        let marks = following
+            .map(|(place, it)| it.complete_until(&TrackScope::new(now, routers, &self.facts, place)));
         marks.max().unwrap_or(now).min(now)
     }
 
     /// None unless it has a shape, a baseline, and a run.
-    pub fn as_attack(&self, now: Ms, routers: &Routers) -> Option<Attack> {
+    pub fn as_attack(&self, now: Ms, routers: &Routers) -> Option<VictimFloods> {
         let (place, account) =
             self.tracks.iter().enumerate().find_map(|(place, it)| Some((place, it.account()?)))?;
-        let (scope, latest) = (Scope::new(now, routers, &self.facts, place), now - WINDOWS_MS[0]..now);
+        let (scope, latest) = (TrackScope::new(now, routers, &self.facts, place), now - WINDOWS_MS[0]..now);
         let latest = Stretch::timed(&scope, self.tracks[place].tallies.within(latest), |_| WINDOWS_MS[0]);
         let Rate { pps, bps } = account.peak().sure;
         let rate = Size { pps: pps as f32, bps: bps as f32 };
-        (self.facts.kind.role == Role::Shaped && !self.is_cold()).then_some(Attack {
+        (self.facts.kind.role == Role::Shaped && !self.is_cold()).then_some(VictimFloods {
             victim: self.victim(),
             vectors: self.facts.kind.vectors,
             first_seen: if self.is_adopted { LONG_AGO } else { account.first_seen },
@@ -368,7 +360,7 @@ impl Flood {
     /// Ends a part of an attack, since the last of the floods that it came with is over.
     pub fn close_with(&mut self, now: Ms, ended: &Self, routers: &Routers, reporter: &mut Reporter) {
         for (place, track) in self.tracks.iter_mut().enumerate() {
-            track.cut_short(&Scope::new(now, routers, &self.facts, place), ended.last_seen(), reporter);
+            track.cut_short(&TrackScope::new(now, routers, &self.facts, place), ended.last_seen(), reporter);
         }
         self.facts.limits.named = Limit::UNREACHABLE;
     }
@@ -381,7 +373,7 @@ impl Flood {
             false => 0.0,
         };
         let following = self.tracks.iter().enumerate().filter(|(_, track)| !track.is_quiet());
-        let scope = |place| Scope::new(now, routers, &self.facts, place);
+        let scope = |place| TrackScope::new(now, routers, &self.facts, place);
         let rates = following.map(|(place, it)| (it.recent_rate(&scope(place)), place));
         if let Some((rate, place)) = rates.max_by(|one, other| one.0.sure_pps.total_cmp(&other.0.sure_pps)) {
             let latest = |length_ms| self.tracks[place].latest_mix(&scope(place), length_ms);
@@ -424,7 +416,7 @@ impl Flood {
 
     #[inline]
     pub fn count(&mut self, entry: &Entry, routers: &Routers) {
-        self.facts.specimens.add(entry);
+        self.facts.latest_samples.add(entry);
         for (track, group) in self.tracks.iter_mut().zip(&self.facts.groups) {
             if group.counts(&routers[entry.router]) {
                 track.tallies.push(entry.into());
@@ -459,7 +451,7 @@ impl Flood {
         let Some(place) = self.facts.groups.iter().position(|own| *own == group) else { return };
         let onset = Onset { seen_at: now - age_ms, pps: rate.pps, steady_share, samples, weight, entrances };
         let begin = if has_backlog { Track::begin_in_backlog } else { Track::begin };
-        begin(&mut self.tracks[place], &Scope::new(now, routers, &self.facts, place), onset, reporter);
+        begin(&mut self.tracks[place], &TrackScope::new(now, routers, &self.facts, place), onset, reporter);
         // A date is recorded once, so it must not depend on whether another group's run is there in time.
         if let Some(first_seen) =
             self.tracks[place].account().map(|it| it.first_seen).filter(|_| !has_backlog)
@@ -472,7 +464,7 @@ impl Flood {
     pub fn advance(&mut self, now: Ms, routers: &Routers, is_behind: bool, reporter: &mut Reporter) {
         for place in 0..self.tracks.len() {
             let (may_begin, was_quiet) = (!self.is_covered(place, routers), self.tracks[place].is_quiet());
-            let scope = Scope { is_behind, ..Scope::new(now, routers, &self.facts, place) };
+            let scope = TrackScope { is_behind, ..TrackScope::new(now, routers, &self.facts, place) };
             self.tracks[place].advance(&scope, may_begin, reporter);
             if self.tracks[place].is_quiet() && !was_quiet {
                 self.on_sibling_stopped(self.tracks[place].last_seen);
@@ -486,7 +478,7 @@ impl Flood {
     /// What it consisted of when it was last seen. None unless it has a run.
     fn latest_mix(&self, now: Ms, routers: &Routers) -> Option<Mix> {
         let place = self.tracks.iter().position(|track| track.account().is_some())?;
-        Some(self.tracks[place].latest_mix(&Scope::new(now, routers, &self.facts, place), LEAST_CALM_MS))
+        Some(self.tracks[place].latest_mix(&TrackScope::new(now, routers, &self.facts, place), LEAST_CALM_MS))
     }
 
     /// A flood that takes all plain UDP leaves the rule no samples in which to find a reflection that joins it.
@@ -523,13 +515,13 @@ impl Flood {
     /// For tracks that must wait. A run that said nothing would be taken to have been flooded until just now.
     pub fn report_lag(&mut self, now: Ms, routers: &Routers, reporter: &mut Reporter) {
         for (place, track) in self.tracks.iter_mut().enumerate() {
-            track.report(&Scope::new(now, routers, &self.facts, place), reporter);
+            track.report(&TrackScope::new(now, routers, &self.facts, place), reporter);
         }
     }
 
     pub fn abandon(&mut self, now: Ms, routers: &Routers, reporter: &mut Reporter) {
         for (place, track) in self.tracks.iter_mut().enumerate() {
-            track.abandon(&Scope::new(now, routers, &self.facts, place), reporter);
+            track.abandon(&TrackScope::new(now, routers, &self.facts, place), reporter);
         }
     }
 

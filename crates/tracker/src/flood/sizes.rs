@@ -10,18 +10,13 @@ use floodwatch_model::shape;
 use floodwatch_rule::poisson::even_share;
 use floodwatch_rule::trim::{self, honest_most, trimmed};
 
-use super::stretch::{LEAST_HEARD_MS, Stretch};
+use super::TrackScope;
+use super::stretch::Stretch;
 use super::tallies::{BIN_MS, Tallies, end_of_bin, last_bin_end};
-use super::{NOISE_DEVIATIONS, Scope};
 use crate::report::rate_of;
 use crate::routers::RouterIndex;
+use crate::thresholds::{FAINT_SHARE, GOOD_SAMPLES, LEAST_HEARD_MS, LONGEST_SIZED_MS, SURE_DEVIATIONS};
 use crate::time::{Ms, SHORTEST_STRETCH_MS, seconds};
-
-/// So many samples make a size good to 6%.
-pub const GOOD_SAMPLES: f32 = 256.0;
-const LONGEST_MS: Ms = 20_000;
-/// A router's figure is faint if it is under this share of an honest one, and within the noise of nothing.
-const FAINT_SHARE: f32 = 0.25;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Measurement {
@@ -65,7 +60,7 @@ impl Sizer {
 
     /// Measures the open stretch as far as `until`, and closes it if it has enough. A router that is not complete
     /// yet counts with what has come, which can only be too little.
-    pub fn measure(&mut self, scope: &Scope, tallies: &Tallies, until: Ms) -> Option<Measurement> {
+    pub fn measure(&mut self, scope: &TrackScope, tallies: &Tallies, until: Ms) -> Option<Measurement> {
         let (from, until) = (self.from, last_bin_end(until));
         if until <= from {
             return None;
@@ -80,8 +75,8 @@ impl Sizer {
         });
         let loudest = scope.liars.min(stretch.sums.len() / 2);
         let samples = trimmed(stretch.sums.iter().map(|sum| sum.tally.samples), loudest);
-        let is_closed =
-            samples >= GOOD_SAMPLES && until - from >= SHORTEST_STRETCH_MS || until - from >= LONGEST_MS;
+        let is_closed = samples >= GOOD_SAMPLES && until - from >= SHORTEST_STRETCH_MS
+            || until - from >= LONGEST_SIZED_MS;
         if is_closed {
             self.from = until;
         }
@@ -97,7 +92,7 @@ impl Sizer {
 }
 
 /// A batch can be most of a short span. So that counts by its emptiest bin, or else as if it were a whole stretch.
-fn steady_share(scope: &Scope, tallies: &Tallies, span: Range<Ms>, loudest: usize) -> f32 {
+fn steady_share(scope: &TrackScope, tallies: &Tallies, span: Range<Ms>, loudest: usize) -> f32 {
     let grown_share = (span.end - span.start) as f32 / SHORTEST_STRETCH_MS as f32;
     if grown_share >= 1.0 || span.end - span.start == BIN_MS {
         return grown_share.min(1.0);
@@ -111,7 +106,7 @@ fn steady_share(scope: &Scope, tallies: &Tallies, span: Range<Ms>, loudest: usiz
 
 /// The entrances' figures are of `length_ms`. None if the liars could be all the routers that show the flood.
 pub fn size_of_entrances(
-    scope: &Scope,
+    scope: &TrackScope,
     entrances: Vec<(RouterIndex, shape::Size)>,
     length_ms: Ms,
 ) -> Option<Size> {
@@ -120,7 +115,7 @@ pub fn size_of_entrances(
     // The smallest figures count as their neighbours, in case they are lies. A few calm samples must not get that.
     let (faint, mut clear): (Vec<_>, Vec<_>) = entrances.into_iter().partition(|&(router, size)| {
         let samples_of = |pps: f32| pps * seconds(length_ms) / scope.weight_of(router);
-        let by_chance = NOISE_DEVIATIONS * (1.0 + samples_of(scope.facts.baseline.pps_of(router)).sqrt());
+        let by_chance = SURE_DEVIATIONS * (1.0 + samples_of(scope.facts.baseline.pps_of(router)).sqrt());
         size.pps < FAINT_SHARE * honest_pps && samples_of(size.pps) < by_chance
     });
     let is_guard =

@@ -6,21 +6,12 @@ use floodwatch_model::shape::Size;
 use floodwatch_rule::poisson::{self, Count};
 use floodwatch_rule::trim::{excess, honest_most, listed, trimmed};
 
+use super::TrackScope;
 use super::ending::calm_needed_ms;
 use super::tallies::Tally;
-use super::{LASTING_SHARE_OF_FLOOR, Scope};
-use crate::key::baselines::RISE;
 use crate::routers::RouterIndex;
+use crate::thresholds::{EDGE_SHARE, LASTING_SHARE_OF_FLOOR, LEAST_HEARD_MS, RISE, SURELY_BEGUN_LIMITS};
 use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, SHORTEST_STRETCH_MS, seconds};
-
-/// Less of a router's time than this is too little to divide by.
-pub const LEAST_HEARD_MS: Ms = 100;
-/// A flood's edge lies where it falls under this share of its rate.
-const EDGE_SHARE: f32 = 0.25;
-/// With so many times its limit, a ramp has been named.
-const SURELY_BEGUN: f32 = 1.5;
-/// A router carries a flood if it has this many times its baseline.
-pub const CARRIES_BASELINES: f32 = 1.5;
 
 pub struct RouterSum {
     pub tally: Tally,
@@ -76,7 +67,7 @@ pub struct Stretch {
 impl Stretch {
     /// `tallies` must lie in `span`. Each router's rate is taken over the part of the span in which it was heard,
     /// and a router that was not heard counts only if it has samples all the same.
-    pub fn new<'a>(scope: &Scope, span: Range<Ms>, tallies: impl Iterator<Item = &'a Tally>) -> Self {
+    pub fn new<'a>(scope: &TrackScope, span: Range<Ms>, tallies: impl Iterator<Item = &'a Tally>) -> Self {
         let counts = |tally: &&Tally| {
             let coverage = &scope.routers[tally.router].coverage;
             coverage.was_heard_at(tally.at) || coverage.heard_ms(span.clone()) < LEAST_HEARD_MS
@@ -92,7 +83,7 @@ impl Stretch {
 
     /// `duration_ms` says how much time a router's total stands for.
     pub fn timed<'a>(
-        scope: &Scope,
+        scope: &TrackScope,
         tallies: impl Iterator<Item = &'a Tally>,
         duration_ms: impl Fn(&Tally) -> Ms,
     ) -> Self {
@@ -183,7 +174,7 @@ pub enum Edge {
 /// so many routers must have samples that far out. A beginning is not sought beyond a pause that would end the flood.
 pub fn find_edge<'a>(
     edge: Edge,
-    scope: &Scope,
+    scope: &TrackScope,
     span: Range<Ms>,
     tallies: impl Iterator<Item = &'a Tally> + Clone,
     flood_pps: f32,
@@ -213,7 +204,7 @@ pub fn find_edge<'a>(
 
 struct EdgeSearch<'a> {
     edge: Edge,
-    scope: &'a Scope<'a>,
+    scope: &'a TrackScope<'a>,
     /// Each has its distance from the flood in place of its time. Sorted by that.
     outward: &'a [Tally],
     flood_pps: f32,
@@ -246,7 +237,8 @@ impl EdgeSearch<'_> {
         let pause_packets = edge_pps * seconds(calm_needed_ms(2.0 * edge_pps, weight));
 
         // A twin that had no backlog dates a ramp from one longest window before it passed its limit.
-        let surely_begun_pps = SURELY_BEGUN * scope.facts.thresholds().begins_pps - EDGE_SHARE * flood_pps;
+        let surely_begun_pps =
+            SURELY_BEGUN_LIMITS * scope.facts.thresholds().begins_pps - EDGE_SHARE * flood_pps;
         let is_backlog =
             edge == Edge::First && kept.iter().all(|sum| !scope.routers[sum.tally.router].is_slow);
         let early_pps = if is_backlog { surely_begun_pps.clamp(0.0, flood_pps) } else { 0.0 };

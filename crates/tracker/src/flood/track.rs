@@ -9,20 +9,20 @@ use floodwatch_rule::trim::{honest_most, trimmed};
 
 use super::account::Account;
 use super::arrears::unbroken_ms;
-use super::ending::{
-    Decision, EndTest, JOINT_END_MS, LEAST_CALM_MS, Lull, Thresholds, calm_needed_ms, sure_pps,
-};
+use super::ending::{Decision, EndTest, Lull, Thresholds, calm_needed_ms, sure_pps};
 use super::excuse::RecentRate;
+use super::latest_samples::Mix;
 use super::sizes::{Measurement, share_of, size_of_entrances};
-use super::specimens::Mix;
 use super::stretch::{Edge, Stretch, find_edge};
 use super::tallies::{Tallies, Tally, last_bin_end};
-use super::witnesses::{GRACE_MS, LISTED_MS, SILENCE_HOLDS_MS, Witness, Witnesses};
-use super::{KEEN_MS, LASTING_SHARE_OF_FLOOR, Onset, Scope};
+use super::witnesses::{Witness, Witnesses};
+use super::{KEEN_MS, Onset, TrackScope};
 use crate::names::open::stands_out;
-use crate::onset::timing::BURST_MS;
 use crate::report::{Report, Reporter};
 use crate::routers::RouterIndex;
+use crate::thresholds::{
+    BURST_MS, GRACE_MS, JOINT_END_MS, LASTING_SHARE_OF_FLOOR, LEAST_CALM_MS, LISTED_MS, SILENCE_HOLDS_MS,
+};
 use crate::time::{LATEST_MS, LONG_AGO, LONGEST_WINDOW_MS, Ms, seconds};
 
 /// The test takes complete time in steps of at most this, so that it finds the gaps in a backlog too.
@@ -106,21 +106,21 @@ impl Track {
         matches!(self.state, State::Adopted(_)) && now < self.last_seen + LEAST_CALM_MS
     }
 
-    pub fn complete_until(&self, scope: &Scope) -> Ms {
+    pub fn complete_until(&self, scope: &TrackScope) -> Ms {
         self.witnesses.complete_until(scope)
     }
 
-    pub fn recent_rate(&self, scope: &Scope) -> RecentRate {
+    pub fn recent_rate(&self, scope: &TrackScope) -> RecentRate {
         let pps = trimmed(self.witnesses.rates().map(|(_, pps)| pps), scope.liars);
         let samples = pps * seconds(LISTED_MS) / self.witnesses.typical_weight(scope);
         RecentRate { pps, sure_pps: sure_pps(pps, samples) }
     }
 
-    pub fn latest_mix(&self, scope: &Scope, length_ms: Ms) -> Mix {
+    pub fn latest_mix(&self, scope: &TrackScope, length_ms: Ms) -> Mix {
         let rates =
             self.witnesses.rates().map(|(router, pps)| (router, pps + scope.facts.baseline.pps_of(router)));
         let excess_pps = self.recent_rate(scope).pps;
-        scope.facts.specimens.at_rates(
+        scope.facts.latest_samples.at_rates(
             self.last_seen - length_ms..self.last_seen,
             rates.collect(),
             excess_pps,
@@ -143,7 +143,7 @@ impl Track {
         self.tested_until - missing_since > LEAST_CALM_MS / 2 && !self.is_thinned_out
     }
 
-    pub fn adopt(&mut self, scope: &Scope, handover: &Handover, witnesses: Vec<Witness>) {
+    pub fn adopt(&mut self, scope: &TrackScope, handover: &Handover, witnesses: Vec<Witness>) {
         self.test = EndTest::needing(handover.end_delay_ms.into(), scope.facts.baseline.shared_weight);
         self.sure = Size { pps: handover.peak.sure.pps as f32, bps: handover.peak.sure.bps as f32 };
         self.witnesses = Witnesses::handed_over(witnesses, handover.routers as usize, scope.liars);
@@ -152,7 +152,7 @@ impl Track {
     }
 
     /// The rule finds only one pulse of a backlog. If complete time holds an earlier one, the track starts with that.
-    pub fn begin_in_backlog(&mut self, scope: &Scope, onset: Onset, reporter: &mut Reporter) {
+    pub fn begin_in_backlog(&mut self, scope: &TrackScope, onset: Onset, reporter: &mut Reporter) {
         let marks =
             onset.entrances.iter().map(|&(router, _)| scope.routers[router].coverage.complete_until());
         let until = self.first_sight(scope, &onset).min(honest_most(marks, scope.liars).unwrap_or(LONG_AGO));
@@ -163,7 +163,7 @@ impl Track {
     }
 
     /// It lies after all that the track has said before.
-    fn first_sight(&self, scope: &Scope, onset: &Onset) -> Ms {
+    fn first_sight(&self, scope: &TrackScope, onset: &Onset) -> Ms {
         let from = self.last_seen.max(self.kept_from).max(onset.seen_at - LATEST_MS);
         let before = self.after_last_gap(scope, self.heard_part(from.min(onset.seen_at)..onset.seen_at));
         // A lucky window must not make the rest of a thin flood pass for a trickle before it.
@@ -174,7 +174,7 @@ impl Track {
 
     /// A few merged samples of an earlier flood can help a judge to name the next. Over both, the rate is that of a thin
     /// flood, which may pause. So each heard gap is held against the rate outside it, and the routers' own sampling.
-    fn after_last_gap(&self, scope: &Scope, span: Range<Ms>) -> Range<Ms> {
+    fn after_last_gap(&self, scope: &TrackScope, span: Range<Ms>) -> Range<Ms> {
         if !scope.is_judge() {
             return span;
         }
@@ -196,7 +196,7 @@ impl Track {
     }
 
     /// Begins a run.
-    pub fn begin(&mut self, scope: &Scope, onset: Onset, reporter: &mut Reporter) {
+    pub fn begin(&mut self, scope: &TrackScope, onset: Onset, reporter: &mut Reporter) {
         let first_seen = self.first_sight(scope, &onset);
         (self.last_seen, self.tested_until) = (onset.seen_at, onset.seen_at);
         self.forget_until(first_seen - 1);
@@ -226,7 +226,7 @@ impl Track {
     }
 
     /// Takes in the time that has become complete. A quiet track can begin only if it `may_begin`.
-    pub fn advance(&mut self, scope: &Scope, may_begin: bool, reporter: &mut Reporter) {
+    pub fn advance(&mut self, scope: &TrackScope, may_begin: bool, reporter: &mut Reporter) {
         // The fold adds a run to those of other cells only while all its witnesses are in its own.
         if matches!(self.state, State::Active(_)) && self.witnesses.has_any_departed(scope) {
             self.abandon(scope, reporter);
@@ -264,7 +264,7 @@ impl Track {
     }
 
     /// It passes over an unbroken stretch of the flood, or else the part of a lull that is too short to end it.
-    fn step_in_arrears_ms(&self, scope: &Scope, complete_until: Ms) -> Ms {
+    fn step_in_arrears_ms(&self, scope: &TrackScope, complete_until: Ms) -> Ms {
         let weight = self.witnesses.thinned_weight_since(scope, self.last_seen);
         let calm_ms = self.test.calm_needed_at_ms(weight, self.thresholds(scope));
         unbroken_ms(scope, &self.tallies, self.tested_until..complete_until, calm_ms)
@@ -277,7 +277,7 @@ impl Track {
     }
 
     /// Runs the test on the time since the flood was last seen.
-    fn step(&mut self, scope: &Scope, reporter: &mut Reporter) {
+    fn step(&mut self, scope: &TrackScope, reporter: &mut Reporter) {
         let span = self.last_seen.max(self.tested_until - LATEST_MS)..self.tested_until;
         let hearing = self.witnesses.hearing(scope, span.clone());
         // A silent witness may carry the flood as before, so it takes a place among the loudest.
@@ -385,7 +385,7 @@ impl Track {
     }
 
     /// A judge's senders repeat their old samples, and their tapes tell of that time.
-    fn begin_before_adoption(&mut self, scope: &Scope, reporter: &mut Reporter) -> bool {
+    fn begin_before_adoption(&mut self, scope: &TrackScope, reporter: &mut Reporter) -> bool {
         let adopted_at = std::mem::replace(&mut self.last_seen, LONG_AGO);
         let before = self.kept_from.max(adopted_at - LATEST_MS)..adopted_at;
         let has_begun = !scope.is_judge() && self.try_to_begin_in(scope, before, reporter);
@@ -395,7 +395,7 @@ impl Track {
         has_begun
     }
 
-    fn has_lost_its_bulk(&self, scope: &Scope) -> bool {
+    fn has_lost_its_bulk(&self, scope: &TrackScope) -> bool {
         let lately = self.tested_until - LEAST_CALM_MS..self.tested_until;
         let all = Stretch::new(scope, lately.clone(), self.tallies.within(lately.clone()));
         let pps = all.trimmed(0, seconds(LEAST_CALM_MS)).excess_pps;
@@ -404,7 +404,7 @@ impl Track {
     }
 
     /// The first part of `seen`, if the flood was gone in that and then came back in its old strength.
-    fn pause_in(&self, scope: &Scope, lull: Lull, seen: Range<Ms>, loudest: usize) -> Option<Range<Ms>> {
+    fn pause_in(&self, scope: &TrackScope, lull: Lull, seen: Range<Ms>, loudest: usize) -> Option<Range<Ms>> {
         let (pps, mean_pps) = (
             self.test.pps(),
             lull.samples.excess_pps * lull.heard_ms as f32 / (seen.end - seen.start) as f32,
@@ -426,12 +426,12 @@ impl Track {
 
     /// Caches that are no witnesses yet may hold most of a short flood. And the rule can take a longest window to name
     /// what the flood has turned into.
-    fn earliest_end(&self, scope: &Scope) -> Ms {
+    fn earliest_end(&self, scope: &TrackScope) -> Ms {
         self.exported_at(scope).max(scope.facts.successor_named_by)
     }
 
     /// When all but f of the group's caches will have exported enough of the flood to size it.
-    fn exported_at(&self, scope: &Scope) -> Ms {
+    fn exported_at(&self, scope: &TrackScope) -> Ms {
         let caches = scope.group.caches(scope.routers);
         match self.account() {
             Some(account)
@@ -452,7 +452,7 @@ impl Track {
     }
 
     /// A run covers only time that its owner heard. A flood that is there after a silence gets a new one.
-    fn notice_silence(&mut self, scope: &Scope, reporter: &mut Reporter) {
+    fn notice_silence(&mut self, scope: &TrackScope, reporter: &mut Reporter) {
         let until = self.tested_until;
         let lately = until - LEAST_CALM_MS..until;
         let is_silent = lately.start >= self.last_seen
@@ -468,14 +468,14 @@ impl Track {
     }
 
     /// An owner that hears little would need a long calm for an end, and must not hold the flood against the others.
-    fn hears_little(&self, scope: &Scope, span: Range<Ms>) -> bool {
+    fn hears_little(&self, scope: &TrackScope, span: Range<Ms>) -> bool {
         matches!(self.state, State::Active(_))
             && (scope.is_judge() && !scope.has_heard_group(span.clone())
                 || self.witnesses.are_partly_unheard(scope, span))
     }
 
     /// Lost pages hold a judge's watermarks back, so its test would find the silence seconds after the others' calm.
-    fn notice_lost_pages(&mut self, scope: &Scope, reporter: &mut Reporter) {
+    fn notice_lost_pages(&mut self, scope: &TrackScope, reporter: &mut Reporter) {
         if !matches!(self.state, State::Active(_))
             || scope.now < self.last_seen + LEAST_CALM_MS
             || !self.witnesses.are_lacking(scope)
@@ -490,12 +490,12 @@ impl Track {
     }
 
     /// Says that the run is no longer heard.
-    pub fn abandon(&mut self, scope: &Scope, reporter: &mut Reporter) {
+    pub fn abandon(&mut self, scope: &TrackScope, reporter: &mut Reporter) {
         self.abandon_until(LONG_AGO, scope, reporter);
     }
 
     /// The samples up to that time are the run's own, even if they have yet to be tested.
-    fn abandon_until(&mut self, until: Ms, scope: &Scope, reporter: &mut Reporter) {
+    fn abandon_until(&mut self, until: Ms, scope: &TrackScope, reporter: &mut Reporter) {
         let (progress, until) = (self.progress(scope), until.max(self.tested_until));
         self.state = match std::mem::replace(&mut self.state, State::Quiet) {
             State::Active(mut account) => {
@@ -516,14 +516,14 @@ impl Track {
     }
 
     /// Ends the track whatever it shows, with a last sight no later than `latest`.
-    pub fn cut_short(&mut self, scope: &Scope, latest: Ms, reporter: &mut Reporter) {
+    pub fn cut_short(&mut self, scope: &TrackScope, latest: Ms, reporter: &mut Reporter) {
         let first_seen = self.account().map_or(LONG_AGO, |account| account.first_seen);
         self.tested_until = scope.now;
         self.close(scope, self.last_seen.min(latest.max(first_seen))..scope.now, reporter);
     }
 
     /// Ends the track. The flood was last there at the start of `calm`.
-    fn close(&mut self, scope: &Scope, calm: Range<Ms>, reporter: &mut Reporter) {
+    fn close(&mut self, scope: &TrackScope, calm: Range<Ms>, reporter: &mut Reporter) {
         self.last_seen = calm.start;
         if let State::Active(account) = &mut self.state {
             account.measure_rest(scope, &self.tallies, self.last_seen);
@@ -549,7 +549,7 @@ impl Track {
 
     /// Begins the track if its tallies pass the rule's counts and limit. Their shape has passed already, in another
     /// group or before a pause.
-    fn try_to_begin(&mut self, scope: &Scope, until: Ms, reporter: &mut Reporter) -> bool {
+    fn try_to_begin(&mut self, scope: &TrackScope, until: Ms, reporter: &mut Reporter) -> bool {
         let all = self.kept_from.max(scope.now - LATEST_MS)..until;
         if Stretch::new(scope, all.clone(), self.tallies.within(all.clone())).latest(scope.liars).is_none() {
             return false;
@@ -560,7 +560,7 @@ impl Track {
         ends.any(|until| self.try_to_begin_in(scope, all.start..until, reporter))
     }
 
-    fn try_to_begin_in(&mut self, scope: &Scope, all: Range<Ms>, reporter: &mut Reporter) -> bool {
+    fn try_to_begin_in(&mut self, scope: &TrackScope, all: Range<Ms>, reporter: &mut Reporter) -> bool {
         let begins_pps = scope.facts.thresholds().begins_pps;
         let Some(latest) =
             Stretch::new(scope, all.clone(), self.tallies.within(all.clone())).latest(scope.liars)
@@ -595,11 +595,11 @@ impl Track {
         self.sure = Size { pps: self.sure.pps.max(pps), bps: self.sure.bps.max(pps * packet_bits) };
     }
 
-    fn thresholds(&self, scope: &Scope) -> Thresholds {
+    fn thresholds(&self, scope: &TrackScope) -> Thresholds {
         scope.facts.thresholds_after(self.sure, scope.facts.limits.named, scope.facts.packet_bits)
     }
 
-    fn progress(&self, scope: &Scope) -> Progress {
+    fn progress(&self, scope: &TrackScope) -> Progress {
         let lag_ms = (scope.now - self.tested_until).clamp(0, 2 * LATEST_MS);
         let most_weight = if scope.is_judge() { self.witnesses.typical_weight(scope) } else { f32::INFINITY };
         Progress {
@@ -609,7 +609,7 @@ impl Track {
         }
     }
 
-    pub fn report(&mut self, scope: &Scope, reporter: &mut Reporter) {
+    pub fn report(&mut self, scope: &TrackScope, reporter: &mut Reporter) {
         let progress = self.progress(scope);
         if let State::Active(account) = &mut self.state {
             account.report_changes(scope, progress, &self.witnesses, reporter);

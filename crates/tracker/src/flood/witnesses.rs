@@ -5,24 +5,12 @@ use std::ops::Range;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{self, MAX_WITNESSES};
 
-use super::Scope;
+use super::TrackScope;
 use super::stretch::{RouterSum, Stretch};
 use super::tallies::{Tallies, Tally};
-
 use crate::routers::{Router, RouterIndex, Standing};
+use crate::thresholds::{FAULT_EDGE_MS, GRACE_MS, LISTED_MS, SILENCE_HOLDS_MS};
 use crate::time::{LONG_AGO, Ms};
-
-/// For how long silent witnesses hold a flood open.
-pub const SILENCE_HOLDS_MS: Ms = floodwatch_model::attack::SILENCE_HOLDS.as_millis() as Ms;
-/// A router that has been heard for this long without showing the flood is no longer a witness.
-pub const LISTED_MS: Ms = 4000;
-/// The f slowest witnesses are waited for if they are at most this far behind the rest. Otherwise they would always
-/// be missing from the newest stretch, and the liars would take their places among the routers that are left out.
-pub const GRACE_MS: Ms = 1000;
-/// The edges of a fault are known to within this.
-const FAULT_EDGE_MS: Ms = 500;
-/// A new owner does not know a cache's timeout, and may have missed the last records of a flood's long flows.
-pub const LONGEST_TIMEOUT_MS: Ms = 62_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Witness {
@@ -43,7 +31,7 @@ impl Witness {
     }
 
     /// The part of a span in which the flood cannot have gone on in records that were not read.
-    fn readable(&self, scope: &Scope, span: Range<Ms>) -> Range<Ms> {
+    fn readable(&self, scope: &TrackScope, span: Range<Ms>) -> Range<Ms> {
         if scope.now < self.cache_known_at && scope.routers[self.router].is_slow {
             return span.end..span.end;
         }
@@ -95,7 +83,7 @@ impl Witnesses {
 
     /// Renews the list after the flood was seen in a stretch that began at `from`. Each router is judged by its own
     /// last seconds, however far behind it is.
-    pub fn renew(&mut self, scope: &Scope, tallies: &Tallies, from: Ms, kept_from: Ms) {
+    pub fn renew(&mut self, scope: &TrackScope, tallies: &Tallies, from: Ms, kept_from: Ms) {
         let coverage = |router: RouterIndex| &scope.routers[router].coverage;
         let start = |router| from.min(coverage(router).complete_until() - LISTED_MS).max(kept_from);
         let duration_ms = |sum: &Tally| sum.at.max(coverage(sum.router).complete_until()) - start(sum.router);
@@ -109,14 +97,14 @@ impl Witnesses {
     }
 
     /// From when [`Self::renew`] needs the tallies, to see that a slow witness still is one.
-    pub fn needed_from(&self, scope: &Scope, last_seen: Ms) -> Ms {
+    pub fn needed_from(&self, scope: &TrackScope, last_seen: Ms) -> Ms {
         let marks = self.list.iter().map(|witness| scope.routers[witness.router].coverage.complete_until());
         marks.map(|mark| last_seen.min(mark - LISTED_MS)).min().unwrap_or(Ms::MAX)
     }
 
     /// Lists the routers that have shown the flood since `from`, which must be sorted, and drops those that have
     /// long been heard without it.
-    pub fn add(&mut self, scope: &Scope, mut list: Vec<Witness>, from: Ms) {
+    pub fn add(&mut self, scope: &TrackScope, mut list: Vec<Witness>, from: Ms) {
         for new in &mut list {
             let coverage = &scope.routers[new.router].coverage;
             new.weight = Some(scope.weight_of(new.router));
@@ -137,7 +125,7 @@ impl Witnesses {
 
     /// The witnesses that are in service. The least heard routers stand in for the unlisted ones, and the whole group
     /// does if maintenance has left too few.
-    fn serving(&self, scope: &Scope) -> Vec<Witness> {
+    fn serving(&self, scope: &TrackScope) -> Vec<Witness> {
         let counts = |witness: &Witness| scope.group.counts(&scope.routers[witness.router]);
         let mut listed: Vec<_> = self.list.iter().copied().filter(counts).collect();
         let stand_in = |(router, _)| Witness { outlasts_fault: true, ..Witness::new(router, 0.0, LONG_AGO) };
@@ -155,7 +143,7 @@ impl Witnesses {
     }
 
     /// The group's watermark. The liars can neither advance it, nor hold it back by more than [`GRACE_MS`].
-    pub fn complete_until(&self, scope: &Scope) -> Ms {
+    pub fn complete_until(&self, scope: &TrackScope) -> Ms {
         let mut marks: Vec<_> = self
             .serving(scope)
             .into_iter()
@@ -166,26 +154,26 @@ impl Witnesses {
     }
 
     /// Whether more than f of them were not heard at all.
-    pub fn are_silent(&self, scope: &Scope, span: Range<Ms>) -> bool {
+    pub fn are_silent(&self, scope: &TrackScope, span: Range<Ms>) -> bool {
         self.covered_ms(scope, span) == Some(0)
     }
 
     /// Whether more than f of them were not heard for all of the span.
-    pub fn are_partly_unheard(&self, scope: &Scope, span: Range<Ms>) -> bool {
+    pub fn are_partly_unheard(&self, scope: &TrackScope, span: Range<Ms>) -> bool {
         self.covered_ms(scope, span.clone()).is_some_and(|heard_ms| heard_ms < span.end - span.start)
     }
 
     /// Whether a judge lacks pages of more than f of them, though they are prompt.
-    pub fn are_lacking(&self, scope: &Scope) -> bool {
+    pub fn are_lacking(&self, scope: &TrackScope) -> bool {
         let routers = self.list.iter().map(|witness| &scope.routers[witness.router]);
         routers.filter(|it| it.coverage.lacks_pages && !it.is_slow).count() > scope.liars
     }
 
-    pub fn has_any_departed(&self, scope: &Scope) -> bool {
+    pub fn has_any_departed(&self, scope: &TrackScope) -> bool {
         self.list.iter().any(|witness| scope.routers[witness.router].standing == Standing::Departed)
     }
 
-    fn covered_ms(&self, scope: &Scope, span: Range<Ms>) -> Option<Ms> {
+    fn covered_ms(&self, scope: &TrackScope, span: Range<Ms>) -> Option<Ms> {
         let mut each: Vec<_> = self
             .serving(scope)
             .into_iter()
@@ -194,7 +182,7 @@ impl Witnesses {
         without_lowest(&mut each, scope.liars)
     }
 
-    pub fn hearing(&self, scope: &Scope, span: Range<Ms>) -> Hearing {
+    pub fn hearing(&self, scope: &TrackScope, span: Range<Ms>) -> Hearing {
         let routers = self.serving(scope);
         let readable = |witness: &Witness| witness.readable(scope, span.clone());
         let heard_ms_of = |it: &Witness| scope.routers[it.router].coverage.vouched_ms(readable(it));
@@ -230,24 +218,24 @@ impl Witnesses {
     }
 
     /// What a sample of the median witness stands for now. Liars cannot lower it.
-    pub fn typical_weight(&self, scope: &Scope) -> f32 {
+    pub fn typical_weight(&self, scope: &TrackScope) -> f32 {
         self.median_bounds(scope, |it| scope.weight_of(it.router))[1]
     }
 
     /// As [`Router::thinned_weight_since`], for the median witness. Liars cannot raise it.
-    pub fn thinned_weight_since(&self, scope: &Scope, time: Ms) -> f32 {
+    pub fn thinned_weight_since(&self, scope: &TrackScope, time: Ms) -> f32 {
         self.median_bounds(scope, |it| scope.routers[it.router].thinned_weight_since(time))[0]
     }
 
     /// How many times more coarsely they sample than when each last showed the flood. Liars alone cannot change it.
-    pub fn back_off(&self, scope: &Scope) -> f32 {
+    pub fn back_off(&self, scope: &TrackScope) -> f32 {
         let [least, most] =
             self.median_bounds(scope, |it| it.weight.map_or(1.0, |then| scope.weight_of(it.router) / then));
         if self.list.len() > scope.liars { 1.0f32.clamp(least, most) } else { 1.0 }
     }
 
     /// A lower and an upper bound on the honest witnesses' figure. They differ where liars may be half of the list.
-    fn median_bounds(&self, scope: &Scope, figure: impl Fn(&Witness) -> f32) -> [f32; 2] {
+    fn median_bounds(&self, scope: &TrackScope, figure: impl Fn(&Witness) -> f32) -> [f32; 2] {
         let mut each = Vec::from_iter(self.list.iter().map(figure));
         each.sort_unstable_by(f32::total_cmp);
         let Some(last) = each.len().checked_sub(1) else { return [1.0; 2] };
@@ -255,22 +243,22 @@ impl Witnesses {
         [each[middle.min(last - liars)], each[middle.max(liars)]]
     }
 
-    pub fn vantages(&self, scope: &Scope) -> impl Iterator<Item = VantageId> {
+    pub fn vantages(&self, scope: &TrackScope) -> impl Iterator<Item = VantageId> {
         self.list.iter().map(|witness| scope.routers[witness.router].vantage)
     }
 
-    pub fn are_all_slow(&self, scope: &Scope) -> bool {
+    pub fn are_all_slow(&self, scope: &TrackScope) -> bool {
         self.list.iter().all(|witness| scope.routers[witness.router].is_slow)
     }
 
     /// As [`run::Run::outlasts_faults`].
-    pub fn outlast_faults(&self, scope: &Scope) -> bool {
+    pub fn outlast_faults(&self, scope: &TrackScope) -> bool {
         let is_impaired = |it: &&Witness| scope.routers[it.router].coverage.is_impaired(scope.now);
         let impaired = self.list.iter().filter(is_impaired).map(|witness| witness.outlasts_fault);
         impaired.reduce(|all, next| all && next).unwrap_or(false)
     }
 
-    pub fn for_run(&self, scope: &Scope) -> Vec<run::Witness> {
+    pub fn for_run(&self, scope: &TrackScope) -> Vec<run::Witness> {
         let witness = |own: &Witness| run::Witness {
             vantage: scope.routers[own.router].vantage,
             pps: own.pps as u64,

@@ -22,7 +22,7 @@ use super::services::Services;
 use super::tape::Deck;
 use super::withheld::Withheld;
 use crate::chance::Digest;
-use crate::flood::selector::Selector;
+use crate::claim::Selector;
 use crate::prefix::Prefix;
 use crate::report::Report;
 use crate::routers::{RouterIndex, Standing};

@@ -7,12 +7,12 @@ use super::page::{
     LengthLevel, Progress, Rough,
 };
 use super::thinning::{Held, Lack, thin};
+use crate::baseline::areas::Grid;
+use crate::baseline::has_lengths;
+use crate::baseline::level::Level;
+use crate::baseline::surplus::Slot;
 use crate::chance::Dice;
 use crate::classes::ClassSet;
-use crate::key::areas::Grid;
-use crate::key::baselines::has_lengths;
-use crate::key::level::Level;
-use crate::key::surplus::Slot;
 use crate::key::{Key, ramps};
 use crate::prefix::Prefix;
 use crate::routers::{Router, RouterIndex, Routers};

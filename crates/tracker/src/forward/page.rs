@@ -10,10 +10,10 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use super::tape::{Piece, Stage, Stock};
+use crate::baseline::LENGTH_LEVELS;
+use crate::baseline::areas::{AREAS, Grid};
+use crate::claim::Mark;
 use crate::classes::ClassSet;
-use crate::flood::selector::Mark;
-use crate::key::areas::{AREAS, Grid};
-use crate::key::baselines::LENGTH_LEVELS;
 use crate::prefix::Prefix;
 use crate::time::{LATEST_MS, Ms};
 

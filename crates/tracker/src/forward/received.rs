@@ -8,17 +8,17 @@ use floodwatch_model::shape::Class;
 
 use super::holdings::TWINS_DIFFER_MS;
 use super::page::{Compact, Excerpt, KeyBaseline};
+use crate::baseline::areas::Grid;
+use crate::baseline::level::Level;
+use crate::baseline::surplus::Slot;
+use crate::baseline::{Baselines, Row};
+use crate::claim::Selector;
 use crate::classes::ClassSet;
-use crate::flood::selector::Selector;
 use crate::intake::Entry;
 use crate::key::Key;
-use crate::key::areas::Grid;
-use crate::key::baselines::{Baselines, Row};
-use crate::key::learning::SELDOM_PER_S;
-use crate::key::level::Level;
-use crate::key::surplus::Slot;
 use crate::prefix::Prefix;
 use crate::routers::{RouterIndex, Routers};
+use crate::thresholds::SELDOM_PER_S;
 use crate::time::{LATEST_MS, Ms};
 
 /// A sender's two clocks differ by more than this from one page to the next only if it has restarted.

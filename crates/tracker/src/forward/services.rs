@@ -20,12 +20,12 @@ use super::received::Received;
 use crate::chance::Digest;
 use crate::group::Group;
 use crate::key::Key;
-use crate::key::baselines::RISE;
 use crate::prefix::Prefix;
 use crate::routers::{MEMORY_MS, RouterIndex, Routers};
 use crate::sampling::floor_seconds;
 use crate::shard::Context;
 use crate::shards::Shards;
+use crate::thresholds::RISE;
 use crate::time::{LONGEST_WINDOW_MS, Ms};
 
 /// A little less than a quiet sender waits between two pages, so that each of those takes some services along.

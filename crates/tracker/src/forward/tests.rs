@@ -19,10 +19,10 @@ use super::page::*;
 use super::tape::{Piece, Stage, Unsaved};
 use super::thinning::{Held, Lack, thin};
 use super::{Assembler, Forwarder, SamplesPage, WeighedPage};
+use crate::baseline::areas::Grid;
 use crate::chance::Dice;
 use crate::classes::ClassSet;
 use crate::intake::Entry;
-use crate::key::areas::Grid;
 use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms, mono};
 use crate::{Duty, Prefix, Report, Roster, Settings, Tracker};
 

@@ -8,8 +8,8 @@ use floodwatch_model::shape::Class;
 use floodwatch_rule::trim::trimmed;
 
 use super::Key;
-use super::baselines::Row;
-use super::level::Level;
+use crate::baseline::Row;
+use crate::baseline::level::Level;
 use crate::group::Group;
 use crate::routers::{Router, Routers, Standing};
 

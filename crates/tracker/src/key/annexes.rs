@@ -6,10 +6,10 @@
 use floodwatch_model::shape::Class;
 
 use super::Key;
-use super::areas::Grid;
-use super::baselines::{Row, has_lengths};
-use super::level::Level;
-use super::surplus::Slot;
+use crate::baseline::areas::Grid;
+use crate::baseline::level::Level;
+use crate::baseline::surplus::Slot;
+use crate::baseline::{Row, has_lengths};
 use crate::classes::ClassSet;
 use crate::intake::Entry;
 use crate::prefix::Prefix;

@@ -5,15 +5,12 @@ use floodwatch_rule::sieve;
 use floodwatch_rule::tiers::is_harmless;
 
 use super::Key;
-use super::baselines::RISE;
 use super::ramps::explained_by;
 use crate::classes::ClassSet;
 use crate::prefix::Prefix;
 use crate::routers::Routers;
+use crate::thresholds::{KNOWN_SHARE_PER_S, RISE};
 use crate::time::Ms;
-
-/// With so many samples a second, a class's share of its service is known. A thinner one is taken to have that many.
-const TELLING_PER_S: f32 = 1.0;
 
 /// The recent means of the classes other than one.
 pub struct TrafficBeside {
@@ -68,7 +65,7 @@ impl Key {
                 (self.policy().thinned(class, routers.typical_weight), self.gauges.baseline_per_s(class));
             let growth_pps = after.explained_pps - before.explained_pps;
             let most_per_s = f32::max(
-                usual_per_s.max(TELLING_PER_S) * growth_pps.abs() / before.explained_pps.max(1.0),
+                usual_per_s.max(KNOWN_SHARE_PER_S) * growth_pps.abs() / before.explained_pps.max(1.0),
                 (after.pps - before.pps).abs() / weight,
             );
             let prior = &mut self.baselines.shared[class as usize].prior;

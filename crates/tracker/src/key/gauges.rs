@@ -6,23 +6,16 @@
 use branches::prefetch_read_data;
 use floodwatch_model::shape::{CLASSES, Class, Size};
 
-use super::areas::AreaSet;
-use super::baselines::Baselines;
-use super::learning::SELDOM_PER_S;
 use super::router_table::RouterTable;
-use super::surplus::Surpluses;
+use crate::baseline::Baselines;
+use crate::baseline::areas::AreaSet;
+use crate::baseline::surplus::Surpluses;
 use crate::intake::Entry;
 use crate::prefix::Prefix;
 use crate::routers::{RouterIndex, Routers};
 use crate::sampling::{SamplingPolicy, floor_seconds};
+use crate::thresholds::{BUSY_MARK_SAMPLES, DRAIN_BASELINES, LUMP_S, SELDOM_PER_S};
 use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, WINDOWS_MS, seconds};
-
-/// A bucket drains at this many times the baseline, so it fills before any window shows three times that.
-const DRAIN_BASELINES: f32 = 2.0;
-/// Late samples come in lumps. Their bucket may drain below zero for this long, so that a usual lump does not fill it.
-const LUMP_S: f32 = 2.0;
-/// On a busy key no rise is beyond chance with fewer samples than this.
-const BUSY_MARK: f32 = 10.0;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Bucket {
@@ -153,7 +146,7 @@ impl Gauges {
         let baseline_per_s = baseline_per_s + doubt_per_s;
         let leak = Leak {
             per_s: DRAIN_BASELINES * baseline_per_s + least_rise / 32.0,
-            mark: (1.5 + baseline_per_s * seconds(LONGEST_WINDOW_MS)).min(BUSY_MARK).max(least_rise),
+            mark: (1.5 + baseline_per_s * seconds(LONGEST_WINDOW_MS)).min(BUSY_MARK_SAMPLES).max(least_rise),
             credit_s: if is_late { LUMP_S } else { 0.0 },
         };
         bucket.add(now, 1.0, leak)
@@ -173,9 +166,9 @@ impl Gauges {
                 && !surpluses.has_area_of(areas.grid, block, entry)
         };
         let fills = |quiet: &mut QuietAreas| {
-            let per_s =
-                DRAIN_BASELINES * (quiet.baseline_pps / entry.weight + doubt_per_s) + BUSY_MARK / 32.0;
-            let leak = Leak { per_s, mark: BUSY_MARK, credit_s: if is_late { LUMP_S } else { 0.0 } };
+            let per_s = DRAIN_BASELINES * (quiet.baseline_pps / entry.weight + doubt_per_s)
+                + BUSY_MARK_SAMPLES / 32.0;
+            let leak = Leak { per_s, mark: BUSY_MARK_SAMPLES, credit_s: if is_late { LUMP_S } else { 0.0 } };
             quiet.bucket.add(now, 1.0, leak).then(|| quiet.risen_at = now)
         };
         self.classes[entry.class as usize].has_quiet_areas

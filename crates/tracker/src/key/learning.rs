@@ -8,30 +8,20 @@ use floodwatch_model::shape::{CLASSES, Class};
 use rustc_hash::FxHashMap;
 
 use super::Key;
-use super::areas::Grid;
-use super::baselines::{Row, has_lengths};
-use super::level::Level;
-use super::surplus::Slot;
+use crate::baseline::areas::Grid;
+use crate::baseline::level::Level;
+use crate::baseline::surplus::Slot;
+use crate::baseline::{Row, has_lengths};
 use crate::classes::ClassSet;
 use crate::group::Group;
 use crate::listings::Terms;
-use crate::room::Room;
+use crate::room::MemoryQuota;
 use crate::routers::{MEMORY_MS, RouterIndex, Routers, Standing};
+use crate::thresholds::{
+    MOST_POOLED_PER_S, NEGLIGIBLE_PER_S, NEGLIGIBLE_SURPLUS_PER_S, SELDOM_PER_S, UNPOOLED_ROUTERS,
+    YOUNG_BASELINE_MS,
+};
 use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
-
-/// A mean of less time than this is too noisy to count as a peak.
-pub const YOUNG_MS: Ms = 20_000;
-/// A router that has fewer samples a second than this of a class can share the pool.
-pub const SELDOM_PER_S: f32 = 0.3;
-/// The most that one router can keep up in the pool, in samples a second.
-const MOST_POOLED_PER_S: f32 = 3.0 * SELDOM_PER_S;
-/// So many routers keep a row in each class however seldom they see it, since a row is trimmed and the pool is not.
-const ALWAYS_OWN: usize = 4;
-/// A quarter of a sample in a baseline's whole memory.
-const NEGLIGIBLE_PER_S: f32 = 250.0 / MEMORY_MS as f32;
-
-/// Four samples in that time.
-const NEGLIGIBLE_SURPLUS_PER_S: f32 = 16.0 * NEGLIGIBLE_PER_S;
 
 /// What each router adds to the levels that all share.
 type SharedAdditions = FxHashMap<(Slot, RouterIndex), f32>;
@@ -50,7 +40,11 @@ impl Gain {
     fn new(heard_ms: Ms, exposure_ms: Ms) -> Self {
         let per_unit =
             if heard_ms > 0 { seconds(exposure_ms.min(MEMORY_MS).max(heard_ms)).recip() } else { 0.0 };
-        Self { replaced: (seconds(heard_ms) * per_unit).min(1.0), per_unit, is_young: exposure_ms < YOUNG_MS }
+        Self {
+            replaced: (seconds(heard_ms) * per_unit).min(1.0),
+            per_unit,
+            is_young: exposure_ms < YOUNG_BASELINE_MS,
+        }
     }
 }
 
@@ -63,7 +57,14 @@ struct Learned {
 impl Key {
     /// Moves the samples that have become learnable from the log into the baselines. Those of the `claimed`
     /// classes are dropped.
-    pub fn learn(&mut self, now: Ms, routers: &Routers, terms: &Terms, claimed: ClassSet, room: &mut Room) {
+    pub fn learn(
+        &mut self,
+        now: Ms,
+        routers: &Routers,
+        terms: &Terms,
+        claimed: ClassSet,
+        room: &mut MemoryQuota,
+    ) {
         let growing = if self.is_warm(routers) { claimed } else { ClassSet::default() };
         let since = self.baselines.learned_second;
         let heard_ms = routers.learnable_since(since, None);
@@ -165,7 +166,7 @@ impl Key {
         &mut self,
         now: Ms,
         routers: &Routers,
-        room: &mut Room,
+        room: &mut MemoryQuota,
         claimed: ClassSet,
         learnable_until: impl Fn(RouterIndex) -> Ms,
         gain_of: impl Fn(RouterIndex, Class) -> Gain,
@@ -229,7 +230,7 @@ impl Key {
     fn pool_seldom_rows(&mut self, learned: Vec<Learned>, routers: &Routers, groups: &[Group], gain: Gain) {
         let policy = self.policy();
         let weight_of = |row: &Row| policy.thinned(row.class, routers[row.router].learned_weight());
-        let mut largest = [[0.0f32; ALWAYS_OWN]; CLASSES];
+        let mut largest = [[0.0f32; UNPOOLED_ROUTERS]; CLASSES];
         for Learned { row, .. } in &learned {
             let mut rate = row.level.usual() / weight_of(row);
             for held in &mut largest[row.class as usize] {
@@ -243,7 +244,7 @@ impl Key {
             let weight = weight_of(&row);
             let rate = row.level.usual() / weight;
             let is_seldom = rate < SELDOM_PER_S && samples <= 2;
-            let is_spare = || rate < largest[row.class as usize][ALWAYS_OWN - 1] && !is_guard(&row);
+            let is_spare = || rate < largest[row.class as usize][UNPOOLED_ROUTERS - 1] && !is_guard(&row);
             if is_seldom && (rate < NEGLIGIBLE_PER_S || is_spare()) {
                 // A router refills the pool no faster than a few samples would, however heavy it says they are.
                 let recent = row.level.recent / weight;

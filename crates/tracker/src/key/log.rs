@@ -2,7 +2,7 @@
 
 use super::ring::Ring;
 use crate::intake::Entry;
-use crate::room::Room;
+use crate::room::MemoryQuota;
 use crate::routers::RouterIndex;
 use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms, PROMPT_MS};
 
@@ -28,14 +28,14 @@ impl Log {
     }
 
     #[inline]
-    pub fn push(&mut self, entry: Entry, is_late: bool, room: &mut Room) {
+    pub fn push(&mut self, entry: Entry, is_late: bool, room: &mut MemoryQuota) {
         room.hold_entry(entry.router);
         let ring = if is_late { self.late.get_or_insert_default() } else { &mut self.prompt };
         ring.insert(ring.len(), entry);
     }
 
     /// For a sample that has been forwarded. It may have been prompt at its sender, and old by now.
-    pub fn insert(&mut self, now: Ms, entry: Entry, is_late: bool, room: &mut Room) {
+    pub fn insert(&mut self, now: Ms, entry: Entry, is_late: bool, room: &mut MemoryQuota) {
         if is_late || now <= entry.at + PROMPT_MS {
             return self.push(entry, is_late, room);
         }
@@ -70,7 +70,7 @@ impl Log {
     }
 
     /// Takes out the samples that `take` accepts.
-    pub fn take(&mut self, room: &mut Room, take: impl FnMut(&Entry) -> bool) {
+    pub fn take(&mut self, room: &mut MemoryQuota, take: impl FnMut(&Entry) -> bool) {
         self.take_among(self.prompt.len(), room, take);
     }
 
@@ -80,7 +80,7 @@ impl Log {
         &mut self,
         now: Ms,
         learnable_until: impl Fn(RouterIndex) -> Ms,
-        room: &mut Room,
+        room: &mut MemoryQuota,
         mut learn: impl FnMut(&Entry),
     ) {
         let old = self.prompt.iter().take_while(|entry| entry.at <= now - LONGEST_WINDOW_MS).count();
@@ -91,7 +91,7 @@ impl Log {
     }
 
     /// Looks at so many of the first prompt samples, and at all late ones.
-    fn take_among(&mut self, prompt: usize, room: &mut Room, mut take: impl FnMut(&Entry) -> bool) {
+    fn take_among(&mut self, prompt: usize, room: &mut MemoryQuota, mut take: impl FnMut(&Entry) -> bool) {
         let mut take = |entry: &Entry| take(entry).then(|| room.release_entry(entry.router)).is_some();
         self.prompt.take(prompt, &mut take);
         self.late.iter_mut().for_each(|late| late.take(late.len(), &mut take));

@@ -2,18 +2,15 @@
 
 mod absent;
 pub mod annexes;
-pub mod areas;
-pub mod baselines;
 pub mod claimed;
 pub mod gauges;
 pub mod learning;
-pub mod level;
 pub mod log;
+pub mod naming;
 pub mod ramps;
 mod ring;
 pub mod rise;
 mod router_table;
-pub mod surplus;
 
 use std::ops::Range;
 
@@ -22,20 +19,18 @@ use floodwatch_model::shape::Class;
 use floodwatch_rule::sieve;
 
 use self::annexes::Annex;
-use self::areas::Grid;
-use self::baselines::{Baselines, Row};
 use self::claimed::FormerBaseline;
 use self::gauges::Gauges;
-use self::level::Level;
 use self::log::Log;
 use self::rise::Rise;
-use self::surplus::Slot;
+use crate::baseline::areas::Grid;
+use crate::baseline::level::Level;
+use crate::baseline::surplus::Slot;
+use crate::baseline::{Baselines, Row};
+use crate::claim::{Claim, FloodId};
 use crate::classes::ClassSet;
-use crate::flood::FloodId;
-use crate::flood::selector::Selector;
 use crate::intake::Entry;
 use crate::listings::{Listed, Terms};
-use crate::onset::finding::Role;
 use crate::prefix::Prefix;
 use crate::room::Payer;
 use crate::routers::{RouterIndex, Routers};
@@ -44,48 +39,6 @@ use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, PROMPT_MS};
 
 /// Each of a key's moments costs a pass over its log, so a busier host has none.
 const MOST_SAMPLES_FOR_MOMENTS: usize = 2048;
-
-/// A flood's hold on some of a key's samples.
-#[derive(Clone, Copy, Debug)]
-pub struct Claim {
-    pub selector: Selector,
-    pub role: Role,
-    pub holder: Holder,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Holder {
-    Flood(FloodId),
-    /// The flood is over. Its samples from up to that time may still arrive, and must begin nothing.
-    Ended {
-        until: Ms,
-    },
-}
-
-impl Claim {
-    #[inline]
-    pub fn takes(&self, entry: &Entry) -> bool {
-        self.selector.selects(entry) && self.reaches(entry.at)
-    }
-
-    #[inline]
-    pub fn reaches(&self, time: Ms) -> bool {
-        !matches!(self.holder, Holder::Ended { until } if until < time)
-    }
-
-    /// A flood with no shape of its own leaves its samples in its key's log too, where a shape may still be found.
-    #[inline]
-    pub fn is_exclusive(&self) -> bool {
-        self.role == Role::Shaped || self.flood().is_none()
-    }
-
-    pub fn flood(&self) -> Option<FloodId> {
-        match self.holder {
-            Holder::Flood(id) => Some(id),
-            Holder::Ended { .. } => None,
-        }
-    }
-}
 
 /// A router that shows a flood all by itself does not learn it, so that it stays listed as unconfirmed while it
 /// lasts. Only that router's samples can cause this, so no liar can stop another's learning.

@@ -16,22 +16,20 @@ use floodwatch_rule::tiers::{self, Demand};
 use floodwatch_rule::trim::trimmed;
 
 use super::Key;
-use super::baselines::{RISE, Row};
-use super::level::Level;
+use crate::baseline::Row;
+use crate::baseline::level::Level;
 use crate::classes::ClassSet;
-use crate::flood::ending::THINNEST_PER_S;
 use crate::routers::Routers;
+use crate::thresholds::{LEAST_BASELINE_SHARE, RISE, THINNEST_PER_S};
 
 /// A router whose keys are forwarded has an even part of the allowance, as if its cell had at most so many. With less,
 /// it would forward every small new service for two days.
 const MOST_PARTS: usize = 16;
-/// A host is taken to have this share of its floor in each shape that is never learned.
-const LEAST_SHARE: f32 = 1.0 / 8.0;
 
 /// The least baseline of a host whose floor gives so many samples a second. The samples that any flood needs are left
 /// out, since a coarse router has none to spare.
 pub fn least_baseline_per_s(floor_per_s: f32) -> f32 {
-    LEAST_SHARE * (floor_per_s - THINNEST_PER_S).max(0.0)
+    LEAST_BASELINE_SHARE * (floor_per_s - THINNEST_PER_S).max(0.0)
 }
 
 impl Key {

@@ -6,12 +6,11 @@
 
 use floodwatch_model::shape::Shape;
 
-use crate::carpets::Naming;
+use super::naming::Naming;
 use crate::classes::ClassSet;
 use crate::intake::Entry;
-use crate::onset::anchor::POLL_LAG_MS;
-use crate::onset::timing::BURST_MS;
 use crate::sampling::floor_seconds;
+use crate::thresholds::{BURST_MS, POLL_LAG_MS};
 use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, WINDOWS_MS, seconds};
 
 /// A rise is over when no gauge has been full for this long.

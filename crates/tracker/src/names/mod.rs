@@ -15,6 +15,7 @@
 //! loudest routers, so liars cannot widen it. They can add to a count but take nothing from it, so they cannot hide it.
 
 mod counts;
+pub mod motion;
 pub mod open;
 #[cfg(test)]
 mod tests;
@@ -28,18 +29,13 @@ pub use self::counts::within;
 use self::counts::{Counter, without};
 use self::tree::Piece;
 use crate::prefix::{Prefix, outermost};
+use crate::thresholds::{
+    COUNT_DEVIATIONS, FEWEST_ADDRESSES, MOST_RATE_ERROR_FACTOR, SAME_ROUND_DENSITY_SHARE, UNSENT_MS,
+};
 use crate::time::Ms;
 
 /// How many levels of names within names are sought at once: a host in a /24 in a /16.
 const ROUNDS: usize = 3;
-/// A name with fewer samples for each address than this share of the densest waits for the next round.
-const DENSE_SHARE: f64 = 0.25;
-/// So much of a young flood can still lie in the datagrams that its routers are filling, on average.
-const UNSENT_MS: Ms = 500;
-/// That and chance make a rate read no more than this many times too low.
-const MOST_RATE_ERROR: f32 = 2.0;
-/// A flood's count is taken to lie within so many deviations of its mean.
-const DEVIATIONS: f32 = 2.5;
 
 /// One window of one shape's samples in a block.
 #[derive(Clone, Copy)]
@@ -128,7 +124,7 @@ pub fn samples_in(scope: &Scope, hits: &[Hit], prefix: Prefix) -> f32 {
 /// Hosts go first, since one of them can have more samples than all of a carpet around it.
 fn keep_densest(pieces: &mut Vec<Piece>) {
     let has_hosts = pieces.iter().any(|piece| piece.prefix.is_host());
-    let least = DENSE_SHARE * pieces.iter().map(Piece::density).fold(0.0, f64::max);
+    let least = SAME_ROUND_DENSITY_SHARE * pieces.iter().map(Piece::density).fold(0.0, f64::max);
     pieces.retain(|piece| if has_hosts { piece.prefix.is_host() } else { piece.density() >= least });
 }
 
@@ -162,9 +158,8 @@ impl Scope<'_> {
         let candidate = Candidate {
             address_bits: 128 - prefix.length(),
             part_bits: 128 - part.length(),
-            nameable_hosts: (floors + self.taken_victims).max(tree::FEWEST_ADDRESSES).into(),
-            nameable_parts: ((floors / floor_of(part)).max(tree::FEWEST_ADDRESSES) + self.taken_victims)
-                .into(),
+            nameable_hosts: (floors + self.taken_victims).max(FEWEST_ADDRESSES).into(),
+            nameable_parts: ((floors / floor_of(part)).max(FEWEST_ADDRESSES) + self.taken_victims).into(),
             calm_share: (calm / (calm + samples)).into(),
         };
         // A short range that lies across the middle of a wide prefix does not fill that, however thin it is.
@@ -182,7 +177,7 @@ impl Scope<'_> {
             Age::Settled => 0.0,
         };
         self.floors_per_sample
-            * (samples + unsent + DEVIATIONS * samples.sqrt()).min(MOST_RATE_ERROR * samples)
+            * (samples + unsent + COUNT_DEVIATIONS * samples.sqrt()).min(MOST_RATE_ERROR_FACTOR * samples)
     }
 
     fn floor_of(&self, prefix: Prefix) -> f32 {
@@ -201,7 +196,7 @@ impl Scope<'_> {
     /// Whether a prefix that may reach its floor can be relied on to, so that no wider name need stand in for it.
     fn will_reach_floor(&self, prefix: Prefix, samples: f32) -> bool {
         self.age != Age::Settled
-            || self.floors_per_sample * (samples - DEVIATIONS * samples.sqrt()) >= self.floor_of(prefix)
+            || self.floors_per_sample * (samples - COUNT_DEVIATIONS * samples.sqrt()) >= self.floor_of(prefix)
     }
 }
 

@@ -9,24 +9,17 @@ use floodwatch_rule::spread::Burden;
 use floodwatch_rule::trim::excess;
 
 use super::counts::{Counter, within, without};
-use super::tree::{STRAY_SHARE, unclaimed};
+use super::tree::unclaimed;
 use super::{Hit, Scope, choose, floor_of, part_length};
 use crate::prefix::{Prefix, outermost};
+use crate::thresholds::{
+    LOPSIDED_SAMPLES, RISE, SCATTERED_LEFT_SHARE, STANDING_OUT_SAMPLES, STRAY_SHARE, UNLIKE_NATS,
+};
 
-/// What stands out has this many times the carpet's usual density, as a flood has of its baseline.
-const RISE: f32 = 3.0;
-/// And so many samples more, since it is picked from among thousands.
-const FEWEST_SAMPLES: f32 = 6.0;
-/// Equal halves differ by so much once in 70 times.
-const UNLIKE_NATS: f32 = 3.0;
 /// The carpet is cut into halves, quarters and so on, up to this many times.
 const CUTS: u8 = 4;
 /// One IPv6 network.
 const NETWORK_LENGTH: u8 = 64;
-/// A carpet has turned into scattered victims if those leave less than this share of its samples.
-const LEFT_SHARE: f32 = 0.25;
-/// So many samples of an even carpet fall nearly all in one half once in a hundred million times.
-const TELLING_SAMPLES: f32 = 48.0;
 
 /// The scope's block is the carpet, and the `hits` are its latest samples, sorted. The prefixes may overlap.
 pub fn apart_from(scope: &Scope, hits: &[Hit]) -> Vec<Prefix> {
@@ -58,7 +51,7 @@ pub fn apart_from(scope: &Scope, hits: &[Hit]) -> Vec<Prefix> {
 
 /// Whether so many samples are more than luck, where a carpet gives each of their like the `usual`.
 pub fn stands_out(samples: f32, usual: f32) -> bool {
-    samples >= FEWEST_SAMPLES + by_chance(RISE * usual)
+    samples >= STANDING_OUT_SAMPLES + by_chance(RISE * usual)
 }
 
 /// The prefixes of one length that stand out among their like.
@@ -93,7 +86,7 @@ fn loud_nodes(scope: &Scope, hits: &[Hit], length: u8, counter: &mut Counter) ->
             // held against its own share.
             let each = counter.pairs(within(hits, node), hits).into_iter();
             let each = each.map(|[own, all]| own - RISE * mean_beside_in(all, own));
-            excess(each, scope.liars, scope.liars, 1.0) >= FEWEST_SAMPLES
+            excess(each, scope.liars, scope.liars, 1.0) >= STANDING_OUT_SAMPLES
         }
     };
     let loud = Vec::from_iter(counts.into_iter().filter(is_loud));
@@ -116,12 +109,12 @@ fn with_loud_siblings(scope: &Scope, hits: &[Hit], mut node: Prefix, counter: &m
 fn scattered_victims(scope: &Scope, hits: &[Hit], counter: &mut Counter) -> Vec<Prefix> {
     let (carpet, samples) = (scope.block, counter.trimmed(hits));
     let flood_samples = samples - (scope.calm)(carpet);
-    if flood_samples < TELLING_SAMPLES {
+    if flood_samples < LOPSIDED_SAMPLES {
         return Vec::new();
     }
     let lower = hits.partition_point(|hit| Prefix::new(carpet.first(), carpet.length() + 1).has(hit.address));
     let in_quieter_half = counter.trimmed(&hits[..lower]).min(counter.trimmed(&hits[lower..]));
-    let is_lopsided = in_quieter_half < LEFT_SHARE / 2.0 * samples;
+    let is_lopsided = in_quieter_half < SCATTERED_LEFT_SHARE / 2.0 * samples;
     if !is_lopsided && scope.is_spread(carpet, hits, flood_samples, Burden::Likely) {
         return Vec::new();
     }
@@ -136,12 +129,13 @@ fn scattered_victims(scope: &Scope, hits: &[Hit], counter: &mut Counter) -> Vec<
     let each = counter.pairs(&rest, hits).into_iter();
     // Names that spare few addresses have most samples of any carpet, so they must leave less.
     let named: f64 = victims.iter().map(|&victim| unclaimed(scope, victim, hits)).sum();
-    let left_share = LEFT_SHARE * (1.0 - named / unclaimed(scope, carpet, hits)) as f32;
+    let left_share = SCATTERED_LEFT_SHARE * (1.0 - named / unclaimed(scope, carpet, hits)) as f32;
     let leads = each.map(|[left, all]| all - left / left_share);
-    let is_dissolved = left_share > 0.0 && excess(leads, scope.liars, scope.liars, 0.0) >= FEWEST_SAMPLES;
+    let is_dissolved =
+        left_share > 0.0 && excess(leads, scope.liars, scope.liars, 0.0) >= STANDING_OUT_SAMPLES;
     // Nor may it leave the end of its range with no name. That has more than strays, but too few to keep the carpet open.
     let left = counter.trimmed(&rest) - by_chance((scope.calm)(carpet));
-    let has_fringe = named >= f64::from(LEFT_SHARE) * unclaimed(scope, carpet, hits)
+    let has_fringe = named >= f64::from(SCATTERED_LEFT_SHARE) * unclaimed(scope, carpet, hits)
         && left > STRAY_SHARE as f32 * samples
         && !scope.will_reach_floor(carpet, left);
     if is_dissolved && !has_fringe { victims } else { Vec::new() }

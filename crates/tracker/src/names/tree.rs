@@ -10,24 +10,11 @@ use floodwatch_rule::trim::{excess, trimmed};
 
 use super::counts::{Counter, between, within};
 use super::{Age, Hit, Scope, part_length};
-use crate::key::baselines::RISE;
 use crate::prefix::Prefix;
-
-/// Fewer addresses than this are hosts, and no carpet.
-pub const FEWEST_ADDRESSES: f32 = 8.0;
-/// No shape is a flood with fewer samples than this.
-const FEWEST_SAMPLES: f32 = 4.0;
-/// An even carpet looks like some narrower names once in e^NAME_NATS tries: 10,000.
-const NAME_NATS: f64 = 9.2;
-/// This share of a flood's samples may lie outside its names.
-pub const STRAY_SHARE: f64 = 1.0 / 32.0;
-/// No choice is surer than so many samples make it. Otherwise any gap, however small, would break up a loud carpet.
-/// So up to four names are worth sparing a quarter of a prefix, and ten are worth sparing half.
-const TELLING_SAMPLES: f64 = 128.0;
-/// A host with less of a carpet's samples than this is left to the carpet's reviews.
-const LOUD_HOST_SHARE: f32 = 1.0 / 16.0;
-/// A node that stands in for floods under their floor must have this share of them in each half.
-const LEAST_SHARE_OF_HALF: f32 = 0.125;
+use crate::thresholds::{
+    FEWEST_ADDRESSES, FEWEST_NAMING_SAMPLES, LEAST_SHARE_OF_HALF, LOUD_HOST_SHARE, NAME_NATS, RISE,
+    STRAY_SHARE, SUREST_CHOICE_SAMPLES,
+};
 
 /// A prefix that may be a name.
 pub struct Piece<'h> {
@@ -43,7 +30,7 @@ impl Piece<'_> {
     /// A carpet that is loud all over beats its pieces, however much louder some hosts in it are.
     pub fn or_its_loud_hosts(mut self, scope: &Scope) -> Vec<Self> {
         let usual = (self.density() / DENSE_SHARE) as f32;
-        let least = (LOUD_HOST_SHARE * self.samples).max(FEWEST_SAMPLES + by_chance(RISE * usual));
+        let least = (LOUD_HOST_SHARE * self.samples).max(FEWEST_NAMING_SAMPLES + by_chance(RISE * usual));
         let (mut hosts, mut pending) = (Vec::new(), std::mem::take(&mut self.replaced));
         while let Some(piece) = pending.pop() {
             match piece.prefix.is_host() {
@@ -89,7 +76,7 @@ impl<'h> Pass<'_, 'h> {
         let all = self.counter.trimmed(hits);
         let samples = flood_samples(self.scope, prefix, all);
         // A flood can be lost in a node's calm traffic, and yet stand out in a quiet part of it.
-        if all < FEWEST_SAMPLES || self.scope.most_floors(all) < self.scope.least_floor() {
+        if all < FEWEST_NAMING_SAMPLES || self.scope.most_floors(all) < self.scope.least_floor() {
             return all;
         }
         let own = self.pieces.len();
@@ -105,7 +92,7 @@ impl<'h> Pass<'_, 'h> {
                     flood_samples(self.scope, prefix, in_quieter_half) >= LEAST_SHARE_OF_HALF * samples
                 })
         };
-        if is_chosen && all >= FEWEST_SAMPLES + by_chance((self.scope.calm)(prefix)).floor() {
+        if is_chosen && all >= FEWEST_NAMING_SAMPLES + by_chance((self.scope.calm)(prefix)).floor() {
             let replaced = self.pieces.split_off(own);
             self.pieces.push(Piece { prefix, hits, samples, replaced });
         }
@@ -152,7 +139,7 @@ pub fn possible_wider_name(
     // Beside a denser part, the other half's few samples pass for strays.
     let beside = flood_samples(scope, wider, counter.trimmed(within(others, wider)));
     let has_company =
-        f64::from(samples) < TELLING_SAMPLES && beside > by_chance(STRAY_SHARE as f32 * samples);
+        f64::from(samples) < SUREST_CHOICE_SAMPLES && beside > by_chance(STRAY_SHARE as f32 * samples);
     // If the wider name fits far better, it has been tried and has failed the tests of spread.
     (gain.abs() < NAME_NATS || gain > 0.0 && has_company).then_some(wider)
 }
@@ -204,6 +191,6 @@ impl Split {
             outside / all_outside * (STRAY_SHARE / (1.0 - self.share_of_addresses)).ln() as f32;
         let each = self.routers.iter().map(|[inside, outside]| inside * each_inside + outside * each_outside);
         f64::from(excess(each, scope.liars, scope.liars, 0.0))
-            * (TELLING_SAMPLES / f64::from(self.inside + outside)).min(1.0)
+            * (SUREST_CHOICE_SAMPLES / f64::from(self.inside + outside)).min(1.0)
     }
 }

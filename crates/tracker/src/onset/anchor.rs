@@ -10,11 +10,10 @@ use floodwatch_rule::trim::{honest_most, trimmed};
 use rustc_hash::FxHashMap;
 
 use super::Weighing;
-use super::parts::Attack;
-use super::timing::THIN_SAMPLES;
-use super::window::RECENT_MS;
+use super::parts::VictimFloods;
 use crate::intake::Entry;
 use crate::routers::RouterIndex;
+use crate::thresholds::{POLL_LAG_MS, RECENT_MS, THIN_SAMPLES};
 use crate::time::{LONG_AGO, Ms, WINDOWS_MS};
 
 /// So many of each router's latest arrivals are news.
@@ -23,8 +22,6 @@ const NEWS: u16 = 64;
 const MANY: u16 = 32;
 /// A cache is swept about this often, so each of its exports tells of about this much time.
 const SLOT_MS: Ms = 1000;
-/// A sample that is worth weighing is weighed within this long.
-pub const POLL_LAG_MS: Ms = 75;
 
 pub struct Anchor {
     /// What is found is dated by this.
@@ -81,7 +78,7 @@ impl Weighing<'_> {
         busiest.sort_unstable_by_key(|anchor| Reverse(anchor.at));
         busiest.dedup_by(|next, kept| kept.at - next.at <= WINDOWS_MS[0]);
         anchors.extend(busiest);
-        anchors.extend(self.attacks.iter().filter_map(Attack::anchor_at).map(|at| self.anchor(at)));
+        anchors.extend(self.attacks.iter().filter_map(VictimFloods::anchor_at).map(|at| self.anchor(at)));
         let liars = liars.min().unwrap_or(0);
         let agreed_at = honest_most(news.iter().take(2 * liars + 2).map(|tally| tally.latest_at), liars);
         anchors.extend(

@@ -8,29 +8,27 @@ use floodwatch_rule::trim::trimmed;
 use super::Weighing;
 use super::anchor::Anchor;
 use super::evidence::{Evidence, Trust};
-use super::shapes::{MOST_GROWTH, NEW_RESOLVER_SHARE};
 use super::window::{RouterSamples, Window};
-use crate::carpets::open::OpenCarpet;
-use crate::flood::LASTING_SHARE;
 use crate::group::Group;
 use crate::intake::Entry;
 use crate::prefix::Prefix;
+use crate::thresholds::{LASTING_SHARE, MOST_GROWTH_FACTOR, NEW_RESOLVER_SHARE};
 use crate::time::{Ms, WINDOWS_MS};
 
 pub struct OtherTraffic<'a> {
     pub weighing: Weighing<'a>,
     pub victim: Prefix,
-    /// What it has released is not the victim's.
-    pub carpet: Option<&'a OpenCarpet>,
+    /// Whether the victim's carpet has left an address to the keys. Such an address is not the victim's.
+    pub is_released: &'a dyn Fn(u128) -> bool,
 }
 
 impl OtherTraffic<'_> {
     fn gather(&self, until: Ms, length_ms: Ms) -> Vec<Entry> {
-        let Weighing { now, key, .. } = self.weighing;
+        let key = self.weighing.key;
         let mut gathered = self.weighing.gather(&Anchor::at(until), length_ms);
         gathered.retain(|entry| {
             self.victim.has(entry.destination)
-                && !self.carpet.is_some_and(|it| it.has_released(now, entry.destination))
+                && !(self.is_released)(entry.destination)
                 && !key.claims.iter().any(|claim| claim.takes(entry))
         });
         gathered
@@ -58,7 +56,8 @@ impl OtherTraffic<'_> {
             * key.policy().thinned(Class::Service, routers.typical_weight);
         let if_new_bps = NEW_RESOLVER_SHARE * tiers::ceiling(self.victim.into(), &terms.limits).bps;
         let if_new_pps = if_new_bps / 8.0 / f32::from(FULL_SEGMENT);
-        (LARGE_FOR_EACH_PLAIN * plain_pps).min(if_new_pps.max(LARGE_FOR_EACH_PLAIN * MOST_GROWTH * usual_pps))
+        (LARGE_FOR_EACH_PLAIN * plain_pps)
+            .min(if_new_pps.max(LARGE_FOR_EACH_PLAIN * MOST_GROWTH_FACTOR * usual_pps))
     }
 
     /// Whether it has a rise up to then that the rule is likely to name once it has a longest window of it.

@@ -7,8 +7,9 @@ use floodwatch_rule::trim::trimmed;
 use rustc_hash::FxHashMap;
 
 use super::evidence::Evidence;
-use super::timing::{BURST_MS, Timing};
+use super::timing::Timing;
 use super::window::Window;
+use crate::thresholds::BURST_MS;
 
 impl Evidence<'_> {
     /// Whether one burst's time just before the window had more of the shape than the whole window has.

@@ -8,19 +8,12 @@ use floodwatch_rule::trim::{excess_of_each, trimmed};
 
 use super::Weighing;
 use super::window::{RouterSamples, Window};
+use crate::baseline::{Row, doubt_per_s};
 use crate::intake::Entry;
-use crate::key::baselines::{Row, doubt_per_s};
-use crate::key::learning::YOUNG_MS;
 use crate::prefix::Prefix;
-
-/// Large DNS answers, fragments and handshakes can each be this share of a network's calm packets.
-const AMONG_OTHERS: f32 = 1.0 / 12.0;
-/// So many unexplained samples are seldom chance, and a wrong guess costs only work.
-const PROMISING_SAMPLES: f32 = 4.0;
-/// A resolver has a few large answers, even if none has been sampled yet: this share of what its others explain.
-const RARE_ANSWERS: f32 = 1.0 / 32.0;
-/// Traffic has surely risen once so much of it is new.
-const RISEN_SHARE: f32 = 0.5;
+use crate::thresholds::{
+    AMONG_OTHERS_SHARE, PROMISING_SAMPLES, RARE_ANSWERS_SHARE, RISEN_SHARE, YOUNG_BASELINE_MS,
+};
 
 #[derive(Clone, Copy)]
 pub struct RouterEvidence<'a> {
@@ -325,7 +318,7 @@ impl<'a> Evidence<'a> {
     }
 
     fn rare_share(&self) -> f32 {
-        if self.shape().is_amplified() { RARE_ANSWERS } else { 0.0 }
+        if self.shape().is_amplified() { RARE_ANSWERS_SHARE } else { 0.0 }
     }
 
     fn add_shared(&mut self, share: f32) {
@@ -350,7 +343,7 @@ impl<'a> Evidence<'a> {
             * self.window.expected(expected_per_s + self.rare_share() * credit_per_s)
             + self.doubt_per_s() * self.window.seconds();
         let of_carpet = weighing.key.rise.naming.share_of_carpet(self.shape(), self.victim);
-        let pps = of_carpet.map_or(0.0, |it| it.mean_pps(self.window));
+        let pps = of_carpet.map_or(0.0, |it| it.mean_pps(self.window.ends_at, self.window.length_ms));
         if pps > 0.0 && self.victim.is_host() {
             let [samples, packets] = [self.sum(liars, |it| it.samples), self.sum(liars, |it| it.packets)];
             self.shared_expected += pps * self.window.seconds() * samples / packets.max(1.0);
@@ -388,7 +381,8 @@ impl<'a> Evidence<'a> {
         let Window { of: weighing, liars, .. } = *self.window;
         let exposure_ms =
             |it: &RouterEvidence| weighing.key.baselines.learned_ms(it.own.index, weighing.routers);
-        let is_young = |it: &RouterEvidence| it.samples > 0.0 && it.own.is_warm && exposure_ms(it) < YOUNG_MS;
+        let is_young =
+            |it: &RouterEvidence| it.samples > 0.0 && it.own.is_warm && exposure_ms(it) < YOUNG_BASELINE_MS;
         if weighing.routers.senders.is_some() || !self.routers.iter().any(is_young) {
             return weighing.doubt_per_s();
         }
@@ -425,7 +419,7 @@ impl<'a> Evidence<'a> {
             let is_other =
                 |entry: &&Entry| tiers::is_harmless(entry.class) && !self.sieve.passes(&entry.header());
             let others: f32 = router.own.entries.iter().filter(is_other).map(|entry| entry.weight).sum();
-            let share = presumed_share.max(AMONG_OTHERS * others / router.packets);
+            let share = presumed_share.max(AMONG_OTHERS_SHARE * others / router.packets);
             router.expected = router.expected.max(router.samples * share);
         }
         Some(evidence)

@@ -1,7 +1,6 @@
 //! Describes a shape that has passed the rule: its vectors, its entrances, and which samples are its own from now on.
 
 use floodwatch_model::attack::{REFLECTORS, Vector};
-pub use floodwatch_model::run::Role;
 use floodwatch_model::run::VectorSet;
 use floodwatch_model::shape::{Class, FULL_SEGMENT, Shape, Size};
 use floodwatch_rule::survey::Survey;
@@ -9,26 +8,20 @@ use floodwatch_rule::tiers::{self, Demand};
 use floodwatch_rule::trim::{share_out, trimmed};
 
 use super::evidence::Evidence;
-use super::parts::Attack;
-use super::timing::{THIN_SAMPLES, Timing};
-use crate::flood::selector::{Mark, Selector};
+use super::parts::VictimFloods;
+use super::timing::Timing;
+use crate::claim::{Mark, Role, Selector};
 use crate::group::Group;
 use crate::intake::Entry;
 use crate::prefix::Prefix;
 use crate::routers::RouterIndex;
+use crate::thresholds::{
+    FRAGMENT_SOURCES, LONG_NTP_FOR_EACH_SHORT, LUCKY_WINDOW_DEVIATIONS, NAMED_AMPLIFIER_SHARE,
+    NTP_RATIO_ERROR_SHARE, THIN_SAMPLES,
+};
 use crate::time::{LONGEST_WINDOW_MS, Ms};
 
-/// An amplifier is named if it sends this share of the answers.
-const NAMED_SHARE: f32 = 1.0 / 16.0;
-/// So many samples, each from a source of its own, seldom come from fewer sources than any flood of fragments needs.
-const FRAGMENT_SOURCES: f32 = 8.0;
 const NTP_PORT: u16 = 123;
-/// With so many long NTP packets for each short one, the rule for `ntp` drops nearly all of a flood.
-const LONG_FOR_EACH_SHORT: f32 = 8.0;
-/// The short ones passed the rule in their luckiest window, which can be so many deviations too high.
-const NOISE_DEVIATIONS: f32 = 3.0;
-/// Within this share of that ratio, either name will do.
-const LEAST_ERROR: f32 = 0.15;
 
 /// What a flood is called.
 #[derive(Clone, Debug)]
@@ -101,7 +94,7 @@ impl Evidence<'_> {
         let samples = self.sum(loudest, |router| router.samples);
         if shape.is_amplified() {
             let answers = self.count(loudest, |entry| entry.class == Class::Amplified);
-            let named = self.name_reflectors(&mut kind, loudest, answers * NAMED_SHARE, false);
+            let named = self.name_reflectors(&mut kind, loudest, answers * NAMED_AMPLIFIER_SHARE, false);
             let only_fragments = || self.has_waited_for_an_answer(loudest, timing).then_some(0);
             kind.selector.mark = Mark::Reflectors(named.or_else(only_fragments)?);
         } else if kind.vectors.contains(Vector::Volume) {
@@ -180,12 +173,13 @@ impl Evidence<'_> {
     /// Whether these are only the few short packets that end the long answers of an NTP flood. None while sampling
     /// leaves that in doubt.
     fn are_ends_of_ntp(&self, loudest: usize) -> Option<bool> {
-        let is_ntp = |attack: &&Attack| attack.victim == self.victim && attack.vectors.contains(Vector::Ntp);
+        let is_ntp =
+            |attack: &&VictimFloods| attack.victim == self.victim && attack.vectors.contains(Vector::Ntp);
         let Some(long) = self.window.of.attacks.iter().find(is_ntp) else { return Some(false) };
         let short_pps = Timing::of(self, loudest)?.rate(self, loudest).pps;
-        let ratio = long.latest_pps.max(long.rate.pps) / (LONG_FOR_EACH_SHORT * short_pps);
-        let error = NOISE_DEVIATIONS / self.sum(loudest, |router| router.samples).sqrt();
-        (error < (ratio - 1.0).abs().max(LEAST_ERROR)).then_some(ratio > 1.0)
+        let ratio = long.latest_pps.max(long.rate.pps) / (LONG_NTP_FOR_EACH_SHORT * short_pps);
+        let error = LUCKY_WINDOW_DEVIATIONS / self.sum(loudest, |router| router.samples).sqrt();
+        (error < (ratio - 1.0).abs().max(NTP_RATIO_ERROR_SHARE)).then_some(ratio > 1.0)
     }
 
     /// The source port of most of the shape's plain UDP, if one is.

@@ -1,11 +1,14 @@
 //! The rule that begins a track. It looks at one key's log, and changes nothing.
 //!
 //! For each group and [`window`], the risen classes suggest some [`shapes`]. The [`evidence`] for each goes to the
-//! [`trial`], and the first to pass becomes a [`finding`]. In a block, the shape's addresses first choose its names.
+//! [`trial`], and the first to pass becomes a [`finding`]. In a block, the shape's addresses
+//! first choose its names, in the [`division`].
 
 pub mod anchor;
 pub mod beside;
 mod bursts;
+mod company;
+mod division;
 pub mod evidence;
 pub mod finding;
 mod loud;
@@ -23,23 +26,22 @@ pub mod window;
 use floodwatch_model::shape::{Shape, Size};
 use floodwatch_rule::tiers::{self, Demand};
 
-use self::anchor::{Anchor, POLL_LAG_MS};
+use self::anchor::Anchor;
 use self::evidence::{Evidence, Trust};
-use self::finding::{Finding, Role};
-use self::parts::Attack;
-use self::trial::Verdict;
+use self::finding::Finding;
+use self::parts::VictimFloods;
+use self::trial::Ruling;
 use self::window::Window;
-use crate::carpets;
+use crate::baseline::doubt_per_s;
+use crate::claim::Role;
 use crate::classes::ClassSet;
 use crate::key::Key;
-use crate::key::baselines::{LEAST_LEARNED_MS, RISE, doubt_per_s};
+use crate::key::naming::Undecided;
 use crate::listings::Terms;
-
 use crate::routers::{RouterIndex, Routers};
+use crate::thresholds::{LEAST_LEARNED_MS, POLL_LAG_MS, RISE, SUSPECT_WINDOW_MS};
 use crate::time::{Ms, WINDOWS_MS};
 
-/// A flood that needs a longer window than this is too thin for any deadline, so it is never waited for.
-const SUSPECT_WINDOW_MS: Ms = WINDOWS_MS[1];
 /// Twice as many as the most exacting shape needs.
 const PLENTY_SAMPLES: usize = 1024;
 /// However close a flood is to its name, no sample is looked at more than this many times for that.
@@ -54,7 +56,7 @@ pub struct Weighing<'a> {
     pub key: &'a Key,
     pub terms: &'a Terms,
     /// The attacks in the key, whose other parts are sought.
-    pub attacks: &'a [Attack],
+    pub attacks: &'a [VictimFloods],
     /// Whether a flood that passes only with the loudest routers is of interest too.
     pub seeks_unconfirmed: bool,
 }
@@ -79,7 +81,7 @@ pub struct Outcome {
     /// Whether a block's thinning may be all that keeps a flood from being named.
     pub wants_finer_samples: bool,
     /// None if no window of a block has had its carpets named.
-    pub undecided: Option<carpets::Undecided>,
+    pub undecided: Option<Undecided>,
     /// A size that has turned out to be a tunnel's or an upload's.
     pub tunnel: Option<Shape>,
     /// How many samples were looked at.
@@ -203,7 +205,7 @@ fn weigh_window(window: &Window, risen: ClassSet, outcome: &mut Outcome) {
         let least = suspicion.as_ref().unwrap_or(&demand);
         let victims = match evidence.victim.is_host() {
             true => Vec::from_iter(evidence.could_stand(least).then_some(evidence)),
-            false => carpets::find(evidence, least, outcome),
+            false => division::find(evidence, least, outcome),
         };
         for evidence in victims {
             outcome.wants_finer_samples |= evidence.is_worth_finer_samples(&demand);
@@ -228,14 +230,14 @@ fn weigh_victim(mut plain: Evidence, demand: &Demand, suspicion: Option<&Demand>
     });
     let evidence = presuming.as_ref().unwrap_or(&plain);
     match evidence.judge(trust, demand) {
-        Verdict::Flood(timing) => return outcome.confirmed.extend(evidence.describe(liars, timing)),
-        Verdict::Unripe(wait_ms) if length_ms == WINDOWS_MS[0] => {
+        Ruling::Flood(timing) => return outcome.confirmed.extend(evidence.describe(liars, timing)),
+        Ruling::Unripe(wait_ms) if length_ms == WINDOWS_MS[0] => {
             let lag_ms = Some(weighing.now - plain.window.ends_at).filter(|&it| it <= POLL_LAG_MS);
             let wait_ms = wait_ms - lag_ms.unwrap_or(0);
             outcome.unripe_ms = Some(outcome.unripe_ms.map_or(wait_ms, |other| other.min(wait_ms)));
         }
-        Verdict::Short(share) => outcome.fall_short(evidence.window, share),
-        Verdict::Unripe(_) | Verdict::NoFlood => {}
+        Ruling::Short(share) => outcome.fall_short(evidence.window, share),
+        Ruling::Unripe(_) | Ruling::NoFlood => {}
     }
     if presuming.is_some() && outcome.doubted_ms.is_none() && plain.judge(trust, demand).is_flood() {
         // What has stood level from the start is becoming its own baseline, so waiting for that tells nothing.
@@ -254,7 +256,7 @@ fn weigh_victim(mut plain: Evidence, demand: &Demand, suspicion: Option<&Demand>
 }
 
 fn weigh_unconfirmed(evidence: &Evidence, demand: &Demand, outcome: &mut Outcome) {
-    let Verdict::Flood(timing) = evidence.judge(evidence.full_trust(), demand) else { return };
+    let Ruling::Flood(timing) = evidence.judge(evidence.full_trust(), demand) else { return };
     if outcome.unconfirmed.is_none() {
         outcome.unconfirmed = evidence.describe(0, timing);
     }

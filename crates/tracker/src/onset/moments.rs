@@ -13,15 +13,13 @@ use super::{Outcome, Weighing};
 use crate::classes::ClassSet;
 use crate::group::Group;
 use crate::intake::Entry;
-use crate::key::baselines::RISE;
+use crate::thresholds::{RISE, SURE_FLOORS};
 use crate::time::{LONGEST_WINDOW_MS, Ms, WINDOWS_MS, seconds};
 
 /// With so many samples in the shortest window, a rise is not thin: its next chance is milliseconds away.
 const DENSE_SAMPLES: usize = 32;
 /// Each moment costs a pass over the log. A backlog has only as many as make so many samples.
 const MOST_WORK: usize = 1 << 22;
-/// Under so many times the floor, the rate of a thin rise in a short window is seldom sure.
-const SURE_FLOORS: f32 = 1.5;
 
 #[derive(Default)]
 pub struct Moments {

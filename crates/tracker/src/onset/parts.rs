@@ -11,24 +11,18 @@ use floodwatch_rule::tiers::Demand;
 use floodwatch_rule::trim;
 
 use super::evidence::{Evidence, Trust};
-use super::finding::{Finding, Role};
+use super::finding::Finding;
 use super::timing::Timing;
 use super::window::Window;
+use crate::claim::Role;
 use crate::classes::ClassSet;
 use crate::prefix::Prefix;
+use crate::thresholds::{PART_DEVIATIONS, PART_SHARE, TOGETHER_MS};
 use crate::time::{LONGEST_WINDOW_MS, Ms};
-
-/// A part has this share of its attack's packets or bits,
-const PART_SHARE: f32 = 0.1;
-/// by so many deviations of sampling.
-const DEVIATIONS: f32 = 2.0;
-/// It must have begun within this long of its flood. It is sought only after as long again, so that a shape of its
-/// own comes first.
-pub const TOGETHER_MS: Ms = 500;
 
 /// The floods that have passed the rule on one victim.
 #[derive(Clone, Copy, Debug)]
-pub struct Attack {
+pub struct VictimFloods {
     pub victim: Prefix,
     pub vectors: VectorSet,
     /// When the latest of them began.
@@ -40,7 +34,7 @@ pub struct Attack {
     pub latest_pps: f32,
 }
 
-impl Attack {
+impl VictimFloods {
     /// The best time as of which to seek its parts among late samples.
     pub fn anchor_at(&self) -> Option<Ms> {
         let at = self.measured_until.min(self.first_seen + LONGEST_WINDOW_MS / 2);
@@ -57,7 +51,7 @@ impl Attack {
 }
 
 impl Window<'_> {
-    pub fn find_part(&self, attack: &Attack, risen: ClassSet) -> Option<Finding> {
+    pub fn find_part(&self, attack: &VictimFloods, risen: ClassSet) -> Option<Finding> {
         let age_ms = self.ends_at - attack.first_seen;
         // Until the flood's own late samples have been measured, any trickle would pass for a tenth of it.
         if self.ends_at > attack.measured_until && !self.of.key.log.late().is_empty() {
@@ -72,7 +66,7 @@ impl Window<'_> {
         risen.iter().filter(|&class| !is_counted(class)).find_map(|class| self.as_part(attack, class, age_ms))
     }
 
-    fn as_part(&self, attack: &Attack, class: Class, age_ms: Ms) -> Option<Finding> {
+    fn as_part(&self, attack: &VictimFloods, class: Class, age_ms: Ms) -> Option<Finding> {
         let (shape, trust) = (Shape::Only(class), Trust { loudest: self.liars, liars: self.liars });
         let sieve = Sieve::new(shape, self);
         let evidence = Evidence::new(self, &sieve, attack.victim);
@@ -91,7 +85,7 @@ impl Window<'_> {
         let size = trim::size(figures, trust.liars, self.group.sharing(self.of.routers));
         let ratio = f32::max(size.pps / attack.rate.pps, size.bps / attack.rate.bps);
         finding.kind.role = Role::Part;
-        (ratio * (1.0 - DEVIATIONS / finding.samples.sqrt()) >= PART_SHARE / (1.0 - PART_SHARE))
+        (ratio * (1.0 - PART_DEVIATIONS / finding.samples.sqrt()) >= PART_SHARE / (1.0 - PART_SHARE))
             .then_some(finding)
     }
 }

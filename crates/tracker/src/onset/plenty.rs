@@ -13,7 +13,7 @@ use crate::time::{Ms, seconds};
 
 /// So many samples of a class are kept at least: twice what the most exacting shape needs, and enough for each of the
 /// routers that are left out of a flood's dates.
-const KEPT: f32 = 1024.0;
+const LEAST_KEPT: f32 = 1024.0;
 const KEPT_PER_LIAR: f32 = 64.0;
 /// And so many times the baseline's, so that a thin carpet beside a busy neighbour loses nothing.
 const KEPT_BASELINES: f32 = 4.0;
@@ -28,7 +28,7 @@ impl Weighing<'_> {
     }
 
     fn least_kept(&self) -> f32 {
-        KEPT + KEPT_PER_LIAR * self.routers.liars() as f32
+        LEAST_KEPT + KEPT_PER_LIAR * self.routers.liars() as f32
     }
 
     /// As [`Self::gather`], for one window alone.

@@ -11,16 +11,12 @@ use floodwatch_rule::{sieve, tiers};
 use super::evidence::{Evidence, RouterEvidence};
 use super::window::Window;
 use crate::group::Group;
-use crate::key::baselines::RISE;
 use crate::key::ramps::least_baseline_per_s;
 use crate::routers::Router;
+use crate::thresholds::{GROWTH_NATS, RISE, SLIGHT_SHARE};
 use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
 
 const HALF_MS: Ms = LONGEST_WINDOW_MS / 2;
-/// Level traffic seems to have grown in one of e^GROWTH_NATS windows.
-const GROWTH_NATS: f32 = 11.0;
-/// Usual traffic is slight if it has, or explains, no more than this share of the floor.
-const SLIGHT: f32 = 1.0 / 4.0;
 
 impl Evidence<'_> {
     /// Twins that have heard different times differ in their baselines, and in how far they doubt them. So slight
@@ -37,8 +33,8 @@ impl Evidence<'_> {
         let floor_s = self.sum(liars, |router| (router.packets / floor.pps).max(router.bits / floor.bps));
         let floor_samples = self.sum(liars, |router| router.samples) * self.window.seconds() / floor_s;
         let (expected, doubt) = (self.expected(0), weighing.doubt_per_s() * self.window.seconds());
-        if expected - doubt <= SLIGHT * floor_samples
-            && self.shared_credit + self.sum(0, |router| router.credit) <= SLIGHT * floor_samples
+        if expected - doubt <= SLIGHT_SHARE * floor_samples
+            && self.shared_credit + self.sum(0, |router| router.credit) <= SLIGHT_SHARE * floor_samples
         {
             for router in &mut self.routers {
                 (router.expected, router.explained) =

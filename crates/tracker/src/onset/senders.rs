@@ -5,15 +5,8 @@ use floodwatch_rule::poisson::by_chance;
 use floodwatch_rule::trim::{share_out, trimmed};
 
 use super::evidence::{Evidence, RouterEvidence};
+use crate::thresholds::{CONNECTION_PPS, CONNECTION_SAMPLES, LISTED_SOURCES, SAMPLES_EXPLAINED_BY_PAIR};
 use crate::time::seconds;
-
-/// So many sources are looked at. That is enough for any shape, even if a third of them are calm.
-const SOURCES: usize = 64;
-/// Among this many of a router's samples, each pair from one connection explains so many.
-const CONNECTION_SAMPLES: usize = 512;
-const EXPLAINED_BY_PAIR: f32 = 32.0;
-/// The acknowledgements of a download at 50 Mbit/s.
-const CONNECTION_PPS: f32 = 2e3;
 
 impl<'a> Evidence<'a> {
     /// How many of a router's latest samples each connection has.
@@ -48,7 +41,7 @@ impl<'a> Evidence<'a> {
             // By the birthday problem.
             let open = taken * (taken - 1.0) / 2.0 / pairs;
             let pps = router.excess_packets() / seconds((self.window.of.now - oldest.at).max(1));
-            let share = (EXPLAINED_BY_PAIR * pairs / taken).min(open * CONNECTION_PPS / pps.max(1.0));
+            let share = (SAMPLES_EXPLAINED_BY_PAIR * pairs / taken).min(open * CONNECTION_PPS / pps.max(1.0));
             self.routers[place].explained = router.explained.max(router.samples * share);
             self.routers[place].has_kin = true;
         }
@@ -59,8 +52,11 @@ impl<'a> Evidence<'a> {
     pub fn sources(&self, loudest: usize, unexplained: f32) -> f32 {
         // The shorter the lists are, the less a swing in the calm traffic can add to them.
         let listed = |each: usize| self.sum(loudest, |router| router.samples.min(each as f32));
-        let doubling = std::iter::successors(Some(1), |each| (*each < SOURCES).then_some(2 * each));
-        let each = doubling.into_iter().find(|&each| listed(each) >= SOURCES as f32).unwrap_or(SOURCES);
+        let doubling = std::iter::successors(Some(1), |each| (*each < LISTED_SOURCES).then_some(2 * each));
+        let each = doubling
+            .into_iter()
+            .find(|&each| listed(each) >= LISTED_SOURCES as f32)
+            .unwrap_or(LISTED_SOURCES);
         let list = |router: &RouterEvidence<'a>, each: usize| -> Vec<u16> {
             let apart = (router.samples as usize / each).max(1);
             self.shaped(router).step_by(apart).take(each).map(|entry| entry.source).collect()
@@ -69,12 +65,12 @@ impl<'a> Evidence<'a> {
         share_out(&mut lists.iter_mut().collect::<Vec<_>>());
         let repeats = self.routers.iter().zip(&lists).map(|(router, shared)| {
             // By chance, half of a short list can be a crowd's sources.
-            let mut own = list(router, SOURCES);
+            let mut own = list(router, LISTED_SOURCES);
             own.sort_unstable();
             own.dedup();
             let repeated =
                 |list: &[u16], each: usize| 1.0 - list.len() as f32 / router.samples.clamp(1.0, each as f32);
-            let share = repeated(shared, each).max(repeated(&own, SOURCES));
+            let share = repeated(shared, each).max(repeated(&own, LISTED_SOURCES));
             if share > 0.5 { share * router.samples } else { 0.0 }
         });
         let with_service = f32::from(trimmed(repeats, loudest) >= unexplained / 2.0);

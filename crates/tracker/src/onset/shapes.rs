@@ -7,22 +7,16 @@ use floodwatch_rule::survey::Survey;
 use floodwatch_rule::tiers;
 use floodwatch_rule::trim::trimmed;
 
-use super::trial::SURE_DEVIATIONS;
 use super::window::{RouterSamples, Window};
 use crate::classes::ClassSet;
 use crate::intake::Entry;
 use crate::routers::faded;
+use crate::thresholds::{FILLS_LINK_SHARE, MOST_GROWTH_FACTOR, NEW_RESOLVER_SHARE, SURE_DEVIATIONS};
 
 /// So many of a router's latest samples tell which length or port has risen most.
 const LATEST_SAMPLES: usize = 32;
 /// So many source ports are tried at once. When one has begun a track, the next moves up.
 const SHARED_PORTS: usize = 2;
-/// A host that triples a link's packets has two thirds of them. The rest is for uneven links and for sampling.
-const FILLS_LINK: f32 = 0.72;
-/// A resolver at the ceiling of packets, with one large answer in ten, gets this share of the ceiling's bits in those.
-pub const NEW_RESOLVER_SHARE: f32 = 0.12;
-/// A service that has grown by more than this factor is a new one.
-pub const MOST_GROWTH: f32 = 32.0;
 
 /// A value that most of one router's samples of a class have.
 struct Majority {
@@ -82,7 +76,7 @@ impl Window<'_> {
     /// Whether the class can be that of a service which the key had before.
     fn may_have_had(&self, class: Class) -> bool {
         let usual = self.expected(self.of.key.gauges.baseline_per_s(class));
-        !self.of.is_warm() || MOST_GROWTH * usual >= self.count(|header| header.class == class)
+        !self.of.is_warm() || MOST_GROWTH_FACTOR * usual >= self.count(|header| header.class == class)
     }
 
     fn outgrows_a_new_resolver(&self, sieve: &Sieve) -> bool {
@@ -167,7 +161,7 @@ impl Window<'_> {
             // The load reaches further back than a short window, so the host counts as if it had always had its rate.
             let (steady, others) =
                 (packets / (1.0 - faded(1.0, self.length_ms)), own.router.load(self.of.now) - packets);
-            !own.router.is_slow && steady > FILLS_LINK * (steady + others)
+            !own.router.is_slow && steady > FILLS_LINK_SHARE * (steady + others)
         };
         let most = (self.of.routers.roster / 2).max(self.liars);
         !self.group.is_guard()

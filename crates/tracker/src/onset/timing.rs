@@ -9,22 +9,11 @@ use floodwatch_rule::tiers;
 use floodwatch_rule::trim::trimmed;
 
 use super::evidence::{Evidence, RouterEvidence};
-use super::window::RECENT_MS;
 use crate::intake::Entry;
-use crate::key::baselines::RISE;
+use crate::thresholds::{
+    BUNCHED_MS, BURST_MS, LEAST_OF_EVEN_SHARE, RECENT_MS, RISE, SPARSE_SAMPLES, THIN_SAMPLES, TRICKLE_SHARE,
+};
 use crate::time::{Ms, SHORTEST_STRETCH_MS, seconds};
-
-/// Traffic that spans no more than this is one burst: 50 ms, and a little for jitter in its delivery.
-pub const BURST_MS: Ms = 54;
-/// Among fewer samples than this, a single one can decide a name.
-pub const THIN_SAMPLES: usize = 64;
-/// Up to this many in a window, calm samples come by chance alone. More of them swing with their traffic.
-const SPARSE_SAMPLES: f32 = 6.0;
-/// This share of a flood's samples may be a trickle before or after it.
-const TRICKLE_SHARE: f32 = 1.0 / 32.0;
-/// Before its last few milliseconds, a flood has at least this part of the samples that an even rate would give.
-const LEAST_OF_EVEN_SHARE: f32 = 1.0 / 8.0;
-const BUNCH_MS: Ms = BURST_MS * 3 / 4;
 
 /// Ages behind the end of the window.
 #[derive(Clone, Copy, Debug)]
@@ -118,9 +107,9 @@ impl Timing {
     /// Whether all but a trickle of its samples came in well under a burst's time. Chance can give a few routers more
     /// of a trickle than their share, and that then passes for the start.
     pub fn is_bunched(&self, evidence: &Evidence, loudest: usize) -> bool {
-        let from = evidence.window.of.now - self.latest_ms - BUNCH_MS;
+        let from = evidence.window.of.now - self.latest_ms - BUNCHED_MS;
         let calm = by_chance(evidence.expected(loudest)).floor();
-        let even_share = 1.0 - BUNCH_MS as f32 / (self.first_ms - self.latest_ms).max(BURST_MS) as f32;
+        let even_share = 1.0 - BUNCHED_MS as f32 / (self.first_ms - self.latest_ms).max(BURST_MS) as f32;
         evidence.count(loudest, |entry| entry.at < from) - calm
             < LEAST_OF_EVEN_SHARE * even_share * evidence.sum(loudest, |router| router.samples)
     }

@@ -9,15 +9,13 @@ use floodwatch_rule::sources::{Traffic, is_like_early_quic};
 use floodwatch_rule::tiers::{self, Demand};
 
 use super::evidence::{Evidence, Trust};
-use super::timing::{BURST_MS, Timing};
-use crate::carpets::Fringe;
+use super::timing::Timing;
+use crate::key::naming::Fringe;
+use crate::thresholds::{BURST_MS, SURE_DEVIATIONS};
 use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
 
-/// A rate overrules an excuse only if it passes its limit by this many deviations of sampling.
-pub const SURE_DEVIATIONS: f32 = 4.0;
-
 #[derive(Clone, Copy, Debug)]
-pub enum Verdict {
+pub enum Ruling {
     Flood(Timing),
     /// It could still be one burst. A sample that surely passed this long from now, or later, can show that it is not.
     Unripe(Ms),
@@ -26,26 +24,26 @@ pub enum Verdict {
     NoFlood,
 }
 
-impl Verdict {
+impl Ruling {
     pub fn is_flood(self) -> bool {
         matches!(self, Self::Flood(_))
     }
 }
 
 impl Evidence<'_> {
-    pub fn judge(&self, trust: Trust, demand: &Demand) -> Verdict {
+    pub fn judge(&self, trust: Trust, demand: &Demand) -> Ruling {
         if !(self.stands(trust, demand) && self.outweighs_a_lull(trust.loudest, demand)) {
-            return Verdict::NoFlood;
+            return Ruling::NoFlood;
         }
         let is_ramp = self.window.length_ms == LONGEST_WINDOW_MS
             && tiers::is_never_learned(self.shape())
             && self.is_standing(trust.loudest);
         match if is_ramp { Timing::of_ramp(self, trust.loudest) } else { Timing::of(self, trust.loudest) } {
             Some(timing) if timing.is_one_burst() || timing.is_bunched(self, trust.loudest) => {
-                Verdict::Unripe(BURST_MS + 1 - timing.first_ms)
+                Ruling::Unripe(BURST_MS + 1 - timing.first_ms)
             }
             Some(timing) => self.judge_size_and_sources(trust, demand, timing),
-            None => Verdict::NoFlood,
+            None => Ruling::NoFlood,
         }
     }
 
@@ -66,7 +64,7 @@ impl Evidence<'_> {
     }
 
     /// Whether it passes its limit beyond the noise of sampling, and comes from enough sources.
-    fn judge_size_and_sources(&self, trust: Trust, demand: &Demand, timing: Timing) -> Verdict {
+    fn judge_size_and_sources(&self, trust: Trust, demand: &Demand, timing: Timing) -> Ruling {
         let (shape, victim, limits) = (self.shape(), self.victim.into(), &self.window.of.terms.limits);
         let (rate, noise) = (timing.rate(self, trust.loudest), timing.noise(self, trust.loudest));
         let multiple_of = |rate: Size, limit: Size| (rate.pps / limit.pps).max(rate.bps / limit.bps);
@@ -89,12 +87,12 @@ impl Evidence<'_> {
         let unexplained = self.unexplained(trust, demand);
         let shortfall = f32::max(needed / counted, samples_needed / unexplained) - 1.0;
         if shortfall > 0.0 {
-            return Verdict::Short(shortfall);
+            return Ruling::Short(shortfall);
         }
         let may_be_luck =
             self.window.length_ms < LONGEST_WINDOW_MS && counted < (SURE_DEVIATIONS * noise).exp();
         if may_be_luck && self.is_standing(trust.loudest) || self.is_tail_of_a_burst(timing, trust.loudest) {
-            return Verdict::NoFlood;
+            return Ruling::NoFlood;
         }
 
         let is_to_host = self.victim.is_host();
@@ -126,8 +124,8 @@ impl Evidence<'_> {
         }
         .sources_needed(*demand);
         match sources_needed == 0.0 || self.sources(trust.loudest, unexplained) >= sources_needed {
-            true => Verdict::Flood(timing),
-            false => Verdict::NoFlood,
+            true => Ruling::Flood(timing),
+            false => Ruling::NoFlood,
         }
     }
 }

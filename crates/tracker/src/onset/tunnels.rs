@@ -9,14 +9,7 @@ use floodwatch_model::shape::{Class, Shape};
 use floodwatch_rule::trim::trimmed;
 
 use super::evidence::Evidence;
-
-/// The other sizes have risen if they are so many samples, and so many deviations, above their baseline.
-const FEWEST_OTHERS: f32 = 2.0;
-const DEVIATIONS: f32 = 3.0;
-/// An upload has only a few among the segments that would name a flood.
-const FEWEST_PUSHES: f32 = 1.0;
-/// With more pushes than this for each full segment, no run without them is long enough to name a flood.
-const MOST_PUSHES: f32 = 0.125;
+use crate::thresholds::{FEWEST_PUSHES, MOST_PUSHES_SHARE, TUNNEL_DEVIATIONS, TUNNEL_OTHER_SAMPLES};
 
 impl Evidence<'_> {
     /// Whether the shape is a size that has most of its class's rise, but surely not all.
@@ -28,14 +21,14 @@ impl Evidence<'_> {
         let all = Evidence::new(self.window, &sieve, self.victim);
         let others = all.routers.iter().zip(&self.routers).map(|(all, own)| all.excess() - own.excess());
         let others = trimmed(others, liars) - (all.shared_expected - self.shared_expected);
-        (FEWEST_OTHERS + all.swing()..=self.sum(liars, |router| router.excess())).contains(&others)
+        (TUNNEL_OTHER_SAMPLES + all.swing()..=self.sum(liars, |router| router.excess())).contains(&others)
     }
 
     /// Whether the shape is full segments, with which a few pushes have surely risen.
     pub fn is_of_an_upload(&self) -> bool {
         self.shape() == Shape::Only(Class::Bulk) && {
             let (sieve, liars) = (self.window.sieve(Shape::Only(Class::Request)), self.window.liars);
-            let most = MOST_PUSHES * self.sum(liars, |router| router.excess());
+            let most = MOST_PUSHES_SHARE * self.sum(liars, |router| router.excess());
             most >= FEWEST_PUSHES && {
                 let pushes = Evidence::new(self.window, &sieve, self.victim);
                 let risen = pushes.sum(liars, |router| router.excess()) - pushes.shared_expected;
@@ -45,6 +38,6 @@ impl Evidence<'_> {
     }
 
     fn swing(&self) -> f32 {
-        DEVIATIONS * self.expected(self.window.liars).sqrt()
+        TUNNEL_DEVIATIONS * self.expected(self.window.liars).sqrt()
     }
 }

@@ -7,18 +7,14 @@ use super::Weighing;
 use super::anchor::Anchor;
 use super::loud::LoudSamples;
 use super::plenty::Strides;
+use crate::baseline::Row;
 use crate::classes::ClassSet;
 use crate::group::Group;
 use crate::intake::Entry;
-use crate::key::baselines::Row;
 use crate::routers::{PICKING_MS, Router, RouterIndex};
 use crate::sampling::{Breadth, SamplingPolicy, floor_seconds};
+use crate::thresholds::{COLD_BLOCK_SHARE, RECENT_MS};
 use crate::time::{LONGEST_WINDOW_MS, Ms, WINDOWS_MS, seconds};
-
-/// A long window remembers a flood that is over. Only this long after its last samples can it still begin a track.
-pub const RECENT_MS: Ms = 2000;
-/// With no baseline, every busy block's handshakes are a rise. They are weighed only with this share of its samples.
-const COLD_BLOCK_SHARE: f32 = 0.2;
 
 /// One router's samples and baselines for a key.
 #[derive(Clone, Copy)]

@@ -47,7 +47,7 @@ impl<T: Ord> Schedule<T> {
 /// A block can cost a thousand times as much as a host, and each host that is named takes its samples out of the
 /// blocks around it. So hosts and blocks wait apart, and get equal shares of the work.
 #[derive(Default)]
-pub struct WaitingRoom {
+pub struct WeighingQueue {
     hosts: Lanes,
     blocks: Lanes,
     /// How much more work the blocks have had, since both have been waiting.
@@ -67,7 +67,7 @@ struct Lanes {
     is_turn_of_rate: bool,
 }
 
-impl WaitingRoom {
+impl WeighingQueue {
     /// A rise that liars alone could cause must be given no `rate`, or their decoys would fill that lane.
     pub fn add(&mut self, due: Ms, key: Digest, breadth: Breadth, rate: Option<f32>) {
         let lanes = if breadth == Breadth::Host { &mut self.hosts } else { &mut self.blocks };
@@ -108,7 +108,7 @@ impl Lanes {
 
 #[test]
 fn costly_blocks_get_half_of_the_work_and_the_largest_host_goes_first() {
-    let mut room = WaitingRoom::default();
+    let mut room = WeighingQueue::default();
     (0..10).for_each(|block| room.add(0, block, Breadth::Block, Some(1e6)));
     (10..1000).for_each(|host| room.add(0, host, Breadth::Host, Some(host as f32)));
     let take = |_| room.take().inspect(|&key| room.charge(if key < 10 { 100 } else { 1 })).unwrap();

@@ -3,28 +3,26 @@
 
 use floodwatch_model::shape::Class;
 
+use super::host_history::HostHistory;
 use super::picker::RECENT_S;
 use super::reviews::lets_pass;
 use super::table::KeyId;
 use super::tap::Tapped;
-use super::trail::Trail;
 use super::{Context, Shard};
+use crate::baseline::{Baselines, Relearning};
 use crate::chance::Digest;
-use crate::flood::FloodId;
+use crate::claim::FloodId;
 use crate::intake::{Entry, Observation};
 use crate::key::Key;
-use crate::key::baselines::{Baselines, Relearning};
 use crate::key::gauges::Arrival;
 use crate::listings::Listed;
-use crate::onset::timing::BURST_MS;
 use crate::prefix::Prefix;
 use crate::room::{Payer, Urgency};
 use crate::routers::PICKING_MS;
 use crate::sampling::SamplingPolicy;
+use crate::thresholds::{BURST_MS, SUDDEN_FACTOR};
 use crate::time::PROMPT_MS;
 
-/// A key whose recent count is this many times its usual one has only just become busy.
-const SUDDEN: f32 = 3.0;
 /// While a flooded block waits to be weighed, its hosts need this many times the count that picks a key. It may be a
 /// carpet, and keys for all of its hosts would cost several times as much as its name.
 const COUNT_IN_WAITING_BLOCK: f32 = 8.0;
@@ -271,8 +269,10 @@ impl Shard {
         let prefix = Prefix::new(entry.destination, step.length);
         let share = listed.policy(prefix).pick_share(entry.class, entry.weight, entry.length);
         let count = self.picker.add(step.digest, entry.class, share);
-        let is_kept =
-            prefix.is_host() && Trail::keeps(entry.class) && !is_slow && context.routers.are_whole_cell();
+        let is_kept = prefix.is_host()
+            && HostHistory::keeps(entry.class)
+            && !is_slow
+            && context.routers.are_whole_cell();
         if count.is_none() && !is_kept {
             return None;
         }
@@ -280,7 +280,7 @@ impl Shard {
         let id =
             self.keys.find_digest(step.digest).or_else(|| self.pick(context, entry, prefix, listed, count?));
         if id.is_none() && is_kept {
-            self.trail.add(context.now, step.digest, *entry);
+            self.host_history.add(context.now, step.digest, *entry);
         }
         id
     }
@@ -300,7 +300,7 @@ impl Shard {
         let usual_per_s = self.picker.usual_counts_per_s(self.keys.digester.of(prefix), entry.class);
         let was_watched = self.unwatched.exposure_ms(prefix, context.routers) > 0;
         let was_quiet = was_watched && !self.room.may_have_refused(context.now, prefix, 0);
-        let urgency = match was_quiet || count / RECENT_S > SUDDEN * usual_per_s {
+        let urgency = match was_quiet || count / RECENT_S > SUDDEN_FACTOR * usual_per_s {
             true if prefix.is_host() => Urgency::SuddenHost { count, was_watched },
             true if was_watched => Urgency::SuddenBlock,
             _ => Urgency::Standing,
@@ -320,14 +320,14 @@ impl Shard {
         key.gauges.set_drains(&key.baselines, context.routers, policy);
         key.charged_to = Some(payer);
         if prefix.is_host() {
-            self.log_trail(context, id);
+            self.log_host_history(context, id);
         }
         Some(id)
     }
 
-    fn log_trail(&mut self, context: Context, id: KeyId) {
+    fn log_host_history(&mut self, context: Context, id: KeyId) {
         let (host, digest) = (self.keys[id].prefix, self.keys.digester.of(self.keys[id].prefix));
-        for (now, entry) in self.trail.of_host(context.now, digest, host.first()) {
+        for (now, entry) in self.host_history.of_host(context.now, digest, host.first()) {
             self.log(Context { now, ..context }, id, digest, entry, entry.at < now - PROMPT_MS);
         }
     }

@@ -3,11 +3,10 @@
 use super::reviews::{is_released, lets_pass};
 use super::table::KeyId;
 use super::{Context, Shard};
+use crate::baseline::Baselines;
+use crate::claim::{FloodId, Selector};
 use crate::classes::ClassSet;
-use crate::flood::FloodId;
-use crate::flood::selector::Selector;
 use crate::intake::{Entry, Observation};
-use crate::key::baselines::Baselines;
 use crate::prefix::Prefix;
 use crate::room::Urgency;
 use crate::routers::RouterIndex;

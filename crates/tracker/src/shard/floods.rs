@@ -8,22 +8,19 @@ use super::reviews::open_carpet;
 use super::table::KeyId;
 use super::{Context, Shard};
 use crate::carpets::open::OpenCarpet;
+use crate::claim::{Claim, FloodId, Holder, Mark, Role, Selector};
 use crate::classes::ClassSet;
-use crate::flood::ending::LEAST_CALM_MS;
-use crate::flood::selector::{Mark, Selector};
-use crate::flood::{Flood, FloodId};
+use crate::flood::Flood;
 use crate::intake::Entry;
-use crate::key::baselines::RISE;
-use crate::key::{Claim, Holder};
 use crate::listings::Terms;
 use crate::onset::Weighing;
 use crate::onset::beside::OtherTraffic;
-use crate::onset::finding::{Finding, Kind, Role};
-use crate::onset::parts::Attack;
-use crate::onset::window::RECENT_MS;
+use crate::onset::finding::{Finding, Kind};
+use crate::onset::parts::VictimFloods;
 use crate::prefix::Prefix;
 use crate::report::Reporter;
 use crate::routers::RouterIndex;
+use crate::thresholds::{LEAST_CALM_MS, RECENT_MS, RISE};
 use crate::time::{LATEST_MS, LONG_AGO, LONGEST_WINDOW_MS, Ms, PROMPT_MS};
 
 /// Once a victim has this many floods, the next takes its whole class. So a flood that hops through lengths or ports
@@ -111,7 +108,7 @@ impl Shard {
     }
 
     /// The warm floods of a key, added up by victim. They are left out once no part can be added to them.
-    pub(super) fn attacks_in(&self, Context { now, routers, .. }: Context, id: KeyId) -> Vec<Attack> {
+    pub(super) fn attacks_in(&self, Context { now, routers, .. }: Context, id: KeyId) -> Vec<VictimFloods> {
         let mut attacks: Vec<_> =
             self.keys[id].floods().filter_map(|flood| self.floods[flood].as_attack(now, routers)).collect();
         attacks.sort_unstable_by_key(|attack| attack.victim);
@@ -283,7 +280,8 @@ impl Shard {
             attacks: &[],
             seeks_unconfirmed: false,
         });
-        let others = weighing.map(|weighing| OtherTraffic { weighing, victim, carpet });
+        let is_released = &|address| carpet.is_some_and(|it| it.has_released(now, address));
+        let others = weighing.map(|weighing| OtherTraffic { weighing, victim, is_released });
         let explaining = others.as_ref().filter(|_| flood.can_be_explained());
         let unlearned_pps = explaining.map_or(0.0, |others| {
             others.explained_pps(flood.facts.shape, flood.complete_until(now, routers))

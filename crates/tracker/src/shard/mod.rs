@@ -9,13 +9,13 @@ mod counting;
 mod fed;
 mod floods;
 pub mod haste;
+mod host_history;
 mod picker;
 mod relisting;
 mod reviews;
 mod sweeps;
 pub mod table;
 pub mod tap;
-mod trail;
 pub mod unwatched;
 mod upkeep;
 mod weighing;
@@ -23,22 +23,23 @@ mod weighing;
 use rustc_hash::FxHashSet;
 use slab::Slab;
 
-use self::agenda::{Schedule, WaitingRoom};
+use self::agenda::{Schedule, WeighingQueue};
 use self::counting::Step;
 use self::haste::Signs;
+use self::host_history::HostHistory;
 use self::picker::Picker;
 use self::reviews::Carpets;
 use self::table::{KeyId, KeyTable};
 use self::tap::Tapped;
-use self::trail::Trail;
 use self::unwatched::Unwatched;
 use crate::calm::Doubts;
 use crate::chance::Digest;
-use crate::flood::{Flood, FloodId};
+use crate::claim::FloodId;
+use crate::flood::Flood;
 use crate::intake::Observation;
 use crate::listings::Listings;
 use crate::report::{Report, Reporter};
-use crate::room::{Payer, Room, Usage};
+use crate::room::{MemoryQuota, Payer, Usage};
 use crate::routers::Routers;
 use crate::time::{LONG_AGO, Ms};
 
@@ -63,7 +64,7 @@ pub struct Context<'a> {
 pub struct Shard {
     pub keys: KeyTable,
     pub floods: Slab<Flood>,
-    pub room: Room,
+    pub room: MemoryQuota,
     pub unwatched: Unwatched,
     /// The prefixes whose limits have lately been lowered. Only their smallest keys have an unknown past.
     refined: Unwatched,
@@ -74,7 +75,7 @@ pub struct Shard {
     /// The samples that are yet to be counted.
     pub inbox: Vec<Observation>,
     picker: Picker,
-    trail: Trail,
+    host_history: HostHistory,
     /// The floods that are on more than a host. While there are none, most samples need not look at any block.
     carpets: Carpets,
     /// Until then some block logs the samples that blocks are usually spared.
@@ -93,7 +94,7 @@ pub struct Shard {
     to_learn: Schedule<KeyId>,
     to_advance: Schedule<FloodId>,
     to_weigh: Schedule<Digest>,
-    waiting: WaitingRoom,
+    waiting: WeighingQueue,
     /// How many samples have come since the last poll. Learning and floods get that much more work, to keep pace.
     counted: usize,
     /// What the last poll did, or would have done if it had been a whole one.
@@ -112,7 +113,7 @@ impl Shard {
         Self {
             keys: KeyTable::new(seed),
             floods: Slab::new(),
-            room: Room::new(memory_bytes / 16 * 13, shards, seed),
+            room: MemoryQuota::new(memory_bytes / 16 * 13, shards, seed),
             unwatched: Unwatched::default(),
             refined: Unwatched::default(),
             doubts: Doubts::default(),
@@ -120,7 +121,7 @@ impl Shard {
             tapped: Vec::new(),
             inbox: Vec::new(),
             picker: Picker::new(memory_bytes / 16 * 3, shards),
-            trail: Trail::new(memory_bytes / 32 / shards),
+            host_history: HostHistory::new(memory_bytes / 32 / shards),
             carpets: Carpets::default(),
             fine_until: LONG_AGO,
             forwardable_until: LONG_AGO,
@@ -131,7 +132,7 @@ impl Shard {
             to_learn: Schedule::default(),
             to_advance: Schedule::default(),
             to_weigh: Schedule::default(),
-            waiting: WaitingRoom::default(),
+            waiting: WeighingQueue::default(),
             counted: 0,
             last_work: 0,
             was_behind: false,

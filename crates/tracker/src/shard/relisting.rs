@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::table::KeyId;
 use super::unwatched::Extent;
 use super::{Context, Shard};
-use crate::key::Claim;
+use crate::claim::Claim;
 use crate::key::annexes::ANNEX_MS;
 use crate::listings::{Listed, Listings};
 use crate::prefix::Prefix;

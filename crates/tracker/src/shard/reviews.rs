@@ -6,25 +6,21 @@ use rustc_hash::FxHashMap;
 use super::table::KeyId;
 use super::{Context, Shard};
 use crate::carpets::open::{OpenCarpet, Review};
-use crate::carpets::{BaselineAround, Fringe, Released};
+use crate::carpets::{baseline_around, fringes_of};
+use crate::claim::{Claim, FloodId, Role};
 use crate::classes::ClassSet;
-use crate::flood::ending::LEAST_CALM_MS;
-use crate::flood::{Flood, FloodId};
+use crate::flood::Flood;
 use crate::group::Group;
 use crate::intake::Entry;
-use crate::key::baselines::RISE;
-use crate::key::{Claim, Key};
+use crate::key::Key;
+use crate::key::naming::{Fringe, Released};
 use crate::listings::Terms;
 use crate::onset::Weighing;
 use crate::onset::beside::OtherTraffic;
-use crate::onset::finding::{Finding, Role};
+use crate::onset::finding::Finding;
 use crate::prefix::{Prefix, outermost};
-use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms};
-
-/// A part must first stand apart and get a key, and the rule can then take a longest window to name it.
-const NARROWING_MS: Ms = LONGEST_WINDOW_MS * 3 / 2;
-/// A few samples of a flood at its limit can read this low.
-const LEFT_SHARE_OF_LIMIT: f32 = 0.5;
+use crate::thresholds::{LEAST_CALM_MS, LEFT_SHARE_OF_LIMIT, NARROWING_MS, RISE};
+use crate::time::{LONG_AGO, Ms};
 
 pub type Carpets = FxHashMap<FloodId, OpenCarpet>;
 
@@ -95,7 +91,7 @@ impl Shard {
         let mut around =
             floods.map(|flood| &self.floods[flood]).filter(|it| it.victim().contains(key.prefix));
         let is_cold = !key.is_warm(context.routers) || !key.baselines.relearning_routers.is_empty();
-        let known = is_cold.then(|| around.find_map(BaselineAround::of));
+        let known = is_cold.then(|| around.find_map(baseline_around));
         drop(around);
         self.keys[id].rise.naming.baseline_around = known.flatten();
     }
@@ -128,7 +124,7 @@ impl Shard {
         let blocks = beside.flat_map(|it| self.keys.around(Prefix::host(it), listed.length)).chain([id]);
         let blocks = blocks.map(|it| &self.keys[it]).filter(|it| it.listed.length == listed.length);
         let carpets = blocks.flat_map(Key::floods).map(|it| &self.floods[it]);
-        let fringes = carpets.filter(|it| it.facts.kind.role == Role::Shaped).flat_map(Fringe::all_of);
+        let fringes = carpets.filter(|it| it.facts.kind.role == Role::Shaped).flat_map(fringes_of);
         fringes.filter(|it| it.prefix.narrowest_key(listed.length) == Some(key)).collect()
     }
 
@@ -185,7 +181,7 @@ impl Shard {
         };
         let left = carpet.leftover.rate(flood, routers, is_named)?;
         let weighing = Weighing { now, routers, key, terms, attacks: &[], seeks_unconfirmed: false };
-        let explained_pps = OtherTraffic { weighing, victim, carpet: None }
+        let explained_pps = OtherTraffic { weighing, victim, is_released: &|_| false }
             .explained_pps(shape, flood.complete_until(now, routers))
             + (RISE - 1.0) * self.share_of_carpets_pps(id);
         let limit = tiers::limit(shape, Prefix::host(victim.first()).into(), &terms.limits);

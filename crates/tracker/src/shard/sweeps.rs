@@ -5,16 +5,12 @@
 
 use super::table::KeyId;
 use super::{Context, Shard};
-use crate::carpets::motion::Trail;
-use crate::flood::selector::Selector;
-use crate::key::{Claim, Holder};
-use crate::onset::finding::{Finding, Role};
-use crate::onset::window::RECENT_MS;
+use crate::claim::{Claim, Holder, Role, Selector};
+use crate::names::motion::TimedHits;
+use crate::onset::finding::Finding;
 use crate::prefix::{Prefix, outermost};
+use crate::thresholds::{ORDERED_ENDS, RECENT_MS};
 use crate::time::{LONGEST_WINDOW_MS, Ms};
-
-/// So many stretches that end one after another are one carpet, whether that walks or hops.
-const ORDERED_ENDS: usize = 6;
 
 impl Shard {
     /// If the finding is the latest stretch of such a carpet, the widest prefix of which that has lately filled over
@@ -56,7 +52,7 @@ impl Shard {
         // A narrow stretch has too few addresses to show its motion, but then there are many stretches.
         let is_sweep = (1..inside(swept).count()).contains(&ends.len())
             && (ends.last_chunk().is_some_and(is_in_order)
-                || Trail::from_iter(samples).moves(&[], finding.group.liars(routers)));
+                || TimedHits::from_iter(samples).moves(&[], finding.group.liars(routers)));
         Some((self.keys.find(swept.narrowest_key(key.listed.length)?)?, swept)).filter(|_| is_sweep)
     }
 }

@@ -6,13 +6,13 @@ use super::picker::RECENT_S;
 use super::table::KeyId;
 use super::unwatched::Extent;
 use super::{Context, Shard};
-use crate::flood::selector::Selector;
+use crate::baseline::Relearning;
+use crate::claim::Selector;
 use crate::key::Key;
-use crate::key::baselines::Relearning;
-use crate::key::learning::YOUNG_MS;
 use crate::prefix::Prefix;
-use crate::removals::REMEMBERED_MS;
+use crate::removals::REMOVED_ROW_MS;
 use crate::report::Reporter;
+use crate::thresholds::{IDLE_RECENT_SHARE, IDLE_USUAL_SHARE, YOUNG_BASELINE_MS};
 use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms, PROMPT_MS};
 
 /// How often a young key learns. An old one changes slowly, and learns half as often.
@@ -21,16 +21,13 @@ const LEARN_EVERY_MS: Ms = 3000;
 const TAPED_WITHIN_MS: Ms = 1000;
 /// What it costs to look at a key, in samples.
 const LEAST_WORK: usize = 32;
-/// A key is given up once its recent samples and its baseline are under these shares of the count that picks one.
-const IDLE_RECENT: f32 = 0.75;
-const IDLE_USUAL: f32 = 0.5;
 
 impl Shard {
     pub(super) fn schedule_learning(&mut self, Context { now, routers, .. }: Context, id: KeyId) {
         let key = &self.keys[id];
         let wait_ms = 1000 * Ms::from(key.baselines.learned_second.saturating_sub(routers.second));
         let every_ms = match wait_ms > 0
-            || key.baselines.exposure_ms < YOUNG_MS
+            || key.baselines.exposure_ms < YOUNG_BASELINE_MS
             || key.baselines.relearning.is_some()
         {
             true => LEARN_EVERY_MS,
@@ -153,7 +150,7 @@ impl Shard {
 fn awaits_its_row(key: &mut Key, Context { now, listings, .. }: Context) -> bool {
     let is_unlisted = listings.duty.senders().is_none() && listings.is_outside(key.prefix);
     key.unlisted_at = is_unlisted.then(|| key.unlisted_at.unwrap_or(now));
-    key.unlisted_at.is_some_and(|at| now < at + REMEMBERED_MS)
+    key.unlisted_at.is_some_and(|at| now < at + REMOVED_ROW_MS)
 }
 
 fn usual_counts_per_s(key: &Key, class: Class, context: Context) -> f32 {
@@ -164,9 +161,11 @@ fn is_idle(key: &Key, context: Context) -> bool {
     let mut counts = [0.0; CLASSES];
     let stays_low = |entry: crate::intake::Entry| {
         counts[entry.class as usize] += key.policy().pick_share(entry.class, entry.weight, entry.length);
-        counts[entry.class as usize] < IDLE_RECENT
+        counts[entry.class as usize] < IDLE_RECENT_SHARE
     };
     !key.gauges.has_loud_routers()
-        && Class::ALL.into_iter().all(|class| RECENT_S * usual_counts_per_s(key, class, context) < IDLE_USUAL)
+        && Class::ALL
+            .into_iter()
+            .all(|class| RECENT_S * usual_counts_per_s(key, class, context) < IDLE_USUAL_SHARE)
         && key.log.iter().all(stays_low)
 }

@@ -7,14 +7,13 @@ use rustc_hash::FxHashMap;
 use super::table::KeyId;
 use super::{Context, Shard};
 use crate::classes::ClassSet;
-use crate::flood::ending::LEAST_CALM_MS;
 use crate::key::Key;
 use crate::key::rise::{Turn, Unconfirmed};
 use crate::onset::finding::Finding;
-use crate::onset::window::RECENT_MS;
 use crate::onset::{Outcome, Weighing};
 use crate::report::{Report, Reporter, UnconfirmedFlood, rate_of};
 use crate::routers::{RouterIndex, Routers};
+use crate::thresholds::{LEAST_CALM_MS, RECENT_MS, UNCONFIRMED_AFTER_MS};
 use crate::time::{Ms, WINDOWS_MS};
 
 /// A key rests for a millisecond for every so many samples that it took to weigh, which bounds its share of a core.
@@ -30,7 +29,7 @@ const CROWDED_CHARGE: usize = 8;
 /// So many samples are checked for a claim in the time that one takes to weigh.
 const DROPPED_PER_WORK: usize = 4;
 /// So many of a block's latest samples show whether one host has most of them.
-const TELLING_SAMPLES: usize = 128;
+const LONE_HOST_SAMPLES: usize = 128;
 /// Late samples are seconds old, and cold blocks have all risen. Neither is worth weighing more often than this.
 const UNHURRIED_REST_MS: Ms = 100;
 /// For how long a block that wants finer samples gets them. Its longest window is weighed again within that.
@@ -39,8 +38,6 @@ const FINE_MS: Ms = 4000;
 const UNDECIDED_REST_MS: Ms = 10;
 /// Within this long, even a sender that is short of pages has sent each flooded block's samples twice.
 const CATCHING_UP_MS: Ms = 350;
-/// An unconfirmed flood is first reported when it has stayed so for this long, and then every second.
-const UNCONFIRMED_AFTER_MS: Ms = 250;
 const UNCONFIRMED_EVERY_MS: Ms = 1000;
 /// Liars alone can make the search for one costly, so it rests for a millisecond for every so many samples.
 const WORK_PER_SEARCH_MS: usize = 8;
@@ -168,7 +165,7 @@ impl Shard {
     fn is_lone_host(&self, id: KeyId, finding: &Finding, routers: &Routers) -> bool {
         let (&Key { prefix, listed, .. }, liars) = (&self.keys[id], finding.group.liars(routers));
         let has_most_of = |block: KeyId| {
-            let latest = self.keys[block].log.latest(TELLING_SAMPLES + 2 * liars);
+            let latest = self.keys[block].log.latest(LONE_HOST_SAMPLES + 2 * liars);
             let mut leads = FxHashMap::<RouterIndex, f32>::default();
             for it in latest.filter(|it| finding.kind.selector.classes.has(it.class)) {
                 *leads.entry(it.router).or_default() +=
@@ -204,7 +201,9 @@ impl Shard {
         let selector = finding.kind.selector;
         let ready_at = |block: KeyId| {
             let rise = &self.keys[block].rise;
-            rise.ripe_at(now).or(rise.naming.may_contain(now, finding).then_some(now + UNDECIDED_REST_MS))
+            let may_contain =
+                rise.naming.may_contain(now, selector.victim, finding.samples, finding.rate.pps);
+            rise.ripe_at(now).or(may_contain.then_some(now + UNDECIDED_REST_MS))
         };
         let Some(due) = self.blocks_risen_in(id, selector.classes).filter_map(ready_at).max() else {
             return false;

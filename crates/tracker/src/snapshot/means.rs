@@ -5,8 +5,8 @@ use floodwatch_model::shape::Class;
 use floodwatch_model::time::UnixMs;
 
 use super::{SavedKey, SavedRouter, SavedRow, SavedShared, Snapshot};
-use crate::key::baselines::{LENGTH_LEVELS, has_lengths};
-use crate::key::level::Level;
+use crate::baseline::level::Level;
+use crate::baseline::{LENGTH_LEVELS, has_lengths};
 use crate::prefix::Prefix;
 use crate::routers::MEMORY_MS;
 use crate::shard::unwatched::Extent;

@@ -18,11 +18,11 @@ use serde::{Deserialize, Serialize};
 
 use self::keys::SavedKeys;
 use self::list::SavedList;
+use crate::baseline::LENGTH_LEVELS;
+use crate::baseline::areas::Areas;
+use crate::baseline::level::Level;
+use crate::baseline::surplus::Slot;
 use crate::key::Key;
-use crate::key::areas::Areas;
-use crate::key::baselines::LENGTH_LEVELS;
-use crate::key::level::Level;
-use crate::key::surplus::Slot;
 use crate::prefix::Prefix;
 use crate::routers::{Routers, Standing, WARM_MS};
 use crate::shard::Context;

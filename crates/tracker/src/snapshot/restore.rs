@@ -4,15 +4,16 @@ use floodwatch_model::shape::Class;
 use rustc_hash::FxHashSet;
 
 use super::{SavedKey, Snapshot};
+use crate::baseline::areas::Grid;
+use crate::baseline::level::Level;
+use crate::baseline::{Row, has_lengths};
 use crate::key::Key;
-use crate::key::areas::Grid;
-use crate::key::baselines::{Row, has_lengths};
-use crate::key::level::Level;
 use crate::listings::Listings;
 use crate::prefix::Prefix;
 use crate::routers::{MEMORY_MS, RouterIndex, Routers};
 use crate::shard::{Context, Shard};
 use crate::shards::Shards;
+use crate::thresholds::SELDOM_PER_S;
 use crate::time::Ms;
 
 /// Whose baselines are replaced.
@@ -173,7 +174,7 @@ impl Replaced {
 
     /// A thin service may be spread over just the routers that move, so they bring as much of a pool as can be theirs.
     fn share_of_pool(&self, pool: Level) -> f32 {
-        let most_per_s = self.routers.len() as f32 * crate::key::learning::SELDOM_PER_S;
+        let most_per_s = self.routers.len() as f32 * SELDOM_PER_S;
         self.brought.max((most_per_s / pool.usual()).min(1.0))
     }
 }

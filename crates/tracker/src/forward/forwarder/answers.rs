@@ -4,7 +4,7 @@ use std::collections::hash_map::Entry;
 
 use super::{Forwarder, SWEEP_MS};
 use crate::chance::Digest;
-use crate::flood::selector::Selector;
+use crate::claim::Selector;
 use crate::forward::assembler::MOST_WANTED;
 use crate::forward::page::{Judgment, WantedKey, WeighedPage};
 use crate::forward::rise::{ANSWER_LASTS_MS, BUSY_LASTS_MS, REPEAT_MS, Rise, next_multiple};

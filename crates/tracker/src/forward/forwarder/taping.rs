@@ -8,7 +8,6 @@ use floodwatch_model::time::Mono;
 
 use super::{Forwarder, SWEEP_MS, TAIL_MS};
 use crate::chance::Digest;
-use crate::flood::ending::LEAST_CALM_MS;
 use crate::forward::excerpt::{self, Draft, baseline_of};
 use crate::forward::page::{Compact, Excerpt, Item, Progress};
 use crate::forward::pager::{Outgoing, Pager};
@@ -18,6 +17,7 @@ use crate::forward::thinning::{Held, Lack};
 use crate::routers::RouterIndex;
 use crate::shard::Context;
 use crate::shards::Shards;
+use crate::thresholds::LEAST_CALM_MS;
 use crate::time::{LATEST_MS, LONG_AGO, LONGEST_WINDOW_MS, Ms, millis};
 
 /// How many new samples an excerpt has in each sweep: while its key may yet be named, and later. A host then needs

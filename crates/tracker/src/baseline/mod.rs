@@ -3,23 +3,24 @@
 //! Each router has its own rows, so a liar can poison only its own. A busy block is seldom seen by most of a
 //! thousand routers, and those share a pool, to which each can add only a few samples' worth.
 
+pub mod areas;
+pub mod level;
+pub mod surplus;
+
 use floodwatch_model::shape::{CLASSES, Class, Shape};
 use floodwatch_rule::tiers::is_service;
 
-use super::areas::Areas;
-use super::level::Level;
-use super::surplus::Surpluses;
+use self::areas::Areas;
+use self::level::Level;
+use self::surplus::Surpluses;
 use crate::classes::ClassSet;
 use crate::prefix::Prefix;
 use crate::routers::{PICKING_MS, RouterIndex, Routers};
+use crate::thresholds::LEAST_LEARNED_MS;
 use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
 
-/// A flood begins at this many times its baseline.
-pub const RISE: f32 = 3.0;
 /// How many levels the lengths of a key's packets share.
 pub const LENGTH_LEVELS: usize = 32;
-/// A mean of less time than this says too little of its router.
-pub const LEAST_LEARNED_MS: Ms = 2000;
 
 /// One router's baseline for one class, in packets a second.
 #[derive(Clone, Copy, Debug)]

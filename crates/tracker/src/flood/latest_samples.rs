@@ -14,18 +14,17 @@ use floodwatch_rule::tiers::{self, Demand};
 use floodwatch_rule::trim::trimmed;
 use rustc_hash::FxHashMap;
 
-use super::selector::{Mark, Selector};
 use super::stretch::Stretch;
+use crate::claim::{Mark, Selector};
 use crate::classes::ClassSet;
 use crate::intake::Entry;
 use crate::routers::RouterIndex;
+use crate::thresholds::BUSY_SOURCE_SAMPLES;
 use crate::time::{Ms, WINDOWS_MS};
 
 /// So many show the sources of a flood, and so many that a few thousand calls keep their ports.
 const FOR_SOURCES: usize = 64;
 const FOR_SHAPES: usize = 256;
-/// No source is busy with fewer samples.
-const BUSY_SAMPLES: f32 = 4.0;
 
 #[derive(Clone, Copy)]
 struct Specimen {
@@ -34,14 +33,14 @@ struct Specimen {
     header: Header,
 }
 
-pub struct Specimens {
+pub struct LatestSamples {
     list: Vec<Specimen>,
     /// The routers share this room evenly, so a liar crowds out nothing.
     room: usize,
     thinned_at_len: usize,
 }
 
-impl Specimens {
+impl LatestSamples {
     /// None are kept of a flood that no service's packets could join.
     pub fn of(selector: &Selector, may_be_answers: bool) -> Self {
         let room = match selector.mark {
@@ -180,7 +179,7 @@ impl Mix {
     /// Whether nearly all of the rise is from sources that each send more than one of so `many` would.
     fn is_from_few_sources(&self, many: f32) -> bool {
         let samples = self.count(|_| true);
-        let least = BUSY_SAMPLES.max(samples / many);
+        let least = BUSY_SOURCE_SAMPLES.max(samples / many);
         let mut busy = FxHashMap::<u16, f32>::default();
         self.routers().flatten().for_each(|header| *busy.entry(header.source).or_default() += 1.0);
         busy.retain(|&source, count| *count >= least && self.count(|it| it.source == source) >= least);

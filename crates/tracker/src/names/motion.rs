@@ -6,31 +6,26 @@
 use floodwatch_rule::trim::{excess, honest_most, trimmed};
 use rustc_hash::FxHashMap;
 
+use super::{Hit, part_length};
 use crate::intake::Entry;
-use crate::names::{Hit, part_length};
 use crate::prefix::Prefix;
-use crate::time::{LONGEST_WINDOW_MS, Ms};
+use crate::thresholds::{BRIEF_NATS, FEW_IN_TURN, FEWEST_MOTION_VOTES};
+use crate::time::Ms;
 
 /// A prime, so that its multiples shuffle any number of samples.
 const SHUFFLE: usize = 1_000_003;
-/// A flood that stays in place has so many votes once in some hundred tries, and far less often if it has many samples.
-const FEWEST_VOTES: f32 = 4.0;
-/// The samples of a part that is flooded throughout lie so close together once in 400 times.
-const BRIEF_NATS: f32 = 6.0;
-/// So many carpets of a second fit in the longest window, one after another.
-const FEW_IN_TURN: usize = LONGEST_WINDOW_MS as usize / 1000;
 
 /// Hits, each with its time.
 #[derive(Default)]
-pub struct Trail(pub Vec<(Ms, Hit)>);
+pub struct TimedHits(pub Vec<(Ms, Hit)>);
 
-impl FromIterator<Entry> for Trail {
+impl FromIterator<Entry> for TimedHits {
     fn from_iter<T: IntoIterator<Item = Entry>>(entries: T) -> Self {
-        Self(entries.into_iter().map(|it| (it.at, super::hit(&it))).collect())
+        Self(entries.into_iter().map(|it| (it.at, hit(&it))).collect())
     }
 }
 
-impl Trail {
+impl TimedHits {
     /// Whether three samples in four lie closer to the next in time than to any one other. In a flood that stays in
     /// place, half do. The `loud` hosts are sorted, and are left out.
     pub fn moves(&mut self, loud: &[Prefix], liars: usize) -> bool {
@@ -45,7 +40,7 @@ impl Trail {
             let [to_next, to_other] = [pair[1], hits[other]].map(|it| it.address.abs_diff(pair[0].address));
             *votes.entry(pair[0].router).or_default() += if to_next < to_other { 0.5 } else { -1.5 };
         }
-        excess(votes.into_values(), liars, 0, 0.0) >= FEWEST_VOTES
+        excess(votes.into_values(), liars, 0, 0.0) >= FEWEST_MOTION_VOTES
     }
 
     /// How many parts of the block were surely flooded for only some of the `lasted_ms`, and may be floods of their own.
@@ -73,4 +68,8 @@ impl Trail {
         });
         spans.len().min(at_once.fold(0, i32::max) as usize + FEW_IN_TURN)
     }
+}
+
+pub fn hit(entry: &Entry) -> Hit {
+    Hit { address: entry.destination, router: entry.router.into() }
 }

@@ -9,15 +9,12 @@ use floodwatch_rule::poisson::change_of_mix_nats;
 use floodwatch_rule::sieve::Sorted;
 use floodwatch_rule::trim::excess;
 
-use crate::onset::evidence::Evidence;
+use super::evidence::Evidence;
+use crate::thresholds::{APART_NATS, MIX_CHANGE_FACTOR};
 use crate::time::{LONGEST_WINDOW_MS, Ms};
 
 /// The longest window is cut at each of so many steps.
 const STEPS: usize = 64;
-/// In what rises together, the proportions change less than this.
-const CHANGE: f32 = 8.0;
-/// Chance changes them so much once in 60,000 times.
-const APART_NATS: f32 = 9.2;
 
 /// Whether there is a moment before which the victim's shape had risen without the traffic beside it, or that without it.
 ///
@@ -35,7 +32,7 @@ pub fn rose_apart(part: &Evidence) -> bool {
             let later = [later[first], later[1 - first]];
             let earlier = [earlier[first] - noise[first], earlier[1 - first].max(0.0) + noise[1 - first]];
             later[0].min(later[1]) > 0.0
-                && earlier[0] * later[1] > CHANGE * earlier[1] * later[0]
+                && earlier[0] * later[1] > MIX_CHANGE_FACTOR * earlier[1] * later[0]
                 && change_of_mix_nats(earlier, later) >= APART_NATS
         };
         came_first(0) || came_first(1)

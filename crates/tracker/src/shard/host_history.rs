@@ -16,9 +16,9 @@ use crate::time::{LONGEST_WINDOW_MS, Ms};
 const LIST_SAMPLES: usize = 128;
 
 /// Each list has the samples of many hosts in the order of their arrival, with the times of that.
-pub struct Trail(Vec<VecDeque<(Ms, Entry)>>);
+pub struct HostHistory(Vec<VecDeque<(Ms, Entry)>>);
 
-impl Trail {
+impl HostHistory {
     pub fn new(memory_bytes: usize) -> Self {
         let lists = memory_bytes / LIST_SAMPLES / size_of::<(Ms, Entry)>();
         Self(vec![VecDeque::new(); 1 << lists.max(1).ilog2()])

@@ -9,12 +9,11 @@ use serde::{Deserialize, Serialize};
 
 use super::level::Level;
 use crate::prefix::Prefix;
+use crate::thresholds::QUIET_SHARE;
 
 /// An area of a /24 is then a /29, which is the narrowest carpet.
 const AREA_BITS: u8 = 5;
 pub const AREAS: usize = 1 << AREA_BITS;
-/// An area is quiet if it has under this share of the mean.
-const QUIET_SHARE: f32 = 0.25;
 
 /// Divides one class of a block into areas, by five bits of the address.
 ///

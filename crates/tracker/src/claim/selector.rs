@@ -1,8 +1,7 @@
 //! Which samples belong to a flood.
 
 use floodwatch_model::attack::{REFLECTORS, Vector};
-pub use floodwatch_model::run::Mark;
-use floodwatch_model::run::VectorSet;
+use floodwatch_model::run::{Mark, VectorSet};
 use floodwatch_model::shape::{Class, Shape};
 use floodwatch_rule::{sieve, tiers};
 

@@ -11,13 +11,13 @@ use floodwatch_rule::trim::honest_most;
 use serde::{Deserialize, Serialize};
 
 use super::areas::Grid;
-use super::baselines::{Baselines, length_place};
-use super::learning::SELDOM_PER_S;
 use super::level::Level;
+use super::{Baselines, length_place};
 use crate::intake::Entry;
 use crate::prefix::Prefix;
 use crate::routers::{RouterIndex, Routers};
 use crate::sampling::SamplingPolicy;
+use crate::thresholds::SELDOM_PER_S;
 
 /// A shared level. Lengths are in samples a second, and areas in packets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -3,13 +3,9 @@
 use floodwatch_model::shape::Shape;
 use floodwatch_rule::sieve;
 
-use super::Fringe;
+use crate::claim::Selector;
 use crate::classes::ClassSet;
-use crate::flood::Flood;
-use crate::flood::selector::{Mark, Selector};
 use crate::names::open::stands_out;
-use crate::onset::finding::{Finding, Kind};
-use crate::onset::window::Window;
 use crate::prefix::Prefix;
 use crate::time::{LONGEST_WINDOW_MS, Ms, WINDOWS_MS};
 
@@ -52,22 +48,30 @@ impl Undecided {
 /// No part of a carpet usually has more of its classes than the whole had.
 #[derive(Clone, Copy, Debug)]
 pub struct BaselineAround {
-    classes: ClassSet,
-    pps: f32,
+    pub classes: ClassSet,
+    pub pps: f32,
 }
 
 impl BaselineAround {
-    /// None if the carpet has no baseline either.
-    pub fn of(carpet: &Flood) -> Option<Self> {
-        let Kind { selector, vectors, source_ports, .. } = &carpet.facts.kind;
-        let Selector { classes, mark, .. } = Selector::of_vectors(selector.victim, *vectors, source_ports);
-        let pps = carpet.facts.baseline.for_run?.pps as f32;
-        (mark == Mark::Any).then_some(Self { classes, pps })
-    }
-
     /// None if the shape draws on other classes.
     fn most_pps(self, shape: Shape) -> Option<f32> {
         sieve::classes(shape).iter().all(|&class| self.classes.has(class)).then_some(self.pps)
+    }
+}
+
+/// A prefix in which the range of an open carpet beside it may go on, and the lower limit that it has for that.
+#[derive(Clone, Copy, Debug)]
+pub struct Fringe {
+    pub prefix: Prefix,
+    pub shape: Shape,
+    pub limit_pps: f32,
+}
+
+impl Fringe {
+    /// Infinite unless the victim is one of the `fringes`.
+    pub fn limit_pps(fringes: &[Self], shape: Shape, victim: Prefix) -> f32 {
+        let own = fringes.iter().filter(|it| it.prefix == victim && it.shape == shape);
+        own.map(|it| it.limit_pps).fold(f32::INFINITY, f32::min)
     }
 }
 
@@ -98,8 +102,9 @@ impl Share {
         }
     }
 
-    pub fn mean_pps(self, window: &Window) -> f32 {
-        let later = ((window.ends_at - self.earlier_until) as f32 / window.length_ms as f32).clamp(0.0, 1.0);
+    /// Its mean in a window.
+    pub fn mean_pps(self, ends_at: Ms, length_ms: Ms) -> f32 {
+        let later = ((ends_at - self.earlier_until) as f32 / length_ms as f32).clamp(0.0, 1.0);
         later * self.pps + (1.0 - later) * self.earlier_pps
     }
 }
@@ -122,13 +127,12 @@ pub struct Naming {
 
 impl Naming {
     /// Whether a flood may turn out to be a part of a wider one. A host's may only while luck could explain it.
-    pub fn may_contain(&self, now: Ms, finding: &Finding) -> bool {
-        let (Undecided { prefixes, shares, until, .. }, victim) =
-            (&self.undecided, finding.kind.selector.victim);
+    pub fn may_contain(&self, now: Ms, victim: Prefix, samples: f32, pps: f32) -> bool {
+        let Undecided { prefixes, shares, until, .. } = &self.undecided;
         let explains = |&(carpet, host_pps): &(Prefix, f32)| {
             // Its first few samples may all have fallen in one half of it.
             Prefix::new(carpet.first(), carpet.length() - 1).contains(victim)
-                && !stands_out(finding.samples, finding.samples * host_pps / finding.rate.pps)
+                && !stands_out(samples, samples * host_pps / pps)
         };
         now < *until
             && match victim.is_host() {

@@ -1,0 +1,199 @@
+//! Divides a block's samples of one shape into carpets. This joins [`crate::names`] to the rule.
+
+use floodwatch_model::shape::{Class, Shape};
+use floodwatch_rule::sieve;
+use floodwatch_rule::tiers::{self, Demand};
+use floodwatch_rule::trim::honest_most;
+
+use super::evidence::{Evidence, Trust};
+use super::timing::Timing;
+use super::{Outcome, company};
+use crate::baseline::areas::AreaSet;
+use crate::key::naming::{Fringe, Undecided};
+use crate::names::motion::{TimedHits, hit};
+use crate::names::{self, Age, Hit, Names, Scope};
+use crate::prefix::{Prefix, outermost};
+use crate::thresholds::{
+    BURST_MS, MANY_ADDRESSES, RISE, THIN_SAMPLES, UNDECIDED_SHORTFALL_SHARE, YOUNG_CARPET_MS,
+};
+use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
+
+/// What some of a block's samples form.
+#[derive(Default)]
+struct Division<'a> {
+    carpets: Vec<Evidence<'a>>,
+    /// None if a longer window can tell better.
+    undecided: Option<Undecided>,
+    /// Whether a prefix lacks only more samples to be a carpet.
+    is_close: bool,
+    /// Whether its samples come so slowly that thinning them delays a name.
+    is_thin: bool,
+}
+
+/// The evidence for each carpet that a block's samples of one shape may be. One that lies in another comes before it.
+pub fn find<'a>(block: Evidence<'a>, demand: &Demand, outcome: &mut Outcome) -> Vec<Evidence<'a>> {
+    let (window, key) = (block.window, block.window.of.key);
+    let division = divide(&block, demand);
+    outcome.wants_finer_samples |= block.clone().unexcused().is_worth_finer_samples(demand);
+    if division.is_close {
+        outcome.wants_finer_samples |=
+            division.is_thin && window.of.is_warm() && window.of.routers.senders.is_none();
+        outcome.fall_short(window, UNDECIDED_SHORTFALL_SHARE);
+        outcome.is_suspect |= demand.is_certain && window.of.is_warm() && window.may_hold_calm();
+    }
+    division.undecided.into_iter().for_each(|open| outcome.undecided.get_or_insert_default().extend(open));
+
+    let class = sieve::classes(block.shape())[0];
+    let quiet_areas: Vec<_> = match window.of.routers.senders {
+        Some(_) => key.baselines.areas.quiet(class).map(|(areas, _)| areas).collect(),
+        None => key.gauges.risen_areas(window.of.now, class).collect(),
+    };
+    // While the whole block stands out, its own names are the better ones.
+    let stands = |it: &Evidence| it.stands(Trust { loudest: window.liars, liars: window.liars }, demand);
+    if quiet_areas.is_empty() || stands(&block) || division.carpets.iter().any(stands) {
+        return division.carpets;
+    }
+    let hits = hits(&block);
+    let has_enough = |part| names::within(&hits, part).len() as f32 >= demand.samples;
+    let parts = AreaSet::prefixes(&quiet_areas, key.prefix, has_enough);
+    parts.into_iter().flat_map(|part| divide(&part_of(&block, part), demand).carpets).collect()
+}
+
+fn part_of<'a>(whole: &Evidence<'a>, part: Prefix) -> Evidence<'a> {
+    if part == whole.victim {
+        whole.clone()
+    } else {
+        Evidence::new(whole.window, whole.sieve, part).localized()
+    }
+}
+
+/// Names that fit a narrower key are left to that one, which has the closer baseline.
+///
+/// A shape that no service has is explained only by traffic to the same addresses, as a handshake is by its data. So a
+/// crowd in one place excuses no such flood in another. It excuses other shapes only if they have risen with it.
+fn divide<'a>(whole: &Evidence<'a>, demand: &Demand) -> Division<'a> {
+    let is_local = demand.is_certain
+        || matches!(
+            whole.shape(),
+            Shape::Only(Class::Icmp | Class::Gre) | Shape::Fragments | Shape::Spray(_)
+        );
+    // With no baseline, the handshakes of every busy block would have to be divided.
+    let unexcused =
+        (!tiers::is_service(whole.shape()) && whole.window.of.is_warm()).then(|| whole.clone().unexcused());
+    let block = unexcused.as_ref().unwrap_or(whole);
+    if !block.could_stand(demand) {
+        return Division::default();
+    }
+    let (window, key) = (block.window, block.window.of.key);
+    // Where nothing can be confirmed, the loudest routers may name what is listed as unconfirmed.
+    let trust = Trust { loudest: window.liars, liars: window.liars };
+    let loudest = match block.stands(trust, demand) {
+        true => window.liars,
+        false if window.of.seeks_unconfirmed && block.stands(block.full_trust(), demand) => 0,
+        false => return Division::default(),
+    };
+    let Some(timing) = Timing::of(block, loudest) else { return Division::default() };
+    let calm = block.expected(loudest);
+    let open: Vec<_> = key.claims.iter().map(|claim| claim.selector.victim).collect();
+    let class = sieve::classes(block.shape())[0];
+    let alike = key.rise.naming.carpets.iter().filter(|carpet| carpet.classes.has(class));
+    let holes = outermost(alike.map(|carpet| carpet.victim));
+    let lasted_ms = (timing.first_ms - timing.latest_ms).max(BURST_MS);
+    let floor_s = floor_seconds(block, loudest);
+    let fringes = key.rise.naming.fringes.iter().filter(|it| it.shape == block.shape());
+    let in_floors = |it: &Fringe| (it.prefix, it.limit_pps * floor_s / block.sum(loudest, |it| it.packets));
+    let scope = Scope {
+        block: block.victim,
+        liars: loudest,
+        // The rate is taken up to the last sample, so that the silence after a flood puts no host under its floor.
+        floors_per_sample: floor_s / block.sum(loudest, |it| it.samples) / seconds(lasted_ms),
+        age: if timing.first_ms < YOUNG_CARPET_MS { Age::Young(timing.first_ms) } else { Age::Settled },
+        calm: &|_| calm,
+        open: &open,
+        holes: &holes,
+        fringes: &Vec::from_iter(fringes.map(in_floors)),
+        taken_victims: key.rise.naming.taken_victims(window.of.now)
+            + brief_parts(block, lasted_ms, loudest) as f32,
+    };
+    let hits = hits(block);
+    let names = names::choose(&scope, &hits);
+    let is_own = |name: &Prefix| name.narrowest_key(key.listed.length) == Some(key.prefix);
+    let mut hosts: Vec<_> = names.victims.iter().copied().filter(|it| it.is_host()).collect();
+    hosts.sort_unstable();
+    let hosts_in = |name: Prefix| hosts.iter().copied().filter(|&host| name.contains(host)).collect();
+    let own = names.victims.iter().copied().filter(is_own).map(|name| {
+        let part = part_of(whole, name);
+        let in_place = part.clone().explained_in_place(hosts_in(name));
+        let is_promising = || in_place.could_stand(demand) || in_place.is_worth_finer_samples(demand);
+        if is_local || unexcused.is_some() && is_promising() && company::rose_apart(&part) {
+            in_place
+        } else {
+            part
+        }
+    });
+    // A carpet's last few samples can fall unevenly, so each half of a part must also go on.
+    let stands_out = |part: &Evidence| {
+        let share_pps = key.rise.naming.share_of_carpet_pps(part.shape(), part.victim)?;
+        let pps = Timing::of(part, window.liars)?.rate(part, window.liars).pps;
+        let halves =
+            [part.victim.first(), part.victim.last()].map(|it| Prefix::new(it, part.victim.length() + 1));
+        Some(pps >= (RISE - 1.0) * share_pps && halves.into_iter().all(|half| goes_on(&part_of(whole, half))))
+    };
+    let has_onset = timing.first_ms < window.length_ms * 3 / 4 || window.length_ms == LONGEST_WINDOW_MS;
+    // A part can stand where its block does not. Liars must have had no say in its name then.
+    let trusted = |part: Evidence<'a>| match loudest < window.liars && part.stands(trust, demand) {
+        true if part.victim == whole.victim => Vec::new(),
+        true => divide(&part, demand).carpets,
+        false => vec![part],
+    };
+    Division {
+        carpets: own.filter(|part| stands_out(part) != Some(false)).flat_map(trusted).collect(),
+        is_close: loudest == window.liars && !names.undecided.is_empty(),
+        is_thin: hits.len() < THIN_SAMPLES
+            && timing.first_ms > BURST_MS
+            && names.undecided.iter().any(|it| it.addresses() >= MANY_ADDRESSES as f64),
+        undecided: (has_onset && loudest == window.liars)
+            .then(|| undecided(block, timing, &scope, &hits, &names)),
+    }
+}
+
+/// Whether it has lasted longer than it has been gone.
+fn goes_on(part: &Evidence) -> bool {
+    let window = part.window;
+    let showing = part.routers.iter().filter(|it| it.samples > 0.0);
+    let complete_until = honest_most(showing.map(|it| it.own.router.coverage.complete_until()), window.liars);
+    let has_lasted =
+        |(own, until): (Timing, Ms)| until - window.ends_at + own.latest_ms < own.first_ms - own.latest_ms;
+    Timing::of(part, window.liars).zip(complete_until).is_some_and(has_lasted)
+}
+
+fn undecided(block: &Evidence, timing: Timing, scope: &Scope, hits: &[Hit], names: &Names) -> Undecided {
+    let weight = block.sum(scope.liars, |it| it.packets) / block.sum(scope.liars, |it| it.samples);
+    let with_host_pps = |&prefix: &Prefix| {
+        let pps = weight * names::samples_in(scope, hits, prefix) / seconds(timing.first_ms.max(BURST_MS));
+        (prefix, pps / prefix.addresses() as f32)
+    };
+    // A young carpet that has its name may still lack time.
+    let young = names.victims.iter().filter(|it| !it.is_host() && scope.age != Age::Settled);
+    let shares = names.undecided.iter().chain(young).map(with_host_pps).collect();
+    Undecided::new(names.undecided.clone(), shares, block.window.of.now, timing.first_ms)
+}
+
+fn hits(block: &Evidence) -> Vec<Hit> {
+    let mut hits: Vec<_> = block.routers.iter().flat_map(|router| block.shaped(router)).map(hit).collect();
+    hits.sort_unstable();
+    hits
+}
+
+fn brief_parts(block: &Evidence, lasted_ms: Ms, loudest: usize) -> usize {
+    let routers =
+        block.routers.iter().take_while(|_| block.victim.length() < names::part_length(block.victim));
+    let entries = routers.flat_map(|router| block.shaped(router));
+    TimedHits::from_iter(entries.copied()).brief_parts(block.victim, lasted_ms, loudest)
+}
+
+/// How long a host at its floor takes to get as much.
+fn floor_seconds(block: &Evidence, loudest: usize) -> f32 {
+    let floor = tiers::floor(Prefix::host(block.victim.first()).into(), &block.window.of.terms.limits);
+    block.sum(loudest, |router| f32::max(router.packets / floor.pps, router.bits / floor.bps))
+}
