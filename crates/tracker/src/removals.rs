@@ -60,7 +60,8 @@ impl Removals {
             let Some(row) = former.list.get(prefix.into()) else { continue };
             let mut terms = row.value.clone();
             // It is as unknown as an exempt one, and no wider row must speak for it.
-            if !routers.is_warm() || shards.of(prefix).unwatched.exposure_ms(prefix, routers) == 0 {
+            if !routers.is_warm() || shards.of(prefix).unfollowed.unwatched.exposure_ms(prefix, routers) == 0
+            {
                 Arc::make_mut(&mut terms).limits.is_exempt = true;
             }
             self.rows.insert(prefix, Removal { at: now, terms });

@@ -287,7 +287,7 @@ impl Tracker {
     pub fn abandon(&mut self, now: Mono, ids: &mut RunIds, mut emit: impl FnMut(Report)) {
         self.cell.set_time(now);
         let mut reporter = self.cell.reporter(ids, &mut emit);
-        for (_, flood) in self.shards.all.iter_mut().flat_map(|shard| &mut shard.floods) {
+        for flood in self.shards.all.iter_mut().flat_map(|shard| shard.floods.iter_mut()) {
             flood.abandon(self.cell.now, &self.cell.routers, &mut reporter);
         }
     }

@@ -41,7 +41,7 @@ pub struct Normals {
 impl From<migrate::State> for Saved {
     fn from(migrate::State { at, cells, templates, .. }: migrate::State) -> Self {
         let baselines = |migrate::Cell { links, destinations }| {
-            let snapshot = destinations.and_then(Snapshot::of_means);
+            let snapshot = destinations.as_deref().and_then(Snapshot::from_old_bytes);
             let links: Vec<_> = links.into_iter().map(|(vantage, pps)| (vantage, pps.into())).collect();
             let routers =
                 links.iter().map(|&(vantage, _)| vantage).chain(snapshot.iter().flat_map(Snapshot::routers));

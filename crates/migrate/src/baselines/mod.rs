@@ -1,15 +1,12 @@
 //! The state file of a collector or lone vantage: version 1 up to 0.3.0, and version 2 from 0.4.0 to 0.6.0.
 
 mod links;
-mod means;
 
 use floodwatch_model::keys::Sender;
 use floodwatch_model::link::AXES;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::wire::CellTag;
-
-pub use self::means::{KeyMeans, KeyPeaks, Means, Peak, RouterMean};
 
 pub struct State {
     pub sender: Sender,
@@ -22,8 +19,8 @@ pub struct State {
 
 pub struct Cell {
     pub links: Links,
-    /// None if there are none, or they cannot be read.
-    pub destinations: Option<Means>,
+    /// The tracker's snapshot, which the tracker itself reads.
+    pub destinations: Option<Vec<u8>>,
 }
 
 /// Each link's normal packets a second, on each axis.
@@ -43,10 +40,7 @@ pub fn read(version: u8, body: &[u8]) -> Option<State> {
         }
         2 => {
             let (sender, at, cells, templates): (_, _, Vec<_>, _) = postcard::from_bytes(body).ok()?;
-            let cell = |(_, links, means): (CellTag, _, Option<Vec<u8>>)| Cell {
-                links,
-                destinations: means.as_deref().and_then(Means::read),
-            };
+            let cell = |(_, links, destinations): (CellTag, _, _)| Cell { links, destinations };
             Some(State { sender, at, cells: cells.into_iter().map(cell).collect(), templates })
         }
         _ => None,

@@ -560,7 +560,7 @@ impl Assembler {
         self.wanted.clear();
         self.unsure_at.retain(|_, at| context.now < *at + TAIL_MS);
         let is_unsure = |router| self.unsure_at.contains_key(&context.routers[router].vantage);
-        for (_, flood) in &shard.floods {
+        for flood in shard.floods.iter() {
             for router in flood.awaited_routers(is_unsure) {
                 let digest = shard.keys.digester.of(flood.key);
                 let received = self.keys.get(&digest).and_then(|key| key.get(&router));

@@ -4,7 +4,10 @@ use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
 use std::collections::{BinaryHeap, VecDeque};
 
+use super::Context;
+use super::table::KeyTable;
 use crate::chance::Digest;
+use crate::key::rise::Turn;
 use crate::sampling::Breadth;
 use crate::time::Ms;
 
@@ -42,12 +45,14 @@ impl<T: Ord> Schedule<T> {
     }
 }
 
-/// The keys that are due to be weighed.
+/// The keys that are to be weighed.
 ///
 /// A block can cost a thousand times as much as a host, and each host that is named takes its samples out of the
 /// blocks around it. So hosts and blocks wait apart, and get equal shares of the work.
 #[derive(Default)]
 pub struct WeighingQueue {
+    /// The keys that have risen, by when they join the lanes.
+    scheduled: Schedule<Digest>,
     hosts: Lanes,
     blocks: Lanes,
     /// How much more work the blocks have had, since both have been waiting.
@@ -68,8 +73,24 @@ struct Lanes {
 }
 
 impl WeighingQueue {
+    pub fn add(&mut self, due: Ms, key: Digest) {
+        self.scheduled.add(due, key);
+    }
+
+    /// A key whose turn has been moved since it was added is passed over.
+    pub fn admit_due(&mut self, Context { now, routers, .. }: Context, keys: &mut KeyTable) {
+        while let Some((due, digest)) = self.scheduled.take_due(now) {
+            let Some(id) = keys.find_digest(digest) else { continue };
+            let (breadth, rise) = (keys[id].policy().breadth, &mut keys[id].rise);
+            if rise.turn == Turn::Due(due) {
+                rise.wait(now);
+                self.admit(due, digest, breadth, rise.honest_rate(now, routers.liars()));
+            }
+        }
+    }
+
     /// A rise that liars alone could cause must be given no `rate`, or their decoys would fill that lane.
-    pub fn add(&mut self, due: Ms, key: Digest, breadth: Breadth, rate: Option<f32>) {
+    fn admit(&mut self, due: Ms, key: Digest, breadth: Breadth, rate: Option<f32>) {
         let lanes = if breadth == Breadth::Host { &mut self.hosts } else { &mut self.blocks };
         lanes.by_age.push_back((due, key));
         lanes.by_rate.extend(rate.map(|rate| (rate.to_bits(), key)));
@@ -108,10 +129,10 @@ impl Lanes {
 
 #[test]
 fn costly_blocks_get_half_of_the_work_and_the_largest_host_goes_first() {
-    let mut room = WeighingQueue::default();
-    (0..10).for_each(|block| room.add(0, block, Breadth::Block, Some(1e6)));
-    (10..1000).for_each(|host| room.add(0, host, Breadth::Host, Some(host as f32)));
-    let take = |_| room.take().inspect(|&key| room.charge(if key < 10 { 100 } else { 1 })).unwrap();
+    let mut queue = WeighingQueue::default();
+    (0..10).for_each(|block| queue.admit(0, block, Breadth::Block, Some(1e6)));
+    (10..1000).for_each(|host| queue.admit(0, host, Breadth::Host, Some(host as f32)));
+    let take = |_| queue.take().inspect(|&key| queue.charge(if key < 10 { 100 } else { 1 })).unwrap();
     let taken: Vec<_> = (0..202).map(take).collect();
     assert_eq!((taken.iter().filter(|&&key| key < 10).count(), taken[1]), (2, 999));
 }

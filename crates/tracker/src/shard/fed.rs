@@ -1,6 +1,5 @@
 //! A judge's keys. Each is [fed](crate::forward) its own samples and baselines, and learns nothing.
 
-use super::reviews::{is_released, lets_pass};
 use super::table::KeyId;
 use super::{Context, Shard};
 use crate::baseline::Baselines;
@@ -48,12 +47,12 @@ impl Shard {
         let claim = claims.copied().find(|claim| claim.takes(&entry));
         let own = claim.and_then(|it| it.flood()).filter(|&it| self.floods[it].key == prefix);
         let claim = claim.filter(|claim| match own {
-            Some(_) => !lets_pass(&mut self.carpets, now, claim, &entry),
-            None => !is_released(&self.carpets, now, claim, &entry),
+            Some(_) => !self.floods.lets_pass(now, claim, &entry),
+            None => !self.floods.is_released(now, claim, &entry),
         });
         if let Some(flood) = claim.and(own) {
             let observation = Observation { entry, block_weight: entry.weight, listed, is_slow: is_late };
-            self.give_to_flood(context, flood, &observation);
+            self.floods.give(context, flood, &observation);
         }
         let (digest, key) = (self.keys.digester.of(prefix), &mut self.keys[id]);
         let is_its_key =

@@ -163,12 +163,7 @@ impl Shard {
 
     fn install(&mut self, context: Context, id: KeyId, flood: Flood, carpet: OpenCarpet) {
         let Kind { selector, role, .. } = flood.facts.kind;
-        let due = flood.first_due(context.now);
-        let flood = self.floods.insert(flood);
-        if !selector.victim.is_host() {
-            self.carpets.insert(flood, carpet);
-        }
-        self.to_advance.add(due, flood);
+        let flood = self.floods.insert(context.now, flood, carpet);
         self.add_claim(context, id, Claim { selector, role, holder: Holder::Flood(flood) });
     }
 
@@ -231,7 +226,7 @@ impl Shard {
             stale.has(entry.class)
                 && (self.keys.on_path(entry.destination, listed_length).find_map(narrowest_claim))
                     .is_some_and(|claim| {
-                        let carpet = claim.flood().and_then(|id| self.carpets.get(&id));
+                        let carpet = claim.flood().and_then(|id| self.floods.carpet(id));
                         !carpet.is_some_and(|it| it.has_lately_released(now, entry.destination))
                     })
         };
@@ -244,11 +239,11 @@ impl Shard {
     pub(super) fn advance_next(&mut self, context: Context, reporter: &mut Reporter) -> Option<usize> {
         let Context { now, routers, listings, .. } = context;
         let (due, id) =
-            self.to_advance.take_due(now - self.waiting.waiting_since().map_or(0, |_| GIVES_WAY_MS))?;
+            self.floods.take_due(now - self.to_weigh.waiting_since().map_or(0, |_| GIVES_WAY_MS))?;
         let reviewed = self.review(context, id);
-        if let Some(until) = self.carpets.get(&id).and_then(|carpet| carpet.holds_until(now)) {
+        if let Some(until) = self.floods.carpet(id).and_then(|carpet| carpet.holds_until(now)) {
             self.floods[id].report_lag(now, routers, reporter);
-            self.to_advance.add(until, id);
+            self.floods.advance_at(until, id);
             return Some(reviewed + 1);
         }
         if self.floods[id].facts.kind.role == Role::Part {
@@ -262,15 +257,14 @@ impl Shard {
         let carpets_pps = 2.0 * (RISE - 1.0) * self.share_of_carpets_pps(id);
         let parts_named_by = self.parts_named_by(context, id);
         self.floods[id].facts.fringe_limit_pps = self.fringe_limit_pps(&self.floods[id]);
-        let flood = &mut self.floods[id];
+        let was_relisted = self.floods.take_relisted(id);
+        let (flood, carpet) = self.floods.with_carpet(id);
         // A victim that is no longer protected gets no more samples, so its flood ends by itself.
-        if self.relisted.remove(&id)
-            && let Some(terms) = listings.terms(flood.victim())
-        {
+        if was_relisted && let Some(terms) = listings.terms(flood.victim()) {
             flood.revise(now, &terms, routers, reporter);
         }
         let key = &self.keys[self.keys.find(flood.key).expect("a key is kept while it has a flood")];
-        let (victim, carpet) = (flood.victim(), self.carpets.get(&id));
+        let (victim, carpet) = (flood.victim(), carpet.as_deref());
         let terms = (key.log.len() > 0 && key.is_warm(routers)).then(|| listings.terms(victim)).flatten();
         let weighing = terms.as_ref().map(|terms| Weighing {
             now,
@@ -298,10 +292,10 @@ impl Shard {
         }
         flood.excuse(now, key, unlearned_pps, carpets_pps, routers);
         let work = ADVANCE_WORK + WORK_PER_TALLY * flood.tallies();
-        flood.advance(now, routers, self.was_behind && now > due + GIVES_WAY_MS, reporter);
+        flood.advance(now, routers, self.workload.was_behind() && now > due + GIVES_WAY_MS, reporter);
         match flood.is_over() {
             true => self.end(context, id, reporter),
-            false => self.to_advance.add(flood.next_due(now), id),
+            false => self.floods.advance_at(self.floods[id].next_due(now), id),
         }
         Some(reviewed + work)
     }
@@ -321,7 +315,7 @@ impl Shard {
         claim.holder = Holder::Ended { until: context.now.min(flood.last_seen() + LEAST_CALM_MS) };
         key.stale_classes |= claim.selector.classes;
         key.former_baselines.extend(flood.former_baseline(context.now, context.routers));
-        if self.carpets.remove(&id).is_some() {
+        if !flood.victim().is_host() {
             self.return_to_carpets(&flood);
         }
         let siblings: Vec<_> = self.siblings(&flood).collect();

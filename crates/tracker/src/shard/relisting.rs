@@ -67,7 +67,7 @@ impl Shard {
     fn annex(&mut self, context: Context, block: Prefix, parts: Vec<Prefix>) {
         if let Some(id) = self.key_for(context, block) {
             self.keys[id].annex(context.now, parts);
-            self.annexes_until = context.now + ANNEX_MS;
+            self.counting.annexes_until = context.now + ANNEX_MS;
         }
     }
 
@@ -75,7 +75,7 @@ impl Shard {
     fn regroup(&mut self, context: Context, prefix: Prefix, before: Listed, listed: Listed) {
         // Keys that were too small to follow may be above the new floor.
         if listed.fineness < before.fineness {
-            self.refined.add(prefix, Extent::AllWithin, context);
+            self.unfollowed.refined.add(prefix, Extent::AllWithin, context);
         }
         let host = Prefix::host(prefix.first());
         let had_them = |block: &Prefix| host.blocks(before.length).any(|it| it == *block);
@@ -109,7 +109,7 @@ impl Shard {
                 let (key, part) = self.keys.pair_mut(id, own);
                 key.absorb(now, part, routers);
             }
-            None if self.unwatched.exposure_ms(part, routers) > 0 => {}
+            None if self.unfollowed.unwatched.exposure_ms(part, routers) > 0 => {}
             _ => self.annex(context, block, vec![part]),
         }
     }
@@ -125,7 +125,7 @@ impl Shard {
         for id in Vec::from_iter(self.keys.within(prefix).chain(around)) {
             let key = &mut self.keys[id];
             listings.terms(key.prefix).into_iter().for_each(|terms| key.settle(routers, &terms));
-            self.relisted.extend(key.floods());
+            self.floods.mark_relisted(key.floods());
             let is_astray = |claim: &mut Claim| home(claim).is_some_and(|home| home != key.prefix);
             for claim in Vec::from_iter(key.claims.extract_if(.., is_astray)) {
                 let id = home(&claim)

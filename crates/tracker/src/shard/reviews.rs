@@ -1,7 +1,6 @@
 //! Hands an open carpet's samples on, once they have been [reviewed](crate::carpets::open).
 
 use floodwatch_rule::tiers;
-use rustc_hash::FxHashMap;
 
 use super::table::KeyId;
 use super::{Context, Shard};
@@ -21,22 +20,6 @@ use crate::onset::finding::Finding;
 use crate::prefix::{Prefix, outermost};
 use crate::thresholds::{LEAST_CALM_MS, LEFT_SHARE_OF_LIMIT, NARROWING_MS, RISE};
 use crate::time::{LONG_AGO, Ms};
-
-pub type Carpets = FxHashMap<FloodId, OpenCarpet>;
-
-/// Whether the claim is a carpet's, which leaves this sample to the keys for now.
-#[inline]
-pub fn is_released(carpets: &Carpets, now: Ms, claim: &Claim, entry: &Entry) -> bool {
-    let carpet = claim.flood().and_then(|id| carpets.get(&id));
-    carpet.is_some_and(|carpet| carpet.has_released(now, entry.destination))
-}
-
-/// The same for a new sample, which the carpet then notes as left over.
-#[inline]
-pub fn lets_pass(carpets: &mut Carpets, now: Ms, claim: &Claim, entry: &Entry) -> bool {
-    let carpet = claim.flood().and_then(|id| carpets.get_mut(&id));
-    carpet.filter(|it| it.has_released(now, entry.destination)).map(|it| it.leftover.add(entry)).is_some()
-}
 
 /// It has released what stands apart in the key's log.
 pub fn open_carpet(
@@ -78,7 +61,7 @@ fn is_part_of(part: &Flood, whole: &Flood) -> bool {
 impl Shard {
     pub(super) fn note_carpets_within(&mut self, id: KeyId) {
         let block = self.keys[id].prefix;
-        let keys = (!block.is_host() && !self.carpets.is_empty()).then(|| self.keys.blocks_within(block));
+        let keys = (!block.is_host() && self.floods.has_carpets()).then(|| self.keys.blocks_within(block));
         let claims = keys.into_iter().flatten().flat_map(|key| &self.keys[key].claims);
         self.keys[id].rise.naming.carpets =
             claims.filter(|it| it.flood().is_some()).map(|it| it.selector).collect();
@@ -86,7 +69,7 @@ impl Shard {
 
     pub(super) fn note_baseline_around(&mut self, context: Context, id: KeyId) {
         let key = &self.keys[id];
-        let blocks = (!self.carpets.is_empty()).then(|| self.keys.around(key.prefix, key.listed.length));
+        let blocks = (self.floods.has_carpets()).then(|| self.keys.around(key.prefix, key.listed.length));
         let floods = blocks.into_iter().flatten().flat_map(|block| self.keys[block].floods());
         let mut around =
             floods.map(|flood| &self.floods[flood]).filter(|it| it.victim().contains(key.prefix));
@@ -98,10 +81,10 @@ impl Shard {
 
     pub(super) fn note_releases(&mut self, now: Ms, id: KeyId) {
         let Key { prefix: key, listed, .. } = self.keys[id];
-        let blocks = (!self.carpets.is_empty()).then(|| self.keys.around(key, listed.length).chain([id]));
+        let blocks = (self.floods.has_carpets()).then(|| self.keys.around(key, listed.length).chain([id]));
         let mut released = Vec::new();
         for flood in blocks.into_iter().flatten().flat_map(|block| self.keys[block].floods()) {
-            let Some(carpet) = self.carpets.get(&flood) else { continue };
+            let Some(carpet) = self.floods.carpet(flood) else { continue };
             let (classes, share) = (self.floods[flood].facts.kind.selector.classes, carpet.share);
             let is_cold = self.floods[flood].is_cold();
             released.extend(carpet.released_of(now, key).map(|prefix| Released {
@@ -117,7 +100,7 @@ impl Shard {
     /// Those that are the key's to name. A fringe lies in the same listed prefix as its carpet.
     pub(super) fn fringes_in(&self, id: KeyId) -> Vec<Fringe> {
         let Key { prefix: key, listed, .. } = self.keys[id];
-        if key.is_host() || self.carpets.is_empty() {
+        if key.is_host() || !self.floods.has_carpets() {
             return Vec::new();
         }
         let beside = key.beside().into_iter().filter(|&it| Prefix::new(key.first(), listed.length).has(it));
@@ -136,7 +119,7 @@ impl Shard {
 
     /// The open floods on wider prefixes that share a vector with it.
     fn carpets_around(&self, flood: &Flood) -> impl Iterator<Item = FloodId> {
-        let own = (!self.carpets.is_empty()).then(|| self.keys.find(flood.key)).flatten();
+        let own = (self.floods.has_carpets()).then(|| self.keys.find(flood.key)).flatten();
         let blocks = own
             .into_iter()
             .flat_map(|id| self.keys.around(flood.key, self.keys[id].listed.length).chain([id]));
@@ -145,7 +128,7 @@ impl Shard {
 
     pub(super) fn return_to_carpets(&mut self, part: &Flood) {
         for id in Vec::from_iter(self.carpets_around(part)) {
-            self.carpets.entry(id).and_modify(|carpet| carpet.take_back(part.victim()));
+            self.floods.with_carpet(id).1.into_iter().for_each(|carpet| carpet.take_back(part.victim()));
         }
     }
 
@@ -153,7 +136,7 @@ impl Shard {
     pub(super) fn share_of_carpets_pps(&self, id: FloodId) -> f32 {
         let part = self.floods[id].victim().addresses();
         // A carpet that has narrowed to this part still has its last size.
-        let outlasted_at = self.carpets.get(&id).map_or(LONG_AGO, |it| it.opened_at + LEAST_CALM_MS);
+        let outlasted_at = self.floods.carpet(id).map_or(LONG_AGO, |it| it.opened_at + LEAST_CALM_MS);
         let share_pps = |carpet: &Flood| {
             let size = carpet.last_size().filter(|_| carpet.last_seen() >= outlasted_at)?.size;
             Some(size.sure.pps as f32 * (part / (carpet.victim().addresses() - part)) as f32)
@@ -167,7 +150,7 @@ impl Shard {
         Context { now, routers, listings, .. }: Context,
         id: FloodId,
     ) -> Option<Ms> {
-        let (carpet, flood) = (self.carpets.get(&id)?, &self.floods[id]);
+        let (carpet, flood) = (self.floods.carpet(id)?, &self.floods[id]);
         let is_missing = now >= flood.last_seen() + LEAST_CALM_MS;
         let left_ms =
             is_missing.then(|| flood.last_seen() + NARROWING_MS - flood.complete_until(now, routers));
@@ -190,19 +173,19 @@ impl Shard {
     }
 
     pub(super) fn review_next(&mut self, context: Context) -> Option<usize> {
-        self.surging.pop().map(|id| self.review(context, id))
+        self.floods.take_surging().map(|id| self.review(context, id))
     }
 
     /// Returns how many samples there were. A flood on a host has none.
     pub(super) fn review(&mut self, context: Context, id: FloodId) -> usize {
         let Context { now, routers, listings, .. } = context;
-        let Some(carpet) = self.carpets.get_mut(&id) else { return 0 };
+        let Some(carpet) = self.floods.carpet(id) else { return 0 };
         let (whole, own) = (&self.floods[id], self.keys.find(self.floods[id].key));
         let others = self.keys.blocks_within(whole.victim()).chain(own).flat_map(|it| self.keys[it].floods());
         let parts = others.map(|it| &self.floods[it]).filter(|it| is_part_of(it, whole)).map(Flood::victim);
         let holes =
             &outermost(parts.chain(carpet.released_of(now, whole.victim())).filter(|it| !it.is_host()));
-        let flood = &mut self.floods[id];
+        let (flood, Some(carpet)) = self.floods.with_carpet(id) else { return 0 };
         let (victim, group) = (flood.victim(), flood.surest_group(routers));
         let limits = listings.terms(victim).map(|terms| terms.limits).unwrap_or_default();
         let floor = tiers::floor(Prefix::host(victim.first()).into(), &limits);

@@ -29,7 +29,7 @@ impl Shard {
         let claims = self.keys.blocks_within(block).flat_map(|it| &self.keys[it].claims).filter(is_alike);
         let (around, others): (Vec<&Claim>, Vec<_>) =
             claims.partition(|it| it.selector.victim.contains(victim));
-        let is_young = |id| self.carpets.get(&id).is_some_and(|it| now < it.opened_at + LONGEST_WINDOW_MS);
+        let is_young = |id| self.floods.carpet(id).is_some_and(|it| now < it.opened_at + LONGEST_WINDOW_MS);
         let stretches = Vec::from_iter(others.into_iter().filter(|it| it.flood().is_none_or(is_young)));
         let inside = |wider: Prefix| stretches.iter().filter(move |it| wider.contains(it.selector.victim));
         let is_filled = |&wider: &Prefix| {

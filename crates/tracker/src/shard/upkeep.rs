@@ -109,7 +109,7 @@ impl Shard {
     fn give_up(&mut self, context: Context, id: KeyId) {
         let mut key = self.keys.remove(id);
         for class in Class::ALL {
-            self.picker.remember(
+            self.unfollowed.picker.remember(
                 self.keys.digester.of(key.prefix),
                 class,
                 usual_counts_per_s(&key, class, context),
@@ -121,7 +121,7 @@ impl Shard {
 
     /// These keys may have traffic that they have never seen, so they learn anew.
     pub fn make_cold(&mut self, context: Context, prefix: Prefix, extent: Extent) {
-        self.unwatched.add(prefix, extent, context);
+        self.unfollowed.unwatched.add(prefix, extent, context);
         let ids: Vec<_> = match extent {
             Extent::OwnKey => self.keys.find(prefix).into_iter().collect(),
             Extent::AllWithin => self.keys.within(prefix).collect(),

@@ -43,30 +43,14 @@ const UNCONFIRMED_EVERY_MS: Ms = 1000;
 const WORK_PER_SEARCH_MS: usize = 8;
 
 impl Shard {
-    pub(super) fn admit_due_rises(&mut self, context: Context) {
-        while let Some((due, digest)) = self.to_weigh.take_due(context.now) {
-            let Some(id) = self.keys.find_digest(digest) else { continue };
-            let (breadth, rise) = (self.keys[id].policy().breadth, &mut self.keys[id].rise);
-            if rise.turn == Turn::Due(due) {
-                rise.wait(context.now);
-                self.waiting.add(
-                    due,
-                    digest,
-                    breadth,
-                    rise.honest_rate(context.now, context.routers.liars()),
-                );
-            }
-        }
-    }
-
     pub(super) fn weigh_next(&mut self, context: Context, reporter: &mut Reporter) -> Option<usize> {
         let id = self
             .keys
-            .find_digest(self.waiting.take()?)
+            .find_digest(self.to_weigh.take()?)
             .filter(|&id| self.keys[id].rise.turn == Turn::Waiting);
         let work = id.map_or(1, |id| self.weigh(context, id, reporter));
         let is_crowded = |id| self.keys[id].rise.naming.taken_victims(context.now) > CROWD;
-        self.waiting.charge(work * if id.is_some_and(is_crowded) { CROWDED_CHARGE } else { 1 });
+        self.to_weigh.charge(work * if id.is_some_and(is_crowded) { CROWDED_CHARGE } else { 1 });
         Some(work)
     }
 
@@ -121,9 +105,9 @@ impl Shard {
             if !std::mem::replace(&mut has_asked_blocks, true)
                 && !self.is_lone_host(id, &outcome.confirmed[0], routers)
             {
-                let carpets = self.carpets.len();
+                let carpets = self.floods.carpet_count();
                 work += self.weigh_blocks_around(context, id, classes, reporter);
-                if self.carpets.len() > carpets {
+                if self.floods.carpet_count() > carpets {
                     continue;
                 }
                 if self.wait_for_a_block(context, id, &outcome.confirmed[0]) {
@@ -241,8 +225,8 @@ impl Shard {
             self.doubts.be_blind_until(now + window_ms.min(RECENT_MS) + 2 * UNHURRIED_REST_MS);
         }
         if outcome.wants_finer_samples && !self.room.is_overrun(now, context.routers.liars()) {
-            self.fine_until = now + FINE_MS;
-            key.log_finely(now..self.fine_until);
+            self.counting.fine_until = now + FINE_MS;
+            key.log_finely(now..self.counting.fine_until);
         }
         key.rise.has_grown |= outcome.has_grown;
         key.rise.tunnel = outcome.tunnel.or(key.rise.tunnel);

@@ -1,9 +1,9 @@
 //! The baselines of earlier releases. Each is taken to have stood for days.
 
-use floodwatch_migrate::baselines::{KeyMeans, KeyPeaks, Means, Peak, RouterMean};
 use floodwatch_model::shape::Class;
 use floodwatch_model::time::UnixMs;
 
+use super::old_formats::{KeyMeans, KeyPeaks, Means, Peak, RouterMean};
 use super::{SavedKey, SavedRouter, SavedRow, SavedShared, Snapshot};
 use crate::baseline::level::Level;
 use crate::baseline::{LENGTH_LEVELS, has_lengths};
@@ -12,8 +12,9 @@ use crate::routers::MEMORY_MS;
 use crate::shard::unwatched::Extent;
 
 impl Snapshot {
-    /// None if they are damaged.
-    pub fn of_means(Means { routers, keys, mut peaks, are_keys_missing }: Means) -> Option<Self> {
+    /// Reads what a release up to 0.6.0 saved. None if it is damaged.
+    pub fn from_old_bytes(bytes: &[u8]) -> Option<Self> {
+        let Means { routers, keys, mut peaks, are_keys_missing } = Means::read(bytes)?;
         let router =
             |RouterMean { vantage, weight, exposure_ms }| SavedRouter { vantage, weight, exposure_ms };
         let snapshot = Self {

@@ -6,6 +6,7 @@
 mod keys;
 mod list;
 mod means;
+mod old_formats;
 mod restore;
 
 use std::collections::BTreeSet;
@@ -115,7 +116,7 @@ impl Snapshot {
         });
         // The counters are not saved, and they are all that is known of the keys that had no room.
         let overrun = shards.all.iter().flat_map(|shard| shard.room.overrun_blocks(now, routers.liars()));
-        let cold = shards.all.iter().flat_map(|shard| shard.unwatched.cold(routers));
+        let cold = shards.all.iter().flat_map(|shard| shard.unfollowed.unwatched.cold(routers));
         let unwatched: BTreeSet<_> = cold.chain(overrun.map(|block| (block, Extent::AllWithin))).collect();
         Self {
             taken_at,

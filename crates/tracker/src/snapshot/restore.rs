@@ -59,9 +59,11 @@ impl Snapshot {
 
     fn bring_keys(&self, context: Context, replaced: &Replaced, shards: &mut Shards) {
         for shard in &mut shards.all {
-            self.unwatched.iter().for_each(|&(net, extent)| shard.unwatched.add(net.into(), extent, context));
+            self.unwatched
+                .iter()
+                .for_each(|&(net, extent)| shard.unfollowed.unwatched.add(net.into(), extent, context));
             for id in Vec::from_iter(shard.keys.within(Prefix::default())) {
-                let quiet_ms = shard.unwatched.exposure_ms(shard.keys[id].prefix, context.routers);
+                let quiet_ms = shard.unfollowed.unwatched.exposure_ms(shard.keys[id].prefix, context.routers);
                 replaced.forget(&mut shard.keys[id], quiet_ms);
             }
         }

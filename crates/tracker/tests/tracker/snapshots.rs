@@ -2,7 +2,6 @@
 
 use std::net::Ipv4Addr;
 
-use floodwatch_migrate::baselines::{KeyMeans, Means, RouterMean};
 use floodwatch_model::attack::{Rate, Vector};
 use floodwatch_model::ids::GroupId;
 use floodwatch_model::names::VantageId;
@@ -11,6 +10,7 @@ use floodwatch_model::sample::Sample;
 use floodwatch_model::shape::{CLASSES, Class};
 use floodwatch_model::time::Mono;
 use floodwatch_tracker::Snapshot;
+use ipnet::IpNet;
 
 use crate::cell::{ALWAYS, Cell, Stream, gre, host};
 
@@ -21,7 +21,7 @@ fn hub() -> Stream {
 }
 
 fn migrated(saved: &[u8]) -> Snapshot {
-    Snapshot::of_means(Means::read(saved).unwrap()).unwrap()
+    Snapshot::from_old_bytes(saved).unwrap()
 }
 
 /// An earlier release saved this after 30 s of the hub.
@@ -47,7 +47,7 @@ fn a_service_that_is_paused_at_the_upgrade_returns_as_no_flood() {
     let means = floodwatch_migrate::baselines::read(head[3], body).unwrap().cells.remove(0).destinations;
     let mut cell =
         Cell::new([Stream { routers: 1..8, seconds: 5.0..40.0, ..hub() }, gre(HOST, 2e5, 1.0..4.0)]);
-    cell.start_from(&Snapshot::of_means(means.unwrap()).unwrap());
+    cell.start_from(&migrated(&means.unwrap()));
     cell.run(40.0).assert_one(HOST, 1.0..2.0, 5.5..7.0);
 }
 
@@ -57,21 +57,18 @@ fn udp(length: u16, pps: f64, seconds: std::ops::Range<f64>) -> Stream {
 
 /// What 0.6.0 has after 30 s of 60,000 packets a second of 120 bytes. Its peaks are a tenth of the means by then.
 fn young_game() -> Snapshot {
-    let (class, exposure_ms, peak) = (Class::Service, 30_000, [6e3f32 / 1024.0, 0.0]);
+    let (class, exposure_ms, peak) = (Class::Service, 30_000u64, [6e3f32 / 1024.0, 0.0]);
     let (pools, mut totals, mut lengths) = ([[0f32; 2]; CLASSES], [[0.0; 2]; CLASSES], [[0.0; 2]; 32]);
     totals[class as usize] = peak;
     lengths[((120 | (class as u32) << 16).wrapping_mul(0x9e37_79b1) >> 27) as usize] = peak;
-    let peaks =
-        postcard::to_extend(&(pools, totals, lengths, exposure_ms, vec![[750f32, 0.0]; 8]), Vec::new());
-    let (net, vantages) = (host(HOST).into(), (0..8).map(VantageId));
-    let rows = vantages.clone().map(|vantage| (vantage, class, 7500.0)).collect();
-    let means = Means {
-        routers: vantages.map(|vantage| RouterMean { vantage, weight: 1024.0, exposure_ms }).collect(),
-        keys: vec![KeyMeans { net, exposure_ms, shared: Vec::new(), rows }],
-        peaks: [(net, postcard::from_bytes(&peaks.unwrap()).unwrap())].into(),
-        are_keys_missing: false,
-    };
-    Snapshot::of_means(means).unwrap()
+    let peaks = (pools, totals, lengths, exposure_ms, vec![[750f32, 0.0]; 8]);
+    let (net, vantages) = (IpNet::from(host(HOST)), (0..8).map(VantageId));
+    let routers = Vec::from_iter(vantages.clone().map(|vantage| (vantage, 1024f32, exposure_ms)));
+    let rows = Vec::from_iter(vantages.map(|vantage| (vantage, class, 7500f32)));
+    // An empty list, and a figure that is missing, are each one zero.
+    let (version, nothing) = (3u8, 0u8);
+    let means = (version, routers, vec![(net, exposure_ms, nothing, rows)], exposure_ms);
+    migrated(&postcard::to_extend(&(means, [nothing; 3], vec![(net, peaks)]), Vec::new()).unwrap())
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! The baselines of a cell's destinations.
+//! How releases up to 0.6.0 saved their baselines. These types are frozen.
 //!
 //! Each of their formats adds to the one before. Beside the means, it matters whether some keys had no room, and what
 //! peaks 0.6.0 kept.

@@ -1,0 +1,164 @@
+//! A shard's open floods, and when each is next looked at.
+
+use std::ops::{Index, IndexMut};
+
+use floodwatch_model::run::SizeNow;
+use rustc_hash::{FxHashMap, FxHashSet};
+use slab::Slab;
+
+use super::Context;
+use super::agenda::Schedule;
+use crate::carpets::open::OpenCarpet;
+use crate::claim::{Claim, FloodId};
+use crate::flood::Flood;
+use crate::intake::{Entry, Observation};
+use crate::time::Ms;
+
+/// Sizes renew the lease of an open alarm, and a steady flood is measured only once in a lease. So one size is repeated.
+const REPEAT_SIZE_EVERY_MS: Ms = 250;
+
+#[derive(Default)]
+pub struct OpenFloods {
+    floods: Slab<Flood>,
+    /// The floods that are on more than a host. While there are none, most samples need not look at any block.
+    carpets: FxHashMap<FloodId, OpenCarpet>,
+    /// The carpets that are due for an early review.
+    surging: Vec<FloodId>,
+    /// The floods whose prefixes have changed since they were last advanced.
+    relisted: FxHashSet<FloodId>,
+    /// Each flood is in here once, but while it is being advanced.
+    to_advance: Schedule<FloodId>,
+    repeat_size_at: Ms,
+}
+
+impl OpenFloods {
+    pub fn len(&self) -> usize {
+        self.floods.len()
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.floods.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Flood> {
+        self.floods.iter().map(|(_, flood)| flood)
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Flood> {
+        self.floods.iter_mut().map(|(_, flood)| flood)
+    }
+
+    /// The `carpet` is dropped if the flood is on a host.
+    pub fn insert(&mut self, now: Ms, flood: Flood, carpet: OpenCarpet) -> FloodId {
+        let (due, is_carpet) = (flood.first_due(now), !flood.victim().is_host());
+        let id = self.floods.insert(flood);
+        self.carpets.extend(is_carpet.then_some((id, carpet)));
+        self.advance_at(due, id);
+        id
+    }
+
+    /// For a flood that has just been [taken](Self::take_due).
+    pub fn remove(&mut self, id: FloodId) -> Flood {
+        self.carpets.remove(&id);
+        self.floods.remove(id)
+    }
+
+    pub fn advance_at(&mut self, due: Ms, id: FloodId) {
+        self.to_advance.add(due, id);
+    }
+
+    pub fn has_due(&self, now: Ms) -> bool {
+        self.to_advance.has_due(now)
+    }
+
+    /// The flood that has been due longest, and since when. It must be given a new time, or be removed.
+    pub fn take_due(&mut self, now: Ms) -> Option<(Ms, FloodId)> {
+        self.to_advance.take_due(now)
+    }
+
+    pub fn mark_relisted(&mut self, ids: impl Iterator<Item = FloodId>) {
+        self.relisted.extend(ids);
+    }
+
+    pub fn take_relisted(&mut self, id: FloodId) -> bool {
+        self.relisted.remove(&id)
+    }
+
+    pub fn size_to_repeat(&mut self, now: Ms) -> Option<SizeNow> {
+        if now < self.repeat_size_at || self.is_empty() {
+            return None;
+        }
+        self.repeat_size_at = now + REPEAT_SIZE_EVERY_MS;
+        self.iter().find_map(Flood::last_size)
+    }
+
+    pub fn carpet_count(&self) -> usize {
+        self.carpets.len()
+    }
+
+    #[inline]
+    pub fn has_carpets(&self) -> bool {
+        !self.carpets.is_empty()
+    }
+
+    /// None for a flood on a host.
+    #[inline]
+    pub fn carpet(&self, id: FloodId) -> Option<&OpenCarpet> {
+        self.carpets.get(&id)
+    }
+
+    pub fn with_carpet(&mut self, id: FloodId) -> (&mut Flood, Option<&mut OpenCarpet>) {
+        (&mut self.floods[id], self.carpets.get_mut(&id))
+    }
+
+    pub fn take_surging(&mut self) -> Option<FloodId> {
+        self.surging.pop()
+    }
+
+    /// A carpet holds the sample for its next review.
+    #[inline]
+    pub fn give(&mut self, context: Context, id: FloodId, observation: &Observation) {
+        match self.carpets.get_mut(&id) {
+            Some(carpet) => self.surging.extend(carpet.hold(context.now, observation).then_some(id)),
+            None => self.floods[id].count(&observation.entry, context.routers),
+        }
+    }
+
+    /// Whether the claim is a carpet's, which leaves this sample to the keys for now.
+    #[inline]
+    pub fn is_released(&self, now: Ms, claim: &Claim, entry: &Entry) -> bool {
+        let carpet = claim.flood().and_then(|id| self.carpet(id));
+        carpet.is_some_and(|carpet| carpet.has_released(now, entry.destination))
+    }
+
+    /// The same for a new sample, which the carpet then notes as left over.
+    #[inline]
+    pub fn lets_pass(&mut self, now: Ms, claim: &Claim, entry: &Entry) -> bool {
+        let carpet = claim.flood().and_then(|id| self.carpets.get_mut(&id));
+        carpet.filter(|it| it.has_released(now, entry.destination)).map(|it| it.leftover.add(entry)).is_some()
+    }
+
+    pub fn check_invariants(&self) {
+        assert_eq!(self.to_advance.len(), self.floods.len(), "each flood is due to advance");
+        self.carpets.iter().for_each(|(&id, carpet)| carpet.check_invariants(self.floods[id].victim()));
+        assert_eq!(self.carpets.len(), self.iter().filter(|flood| !flood.key.is_host()).count());
+        self.iter().for_each(Flood::check_invariants);
+    }
+}
+
+impl Index<FloodId> for OpenFloods {
+    type Output = Flood;
+
+    #[inline]
+    fn index(&self, id: FloodId) -> &Flood {
+        &self.floods[id]
+    }
+}
+
+impl IndexMut<FloodId> for OpenFloods {
+    #[inline]
+    fn index_mut(&mut self, id: FloodId) -> &mut Flood {
+        &mut self.floods[id]
+    }
+}
