@@ -19,6 +19,7 @@ mod scratch;
 mod settings;
 pub mod sflow;
 mod timing;
+mod unheard;
 mod watermark;
 
 pub use habits::Habits;

@@ -20,7 +20,7 @@ use crate::prefetch::prefetch;
 use crate::quality::Quality;
 use crate::scratch::Scratch;
 use crate::settings::Settings;
-use crate::timing::{Micros, Pace, SECOND, micros, mono};
+use crate::timing::{MAX_SILENCE, Micros, Pace, SECOND, micros, mono};
 use crate::watermark::{MAJOR_SHARE, Sender, Watermark};
 use crate::{evenness, netflow, sflow};
 
@@ -37,7 +37,7 @@ pub struct Router {
     settings: Settings,
     /// The latest time that it was handed, so that it never sees time run backwards.
     now: Micros,
-    /// A recent reading of our own clocks.
+    /// A reading of our own clocks from when its latest datagram was read.
     clock: Now,
     checked_clock: Option<Now>,
     /// Its senders' clocks as of before a restart, for as long as those are needed.
@@ -232,14 +232,23 @@ impl Router {
         (batch.span, result.inspect_err(|&reason| counters.refuse(reason)))
     }
 
-    /// The time that has become complete since the last call. Call it on every tick, also while the router is silent.
+    /// The next stretch of time that has become complete. Take all of them on every tick, also while the router is silent.
     pub fn poll_coverage(&mut self, now: Mono) -> Option<Coverage> {
-        let now = self.now.max(micros(now));
+        let now = self.read_until(micros(now));
         let netflow = self.netflow.iter_mut().flat_map(|feed| feed.senders(now));
         let mut senders: SmallVec<[_; 4]> = self.sflow.senders(now).chain(netflow).collect();
         let coverage = self.watermark.advance(now, &mut senders)?;
         let has_unread = std::mem::take(&mut self.quality.was_impaired);
         Some(Coverage { share: coverage.share * self.quality.usable_share(), has_unread, ..coverage })
+    }
+
+    /// While its datagrams are read late, the next ones are waiting in the socket, and their time is no silence.
+    fn read_until(&self, now: Micros) -> Micros {
+        match now.checked_sub(micros(self.clock.mono)) {
+            Some(since_read @ ..=MAX_SILENCE) => now.min(self.now + since_read),
+            _ => now,
+        }
+        .max(self.now)
     }
 
     /// The time up to which the deliveries would have shown a flood, or why their calm proves nothing.

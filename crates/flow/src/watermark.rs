@@ -26,14 +26,9 @@ pub trait Sender {
     /// No more of its samples are expected from before this time.
     fn complete_until(&self, now: Micros) -> Micros;
 
-    /// A time at which its coverage resumed after an outage. No stretch straddles that, since a stretch has one share.
-    fn resumed_at(&self) -> Micros;
-
-    /// When it fell silent, if it has been given up. No stretch straddles that either: a backlog that comes after all
-    /// would be divided by the little share of the whole.
-    fn given_up_since(&self, _now: Micros) -> Micros {
-        0
-    }
+    /// The first time after `from` at which it ceased to be heard, or was heard again. No stretch straddles that: a
+    /// stretch has one share, and the samples of its heard part would be divided by the little share of the whole.
+    fn next_edge(&self, from: Micros) -> Option<Micros>;
 
     /// As [`Coverage::longest_hole`], for the stretch that was taken last.
     fn longest_hole(&self) -> Micros {
@@ -68,14 +63,13 @@ pub struct Watermark {
 }
 
 impl Watermark {
-    /// The stretch that has become complete since the last call, if any.
+    /// The next stretch that has become complete, if any.
     pub fn advance(&mut self, now: Micros, senders: &mut [&mut dyn Sender]) -> Option<Coverage> {
         let from = *self.complete_until.get_or_insert(now);
         let volumes = || senders.iter().map(|sender| sender.volume(now));
         let (total, major) = (volumes().sum::<f32>(), MAJOR_SHARE * volumes().fold(0.0, f32::max));
         let majors = senders.iter().filter(|sender| sender.is_starting() || sender.volume(now) >= major);
-        let edges = majors.clone().flat_map(|sender| [sender.given_up_since(now), sender.resumed_at()]);
-        let edges = edges.filter(|&at| at > from);
+        let edges = majors.clone().filter_map(|sender| sender.next_edge(from));
         let stretch = from..majors.map(|sender| sender.complete_until(now)).chain(edges).min().unwrap_or(now);
         if stretch.is_empty() {
             return None;

@@ -162,16 +162,13 @@ impl Feeds {
         if !self.is_tick_due(now) {
             return;
         }
-        // A stall may hold several stretches of one router.
-        let stretches = 1 + now.since(self.next_tick).div_duration_f32(TICK) as usize;
         self.next_tick = now + TICK;
         for (router, (meter, exporter)) in self.meters.iter_mut().zip(&*self.exporters).enumerate() {
             let next = || match meter {
                 Some(meter) => meter.poll_coverage(now),
                 None => exporter.lock().decoder.poll_coverage(now),
             };
-            let complete = std::iter::from_fn(next).take(stretches);
-            complete.for_each(|it| self.queue.push(router, Event::Coverage(it)));
+            std::iter::from_fn(next).for_each(|it| self.queue.push(router, Event::Coverage(it)));
         }
         self.notices.push(Notice::Tick(now));
     }

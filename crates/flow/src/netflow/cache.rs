@@ -8,6 +8,7 @@ use super::flow::Flow;
 use super::long_flows::{LEAST_TIMEOUT_MS, MAX_TIMEOUT_MS};
 use crate::health::{Description, Format};
 use crate::timing::{MILLISECOND, Micros, SECOND, seconds};
+use crate::unheard::Unheard;
 use crate::watermark::Sender;
 
 pub const MAX_TIMEOUT: Micros = MAX_TIMEOUT_MS as Micros * MILLISECOND;
@@ -20,8 +21,8 @@ const CUT_CHANCE: f32 = 1e-4;
 
 pub struct Cache {
     format: Format,
-    /// When its first records came, or the first after an outage. Earlier flows may have been exported unheard.
-    heard_since: Micros,
+    /// The time whose flows may have been exported before its first records came, or in an outage.
+    unheard: Unheard,
     last_heard: Micros,
     /// How long its latest datagram was on its way. All its other times are those of the export.
     transit: Micros,
@@ -60,9 +61,11 @@ struct Arrivals {
 impl Cache {
     pub fn new(now: Micros, format: Format) -> Self {
         let windows = [Window { from: now, ..Window::default() }; 2];
+        let mut unheard = Unheard::default();
+        unheard.add(0..now);
         Self {
             format,
-            heard_since: now,
+            unheard,
             last_heard: now,
             transit: 0,
             lost: 0.0,
@@ -84,9 +87,8 @@ impl Cache {
         let is_cut =
             now > self.last_heard + SWEEP + SWEEP / 2 && self.chance_of_losing(lost_datagrams) < CUT_CHANCE;
         if is_cut || self.is_overdue(journey.end) {
-            // The outage costs the time before it all its coverage, so its loss is not counted again.
-            self.heard_since = now;
-            self.arrivals.clear();
+            // The outage costs the timeout before it all its coverage, so its loss is not counted again.
+            self.unheard.add(self.exported_until()..now);
         } else {
             self.count_arrival(now, lost_datagrams);
         }
@@ -138,6 +140,11 @@ impl Cache {
         (Micros::from(oldest_ms) * MILLISECOND).max(stated).min(MAX_TIMEOUT + GRACE)
     }
 
+    /// All flows of the time before this have been exported.
+    fn exported_until(&self) -> Micros {
+        self.last_heard.saturating_sub(self.timeout())
+    }
+
     fn both_windows(&self) -> Window {
         self.windows[1].and(self.windows[0])
     }
@@ -172,8 +179,8 @@ impl Sender for Cache {
         self.last_heard.max(overdue_at).saturating_sub(self.timeout())
     }
 
-    fn resumed_at(&self) -> Micros {
-        self.heard_since
+    fn next_edge(&self, from: Micros) -> Option<Micros> {
+        self.unheard.next_edge(from).or(Some(self.exported_until()).filter(|&until| until > from))
     }
 
     fn longest_hole(&self) -> Micros {
@@ -188,8 +195,7 @@ impl Sender for Cache {
     fn take_share(&mut self, stretch: &Range<Micros>) -> f32 {
         self.forget_arrivals_until(stretch.start);
         let Arrivals { came, lost, .. } = self.all_arrivals();
-        let exported_until = stretch.end.min(self.last_heard.saturating_sub(self.timeout()));
-        let heard = exported_until.saturating_sub(stretch.start.max(self.heard_since));
+        let heard = self.unheard.take_heard(stretch, self.exported_until());
         came / (came + lost).max(1.0) * seconds(heard) / seconds(stretch.end - stretch.start)
     }
 }

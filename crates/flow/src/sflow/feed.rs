@@ -132,6 +132,9 @@ impl Feed {
             && (skipped == 0.0
                 || stream.pace.has_room(sent..now, stream.clock.lag(), skipped, is_first_loss));
         stream.missing = if is_made_up { (0.875 * stream.missing + 2.0 * skipped).floor() } else { 0.0 };
+        if skipped > 0.0 && !is_made_up {
+            stream.cut_at = now;
+        }
         let (missed, is_plain) = self.samplers.weigh(now, stream, lost.map(|_| trail), scratch, counters);
         stream.heard = now;
         (batch.read, batch.made_up) = (read as u32, missed);

@@ -60,6 +60,8 @@ pub struct Context<'a> {
     pub now: Micros,
     /// The time since the stream's datagram before.
     pub gap: Micros,
+    /// The stream's [`cut_at`](super::stream::Stream::cut_at).
+    pub cut_at: Micros,
     /// The part of the declared drops that are this sampler's, as opposed to a count repeated on all ports.
     pub dropped: f32,
     /// Samples that the stream's missing datagrams can explain.
@@ -101,13 +103,17 @@ impl Sampler {
 
     /// Weighs its samples in the present datagram, and gives the number that were lost before them.
     #[inline]
-    pub fn settle(&mut self, Context { now, gap, dropped, missing, owed }: Context) -> f32 {
+    pub fn settle(&mut self, Context { now, gap, cut_at, dropped, missing, owed }: Context) -> f32 {
         let (count, numbered) = (self.count as f32, growth(self.newest.sequence, self.settled.sequence));
         let packets = growth(self.newest.pool, self.settled.pool);
         let is_pool_fresh = self.pool.made == 0 && packets > 0;
         self.pool.add(packets, numbered.max(self.count), dropped as u32);
         let rate = self.pool.in_place_of(self.stated);
-        let due = if rate.is_none() { packets as f32 / self.stated as f32 } else { 0.0 };
+        let mut due = if rate.is_none() { packets as f32 / self.stated as f32 } else { 0.0 };
+        if cut_at > self.heard && numbered > self.count {
+            // The pool also grew in the time that is left out, which must not pass for drops at the router.
+            due *= count / numbered as f32;
+        }
         // What went missing over a longer time than this datagram's span would be heaped into a spike.
         let share = |since: Micros| (seconds(gap.max(TICK)) / seconds((now - since).min(SECOND))).min(1.0);
         let (mut part, mut counted) = (Tally { made: count, declared: dropped, believed: 0.0, due }, count);

@@ -196,6 +196,7 @@ impl Samplers {
             let lost = sampler.settle(Context {
                 now,
                 gap,
+                cut_at: stream.cut_at,
                 dropped,
                 missing: &mut stream.missing,
                 owed: &mut stream.owed,

@@ -26,6 +26,8 @@ pub struct Stream {
     /// Whether datagrams have been lost since its latest samples.
     pub has_skipped: bool,
     pub heard: Micros,
+    /// When its latest loss showed that is not made up for. That time is left out of its coverage instead.
+    pub cut_at: Micros,
     pub numbers: Numbers,
     pub holes: Holes,
     pub uptime: Uptime,
@@ -97,6 +99,7 @@ impl Streams {
             owed: 0.0,
             has_skipped: false,
             heard: now,
+            cut_at: 0,
             numbers: Numbers::new(datagram.sequence),
             holes: Holes::new(now, datagram.stamp()),
             uptime: Uptime::new(now, datagram.uptime_ms),

@@ -19,7 +19,7 @@ pub use self::holes::{Holes, Stamp};
 pub use self::lag::{ClockMark, LONGEST, SPARE};
 pub use self::level::Contents;
 pub use self::numbers::{Arrival, Numbers};
-pub use self::pace::{Came, Pace};
+pub use self::pace::{Came, MAX_SILENCE, Pace};
 pub use self::uptime::Uptime;
 
 /// A time or a span of the monotonic clock. Whole words keep a router's state small and its arithmetic cheap.

@@ -14,6 +14,7 @@ use std::ops::Range;
 use floodwatch_model::link::Abstention;
 
 use super::{Departure, MAX_GAP, MILLISECOND, Micros, SECOND, SPARE, TICK, seconds};
+use crate::unheard::Unheard;
 use crate::watermark::Sender;
 
 /// The usual rate is that of about this many seconds.
@@ -27,7 +28,7 @@ const FAR_MORE: f32 = 3.0;
 /// Nothing says how far back the first lump reaches, so what arrives in this time is not counted.
 const FIRST_LUMP: Micros = 25 * MILLISECOND;
 /// After a longer silence a busy sender starts afresh.
-const MAX_SILENCE: Micros = 3 * SECOND;
+pub const MAX_SILENCE: Micros = 3 * SECOND;
 /// The longest gap that a lease of one second bridges, with room for the report's own way.
 const BRIDGED: Micros = 750 * MILLISECOND;
 /// How long a sender that cannot hold a lease abstains, so that its status is steady.
@@ -60,6 +61,8 @@ pub struct Pace {
     /// When its latest datagram arrived, and how late.
     arrived: Micros,
     lag: Micros,
+    /// Whether nothing was lost just before it.
+    is_unbroken: bool,
     /// When its latest pause of over `PROMPT` ended.
     prompt_since: Micros,
     /// Lapses of the lease in a row, and when the last one ended.
@@ -67,8 +70,8 @@ pub struct Pace {
     held_down: Option<(Micros, Abstention)>,
     /// So few of its datagrams arrive that a flood takes seconds to confirm. A fresh one then proves no calm.
     starved_until: Micros,
-    /// How much of the time between the router's watermark and `last` its samples cover.
-    covered: Micros,
+    /// The time before `last` that its samples do not cover.
+    unheard: Unheard,
     /// The start of the coarse clock's tick that late datagrams are filling.
     filling: Option<Micros>,
     /// The samples that they have put into it.
@@ -145,7 +148,7 @@ impl Pace {
         let has_overtaken = is_cut && self.has_overtaken(departure.at_latest(now)..now, lag);
         let (at, pause) =
             (departure.at_latest(now).max(self.last), now - std::mem::replace(&mut self.arrived, now));
-        self.lag = lag;
+        (self.lag, self.is_unbroken) = (lag, !follows_loss);
         if pause > MAX_SILENCE && now > at + pause / 2 {
             self.stall = Some((pause.max(self.patience(now) - MAX_GAP), now + pause + HOLD_DOWN));
         }
@@ -184,9 +187,10 @@ impl Pace {
             }
         };
         if self.lump.gap.is_empty() {
+            self.unheard.add(last..at);
             return tick;
         }
-        self.covered += at - last.max(self.lump.gap.start);
+        self.unheard.add(last..self.lump.gap.start);
         tick.or_else(|| Some(self.span(last..at, before)))
     }
 
@@ -203,6 +207,7 @@ impl Pace {
             Departure::JustNow => None,
         }?;
         (filled.end, *complete_until) = (filled.end.max(span.end), span.start);
+        self.unheard.fill_until(span.end);
         if now < *expected_until {
             *expected_until = now + BRIDGED;
         }
@@ -218,14 +223,17 @@ impl Pace {
 
     /// Whether the time before a datagram can take the `skipped` samples, if its own are to make up for them. A first
     /// loss of far more than that time usually holds is the end of a delay which no clock has shown.
+    ///
+    /// Nor is a long loss after an unbroken run made up for, as when a socket overflows. One datagram would outweigh
+    /// all of that run, and its few samples would set a flood's size.
     #[inline]
     pub fn has_room(&self, journey: Range<Micros>, lag: Micros, skipped: f32, is_first_loss: bool) -> bool {
         let gap = self.gap(journey.start);
         let usual =
             self.rate().unwrap_or(0.0) * seconds(gap.max(self.lump.gap.end - self.lump.gap.start).max(TICK));
-        gap <= MAX_GAP
-            && !self.has_overtaken(journey, lag)
-            && !(is_first_loss && skipped > FAR_MORE * most(usual) + self.fill)
+        let is_burst = self.is_unbroken && skipped > STARVED * self.fill;
+        let ends_delay = is_first_loss && skipped > FAR_MORE * most(usual) + self.fill;
+        gap <= MAX_GAP && !(self.has_overtaken(journey, lag) || is_burst || ends_delay)
     }
 
     /// Whether the datagram that left `at` ends a silence in which nothing was held back.
@@ -422,23 +430,12 @@ impl Sender for Pace {
         self.filling.into_iter().chain(refilling).fold(placed, Micros::min)
     }
 
-    fn resumed_at(&self) -> Micros {
-        self.resumed_at
+    fn next_edge(&self, from: Micros) -> Option<Micros> {
+        self.unheard.next_edge(from).or(Some(self.last).filter(|&last| last > from))
     }
 
-    fn given_up_since(&self, now: Micros) -> Micros {
-        if now.saturating_sub(self.arrived) > self.patience(now) { self.last } else { 0 }
-    }
-
-    /// The covered time is taken to lie as late as it can, so a loss counts no later than it happened.
     fn take_share(&mut self, stretch: &Range<Micros>) -> f32 {
-        let taken = self.covered.saturating_sub(self.last.saturating_sub(stretch.end));
-        self.covered -= taken;
-        let refilled = stretch
-            .end
-            .min(self.refill.filled.end)
-            .saturating_sub(stretch.start.max(self.refill.filled.start));
-        (seconds(taken + refilled) / seconds(stretch.end - stretch.start)).min(1.0)
+        seconds(self.unheard.take_heard(stretch, self.last)) / seconds(stretch.end - stretch.start)
     }
 }
 

@@ -57,10 +57,21 @@ pub fn play_from_ports(router: Router, arrivals: Vec<(u16, Arrival)>) -> Trace {
 }
 
 /// Goes on for five seconds after the last arrival. `wall_ms` gives the collector's wall clock.
-pub fn play_by_clock(
+pub fn play_by_clock(router: Router, arrivals: Vec<(u16, Arrival)>, wall_ms: impl Fn(u64) -> u64) -> Trace {
+    play_at_collector(router, arrivals, wall_ms, |ms| ms)
+}
+
+/// `read_ms` says when a datagram that arrived at some time is read. A collector that will read all of a time's
+/// datagrams at once is stalled in that time, and polls nothing.
+pub fn play_read_at(arrivals: Vec<Arrival>, read_ms: impl Fn(u64) -> u64) -> Trace {
+    play_at_collector(Router::new(Arc::default()), from_port(1, arrivals), |ms| UNIX_MS + ms, read_ms)
+}
+
+fn play_at_collector(
     mut router: Router,
     mut arrivals: Vec<(u16, Arrival)>,
     wall_ms: impl Fn(u64) -> u64,
+    read_ms: impl Fn(u64) -> u64,
 ) -> Trace {
     arrivals.sort_by_key(|(_, arrival)| arrival.0);
     let (mut scratch, mut given, mut statuses) = (Scratch::default(), Vec::new(), Vec::new());
@@ -69,7 +80,8 @@ pub fn play_by_clock(
     let mut arrivals = arrivals.into_iter().peekable();
     let mut coverage = Vec::new();
     for ms in (0..until_ms).step_by(10) {
-        while let Some((port, (micros, bytes))) = arrivals.next_if(|(_, arrival)| arrival.0 <= ms * 1000) {
+        let is_read = |(_, arrival): &(u16, Arrival)| read_ms(arrival.0.div_ceil(1000)) <= ms;
+        while let Some((port, (micros, bytes))) = arrivals.next_if(is_read) {
             let now = at(0) + Duration::from_micros(micros);
             router.set_clock(Now { wall: UnixMs(wall_ms(ms)), mono: at(ms) });
             _ = router.on_datagram(now, port, &bytes, &mut scratch, |it| {
@@ -91,7 +103,10 @@ pub fn play_by_clock(
                 });
             });
         }
-        coverage.extend(router.poll_coverage(at(ms)).map(|stretch| (ms, stretch)));
+        let is_stalled = read_ms(ms) == read_ms(ms + 1) && read_ms(ms) > ms;
+        while !is_stalled && let Some(stretch) = router.poll_coverage(at(ms)) {
+            coverage.push((ms, stretch));
+        }
         let is_fresh = |&until: &Mono| until <= at(ms) && until + LEASE > at(ms) + TICK;
         let known = router.known_until(at(ms));
         statuses

@@ -3,10 +3,11 @@
 use std::ops::Range;
 
 use floodwatch_flow::Format::{self, Ipfix, Netflow9};
+use floodwatch_model::time::Mono;
 
 use crate::agent::{Agent, CALM_PPS, Flush};
 use crate::exporter::*;
-use crate::trace::{Arrival, Trace, at, play};
+use crate::trace::{Arrival, Trace, at, play, play_read_at};
 
 impl Trace {
     pub fn watermark_ms(&self, now_ms: u64) -> f64 {
@@ -121,4 +122,41 @@ fn an_outage_of_a_cache_leaves_uncovered_all_that_it_may_have_exported() {
     assert!(trace.watermark_ms(49_000) > 30_000.0);
     assert!(trace.share(15_100..49_900) < 0.01);
     assert!(trace.share(51_000..60_000) > 0.99);
+}
+
+/// The rate in each stretch that was heard for a fifth of a second, in multiples of the truth.
+fn rates_as_heard(trace: &Trace, pps: f64) -> Vec<f64> {
+    let ms = |time: Mono| time.since(at(0)).as_millis() as u64;
+    let stretches = trace.coverage.iter().map(|(_, it)| (ms(it.from)..ms(it.complete_until), it.share));
+    let heard = stretches.filter(|(span_ms, share)| (span_ms.end - span_ms.start) as f32 * share >= 200.0);
+    heard.map(|(span_ms, share)| trace.pps(span_ms) / f64::from(share) / pps).collect()
+}
+
+#[test]
+fn a_backlog_shares_no_stretch_with_the_time_that_its_socket_had_no_room_for() {
+    let sflow = Agent::default().run(0..40_000);
+    for (arrivals, pps) in [(sflow, CALM_PPS), (cache(Netflow9, 2000, 40_000), 1e5)] {
+        let arrivals = without(without(arrivals, 15_000..20_000), 26_000..38_000);
+        let trace = play_read_at(arrivals, |ms| if (8000..38_000).contains(&ms) { 38_000 } else { ms });
+        let rates = rates_as_heard(&trace, pps);
+        assert!(rates.iter().all(|rate| (0.8..1.2).contains(rate)), "{rates:?}");
+        let shares = [9000..12_000, 15_100..19_900, 21_000..23_000, 26_100..37_900].map(|it| trace.share(it));
+        assert_eq!(shares.map(|share| (100.0 * share).round()), [100.0, 0.0, 100.0, 0.0], "at {pps} pps");
+    }
+}
+
+#[test]
+fn time_whose_datagrams_wait_in_the_socket_is_no_silence() {
+    let trace = play_read_at(Agent::default().run(0..20_000), |ms| ms + ms.min(6000));
+    assert!(trace.share(500..18_000) > 0.99);
+}
+
+#[test]
+fn no_datagram_stands_for_a_long_loss_that_follows_an_unbroken_run() {
+    let mut arrivals = Agent { calm_pps: 10.0 * CALM_PPS, ..Agent::default() }.run(0..9000);
+    arrivals.retain(|(micros, _)| *micros < 3_000_000 || micros % 300_000 < 30_000);
+    let trace = play(arrivals);
+    assert!(trace.given.iter().flat_map(|it| &it.samples).all(|sample| sample.weight < 2000));
+    let ratio = trace.pps(3000..9000) / f64::from(trace.share(3000..9000)) / (10.0 * CALM_PPS);
+    assert!((0.85..1.15).contains(&ratio), "{ratio} times the truth");
 }

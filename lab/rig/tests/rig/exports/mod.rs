@@ -3,6 +3,7 @@
 mod caches;
 mod delays;
 mod losses;
+mod overflows;
 
 use std::ops::Range;
 
