@@ -86,6 +86,24 @@ pub fn share_out(lists: &mut [&mut Vec<u16>]) {
     }
 }
 
+/// [Shares the lists out](share_out), and gives a lower bound on the distinct items that honest routers saw.
+///
+/// An item that more routers show than can be lying is certain, whichever of them it has fallen to. Only the others
+/// are trimmed.
+pub fn share_out_and_count(lists: &mut [Vec<u16>], liars: usize) -> f32 {
+    let routers =
+        lists.iter().zip(0u32..).flat_map(|(list, router)| list.iter().map(move |&it| (it, router)));
+    let mut shown = listed(routers);
+    shown.sort_unstable();
+    shown.dedup();
+    let by_item = shown.chunk_by(|one, next| one.0 == next.0);
+    let certain = Vec::from_iter(by_item.filter(|same| same.len() > liars).map(|same| same[0].0));
+    share_out(&mut Vec::from_iter(&mut *lists));
+    let doubtful =
+        |list: &Vec<u16>| list.iter().filter(|it| certain.binary_search(it).is_err()).count() as f32;
+    certain.len() as f32 + trimmed(lists.iter().map(doubtful), liars)
+}
+
 /// How a group's routers share a victim's traffic.
 #[derive(Clone, Copy, Debug)]
 pub enum Sharing {
@@ -192,9 +210,10 @@ mod tests {
             let distinct = |lists: &[Vec<u16>]| lists.iter().flatten().collect::<BTreeSet<_>>().len();
             let mut lists = [&lies[..], &honest].concat();
             let all = distinct(&lists);
-            share_out(&mut lists.iter_mut().collect::<Vec<_>>());
+            let count = share_out_and_count(&mut lists, lies.len());
             prop_assert_eq!(lists.iter().map(Vec::len).sum::<usize>(), all);
-            prop_assert!(trimmed(lists.iter().map(|list| list.len() as f32), lies.len()) as usize <= distinct(&honest));
+            prop_assert!(trimmed(lists.iter().map(|list| list.len() as f32), lies.len()) <= count);
+            prop_assert!(count as usize <= distinct(&honest));
         }
     }
 

@@ -2,7 +2,7 @@
 
 use floodwatch_model::shape::{Class, Shape};
 use floodwatch_rule::poisson::by_chance;
-use floodwatch_rule::trim::{share_out, trimmed};
+use floodwatch_rule::trim::{share_out_and_count, trimmed};
 
 use super::evidence::{Evidence, RouterEvidence};
 use crate::thresholds::{CONNECTION_PPS, CONNECTION_SAMPLES, LISTED_SOURCES, SAMPLES_EXPLAINED_BY_PAIR};
@@ -62,7 +62,7 @@ impl<'a> Evidence<'a> {
             self.shaped(router).step_by(apart).take(each).map(|entry| entry.source).collect()
         };
         let mut lists: Vec<_> = self.routers.iter().map(|router| list(router, each)).collect();
-        share_out(&mut lists.iter_mut().collect::<Vec<_>>());
+        let distinct = share_out_and_count(&mut lists, loudest);
         let repeats = self.routers.iter().zip(&lists).map(|(router, shared)| {
             // By chance, half of a short list can be a crowd's sources.
             let mut own = list(router, LISTED_SOURCES);
@@ -86,6 +86,6 @@ impl<'a> Evidence<'a> {
         let calm = calm_if_even.max(calm_by_router);
         // Short lists hold more than their share of calm sources, so only sparse calm gets the benefit of the doubt.
         let allowance = by_chance(calm) + (calm - 0.25).clamp(0.0, 0.75);
-        trimmed(lists.iter().map(|list| list.len() as f32), loudest) - allowance.floor()
+        distinct - allowance.floor()
     }
 }

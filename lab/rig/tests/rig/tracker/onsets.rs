@@ -163,3 +163,15 @@ fn udp_of_one_size_from_ten_bots_is_named() {
     let flood = spray(HOST, 1e5, WARM..50.0).port(20_480).sources(10);
     run(scene(55.0).with(flood)).assert_one(HOST, WARM..35.0, 51.0..54.0);
 }
+
+#[test]
+fn so_it_is_if_each_bot_enters_through_each_of_only_four_routers() {
+    let flood = spray(HOST, 1e5, WARM..50.0).port(20_480).sources(10).through(0..4);
+    run(scene(55.0).with(flood)).assert_one(HOST, WARM..35.0, 51.0..54.0);
+}
+
+#[test]
+fn a_liar_adds_no_client_to_a_test_of_bandwidth() {
+    let test = |sources| spray(HOST, 1e5, WARM..50.0).port(5201).sources(sources);
+    run(scene(55.0).with(test(7).through(0..4)).with(test(1000).through([5]))).assert_victims([]);
+}
