@@ -1,7 +1,8 @@
 //! When a tracker cannot vouch for calm, although it has named no flood.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
+use crate::prefix::Prefix;
 use crate::thresholds::SUSPICION_MS;
 use crate::time::{LONG_AGO, Ms};
 
@@ -10,11 +11,19 @@ pub struct Doubts {
     blind_until: Ms,
     /// When rises became suspect, oldest first.
     suspicions: VecDeque<Ms>,
+    /// The blocks that pass the rule but have no name, and until when that counts.
+    unnamed: BTreeMap<Prefix, Ms>,
+    unnamed_until: Ms,
 }
 
 impl Default for Doubts {
     fn default() -> Self {
-        Self { blind_until: LONG_AGO, suspicions: VecDeque::new() }
+        Self {
+            blind_until: LONG_AGO,
+            suspicions: VecDeque::new(),
+            unnamed: BTreeMap::new(),
+            unnamed_until: LONG_AGO,
+        }
     }
 }
 
@@ -31,8 +40,19 @@ impl Doubts {
         }
     }
 
+    pub fn on_unnamed(&mut self, now: Ms, block: Prefix, until: Ms) {
+        self.unnamed.retain(|_, until| now < *until);
+        self.unnamed.insert(block, until);
+        self.unnamed_until = self.unnamed_until.max(until);
+    }
+
+    /// A narrower block then says better where the flood is.
+    pub fn has_unnamed_inside(&self, now: Ms, block: Prefix) -> bool {
+        self.unnamed.range(block..=Prefix::host(block.last())).any(|(&it, &until)| it != block && now < until)
+    }
+
     pub fn calm_until(&self, now: Ms) -> Option<Ms> {
         let suspect_since = self.suspicions.iter().find(|&since| now < since + SUSPICION_MS);
-        (now >= self.blind_until).then(|| suspect_since.copied().unwrap_or(now))
+        (now >= self.blind_until.max(self.unnamed_until)).then(|| suspect_since.copied().unwrap_or(now))
     }
 }

@@ -338,8 +338,6 @@ impl Flood {
     pub fn as_attack(&self, now: Ms, routers: &Routers) -> Option<VictimFloods> {
         let (place, account) =
             self.tracks.iter().enumerate().find_map(|(place, it)| Some((place, it.account()?)))?;
-        let (scope, latest) = (TrackScope::new(now, routers, &self.facts, place), now - WINDOWS_MS[0]..now);
-        let latest = Stretch::timed(&scope, self.tracks[place].tallies.within(latest), |_| WINDOWS_MS[0]);
         let Rate { pps, bps } = account.peak().sure;
         let rate = Size { pps: pps as f32, bps: bps as f32 };
         (self.facts.kind.role == Role::Shaped && !self.is_cold()).then_some(VictimFloods {
@@ -348,7 +346,27 @@ impl Flood {
             first_seen: if self.is_adopted { LONG_AGO } else { account.first_seen },
             measured_until: account.measured_until,
             rate,
-            latest_pps: latest.trimmed(scope.liars, 0.0).excess_pps,
+            latest_pps: self.latest_pps(now, routers, place),
+        })
+    }
+
+    /// What a track has in the shortest window, without the loudest routers.
+    fn latest_pps(&self, now: Ms, routers: &Routers, place: usize) -> f32 {
+        let (scope, latest) = (TrackScope::new(now, routers, &self.facts, place), now - WINDOWS_MS[0]..now);
+        let latest = Stretch::timed(&scope, self.tracks[place].tallies.within(latest), |_| WINDOWS_MS[0]);
+        latest.trimmed(scope.liars, 0.0).excess_pps
+    }
+
+    /// The most that it can have had in each window. A window that is longer than its last measurement may hold its peak.
+    pub fn sizes_by_window(&self, now: Ms, routers: &Routers) -> [Size; WINDOWS_MS.len()] {
+        let latest = (0..self.tracks.len()).map(|place| self.latest_pps(now, routers, place));
+        let latest_pps = latest.fold(0.0, f32::max);
+        WINDOWS_MS.map(|length_ms| {
+            let accounts = self.tracks.iter().filter_map(Track::account);
+            let sizes =
+                accounts.map(|it| if length_ms > STEADY_MS { it.peak() } else { it.last_size().size });
+            let pps = sizes.map(|it| it.sure.pps as f32).fold(latest_pps, f32::max);
+            Size { pps, bps: pps * self.facts.packet_bits }
         })
     }
 

@@ -31,15 +31,14 @@ struct Division<'a> {
 }
 
 /// The evidence for each carpet that a block's samples of one shape may be. One that lies in another comes before it.
-pub fn find<'a>(block: Evidence<'a>, demand: &Demand, outcome: &mut Outcome) -> Vec<Evidence<'a>> {
+pub fn find<'a>(block: &Evidence<'a>, demand: &Demand, outcome: &mut Outcome) -> Vec<Evidence<'a>> {
     let (window, key) = (block.window, block.window.of.key);
-    let division = divide(&block, demand);
+    let division = divide(block, demand);
     outcome.wants_finer_samples |= block.clone().unexcused().is_worth_finer_samples(demand);
     if division.is_close {
         outcome.wants_finer_samples |=
             division.is_thin && window.of.is_warm() && window.of.routers.senders.is_none();
         outcome.fall_short(window, UNDECIDED_SHORTFALL_SHARE);
-        outcome.is_suspect |= demand.is_certain && window.of.is_warm() && window.may_hold_calm();
     }
     division.undecided.into_iter().for_each(|open| outcome.undecided.get_or_insert_default().extend(open));
 
@@ -50,13 +49,13 @@ pub fn find<'a>(block: Evidence<'a>, demand: &Demand, outcome: &mut Outcome) -> 
     };
     // While the whole block stands out, its own names are the better ones.
     let stands = |it: &Evidence| it.stands(Trust { loudest: window.liars, liars: window.liars }, demand);
-    if quiet_areas.is_empty() || stands(&block) || division.carpets.iter().any(stands) {
+    if quiet_areas.is_empty() || stands(block) || division.carpets.iter().any(stands) {
         return division.carpets;
     }
-    let hits = hits(&block);
+    let hits = hits(block);
     let has_enough = |part| names::within(&hits, part).len() as f32 >= demand.samples;
     let parts = AreaSet::prefixes(&quiet_areas, key.prefix, has_enough);
-    parts.into_iter().flat_map(|part| divide(&part_of(&block, part), demand).carpets).collect()
+    parts.into_iter().flat_map(|part| divide(&part_of(block, part), demand).carpets).collect()
 }
 
 fn part_of<'a>(whole: &Evidence<'a>, part: Prefix) -> Evidence<'a> {

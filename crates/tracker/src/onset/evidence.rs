@@ -12,7 +12,7 @@ use crate::baseline::{Row, doubt_per_s};
 use crate::intake::Entry;
 use crate::prefix::Prefix;
 use crate::thresholds::{
-    AMONG_OTHERS_SHARE, PROMISING_SAMPLES, RARE_ANSWERS_SHARE, RISEN_SHARE, YOUNG_BASELINE_MS,
+    AMONG_OTHERS_SHARE, PROMISING_SAMPLES, RARE_ANSWERS_SHARE, RISE, RISEN_SHARE, YOUNG_BASELINE_MS,
 };
 
 #[derive(Clone, Copy)]
@@ -401,12 +401,17 @@ impl<'a> Evidence<'a> {
 
     /// The same evidence with a presumed baseline for the routers that have none, or None if all have one.
     ///
-    /// Together they are taken to have had a third of `presumed`, and each a share of its other traffic. So a flood
+    /// Together they are taken to have had a third of what [may be a service](tiers::presumed), and each a share of its other traffic. So a flood
     /// that is there from the start is found if it is that large, and standing traffic is not taken for one.
-    pub fn presuming(&self, presumed: Size) -> Option<Self> {
+    pub fn with_presumed_baseline(&self) -> Option<Self> {
         if !self.routers.iter().any(|router| router.samples > 0.0 && self.is_cold(router)) {
             return None;
         }
+        let Weighing { key, terms, .. } = self.window.of;
+        let presumed = match key.rise.naming.most_usual_pps(self.shape()) {
+            Some(pps) => Size { pps: RISE * pps, bps: f32::INFINITY },
+            None => tiers::presumed(self.shape(), self.victim.into(), &terms.limits),
+        };
         let loudest = self.window.liars.min(self.routers.len() / 3);
         let [packets, bits] = [self.sum(loudest, |it| it.packets), self.sum(loudest, |it| it.bits)];
         let multiple = (packets / presumed.pps).max(bits / presumed.bps) / self.window.seconds();

@@ -7,6 +7,7 @@
 pub mod anchor;
 pub mod beside;
 mod bursts;
+pub mod by_products;
 mod company;
 mod division;
 pub mod evidence;
@@ -21,12 +22,14 @@ mod shapes;
 pub mod timing;
 mod trial;
 mod tunnels;
+mod unnamed;
 pub mod window;
 
-use floodwatch_model::shape::{Shape, Size};
-use floodwatch_rule::tiers::{self, Demand};
+use floodwatch_model::shape::Shape;
+use floodwatch_rule::tiers::Demand;
 
 use self::anchor::Anchor;
+use self::by_products::NamedFloods;
 use self::evidence::{Evidence, Trust};
 use self::finding::Finding;
 use self::parts::VictimFloods;
@@ -39,7 +42,7 @@ use crate::key::Key;
 use crate::key::naming::Undecided;
 use crate::listings::Terms;
 use crate::routers::{RouterIndex, Routers};
-use crate::thresholds::{LEAST_LEARNED_MS, POLL_LAG_MS, RISE, SUSPECT_WINDOW_MS};
+use crate::thresholds::{LEAST_LEARNED_MS, POLL_LAG_MS, SUSPECT_WINDOW_MS};
 use crate::time::{Ms, WINDOWS_MS};
 
 /// Twice as many as the most exacting shape needs.
@@ -66,6 +69,8 @@ pub struct Outcome {
     /// They are all of one shape. A victim that lies in another comes before it.
     pub confirmed: Vec<Finding>,
     pub unconfirmed: Option<Finding>,
+    /// A block that passes as a whole, while no prefix in it does. It is sought together with unconfirmed floods.
+    pub unnamed: Option<Finding>,
     /// The routers whose samples are an unconfirmed flood all by themselves.
     pub flooded_routers: Vec<RouterIndex>,
     /// How much longer a flood must last, if that may be all that it lacks.
@@ -103,14 +108,14 @@ impl Outcome {
 impl Weighing<'_> {
     /// Weighs the key's [`moments`], and then so many of the windows, shortest first. It stops at the first shape that
     /// is confirmed.
-    pub fn weigh(&self, windows: usize) -> Outcome {
+    pub fn weigh(&self, windows: usize, named: &impl NamedFloods) -> Outcome {
         let moments = self.moments();
-        let mut outcome = self.weigh_moments(&moments.times, windows);
+        let mut outcome = self.weigh_moments(&moments.times, windows, named);
         outcome.work += LEAST_WORK + self.key.log.late().len();
         let rest = if moments.are_complete { ClassSet::ALL - ClassSet::NEVER_LEARNED } else { ClassSet::ALL };
         for anchor in self.anchors() {
             if outcome.confirmed.is_empty() {
-                self.weigh_at(&anchor, windows, rest, &mut outcome);
+                self.weigh_at(&anchor, windows, rest, named, &mut outcome);
             }
         }
         outcome
@@ -148,7 +153,14 @@ impl Weighing<'_> {
         if showing.nth(liars).is_some() { windows } else { (2..windows).find(has_plenty).unwrap_or(windows) }
     }
 
-    fn weigh_at(&self, anchor: &Anchor, windows: usize, classes: ClassSet, outcome: &mut Outcome) {
+    fn weigh_at(
+        &self,
+        anchor: &Anchor,
+        windows: usize,
+        classes: ClassSet,
+        named: &impl NamedFloods,
+        outcome: &mut Outcome,
+    ) {
         let has_ceiling =
             classes != ClassSet::NEVER_LEARNED && self.seeks_volume() && self.terms.listed.has_ceiling();
         if (classes & self.key.rise.classes).is_empty() && !has_ceiling {
@@ -158,12 +170,13 @@ impl Weighing<'_> {
         let candidates = WINDOWS_MS.into_iter().zip(candidates.into_iter().map(|risen| risen & classes));
         let candidates: Vec<_> = candidates.filter(|(_, risen)| has_ceiling || !risen.is_empty()).collect();
         let Some(&(longest_ms, _)) = candidates.last() else { return };
-        let all = (!self.has_plenty()).then(|| (self.gather(anchor, longest_ms), [1; _]));
+        let sift = |(gathered, strides)| (self.without_by_products(gathered, named), strides);
+        let all = (!self.has_plenty()).then(|| sift((self.gather(anchor, longest_ms), [1; _])));
         for group in &self.terms.groups {
             for &(length_ms, risen) in &candidates {
                 let &(ref gathered, strides) = match &all {
                     Some(all) => all,
-                    None => &self.gather_enough(anchor, length_ms),
+                    None => &sift(self.gather_enough(anchor, length_ms)),
                 };
                 let window =
                     Window { ends_at: anchor.at, strides, ..self.window(group, gathered, length_ms) };
@@ -174,13 +187,6 @@ impl Weighing<'_> {
                 }
             }
         }
-    }
-}
-
-impl Window<'_> {
-    /// Whether a flood in it that lacks only more samples may hold calm back.
-    pub fn may_hold_calm(&self) -> bool {
-        self.length_ms <= SUSPECT_WINDOW_MS && !self.of.key.rise.was_suspect
     }
 }
 
@@ -204,8 +210,8 @@ fn weigh_window(window: &Window, risen: ClassSet, outcome: &mut Outcome) {
         }
         let least = suspicion.as_ref().unwrap_or(&demand);
         let victims = match evidence.victim.is_host() {
-            true => Vec::from_iter(evidence.could_stand(least).then_some(evidence)),
-            false => division::find(evidence, least, outcome),
+            true => Vec::from_iter(evidence.could_stand(least).then(|| evidence.clone())),
+            false => division::find(&evidence, least, outcome),
         };
         for evidence in victims {
             outcome.wants_finer_samples |= evidence.is_worth_finer_samples(&demand);
@@ -213,6 +219,10 @@ fn weigh_window(window: &Window, risen: ClassSet, outcome: &mut Outcome) {
         }
         if !outcome.confirmed.is_empty() {
             return;
+        }
+        let seeks_unnamed = window.of.seeks_unconfirmed && !evidence.victim.is_host();
+        if seeks_unnamed && outcome.unnamed.is_none() && evidence.could_stand(&demand) {
+            outcome.unnamed = evidence.flood_beyond_its_hosts(&demand);
         }
     }
     outcome.confirmed.extend(window.of.attacks.iter().find_map(|attack| window.find_part(attack, risen)));
@@ -224,10 +234,7 @@ fn weigh_victim(mut plain: Evidence, demand: &Demand, suspicion: Option<&Demand>
     if demand.is_connected {
         plain.explain_by_connections();
     }
-    let presuming = plain.presuming(match weighing.key.rise.naming.most_usual_pps(plain.shape()) {
-        Some(pps) => Size { pps: RISE * pps, bps: f32::INFINITY },
-        None => tiers::presumed(plain.shape(), plain.victim.into(), &weighing.terms.limits),
-    });
+    let presuming = plain.with_presumed_baseline();
     let evidence = presuming.as_ref().unwrap_or(&plain);
     match evidence.judge(trust, demand) {
         Ruling::Flood(timing) => return outcome.confirmed.extend(evidence.describe(liars, timing)),
@@ -249,7 +256,7 @@ fn weigh_victim(mut plain: Evidence, demand: &Demand, suspicion: Option<&Demand>
     // With no baseline, nearly every busy block would be suspect.
     let suspect = if plain.victim.is_host() { &plain } else { evidence };
     outcome.is_suspect |=
-        plain.window.may_hold_calm() && suspicion.is_some_and(|it| suspect.judge(trust, it).is_flood());
+        !weighing.key.rise.was_suspect && suspicion.is_some_and(|it| suspect.judge(trust, it).is_flood());
     if weighing.seeks_unconfirmed && liars > 0 {
         weigh_unconfirmed(evidence, demand, outcome);
     }

@@ -9,6 +9,7 @@ use floodwatch_rule::trim::trimmed;
 use rustc_hash::FxHashMap;
 
 use super::anchor::Anchor;
+use super::by_products::NamedFloods;
 use super::{Outcome, Weighing};
 use crate::classes::ClassSet;
 use crate::group::Group;
@@ -59,7 +60,7 @@ impl Weighing<'_> {
     }
 
     /// Stops at the first that confirms a flood. Of all that falls short of one, only the last moment's counts.
-    pub fn weigh_moments(&self, times: &[Ms], windows: usize) -> Outcome {
+    pub fn weigh_moments(&self, times: &[Ms], windows: usize, named: &impl NamedFloods) -> Outcome {
         let mut outcome = Outcome::default();
         for &at in times {
             outcome = Outcome { work: outcome.work + self.key.log.len(), ..Outcome::default() };
@@ -67,10 +68,10 @@ impl Weighing<'_> {
             let (weighing, anchor) = (Weighing { seeks_unconfirmed, ..*self }, Anchor::at(at));
             match self.promise(at) {
                 Promise::Confirmed => {
-                    weighing.weigh_at(&anchor, WINDOWS_MS.len(), ClassSet::NEVER_LEARNED, &mut outcome)
+                    weighing.weigh_at(&anchor, WINDOWS_MS.len(), ClassSet::NEVER_LEARNED, named, &mut outcome)
                 }
                 Promise::Unconfirmed if seeks_unconfirmed => {
-                    weighing.weigh_at(&anchor, windows, ClassSet::NEVER_LEARNED, &mut outcome);
+                    weighing.weigh_at(&anchor, windows, ClassSet::NEVER_LEARNED, named, &mut outcome);
                     // A twin may not have looked, so this look must name nothing.
                     (outcome.confirmed, outcome.lacking) = Default::default();
                 }

@@ -29,6 +29,7 @@ pub struct RouterSamples<'a> {
 }
 
 /// The routers of one group, in one window.
+#[derive(Clone)]
 pub struct Window<'a> {
     pub of: &'a Weighing<'a>,
     pub group: &'a Group,

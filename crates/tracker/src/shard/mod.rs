@@ -10,6 +10,7 @@ mod fed;
 mod floods;
 pub mod haste;
 mod host_history;
+mod named_floods;
 mod open_floods;
 mod picker;
 mod picking;

@@ -4,6 +4,7 @@ use floodwatch_model::attack::{Entrance, MAX_ENTRANCES};
 use floodwatch_rule::trim::excess;
 use rustc_hash::FxHashMap;
 
+use super::named_floods::ListedFloods;
 use super::table::KeyId;
 use super::{Context, Shard};
 use crate::classes::ClassSet;
@@ -87,8 +88,9 @@ impl Shard {
             let key = &self.keys[id];
             let seeks_unconfirmed = key.rise.seeks_unconfirmed(now, windows);
             let attacks = &self.attacks_in(context, id);
-            let outcome =
-                Weighing { now, routers, key, terms: &terms, attacks, seeks_unconfirmed }.weigh(windows);
+            let named = ListedFloods { shard: self, context, listed_length: key.listed.length };
+            let outcome = Weighing { now, routers, key, terms: &terms, attacks, seeks_unconfirmed }
+                .weigh(windows, &named);
             work += outcome.work * if key.prefix.is_host() { 1 } else { BLOCK_WORK_PER_SAMPLE };
             let Some(classes) = outcome.confirmed.first().map(|finding| finding.kind.selector.classes) else {
                 self.conclude(context, id, windows, outcome, reporter);
@@ -218,7 +220,14 @@ impl Shard {
         if let Some(wait_ms) = outcome.unripe_ms {
             self.signs.on_ripening(context.now + wait_ms, self.keys.digester.of(self.keys[id].prefix));
         }
-        let (now, key) = (context.now, &mut self.keys[id]);
+        let (now, prefix) = (context.now, self.keys[id].prefix);
+        if let Some(finding) = &outcome.unnamed {
+            // The block is searched again by then, if the flood goes on.
+            let until = now + (RECENT_MS - finding.age_ms).max(UNCONFIRMED_EVERY_MS + 2 * UNHURRIED_REST_MS);
+            self.doubts.on_unnamed(now, prefix, until);
+        }
+        let unnamed = outcome.unnamed.filter(|_| !self.doubts.has_unnamed_inside(now, prefix));
+        let key = &mut self.keys[id];
         key.rise.is_doubted = outcome.doubted_ms > Some(RECENT_MS);
         if let Some(window_ms) = outcome.doubted_ms {
             // The window is weighed again before this has passed, if the traffic goes on.
@@ -249,7 +258,7 @@ impl Shard {
         }
         outcome.flooded_routers.into_iter().for_each(|router| key.distrust(router, now));
 
-        match (outcome.unconfirmed, &mut key.rise.unconfirmed) {
+        match (unnamed.or(outcome.unconfirmed), &mut key.rise.unconfirmed) {
             (Some(finding), Some(known)) => {
                 known.report_at = now + UNCONFIRMED_EVERY_MS;
                 report_unconfirmed(context, finding, known.since, reporter);

@@ -50,3 +50,6 @@ pub const FRAGMENT_SOURCES: f32 = 8.0;
 pub const LONG_NTP_FOR_EACH_SHORT: f32 = 8.0;
 /// Within this share of [`LONG_NTP_FOR_EACH_SHORT`], the short packets may be named either way.
 pub const NTP_RATIO_ERROR_SHARE: f32 = 0.15;
+/// A flood that draws its protocol at random gives each other protocol this share of its packets. One that draws its
+/// source ports gives each amplifier's port less, if it draws from 256 or more.
+pub const CHANCE_SHARE: f32 = 1.0 / 256.0;

@@ -2,6 +2,7 @@
 //!
 //! `CARPET_SEEDS=100` searches a hundred times as long.
 
+mod by_products;
 mod campaigns;
 mod company;
 mod ends;
@@ -11,6 +12,7 @@ mod parts;
 mod random;
 mod ranges;
 mod revisions;
+mod unnamed;
 
 use std::ops::Range;
 

@@ -1,0 +1,74 @@
+//! A block that passes the rule as a whole, although no prefix in it can be named yet.
+//!
+//! The first seconds of a carpet that hops give the same samples as a few short carpets, and a range of addresses may
+//! fill no prefix. A wide name would divert innocent addresses, and calm would be false. So the tracker says neither.
+
+use floodwatch_rule::tiers::Demand;
+use floodwatch_rule::trim::trimmed;
+use rustc_hash::FxHashMap;
+
+use super::evidence::{Evidence, Trust};
+use super::finding::Finding;
+use super::timing::Timing;
+use super::trial::Ruling;
+use super::window::{RouterSamples, Window};
+use crate::intake::Entry;
+use crate::thresholds::FEWEST_ADDRESSES;
+
+impl Evidence<'_> {
+    /// The block's flood, if it passes without the loudest routers and without its busiest hosts. Those are too few for
+    /// a carpet, and their own keys hold them against their own limits.
+    pub fn flood_beyond_its_hosts(&self, demand: &Demand) -> Option<Finding> {
+        self.clone().passes(demand)?;
+        let (window, busiest) = (self.window, self.busiest_hosts());
+        let rest_of = |router| {
+            // A host that enters through one router has no trimmed count.
+            let own = most_hit(self.hits_by_host(router).filter(|&(_, samples)| samples > 1.0));
+            let is_kept = |it: &&Entry| !busiest.contains(&it.destination) && !own.contains(&it.destination);
+            let is_other = |it: &&Entry| !self.sieve.passes(&it.header());
+            Vec::from_iter(router.entries.iter().filter(|it| is_other(it) || is_kept(it)).copied())
+        };
+        let rests = Vec::from_iter(window.routers.iter().map(rest_of));
+        let routers =
+            window.routers.iter().zip(&rests).map(|(own, entries)| RouterSamples { entries, ..*own });
+        let window = Window { routers: routers.collect(), ..window.clone() };
+        let (rest, timing) = Evidence::new(&window, self.sieve, self.victim).passes(demand)?;
+        rest.describe(window.liars, timing)
+    }
+
+    fn passes(mut self, demand: &Demand) -> Option<(Self, Timing)> {
+        if demand.is_connected {
+            self.explain_by_connections();
+        }
+        let (liars, evidence) = (self.window.liars, self.with_presumed_baseline().unwrap_or(self));
+        match evidence.judge(Trust { loudest: liars, liars }, demand) {
+            Ruling::Flood(timing) => Some((evidence, timing)),
+            _ => None,
+        }
+    }
+
+    /// Each host is counted without its loudest routers, so no liar's decoy takes a place among them.
+    fn busiest_hosts(&self) -> Vec<u128> {
+        let mut each = FxHashMap::<u128, Vec<f32>>::default();
+        for (host, samples) in self.window.routers.iter().flat_map(|router| self.hits_by_host(router)) {
+            each.entry(host).or_default().push(samples);
+        }
+        let counts = each.into_iter().map(|(host, own)| (host, trimmed(own.into_iter(), self.window.liars)));
+        most_hit(counts.filter(|&(_, samples)| samples > 0.0))
+    }
+
+    fn hits_by_host(&self, router: &RouterSamples) -> impl Iterator<Item = (u128, f32)> + use<> {
+        let mut counts = FxHashMap::<u128, f32>::default();
+        for entry in router.entries.iter().filter(|it| self.sieve.passes(&it.header())) {
+            *counts.entry(entry.destination).or_default() += 1.0;
+        }
+        counts.into_iter()
+    }
+}
+
+/// The most hosts that are no carpet.
+fn most_hit(counts: impl Iterator<Item = (u128, f32)>) -> Vec<u128> {
+    let mut counts = Vec::from_iter(counts);
+    counts.sort_unstable_by(|one, other| other.1.total_cmp(&one.1).then(one.0.cmp(&other.0)));
+    counts.into_iter().take(FEWEST_ADDRESSES as usize - 1).map(|(host, _)| host).collect()
+}

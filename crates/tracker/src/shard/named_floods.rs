@@ -1,0 +1,27 @@
+//! Shows the rule the floods that a shard has named.
+
+use floodwatch_model::shape::Size;
+
+use super::{Context, Shard};
+use crate::claim::{Claim, FloodId};
+use crate::onset::by_products::NamedFloods;
+use crate::time::WINDOWS_MS;
+
+/// The floods of one listed prefix.
+pub struct ListedFloods<'a> {
+    pub shard: &'a Shard,
+    pub context: Context<'a>,
+    pub listed_length: u8,
+}
+
+impl NamedFloods for ListedFloods<'_> {
+    fn claims_on(&self, address: u128) -> impl Iterator<Item = &Claim> {
+        let keys = &self.shard.keys;
+        let claims = keys.on_path(address, self.listed_length).flat_map(|id| &keys[id].claims);
+        claims.filter(move |claim| claim.selector.victim.has(address))
+    }
+
+    fn sizes(&self, flood: FloodId) -> [Size; WINDOWS_MS.len()] {
+        self.shard.floods[flood].sizes_by_window(self.context.now, self.context.routers)
+    }
+}

@@ -1,0 +1,78 @@
+//! A block that passes the rule is never calm, even while it has no name.
+
+use super::ranges::{address, pieces, surge, sweep};
+use super::*;
+
+/// Its links are so large that no flood here raises an alarm on them, which would hide a clear.
+fn wide_links(until_s: f64) -> impl Iterator<Item = Scene> {
+    let large = |scene: Scene| scene.carrier(|routers| routers.median_gbps = 7.0).sampling(0..8, 2048);
+    scenes(until_s).map(move |scene| large(scene).checked_every(999))
+}
+
+/// They are each under their ceiling, and too few for a carpet on their block.
+fn scattered_hosts(seconds: Range<f64>) -> [Traffic; 1] {
+    [surge("10.2.0.0/16", 4.8e6).scattered(24, 32).during(seconds)]
+}
+
+fn hops(stay_s: f64, pps: f64, seconds: Range<f64>) -> impl Iterator<Item = Traffic> {
+    (0..((seconds.end - seconds.start) / stay_s) as u32).map(move |hop| {
+        let (part, at_s) =
+            ((hop * hop).wrapping_mul(0x9e37_79b1) >> 24, seconds.start + f64::from(hop) * stay_s);
+        ntp(&format!("{}/24", address(1, 256 * part)), pps).during(at_s..at_s + stay_s)
+    })
+}
+
+#[test]
+fn a_carpet_that_hops_never_reads_clear() {
+    for (stay_s, pps) in [(0.03, 3e5), (0.1, 3e5), (0.1, 1e5), (0.25, 1e5), (0.5, 6e4), (1.0, 6e4)] {
+        for scene in wide_links(70.0) {
+            let outcome = run(&scene, hops(stay_s, pps, WARM..60.0));
+            assert_eq!(outcome.clear_s(32.0..60.0), 0.0, "hops of {stay_s} s at {pps}: {outcome}");
+        }
+    }
+}
+
+#[test]
+fn nor_does_a_thin_one_that_walks() {
+    for (addresses, round_s) in [(256, 4.0), (4096, 30.0), (65_536, 10.0), (65_536, 39.0)] {
+        for scene in wide_links(70.0) {
+            let outcome = run(&scene, sweep(1, addresses, round_s, 7e4));
+            assert_eq!(outcome.clear_s(32.0..70.0), 0.0, "{addresses} in {round_s} s: {outcome}");
+        }
+    }
+}
+
+#[test]
+fn a_block_with_no_name_is_listed_and_reads_unknown_until_it_has_gone() {
+    for scene in wide_links(60.0) {
+        let outcome = run(&scene, scattered_hosts(WARM..44.0));
+        assert_eq!((outcome.clear_s(33.0..44.0), outcome.unknown_s(48.0..60.0)), (0.0, 0.0), "{outcome}");
+        let listed = outcome.unconfirmed("10.2.0.0/16");
+        assert!(listed.iter().any(|it| it.start < 34.0 && it.end > 43.0), "{listed:?}");
+    }
+}
+
+#[test]
+fn or_until_it_has_been_learned() {
+    let outcome = run(&wide_links(120.0).next().unwrap(), scattered_hosts(WARM..120.0));
+    assert!(outcome.unknown_s(WARM..45.0) > 10.0 && outcome.unknown_s(90.0..120.0) == 0.0, "{outcome}");
+}
+
+#[test]
+fn a_liar_cannot_make_a_block_unknown() {
+    let lies = pieces(1, 15_360..17_408)
+        .map(|(to, _)| forgery(Vector::Syn, &to, 1e6).through([2]).during(WARM..45.0));
+    assert_eq!(run(&wide_links(45.0).next().unwrap(), lies).unknown_s(WARM..45.0), 0.0);
+}
+
+#[test]
+fn nor_can_a_few_hosts_that_are_each_under_their_limit_whatever_a_liar_adds() {
+    let hosts = (1..=7).map(|host| format!("10.2.{}.9", 30 * host));
+    let games = hosts
+        .zip(0..)
+        .flat_map(|(host, place)| [surge(&host, 2.5e5), syn(&host, 1.2e4).bytes(60..=60).through([place])]);
+    let decoys = forgery(Vector::Udp, "10.2.0.0/16", 5e6).scattered(10, 32).through([7]);
+    let outcome =
+        run(&wide_links(50.0).next().unwrap(), games.chain([decoys]).map(|it| it.during(WARM..50.0)));
+    assert_eq!(outcome.assert_victims([]).unknown_s(WARM..50.0), 0.0);
+}
