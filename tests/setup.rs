@@ -82,7 +82,7 @@ fn check_names_the_key_and_the_fix() {
         ("cluster.toml", "tolerated_liars", "tolerated_lies", "line 4"),
         ("cluster.toml", "= 0.25", "= 0.5", "tolerated_liars is 0.5: set it between"),
         ("cluster.toml", "= 0.25", "= nan", "tolerated_liars is NaN"),
-        ("cluster.toml", "version = 1", "version = 5", "upgrade Floodwatch"),
+        ("cluster.toml", "version = 1", "version = 99", "upgrade Floodwatch"),
         ("cluster.toml", "[[cell]]", &more_members, "6 servers have member = true"),
         ("cluster.toml", "1-6", "1-7", "vantage 7 is listed twice"),
         ("cluster.toml", "1-6", "1,000", "\"000\" is not a vantage's number"),
@@ -188,6 +188,21 @@ fn a_rotation_writes_version_2_and_a_file_of_that_version_opens() {
     let stored = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/cluster-v2.toml");
     let cluster: floodwatch_config::ClusterFile = floodwatch_config::read_toml(&stored).unwrap();
     assert_eq!((cluster.secret_generations, cluster.secret_mark.is_some()), (vec![0, 1], true));
+}
+
+#[test]
+fn export_settings_of_versions_3_and_5_open() {
+    for (version, overrule, vrfs) in [(3, false, &[][..]), (5, true, &[7, 0x6000_0000])] {
+        let stored = format!("{}/tests/fixtures/cluster-v{version}.toml", env!("CARGO_MANIFEST_DIR"));
+        let cluster: floodwatch_config::ClusterFile =
+            floodwatch_config::read_toml(Path::new(&stored)).unwrap();
+        let export = cluster.topology().unwrap().cells()[0].roster[0].export;
+        assert_eq!(export.sampling_rate.map(u32::from), Some(1000));
+        assert_eq!(
+            (u32::from(cluster.version), export.overrule, &export.vrfs[..]),
+            (version, overrule, vrfs)
+        );
+    }
 }
 
 #[test]

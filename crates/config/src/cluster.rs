@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use floodwatch_model::export::{Direction, ExportSettings};
+use floodwatch_model::export::{Direction, ExportSettings, Vrfs};
 use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::CollectorId;
@@ -171,10 +171,14 @@ pub struct RouterEntry {
     pub exporter: Option<IpAddr>,
     /// Its sFlow agent address, where routers share an exporter.
     pub agent: Option<IpAddr>,
-    /// These three are its [`ExportSettings`].
+    /// These five are its [`ExportSettings`].
     pub sampling_rate: Option<NonZeroU32>,
     pub active_timeout_s: Option<NonZeroU16>,
     pub direction: Option<Direction>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub overrule: bool,
+    #[serde(default, skip_serializing_if = "Vrfs::is_empty")]
+    pub vrfs: Vrfs,
     /// Where it sends, if that is to a lone vantage. Servers that the vantage does not know can then reach it.
     pub lone_vantage_at: Option<SocketAddr>,
 }
@@ -186,15 +190,15 @@ impl RouterEntry {
     }
 
     pub fn export(&self) -> ExportSettings {
-        let &Self { sampling_rate, active_timeout_s, direction, .. } = self;
-        ExportSettings { sampling_rate, active_timeout_s, direction }
+        let &Self { sampling_rate, active_timeout_s, direction, overrule, vrfs, .. } = self;
+        ExportSettings { sampling_rate, active_timeout_s, direction, overrule, vrfs }
     }
 }
 
 impl From<&Seat> for RouterEntry {
     fn from(seat: &Seat) -> Self {
         let &Seat { vantage, ref name, exporter, agent, export, .. } = seat;
-        let ExportSettings { sampling_rate, active_timeout_s, direction } = export;
+        let ExportSettings { sampling_rate, active_timeout_s, direction, overrule, vrfs } = export;
         Self {
             vantage,
             name: name.clone(),
@@ -203,6 +207,8 @@ impl From<&Seat> for RouterEntry {
             sampling_rate,
             active_timeout_s,
             direction,
+            overrule,
+            vrfs,
             lone_vantage_at: None,
         }
     }
@@ -289,6 +295,9 @@ impl ClusterFile {
                 .any(|it| it.export() != ExportSettings::default() || it.lone_vantage_at.is_some())
         {
             self.version = self.version.max(ClusterVersion::WithCellIds);
+        }
+        if self.routers.iter().any(|it| it.overrule || !it.vrfs.is_empty()) {
+            self.version = self.version.max(ClusterVersion::WithVrfs);
         }
     }
 

@@ -39,13 +39,15 @@ pub enum ClusterVersion {
     /// With the ids of renamed cells, or the settings of routers' exports.
     WithCellIds = 3,
     WithRevoked = 4,
+    /// With a router's `vrfs` or `overrule`.
+    WithVrfs = 5,
 }
 
 impl TryFrom<u32> for ClusterVersion {
     type Error = String;
 
     fn try_from(version: u32) -> Result<Self, String> {
-        [Self::First, Self::WithSecretMark, Self::WithCellIds, Self::WithRevoked]
+        [Self::First, Self::WithSecretMark, Self::WithCellIds, Self::WithRevoked, Self::WithVrfs]
             .into_iter()
             .find(|&own| own as u32 == version)
             .ok_or_else(|| too_new(version))

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use floodwatch_model::export::Direction;
+use floodwatch_model::export::{Direction, Vrfs};
 use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::keys::VantageKey;
 use floodwatch_model::topology::JUDGES_PER_CELL;
@@ -45,6 +45,10 @@ pub struct VantageFile {
     pub sampling_rate: Option<NonZeroU32>,
     pub active_timeout_s: Option<NonZeroU16>,
     pub direction: Option<Direction>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub overrule: bool,
+    #[serde(default, skip_serializing_if = "Vrfs::is_empty")]
+    pub vrfs: Vrfs,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub tunnel_ends: Vec<IpNet>,
     pub key: VantageKey,
@@ -69,6 +73,8 @@ impl VantageFile {
             sampling_rate,
             active_timeout_s,
             direction,
+            overrule: false,
+            vrfs: Vrfs::default(),
             ..self
         }
     }

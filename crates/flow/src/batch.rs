@@ -18,6 +18,8 @@ pub struct Batch {
     pub guessed: u32,
     /// Whether the export states no rate for some of them, so that the roster's applies if it has one.
     pub lacks_rate: bool,
+    /// Whether the router's counts have just become larger by a new rate, and not by more traffic.
+    pub is_rescaled: bool,
     /// About how many more had no template.
     pub unread: u32,
     /// Samples that were lost or dropped, and that the weights make up for.

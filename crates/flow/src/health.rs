@@ -69,6 +69,8 @@ pub struct Counters {
     pub unrated: u64,
     /// Samples left out because the packet was also sampled on its way in.
     pub seen_twice: u64,
+    /// Flow records of VRFs that the roster does not list.
+    pub other_vrf: u64,
     refused: [u64; Refused::NAMES.len()],
 }
 
@@ -86,6 +88,7 @@ impl Counters {
             ("unreadable", self.unreadable),
             ("unrated", self.unrated),
             ("seen_twice", self.seen_twice),
+            ("other_vrf", self.other_vrf),
         ]
         .into_iter()
     }

@@ -6,6 +6,11 @@ use crate::batch::Batch;
 
 /// A higher sampling rate is not credible, unless an sFlow pool bears it out.
 pub const MAX_PLAIN_RATE: u32 = 1 << 17;
+/// Fewer samples between two readings of a router's counters prove nothing about their rate.
+pub const COUNTED_SAMPLES: f32 = 50.0;
+/// Counters contradict a rate if they show so many times the packets that the samples stand for. They lag their poll
+/// by a second or so, which can double what a short interval seems to hold.
+pub const COUNTER_SHORTFALL: f32 = 4.0;
 /// The shares are those of about this many samples.
 const MEMORY: f32 = 128.0;
 

@@ -58,13 +58,15 @@ pub struct Router {
     has_no_backlog: bool,
 }
 
-/// A change of the roster's sampling rate makes all that was learned wrong, if the exports state no rate themselves.
+/// A change of how its samples are counted makes all that was learned wrong.
 #[derive(Clone, Copy, PartialEq)]
 enum Rescaling {
     None,
     /// No sample has needed the roster's rate since it changed.
     Pending,
-    /// The latest datagram was the first that did.
+    /// The next datagram is counted in another way, whatever it holds.
+    Due,
+    /// The latest datagram was the first that was counted in another way.
     Now,
 }
 
@@ -91,13 +93,20 @@ impl Router {
         }
     }
 
-    /// What the roster says of it. Whatever the exports state themselves comes first.
+    /// What the roster says of it.
     pub fn set_export(&mut self, roster: ExportSettings) {
         let has_history = self.counters.datagrams > 0 || self.netflow.is_some();
-        if has_history && roster.sampling_rate != self.settings.roster.sampling_rate {
+        let before = std::mem::replace(&mut self.settings.roster, roster);
+        let counting = |it: ExportSettings| (it.imposed_rate(), it.imposed_direction(), it.vrfs);
+        if has_history && counting(roster) != counting(before) {
+            self.rescaling = Rescaling::Due;
+            self.netflow.iter_mut().for_each(|feed| feed.seen = Default::default());
+        } else if has_history
+            && roster.sampling_rate != before.sampling_rate
+            && self.rescaling != Rescaling::Due
+        {
             self.rescaling = Rescaling::Pending;
         }
-        self.settings.roster = roster;
     }
 
     pub fn export(&self) -> ExportSettings {
@@ -211,7 +220,9 @@ impl Router {
             self.settings.tunnels = self.settings.tunnels.settled().into();
         }
         self.rescaling = match self.rescaling {
-            Rescaling::Pending if batch.lacks_rate => Rescaling::Now,
+            _ if batch.is_rescaled => Rescaling::Now,
+            Rescaling::Pending if batch.lacks_rate || self.settings.roster.overrule => Rescaling::Now,
+            Rescaling::Due => Rescaling::Now,
             Rescaling::Pending => Rescaling::Pending,
             Rescaling::None | Rescaling::Now => Rescaling::None,
         };
@@ -262,6 +273,7 @@ impl Router {
         };
         if known != Err(Abstention::NoSamples) {
             self.quality.check()?;
+            self.netflow.iter().try_for_each(|feed| feed.check())?;
         }
         let is_capped = self.evenness.0.is_capped || self.evenness.1.is_capped;
         let is_short = || self.background.is_crowded_out || is_capped || self.sflow.is_outrun(now);

@@ -141,6 +141,7 @@ impl Router {
 fn count(flow: &Flow, rate: Option<u32>, tally: &mut Tally) {
     tally.sums.unrated += u64::from(rate.is_none());
     let rate = rate.map_or(1, u64::from);
+    tally.add_vrfs(flow.vrfs, flow.packets.saturating_mul(rate));
     tally.add(
         &flow.sample,
         flow.packets.saturating_mul(rate),

@@ -28,11 +28,21 @@ pub struct Summary {
     /// Samples with no rate in the file. A flow record then counts once, and an sFlow sample not at all.
     pub unrated: u64,
     pub top: Vec<Destination>,
+    /// The busiest VRFs that flow records name, if any names another than 0.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub vrfs: Vec<Vrf>,
 }
 
 #[derive(Debug, PartialEq, Serialize)]
 pub struct Destination {
     pub prefix: IpNet,
+    pub packets: u64,
+}
+
+#[derive(Debug, PartialEq, Serialize)]
+pub struct Vrf {
+    pub vrf: u32,
+    /// Those that came or left by it.
     pub packets: u64,
 }
 
@@ -59,8 +69,9 @@ impl fmt::Display for Summary {
         for (count, what) in rows.into_iter().chain(problems.into_iter().filter(|(count, _)| *count > 0)) {
             writeln!(f, "{count:>16}  {what}")?;
         }
-        self.top
-            .iter()
-            .try_for_each(|top| writeln!(f, "{:>16}  packets or more to {}", top.packets, top.prefix))
+        for top in &self.top {
+            writeln!(f, "{:>16}  packets or more to {}", top.packets, top.prefix)?;
+        }
+        self.vrfs.iter().try_for_each(|it| writeln!(f, "{:>16}  packets in VRF {}", it.packets, it.vrf))
     }
 }

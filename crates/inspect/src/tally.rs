@@ -9,9 +9,10 @@ use floodwatch_model::sample::Sample;
 use ipnet::IpNet;
 use rustc_hash::FxHashMap;
 
-use crate::summary::{Destination, Summary};
+use crate::summary::{Destination, Summary, Vrf};
 
 const TOP: usize = 4;
+const TOP_VRFS: usize = 32;
 /// With more destination prefixes, the quieter half is forgotten. So a count is never too high.
 const MAX_PREFIXES: usize = 1 << 16;
 /// Sources are counted exactly up to here, and then estimated to 2% from the lowest hashes (Bar-Yossef et al., 2002).
@@ -21,6 +22,7 @@ const LOWEST_HASHES: usize = 4096;
 pub struct Tally {
     pub sums: Summary,
     prefixes: FxHashMap<IpNet, u64>,
+    vrfs: FxHashMap<u32, u64>,
     sources: BTreeSet<u64>,
 }
 
@@ -49,6 +51,16 @@ impl Tally {
                 packets,
             );
             self.add_source(sample.source_digest());
+        }
+    }
+
+    /// Takes the VRFs by which a flow came and left.
+    pub fn add_vrfs(&mut self, [input, output]: [u32; 2], packets: u64) {
+        for vrf in [input].into_iter().chain((output != input && output != 0).then_some(output)) {
+            if self.vrfs.len() < MAX_PREFIXES || self.vrfs.contains_key(&vrf) {
+                let count = self.vrfs.entry(vrf).or_default();
+                *count = count.saturating_add(packets);
+            }
         }
     }
 
@@ -85,6 +97,9 @@ impl Tally {
             }
             _ => self.sources.len() as u64,
         };
-        Summary { sources: sources.min(self.sums.samples), top, ..self.sums }
+        let mut vrfs = Vec::from_iter(self.vrfs.iter().map(|(&vrf, &packets)| Vrf { vrf, packets }));
+        vrfs.sort_unstable_by_key(|it| (Reverse(it.packets), it.vrf));
+        vrfs.truncate(if vrfs.iter().any(|it| it.vrf != 0) { TOP_VRFS } else { 0 });
+        Summary { sources: sources.min(self.sums.samples), top, vrfs, ..self.sums }
     }
 }

@@ -63,7 +63,9 @@ impl Edit {
         edits.extend(removed.into_iter().map(|vantage| (vantage, None)));
         Ok(Self::Routers(
             edits,
-            stated(&request.add, &["cell"], |row| roster::vantage(&field(&row["vantage"])?)),
+            stated(&request.add, &["cell", "overrule", "vrfs"], |row| {
+                roster::vantage(&field(&row["vantage"])?)
+            }),
         ))
     }
 
@@ -145,7 +147,7 @@ fn filled_of_prefix(Terms { customer, guards, limits }: &Terms) -> Filled<7> {
     ]
 }
 
-fn filled_of_router(Router { region, cell, entry, collectors }: &Router) -> Filled<9> {
+fn filled_of_router(Router { region, cell, entry, collectors }: &Router) -> Filled<11> {
     [
         ("cell", cell.as_str() != region.as_str()),
         ("name", entry.name.is_some()),
@@ -155,6 +157,8 @@ fn filled_of_router(Router { region, cell, entry, collectors }: &Router) -> Fill
         ("sampling_rate", entry.sampling_rate.is_some()),
         ("active_timeout_s", entry.active_timeout_s.is_some()),
         ("direction", entry.direction.is_some()),
+        ("overrule", entry.overrule),
+        ("vrfs", !entry.vrfs.is_empty()),
         ("lone_vantage_at", entry.lone_vantage_at.is_some()),
     ]
 }

@@ -42,7 +42,7 @@ pub struct Args {
     #[arg(long, default_value_t = 3, conflicts_with = "hosts", value_parser = up_to(MAX_SERVERS))]
     pub(crate) servers: u32,
     /// A CSV file with the columns vantage, region and, optionally, cell, name, exporter, agent, collectors,
-    /// sampling_rate, active_timeout_s, direction, lone_vantage_at and zone
+    /// sampling_rate, active_timeout_s, direction, overrule, vrfs, lone_vantage_at and zone
     #[arg(long, value_name = "FILE")]
     roster: Option<PathBuf>,
     /// A CSV file with the column prefix and, optionally, customer, vantages (a guard), floor_pps, floor_bps,

@@ -63,6 +63,8 @@ impl Issuer<'_> {
             sampling_rate: seat.export.sampling_rate,
             active_timeout_s: seat.export.active_timeout_s,
             direction: seat.export.direction,
+            overrule: seat.export.overrule,
+            vrfs: seat.export.vrfs,
             tunnel_ends: self.tunnel_ends.into(),
             budget: self.budget,
             key: self.secret.key(seat.vantage, *seat.keys.iter().max()?),

@@ -9,7 +9,7 @@ use floodwatch_model::groups::{Limits, Listing, PrefixList};
 use floodwatch_model::names::{VantageId, check_label};
 use ipnet::IpNet;
 
-use crate::table::{self, Column, Row, is_digits, optional, whole};
+use crate::table::{self, Column, Row, is_digits, optional, whole, yes_or_no};
 
 pub(crate) const COLUMNS: [Column; 8] = [
     Column { name: "prefix", is_required: true, mistaken_for: &[], joins: None },
@@ -110,11 +110,7 @@ fn listing(fields: &[String; 8]) -> Result<Listing> {
         floor_bps: optional(floor_bps, rate).context("floor_bps")?,
         ceiling_pps: optional(ceiling_pps, rate).context("ceiling_pps")?,
         ceiling_bps: optional(ceiling_bps, rate).context("ceiling_bps")?,
-        is_exempt: match whole(exempt).to_lowercase().as_str() {
-            "yes" | "y" | "true" | "1" => true,
-            "" | "no" | "n" | "false" | "0" => false,
-            _ => bail!("exempt is {exempt:?}: write yes or no"),
-        },
+        is_exempt: yes_or_no("exempt", exempt)?,
     };
     let net = net(prefix)?;
     let plain = net.addr().to_canonical();

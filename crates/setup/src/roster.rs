@@ -6,15 +6,15 @@ use std::num::{NonZeroU16, NonZeroU32};
 
 use anyhow::{Context, Result, bail, ensure};
 use floodwatch_config::{CellEntry, ClusterFile, CollectorEntry, RouterEntry};
-use floodwatch_model::export::Direction;
+use floodwatch_model::export::{Direction, Vrfs};
 use floodwatch_model::keys::CollectorId;
 use floodwatch_model::names::{CellName, RegionName, VantageId, ZoneName, check_label};
 use floodwatch_model::topology::{COLLECTORS_PER_ROUTER, Topology};
 
-use crate::table::{self, Column, Row, is_digits, optional, whole};
+use crate::table::{self, Column, Row, is_digits, optional, whole, yes_or_no};
 use crate::{cell_ids, judges};
 
-pub(crate) const COLUMNS: [Column; 12] = [
+pub(crate) const COLUMNS: [Column; 14] = [
     Column { name: "vantage", is_required: true, mistaken_for: &[], joins: None },
     Column { name: "region", is_required: true, mistaken_for: &[], joins: None },
     Column {
@@ -35,6 +35,8 @@ pub(crate) const COLUMNS: [Column; 12] = [
     Column { name: "sampling_rate", is_required: false, mistaken_for: &[], joins: Some(is_one_number) },
     Column { name: "active_timeout_s", is_required: false, mistaken_for: &[], joins: Some(is_one_number) },
     Column { name: "direction", is_required: false, mistaken_for: &[], joins: None },
+    Column { name: "overrule", is_required: false, mistaken_for: &[], joins: None },
+    Column { name: "vrfs", is_required: false, mistaken_for: &[], joins: None },
     Column { name: "lone_vantage_at", is_required: false, mistaken_for: &[], joins: None },
     Column { name: "zone", is_required: false, mistaken_for: &[], joins: None },
 ];
@@ -70,7 +72,7 @@ pub(crate) fn import(text: &str) -> Result<(Roster, Vec<String>)> {
 /// One row of a region is enough to give its zone.
 pub(crate) fn named_zones(
     noun: &str,
-    rows: &[Row<12>],
+    rows: &[Row<14>],
     routers: &[Router],
 ) -> Result<HashMap<RegionName, ZoneName>> {
     let mut zones = HashMap::new();
@@ -87,12 +89,12 @@ pub(crate) fn named_zones(
     Ok(zones)
 }
 
-pub(crate) fn read_table(text: &str) -> Result<table::Table<12>> {
+pub(crate) fn read_table(text: &str) -> Result<table::Table<14>> {
     table::read(text, &COLUMNS, |field| vantage(field.trim()).is_ok(), &|_| false)
 }
 
 /// `noun` is what an error calls a row.
-pub(crate) fn of_rows(noun: &str, rows: &[Row<12>]) -> Result<Vec<Router>> {
+pub(crate) fn of_rows(noun: &str, rows: &[Row<14>]) -> Result<Vec<Router>> {
     let (mut routers, mut line_of, mut homes) = (Vec::new(), HashMap::new(), HashMap::new());
     for Row { line, fields } in rows {
         let router = Router::read(fields).with_context(|| format!("{noun} {line}"))?;
@@ -146,10 +148,43 @@ fn direction(field: &str) -> Result<Direction> {
     }
 }
 
+/// IOS XR prints a VRF's number in hexadecimal.
+fn vrfs(field: &str) -> Result<Vrfs> {
+    let number = |item: &str| match item.to_lowercase().strip_prefix("0x") {
+        Some(digits) => u32::from_str_radix(digits, 16).ok(),
+        None => whole(item).parse().ok(),
+    };
+    let numbers: Vec<_> = items(field).map(number).collect::<Option<_>>().with_context(|| {
+        format!(
+            "vrfs is {field:?}: write the numbers that the router exports, such as 0 or 0x60000000, not names"
+        )
+    })?;
+    numbers.try_into().map_err(anyhow::Error::msg)
+}
+
+/// The parts of a field that holds a list.
+fn items(field: &str) -> impl Iterator<Item = &str> {
+    field.split(|c: char| c.is_whitespace() || ",;".contains(c)).filter(|item| !item.is_empty())
+}
+
 impl Router {
-    fn read(fields: &[String; 12]) -> Result<Self> {
-        let [number, region, cell, name, exporter, agent, collectors, rate, timeout, side, lone, _zone] =
-            fields;
+    fn read(fields: &[String; 14]) -> Result<Self> {
+        let [
+            number,
+            region,
+            cell,
+            name,
+            exporter,
+            agent,
+            collectors,
+            rate,
+            timeout,
+            side,
+            overrule,
+            vrf_numbers,
+            lone,
+            _zone,
+        ] = fields;
         let address = |column, field| {
             optional(field, |field| {
                 let address = field.parse::<IpAddr>().ok();
@@ -173,12 +208,19 @@ impl Router {
             sampling_rate: optional(rate, sampling_rate)?,
             active_timeout_s: optional(timeout, active_timeout_s)?,
             direction: optional(side, direction)?,
+            overrule: yes_or_no("overrule", overrule)?,
+            vrfs: vrfs(vrf_numbers)?,
             lone_vantage_at: optional(lone, |text| destination("lone_vantage_at", text))?,
         };
-        let parts =
-            collectors.split(|c: char| c.is_whitespace() || ",;".contains(c)).filter(|part| !part.is_empty());
+        ensure!(
+            !entry.overrule
+                || entry.sampling_rate.is_some()
+                || entry.active_timeout_s.is_some()
+                || entry.direction.is_some(),
+            "overrule needs a sampling_rate, an active_timeout_s or a direction to put in place of the exports' own"
+        );
         let mut collectors: Vec<_> =
-            parts.map(|text| destination("collectors", text)).collect::<Result<_>>()?;
+            items(collectors).map(|text| destination("collectors", text)).collect::<Result<_>>()?;
         collectors.sort();
         ensure!(
             collectors.len() <= COLLECTORS_PER_ROUTER && collectors.windows(2).all(|pair| pair[0] != pair[1]),
@@ -418,6 +460,28 @@ mod tests {
         );
         for typed in ["1:2000,60s,Egress", "1 in 2000, 60 s, EGRESS", "2000.0,60.0,egress"] {
             assert_eq!(cluster(&format!("{header}\n1,eu,{typed}\n2,eu\n")).routers, clean, "{typed}");
+        }
+    }
+
+    #[test]
+    fn vrfs_and_overrule_are_read_as_people_write_them_and_need_version_5() {
+        let header = "vantage,region,sampling_rate,Overrule,VRFs";
+        let clean = cluster(&format!("{header}\n1,eu,2000,yes,7 1610612736\n"));
+        assert_eq!((clean.routers[0].overrule, &clean.routers[0].vrfs[..]), (true, &[7, 0x6000_0000][..]));
+        assert_eq!(u32::from(clean.version), 5);
+        assert_eq!(floodwatch_config::parse_toml::<ClusterFile>(&clean.to_toml().unwrap()).unwrap(), clean);
+        for typed in ["TRUE,0x60000000;7;7", "1,\"7.0, 0X60000000\""] {
+            assert_eq!(cluster(&format!("{header}\n1,eu,2000,{typed}\n")), clean, "{typed}");
+        }
+        assert_eq!(u32::from(cluster(&format!("{header}\n1,eu,2000,no,\n")).version), 3);
+        for (typed, cause) in [
+            (",,internet", "not names"),
+            (",,1 2 3 4 5 6 7 8 9", "8 at most"),
+            (",yes,", "overrule needs"),
+            ("2000,rate,", "write yes or no"),
+        ] {
+            let error = format!("{:#}", import(&format!("{header}\n1,eu,{typed}\n")).unwrap_err());
+            assert!(error.contains("line 2") && error.contains(cause), "{error}");
         }
     }
 

@@ -257,3 +257,12 @@ pub fn whole(field: &str) -> &str {
 pub fn optional<T>(field: &str, read: impl FnOnce(&str) -> Result<T>) -> Result<Option<T>> {
     (!field.is_empty()).then(|| read(field)).transpose()
 }
+
+/// An empty field means no.
+pub(crate) fn yes_or_no(column: &str, field: &str) -> Result<bool> {
+    match whole(field).to_lowercase().as_str() {
+        "yes" | "y" | "true" | "1" => Ok(true),
+        "" | "no" | "n" | "false" | "0" => Ok(false),
+        _ => bail!("{column} is {field:?}: write yes or no"),
+    }
+}

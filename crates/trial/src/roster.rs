@@ -6,7 +6,7 @@ use floodwatch_config::RouterEntry;
 
 use crate::NAME;
 
-const COLUMNS: [&str; 10] = [
+const COLUMNS: [&str; 12] = [
     "vantage",
     "region",
     "cell",
@@ -17,6 +17,8 @@ const COLUMNS: [&str; 10] = [
     "sampling_rate",
     "active_timeout_s",
     "direction",
+    "overrule",
+    "vrfs",
 ];
 
 pub fn as_csv(routers: &[RouterEntry], listen: SocketAddr) -> Vec<u8> {
@@ -32,6 +34,8 @@ pub fn as_csv(routers: &[RouterEntry], listen: SocketAddr) -> Vec<u8> {
                 sampling_rate,
                 active_timeout_s,
                 direction,
+                overrule,
+                vrfs,
                 ..
             } = it;
             let collector = exporter.and_then(|exporter| as_seen_from(exporter, listen));
@@ -46,6 +50,8 @@ pub fn as_csv(routers: &[RouterEntry], listen: SocketAddr) -> Vec<u8> {
                 sampling_rate,
                 active_timeout_s,
                 direction,
+                overrule.then_some("yes"),
+                Vec::from_iter(vrfs.iter().map(u32::to_string)).join(" "),
             ))
         })
     };

@@ -239,6 +239,8 @@ impl Plan {
             sampling_rate: file.sampling_rate,
             active_timeout_s: file.active_timeout_s,
             direction: file.direction,
+            overrule: file.overrule,
+            vrfs: file.vrfs,
         };
         // The vantage's own file does not say, and a cell of this size is put forward as readily as any.
         let roster = file.roster.unwrap_or(usize::from(u16::MAX));

@@ -122,7 +122,9 @@ impl floodwatch_udp::Reader for Reader {
             // Copies are left out, so that collectors that forward to each other make no loop.
             let on_new = |turn: usize| {
                 let Datagram { bytes, origin, .. } = &datagrams[run[turn].1];
-                to_forward.extend(shared.forwarder.is_some().then(|| (origin.ip(), bytes.to_vec())));
+                to_forward.extend(
+                    shared.forwarder.is_some().then(|| ((origin.ip(), origin.port()).into(), bytes.to_vec())),
+                );
             };
             crew::with_own_core(|| collector.on_datagrams(clock.now, cell, &arrivals, scratch, on_new));
             touched.insert(cell);

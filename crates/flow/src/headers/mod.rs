@@ -13,6 +13,7 @@ pub(crate) use self::ip::{TCP_FLAGS, has_ports};
 pub use self::link::Link;
 use self::link::find_ip;
 pub use self::tunnel::TunnelEnds;
+pub(crate) use self::tunnel::tunnel_overhead;
 
 /// The largest jumbo frame. An IP header that claims more than this and its frame is lying.
 const MAX_IP_BYTES: u32 = 9216;

@@ -92,7 +92,7 @@ impl TunnelEnds {
         is_tunnel(protocol, destination_port) && self.has_both(source, destination)
     }
 
-    fn has_both(&self, source: u128, destination: u128) -> bool {
+    pub(crate) fn has_both(&self, source: u128, destination: u128) -> bool {
         let are_in = |ranges: &Ranges| contains(ranges, destination) && contains(ranges, source);
         let is_own = are_in(&self.ranges);
         if let Some(former) = self.former.as_ref().filter(|former| are_in(&former.ranges) != is_own) {
@@ -145,6 +145,19 @@ fn is_tunnel(protocol: u8, port: u16) -> bool {
     // The tests that seldom hold come first, since a link's mix of TCP and UDP defeats branch prediction.
     (matches!(port, VXLAN | LINUX_VXLAN | GENEVE | MPLS_IN_UDP) && protocol == Sample::UDP)
         || IS_TUNNEL[usize::from(protocol)]
+}
+
+/// The bytes that a tunnel adds at least, without options and segment lists. `None` if the protocol and port are no tunnel's.
+pub fn tunnel_overhead(is_ipv6: bool, protocol: u8, port: u16) -> Option<u16> {
+    let own = match (protocol, port) {
+        _ if !is_tunnel(protocol, port) => return None,
+        (IPV4 | IPV6, _) => 0,
+        (MPLS | Sample::GRE, _) => 4,
+        (ETHERNET, _) => 14,
+        (_, MPLS_IN_UDP) => 12,
+        _ => 30,
+    };
+    Some(own + if is_ipv6 { 40 } else { 20 })
 }
 
 /// What a tunnel's packet carries.

@@ -29,6 +29,8 @@ pub struct Decoder {
     pub(crate) roster: ExportSettings,
     /// How long the datagram in hand has been on its way. Its flows' ages count from its export.
     pub(super) transit: Micros,
+    /// The highest sampling rate that any sampler's own counts show, or zero.
+    pub(super) counted_rate: f32,
     /// Changes with anything that a record's rate depends on.
     revision: u64,
 }
@@ -147,7 +149,11 @@ impl Decoder {
             return Err(Refused::Malformed);
         }
         let listed_timeout_ms = roster.active_timeout_s.map(|timeout_s| 1000 * u32::from(timeout_s.get()));
-        let timeout_ms = sessions[place].rates.timeout_ms(id).or(listed_timeout_ms);
+        let stated_timeout_ms = sessions[place].rates.timeout_ms(id);
+        let timeout_ms =
+            listed_timeout_ms.filter(|_| roster.overrule).or(stated_timeout_ms).or(listed_timeout_ms);
+        let fixed_rate = roster.imposed_rate().or(message.rate(roster.sampling_rate));
+        let is_direction_imposed = roster.imposed_direction().is_some();
         let (mut values, mut last_packets) = (Values::default(), 0);
         while set.len() >= min_length && (set.len() > ALIGNMENT || !is_padding(set)) {
             reading.records += 1;
@@ -157,21 +163,28 @@ impl Decoder {
             let session = &mut sessions[place];
             if template.is_options {
                 session.rates.on_options(now, fields, &values);
+                session.sampler_counts.on_options(now, fields, &values);
                 continue;
             }
-            let mut flow = Flow::of(fields, &values, tunnels, &mut session.shown);
+            let mut flow = Flow::of(template, &values, tunnels, &mut session.shown);
             if !fields.has_any(TRAFFIC_FIELDS) || flow.packets == 0 {
                 continue;
             }
             session.has_traffic = true;
             flow.timeout_ms = timeout_ms;
-            flow.is_egress |= !flow.has_direction && roster.direction == Some(Direction::Egress);
+            flow.has_direction &= !is_direction_imposed;
+            if !flow.has_direction {
+                flow.is_egress = roster.direction == Some(Direction::Egress);
+            }
             let times = session.clock.times(now - *transit, export, time_unit, fields, &values);
             let times = session.clock.without_lag(now - *transit, times);
             let is_single = flow.packets == 1;
             flow.ages_ms = times.ages_ms(is_single);
-            flow.rate =
-                if fields.has_any(RATE_FIELDS) { rates::stated(fields, &values) } else { message.rate };
+            flow.rate = if fixed_rate.is_none() && fields.has_any(RATE_FIELDS) {
+                rates::stated(fields, &values)
+            } else {
+                fixed_rate
+            };
             if !session.clock.has_shown_duration {
                 let rate = flow.rate.or(found.and_then(|(_, rate)| rate));
                 let before = std::mem::replace(&mut last_packets, flow.packets);
@@ -207,10 +220,15 @@ impl Decoder {
                     Some((known, rate)) if known == asked => rate,
                     _ => found.insert((asked, rates::find(sessions, &sessions[place], flow.origin))).1,
                 };
-                let signs = [Field::Sampler, Field::Rate, Field::Taken, Field::Probability];
-                flow.seems_unsampled = may_be_unsampled && signs.iter().all(|&field| values[field] == 0);
+                let mut signs = RATE_FIELDS.into_iter().chain([Field::Sampler]);
+                flow.seems_unsampled = may_be_unsampled && signs.all(|field| values[field] == 0);
             }
             each(Part::Flow(flow));
+        }
+        if template.is_options && fields.has(Field::PacketsObserved) {
+            sessions[place].sampler_counts.forget_removed(now);
+            self.counted_rate =
+                sessions.iter().map(|it| it.sampler_counts.coarsest_rate()).fold(0.0, f32::max);
         }
         Ok(())
     }

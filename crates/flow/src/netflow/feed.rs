@@ -3,7 +3,8 @@
 //! Packet sections, and records from a router with no cache, are samples like sFlow's. A cached flow is
 //! spread over its own start and end, so that a long one exported in a lump is no spike.
 
-use floodwatch_model::export::Direction;
+use floodwatch_model::export::{Direction, Vrfs};
+use floodwatch_model::link::Abstention;
 use floodwatch_model::sample::Sample;
 use floodwatch_model::time::Now;
 use smallvec::SmallVec;
@@ -19,6 +20,7 @@ use crate::batch::Batch;
 use crate::entrances::Entrances;
 use crate::habits::{SenderName, Timing};
 use crate::health::{Counters, Description, Format, Refused};
+use crate::quality::COUNTER_SHORTFALL;
 use crate::scratch::Scratch;
 use crate::settings::Settings;
 use crate::timing::{Came, ClockMark, MAX_GAP, Micros, Pace};
@@ -38,6 +40,15 @@ pub struct Feed {
     cache: Option<Cache>,
     /// Whether halving has left a packet over.
     has_odd_packet: bool,
+    pub seen: Seen,
+}
+
+/// What its records have had, since the roster last changed how they count.
+#[derive(Clone, Copy, Default)]
+pub struct Seen {
+    coarsest_rate: u32,
+    has_other_vrf: bool,
+    has_listed_vrf: bool,
 }
 
 impl Feed {
@@ -117,18 +128,17 @@ impl Feed {
                 }
                 // With no rate a record stands for its own packets at least, which can show a flood but no calm.
                 let mut weight = flow.rate.unwrap_or(1);
+                self.seen.coarsest_rate = self.seen.coarsest_rate.max(weight);
                 if !flow.has_direction && roster.direction == Some(Direction::Both) {
                     halve(&mut flow, &mut weight, &mut self.has_odd_packet);
                 }
                 let memory = if is_cached { 2 * MAX_TIMEOUT } else { MAX_GAP };
-                if flow.packets == 0
-                    || !self.entrances.counts(
-                        now,
-                        flow.is_egress.into(),
-                        flow.sample.input_interface,
-                        flow.is_egress,
-                        memory,
-                    )
+                let input = flow.sample.input_interface;
+                if !roster.vrfs.is_empty() && !is_chosen(&roster.vrfs, flow.vrfs, &mut self.seen) {
+                    counters.other_vrf += 1;
+                } else if flow.packets == 0
+                    || flow.is_egress && input == 0 && roster.direction == Some(Direction::Both)
+                    || !self.entrances.counts(now, flow.is_egress.into(), input, flow.is_egress, memory)
                 {
                     counters.seen_twice += 1;
                 } else if is_cached || flow.rate.is_none() {
@@ -144,6 +154,9 @@ impl Feed {
                 }
             },
         );
+        let session = &mut self.decoder.sessions.all[admitted.place];
+        batch.is_rescaled =
+            std::mem::take(&mut session.rates.has_begun_sampling) && roster.imposed_rate().is_none();
         lacks.on_templates(now, message.domain, |id| self.decoder.templates.has((admitted.id, id)));
         let follows_loss = stream.has_skipped || decoded.step.follows_loss;
         let departure = match prompt_ages_ms {
@@ -190,6 +203,16 @@ impl Feed {
         decoded.records.map(drop)
     }
 
+    /// Why its records prove no calm, however promptly they come.
+    pub fn check(&self) -> Result<(), Abstention> {
+        let Seen { coarsest_rate, has_other_vrf, has_listed_vrf } = self.seen;
+        if coarsest_rate > 0 && self.decoder.counted_rate > COUNTER_SHORTFALL * coarsest_rate as f32 {
+            return Err(Abstention::NoRate);
+        }
+        // The roster is likelier to have a wrong number than the router no such traffic.
+        if has_other_vrf && !has_listed_vrf { Err(Abstention::NoSamples) } else { Ok(()) }
+    }
+
     /// Whether its cache's records are being lost, so that they may not show a flood.
     pub fn is_cache_cut(&self) -> bool {
         self.cache.as_ref().is_some_and(|cache| cache.follows_loss)
@@ -216,6 +239,16 @@ impl Feed {
             .map(|stream| &mut stream.pace as _)
             .chain(cache.map(|cache| cache as _))
     }
+}
+
+/// Whether each VRF that a record names is listed. Routers also write 0 for one that they do not know, as for a packet
+/// that they drop, so that never leaves a record out.
+#[inline(never)]
+fn is_chosen(listed: &Vrfs, named: [u32; 2], seen: &mut Seen) -> bool {
+    let is_chosen = named.iter().all(|vrf| *vrf == 0 || listed.contains(vrf));
+    seen.has_other_vrf |= !is_chosen;
+    seen.has_listed_vrf |= is_chosen && named.iter().any(|vrf| listed.contains(vrf));
+    is_chosen
 }
 
 /// For a router that takes each packet on its way in and again on its way out, and does not say which is which.

@@ -16,6 +16,13 @@ pub enum Field {
     UdpSourcePort,
     UdpDestinationPort,
     TcpFlags,
+    /// The same again, of the packet inside a tunnel.
+    InnerSource4,
+    InnerDestination4,
+    InnerProtocol,
+    InnerSourcePort,
+    InnerDestinationPort,
+    InnerTcpFlags,
     FragmentOffset,
     FragmentFlags,
     Packets,
@@ -37,21 +44,33 @@ pub enum Field {
     DurationMs,
     Input,
     Output,
+    InputVrf,
+    OutputVrf,
     SourceAs,
     Direction,
     Forwarding,
     Sampler,
     Template,
     Rate,
-    /// Of so many packets in a row, or at random among so many, this many are taken.
-    Taken,
-    Skipped,
+    /// So many packets in a row are taken, and then so many are skipped.
+    PacketsTaken,
+    PacketsSkipped,
+    /// The same in microseconds.
+    TimeTaken,
+    TimeSkipped,
+    /// So many packets are taken at random among so many.
+    SampleSize,
     Population,
     Probability,
+    /// A sampler's running counts of the packets that it has seen, and of those that it took.
+    PacketsObserved,
+    PacketsSelected,
     ActiveTimeout,
     // The rest are not numbers.
     Source6,
     Destination6,
+    InnerSource6,
+    InnerDestination6,
     FrameSection,
     IpSection,
     /// Any other that a cache tells flows apart by.
@@ -62,6 +81,7 @@ pub enum Field {
 }
 
 const NUMBERS: usize = Field::Source6 as usize;
+const _: () = assert!((Field::Unused as u32) < u64::BITS, "each field has a bit in `Fields`");
 
 /// How a flow's start and end are written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -113,18 +133,26 @@ impl Field {
             190 | 224 => Self::IpLength,
             197 => Self::FragmentFlags,
             233 => Self::FirewallEvent,
-            305 | 309 => Self::Taken,
-            306 => Self::Skipped,
+            234 => Self::InputVrf,
+            235 => Self::OutputVrf,
+            // Sampling flows (RFC 7014) leaves as many packets as sampling packets does.
+            305 | 396 => Self::PacketsTaken,
+            306 | 397 => Self::PacketsSkipped,
+            307 | 398 => Self::TimeTaken,
+            308 | 399 => Self::TimeSkipped,
+            309 => Self::SampleSize,
             310 => Self::Population,
             311 => Self::Probability,
             312 => Self::FrameLength,
             313 => Self::IpSection,
+            318 => Self::PacketsObserved,
+            319 => Self::PacketsSelected,
             // The ToS and its parts, and ICMP's type and code.
             5 | 55 | 98 | 195 | 196 | 32 | 139 | 176..=179 => Self::Key,
-            // Ethernet's tags, MPLS labels and VRFs.
-            58 | 59 | 243..=246 | 254..=256 | 351 | 70..=79 | 90 | 234..=236 => Self::Key,
+            // Ethernet's tags, MPLS labels and a VRF's names.
+            58 | 59 | 243..=246 | 254..=256 | 351 | 70..=79 | 90 | 236 => Self::Key,
             // Tunnels' keys, and where it was observed.
-            295 | 296 | 138 | 141..=143 | 149 => Self::Key,
+            295 | 296 | 138 | 141..=143 | 149 | 301 => Self::Key,
             // The TTL, IPv6's flow label, Ethernet's addresses and physical ports.
             192 | 31 | 56 | 57 | 80 | 81 | 252 | 253 => Self::Detail,
             // Next hops, other autonomous systems, the application, and all of a vendor's own.
@@ -146,6 +174,22 @@ impl Field {
             2 => 10,
             5 => 145,
             _ => 0,
+        }
+    }
+
+    /// What the element means if a template has it for a second time. A packet's headers come in the order in which
+    /// they are met, so a tunnel's outer one is first (RFC 7011, section 8).
+    pub fn repeated(self) -> Self {
+        match self {
+            Self::Source4 => Self::InnerSource4,
+            Self::Destination4 => Self::InnerDestination4,
+            Self::Source6 => Self::InnerSource6,
+            Self::Destination6 => Self::InnerDestination6,
+            Self::Protocol => Self::InnerProtocol,
+            Self::SourcePort => Self::InnerSourcePort,
+            Self::DestinationPort => Self::InnerDestinationPort,
+            Self::TcpFlags => Self::InnerTcpFlags,
+            _ => Self::Unused,
         }
     }
 
@@ -190,8 +234,9 @@ impl Fields {
 pub struct Values<'a> {
     /// A power of two long, so that a masked index needs no check.
     numbers: [u64; 64],
-    pub source6: u128,
-    pub destination6: u128,
+    /// A source and a destination.
+    pub ipv6: [u128; 2],
+    pub inner_ipv6: [u128; 2],
     pub section: &'a [u8],
     /// Digests of its [`Field::Key`]s and its [`Field::Detail`]s.
     pub keys: u64,
@@ -200,7 +245,7 @@ pub struct Values<'a> {
 
 impl Default for Values<'_> {
     fn default() -> Self {
-        Self { numbers: [0; _], source6: 0, destination6: 0, section: &[], keys: 0, details: 0 }
+        Self { numbers: [0; _], ipv6: [0; 2], inner_ipv6: [0; 2], section: &[], keys: 0, details: 0 }
     }
 }
 

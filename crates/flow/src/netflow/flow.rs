@@ -3,8 +3,10 @@
 use floodwatch_model::sample::Sample;
 
 use super::fields::{Field, Fields, Values};
+use super::header::Header;
 use super::rates::Origin;
 use super::shown::{Element, Shown};
+use super::template::Template;
 use crate::headers::{self, Link, TCP_FLAGS, TunnelEnds, framed, has_ports};
 
 const LARGEST_PACKET: u64 = 1500;
@@ -69,6 +71,8 @@ pub struct Flow {
     pub is_egress: bool,
     /// Whether the record itself says so, or that it is not.
     pub(super) has_direction: bool,
+    /// The VRFs by which it came and left. Zero is the default table, or unknown.
+    pub vrfs: [u32; 2],
     /// The active timeout that the exporter or the roster states for it.
     pub(super) timeout_ms: Option<u32>,
     /// How long before the export its first and its last packet passed.
@@ -82,12 +86,13 @@ pub struct Flow {
 impl Flow {
     /// Without its rate and ages.
     #[inline(always)]
-    pub(super) fn of(fields: Fields, values: &Values, tunnels: &TunnelEnds, shown: &mut Shown) -> Self {
+    pub(super) fn of(template: &Template, values: &Values, tunnels: &TunnelEnds, shown: &mut Shown) -> Self {
+        let fields = template.fields;
         let is_section = fields.has_any([Field::FrameSection, Field::IpSection]);
         let mut flow = if is_section {
             Self::of_section(fields, values, tunnels)
         } else {
-            Self::of_counts(fields, values, tunnels, shown)
+            Self::of_counts(template, values, tunnels, shown)
         };
         flow.sample.flags |= Sample::DISCARDED * u8::from(values[Field::Forwarding] >> 6 & 3 == DROPPED);
         flow.sample.source_as = values[Field::SourceAs] as u32;
@@ -97,7 +102,9 @@ impl Flow {
             is_section,
             recent: 1.0,
             is_egress: values[Field::Direction] == 1,
-            has_direction: fields.has(Field::Direction),
+            // Any other value says that the router does not know. Junos writes 255.
+            has_direction: fields.has(Field::Direction) && values[Field::Direction] <= 1,
+            vrfs: [Field::InputVrf, Field::OutputVrf].map(|field| values[field] as u32),
             ..flow
         }
     }
@@ -114,31 +121,16 @@ impl Flow {
     }
 
     #[inline(always)]
-    fn of_counts(fields: Fields, values: &Values, tunnels: &TunnelEnds, shown: &mut Shown) -> Self {
-        let Counts { packets, bytes, length, is_total } = Counts::of(fields, values);
+    fn of_counts(template: &Template, values: &Values, tunnels: &TunnelEnds, shown: &mut Shown) -> Self {
+        let (fields, header) = (template.fields, Header::of(template, values, tunnels));
+        let Header { source, destination, is_ipv6: is_v6, protocol, overhead, .. } = header;
+        let Counts { packets, bytes, length, is_total } = Counts::of(fields, values, overhead);
         let is_one_packet = packets == 1 && fields.has_any(PACKET_FIELDS);
-        // A template may have room for both families, and fill one.
-        let is_v6 = values[Field::Destination4] == 0;
-        let (source, mut destination) = match is_v6 {
-            true => (values.source6, values.destination6),
-            false => (
-                Sample::ipv4(values[Field::Source4] as u32),
-                Sample::ipv4(values[Field::Destination4] as u32),
-            ),
+        let (is_tcp, [source_port, destination_port]) = (protocol == Sample::TCP, header.ports);
+        let (own_source, element) = match is_tcp {
+            true => (Field::TcpSourcePort, Element::TcpPorts),
+            false => (Field::UdpSourcePort, Element::OtherPorts),
         };
-        let protocol = values[Field::Protocol] as u8;
-        let is_tcp = protocol == Sample::TCP;
-        let (own_source, own_destination, element) = match is_tcp {
-            true => (Field::TcpSourcePort, Field::TcpDestinationPort, Element::TcpPorts),
-            false => (Field::UdpSourcePort, Field::UdpDestinationPort, Element::OtherPorts),
-        };
-        // Where ICMP has no ports, exporters put its type and code.
-        let port = |any, own| either(values[any], values[own]) as u16 * u16::from(has_ports(protocol));
-        let source_port = port(Field::SourcePort, own_source);
-        let destination_port = port(Field::DestinationPort, own_destination);
-        if tunnels.joins(source, destination, protocol, destination_port) {
-            destination = 0;
-        }
         // Most exporters show a later fragment only by its lack of ports.
         let has_port = source_port | destination_port != 0;
         let is_tail = has_ports(protocol)
@@ -147,7 +139,7 @@ impl Flow {
             && !has_port;
         let is_fragment =
             is_tail | (values[Field::FragmentOffset] | values[Field::FragmentFlags] & MORE_FRAGMENTS != 0);
-        let mut tcp_flags = (values[Field::TcpFlags] as u8 & TCP_FLAGS) * u8::from(is_tcp);
+        let mut tcp_flags = (header.tcp_flags & TCP_FLAGS) * u8::from(is_tcp);
         if is_tcp
             && !is_tail
             && !(fields.has(Field::TcpFlags) && shown.is_true(Element::TcpFlags, is_v6, tcp_flags != 0))
@@ -205,9 +197,9 @@ struct Counts {
 }
 
 impl Counts {
-    /// A delta of 0 is 0, so totals serve only where a template has no delta.
+    /// A delta of 0 is 0, so totals serve only where a template has no delta. Each packet's `overhead` is left out.
     #[inline(always)]
-    fn of(fields: Fields, values: &Values) -> Self {
+    fn of(fields: Fields, values: &Values, overhead: u16) -> Self {
         let (total_packets, total_octets) = (values[Field::TotalPackets], values[Field::TotalOctets]);
         let delta_octets =
             either(either(values[Field::Octets], values[Field::OtherOctets]), values[Field::IpLength]);
@@ -230,7 +222,8 @@ impl Counts {
             let octets = if has_delta_octets { delta_octets } else { total_octets };
             (octets.div_ceil(LARGEST_PACKET), octets, !has_delta_octets)
         };
-        let bytes = either(octets, values[Field::FrameLength]);
+        let bytes = either(octets, values[Field::FrameLength])
+            .saturating_sub(packets.saturating_mul(overhead.into()));
         let mean = if packets > 1 { bytes / packets } else { bytes };
         let length = if octets > 0 { framed(mean) } else { mean.min(u16::MAX.into()) as u16 };
         Self { packets, bytes, length, is_total }

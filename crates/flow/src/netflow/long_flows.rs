@@ -102,12 +102,17 @@ impl LongFlows {
         // A firewall's flow is its connection, and each of its events may have other fields.
         let class = (values[Field::FirewallEvent] == 0).then(|| {
             let keys = if start.is_some() { 0 } else { values.keys };
-            (keys, values[Field::Sampler], values[Field::DestinationPort])
+            let vrfs = if start.is_some() { [0; 2] } else { flow.vrfs };
+            // Flows inside a stranger's tunnel have only its header as their sample.
+            let inner =
+                [Field::Destination4, Field::InnerDestination4, Field::InnerSourcePort].map(|it| values[it]);
+            (keys, vrfs, inner, values.inner_ipv6, values[Field::Sampler], values[Field::DestinationPort])
         });
         let hasher = self.flows.hasher();
         let key = hasher.hash_one((ends, it.input_interface, flow.is_egress, start, class));
-        let details = class
-            .map_or(0, |_| hasher.hash_one((values.keys, values.details, it.output_interface, it.source_as)));
+        let details = class.map_or(0, |_| {
+            hasher.hash_one((values.keys, flow.vrfs, values.details, it.output_interface, it.source_as))
+        });
         let mut alike = self.flows.remove(&key).unwrap_or_default();
         alike.retain(|it| ended_ms < it.counted.ended_ms + MEMORY_MS);
         // Records with no start may be one flow's, however often they come.

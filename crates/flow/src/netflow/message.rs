@@ -1,5 +1,7 @@
 //! A datagram's header, and the sets behind it.
 
+use std::num::NonZeroU32;
+
 use serde::{Deserialize, Serialize};
 
 use super::template::FIRST_ID;
@@ -22,8 +24,8 @@ pub struct Message<'a> {
     pub(super) unix_s: u32,
     /// IPFIX has none.
     pub(super) uptime_ms: Option<u32>,
-    /// Only NetFlow 5 can have one here.
-    pub(super) rate: Option<u32>,
+    /// NetFlow 5's sampling mode and interval, or zero.
+    sampling: u16,
     pub(super) body: &'a [u8],
 }
 
@@ -57,9 +59,24 @@ impl<'a> Message<'a> {
             sequence,
             unix_s,
             uptime_ms: word(1).filter(|_| format != Format::Ipfix),
-            rate: word(5).map(|word| word & 0x3fff).filter(|&rate| format == Format::Netflow5 && rate > 0),
+            sampling: if format == Format::Netflow5 { word(5)? as u16 } else { 0 },
             body: bytes.get(body)?,
         })
+    }
+
+    /// The rate in a header of NetFlow 5, which has 14 bits for it and 2 for a mode. Some routers let a higher rate run
+    /// over into the mode, and beyond. That shows if it makes a mode which does not exist, or if the roster has the rest.
+    #[inline]
+    pub(super) fn rate(&self, listed: Option<NonZeroU32>) -> Option<u32> {
+        const INTERVAL: u32 = 0x3fff;
+        let sampling = u32::from(self.sampling);
+        let rate = match listed.map(u32::from) {
+            _ if sampling == 0 => 0,
+            Some(listed) if listed & INTERVAL == sampling & INTERVAL => listed,
+            _ if sampling >> 14 == 3 => sampling,
+            _ => sampling & INTERVAL,
+        };
+        (rate > 0).then_some(rate)
     }
 
     /// The same header before other sets.

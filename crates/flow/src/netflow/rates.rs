@@ -15,7 +15,15 @@ const MAX_SCOPES: usize = 2048;
 const MISSED: u32 = 3;
 /// A process may repeat itself for this long as it starts, more often than it will later.
 const START: Micros = 8 * SECOND;
-pub const RATE_FIELDS: [Field; 3] = [Field::Rate, Field::Taken, Field::Probability];
+/// A record that states a rate has one of these. All but the first are parts of a ratio.
+pub const RATE_FIELDS: [Field; 6] = [
+    Field::Rate,
+    Field::PacketsTaken,
+    Field::TimeTaken,
+    Field::SampleSize,
+    Field::Population,
+    Field::Probability,
+];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Scope {
@@ -64,6 +72,9 @@ pub struct Rates {
     pub has_lost: bool,
     #[serde(skip)]
     is_changed: bool,
+    /// Whether something that was said to take every packet has been said to sample, since this was last taken.
+    #[serde(skip)]
+    pub has_begun_sampling: bool,
     #[serde(skip)]
     volume: Volume,
 }
@@ -114,6 +125,7 @@ impl Rates {
         self.first_announced = self.first_announced.or(now);
         let old = self.known.insert(scope, Rate { rate, announced });
         self.is_changed |= old.is_none_or(|old| old.rate != rate);
+        self.has_begun_sampling |= old.is_some_and(|old| old.rate == Some(1)) && rate > Some(1);
         if let Some((now, then)) = announced.zip(old.and_then(|old| old.announced))
             && now.rounds > then.rounds
             && self.first_announced.is_some_and(|first| now.micros >= first + START)
@@ -209,22 +221,32 @@ pub fn find(sessions: &[Session], own: &Session, origin: Origin) -> Option<u32> 
 }
 
 /// The rate that a record gives, in any of the ways of RFC 3954 and RFC 5477, if it is credible.
+///
+/// A template may have room for several ways. Those that are not in use read 0, or 1 in 1, so the highest rate counts.
 #[inline]
 pub fn stated(fields: Fields, values: &Values) -> Option<u32> {
-    let taken = values[Field::Taken];
-    let rate = if values[Field::Rate] > 0 {
-        values[Field::Rate]
-    } else if taken > 0 && values[Field::Population] > 0 {
-        values[Field::Population].saturating_add(taken / 2) / taken
-    } else if taken > 0 && fields.has(Field::Skipped) {
-        (values[Field::Skipped].saturating_add(taken / 2) / taken).saturating_add(1)
-    } else if taken > 0 {
-        taken
-    } else {
-        let bits = values[Field::Probability];
-        let probability =
-            u32::try_from(bits).map_or(f64::from_bits(bits), |bits| f32::from_bits(bits).into());
-        (1.0 / probability).round() as u64
-    };
+    let [_, ratio_fields @ ..] = RATE_FIELDS;
+    let rate =
+        if fields.has_any(ratio_fields) { by_ratio(fields, values) } else { 0 }.max(values[Field::Rate]);
     u32::try_from(rate).ok().filter(|rate| (1..=MAX_PLAIN_RATE).contains(rate))
+}
+
+#[inline(never)]
+fn by_ratio(fields: Fields, values: &Values) -> u64 {
+    let one_in = |taken: u64, of: u64| of.saturating_add(taken / 2).checked_div(taken).unwrap_or(0);
+    let in_turn = |taken, skipped| match fields.has(skipped) {
+        true => one_in(values[taken], values[taken].saturating_add(values[skipped])),
+        false => 0,
+    };
+    let bits = values[Field::Probability];
+    let probability = u32::try_from(bits).map_or(f64::from_bits(bits), |bits| f32::from_bits(bits).into());
+    let rates = [
+        in_turn(Field::PacketsTaken, Field::PacketsSkipped),
+        in_turn(Field::TimeTaken, Field::TimeSkipped),
+        one_in(values[Field::SampleSize].max(1), values[Field::Population]),
+        if probability > 0.0 { probability.recip().round() as u64 } else { 0 },
+    ];
+    // Some exporters write the rate itself as the packets that are taken, and nothing beside it.
+    let alone = || values[Field::PacketsTaken].max(values[Field::SampleSize]);
+    rates.into_iter().max().filter(|&rate| rate > 0).unwrap_or_else(alone)
 }

@@ -10,6 +10,7 @@ use super::long_flows::LongFlows;
 use super::message::{Domain, Message};
 use super::numbering::Numbering;
 use super::rates::Rates;
+use super::sampler_counts::SamplerCounts;
 use super::shown::Shown;
 use crate::health::Refused;
 use crate::timing::{MILLISECOND, Micros, SECOND};
@@ -40,6 +41,7 @@ pub struct Session {
     pub numbering: Numbering,
     pub clock: Clock,
     pub rates: Rates,
+    pub sampler_counts: SamplerCounts,
     pub shown: Shown,
     pub long_flows: LongFlows,
 }
@@ -155,6 +157,7 @@ impl Sessions {
             numbering,
             clock,
             rates,
+            sampler_counts: SamplerCounts::default(),
             shown,
             long_flows,
         });

@@ -33,6 +33,8 @@ pub struct Template {
     pub is_options: bool,
     pub fields: Fields,
     pub time_unit: Option<TimeUnit>,
+    /// Whether an IPv6 destination comes before any of IPv4, so that it is the outer one of a record that has both.
+    pub is_ipv6_first: bool,
     /// Of a record whose varying fields are all empty. Never zero.
     pub min_length: usize,
     runs: SmallVec<[Run; 1]>,
@@ -125,8 +127,10 @@ fn eight_at(bytes: &[u8], offset: usize) -> u64 {
 fn put<'a>(values: &mut Values<'a>, field: Field, bytes: &'a [u8]) {
     let address = || bytes.first_chunk().map_or(0, |&address| u128::from_be_bytes(address));
     match field {
-        Field::Source6 => values.source6 = address(),
-        Field::Destination6 => values.destination6 = address(),
+        Field::Source6 => values.ipv6[0] = address(),
+        Field::Destination6 => values.ipv6[1] = address(),
+        Field::InnerSource6 => values.inner_ipv6[0] = address(),
+        Field::InnerDestination6 => values.inner_ipv6[1] = address(),
         Field::FrameSection | Field::IpSection => values.section = bytes,
         Field::Key => values.keys = FixedState::with_seed(values.keys).hash_one(bytes),
         Field::Detail => values.details = FixedState::with_seed(values.details).hash_one(bytes),
@@ -138,6 +142,7 @@ fn put<'a>(values: &mut Values<'a>, field: Field, bytes: &'a [u8]) {
 struct Builder {
     fields: Fields,
     time_unit: Option<TimeUnit>,
+    is_ipv6_first: bool,
     runs: Vec<Run>,
     run: Run,
 }
@@ -145,7 +150,8 @@ struct Builder {
 impl Builder {
     fn add(&mut self, element: u16, length: Option<u16>) {
         let mut field = Field::of(element, length);
-        // Of two that tell the same, the first counts: a tunnel's outer header comes before its inner one.
+        self.is_ipv6_first |= field == Field::Destination6 && !self.fields.has(Field::Destination4);
+        // Of two that tell the same, the first counts.
         let is_repeat = match field {
             Field::Start | Field::End
                 if self.time_unit.is_some_and(|unit| Some(unit) != TimeUnit::of(element)) =>
@@ -159,7 +165,7 @@ impl Builder {
             _ => self.fields.has(field),
         };
         if is_repeat {
-            field = Field::Unused;
+            field = Some(field.repeated()).filter(|&inner| !self.fields.has(inner)).unwrap_or(Field::Unused);
         } else if matches!(field, Field::Start | Field::End) {
             self.time_unit = TimeUnit::of(element);
         }
@@ -181,8 +187,15 @@ impl Builder {
             self.runs.push(self.run);
         }
         let min_length = self.runs.iter().map(|run| run.length + usize::from(run.then.is_some())).sum();
-        let Self { fields, time_unit, runs, .. } = self;
+        let Self { fields, time_unit, is_ipv6_first, runs, .. } = self;
         let is_valid = (1..=usize::from(u16::MAX)).contains(&min_length) && runs.len() <= MAX_RUNS;
-        is_valid.then(|| Template { is_options, fields, time_unit, min_length, runs: runs.into() })
+        is_valid.then(|| Template {
+            is_options,
+            fields,
+            time_unit,
+            is_ipv6_first,
+            min_length,
+            runs: runs.into(),
+        })
     }
 }

@@ -12,7 +12,6 @@ use super::wire::{Datagram, Origin, PortCount, Record};
 use crate::batch::Batch;
 use crate::entrances::Entrances;
 use crate::habits::{SenderName, Timing};
-use crate::headers::TunnelEnds;
 use crate::health::{Counters, Format, Refused};
 use crate::scratch::Scratch;
 use crate::settings::Settings;
@@ -79,14 +78,16 @@ impl Feed {
             },
         };
         let rate = stream.pace.weight().max(1.0);
-        let listed_rate = settings.roster.sampling_rate.map_or(0, u32::from);
-        let decoded = read_samples(&datagram, &settings.tunnels, listed_rate, scratch, batch, &mut |count| {
+        let roster = &settings.roster;
+        let decoded = read_samples(&datagram, settings, scratch, batch, &mut |count| {
             let sampled = self.samplers.on_count(now, stream.id, count);
             self.ports.get_or_insert_default().on_count(now, count, sampled, rate);
         });
         let (read, mut repeats, mut all_rated) = (scratch.samples.len(), 0, true);
         let mut trail = DropTrail { latest: stream.drops, only_grew: true, lost: lost.unwrap_or(0) };
         scratch.samplers.clear();
+        let are_both_listed = roster.direction == Some(Direction::Both);
+        let is_one_way = roster.imposed_direction().is_some() && !are_both_listed;
         for run in &mut scratch.runs {
             let Origin { sampler, input, rate, .. } = run.origin;
             trail = DropTrail {
@@ -96,17 +97,18 @@ impl Feed {
             };
             run.place = self.samplers.note(now, stream.id, run, &mut scratch.samplers);
             let lag = || self.ports.as_ref()?.lag_of(sampler);
-            run.is_repeat =
-                match self.samplers.way(now, run, settings.roster.direction == Some(Direction::Both), lag) {
-                    Way::Either { is_repeat } => is_repeat,
-                    Way::CountedOut => !self.sure_entrances.counts(now, sampler, input, true, MAX_GAP),
-                    way => {
-                        if way == Way::In {
-                            self.sure_entrances.counts(now, sampler, input, false, MAX_GAP);
-                        }
-                        !self.entrances.counts(now, sampler, input, way == Way::Out, MAX_GAP)
+            run.is_repeat = match self.samplers.way(now, run, are_both_listed, lag) {
+                _ if is_one_way => false,
+                Way::Out | Way::CountedOut if are_both_listed && input == 0 => true,
+                Way::Either { is_repeat } => is_repeat,
+                Way::CountedOut => !self.sure_entrances.counts(now, sampler, input, true, MAX_GAP),
+                way => {
+                    if way == Way::In {
+                        self.sure_entrances.counts(now, sampler, input, false, MAX_GAP);
                     }
-                };
+                    !self.entrances.counts(now, sampler, input, way == Way::Out, MAX_GAP)
+                }
+            };
             repeats += run.count * u32::from(run.is_repeat);
             all_rated &= rate > 0;
         }
@@ -177,19 +179,22 @@ impl Feed {
 #[inline(never)]
 fn read_samples(
     datagram: &Datagram,
-    tunnels: &TunnelEnds,
-    listed_rate: u32,
+    Settings { tunnels, roster }: &Settings,
     scratch: &mut Scratch,
     batch: &mut Batch,
     on_count: &mut dyn FnMut(PortCount),
 ) -> Result<(), Refused> {
     scratch.runs.clear();
+    let (listed_rate, imposed_rate) = (roster.sampling_rate.map_or(0, u32::from), roster.imposed_rate());
     datagram.records(
         tunnels,
         #[inline(always)]
         |record| match record {
             Record::Flow(mut flow) => {
-                if flow.origin.rate == 0 {
+                if let Some(rate) = imposed_rate.filter(|&rate| rate != flow.origin.rate) {
+                    // An agent that has the rate wrong may reckon its pool by that.
+                    (flow.origin.rate, flow.counts.pool) = (rate, 0);
+                } else if flow.origin.rate == 0 {
                     (flow.origin.rate, batch.lacks_rate) = (listed_rate, true);
                 }
                 batch.unreadable += u32::from(!flow.reading.is_readable);

@@ -1,69 +1,83 @@
 //! What the ports' own counters say about the samples.
 //!
 //! They tell an idle link from a router that has stopped sampling, since both send counters and nothing else.
-//! And they show a port whose samples have fallen far behind its traffic, with no word of drops.
+//! And they show a port whose samples stand for far less than its traffic: by a wrong rate, or by drops that it hides.
 
 use std::collections::BTreeMap;
 
 use super::wire::PortCount;
 use crate::entrances::MAX_PORTS;
+use crate::quality::{COUNTED_SAMPLES, COUNTER_SHORTFALL};
 use crate::timing::{Micros, SECOND, seconds};
 
 /// A port that is no longer polled has been removed.
 const MEMORY: Micros = 120 * SECOND;
 /// With more samples due in a second, a second without one is not chance.
 const IDLE_SAMPLES_PER_SECOND: f32 = 10.0;
-/// Fewer samples due between two polls prove nothing.
-const ENOUGH_SAMPLES: f32 = 50.0;
-/// Counters lag their poll by a second or so, which can double what a short interval seems to hold.
-const SHORTFALL: f32 = 4.0;
 
 #[derive(Default)]
 pub struct Ports {
     polls: BTreeMap<u32, Poll>,
-    /// A port whose samples fell short at its last poll, and when that stops counting.
-    short: Option<(u32, Micros)>,
+    /// The latest of theirs.
+    short_until: Micros,
+}
+
+/// What a port's samples have stood for.
+#[derive(Clone, Copy)]
+pub struct Sampled {
+    /// It wraps.
+    pub packets: u32,
+    /// Whether the port surely samples what comes in. Otherwise it may sample only what leaves.
+    pub is_incoming: bool,
 }
 
 struct Poll {
     at: Micros,
-    lag: u32,
-    packets: Option<u32>,
+    count: PortCount,
     /// The packets that its samples stood for, up to then.
     sampled: Option<u32>,
     /// Since the poll before.
     per_second: Option<f32>,
-    /// A port that samples only a part of its traffic never matches its counter, and is not held to it.
+    /// Whether its samples have ever stood for most of what came in.
     has_matched: bool,
+    /// If its samples fell short since the poll before, when that stops counting.
+    short_until: Micros,
 }
 
 impl Ports {
     #[inline(never)]
-    pub fn on_count(&mut self, now: Micros, count: PortCount, sampled: Option<u32>, sampling_rate: f32) {
-        let PortCount { port, packets, lag, .. } = count;
-        let mut poll = Poll { at: now, lag, packets, sampled, per_second: None, has_matched: false };
-        match self.polls.get(&port) {
+    pub fn on_count(&mut self, now: Micros, count: PortCount, sampled: Option<Sampled>, sampling_rate: f32) {
+        let (is_incoming, sampled) = (sampled.is_some_and(|it| it.is_incoming), sampled.map(|it| it.packets));
+        let mut poll = Poll { at: now, count, sampled, per_second: None, has_matched: false, short_until: 0 };
+        match self.polls.get(&count.port) {
             None if self.polls.len() == MAX_PORTS => return,
             None => {}
             // Polls that waited in the socket are read together, which says nothing of their rate.
             Some(earlier) if now < earlier.at + SECOND / 10 => return,
             Some(earlier) => {
                 let since = |now: Option<u32>, then: Option<u32>| Some(now?.wrapping_sub(then?) as f32);
-                let (passed, interval) = (since(packets, earlier.packets), now - earlier.at);
-                poll.per_second = passed.map(|passed| passed / seconds(interval));
+                let (came, interval) = (since(count.packets, earlier.count.packets), now - earlier.at);
+                poll.per_second = came.map(|came| came / seconds(interval));
                 poll.has_matched = earlier.has_matched;
-                self.short.take_if(|(short, _)| *short == port);
-                if let (Some(passed), Some(sampled)) = (passed, since(sampled, earlier.sampled))
-                    && passed > ENOUGH_SAMPLES * sampling_rate
-                {
-                    poll.has_matched |= passed < 2.0 * sampled;
-                    if poll.has_matched && passed > SHORTFALL * sampled {
-                        self.short = Some((port, now + 2 * interval));
+                let enough = COUNTED_SAMPLES * sampling_rate;
+                if let (Some(came), Some(sampled)) = (came, since(sampled, earlier.sampled)) {
+                    poll.has_matched |= came > enough && came < 2.0 * sampled;
+                    let left =
+                        since(count.sent, earlier.count.sent).filter(|_| !is_incoming && !poll.has_matched);
+                    if left.map_or(came, |left| left.min(came)) > enough.max(COUNTER_SHORTFALL * sampled) {
+                        poll.short_until = now + 2 * interval;
                     }
                 }
             }
         }
-        self.polls.insert(port, poll);
+        self.short_until = self.short_until.max(poll.short_until);
+        if self
+            .polls
+            .insert(count.port, poll)
+            .is_some_and(|earlier| earlier.short_until == self.short_until && now < self.short_until)
+        {
+            self.short_until = self.polls.values().map(|poll| poll.short_until).max().unwrap_or(0);
+        }
     }
 
     /// Whether the counters show so few packets that sampling at this rate may well have found none.
@@ -76,10 +90,10 @@ impl Ports {
 
     /// The LAG that the port says it is a member of.
     pub fn lag_of(&self, port: u32) -> Option<u32> {
-        self.polls.get(&port).map(|poll| poll.lag).filter(|&lag| lag != 0)
+        self.polls.get(&port).map(|poll| poll.count.lag).filter(|&lag| lag != 0)
     }
 
     pub fn outrun_samples(&self, now: Micros) -> bool {
-        self.short.is_some_and(|(_, until)| now < until)
+        now < self.short_until
     }
 }

@@ -3,6 +3,7 @@
 use foldhash::HashMap;
 use smallvec::SmallVec;
 
+use super::ports::Sampled;
 use super::run::{Run, with_samples};
 use super::sampler::{Context, Sampler, growth};
 use super::sides::KnownSides;
@@ -125,13 +126,13 @@ impl Samplers {
         !places.is_empty() && places.iter().all(|&place| self.all[usize::from(place)].is_unbroken())
     }
 
-    /// Takes a port's counters, and gives the packets that its samples have stood for, if it takes any.
-    pub fn on_count(&mut self, now: Micros, stream: u32, count: PortCount) -> Option<u32> {
+    /// Takes a port's counters, and gives what its samples have stood for, if it takes any.
+    pub fn on_count(&mut self, now: Micros, stream: u32, count: PortCount) -> Option<Sampled> {
         let sampler = &mut self.all[usize::from(*self.places.get(&(stream, count.port))?)];
         if let Some((came, left)) = count.packets.zip(count.sent) {
             sampler.ways.sides.on_poll(now, [came, left, sampler.packets]);
         }
-        Some(sampler.packets)
+        Some(Sampled { packets: sampler.packets, is_incoming: sampler.ways.has_sampled_incoming() })
     }
 
     /// Turns the stated rates of the datagram's samples into weights, of zero where there is no credible rate.

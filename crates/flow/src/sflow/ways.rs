@@ -31,6 +31,11 @@ pub struct Ways {
 }
 
 impl Ways {
+    /// Whether any of its samples was surely taken on the way in.
+    pub fn has_sampled_incoming(&self) -> bool {
+        self.until[0] > 0
+    }
+
     /// `home` is the sampler's own interface or LAG, if that is known. `are_both_listed` is the roster's word.
     #[inline]
     pub fn of(&mut self, now: Micros, home: Option<u32>, run: &Run, are_both_listed: bool) -> Way {

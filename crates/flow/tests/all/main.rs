@@ -14,5 +14,6 @@ mod slews;
 mod templates;
 mod timing;
 mod trace;
+mod vendors;
 mod watermark;
 mod weights;

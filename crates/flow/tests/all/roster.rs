@@ -19,11 +19,11 @@ pub fn listed(settings: ExportSettings) -> Router {
     router
 }
 
-fn rate(one_in: u32) -> ExportSettings {
+pub fn rate(one_in: u32) -> ExportSettings {
     ExportSettings { sampling_rate: NonZero::new(one_in), ..ExportSettings::default() }
 }
 
-fn direction(direction: Direction) -> ExportSettings {
+pub fn direction(direction: Direction) -> ExportSettings {
     ExportSettings { direction: Some(direction), ..ExportSettings::default() }
 }
 

@@ -101,7 +101,7 @@ fn a_flow_shows_fragments_discards_ipv6_and_own_tunnels() {
     assert_eq!(flags(&[number(89, 1, 0x40), number(4, 1, 6), number(6, 2, 0xc2)]), Sample::SYN);
     assert_eq!(flags(&[number(4, 1, 1), number(7, 2, 0), number(11, 2, 0), number(6, 1, 0x10)]), 0);
 
-    let destination = |first: &[Element]| one(&[first, &flow(9, 1, &[])].concat()).sample.destination;
+    let destination = |first: &[Element]| one(&[first, &flow(9, 1, &[])[3..]].concat()).sample.destination;
     let v6 = address("2001:db8::9");
     assert_eq!(destination(&[number(12, 4, 0), (28, 16, v6.to_be_bytes().to_vec())]), v6);
     assert_eq!(destination(&[number(8, 4, 0x0a00_0001), number(12, 4, 0x0a00_0002), number(4, 1, 47)]), 0);
@@ -124,6 +124,13 @@ fn a_rate_is_read_however_it_is_put_in_options_or_in_data() {
             vec![number(305, 4, 2), number(306, 4, 498)],
             vec![number(305, 4, 250)],
             vec![number(309, 4, 4), number(310, 4, 1000)],
+            // IOS XR repeats the population as the interval.
+            vec![number(305, 4, 250), number(304, 2, 3), number(309, 4, 1), number(310, 4, 250)],
+            vec![number(305, 4, 1), number(306, 4, 0), number(309, 4, 1), number(310, 4, 250)],
+            vec![number(309, 4, 1), number(310, 4, 1), number(305, 4, 1), number(306, 4, 249)],
+            vec![number(34, 4, 1), number(310, 4, 250)],
+            vec![number(307, 4, 100), number(308, 4, 24_900)],
+            vec![number(396, 8, 1), number(397, 8, 249)],
             vec![number(311, 8, 0.004_f64.to_bits())],
             vec![number(311, 4, 0.004_f32.to_bits().into())],
         ] {

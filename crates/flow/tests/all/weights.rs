@@ -350,7 +350,7 @@ fn polled(tell: Telling, ports: &[(u32, [u32; 2])]) -> Vec<Arrival> {
     with_polls(Agent { tell, pool_ms: None, ..Agent::default() }.run(0..70_000), counts)
 }
 
-fn with_polls(mut arrivals: Vec<Arrival>, counts: impl Fn(u32) -> Vec<Vec<u8>>) -> Vec<Arrival> {
+pub fn with_polls(mut arrivals: Vec<Arrival>, counts: impl Fn(u32) -> Vec<Vec<u8>>) -> Vec<Arrival> {
     for ms in (1000..70_000).step_by(20_000) {
         arrivals.push((u64::from(ms) * 1000, datagram(0, 0, ms, &counts(ms))));
     }

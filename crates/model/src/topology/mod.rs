@@ -317,8 +317,15 @@ impl Topology {
             line(format_args!("cell {} {} {}", cell.name, cell.region, list(&cell.judges)));
             for Seat { vantage, keys, name, exporter, agent, export } in &cell.roster {
                 line(format_args!("{vantage} {keys:?} {name:?} {exporter:?} {agent:?}"));
+                // A roster without the later columns keeps the digest that earlier releases gave it.
+                let ExportSettings { sampling_rate, active_timeout_s, direction, overrule, vrfs } = export;
                 if *export != ExportSettings::default() {
-                    line(format_args!("{export:?}"));
+                    line(format_args!(
+                        "ExportSettings {{ sampling_rate: {sampling_rate:?}, active_timeout_s: {active_timeout_s:?}, direction: {direction:?} }}"
+                    ));
+                }
+                if *overrule || !vrfs.is_empty() {
+                    line(format_args!("{overrule} {:?}", &vrfs[..]));
                 }
             }
         }
