@@ -163,7 +163,7 @@ pub fn rule(destination: &str, filter: Match, action: FlowAction) -> Route {
 pub fn ntp() -> Match {
     Match {
         protocol: Some(Protocol::Udp),
-        source_port: Some(123),
+        source_port: Some(123.into()),
         longer_than: Some(300),
         ..Match::default()
     }

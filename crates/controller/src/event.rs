@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use floodwatch_client::table;
 use floodwatch_model::attack::{AttackId, Rate, Vector};
+use floodwatch_model::flowspec::Rule;
 use floodwatch_model::mitigation::Action;
 use floodwatch_model::names::RegionName;
+use floodwatch_model::route::{ExactRoute, Treatment};
 use floodwatch_model::time::{Epoch, UnixMs};
 use floodwatch_model::verdict::{FloodKind, Verdict};
 pub use floodwatch_routes::Target;
@@ -245,19 +247,19 @@ impl Serialize for Event {
     }
 }
 
-/// A Flowspec rule in words.
-pub fn rule(target: Target, measure: Measure) -> Option<String> {
-    let filter = target.filter?;
-    Some(match measure.rate_bps {
-        Some(rate) => format!("limit {filter} to {rate} bit/s"),
-        None => format!("discard {filter}"),
-    })
+/// As an order names it.
+pub fn exact(Target { prefix, filter }: Target, Measure { action, rate_bps }: Measure) -> ExactRoute {
+    let treatment = match (filter, action) {
+        (Some(filter), _) => Treatment::Flowspec(Rule { filter, rate_bps }),
+        (None, Action::Blackhole) => Treatment::Blackhole,
+        (None, _) => Treatment::Divert,
+    };
+    ExactRoute { prefix, treatment }
 }
 
-/// The rate at which [`rule`] gives these words for `target`, if there is any.
-pub fn rate_of_rule(words: &str, target: Target) -> Option<Option<u64>> {
-    let rate_bps = words.strip_suffix(" bit/s").and_then(|words| words.rsplit(' ').next()?.parse().ok());
-    (rule(target, Measure { action: Action::Flowspec, rate_bps })? == words).then_some(rate_bps)
+/// A Flowspec rule in words.
+pub fn rule(target: Target, measure: Measure) -> Option<String> {
+    Some(exact(target, measure).treatment.rule()?.to_string())
 }
 
 impl fmt::Display for News {

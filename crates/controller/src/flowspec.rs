@@ -79,7 +79,7 @@ fn all(protocol: Protocol) -> Match {
 }
 
 fn udp_from(port: u16) -> Match {
-    Match { source_port: Some(port), ..all(Protocol::Udp) }
+    Match { source_port: Some(port.into()), ..all(Protocol::Udp) }
 }
 
 fn udp_fragments() -> Match {
@@ -102,14 +102,12 @@ mod tests {
     fn matches(rule: &Match, packet: &Sample) -> bool {
         let has = |flags: u8| packet.flags & flags == flags;
         let is_later = has(Sample::FRAGMENT) && packet.source_port == 0;
-        let flags = |flags: TcpFlags| {
-            flags.tests().iter().any(|test| has(test.set) && packet.flags & test.unset == 0)
-        };
-        rule.protocol.is_none_or(|own| {
-            [Sample::TCP, Sample::UDP, Sample::ICMP, Sample::GRE][own as usize] == packet.protocol
-        }) && (!rule.fragment || is_later)
+        let flags =
+            |flags: TcpFlags| flags.tests().any(|test| has(test.set) && packet.flags & test.unset == 0);
+        rule.protocol.is_none_or(|own| own == packet.protocol.into())
+            && (!rule.fragment || is_later)
             && (!rule.first_fragment || (has(Sample::FRAGMENT) && !is_later))
-            && rule.source_port.is_none_or(|port| port == packet.source_port)
+            && rule.source_port.is_none_or(|ports| ports == packet.source_port.into())
             && rule.longer_than.is_none_or(|bytes| packet.length - 14 > bytes)
             && rule.tcp_flags.is_none_or(flags)
     }

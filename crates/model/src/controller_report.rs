@@ -41,10 +41,6 @@ pub struct ControllerReport {
     #[serde(default)]
     #[schema(value_type = BTreeMap<String, BTreeMap<String, Delivered>>)]
     pub delivered: Deliveries,
-    /// A digest of its policies, which goes into each confirmation.
-    #[serde(default)]
-    #[schema(value_type = Option<String>)]
-    pub policies: Option<SmolStr>,
     #[serde(default)]
     pub refusals: Vec<RefusedOrder>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -90,7 +86,7 @@ impl EndedOrder {
             // A repeat only takes its place.
             let is_repeat = |id| {
                 let place = orders.binary_search_by_key(&id, |other| other.id);
-                place.is_ok_and(|at| (orders[at].kind, orders[at].prefix) == (order.kind, order.prefix))
+                place.is_ok_and(|at| orders[at].repeats(order))
             };
             let ended_by = order.ended_by.filter(|&id| id > order.id && !is_repeat(id));
             let (replaced_by, released) =

@@ -1,7 +1,6 @@
 //! Operators' orders, and what controllers report that they have done.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +12,8 @@ use utoipa::ToSchema;
 
 use crate::attack::AttackId;
 use crate::names::{RegionName, ZoneName};
+pub use crate::route::Action;
+use crate::route::{ExactRoute, ListedRoute, Treatment};
 use crate::time::UnixMs;
 
 /// A controller reports every second, so one that is silent for this long is down.
@@ -22,25 +23,6 @@ pub const DOWN_AFTER: Duration = Duration::from_secs(5);
 pub fn is_controller_name(name: &str) -> bool {
     let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte));
     is_plain && name.len() <= 64 && name.starts_with(|first: char| first.is_ascii_alphanumeric())
-}
-
-/// A way to mitigate.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "lowercase")]
-pub enum Action {
-    Divert,
-    Blackhole,
-    Flowspec,
-}
-
-impl fmt::Display for Action {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(match self {
-            Self::Divert => "divert",
-            Self::Blackhole => "blackhole",
-            Self::Flowspec => "flowspec",
-        })
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
@@ -79,8 +61,13 @@ pub struct NewOrder {
     /// For a release: the `up_to` of its preview. An attack that has been recorded since then is not released.
     #[schema(value_type = Option<BTreeMap<String, u64>>)]
     pub up_to: Option<BTreeMap<RegionName, u64>>,
-    /// For a confirmation: the proposals that its giver has read. By default, those that are listed when it arrives.
-    pub proposals: Option<BTreeSet<Proposal>>,
+    /// For a release: take just this route of `prefix`. It is `divert`, `blackhole`, or a row's `rule`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub only: Option<Treatment>,
+    /// For a confirmation: the routes that it approves. By default, those that are proposed when it arrives.
+    #[schema(value_type = Option<Vec<ListedRoute>>)]
+    pub proposals: Option<BTreeSet<ExactRoute>>,
 }
 
 fn typed_prefix<'de, D: Deserializer<'de>>(from: D) -> Result<Option<IpNet>, D::Error> {
@@ -117,6 +104,10 @@ pub struct Order {
     /// A release is about the open attacks that began up to these verdicts.
     #[schema(value_type = BTreeMap<String, u64>)]
     pub up_to: BTreeMap<RegionName, u64>,
+    /// The one route of `prefix` that a release takes. Absent if it takes all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub only: Option<Treatment>,
     /// What a confirmation approves. Absent for other orders, and for those that were given before 0.7.0.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub approves: Option<Approval>,
@@ -136,42 +127,25 @@ pub struct Order {
     pub missed: Vec<ZoneName>,
 }
 
-/// What the controllers had last reported when a confirmation was given.
+/// A proposed route is announced only if it equals one of these.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Approval {
-    pub proposals: BTreeSet<Proposal>,
-    /// Digests of their policies. What those ask of the attack at any size is approved too, though it may not be listed yet.
-    #[schema(value_type = Vec<String>)]
-    pub policies: BTreeSet<SmolStr>,
+    #[serde(deserialize_with = "exact_routes")]
+    #[schema(value_type = Vec<ListedRoute>)]
+    pub proposals: BTreeSet<ExactRoute>,
+}
+
+/// 0.7.0 stored whatever a controller had listed. A Flowspec proposal with no readable rule approves nothing.
+fn exact_routes<'de, D: Deserializer<'de>>(from: D) -> Result<BTreeSet<ExactRoute>, D::Error> {
+    Ok(Vec::<ListedRoute>::deserialize(from)?.into_iter().filter_map(|route| route.try_into().ok()).collect())
 }
 
 impl Approval {
-    /// Takes the place of a digest if no controller has reported any, as just after an upgrade from 0.6.0.
-    pub const UNKNOWN_POLICIES: &str = "unknown";
+    /// It bounds an order at some 200 kB. Any further proposal stays listed, for the next confirmation.
+    pub const MOST_ROUTES: usize = 2_000;
 
-    pub fn new(proposals: BTreeSet<Proposal>, mut policies: BTreeSet<SmolStr>) -> Self {
-        policies.extend(policies.is_empty().then(|| Self::UNKNOWN_POLICIES.into()));
-        Self { proposals, policies }
-    }
-}
-
-/// A route or rule that is listed as `proposed`.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
-pub struct Proposal {
-    #[schema(value_type = String)]
-    pub prefix: IpNet,
-    pub action: Action,
-    pub rule: Option<String>,
-}
-
-impl Proposal {
-    /// None unless the row is proposed for that attack.
-    pub fn of(row: &Diversion, attack: &AttackId) -> Option<Self> {
-        (row.state == DiversionState::Proposed && row.attacks.contains(attack)).then(|| Self {
-            prefix: row.prefix,
-            action: row.action,
-            rule: row.rule.clone(),
-        })
+    pub fn of(routes: BTreeSet<ExactRoute>) -> Self {
+        Self { proposals: routes.into_iter().take(Self::MOST_ROUTES).collect() }
     }
 }
 
@@ -266,6 +240,19 @@ pub struct Diversion {
     /// When it was first sent.
     pub since_ms: Option<UnixMs>,
     pub withdrawn_ms: Option<UnixMs>,
+}
+
+impl Diversion {
+    /// None if its rule cannot be read.
+    pub fn route(&self) -> Option<ExactRoute> {
+        let treatment = Treatment::of(self.action, self.rule.as_deref()).ok()?;
+        Some(ExactRoute { prefix: self.prefix, treatment })
+    }
+
+    /// None unless the row is proposed for that attack.
+    pub fn proposal_for(&self, attack: &AttackId) -> Option<ExactRoute> {
+        (self.state == DiversionState::Proposed && self.attacks.contains(attack)).then(|| self.route())?
+    }
 }
 
 impl DiversionState {

@@ -7,6 +7,7 @@ use ipnet::IpNet;
 
 use crate::mitigation::OrderKind::{Blackhole, Divert, Pause, Release, Resume};
 use crate::mitigation::{Order, OrderKind};
+use crate::route::Treatment;
 use crate::time::UnixMs;
 
 const MOST_RELEASED_PIECES: usize = 256;
@@ -16,6 +17,7 @@ const MOST_RELEASED_PIECES: usize = 256;
 pub struct OrderTerms {
     kind: OrderKind,
     prefix: Option<IpNet>,
+    only: Option<Treatment>,
     until: UnixMs,
 }
 
@@ -31,18 +33,33 @@ pub enum Effect {
 }
 
 impl OrderTerms {
-    pub fn new(kind: OrderKind, prefix: Option<IpNet>, expires: Option<UnixMs>) -> Self {
-        Self { kind, prefix, until: expires.unwrap_or(UnixMs(u64::MAX)) }
+    pub fn new(
+        kind: OrderKind,
+        prefix: Option<IpNet>,
+        only: Option<Treatment>,
+        expires: Option<UnixMs>,
+    ) -> Self {
+        Self { kind, prefix, only, until: expires.unwrap_or(UnixMs(u64::MAX)) }
     }
 
     pub fn effect_on(self, earlier: Self) -> Option<Effect> {
         let (is_same, both) = (self.prefix == earlier.prefix, self.prefix.zip(earlier.prefix));
+        if let Some(only) = self.only {
+            let is_its_order = matches!(
+                (only, earlier.kind),
+                (Treatment::Divert, Divert) | (Treatment::Blackhole, Blackhole)
+            );
+            return match is_same {
+                true => (is_its_order || earlier.only == self.only).then_some(Effect::Ends),
+                false => (is_its_order && both?.1.contains(&both?.0)).then_some(Effect::Releases(both?.0)),
+            };
+        }
         match (self.kind, earlier.kind) {
             (Divert, Blackhole) if is_same => Some(Effect::Replaces),
             (Divert, Divert) if is_same && self.until < earlier.until => Some(Effect::Covers),
             (Blackhole, Divert) if is_same => Some(Effect::Covers),
             (Divert, Divert) | (Blackhole, Blackhole) if is_same => Some(Effect::Ends),
-            (Release, Release) if !is_same && self.until < earlier.until => None,
+            (Release, Release) if (!is_same || earlier.only.is_some()) && self.until < earlier.until => None,
             (Release, Divert | Blackhole | Release) if both?.0.contains(&both?.1) => Some(Effect::Ends),
             (Release, Divert | Blackhole) if both?.1.contains(&both?.0) => self.prefix.map(Effect::Releases),
             (Pause, Divert | Blackhole | Pause) | (Resume, Pause) => Some(Effect::Ends),
@@ -73,10 +90,20 @@ impl Order {
         self.id < id || self.arrived_after.contains(&id)
     }
 
-    /// Notes what `later` does to it.
+    /// Whether it says just what `other` does, and so can only take its place.
+    pub fn repeats(&self, other: &Self) -> bool {
+        (self.kind, self.prefix, self.only) == (other.kind, other.prefix, other.only)
+    }
+
+    /// What `later` does to it.
+    pub fn effect_of(&self, later: &Self) -> Option<Effect> {
+        let terms = |order: &Self| OrderTerms::new(order.kind, order.prefix, order.only, order.expires_ms);
+        terms(later).effect_on(terms(self))
+    }
+
+    /// Notes that effect.
     pub fn undergo(&mut self, later: &Self) {
-        let terms = |order: &Self| OrderTerms::new(order.kind, order.prefix, order.expires_ms);
-        match terms(later).effect_on(terms(self)) {
+        match self.effect_of(later) {
             Some(Effect::Ends) => _ = self.ended_by.get_or_insert(later.id),
             Some(Effect::Replaces) => self.replaced_by = self.replaced_by.max(Some(later.id)),
             Some(Effect::Releases(piece)) => add_released(&mut self.released, piece),

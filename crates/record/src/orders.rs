@@ -10,6 +10,7 @@ use floodwatch_model::mitigation::OrderKind::{Blackhole, Confirm, Divert, Pause,
 use floodwatch_model::mitigation::{Approval, Order, OrderKind, OrderPage};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::order_rule::{Effect, OrderTerms, add_released};
+use floodwatch_model::route::Treatment;
 use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,7 @@ pub struct Given {
     pub at: UnixMs,
     pub expires: Option<UnixMs>,
     pub up_to: BTreeMap<RegionName, u64>,
+    pub only: Option<Treatment>,
     pub approves: Option<Approval>,
     /// Whether it is a release from before 0.7.0, which ends every release inside its prefix. It keeps that rule, so that
     /// a log means the same from any checkpoint.
@@ -182,9 +184,9 @@ impl Orders {
     pub fn has_room(&self, given: &Given, is_open: impl Fn(&AttackId) -> bool) -> bool {
         let standing = self.kept.iter().filter(|kept| kept.binds(given.at, &is_open)).map(|kept| &kept.given);
         let alike = standing.clone().filter(|it| it.kind == given.kind || it.is_route() && given.is_route());
-        let subjects: BTreeSet<_> = alike.map(|it| (it.prefix, &it.attack)).collect();
+        let subjects: BTreeSet<_> = alike.map(|it| (it.prefix, &it.attack, it.only)).collect();
         subjects.len() < if given.is_route() { MOST_ROUTES } else { MOST_STANDING }
-            || subjects.contains(&(given.prefix, &given.attack))
+            || subjects.contains(&(given.prefix, &given.attack, given.only))
             || standing.into_iter().any(|it| given.effect_on(it).is_some())
     }
 
@@ -266,10 +268,11 @@ impl Given {
     }
 
     fn effect_on(&self, earlier: &Self) -> Option<Effect> {
-        let own = OrderTerms::new(self.kind, self.prefix, self.expires.filter(|_| !self.is_old_release));
+        let own =
+            OrderTerms::new(self.kind, self.prefix, self.only, self.expires.filter(|_| !self.is_old_release));
         // Only releases have `up_to`. One that is about fewer attacks would put the others' routes back.
         let saw_less = |(region, seq)| self.up_to.get(region).is_some_and(|own| own < seq);
-        own.effect_on(OrderTerms::new(earlier.kind, earlier.prefix, earlier.expires))
+        own.effect_on(OrderTerms::new(earlier.kind, earlier.prefix, earlier.only, earlier.expires))
             .filter(|_| self.is_old_release || !earlier.up_to.iter().any(saw_less))
     }
 
@@ -329,7 +332,8 @@ impl Kept {
     }
 
     fn to_order(&self) -> Order {
-        let Given { kind, prefix, attack, by, note, at, expires, up_to, approves, .. } = self.given.clone();
+        let Given { kind, prefix, attack, by, note, at, expires, up_to, only, approves, .. } =
+            self.given.clone();
         let Marks { replaced_by, released, .. } = self.marks.clone();
         let (id, ended_by, given_ms, expires_ms) = (self.id, self.ended_by, at, expires);
         Order {
@@ -345,6 +349,7 @@ impl Kept {
             replaced_by,
             released,
             up_to,
+            only,
             approves,
             refused: Vec::new(),
             arrived_after: self.stamped.iter().flat_map(|it| it.arrived_after.clone()).collect(),

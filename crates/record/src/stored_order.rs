@@ -1,10 +1,11 @@
-//! An order's bytes. What 0.7.0 has added lies inside its kind, so that the orders of earlier releases keep theirs.
+//! An order's bytes. What later releases have added lies inside its kind, so that the orders of earlier releases keep theirs.
 
 use std::collections::BTreeMap;
 
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::{Approval, OrderKind};
 use floodwatch_model::names::RegionName;
+use floodwatch_model::route::Treatment;
 use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -35,19 +36,22 @@ enum Kind {
     Acknowledge,
     Pause,
     Resume,
-    Confirm(Approval),
+    /// With the digests of the controllers' policies, which approve nothing any more.
+    ConfirmFormat6(Approval, Vec<SmolStr>),
     Release,
+    Confirm(Approval),
+    ReleaseOnly(Treatment),
 }
 
 impl From<Given> for StoredOrder {
     fn from(
-        Given { nonce, kind, prefix, attack, by, note, at, expires, up_to, approves, is_old_release }: Given,
+        Given { nonce, kind, prefix, attack, by, note, at, expires, up_to, only, approves, is_old_release }: Given,
     ) -> Self {
         let kind = match kind {
             OrderKind::Divert => Kind::Divert,
             OrderKind::Blackhole => Kind::Blackhole,
             OrderKind::Release if is_old_release => Kind::ReleaseFormat5,
-            OrderKind::Release => Kind::Release,
+            OrderKind::Release => only.map_or(Kind::Release, Kind::ReleaseOnly),
             OrderKind::Confirm => approves.map_or(Kind::ConfirmFormat5, Kind::Confirm),
             OrderKind::Acknowledge => Kind::Acknowledge,
             OrderKind::Pause => Kind::Pause,
@@ -60,16 +64,19 @@ impl From<Given> for StoredOrder {
 impl From<StoredOrder> for Given {
     fn from(StoredOrder { nonce, kind, prefix, attack, by, note, at, expires, up_to }: StoredOrder) -> Self {
         let is_old_release = matches!(kind, Kind::ReleaseFormat5);
+        let only = if let Kind::ReleaseOnly(only) = kind { Some(only) } else { None };
         let (kind, approves) = match kind {
             Kind::Divert => (OrderKind::Divert, None),
             Kind::Blackhole => (OrderKind::Blackhole, None),
-            Kind::Release | Kind::ReleaseFormat5 => (OrderKind::Release, None),
+            Kind::Release | Kind::ReleaseFormat5 | Kind::ReleaseOnly(_) => (OrderKind::Release, None),
             Kind::ConfirmFormat5 => (OrderKind::Confirm, None),
             Kind::Acknowledge => (OrderKind::Acknowledge, None),
             Kind::Pause => (OrderKind::Pause, None),
             Kind::Resume => (OrderKind::Resume, None),
-            Kind::Confirm(approval) => (OrderKind::Confirm, Some(approval)),
+            Kind::Confirm(approval) | Kind::ConfirmFormat6(approval, _) => {
+                (OrderKind::Confirm, Some(approval))
+            }
         };
-        Self { nonce, kind, prefix, attack, by, note, at, expires, up_to, approves, is_old_release }
+        Self { nonce, kind, prefix, attack, by, note, at, expires, up_to, only, approves, is_old_release }
     }
 }

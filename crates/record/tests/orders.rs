@@ -58,6 +58,7 @@ impl Log {
             at: UnixMs(1_000),
             expires,
             up_to,
+            only: None,
             approves: None,
             is_old_release: false,
         };
@@ -226,6 +227,38 @@ fn the_stored_layout_does_not_change() {
         assert_eq!(Entry::decode(&entry.encode()), Ok(entry));
     }
     assert_eq!(Entry::Order(order).encode(), stored.concat());
+}
+
+#[test]
+fn a_confirmation_of_0_7_0_approves_the_routes_that_it_lists() {
+    let entry = Entry::decode(include_bytes!("fixtures/confirmation-0.7.0.postcard")).unwrap();
+    let Entry::Order(Given { approves: Some(approval), .. }) = &entry else { panic!("{entry:?}") };
+    let rules = ["udp from port 123 over 300 bytes", "udp fragments over 900 bytes"];
+    let expected = rules.map(|rule| format!("filter 10.7.2.9/32: limit {rule} to 2000000 bit/s"));
+    assert_eq!(Vec::from_iter(approval.proposals.iter().map(ToString::to_string)), expected);
+    assert_eq!(Entry::decode(&entry.encode()), Ok(entry));
+}
+
+#[test]
+fn a_release_of_one_route_ends_only_its_own_order_and_its_own_repeats() {
+    let mut log = Log::new();
+    let release = Log::new().give(Release, NET, Some(9_000));
+    log.give(Release, NET, Some(9_000));
+    log.give(Divert, NET, None);
+    log.give(Divert, "10.0.1.1/32", None);
+    for (nonce, only, standing) in [
+        (101, "blackhole", &[1, 2, 3, 4][..]),
+        (102, "discard udp", &[1, 2, 3, 4, 5]),
+        (103, "discard udp", &[1, 2, 3, 4, 6]),
+        (104, "divert", &[1, 3, 4, 6, 7]),
+    ] {
+        let entry = Entry::Order(Given { nonce: [nonce; 16], only: only.parse().ok(), ..release.clone() });
+        assert_eq!(Entry::decode(&entry.encode()).as_ref(), Ok(&entry));
+        log.state.apply(&entry);
+        assert_eq!(log.standing(3_000)[0], standing);
+    }
+    log.give(Release, NET, Some(9_000));
+    assert_eq!(log.standing(3_000)[0], [8]);
 }
 
 #[test]

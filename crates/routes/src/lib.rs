@@ -9,8 +9,10 @@ mod peer;
 mod socket;
 mod table;
 
+pub use floodwatch_model::flowspec::{FlagTest, Match, Ports, Protocol, TcpFlags};
+
 pub use self::community::{BLACKHOLE, Community};
-pub use self::flowspec::{Component, FlagTest, Match, Protocol, TcpFlags};
+pub use self::flowspec::{Component, components};
 pub use self::messages::{Change, Notice, Session, SessionState, Update};
 pub use self::peer::{PeerAddress, PeerSettings};
 pub use self::socket::{Receiver, SPEAKER_SOCKET, Sender, listen, split};

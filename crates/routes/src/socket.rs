@@ -83,7 +83,7 @@ mod tests {
         });
         let rule = Route::Flowspec(FlowRule {
             destination: prefix,
-            filter: Match { source_port: Some(123), ..Match::default() },
+            filter: Match { source_port: Some(123.into()), ..Match::default() },
             action: FlowAction::Limit { rate_bps: 1_000_000 },
             communities: [].into(),
         });

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
+use floodwatch_model::flowspec::Match;
 use ipnet::IpNet;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::community::Community;
-use crate::flowspec::Match;
 use crate::peer::PeerAddress;
 
 /// What BGP knows a route or a rule by: its NLRI. So a prefix can be diverted or blackholed, but not both.

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use floodwatch_routes::{Component, FlagTest, FlowAction, Match};
+use floodwatch_routes::{Component, FlagTest, FlowAction, Match, components};
 use ipnet::IpNet;
 use rustbgpd_wire::{
     BitmaskMatch, ExtendedCommunity, FlowSpecAction, FlowSpecComponent, FlowSpecPrefix, FlowSpecRule,
@@ -10,24 +10,29 @@ use rustbgpd_wire::{
 };
 
 pub fn nlri(destination: IpNet, filter: Match) -> FlowSpecRule {
-    let prefix = match destination {
+    let equal = |number: u8| in_range(number.into()..=number.into());
+    let tests = components(destination, filter).map(|component| match component {
+        Component::Source(source) => FlowSpecComponent::SourcePrefix(prefix(source)),
+        Component::Protocol(number) => FlowSpecComponent::IpProtocol(equal(number)),
+        Component::DestinationPort(ports) => FlowSpecComponent::DestinationPort(in_range(ports)),
+        Component::SourcePort(ports) => FlowSpecComponent::SourcePort(in_range(ports)),
+        Component::IcmpType(number) => FlowSpecComponent::IcmpType(equal(number)),
+        Component::TcpFlags(tests) => FlowSpecComponent::TcpFlags(any_flags(&tests)),
+        Component::Length(lengths) => FlowSpecComponent::PacketLength(in_range(lengths)),
+        Component::Fragment(test) => FlowSpecComponent::Fragment(any_flags(&[test])),
+    });
+    let destination = FlowSpecComponent::DestinationPrefix(prefix(destination));
+    FlowSpecRule { components: [destination].into_iter().chain(tests).collect() }
+}
+
+fn prefix(net: IpNet) -> FlowSpecPrefix {
+    match net {
         IpNet::V4(net) => FlowSpecPrefix::V4(Ipv4Prefix::new(net.network(), net.prefix_len())),
         IpNet::V6(net) => FlowSpecPrefix::V6(Ipv6PrefixOffset {
             prefix: Ipv6Prefix::new(net.network(), net.prefix_len()),
             offset: 0,
         }),
-    };
-    let mut components = vec![FlowSpecComponent::DestinationPrefix(prefix)];
-    components.extend(filter.components(destination).into_iter().map(|component| match component {
-        Component::Protocol(numbers) => FlowSpecComponent::IpProtocol(any_range(
-            numbers.into_iter().map(|number| number.into()..=number.into()),
-        )),
-        Component::SourcePort(ports) => FlowSpecComponent::SourcePort(any_range(ports)),
-        Component::TcpFlags(tests) => FlowSpecComponent::TcpFlags(any_flags(&tests)),
-        Component::Length(lengths) => FlowSpecComponent::PacketLength(any_range(lengths)),
-        Component::Fragment(tests) => FlowSpecComponent::Fragment(any_flags(&tests)),
-    }));
-    FlowSpecRule { components }
+    }
 }
 
 pub fn action(action: FlowAction) -> ExtendedCommunity {
@@ -41,27 +46,19 @@ pub fn action(action: FlowAction) -> ExtendedCommunity {
     })
 }
 
-/// AND binds more tightly than OR, so a range is one term, or two that are joined by AND.
-fn any_range(ranges: impl IntoIterator<Item = RangeInclusive<u16>>) -> Vec<NumericMatch> {
-    let mut terms = Vec::new();
-    for (low, high) in ranges.into_iter().map(RangeInclusive::into_inner) {
-        let equal = NumericMatch {
-            end_of_list: false,
-            and_bit: false,
-            lt: false,
-            gt: false,
-            eq: true,
-            value: low.into(),
-        };
-        terms.push(NumericMatch { gt: low < high, ..equal });
-        if low < high && high < u16::MAX {
-            terms.push(NumericMatch { and_bit: true, lt: true, value: high.into(), ..equal });
-        }
+/// A range is one term, or two that are joined by AND.
+fn in_range(range: RangeInclusive<u16>) -> Vec<NumericMatch> {
+    let (low, high) = range.into_inner();
+    let equal =
+        NumericMatch { end_of_list: true, and_bit: false, lt: false, gt: false, eq: true, value: low.into() };
+    let from = NumericMatch { gt: low < high, ..equal };
+    if low == high || high == u16::MAX {
+        return vec![from];
     }
-    if let Some(last) = terms.last_mut() {
-        last.end_of_list = true;
-    }
-    terms
+    vec![
+        NumericMatch { end_of_list: false, ..from },
+        NumericMatch { and_bit: true, lt: true, value: high.into(), ..equal },
+    ]
 }
 
 fn any_flags(tests: &[FlagTest]) -> Vec<BitmaskMatch> {

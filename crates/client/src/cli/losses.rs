@@ -6,6 +6,7 @@ use std::io::{self, Write};
 use anyhow::{Result, ensure};
 use floodwatch_model::mitigation::{Diversion, ReleasePreview, Unprotected};
 use floodwatch_model::names::{RegionName, ZoneName};
+use floodwatch_model::route::Treatment;
 use ipnet::IpNet;
 use serde::Deserialize;
 
@@ -25,12 +26,16 @@ struct Preview {
 pub(super) async fn warn(
     client: &Client,
     prefix: IpNet,
+    only: Option<Treatment>,
     asks: bool,
 ) -> Result<Option<BTreeMap<RegionName, u64>>> {
     let mut up_to = None;
+    let route =
+        only.map(|only| String::from_iter(form_urlencoded::byte_serialize(only.to_string().as_bytes())));
+    let route = route.map(|route| format!("&only={route}")).unwrap_or_default();
     let read = async || {
         let preview: Option<Preview> =
-            client.fetch(&format!("/v1/release-preview?prefix={prefix}")).await.ok();
+            client.fetch(&format!("/v1/release-preview?prefix={prefix}{route}")).await.ok();
         up_to = preview.as_ref().and_then(|preview| preview.of.up_to.clone());
         let unknown = asks.then(|| "whatever is in force inside it: no server says what that is".into());
         preview.map_or(Vec::from_iter(unknown), |preview| losses(&preview, prefix))

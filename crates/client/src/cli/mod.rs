@@ -12,6 +12,7 @@ mod history;
 mod losses;
 mod maintenance;
 mod orders;
+mod proposals;
 mod provision;
 mod status;
 mod times;

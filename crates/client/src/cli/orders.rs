@@ -11,12 +11,13 @@ use floodwatch_model::groups::prefix_or_address;
 use floodwatch_model::mitigation::{
     Action, DOWN_AFTER, Diversion, DiversionPage, DiversionState, NewOrder, Order, OrderKind,
 };
+use floodwatch_model::route::Treatment;
 use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use tokio::time::sleep;
 
 use super::admin::in_turn;
-use super::{ClusterArgs, diversions, losses, write_json_line};
+use super::{ClusterArgs, diversions, losses, proposals, write_json_line};
 use crate::Client;
 
 /// Controllers obey at once, but may report only once a second.
@@ -58,6 +59,7 @@ it then asks.
 
 Examples:
   floodwatch release --config admin.toml 203.0.113.0/24
+  floodwatch release --config admin.toml 203.0.113.77 --only 'discard udp fragments over 900 bytes'
   floodwatch release --config admin.toml --all --for 10m")]
     Release {
         /// A prefix or an address
@@ -66,6 +68,9 @@ Examples:
         /// Withdraw everything, and let no policy act until `resume` or the order's end
         #[arg(long, conflicts_with = "prefix")]
         all: bool,
+        /// Withdraw just this route of the prefix: divert, blackhole, or a rule as `diversions` lists it
+        #[arg(long, value_name = "ROUTE", conflicts_with = "all")]
+        only: Option<Treatment>,
         /// Do not ask, whichever attacks would lose their protection
         #[arg(long)]
         yes: bool,
@@ -79,10 +84,18 @@ Examples:
     #[command(after_help = "Example:\n  floodwatch resume --config admin.toml")]
     Resume(Giver),
     /// Carry out what a policy proposes for an attack (needs an operator's token)
-    #[command(after_help = "Example:\n  floodwatch confirm --config admin.toml r3-8-1")]
+    #[command(after_help = "\
+It prints the routes that are proposed, and approves just those. At a terminal it asks first. It also takes back a
+release of the attack.
+
+Example:
+  floodwatch confirm --config admin.toml r3-8-1")]
     Confirm {
         /// An open attack's id
         attack: AttackId,
+        /// Do not ask
+        #[arg(long)]
+        yes: bool,
         #[command(flatten)]
         giver: Giver,
     },
@@ -130,7 +143,7 @@ impl Giver {
 }
 
 pub async fn run(command: Command) -> Result<ExitCode> {
-    let mut up_to = None;
+    let (mut up_to, mut only, mut proposals) = (None, None, None);
     let (kind, prefix, attack, for_s, giver) = match command {
         Command::Diversions(args) => return diversions::run(args).await.map(|()| ExitCode::SUCCESS),
         Command::Divert { prefix, blackhole, yes, for_s, giver } => {
@@ -145,20 +158,26 @@ pub async fn run(command: Command) -> Result<ExitCode> {
                 giver,
             )
         }
-        Command::Release { prefix, all, yes, for_s, giver } => {
+        Command::Release { prefix, all, only: route, yes, for_s, giver } => {
+            only = route;
             if let Some(prefix) = prefix {
-                up_to = losses::warn(&giver.cluster.client()?, prefix, !yes && giver.is_a_person()).await?;
+                up_to =
+                    losses::warn(&giver.cluster.client()?, prefix, only, !yes && giver.is_a_person()).await?;
             }
             (if all { OrderKind::Pause } else { OrderKind::Release }, prefix, None, for_s, giver)
         }
         Command::Resume(giver) => (OrderKind::Resume, None, None, None, giver),
-        Command::Confirm { attack, giver } => (OrderKind::Confirm, None, Some(attack), None, giver),
+        Command::Confirm { attack, yes, giver } => {
+            proposals =
+                Some(proposals::show(&giver.cluster.client()?, &attack, !yes && giver.is_a_person()).await?);
+            (OrderKind::Confirm, None, Some(attack), None, giver)
+        }
         Command::Acknowledge { attack, giver } => (OrderKind::Acknowledge, None, Some(attack), None, giver),
     };
     let (client, by) = (giver.cluster.client()?, giver.by.filter(|by| !by.is_empty()));
     let now_ns = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
     let key = giver.key.or(Some(format!("{now_ns:x}-{}", std::process::id())));
-    let order = NewOrder { kind, prefix, attack, for_s, by, note: giver.note, key, up_to, proposals: None };
+    let order = NewOrder { kind, prefix, attack, for_s, by, note: giver.note, key, up_to, only, proposals };
     let order = give(&client, order).await?;
     if giver.json {
         write_json_line(&mut io::stdout(), &order)?;

@@ -439,7 +439,7 @@ impl Register {
             entry.retry = None;
         }
         if entry.sent != sent {
-            effects.facts.push(Fact::Route(self.output.clone(), target, entry.sent.clone()));
+            effects.facts.push(Fact::Route(self.output.clone(), target, entry.sent.clone().map(Box::new)));
         }
         if entry.strays != strays {
             effects.facts.push(Fact::Strays(self.output.clone(), target, entry.strays.clone()));

@@ -3,8 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::IpAddr;
+use std::ops::RangeInclusive;
 
-use floodwatch_routes::{Community, FlowAction, Match, PeerAddress, Route, Tables, Target, TcpFlags};
+use floodwatch_routes::{
+    Community, Component, FlagTest, FlowAction, Match, PeerAddress, Route, Tables, Target, components,
+};
 use ipnet::IpNet;
 
 use crate::event::Measure;
@@ -170,25 +173,40 @@ impl fmt::Display for Command {
 }
 
 fn flow(prefix: IpNet, filter: Match) -> String {
-    let Match { protocol, source_port, longer_than, tcp_flags, fragment, first_fragment } = filter;
     let keyword = if prefix.addr().is_ipv4() { "protocol" } else { "next-header" };
-    let flags = |flags| match flags {
-        TcpFlags::Syn => "syn&!ack",
-        TcpFlags::SynAck => "syn&ack",
-        TcpFlags::Ack => "ack&!syn&!rst",
-        TcpFlags::Rst => "rst",
-        TcpFlags::Odd => "push&syn push&rst syn&fin syn&rst",
-    };
-    let words = [
-        Some(format!("flow route destination {prefix}")),
-        protocol.map(|protocol| format!("{keyword} {}", protocol.number(prefix))),
-        source_port.map(|port| format!("source-port ={port}")),
-        tcp_flags.map(|own| format!("tcp-flags [ {} ]", flags(own))),
-        longer_than.map(|bytes| format!("packet-length >{bytes}")),
-        fragment.then(|| "fragment [ is-fragment ]".into()),
-        first_fragment.then(|| "fragment [ first-fragment ]".into()),
-    ];
-    words.into_iter().flatten().collect::<Vec<_>>().join(" ")
+    let tests = components(prefix, filter).map(|component| match component {
+        Component::Source(source) => format!(" source {source}"),
+        Component::Protocol(number) => format!(" {keyword} {number}"),
+        Component::DestinationPort(ports) => format!(" destination-port {}", in_range(ports)),
+        Component::SourcePort(ports) => format!(" source-port {}", in_range(ports)),
+        Component::IcmpType(number) => format!(" icmp-type {number}"),
+        Component::TcpFlags(tests) => {
+            format!(" tcp-flags [ {} ]", Vec::from_iter(tests.into_iter().map(tcp_flags)).join(" "))
+        }
+        Component::Length(lengths) => format!(" packet-length {}", in_range(lengths)),
+        Component::Fragment(_) if filter.fragment => " fragment [ is-fragment ]".into(),
+        Component::Fragment(_) => " fragment [ first-fragment ]".into(),
+    });
+    format!("flow route destination {prefix}{}", String::from_iter(tests))
+}
+
+/// A router knows a rule by its bytes. So no spelling may change, or a rule of an earlier release is never withdrawn.
+fn in_range(range: RangeInclusive<u16>) -> String {
+    match range.into_inner() {
+        (low, high) if low == high => format!("={low}"),
+        (low @ 1.., u16::MAX) => format!(">{}", low - 1),
+        (low, high) => format!("[ >={low}&<={high} ]"),
+    }
+}
+
+/// The order of the names must not change either.
+fn tcp_flags(FlagTest { set, unset }: FlagTest) -> String {
+    const NAMES: [(u8, &str); 5] =
+        [(0x08, "push"), (0x02, "syn"), (0x01, "fin"), (0x04, "rst"), (0x10, "ack")];
+    let terms = [(set, ""), (unset, "!")].into_iter().flat_map(|(flags, not)| {
+        NAMES.iter().filter(move |(bit, _)| flags & bit != 0).map(move |(_, name)| format!("{not}{name}"))
+    });
+    Vec::from_iter(terms).join("&")
 }
 
 #[cfg(test)]
@@ -206,6 +224,22 @@ mod tests {
             communities: BTreeSet::new(),
             is_blackhole: false,
         })
+    }
+
+    #[test]
+    fn each_rule_is_spelt_as_0_7_0_spelt_it() {
+        for (words, tests) in [
+            ("tcp syn", "6 tcp-flags [ syn&!ack ]"),
+            ("tcp syn-ack", "6 tcp-flags [ syn&ack ]"),
+            ("tcp ack", "6 tcp-flags [ ack&!syn&!rst ]"),
+            ("tcp odd", "6 tcp-flags [ push&syn push&rst syn&fin syn&rst ]"),
+            ("udp from port 123 over 300 bytes", "17 source-port =123 packet-length >300"),
+            ("udp fragments over 900 bytes", "17 packet-length >900 fragment [ is-fragment ]"),
+        ] {
+            let rule: floodwatch_model::flowspec::Rule = format!("discard {words}").parse().unwrap();
+            let command = flow("192.0.2.7/32".parse().unwrap(), rule.filter);
+            assert_eq!(command, format!("flow route destination 192.0.2.7/32 protocol {tests}"));
+        }
     }
 
     #[test]

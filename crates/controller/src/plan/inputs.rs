@@ -403,7 +403,9 @@ impl Plan {
     /// Takes in one verdict that came while the controller was not listening, and returns whether there was one.
     /// Call it only while the plan is current with the open attacks.
     pub fn read_missed_verdict(&mut self) -> bool {
-        let Some(verdict) = self.history.next().next().cloned() else { return false };
+        // What a missed attack keeps depends on its confirmations.
+        let can_read = self.recovery.has_missed_orders || self.stage == Stage::Current;
+        let Some(verdict) = self.history.next().next().filter(|_| can_read).cloned() else { return false };
         // A missed attack shares only in what is still granted.
         self.settle();
         let victims = self.planner.victims();

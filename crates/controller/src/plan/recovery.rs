@@ -50,8 +50,8 @@ pub struct Recovery {
     saved_rules: Option<(SavedRules, Customers)>,
     /// The newest order that is known to have left nothing unrecorded.
     pub last_order: Option<u64>,
-    /// The orders after that one. None until they have been read.
-    missed_orders: Option<Vec<Order>>,
+    /// Whether the orders after that one have been read.
+    pub has_missed_orders: bool,
     /// What the last run reported to be in force. None until that has been read.
     pub reported: Option<BTreeMap<Grant, ReportedRoute>>,
     pub reported_at: UnixMs,
@@ -117,7 +117,7 @@ impl Plan {
                 former_rules: state.rules.as_ref().and_then(|saved| former_rules(saved, &state.customers)),
                 saved_rules: state.rules.take().map(|saved| (saved, state.customers.clone())),
                 last_order: state.last_order,
-                missed_orders: None,
+                has_missed_orders: false,
                 reported: None,
                 reported_at: UnixMs(0),
                 unknown: BTreeSet::new(),
@@ -203,9 +203,9 @@ impl Plan {
 
     /// They wait for the last report, which says what was refused and so has left nothing behind.
     pub fn needs_past_orders(&self) -> bool {
-        let Recovery { has_orders, held_back, missed_orders, has_gap, .. } = &self.recovery;
-        held_back.is_some() && missed_orders.is_none() && !self.waits_for_report()
-            || *has_orders && !self.needs_last_report() && (missed_orders.is_none() || *has_gap)
+        let Recovery { has_orders, held_back, has_missed_orders, has_gap, .. } = &self.recovery;
+        held_back.is_some() && !has_missed_orders && !self.waits_for_report()
+            || *has_orders && !self.needs_last_report() && (!has_missed_orders || *has_gap)
     }
 
     fn waits_for_report(&self) -> bool {
@@ -234,7 +234,7 @@ impl Plan {
             |order: &&Order| order.kind == OrderKind::Release && !self.planner.orders().has(order.id);
         let mut released = standing.iter().filter(is_missed).filter_map(|order| order.prefix);
         !self.recovery.has_orders
-            && self.recovery.missed_orders.is_none()
+            && !self.recovery.has_missed_orders
             && released.any(|net| self.planner.victims().overlapping(net).next().is_some())
     }
 
@@ -246,7 +246,7 @@ impl Plan {
     pub fn needs_unconfirmed_since(&self) -> Option<UnixMs> {
         let all_rules = self.recovery.former_rules.iter().chain([self.rules()]);
         let mut policies = all_rules.flat_map(|rules| rules.policies.written());
-        (self.recovery.missed_orders.is_none() && policies.any(|policy| policy.unconfirmed))
+        (!self.recovery.has_missed_orders && policies.any(|policy| policy.unconfirmed))
             .then_some(self.recovery.saved_after)
     }
 
@@ -266,7 +266,7 @@ impl Plan {
     pub fn on_past_orders(&mut self, orders: &[Order]) {
         self.recovery.has_gap = false;
         self.planner.set_past_orders(orders);
-        if self.recovery.missed_orders.is_some() {
+        if self.recovery.has_missed_orders {
             return;
         }
         self.check_numbering(orders);
@@ -276,7 +276,7 @@ impl Plan {
         self.add_strays_of_orders(&missed);
 
         self.planner.recover_confirmations(&missed);
-        self.recovery.missed_orders = Some(missed);
+        self.recovery.has_missed_orders = true;
         self.take_held_back_orders();
         self.note_orders(orders);
     }
@@ -295,7 +295,7 @@ impl Plan {
         for victim in self.planner.victims().select(|_, _| true) {
             self.planner.edit(&victim, |state| {
                 for confirmation in state.attacks_mut().filter_map(|attack| attack.confirmation.as_mut()) {
-                    confirmation.order = 0;
+                    confirmation.forget_order_ids();
                 }
             });
         }
@@ -303,7 +303,7 @@ impl Plan {
 
     pub(super) fn note_orders(&mut self, orders: &[Order]) {
         let last = orders.iter().map(|order| order.id).max().unwrap_or(0);
-        if self.recovery.missed_orders.is_some() && self.recovery.last_order < Some(last) {
+        if self.recovery.has_missed_orders && self.recovery.last_order < Some(last) {
             self.recovery.last_order = Some(last);
             self.effects.facts.push(Fact::LastOrder(last));
         }
@@ -334,10 +334,8 @@ impl Plan {
     pub(super) fn catch_up(&mut self) {
         self.catches_up_until = None;
         if self.stage == Stage::Reading {
-            let missed = self.recovery.missed_orders.as_mut().map(std::mem::take).unwrap_or_default();
             let reported = self.recovery.reported.as_mut().map(std::mem::take).unwrap_or_default();
-            self.planner.recover_confirmations(&missed);
-            self.planner.former_approvals.forget_routes();
+            self.planner.forget_missed_confirmations();
             self.planner.review_saved_grants(
                 self.cluster_now().unwrap_or(self.effects.now.wall),
                 &reported,

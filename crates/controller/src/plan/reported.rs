@@ -12,7 +12,6 @@ use super::outlets::{base_name, former_name};
 use crate::delivery::Outlet;
 use crate::event::rule;
 use crate::listing::{ReportedRoute, Senior, Seniors};
-use crate::planner::FormerApprovals;
 use crate::rules::Profile;
 use crate::state::{Grant, Sent};
 
@@ -24,10 +23,10 @@ impl Plan {
         own.chain(lost).map(|(name, receiver)| (name.clone(), receiver.clone())).collect()
     }
 
-    /// Fills in what a later run or a confirmation needs to know.
+    /// Fills in what a later run needs to know.
     pub fn add_to(&self, report: &mut ControllerReport) {
         (report.receivers, report.delivered) = (self.receivers(), self.delivered());
-        (report.policies, report.refusals) = (Some(self.rules().policy_digest.clone()), self.refusals());
+        report.refusals = self.refusals();
         report.ended_orders = match self.recovery.has_orders {
             true => EndedOrder::all_of(self.orders()).collect(),
             false => self.recovery.ended_orders.clone(),
@@ -81,8 +80,6 @@ impl Plan {
             granted.extend(routes.iter().filter_map(|last| grant_of(last, name)));
         }
         granted.extend(self.take_reported(routes));
-        self.planner.former_approvals =
-            FormerApprovals::new(report.policies.is_some(), granted.values().map(|last| &last.route));
         self.recovery.reported = Some(granted);
         self.take_held_back_orders();
     }

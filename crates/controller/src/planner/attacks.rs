@@ -13,7 +13,7 @@ use super::request::{Reason, Request, Standing};
 use super::{Planner, Wait, possible_routes};
 use crate::event::{MAX_ATTACKS_LISTED, Route};
 use crate::listing::ReportedRoute;
-use crate::state::{AttackState, Grant, Phase, Victim, VictimState};
+use crate::state::{AttackState, Confirmation, Grant, Phase, Victim, VictimState};
 
 /// Of one victim's earlier attacks that keep nothing of their own, so many are remembered.
 const MAX_EARLIER: usize = 64;
@@ -31,6 +31,7 @@ impl Planner {
                 state
             }
             old => {
+                self.confirm_late(&mut attack);
                 self.inherit(victim, &mut attack);
                 let mut state = VictimState::new(attack, Phase::Open);
                 if let Some(old) = old {
@@ -55,9 +56,9 @@ impl Planner {
         if telling.flat_map(VictimState::attacks).any(|known| known.is_same(&attack)) {
             return;
         }
+        self.confirm_late(&mut attack);
         self.inherit(victim, &mut attack);
         if is_unseen {
-            self.former_approvals.mark(&mut attack);
             self.suspect_attack(victim, &mut attack);
         }
         let held = Phase::Held(self.holds.clock(&victim.region));
@@ -223,9 +224,10 @@ fn still_needed<'a>(attacks: impl Iterator<Item = &'a AttackState>) -> Vec<Attac
     needed
 }
 
-/// Whether `newer` passes every threshold of a policy that `attack` does.
+/// Whether `newer` passes every threshold of a policy that `attack` does, and has all of its approvals.
 fn outdoes(newer: &AttackState, attack: &AttackState) -> bool {
     let mut both = newer.clone();
     both.absorb(attack);
-    both == *newer && newer.confirmation.is_some() >= attack.confirmation.is_some()
+    let is_approved = |route| newer.confirmation.as_ref().is_some_and(|given| given.approves(route));
+    both == *newer && attack.confirmation.iter().flat_map(Confirmation::newest_first).all(is_approved)
 }

@@ -6,17 +6,19 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodwatch_client::words;
+use floodwatch_model::attack::Rate;
 use floodwatch_model::mitigation::{Action, DiversionState, Order, OrderKind};
+use floodwatch_model::route::ExactRoute;
 use floodwatch_routes::Match;
 use ipnet::IpNet;
 use smol_str::SmolStr;
 
 use super::orders::is_released_by;
 use super::request::Reason;
-use crate::event::{Ending, Measure, Target, rate_of_rule, rule};
+use crate::event::{Ending, Measure, Target, exact};
 use crate::flowspec;
 use crate::rules::{Lengths, Policy, Profile, Rules, Size, Zone, halves, overlaps};
-use crate::state::{AttackState, Grant, Victim};
+use crate::state::{AttackState, Confirmation, Grant, Victim};
 
 #[derive(Debug, Default)]
 pub struct Earned {
@@ -54,6 +56,16 @@ pub struct Note {
 }
 
 impl Note {
+    fn on(ExactRoute { prefix, treatment }: ExactRoute, state: DiversionState, why: String) -> Self {
+        Self {
+            action: treatment.action(),
+            state,
+            why,
+            prefix,
+            rule: treatment.rule().map(|rule| rule.to_string()),
+        }
+    }
+
     pub fn refusal(action: Action, prefix: IpNet, why: impl ToString) -> Self {
         Self { action, state: DiversionState::Refused, why: why.to_string(), prefix, rule: None }
     }
@@ -65,9 +77,24 @@ struct Step {
     measure: Measure,
     /// None for a route.
     filter: Option<Match>,
-    /// Why a person must confirm it, or had to.
+    /// Why a person must confirm it.
     doubt: Option<String>,
-    is_approved: bool,
+}
+
+impl Step {
+    fn on(&self, prefix: IpNet) -> ExactRoute {
+        exact(Target { prefix, filter: self.filter }, self.measure)
+    }
+}
+
+/// What one attack has earned so far.
+struct Tally<'a> {
+    case: Case<'a>,
+    /// The pauses and releases that apply to the attack, the newest first.
+    releases: &'a [&'a Order],
+    /// Whether every proposal counts as confirmed.
+    is_all_approved: bool,
+    earned: Earned,
 }
 
 /// One attack, and what it is judged by.
@@ -81,44 +108,14 @@ pub struct Case<'a> {
 impl<'a> Case<'a> {
     /// `releases` are the pauses and releases that apply to the attack, the newest first.
     pub fn earned(self, releases: &[&Order]) -> Earned {
-        let mut earned = Earned::default();
-        let zones = self.zones_by_approval();
-        for (output, profile) in &self.rules.profiles {
-            let mut parts = BTreeMap::<Step, Vec<IpNet>>::new();
-            for zone in &zones {
-                for step in self.steps(zone, profile, &mut earned.notes) {
-                    parts.entry(step).or_default().push(zone.net);
-                }
-            }
-            for (step, nets) in parts {
-                if self.is_permitted(step.measure.action, &mut earned.notes) {
-                    self.earn(&step, &nets, output, releases, &mut earned);
-                }
-            }
-        }
-        earned
+        Tally { case: self, releases, is_all_approved: false, earned: Earned::default() }.count()
     }
 
-    /// All that the policies ask for each part of the victim, whether or not a person must confirm it. A blackhole is
-    /// given as it would be sent, so that other bounds or lengths add nothing to it.
-    pub fn asked(self) -> BTreeSet<(Target, Measure)> {
-        let mut asked = BTreeSet::new();
-        for zone in self.zones(self.victim.net) {
-            for profile in self.rules.profiles.values() {
-                for step in self.steps(&zone, profile, &mut BTreeSet::new()) {
-                    let prefixes = match step.measure.action {
-                        Action::Blackhole => self.widen(zone.net, &step, profile, true),
-                        _ => vec![zone.net],
-                    };
-                    asked.extend(
-                        prefixes
-                            .into_iter()
-                            .map(|prefix| (Target { prefix, filter: step.filter }, step.measure)),
-                    );
-                }
-            }
-        }
-        asked
+    /// As if it had reached every size, and a person had confirmed every proposal.
+    pub fn earned_at_worst(self, releases: &[&Order]) -> Earned {
+        let peak = Rate { pps: u64::MAX, bps: u64::MAX };
+        let case = Case { attack: &AttackState { peak, reported_peak: peak, ..self.attack.clone() }, ..self };
+        Tally { case, releases, is_all_approved: true, earned: Earned::default() }.count()
     }
 
     /// The policies of all the victim's addresses.
@@ -129,20 +126,6 @@ impl<'a> Case<'a> {
 
     fn zones(self, net: IpNet) -> Vec<Zone<'a>> {
         self.rules.policies.zones(net, self.victim.net, self.attack.customer.as_deref())
-    }
-
-    /// The victim's zones, cut so that each is approved as a whole or not at all. What new rules add to a confirmed
-    /// route is then proposed by itself.
-    fn zones_by_approval(self) -> Vec<Zone<'a>> {
-        let (mut uncut, mut zones) = (self.zones(self.victim.net), Vec::new());
-        let Some(given) = &self.attack.confirmation else { return uncut };
-        while let Some(zone) = uncut.pop() {
-            match given.cuts(zone.net) {
-                true => uncut.extend(zone.halves()),
-                false => zones.push(zone),
-            }
-        }
-        zones
     }
 
     fn is_permitted(self, action: Action, notes: &mut BTreeSet<Note>) -> bool {
@@ -157,87 +140,6 @@ impl<'a> Case<'a> {
         };
         notes.insert(Note::refusal(action, self.victim.net, why));
         false
-    }
-
-    /// Takes one step for the parts of the victim that have it.
-    fn earn(self, step: &Step, parts: &[IpNet], output: &SmolStr, releases: &[&Order], earned: &mut Earned) {
-        let Self { victim, attack, rules } = self;
-        let action = step.measure.action;
-        // Widening may close the gaps between the parts, so they are joined again after it.
-        let widened = |is_confirmed| {
-            let widen = |part| self.widen(part, step, &rules.profiles[output], is_confirmed);
-            joined(joined(parts.to_vec()).into_iter().flat_map(widen).collect())
-        };
-        // A confirmation also lets what was proposed widen over neighbours whose policies ask for one.
-        let (unasked, once_confirmed) = (widened(false), LazyCell::new(|| widened(true)));
-        let was_proposed = step.doubt.is_some()
-            || unasked.iter().any(|&prefix| self.doubt_of_width(action, prefix).is_some());
-        let is_confirmed = was_proposed && step.is_approved;
-
-        let prefixes = match is_confirmed {
-            true => Vec::from_iter(
-                once_confirmed.iter().flat_map(|&prefix| self.by_approval(prefix, action, parts)),
-            ),
-            false => unasked.into_iter().map(|prefix| (prefix, step.is_approved)).collect(),
-        };
-        for (prefix, is_approved) in prefixes {
-            let doubt = step.doubt.clone().or_else(|| self.doubt_of_width(action, prefix));
-            let proposal = doubt.clone().filter(|_| !is_approved).map(|why| {
-                let sent = once_confirmed.iter().copied().find(|route| route.contains(&prefix));
-                let rule = rule(Target { prefix, filter: step.filter }, step.measure);
-                Note {
-                    action,
-                    state: DiversionState::Proposed,
-                    why,
-                    prefix: sent.unwrap_or(victim.net),
-                    rule,
-                }
-            });
-            if let Some(order) = releases.iter().find(|order| is_released_by(order, victim, prefix)) {
-                let verb = if order.kind == OrderKind::Pause { "paused" } else { "released" };
-                let words = format!("{verb} by {} (order {})", order.by, order.id);
-                earned.notes.insert(Note::refusal(action, victim.net, &words));
-                earned.overruled =
-                    Some(Reason { words: words.into(), ending: Some(Ending::Order(order.id)) });
-                // The order that takes the release back would approve such a blackhole, so its giver must see it.
-                let is_at_stake = |_: &Note| {
-                    (order.kind, action) == (OrderKind::Release, Action::Blackhole)
-                        && self.asked_from_the_start().iter().any(|(_, asked)| asked.action == action)
-                };
-                earned.notes.extend(proposal.filter(is_at_stake));
-            } else if let Some(proposal) = proposal {
-                earned.notes.insert(proposal);
-            } else {
-                let needs_prefix_list = self.needs_prefix_list(action, prefix);
-                if needs_prefix_list {
-                    let why = "the prefix list has not been read".into();
-                    earned.notes.insert(Note {
-                        action,
-                        state: DiversionState::Queued,
-                        why,
-                        prefix: victim.net,
-                        rule: None,
-                    });
-                }
-                earned.earnings.push(Earning {
-                    output: output.clone(),
-                    target: Target { prefix, filter: step.filter },
-                    measure: step.measure,
-                    confirmed_by: doubt.and(attack.confirmation.as_ref()).map(|given| given.by.clone()),
-                    needs_prefix_list,
-                });
-            }
-        }
-    }
-
-    /// New rules may have widened a confirmed blackhole of `parts` to `prefix`. That is then not approved, but the pieces
-    /// that a person has seen still are.
-    fn by_approval(self, prefix: IpNet, action: Action, parts: &[IpNet]) -> Vec<(IpNet, bool)> {
-        let given = self.attack.confirmation.as_ref().filter(|_| action == Action::Blackhole);
-        let mut pieces = given.map_or_else(|| vec![prefix], |given| joined(given.blackholes_in(prefix)));
-        pieces.retain(|&piece| parts.iter().any(|&part| overlaps(piece, part)));
-        let added = (pieces != [prefix]).then_some((prefix, false));
-        pieces.into_iter().map(|piece| (piece, true)).chain(added).collect()
     }
 
     /// An attack names the customer of the moment when it began. Where the list differs, either may be the newer, until
@@ -257,12 +159,7 @@ impl<'a> Case<'a> {
     fn steps(self, zone: &Zone, profile: &Profile, notes: &mut BTreeSet<Note>) -> Vec<Step> {
         // Such an attack was taken over from a release that knew only diversions.
         if self.victim.is_confirmed && self.attack.id.is_none() {
-            let step = |(action, _)| Step {
-                measure: Measure::plain(action),
-                filter: None,
-                doubt: None,
-                is_approved: false,
-            };
+            let step = |(action, _)| Step { measure: Measure::plain(action), filter: None, doubt: None };
             return profile.does(Action::Divert).map(step).into_iter().collect();
         }
         let mut steps = self.steps_by_policy(zone, profile, notes);
@@ -276,12 +173,6 @@ impl<'a> Case<'a> {
                     step.doubt = Some("the attack is on a wider prefix, with other policies".into());
                 }
             }
-        }
-        // Parts that need no approval are joined, whether they have one or not.
-        for step in steps.iter_mut().filter(|step| step.doubt.is_none()) {
-            let (action, net) = (step.measure.action, self.victim.net);
-            let widened = IpNet::new_assert(net.addr(), profile.actions[&action].of(net));
-            step.is_approved &= self.doubt_of_width(action, widened).is_some();
         }
         steps
     }
@@ -297,30 +188,8 @@ impl<'a> Case<'a> {
             let mut ask = |asked, filter: Option<Match>, is_broad: bool| {
                 let Some((action, _)) = profile.does(asked) else { return };
                 let measure = Measure { action, rate_bps: filter.and(policy.rate_bps()) };
-                let target = Target { prefix: zone.net, filter };
-                let edited_limit = || {
-                    let known = &attack.confirmation.as_ref()?.known_limits;
-                    zone.policies().filter_map(Policy::rate_bps).filter(|rate| !known.contains(rate)).max()
-                };
-                let is_meant = |words: Option<&str>| match words.map(|words| rate_of_rule(words, target)) {
-                    // A proposal of 0.6.0 did not say which rules it was for.
-                    None => !is_broad,
-                    // A limit that no policy has any more has been edited. Of several new ones it stands for the mildest.
-                    Some(rate) => rate.is_some_and(|rate| {
-                        let is_asked = |own: &Policy| own.action() == Some(action) && own.rate_bps() == rate;
-                        rate == measure.rate_bps
-                            || measure.rate_bps.is_some()
-                                && measure.rate_bps == edited_limit()
-                                && !zone.policies().any(is_asked)
-                    }),
-                };
-                let approval =
-                    attack.confirmation.as_ref().filter(|given| given.approves(target, action, is_meant));
-                // The flood may spread to more routers, but what was confirmed must stay as it was proposed.
-                // A part of a zone is joined with the rest instead, once that needs no person.
-                let routers = approval.filter(|_| !zone.is_cut).map_or(attack.routers, |given| given.routers);
-                let doubt = self.doubt(policy, action, routers, is_broad || action == Action::Blackhole);
-                steps.push(Step { measure, filter, doubt, is_approved: approval.is_some() });
+                let doubt = self.doubt(policy, action, is_broad || action == Action::Blackhole);
+                steps.push(Step { measure, filter, doubt });
             };
             match policy.action() {
                 None => {}
@@ -350,17 +219,11 @@ impl<'a> Case<'a> {
     }
 
     /// Why a person must confirm the policy's action.
-    fn doubt(
-        self,
-        policy: &Policy,
-        action: Action,
-        routers: u32,
-        drops_ordinary_traffic: bool,
-    ) -> Option<String> {
+    fn doubt(self, policy: &Policy, action: Action, drops_ordinary_traffic: bool) -> Option<String> {
         let needed = policy.min_routers(action);
         if policy.confirm {
             Some("its policy asks for a person".into())
-        } else if routers < needed {
+        } else if self.attack.routers < needed {
             Some(format!("fewer than {needed} routers see it"))
         } else if drops_ordinary_traffic && !policy.is_reached_by(self.attack.peak) {
             Some("too few routers vouch for its size".into())
@@ -378,13 +241,34 @@ impl<'a> Case<'a> {
     }
 
     /// What to announce for a part of the victim. It is widened only over addresses whose policies bear that.
-    fn widen(self, part: IpNet, step: &Step, profile: &Profile, is_confirmed: bool) -> Vec<IpNet> {
-        let action = step.measure.action;
-        let bears = |zone: &Zone| match action {
+    fn widen(
+        self,
+        part: IpNet,
+        step: &Step,
+        profile: &Profile,
+        lengths: Lengths,
+        is_confirmed: bool,
+    ) -> Vec<IpNet> {
+        let mut pieces = self.rules.bounds.prefixes(part, lengths).unwrap_or_default();
+        let mut prefixes = Vec::new();
+        while let Some(piece) = pieces.pop() {
+            let bears =
+                |zone: &Zone| overlaps(zone.net, part) || self.bears(zone, step, profile, is_confirmed);
+            if part.contains(&piece) || self.zones(piece).iter().all(bears) {
+                prefixes.push(piece);
+            } else {
+                pieces.extend(halves(piece).filter(|&half| overlaps(half, part)));
+            }
+        }
+        prefixes
+    }
+
+    /// Whether a step for a neighbour may cover the zone too.
+    fn bears(self, zone: &Zone, step: &Step, profile: &Profile, is_confirmed: bool) -> bool {
+        match step.measure.action {
             // A diversion drops nothing, and few networks take a narrower route. So only a wish to be left alone stops it.
             Action::Divert => {
-                let acts = |policy: &Policy| policy.action().is_some() && (is_confirmed || !policy.confirm);
-                zone.policies().any(acts)
+                zone.policies().any(|policy| policy.action().is_some() && (is_confirmed || !policy.confirm))
             }
             Action::Blackhole | Action::Flowspec => {
                 self.steps(zone, profile, &mut BTreeSet::new()).iter().any(|own| {
@@ -392,18 +276,134 @@ impl<'a> Case<'a> {
                         && (is_confirmed || own.doubt.is_none())
                 })
             }
+        }
+    }
+
+    /// The approved routes that stay in force while `step` is proposed for `prefix` in their place, after an edit of the
+    /// rules. Of several for the same addresses, that is the newest which the rules do not forbid.
+    fn approved_instead(self, step: &Step, prefix: IpNet, output: &SmolStr) -> Vec<ExactRoute> {
+        let Self { attack, rules, .. } = self;
+        let is_permitted = |route: IpNet| {
+            let grant = Grant {
+                output: output.clone(),
+                target: Target { prefix: route, filter: step.filter },
+                action: step.measure.action,
+            };
+            // An output that never had the wider route must not begin to drop more than its own lengths say.
+            (grant.action == Action::Divert || attack.grants.contains(&grant))
+                && rules.bounds.prefixes(route, Lengths::HOST).is_ok_and(|pieces| pieces == [route])
+                && self.zones(route).iter().all(|zone| self.bears(zone, step, &rules.profiles[output], true))
         };
-        let mut pieces = self.rules.bounds.prefixes(part, profile.actions[&action]).unwrap_or_default();
-        let mut prefixes = Vec::new();
-        while let Some(piece) = pieces.pop() {
-            let is_borne = || self.zones(piece).iter().all(|zone| overlaps(zone.net, part) || bears(zone));
-            if part.contains(&piece) || is_borne() {
-                prefixes.push(piece);
-            } else {
-                pieces.extend(halves(piece).filter(|&half| overlaps(half, part)));
+        let mut staying = Vec::<ExactRoute>::new();
+        for route in attack.confirmation.iter().flat_map(Confirmation::newest_first) {
+            if overlaps(route.prefix, prefix)
+                && overlaps(route.prefix, self.victim.net)
+                && route.treatment.is_like(step.on(prefix).treatment)
+                && !staying.iter().any(|newer| overlaps(newer.prefix, route.prefix))
+                && (prefix.contains(&route.prefix) || is_permitted(route.prefix))
+            {
+                staying.push(route);
             }
         }
-        prefixes
+        staying
+    }
+}
+
+impl Tally<'_> {
+    fn count(mut self) -> Earned {
+        let case = self.case;
+        let zones = case.zones(case.victim.net);
+        for (output, profile) in &case.rules.profiles {
+            let mut parts = BTreeMap::<Step, Vec<IpNet>>::new();
+            for zone in &zones {
+                for step in case.steps(zone, profile, &mut self.earned.notes) {
+                    parts.entry(step).or_default().push(zone.net);
+                }
+            }
+            for (step, nets) in parts {
+                if case.is_permitted(step.measure.action, &mut self.earned.notes) {
+                    self.take_step(&step, &joined(nets), output);
+                }
+            }
+        }
+        self.earned
+    }
+
+    /// Takes one step for the parts of the victim that have it.
+    fn take_step(&mut self, step: &Step, parts: &[IpNet], output: &SmolStr) {
+        let (case, action) = (self.case, step.measure.action);
+        let (profile, given) = (&case.rules.profiles[output], case.attack.confirmation.as_ref());
+        // Widening may close the gaps between the parts, so they are joined again after it.
+        let widened = |is_confirmed| {
+            let widen = |&part| case.widen(part, step, profile, profile.actions[&action], is_confirmed);
+            joined(parts.iter().flat_map(widen).collect())
+        };
+        // What a person confirms may also cover neighbours whose policies ask for one.
+        let once_confirmed = LazyCell::new(|| widened(true));
+        for prefix in widened(false) {
+            let doubt = step.doubt.clone().or_else(|| case.doubt_of_width(action, prefix));
+            if doubt.is_none() && given.is_none() {
+                self.earn(step.on(prefix), output, false);
+                continue;
+            }
+            let proposed = once_confirmed.iter().copied().find(|own| own.contains(&prefix)).unwrap_or(prefix);
+            match doubt {
+                _ if given.is_some_and(|given| given.approves(step.on(proposed))) => {
+                    self.earn(step.on(proposed), output, true);
+                }
+                Some(why) => self.propose(step, proposed, why, output),
+                None => self.earn(step.on(prefix), output, false),
+            }
+        }
+    }
+
+    fn propose(&mut self, step: &Step, prefix: IpNet, why: String, output: &SmolStr) {
+        for route in self.case.approved_instead(step, prefix, output) {
+            self.earn(route, output, true);
+        }
+        let route = step.on(prefix);
+        if self.is_all_approved {
+            self.earn(route, output, true);
+        } else if !self.is_released(route) {
+            self.earned.notes.insert(Note::on(route, DiversionState::Proposed, why));
+        }
+    }
+
+    fn earn(&mut self, route: ExactRoute, output: &SmolStr, is_approved: bool) {
+        if self.is_released(route) {
+            return;
+        }
+        let (Case { victim, attack, .. }, ExactRoute { prefix, treatment }) = (self.case, route);
+        let measure =
+            Measure { action: treatment.action(), rate_bps: treatment.rule().and_then(|rule| rule.rate_bps) };
+        let needs_prefix_list = self.case.needs_prefix_list(measure.action, prefix);
+        if needs_prefix_list {
+            let refusal = Note::refusal(measure.action, victim.net, "the prefix list has not been read");
+            self.earned.notes.insert(Note { state: DiversionState::Queued, ..refusal });
+        }
+        self.earned.earnings.push(Earning {
+            output: output.clone(),
+            target: Target { prefix, filter: treatment.filter() },
+            measure,
+            confirmed_by: attack.confirmation.as_ref().filter(|_| is_approved).map(|given| given.by.clone()),
+            needs_prefix_list,
+        });
+    }
+
+    /// If it is, that is noted.
+    fn is_released(&mut self, route: ExactRoute) -> bool {
+        let victim = self.case.victim;
+        let Some(order) = self.releases.iter().find(|order| is_released_by(order, victim, route)) else {
+            return false;
+        };
+        let verb = if order.kind == OrderKind::Pause { "paused" } else { "released" };
+        let words = format!("{verb} by {} (order {})", order.by, order.id);
+        self.earned.notes.insert(match order.only {
+            Some(_) => Note::on(route, DiversionState::Refused, words.clone()),
+            None => Note::refusal(route.treatment.action(), victim.net, &words),
+        });
+        self.earned.overruled = Some(Reason { words: words.into(), ending: Some(Ending::Order(order.id)) });
+        true
     }
 }
 

@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodwatch_model::attack::Rate;
 use floodwatch_model::mitigation::Action;
 use smol_str::SmolStr;
 
@@ -15,7 +14,7 @@ use super::orders::Orders;
 use super::request::{Class, Rank, Reason, Request, Standing};
 use crate::event::{Route, Target};
 use crate::rules::Rules;
-use crate::state::{AttackState, Confirmation, Grant, Phase, Victim, VictimState};
+use crate::state::{AttackState, Grant, Phase, Victim, VictimState};
 
 #[derive(Debug, Default)]
 pub struct Decision {
@@ -51,7 +50,7 @@ pub fn decide(
         });
         let at_worst = match attack.suspected.is_empty() {
             true => Earned::default(),
-            false => Case { victim, attack: &at_worst(attack), rules }.earned(&releases),
+            false => Case { victim, attack, rules }.earned_at_worst(&releases),
         };
         decision.overruled = decision.overruled.or(overruled).or(at_worst.overruled);
         if is_asking {
@@ -89,20 +88,12 @@ pub fn decide(
 
 /// All that a controller with these rules can have announced for the attack, by output.
 pub fn possible_routes(victim: &Victim, attack: &AttackState, rules: &Rules) -> Vec<(SmolStr, Route)> {
-    let earned = Case { victim, attack: &at_worst(attack), rules }.earned(&[]);
+    let earned = Case { victim, attack, rules }.earned_at_worst(&[]);
     let asker = Asker { victim, latest: attack, attack, is_open: false };
     let route = |earning: &Earning| {
         asker.request(earning, earning.target, Standing::Suspects { is_earned: false }).route
     };
     earned.earnings.iter().map(|earning| (earning.output.clone(), route(earning))).collect()
-}
-
-/// The attack as if it had reached every size, and a person had confirmed it.
-fn at_worst(attack: &AttackState) -> AttackState {
-    let peak = Rate { pps: u64::MAX, bps: u64::MAX };
-    let confirmation =
-        Some(Confirmation { approved: None, ..attack.confirmation.clone().unwrap_or_default() });
-    AttackState { peak, reported_peak: peak, confirmation, ..attack.clone() }
 }
 
 /// Makes the requests of one attack. They bear the name and the rank of the victim's latest, which they now serve.

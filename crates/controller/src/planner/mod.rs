@@ -19,13 +19,13 @@ mod victims;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
+use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::{Diversion, DiversionState, Order, OrderKind};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use smol_str::SmolStr;
 
-pub use self::confirmations::FormerApprovals;
 pub use self::desired::Change;
 use self::desired::{Tables, desired};
 pub use self::earned::Case;
@@ -47,7 +47,8 @@ pub struct Planner {
     orders: Orders,
     /// The releases and pauses that are over, and that this controller may never have seen standing.
     lapsed: Orders,
-    pub former_approvals: FormerApprovals,
+    /// The confirmations that were given while this controller was down, until their attacks have been read.
+    missed_confirmations: BTreeMap<AttackId, Vec<Order>>,
     pub cluster_time: UnixMs,
     victims: Victims,
     pub holds: Holds,
@@ -83,7 +84,7 @@ impl Planner {
             holds: Holds::new(calms),
             undecided: BTreeMap::new(),
             lapsed: Orders::default(),
-            former_approvals: FormerApprovals::default(),
+            missed_confirmations: BTreeMap::new(),
             cluster_time: UnixMs(0),
             awaiting_list: BTreeSet::new(),
             unsaved: BTreeSet::new(),
@@ -279,10 +280,12 @@ impl Planner {
         has_changed
     }
 
-    fn set(&mut self, victim: &Victim, state: Option<VictimState>) {
-        if self.store(victim, state) {
+    fn set(&mut self, victim: &Victim, state: Option<VictimState>) -> bool {
+        let has_changed = self.store(victim, state);
+        if has_changed {
             self.undecided.entry(victim.clone()).or_default();
         }
+        has_changed
     }
 
     pub fn edit(&mut self, victim: &Victim, change: impl FnOnce(&mut VictimState)) {

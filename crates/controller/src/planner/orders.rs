@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use floodwatch_model::mitigation::{Action, Order, OrderKind};
+use floodwatch_model::route::ExactRoute;
 use floodwatch_model::time::LEASE;
 use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
@@ -11,7 +12,7 @@ use smol_str::SmolStr;
 
 use super::earned::Note;
 use super::request::{Class, Rank, Request, Standing};
-use crate::event::{Cause, Measure, Route, Target};
+use crate::event::{Cause, Measure, Route, Target, exact};
 use crate::rules::{Lengths, PrefixMap, Rules, halves, overlaps};
 use crate::state::{AttackState, Grant, Victim, VictimState};
 
@@ -73,7 +74,7 @@ impl Orders {
             for order in self.releases(victim, attack, false) {
                 let is_released = |grant: &Grant| {
                     Some(ended.start()) <= order.expires_ms
-                        && is_released_by(order, victim, grant.target.prefix)
+                        && is_released_by(order, victim, exact(grant.target, Measure::plain(grant.action)))
                 };
                 for grants in [&mut attack.grants, &mut attack.suspected] {
                     has_taken |= grants.extract_if(.., is_released).count() > 0;
@@ -148,9 +149,11 @@ impl Orders {
                 continue;
             }
             let is_later_release = |other: &&Order| other.kind == OrderKind::Release && other.follows(order);
-            let released = self.overlapping(prefix).filter(is_later_release).filter_map(|later| later.prefix);
-            let released = Vec::from_iter(released.chain(order.released.iter().copied()));
-            routes.retain(|(_, route)| !released.iter().any(|net| net.contains(&route.target.prefix)));
+            let releases = Vec::from_iter(self.overlapping(prefix).filter(is_later_release));
+            routes.retain(|(_, Route { target, measure, .. })| {
+                !order.released.iter().any(|net| net.contains(&target.prefix))
+                    && !releases.iter().any(|release| takes(release, exact(*target, *measure)))
+            });
             let standing = Standing::Asks { is_granted: false };
             let request = |(output, route)| Request {
                 output,
@@ -235,9 +238,18 @@ fn was_refused(order: &Order) -> bool {
     order.prefix.is_some_and(|prefix| order.refused == [prefix.trunc()])
 }
 
-/// Whether a pause or a release takes the route for `prefix` from the victim.
-pub fn is_released_by(order: &Order, victim: &Victim, prefix: IpNet) -> bool {
-    order.prefix.is_none_or(|released| released.contains(&victim.net) || released.contains(&prefix))
+/// Whether a pause or a release takes the route from the victim.
+pub fn is_released_by(order: &Order, victim: &Victim, route: ExactRoute) -> bool {
+    takes(order, route)
+        || order.only.is_none() && order.prefix.is_none_or(|released| released.contains(&victim.net))
+}
+
+/// Whether a release takes the route, whatever asks for it.
+fn takes(release: &Order, route: ExactRoute) -> bool {
+    release.prefix.is_some_and(|released| match release.only {
+        Some(only) => released == route.prefix && only.is_like(route.treatment),
+        None => released.contains(&route.prefix),
+    })
 }
 
 /// The prefix and the action of an order to divert or to blackhole.

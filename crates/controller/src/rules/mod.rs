@@ -9,14 +9,13 @@ mod prefix_map;
 mod profile;
 mod values;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_config::{Version, folder_of, parse_toml, read_text};
-use floodwatch_model::mitigation::Action;
 use floodwatch_routes::PeerSettings;
 use ipnet::IpNet;
 use serde::Deserialize;
@@ -79,8 +78,6 @@ impl Default for RulesFile {
 pub struct Rules {
     pub bounds: Bounds,
     pub policies: Policies,
-    /// The same for all rules that ask the same actions of each attack.
-    pub policy_digest: SmolStr,
     /// How long a victim must be seen unharmed before its routes are withdrawn.
     pub hold: Duration,
     /// How far a flood that keeps returning can stretch that.
@@ -181,15 +178,9 @@ impl RulesFile {
                 );
             }
         }
-        let blackholes = profiles.values().filter_map(|own| {
-            Some(format!("{} {:?}", own.blackholes_diversions, own.actions.get(&Action::Blackhole)?))
-        });
-        let policy_digest =
-            digest(&format!("{bounds:?} {:?} {:?}", policies.written(), BTreeSet::from_iter(blackholes)));
         Ok(Rules {
             bounds,
             policies,
-            policy_digest,
             hold: hold(self.hold_s)?,
             max_hold: seconds("max_hold_s", self.max_hold_s, 0.0, MONTH_S)?,
             repeat: seconds("repeat_s", self.repeat_s, 1.0, 3_600.0)?,
@@ -227,6 +218,8 @@ fn without_secrets(text: &str) -> Result<String> {
 
 #[cfg(test)]
 mod tests {
+    use floodwatch_model::mitigation::Action;
+
     use super::*;
 
     #[test]

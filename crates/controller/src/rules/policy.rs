@@ -148,17 +148,11 @@ pub struct Policies {
 #[derive(Clone, Copy, Debug)]
 pub struct Zone<'a> {
     pub net: IpNet,
-    /// Whether it is one of the `halves` of another.
-    pub is_cut: bool,
     places: &'a [usize],
     all: &'a [Policy],
 }
 
 impl<'a> Zone<'a> {
-    pub fn halves(self) -> impl Iterator<Item = Self> {
-        halves(self.net).map(move |net| Self { net, is_cut: true, ..self })
-    }
-
     pub fn policies(&self) -> impl Iterator<Item = &'a Policy> + use<'a> {
         let all = self.all;
         self.places.iter().map(move |&place| &all[place])
@@ -249,7 +243,7 @@ impl Policies {
         let named = customer.filter(|_| is_victims && !self.is_list_known);
         let own = self.by_prefix.around(net).next_back().map(|(_, places)| places);
         let own = own.or_else(|| self.of_listed(net)).or_else(|| self.of_customer(named?));
-        Zone { net, is_cut: false, places: own.unwrap_or(&self.general), all: &self.all }
+        Zone { net, places: own.unwrap_or(&self.general), all: &self.all }
     }
 
     fn of_customer(&self, name: &str) -> Option<&Vec<usize>> {

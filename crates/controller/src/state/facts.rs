@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use super::victim::{Grant, Victim, VictimState};
-use crate::event::{Cause, Ending, Route, Target};
+use crate::event::{Cause, Ending, Route, Target, exact};
 use crate::planner::Orders;
 use crate::rules::{Customers, Destination, Rules};
 
@@ -88,7 +88,7 @@ pub enum Fact {
     Victim(Victim, Option<Box<VictimState>>),
     Calm(RegionName, Calm),
     /// By the output's name.
-    Route(SmolStr, Target, Option<Sent>),
+    Route(SmolStr, Target, Option<Box<Sent>>),
     Strays(SmolStr, Target, Vec<Sent>),
     /// The receiver of each output that may have routes, by the output's name.
     Receivers(BTreeMap<SmolStr, SmolStr>),
@@ -156,18 +156,17 @@ impl State {
         Vec::from_iter(outcomes).into_iter().collect()
     }
 
-    /// A confirmation that an earlier release saved approves what is in force for its attack, and no more.
-    pub fn limit_old_confirmations(&mut self) {
-        let sent = |grant: &Grant| {
-            let measure = self.routes.get(&(grant.output.clone(), grant.target))?.route.measure;
-            (measure.action == grant.action).then_some((grant.target, measure))
+    /// Earlier releases saved no exact routes with a confirmation. It approves what was sent on a person's word.
+    pub fn make_confirmations_exact(&mut self) {
+        let confirmed = |grant: &Grant| {
+            let Route { target, measure, by, .. } =
+                &self.routes.get(&(grant.output.clone(), grant.target))?.route;
+            (measure.action == grant.action && by.is_some()).then(|| exact(*target, *measure))
         };
         for attack in self.victims.values_mut().flat_map(VictimState::attacks_mut) {
-            if let Some(given) = attack.confirmation.as_mut().filter(|given| given.approved.is_none()) {
-                // A grant has no rate, so only a rule that was sent shows it.
-                let unsent = attack.grants.iter().filter(|grant| sent(grant).is_none());
-                given.approved = Some(unsent.map(|grant| (grant.target, grant.action)).collect());
-                given.approve(attack.grants.iter().filter_map(sent));
+            if let Some(given) = attack.confirmation.as_mut().filter(|given| given.routes.is_empty()) {
+                let grants = attack.grants.iter().chain(&attack.suspected);
+                given.routes.insert(given.order, grants.filter_map(confirmed).collect());
             }
         }
     }
@@ -193,7 +192,9 @@ impl State {
             }
             Fact::Receivers(receivers) => self.receivers = receivers,
             Fact::Calm(region, calm) => _ = self.calms.insert(region, calm),
-            Fact::Route(output, target, sent) => set(&mut self.routes, (output, target), sent),
+            Fact::Route(output, target, sent) => {
+                set(&mut self.routes, (output, target), sent.map(|sent| *sent))
+            }
             Fact::Mark(reader, region, mark) => set(&mut self.marks, (reader, region), mark),
             Fact::Orders(orders) => self.orders = orders,
             Fact::Zones(progress) => self.order_progress = progress,
@@ -228,7 +229,9 @@ impl State {
             .extend(self.victims.into_iter().map(|(victim, state)| Fact::Victim(victim, Some(state.into()))));
         facts.extend(self.calms.into_iter().map(|(region, calm)| Fact::Calm(region, calm)));
         facts.extend(
-            self.routes.into_iter().map(|((output, target), sent)| Fact::Route(output, target, Some(sent))),
+            self.routes
+                .into_iter()
+                .map(|((output, target), sent)| Fact::Route(output, target, Some(sent.into()))),
         );
         facts.extend(
             self.strays.into_iter().map(|((output, target), strays)| Fact::Strays(output, target, strays)),

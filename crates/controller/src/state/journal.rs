@@ -23,8 +23,9 @@ use tokio::sync::watch;
 
 use super::facts::{Fact, State};
 
-const VERSION: u64 = 6;
-/// It differs only in that its confirmations do not say what they approve.
+const VERSION: u64 = 7;
+/// These differ only in that their confirmations hold no exact routes. Version 5 also lacks what was refused of orders.
+const VERSION_6: u64 = 6;
 const VERSION_5: u64 = 5;
 /// Of `["0123456789abcdef",`.
 const SUM_BYTES: usize = 20;
@@ -50,10 +51,10 @@ pub fn read(path: &Path) -> Result<(State, Option<u64>)> {
     let named = serde_json::from_slice::<Value>(&first).ok().and_then(|header| header["version"].as_u64());
     ensure!(named <= Some(VERSION), "a later release wrote it: upgrade Floodwatch");
     let version =
-        migrate::VERSIONS.chain([VERSION_5, VERSION]).find(|&version| first == header(version).as_bytes());
+        migrate::VERSIONS.chain(VERSION_5..=VERSION).find(|&version| first == header(version).as_bytes());
     let mut state = State::default();
     let sound_bytes = match version {
-        Some(VERSION_5 | VERSION) | None => read_lines(file, true, |fact| state.apply(fact))?,
+        Some(VERSION_5..=VERSION) | None => read_lines(file, true, |fact| state.apply(fact))?,
         Some(old) => {
             let mut facts = Vec::new();
             let sound_bytes = read_lines(file, migrate::has_checksums(old), |fact| facts.push(fact))?;
@@ -61,8 +62,8 @@ pub fn read(path: &Path) -> Result<(State, Option<u64>)> {
             state.take_over(migrated).ok().and(sound_bytes)
         }
     };
-    state.limit_old_confirmations();
-    if version.is_some_and(|version| version < VERSION) {
+    state.make_confirmations_exact();
+    if version.is_some_and(|version| version < VERSION_6) {
         state.mark_old_refusals();
     }
     if sound_bytes.is_none() || version.is_none() {

@@ -1,5 +1,6 @@
 //! The state folder, which one controller holds at a time.
 
+mod confirmation;
 mod facts;
 mod journal;
 mod victim;
@@ -12,9 +13,10 @@ use floodwatch_config::make_private_folder;
 use floodwatch_migrate::controller as migrate;
 use floodwatch_model::mitigation::Action;
 
+pub use self::confirmation::Confirmation;
 pub use self::facts::{Calm, Fact, MOST_PAST, Mark, SavedRules, Sent, State};
 pub use self::journal::{Journal, Progress};
-pub use self::victim::{AttackState, Confirmation, Grant, Phase, Victim, VictimState, larger};
+pub use self::victim::{AttackState, Grant, Phase, Victim, VictimState, larger};
 use crate::rules::Rules;
 
 const FILE: &str = "state.jsonl";
@@ -177,7 +179,7 @@ mod tests {
             assert!(state.is_damaged, "byte {at}");
             assert!(state.routes.keys().all(|key| routes.contains_key(key)), "byte {at}");
         }
-        assert!(load(FILE, VERSION_3.replacen(":3}", ":7}", 1).as_bytes()).is_err());
+        assert!(load(FILE, VERSION_3.replacen(":3}", ":99}", 1).as_bytes()).is_err());
     }
 
     #[test]
@@ -188,24 +190,45 @@ mod tests {
         assert!(actions.eq([Action::Divert, Action::Blackhole]));
     }
 
+    /// After a start with its own rules.
+    fn restarted(mut state: State) -> State {
+        let text =
+            state.rules.as_ref().unwrap().text.replace("https://hidden.invalid", "http://127.0.0.1:8090/");
+        let mut plan = Plan::new(Default::default(), "a".into(), Rules::parse(&text).unwrap(), state.clone());
+        plan.poll();
+        plan.take_facts().into_iter().for_each(|fact| state.apply(fact));
+        state
+    }
+
     #[test]
     fn what_0_6_0_saved_keeps_every_route_and_approves_no_more() {
         let state = load(FILE, include_bytes!("../../tests/fixtures/state-v5.jsonl")).unwrap();
         let given = state.victims.values().find_map(|own| own.latest.confirmation.as_ref()).unwrap();
-        let victim = crate::event::Target::route("10.7.3.9/32".parse().unwrap());
-        assert_eq!(
-            [Action::Divert, Action::Blackhole].map(|own| given.approves(victim, own, |_| true)),
-            [true, false]
-        );
-        let text =
-            state.rules.as_ref().unwrap().text.replace("https://hidden.invalid", "http://127.0.0.1:8090/");
-        let (routes, mut after) = (state.routes.clone(), state.clone());
-        assert!(routes.len() == 12 && !state.is_damaged);
-        let mut plan = Plan::new(Default::default(), "a".into(), Rules::parse(&text).unwrap(), state);
-        plan.poll();
-        plan.take_facts().into_iter().for_each(|fact| after.apply(fact));
-        assert_eq!(after.routes, routes);
+        assert!(given.newest_first().map(|route| route.to_string()).eq(["divert 10.7.3.0/24"]));
+        assert!(state.routes.len() == 12 && !state.is_damaged);
+        let after = restarted(state.clone());
+        assert_eq!(after.routes, state.routes);
         assert_eq!(after.victims.values().map(|own| own.latest.grants.len()).sum::<usize>(), 10);
+    }
+
+    /// A diversion was confirmed as proposed, a blackhole before its proposal, and a limit before its rate was edited.
+    /// A fourth attack has no confirmation.
+    #[test]
+    fn what_0_7_0_saved_keeps_every_confirmed_route_and_approves_no_more() {
+        let state = load(FILE, include_bytes!("../../tests/fixtures/state-v6.jsonl")).unwrap();
+        let given = state.victims.values().filter_map(|own| own.latest.confirmation.as_ref());
+        let mut approved =
+            Vec::from_iter(given.flat_map(Confirmation::newest_first).map(|own| own.to_string()));
+        approved.sort();
+        let expected = [
+            "blackhole 10.7.3.9/32",
+            "divert 10.7.1.0/24",
+            "filter 10.7.2.9/32: limit udp fragments over 900 bytes to 1000000 bit/s",
+            "filter 10.7.2.9/32: limit udp from port 123 over 300 bytes to 1000000 bit/s",
+        ];
+        assert_eq!((approved, state.is_damaged), (expected.map(String::from).into(), false));
+        assert_eq!(restarted(state.clone()).routes, state.routes);
+        assert_eq!(restarted(state).victims.values().map(|own| own.latest.grants.len()).sum::<usize>(), 8);
     }
 
     #[test]

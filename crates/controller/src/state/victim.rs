@@ -5,15 +5,15 @@ use std::time::Duration;
 use std::{iter, mem};
 
 use floodwatch_model::attack::{AttackId, Rate, Vector};
-use floodwatch_model::mitigation::{Action, Order, Proposal};
+use floodwatch_model::mitigation::{Action, Order};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Epoch, UnixMs};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::event::{Cause, Measure, Target, rule};
-use crate::rules::halves;
+use super::Confirmation;
+use crate::event::{Cause, Target};
 
 /// A victim in one region. An unconfirmed flood is kept apart, so that it never passes for an attack.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -69,68 +69,6 @@ pub struct AttackState {
     pub grants: BTreeSet<Grant>,
     /// What may be in force for it besides.
     pub suspected: BTreeSet<Grant>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Confirmation {
-    pub order: u64,
-    pub by: SmolStr,
-    /// How many routers saw the attack when it was first confirmed.
-    pub routers: u32,
-    /// The routes that the policies of its time asked for at any size. None stands for everything, and is never saved.
-    #[serde(default)]
-    pub approved: Option<BTreeSet<(Target, Action)>>,
-    /// What was proposed at its time, and the rules that were asked for at any size. A rule's words hold its rate.
-    #[serde(default)]
-    pub proposals: BTreeSet<Proposal>,
-    /// The rate limits that the victim's policies had when it was first confirmed, if those are known. None of them is an
-    /// edit of an approved limit.
-    #[serde(default)]
-    pub known_limits: BTreeSet<u64>,
-}
-
-impl Confirmation {
-    pub fn approve(&mut self, asked: impl IntoIterator<Item = (Target, Measure)>) {
-        let routes = self.approved.get_or_insert_default();
-        for (target, measure @ Measure { action, .. }) in asked {
-            match rule(target, measure) {
-                None => routes.insert((target, action)),
-                rule => self.proposals.insert(Proposal { prefix: target.prefix, action, rule }),
-            };
-        }
-    }
-
-    /// `is_meant` says whether the rule of a proposal stands for the target's.
-    pub fn approves(&self, target: Target, action: Action, is_meant: impl Fn(Option<&str>) -> bool) -> bool {
-        let Some(approved) = &self.approved else { return true };
-        let is_alike = |own: &Proposal| own.action == action && is_meant(own.rule.as_deref());
-        iter::successors(Some(target.prefix), IpNet::supernet).any(|prefix| {
-            approved.contains(&(Target { prefix, ..target }, action))
-                || self.proposals_from(prefix).take_while(|own| own.prefix == prefix).any(is_alike)
-        })
-    }
-
-    /// The parts of `net` that it lets be blackholed.
-    pub fn blackholes_in(&self, net: IpNet) -> Vec<IpNet> {
-        if self.approves(Target::route(net), Action::Blackhole, |_| true) {
-            return vec![net];
-        }
-        halves(net).filter(|_| self.cuts(net)).flat_map(|half| self.blackholes_in(half)).collect()
-    }
-
-    /// Whether it may approve something for only a part of `net`.
-    pub fn cuts(&self, net: IpNet) -> bool {
-        let Some(first_half) = halves(net).next() else { return false };
-        let approved =
-            self.approved.iter().flat_map(|own| own.range((Target::route(first_half), Action::Divert)..));
-        approved.take(1).any(|(target, _)| net.contains(&target.prefix))
-            || self.proposals_from(first_half).take(1).any(|own| net.contains(&own.prefix))
-    }
-
-    /// The prefixes inside one are sorted right after it.
-    fn proposals_from(&self, prefix: IpNet) -> impl Iterator<Item = &Proposal> {
-        self.proposals.range(Proposal { prefix, action: Action::Divert, rule: None }..)
-    }
 }
 
 /// An attack's right to one route or rule at one output.
@@ -226,15 +164,8 @@ impl AttackState {
         self.grants.is_empty() && self.suspected.is_empty()
     }
 
-    pub fn confirm(&mut self, order: &Order, approved: BTreeSet<(Target, Measure)>, limits: BTreeSet<u64>) {
-        let first = Confirmation { routers: self.routers, ..Confirmation::default() };
-        let given = self.confirmation.get_or_insert(first);
-        if given.by.is_empty() {
-            given.known_limits = limits;
-        }
-        (given.order, given.by) = (order.id, order.by.clone());
-        given.proposals.extend(order.approves.iter().flat_map(|approval| approval.proposals.clone()));
-        given.approve(approved);
+    pub fn confirm(&mut self, order: &Order) {
+        self.confirmation.get_or_insert_default().add(order);
     }
 
     pub fn raise_peaks(&mut self, sure: Rate, reported: Rate) {

@@ -81,12 +81,22 @@ pub async fn pass_to_new_zone(State(hub): State<Arc<Hub>>, name: Named, parts: P
         return Err(hub.out_of_reach(stale));
     }
     let lacked = reading.view.orders.lacked_by(&name);
-    for (OrderRank { stamp, nonce, .. }, Order { kind, prefix, by, note, .. }) in lacked.clone() {
+    for (OrderRank { stamp, nonce, .. }, Order { kind, prefix, by, note, only, .. }) in lacked.clone() {
         // A release is about no attack of a zone that came after it.
         let (attack, for_s, key, up_to) =
             (None, None, None, (kind == OrderKind::Release).then(Default::default));
-        let mut order =
-            NewOrder { kind, prefix, attack, for_s, by: Some(by.into()), note, key, up_to, proposals: None };
+        let mut order = NewOrder {
+            kind,
+            prefix,
+            attack,
+            for_s,
+            by: Some(by.into()),
+            note,
+            key,
+            up_to,
+            only,
+            proposals: None,
+        };
         order.key = Some(FirstTry { nonce, stamp, for_s }.key_for(&order));
         if let Err(refusal) = hub.give_stamped(&parts, &order, &[zone]).await?.0.all_done::<Order>(None) {
             return Ok(refusal);

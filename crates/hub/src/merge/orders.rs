@@ -14,7 +14,7 @@ use floodwatch_config::MAX_ZONES;
 use floodwatch_model::mitigation::OrderKind::{Blackhole, Divert, Pause, Release};
 use floodwatch_model::mitigation::{NewOrder, Order};
 use floodwatch_model::names::ZoneName;
-use floodwatch_model::order_rule::add_released;
+use floodwatch_model::order_rule::{Effect, add_released};
 use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_model::update::ZoneProgress;
 use floodwatch_node::StandingOrders;
@@ -127,10 +127,12 @@ impl OrderBook {
                 && (rank.is_from_hub || order.zones.len() > 1)
         };
         let mut lacked = Vec::from_iter(self.all.values().filter(is_lacked));
-        let pieces = BTreeSet::from_iter(lacked.iter().flat_map(|it| &it.order.released));
-        let release =
-            |&piece| self.all.values().rfind(|it| (it.order.kind, it.order.prefix) == (Release, Some(piece)));
-        lacked.extend(pieces.into_iter().filter_map(release).filter(|it| !is_lacked(it)));
+        let pieces = lacked.iter().flat_map(|&it| it.order.released.iter().map(move |&piece| (it, piece)));
+        let release = |(cut, piece): (&Kept, _)| {
+            self.all.values().rfind(|it| cut.order.effect_of(&it.order) == Some(Effect::Releases(piece)))
+        };
+        let releases = BTreeSet::from_iter(pieces.filter_map(release).map(|it| it.order.id));
+        lacked.extend(releases.iter().map(|id| &self.all[id]).filter(|it| !is_lacked(it)));
         lacked.sort_by_key(|it| it.order.id);
         lacked.into_iter().map(|it| (it.rank, it.order.clone())).collect()
     }
@@ -170,7 +172,7 @@ impl View {
         // A repeat ends the order only by taking its place, and may have missed the same zones.
         let repeat = |it: &Order| {
             let next = &self.orders.all.get(&it.ended_by?)?.order;
-            (next.id > it.id && (next.kind, next.prefix) == (it.kind, it.prefix)).then_some(next)
+            (next.id > it.id && next.repeats(it)).then_some(next)
         };
         let last = std::iter::successors(repeat(order), |it| repeat(it)).last().unwrap_or(order);
         let over = last.ended_by.or(last.replaced_by).or(order.replaced_by);

@@ -22,6 +22,7 @@ fn give(cluster: &mut Cluster, host: usize, kind: OrderKind, k: usize, lasts_ms:
         at,
         expires,
         up_to,
+        only: None,
         approves: None,
         is_old_release: false,
     };

@@ -1,7 +1,6 @@
 //! What the controllers have done, as they last reported it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::iter::successors;
 use std::sync::Arc;
 
 use axum::Json;
@@ -10,9 +9,8 @@ use axum::extract::{Query, State};
 use axum::response::{IntoResponse, Response};
 use floodwatch_model::attack::{Attack, AttackId};
 use floodwatch_model::groups::PrefixList;
-use floodwatch_model::mitigation::{Action, Diversion, DiversionPage, DiversionState, Order, OrderKind};
+use floodwatch_model::mitigation::{Diversion, DiversionPage, DiversionState, Order, OrderKind};
 use floodwatch_model::time::UnixMs;
-use ipnet::IpNet;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -116,16 +114,13 @@ fn filled(
 
 /// Leaves out one controller's proposals of what it has in force already, as for the same victim in another region.
 fn without_needless(all: Vec<Arc<Diversion>>) -> impl Iterator<Item = Arc<Diversion>> {
-    let in_force = BTreeSet::from_iter([Action::Divert, Action::Blackhole].into_iter().flat_map(|action| {
-        let stays =
-            |own: &&Arc<Diversion>| matches!(own.state, DiversionState::Announced | DiversionState::Held);
-        let routes = all.iter().filter(stays).filter(|own| own.action == action).map(|own| own.prefix);
-        IpNet::aggregate(&routes.collect()).into_iter().map(move |prefix| (action, prefix))
-    }));
-    all.into_iter().filter(move |own| {
-        let mut around = successors(Some(own.prefix), IpNet::supernet);
-        own.state != DiversionState::Proposed || !around.any(|net| in_force.contains(&(own.action, net)))
-    })
+    let stays = |own: &&Arc<Diversion>| matches!(own.state, DiversionState::Announced | DiversionState::Held);
+    let routes = all.iter().filter(stays).filter(|own| own.rule.is_none());
+    let in_force = BTreeSet::from_iter(routes.map(|own| (own.action, own.prefix)));
+    let is_needless = move |own: &Diversion| {
+        own.state == DiversionState::Proposed && in_force.contains(&(own.action, own.prefix))
+    };
+    all.into_iter().filter(move |own| !is_needless(own))
 }
 
 /// A route that a person ordered names no attack, and counts for those that it met.
@@ -158,17 +153,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_proposal_is_left_out_only_while_routes_of_its_kind_cover_it() {
+    fn a_proposal_is_left_out_only_while_just_that_route_is_in_force() {
         let row = |(prefix, action, state): (&str, &str, &str)| {
             let row = serde_json::json!({"prefix": prefix, "action": action, "state": state, "controller": "one", "attacks": []});
             serde_json::from_value(row).unwrap()
         };
         for (routes, is_listed) in [
-            (
-                &[("192.0.2.0/25", "blackhole", "held"), ("192.0.2.128/25", "blackhole", "announced")][..],
-                false,
-            ),
-            (&[("192.0.0.0/16", "blackhole", "announced")], false),
+            (&[("192.0.2.0/24", "blackhole", "held")][..], false),
+            (&[("192.0.2.0/24", "blackhole", "announced")], false),
+            (&[("192.0.0.0/16", "blackhole", "announced")], true),
             (&[("192.0.2.0/25", "blackhole", "announced")], true),
             (&[("192.0.2.0/24", "divert", "announced")], true),
             (&[("192.0.2.0/24", "blackhole", "withdrawing")], true),

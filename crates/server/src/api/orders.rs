@@ -9,7 +9,7 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::{Extension, Json};
-use floodwatch_model::mitigation::{NewOrder, Order, OrderKind, OrderPage};
+use floodwatch_model::mitigation::{Approval, NewOrder, Order, OrderKind, OrderPage};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{TICK, UnixMs};
 use floodwatch_node::OrderError;
@@ -21,7 +21,7 @@ use utoipa::IntoParams;
 
 use super::Api;
 use super::access::Permit;
-use super::approval::approval;
+use super::approval::proposals;
 use super::callers::Caller;
 use super::error::{Answer, Refusal};
 use super::order_key::order_nonce;
@@ -92,7 +92,10 @@ pub async fn give(
     let stamp = time_in(&headers, &ORDER_STAMP)?;
     given.expires = time_in(&headers, &ORDER_EXPIRES)?.map(UnixMs);
     if let Some(attack) = given.attack.as_ref().filter(|_| given.kind == OrderKind::Confirm) {
-        given.approves = Some(approval(&api, attack, read.as_ref()).await);
+        given.approves = Some(Approval::of(match read {
+            Some(routes) => routes,
+            None => proposals(&api, attack).await,
+        }));
     }
     let caller = permit.caller_in(&*api.confirmed_read().await?).await?;
     let first_try_at = given.expires.zip(lasts).map(|(end, lasts)| end - lasts);
@@ -203,7 +206,7 @@ fn checked(by: String, order: NewOrder) -> anyhow::Result<(Given, Option<Duratio
     use anyhow::ensure;
 
     let (nonce, lasts) = (order_nonce(&order), order_lasts(&order));
-    let NewOrder { kind, prefix, attack, for_s, note, up_to, proposals, .. } = order;
+    let NewOrder { kind, prefix, attack, for_s, note, up_to, only, proposals, .. } = order;
     let needs = |needed| if needed { "needs" } else { "takes no" };
     let (needs_prefix, needs_attack) =
         (matches!(kind, Divert | Blackhole | Release), matches!(kind, Confirm | Acknowledge));
@@ -215,6 +218,7 @@ fn checked(by: String, order: NewOrder) -> anyhow::Result<(Given, Option<Duratio
     }
     ensure!(for_s.is_none() || needs_prefix || kind == Pause, "this kind of order takes no for_s");
     ensure!(up_to.is_none() || kind == Release, "this kind of order takes no up_to");
+    ensure!(only.is_none() || kind == Release, "only a release takes `only`");
     ensure!(proposals.is_none() || kind == Confirm, "this kind of order takes no proposals");
     ensure!(for_s != Some(0), "for_s must be at least 1");
     let fits =
@@ -235,6 +239,7 @@ fn checked(by: String, order: NewOrder) -> anyhow::Result<(Given, Option<Duratio
         at,
         expires,
         up_to,
+        only,
         approves: None,
         is_old_release: false,
     };

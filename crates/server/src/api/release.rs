@@ -11,6 +11,7 @@ use floodwatch_model::attack::{Attack, AttackId};
 use floodwatch_model::mitigation::{
     Action, Diversion, DiversionState, Order, OrderKind, ReleasePreview, Unprotected,
 };
+use floodwatch_model::route::Treatment;
 use ipnet::IpNet;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -24,6 +25,9 @@ use super::{Api, parameters};
 pub struct Release {
     /// The prefix or address that would be released.
     prefix: String,
+    /// Just this route of the prefix: `divert`, `blackhole`, or a row's `rule`.
+    #[param(value_type = Option<String>)]
+    only: Option<Treatment>,
 }
 
 /// What a release would withdraw, and which open attacks would lose their protection
@@ -35,14 +39,15 @@ pub async fn preview(
     State(api): State<Arc<Api>>,
     query: Result<Query<Release>, QueryRejection>,
 ) -> Answer<Json<ReleasePreview>> {
-    let prefix = parameters::prefix(&query?.prefix)?;
+    let Query(Release { prefix, only }) = query?;
+    let prefix = parameters::prefix(&prefix)?;
     let open = api.open_attacks(None).await?;
     let orders = api.call(|node, now| node.standing_orders(now)).await?;
     let reports = api.controllers.heard.lock().clone();
     let work_out = move || {
         let routes = reports.values().flat_map(|heard| heard.list.sorted());
         let is_cut = reports.values().any(|heard| heard.list.is_cut);
-        preview_of(prefix.trunc(), routes.collect(), is_cut, &open.newest(None, usize::MAX), &orders)
+        preview_of(prefix.trunc(), only, routes.collect(), is_cut, &open.newest(None, usize::MAX), &orders)
     };
     Ok(Json(api.compute(work_out).await?))
 }
@@ -51,6 +56,7 @@ pub async fn preview(
 /// If a list `is_cut`, any attack on the prefix may have a route that is not among the `routes`.
 fn preview_of(
     released: IpNet,
+    only: Option<Treatment>,
     mut routes: Vec<Arc<Diversion>>,
     is_cut: bool,
     open: &[Attack],
@@ -61,7 +67,9 @@ fn preview_of(
     let mut confirmed = BTreeMap::new();
     for order in orders {
         match order.kind {
-            OrderKind::Release => releases.entry(order.prefix).or_default().push(order),
+            OrderKind::Release if order.only.is_none() => {
+                releases.entry(order.prefix).or_default().push(order)
+            }
             OrderKind::Confirm => _ = confirmed.insert(order.attack.as_ref(), order.id),
             _ => {}
         }
@@ -79,6 +87,9 @@ fn preview_of(
         .filter_map(|attack| Some((&attack.id, attack.victim?)))
         .collect();
     let goes = |route: &Diversion| {
+        if let Some(only) = only {
+            return route.prefix == released && route.route().is_some_and(|own| own.treatment.is_like(only));
+        }
         let is_ordered = orders.iter().any(|order| {
             matches!(
                 (order.kind, route.action),
@@ -150,7 +161,7 @@ mod tests {
         };
         let orders: Vec<Order> = from_value(orders.iter().enumerate().map(order).collect()).unwrap();
         let routes = from_value::<Vec<_>>(routes).unwrap()[..listed_routes].to_vec();
-        let preview = preview_of(released.parse().unwrap(), routes, listed_routes == 0, &open, &orders);
+        let preview = preview_of(released.parse().unwrap(), None, routes, listed_routes == 0, &open, &orders);
         let is_attacked =
             open.iter().any(|own| released.parse::<IpNet>().unwrap().contains(&own.victim.unwrap()));
         // A release ends the earlier ones inside it, so it must be about their attacks too.
@@ -162,6 +173,26 @@ mod tests {
     fn releasing_the_route_of_an_ended_attack_names_the_live_ones_behind_it() {
         assert_eq!(unprotected(ROUTE, 3, false), ["r0-2-1", "r0-3-1"]);
         assert!(unprotected("198.51.100.0/24", 3, false).is_empty());
+    }
+
+    #[test]
+    fn a_release_of_one_route_withdraws_no_other() {
+        let rows = [
+            (ROUTE, "divert", None),
+            (ROUTE, "flowspec", Some("discard udp")),
+            ("192.0.2.2/32", "divert", None),
+        ];
+        let routes: Vec<Arc<Diversion>> = from_value(json!(rows.map(|(prefix, action, rule)| {
+            json!({"prefix": prefix, "action": action, "rule": rule, "state": "held", "controller": "one", "attacks": []})
+        })))
+        .unwrap();
+        for (only, withdrawn) in
+            [("divert", &routes[..1]), ("discard udp", &routes[1..2]), ("discard tcp", &[])]
+        {
+            let preview =
+                preview_of(ROUTE.parse().unwrap(), only.parse().ok(), routes.clone(), false, &[], &[]);
+            assert_eq!(preview.withdrawn, withdrawn);
+        }
     }
 
     #[test]

@@ -120,6 +120,7 @@ fn no_later_attack_takes_the_id_of_a_lost_one_that_an_order_names() {
         at: record("r0", 3).epoch.start(),
         expires: None,
         up_to: Default::default(),
+        only: None,
         approves: None,
         is_old_release: false,
     })]);

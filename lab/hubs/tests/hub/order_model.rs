@@ -33,6 +33,7 @@ fn order(key: u8, kind: OrderKind, prefix: &str) -> Given {
         at,
         expires,
         up_to,
+        only: None,
         approves: None,
         is_old_release: false,
     }

@@ -21,6 +21,7 @@ fn give(world: &mut World, key: u8, kind: OrderKind, zones: &[usize]) {
             at: world.now.wall,
             expires,
             up_to,
+            only: None,
             approves: None,
             is_old_release: false,
         };

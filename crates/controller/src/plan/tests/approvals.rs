@@ -134,15 +134,15 @@ fn a_confirmation_approves_no_blackhole_of_a_later_customer() {
 }
 
 #[test]
-fn taking_back_a_release_approves_only_a_blackhole_that_is_proposed() {
-    for rules in [LADDER, &LADDER.replace("from_bps = 4e9", "")] {
-        let mut rig = Rig::new(rules);
-        let attack = rig.begin("10.0.1.7");
+fn taking_back_a_release_approves_nothing_new() {
+    for rules in [LADDER, &LADDER.replace("confirm = true\n", "min_routers = 3\n")] {
+        let mut rig = confirmed_under(rules, "10.0.1.7");
         rig.order(Release, A);
-        grow(&mut rig, &attack);
-        let proposed = rig.reasons(Proposed).len();
-        rig.order(Confirm, &attack.to_string());
-        assert_eq!([rig.count("divert"), rig.count("blackhole")], [1, proposed]);
+        grow(&mut rig, &"r0-1-1".parse().unwrap());
+        assert!(rig.in_force.is_empty() && rig.reasons(Proposed).is_empty());
+        rig.order(Confirm, "r0-1-1");
+        rig.has(&[A]);
+        assert_eq!(rig.reasons(Proposed).len(), 1);
     }
 }
 
@@ -189,7 +189,6 @@ fn a_diversion_is_not_widened_over_a_general_policy_that_does_not_act() {
     }
 }
 
-/// With a threshold, a confirmation approves only what is listed.
 fn confirmed_under(rules: &str, victim: &str) -> Rig {
     let mut rig = Rig::new(rules);
     let attack = rig.begin_with("r0", victim, |began| began.vectors = vec![Vector::Ntp]);
@@ -197,16 +196,29 @@ fn confirmed_under(rules: &str, victim: &str) -> Rig {
     rig
 }
 
+/// What both rules against NTP let through, and how many routes are proposed.
+#[track_caller]
+fn has_limit(rig: &mut Rig, rate_bps: u64, proposed: usize) {
+    for step in [Rig::settle, Rig::restart, Rig::restart_empty] {
+        step(rig);
+        let rules = ["udp from port 123 over 300 bytes", "udp fragments over 900 bytes"];
+        let rules = rules.map(|rule| format!("10.0.1.7/32 limit {rule} to {rate_bps} bit/s"));
+        rig.has(&[&rules[0], &rules[1]]);
+        assert_eq!(rig.reasons(Proposed).len(), proposed);
+    }
+}
+
 #[test]
-fn a_confirmed_rule_takes_a_new_rate() {
-    let rules =
-        |rate| format!("[[policy]]\naction = 'flowspec'\nfrom_bps = 9\nconfirm = true\nrate_bps = {rate}");
-    let mut rig = confirmed_under(&rules(2e6), "10.0.1.7");
-    rig.reload(&rules(1e6));
-    rig.restart_empty();
-    let limits =
-        rig.in_force.values().flat_map(|(_, rule)| rule).filter(|rule| rule.ends_with(" 1000000 bit/s"));
-    assert_eq!((limits.count(), rig.reasons(Proposed).len()), (2, 0));
+fn an_edited_limit_is_proposed_while_the_last_one_that_was_approved_stays() {
+    let mut rig = confirmed_under(&limit(9.0, 2e6), "10.0.1.7");
+    for (approved, edited) in [(2_000_000, 1e6), (1_000_000, 4e6), (4_000_000, 3e6)] {
+        let told = rig.count("unfilter");
+        rig.reload(&limit(9.0, edited));
+        has_limit(&mut rig, approved, 2);
+        assert_eq!(rig.count("unfilter"), told);
+        rig.order(Confirm, "r0-1-1");
+    }
+    has_limit(&mut rig, 3_000_000, 0);
 }
 
 #[test]
@@ -235,36 +247,48 @@ fn a_confirmation_of_some_pieces_leaves_only_the_others_proposed() {
 }
 
 #[test]
-fn a_route_that_0_6_0_confirmed_outlasts_the_folder_and_approves_no_more() {
-    let mut rig = confirmed_under(&LADDER.replacen("confirm", "from_bps = 9\nconfirm", 1), "10.0.1.7");
-    (rig.orders[0].approves, rig.past_orders[0].approves) = (None, None);
-    grow(&mut rig, &"r0-1-1".parse().unwrap());
-    for _ in 0..2 {
-        rig.restart_empty();
-        rig.has(&[A]);
+fn a_confirmation_before_any_proposal_approves_nothing() {
+    let mut rig = Rig::new("[[policy]]\nconfirm = true");
+    rig.is_up = false;
+    let attack = rig.begin("10.0.1.7");
+    rig.order(Confirm, &attack.to_string());
+    rig.restart();
+    assert_eq!((rig.in_force.len(), rig.reasons(Proposed).len()), (0, 1));
+}
+
+#[test]
+fn an_approved_route_goes_once_the_rules_forbid_any_of_it() {
+    let policy = "[[policy]]\naction = 'blackhole'\nconfirm = true";
+    let spared = "[[policy]]\nprefixes = ['10.0.1.0/25']\naction = 'none'";
+    for (rules, proposed) in [
+        (format!("never = ['10.0.1.0/25']\n{policy}"), 1),
+        (format!("{policy}\n{spared}"), 1),
+        ("[[policy]]\nconfirm = true".into(), 1),
+        ("[[policy]]\naction = 'none'".into(), 0),
+    ] {
+        let mut rig = confirmed_under(policy, A);
+        rig.has(&["10.0.1.0/24 blackhole"]);
+        rig.reload(&rules);
+        assert_eq!((rig.in_force.len(), rig.reasons(Proposed).len()), (0, proposed), "{rules}");
     }
 }
 
 #[test]
-fn a_confirmation_before_any_report_of_policies_counts_at_the_first_run_alone() {
-    let mut rig = Rig::new("[[policy]]\nconfirm = true");
-    (rig.is_up, rig.report.1.policies) = (false, None);
-    let attack = rig.begin("10.0.1.7");
-    rig.order(Confirm, &attack.to_string());
-    rig.restart();
-    rig.has(&[A]);
-    rig.next_rules = Some(super::rig::rules(&LADDER.replace("from_bps = 4e9", "")));
-    rig.restart_empty();
-    rig.has(&[A]);
-}
+fn a_wider_approved_blackhole_stays_only_at_the_output_that_had_it() {
+    let policy = "[[policy]]\naction = 'blackhole'\nconfirm = true";
+    let mut rig = confirmed_under(&format!("{policy}\n{COMMAND}blackhole.length_v4 = 24"), "10.0.1.7");
+    rig.reload(policy);
+    rig.has(&["10.0.1.0/24 blackhole"]);
+    rig.order(Confirm, "r0-1-1");
+    rig.has(&[BLACKHOLE]);
 
-#[test]
-fn a_proposal_of_0_6_0_names_no_rule_and_stands_for_each() {
-    let mut rig = Rig::new("[[policy]]\naction = 'flowspec'\nfrom_bps = 9\nconfirm = true");
-    let attack = rig.begin_with("r0", "10.0.1.7", |began| began.vectors = vec![Vector::Ntp]);
-    rig.report.0.values_mut().for_each(|row| std::sync::Arc::make_mut(&mut row.diversion).rule = None);
-    rig.order(Confirm, &attack.to_string());
-    assert_eq!(rig.in_force.len(), 2);
+    let wide = "[output.wide]\nkind = 'command'\nprogram = 'y'\nblackhole.length_v4 = 24";
+    let mut rig = Rig::new(&format!("{policy}\n{wide}"));
+    rig.begin("10.0.1.7");
+    rig.give(Confirm, "r0-1-1", None);
+    rig.orders[0].approves.as_mut().unwrap().proposals.pop_last();
+    rig.wait(1);
+    assert_eq!((rig.count("blackhole 10.0.1.0/24"), rig.count("blackhole")), (1, 1));
 }
 
 #[test]
@@ -304,16 +328,6 @@ fn a_confirmed_limit_approves_no_sterner_rule_of_a_later_size() {
 }
 
 #[test]
-fn a_confirmation_under_unknown_policies_approves_no_unlisted_blackhole() {
-    let mut rig = Rig::new(&LADDER.replace("from_bps = 4e9", ""));
-    (rig.is_up, rig.report.1.policies) = (false, None);
-    let attack = rig.begin("10.0.1.7");
-    rig.order(Confirm, &attack.to_string());
-    rig.restart();
-    rig.has(&[A]);
-}
-
-#[test]
 fn a_confirmed_blackhole_that_a_new_attack_keeps_outlasts_the_folder() {
     let mut rig = confirmed_under("[[policy]]\naction = 'blackhole'\nconfirm = true", "10.0.1.7");
     rig.end(&"r0-1-1".parse().unwrap());
@@ -346,20 +360,20 @@ fn limit(from_bps: f64, rate_bps: f64) -> String {
 
 #[test]
 fn a_limit_that_is_edited_or_removed_approves_no_other_policys() {
-    for (first, second, expected) in
-        [(limit(9.0, 2e7), 1e5, 2), (limit(9.0, 2e7), 2e5, 2), (String::new(), 1e5, 0)]
+    for (first, second, proposed) in
+        [(limit(9.0, 2e7), 1e5, 4), (limit(9.0, 2e7), 2e5, 4), (String::new(), 1e5, 2)]
     {
-        let mut rig = confirmed_under(&(limit(9.0, 1e7) + &limit(4e9, 1e5)), "10.0.1.7");
-        grow(&mut rig, &"r0-1-1".parse().unwrap());
-        rig.reload(&(first + &limit(4e9, second)));
-        // The loss of the folder after a removal is a known bug.
-        let last: fn(&mut Rig) = if expected > 0 { Rig::restart_empty } else { Rig::restart };
-        for step in [Rig::settle, Rig::restart, last] {
-            step(&mut rig);
-            assert!(
-                rig.in_force.values().all(|(_, rule)| rule.as_ref().unwrap().ends_with(" 20000000 bit/s"))
-            );
-            assert_eq!((rig.in_force.len(), rig.reasons(Proposed).len()), (expected, 2));
+        for is_folder_lost in [false, true] {
+            let mut rig = confirmed_under(&(limit(9.0, 1e7) + &limit(4e9, 1e5)), "10.0.1.7");
+            grow(&mut rig, &"r0-1-1".parse().unwrap());
+            let edited = first.clone() + &limit(4e9, second);
+            if is_folder_lost {
+                rig.next_rules = Some(super::rig::rules(&edited));
+                rig.restart_empty();
+            } else {
+                rig.reload(&edited);
+            }
+            has_limit(&mut rig, 10_000_000, proposed);
         }
     }
 }
@@ -376,8 +390,8 @@ fn new_rules_widen_no_confirmed_blackhole() {
     {
         for is_up in [true, false] {
             let mut rig = Rig::new(&before);
-            rig.is_up = is_up;
             rig.begin("10.0.1.7");
+            rig.is_up = is_up;
             rig.order(Confirm, "r0-1-1");
             rig.restart();
             rig.has(&[approved]);
@@ -394,31 +408,10 @@ fn new_rules_widen_no_confirmed_blackhole() {
 }
 
 #[test]
-#[should_panic = "widened unasked"]
-fn known_bug_new_rules_widen_a_confirmed_flowspec_rule() {
+fn new_rules_widen_no_confirmed_flowspec_rule() {
     let policy = "[[policy]]\naction = 'flowspec'\nconfirm = true";
     let mut rig = confirmed_under(&format!("never = ['10.0.1.128/25']\n{policy}"), "10.0.1.0/24");
     let approved = rig.in_force.clone();
     rig.reload(policy);
     assert!(rig.in_force == approved, "widened unasked");
-}
-
-#[test]
-fn an_edited_limit_stays_approved_at_a_controller_that_never_had_the_old_one() {
-    let mut rig = confirmed_under(&(limit(9.0, 1e7) + &limit(4e9, 1e5)), "10.0.1.7");
-    grow(&mut rig, &"r0-1-1".parse().unwrap());
-    rig.next_rules = Some(super::rig::rules(&(limit(9.0, 2e7) + &limit(4e9, 1e5))));
-    rig.restart_empty();
-    assert!(rig.in_force.values().all(|(_, rule)| rule.as_ref().unwrap().ends_with(" 20000000 bit/s")));
-    assert_eq!((rig.in_force.len(), rig.reasons(Proposed).len()), (2, 2));
-}
-
-#[test]
-#[should_panic = "sent unasked"]
-fn known_bug_a_removed_limit_approves_another_policys_once_the_folder_is_lost() {
-    let mut rig = confirmed_under(&(limit(9.0, 1e7) + &limit(4e9, 1e5)), "10.0.1.7");
-    grow(&mut rig, &"r0-1-1".parse().unwrap());
-    rig.reload(&limit(4e9, 1e5));
-    rig.restart_empty();
-    assert!(rig.in_force.is_empty(), "sent unasked");
 }

@@ -146,7 +146,7 @@ fn a_rule_that_is_only_held_yields_to_the_same_victims_next_flood() {
     rig.end(&ntp);
     rig.begin_with("r0", "10.0.1.7", |began| began.vectors = vec![Vector::Memcached]);
     let ports = rig.in_force.keys().filter_map(|own| own.filter.unwrap().source_port);
-    assert_eq!(Vec::from_iter(ports), [11_211]);
+    assert_eq!(Vec::from_iter(ports), [11_211.into()]);
 }
 
 #[test]

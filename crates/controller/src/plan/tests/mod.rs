@@ -10,6 +10,7 @@ mod model;
 mod policies;
 mod random;
 mod rig;
+mod single_releases;
 mod sizes;
 mod speaker;
 mod speakers;

@@ -2,8 +2,8 @@
 //! orders, reloads, crashes and outages. It shares no code with the plan.
 //!
 //! - An open attack gets what it has earned by its size, routers and confirmation. The sum of two regions only
-//!   proposes a blackhole. A confirmation approves what the policies asked for at its time, but no blackhole with
-//!   a threshold that a release or a pause kept from being proposed.
+//!   proposes a blackhole. A confirmation approves just the routes that were proposed at its time, and not released.
+//!   An approved route stays while other policies propose a wider one in its place.
 //! - An ended attack keeps what it had, as far as it still earns that, until its victim's hold is over. An attack that
 //!   the controller missed shares in what others have.
 //! - A start announces no held route again that a later run could have withdrawn, but leaves it where it is.
@@ -67,19 +67,19 @@ impl Policies {
         format!("hold_s = {HOLD_S}\nmax_hold_s = {HOLD_S}\n{policies}\n[output.out]\n{output}\n{actions}")
     }
 
-    fn asked(self, attack: &Attack) -> Vec<Route> {
-        let all = self.earned_with(attack, &[(attack.victim, Divert), (attack.victim, Blackhole)]);
-        let inside = |(prefix, action): Route| {
-            (if prefix.contains(&attack.victim) { attack.victim } else { prefix }, action)
-        };
-        all.into_iter().map(inside).collect()
-    }
-
     fn earned(self, attack: &Attack) -> Vec<Route> {
-        self.earned_with(attack, &attack.approved)
+        let (mut earned, proposed) = self.asked(attack);
+        for (prefix, action) in proposed {
+            let inside = attack.approved.iter().filter(|own| own.1 == action && prefix.contains(&own.0));
+            let exact = inside.clone().find(|own| own.0 == prefix);
+            earned.extend(exact.or(inside.clone().next_back()));
+        }
+        earned.dedup();
+        earned
     }
 
-    fn earned_with(self, attack: &Attack, approved: &[Route]) -> Vec<Route> {
+    /// What needs no person, and what does.
+    fn asked(self, attack: &Attack) -> (Vec<Route>, Vec<Route>) {
         let victim = attack.victim;
         let wide = IpNet::new_assert(victim.addr(), 24).trunc();
         let but_the_bank = |prefix: IpNet| match prefix.contains(&net(BANK)) {
@@ -87,28 +87,20 @@ impl Policies {
             true => Some(net("10.0.1.128/25")),
             false => Some(prefix),
         };
-        let (diverted, blackholed) = match self {
-            Self::Divert => (Some(wide), None),
-            Self::Ladder => {
-                // Other policies may have had only a part of the victim approved.
-                let widest = |action| approved.iter().filter(|own| own.1 == action).map(|own| own.0).min();
-                let blackholed = match attack.bps >= 5 && attack.routers >= 3 {
-                    true => Some(victim),
-                    false => widest(Blackhole).filter(|_| attack.summed_bps >= 5),
-                };
-                (widest(Divert).map(|_| wide), blackholed)
+        let routes = |prefix: Option<IpNet>, action| Vec::from_iter(prefix.map(|prefix| (prefix, action)));
+        match self {
+            Self::Divert => (vec![(wide, Divert)], vec![]),
+            Self::Ladder if attack.bps >= 5 && attack.routers >= 3 => {
+                (vec![(victim, Blackhole)], vec![(wide, Divert)])
             }
+            Self::Ladder if attack.summed_bps >= 5 => (vec![], vec![(wide, Divert), (victim, Blackhole)]),
+            Self::Ladder => (vec![], vec![(wide, Divert)]),
             Self::SpareTheBank => {
-                let is_approved = approved.iter().any(|own| own.1 == Blackhole);
-                (None, but_the_bank(victim).filter(|_| attack.bps >= 5 || is_approved))
+                let blackhole = routes(but_the_bank(victim), Blackhole);
+                (if attack.bps >= 5 { blackhole.clone() } else { vec![] }, blackhole)
             }
-            Self::NoBlackholes => (but_the_bank(wide), None),
-        };
-        diverted
-            .map(|prefix| (prefix, Divert))
-            .into_iter()
-            .chain(blackholed.map(|prefix| (prefix, Blackhole)))
-            .collect()
+            Self::NoBlackholes => (routes(but_the_bank(wide), Divert), vec![]),
+        }
     }
 }
 
@@ -189,12 +181,8 @@ impl Model {
             }
             (8..10, Some(attack)) if rig.is_up => {
                 self.orders += 1;
-                let asked = self.policies.asked(attack);
-                let shown = unreleased(asked.clone(), attack, &rig.orders);
-                let has_threshold = |route: &Route| (self.policies, route.1) == (Policies::Ladder, Blackhole);
-                attack
-                    .approved
-                    .extend(asked.into_iter().filter(|own| shown.contains(own) || !has_threshold(own)));
+                let proposed = self.policies.asked(attack).1;
+                attack.approved.extend(unreleased(proposed, attack, &rig.orders));
                 attack.confirmed = Some(self.orders);
                 rig.give(OrderKind::Confirm, &attack.id.to_string(), None);
             }

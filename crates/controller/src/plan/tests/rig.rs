@@ -8,7 +8,7 @@ use floodwatch_model::attack::{Attack, AttackId, Basis, Rate, Unconfirmed, Vecto
 use floodwatch_model::controller_report::{ControllerReport, ListRow};
 use floodwatch_model::growth::Growth;
 use floodwatch_model::listed::Listed;
-use floodwatch_model::mitigation::{Action, Approval, DiversionState, Order, OrderKind, Proposal};
+use floodwatch_model::mitigation::{Action, Approval, DiversionState, Order, OrderKind};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{RegionStatus, Status, VerdictPage};
 use floodwatch_model::time::{Epoch, Now, UnixMs};
@@ -273,6 +273,20 @@ impl Rig {
         self.wait_ms(100);
     }
 
+    /// `only` is as the API takes it.
+    pub fn release_only(&mut self, prefix: &str, only: &str) {
+        let (mut standing, mut past) = (self.orders.clone(), self.past_orders.clone());
+        self.give(OrderKind::Release, prefix, None);
+        let release = Order { only: Some(only.parse().unwrap()), ..self.orders.pop().unwrap() };
+        for orders in [&mut standing, &mut past] {
+            orders.iter_mut().for_each(|earlier| earlier.undergo(&release));
+            orders.push(release.clone());
+        }
+        standing.retain(|order| order.ended_by.is_none());
+        (self.orders, self.past_orders) = (standing, past);
+        self.wait_ms(100);
+    }
+
     /// As the ledger takes it. `about` is a prefix, an open attack's id, or nothing.
     pub fn give(&mut self, kind: OrderKind, about: &str, lasts: Option<Duration>) {
         use OrderKind::{Blackhole, Divert, Pause, Release};
@@ -307,8 +321,8 @@ impl Rig {
         let (note, ended_by, replaced_by, released) = Default::default();
         let expires_ms = lasts.map(|lasts| given_ms + lasts);
         let approves = attack.as_ref().filter(|_| kind == OrderKind::Confirm).map(|attack| {
-            let proposals = self.report.0.values().filter_map(|row| Proposal::of(&row.diversion, attack));
-            Approval::new(proposals.collect(), self.report.1.policies.iter().cloned().collect())
+            let proposals = self.report.0.values().filter_map(|row| row.diversion.proposal_for(attack));
+            Approval::of(proposals.collect())
         });
         self.orders.push(Order {
             id,
@@ -323,6 +337,7 @@ impl Rig {
             replaced_by,
             released,
             up_to,
+            only: None,
             approves,
             refused: Vec::new(),
             arrived_after: Vec::new(),

@@ -1,0 +1,83 @@
+//! A Flowspec rule (RFC 8955 and 8956), but for its destination.
+
+mod values;
+mod words;
+
+use std::ops::RangeInclusive;
+
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+pub use self::values::{FlagTest, Ports, Protocol, TcpFlags};
+
+/// A packet must pass every test that is set.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Match {
+    /// Any fragment but the first. This field leads, so that a vector's own rule sorts, and is sent, ahead of the
+    /// rule for its fragments.
+    pub fragment: bool,
+    pub protocol: Option<Protocol>,
+    pub source_port: Option<Ports>,
+    /// The IP packet has more bytes than this.
+    pub longer_than: Option<u16>,
+    pub tcp_flags: Option<TcpFlags>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub first_fragment: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub destination_port: Option<Ports>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub shorter_than: Option<u16>,
+    /// It has the family of the rule's destination.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub source: Option<IpNet>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub icmp_type: Option<u8>,
+}
+
+/// It is written and read as words, such as `limit udp from port 53 over 1280 bytes to 1000000 bit/s`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Rule {
+    pub filter: Match,
+    /// What each router lets through. With none it discards.
+    pub rate_bps: Option<u64>,
+}
+
+impl Match {
+    /// Of the IP packet, in bytes. None if any will do.
+    pub fn lengths(self) -> Option<RangeInclusive<u16>> {
+        let shortest = self.longer_than.map_or(0, |bytes| bytes.saturating_add(1));
+        let longest = self.shorter_than.map_or(u16::MAX, |bytes| bytes.saturating_sub(1));
+        self.longer_than.or(self.shorter_than).map(|_| shortest..=longest)
+    }
+
+    /// Refuses a match that no packet can pass.
+    pub fn check(self) -> Result<(), &'static str> {
+        let has_ports = self.source_port.or(self.destination_port).is_some();
+        let is_empty = self.lengths().is_some_and(|lengths| lengths.is_empty());
+        if is_empty || self.longer_than == Some(u16::MAX) || self.shorter_than == Some(0) {
+            Err("no packet has such a length")
+        } else if has_ports && !matches!(self.protocol, None | Some(Protocol::Tcp | Protocol::Udp)) {
+            Err("only tcp and udp have ports")
+        } else if self.tcp_flags.is_some() && self.protocol != Some(Protocol::Tcp) {
+            Err("only tcp has flags")
+        } else if self.icmp_type.is_some() && self.protocol != Some(Protocol::Icmp) {
+            Err("only icmp has a type")
+        } else if self.fragment
+            && (has_ports || self.tcp_flags.is_some() || self.icmp_type.is_some() || self.first_fragment)
+        {
+            Err("a later fragment has no ports, flags or type, and is not the first")
+        } else if self.source.is_some_and(|source| source != source.trunc()) {
+            Err("the source has host bits")
+        } else {
+            Ok(())
+        }
+    }
+}
+
+#[test]
+fn a_match_of_0_7_0_keeps_its_json() {
+    let old = serde_json::json!({"fragment": false, "protocol": "tcp", "source_port": 53, "longer_than": 1280,
+        "tcp_flags": "syn-ack"});
+    assert_eq!(serde_json::json!(Match::deserialize(&old).unwrap()), old);
+}
