@@ -2,7 +2,7 @@
 //!
 //! A [`Tracker`] is given each router's samples and watermark, and reports runs. A sample's way:
 //!
-//! 1. `intake` dates, classifies and thins it, by its own router and prefix alone.
+//! 1. The stream's `intake` dates, classifies and thins it, by its own router and prefix alone.
 //! 2. Its `shard` counts it for the narrowest `flood` that claims it, if one does. That is all for such a sample.
 //! 3. Otherwise it counts for its host and the blocks around that. A busy one becomes a `key`, with a log of its
 //!    recent samples and each router's baseline.
@@ -20,7 +20,6 @@
 mod baseline;
 mod calm;
 mod carpets;
-mod chance;
 mod claim;
 mod classes;
 mod coverage;
@@ -28,17 +27,14 @@ mod duty;
 mod flood;
 mod forward;
 mod group;
-mod intake;
 mod key;
 mod listings;
 mod names;
 mod onset;
-mod prefix;
 mod removals;
 mod report;
 mod room;
 mod routers;
-mod sampling;
 mod shard;
 mod shards;
 mod snapshot;
@@ -47,8 +43,8 @@ mod time;
 mod tracker;
 
 pub use duty::Duty;
+use floodwatch_stream::{chance, intake, prefix, sampling};
 pub use forward::{Assembler, Forwarder, Outgoing, SamplesPage, Unsaved, WeighedPage};
-pub use intake::{Intake, Summary, Survivor};
 pub use prefix::Prefix;
 pub use report::{Report, UnconfirmedFlood};
 pub use routers::MANY_LIARS;

@@ -6,74 +6,14 @@ use std::sync::Arc;
 
 use floodwatch_model::groups::{self, Limits, PrefixList};
 use floodwatch_model::names::VantageId;
-use floodwatch_model::sample::Protection;
-use floodwatch_model::shape::Size;
-use floodwatch_rule::tiers::{self, CEILING, FLOOR};
+use floodwatch_rule::tiers;
+pub use floodwatch_stream::listing::Listed;
+use floodwatch_stream::listing::Lookup;
 use ipnet::IpNet;
 
 use crate::duty::Duty;
 use crate::group::Group;
 use crate::prefix::Prefix;
-use crate::sampling::{Breadth, SamplingPolicy};
-
-/// No limit counts as lower than this share of the default, or every single sample would pick a key.
-const LEAST_FINENESS: f32 = 1e-3;
-
-/// A host at a ceiling that is set keeps so many samples, which in the longest window give its rate to 3%.
-const CEILING_SAMPLES_PER_S: f32 = 128.0;
-const FULL_FRAME_BITS: f32 = 8.0 * 1518.0;
-
-/// What each sample needs to know about its longest listed prefix.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Listed {
-    /// The prefix's length, as in a [`Prefix`].
-    pub length: u8,
-    /// Its lowest limit, as a share of the default.
-    pub fineness: f32,
-    /// The ceiling on all of a host's traffic. It is infinite unless the operator has set one.
-    pub volume_ceiling: Size,
-    /// If its keys are forwarded, the share of their group that is heard here. The ceiling is then only that share too.
-    pub forwarded_share: Option<f32>,
-}
-
-impl Listed {
-    pub fn of(length: u8, limits: &Limits) -> Self {
-        // A ceiling in bits limits downloads too, which are counted four times more coarsely than floods.
-        let own = [limits.floor_pps, limits.floor_bps, limits.ceiling_pps, limits.ceiling_bps];
-        let defaults = [FLOOR.pps, FLOOR.bps, CEILING.pps, CEILING.bps / 4.0];
-        let shares = own.into_iter().zip(defaults).filter_map(|(own, default)| Some(own? as f32 / default));
-        let volume_ceiling =
-            tiers::limit(floodwatch_model::shape::Shape::Volume, Prefix::host(0).into(), limits);
-        Self {
-            length,
-            fineness: shares.fold(1.0, f32::min).max(LEAST_FINENESS),
-            volume_ceiling,
-            forwarded_share: None,
-        }
-    }
-
-    #[inline]
-    pub fn policy(self, key: Prefix) -> SamplingPolicy {
-        let breadth = if key.is_host() { Breadth::Host } else { Breadth::Block };
-        SamplingPolicy {
-            breadth,
-            fineness: self.fineness,
-            share: self.forwarded_share.unwrap_or(1.0),
-            ceiling_weight: self.ceiling_weight(),
-        }
-    }
-
-    #[inline]
-    pub fn ceiling_weight(self) -> f32 {
-        let pps = self.volume_ceiling.pps.min(self.volume_ceiling.bps / FULL_FRAME_BITS);
-        pps / (CEILING_SAMPLES_PER_S * self.forwarded_share.unwrap_or(1.0))
-    }
-
-    #[inline]
-    pub fn has_ceiling(self) -> bool {
-        self.volume_ceiling.pps.min(self.volume_ceiling.bps) < f32::INFINITY
-    }
-}
 
 /// What the rule needs to know about a victim's longest listed prefix.
 #[derive(Clone, Debug)]
@@ -95,11 +35,8 @@ pub struct Listings {
 impl Listings {
     /// None if the prefix is not protected: it is outside the list, or exempt.
     pub fn listed(&self, prefix: Prefix) -> Option<Listed> {
-        if self.list.is_empty() {
-            return self.by_duty(Listed::of(0, &Limits::default()), &[]);
-        }
-        let row = self.longest(prefix).filter(|row| !row.limits.is_exempt)?;
-        self.by_duty(Listed::of(Prefix::from(row.net).length(), &row.limits), &row.guards)
+        let (listed, guards) = Listed::in_list(&self.list, prefix)?;
+        self.by_duty(listed, guards)
     }
 
     fn by_duty(&self, listed: Listed, guards: &[groups::Guard]) -> Option<Listed> {
@@ -155,12 +92,6 @@ impl Listings {
         rows.chain((self.list.is_empty() != next.list.is_empty()).then(Prefix::default)).collect()
     }
 
-    /// Why a prefix is not [listed](Self::listed).
-    pub fn lack_of(&self, prefix: Prefix) -> Protection {
-        let is_exempt = self.longest(prefix).is_some_and(|row| row.limits.is_exempt);
-        if is_exempt { Protection::Exempt } else { Protection::Unlisted }
-    }
-
     /// An exempt prefix is not.
     pub fn is_outside(&self, prefix: Prefix) -> bool {
         !self.list.is_empty() && self.longest(prefix).is_none()
@@ -168,5 +99,15 @@ impl Listings {
 
     fn longest(&self, prefix: Prefix) -> Option<&groups::Prefix> {
         self.list.longest(prefix.into())
+    }
+}
+
+impl Lookup for Listings {
+    fn list(&self) -> &PrefixList {
+        &self.list
+    }
+
+    fn listed(&self, prefix: Prefix) -> Option<Listed> {
+        self.listed(prefix)
     }
 }

@@ -3,15 +3,13 @@
 use branches::prefetch_read_data;
 use floodwatch_model::groups::Tolerance;
 use floodwatch_model::names::VantageId;
+pub use floodwatch_stream::intake::RouterIndex;
 use rustc_hash::FxHashMap;
 
 use crate::coverage::{Caches, CoverageHistory};
 use crate::intake::Summary;
 use crate::sampling::FINEST_WEIGHT;
 use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, PROMPT_MS, seconds};
-
-/// A router's place in [`Routers`]. It stays the same when the roster changes.
-pub type RouterIndex = u16;
 
 /// A baseline's recent mean is that of about this long.
 pub const MEMORY_MS: Ms = 300_000;

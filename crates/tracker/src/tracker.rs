@@ -9,6 +9,7 @@ use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Handover, OwnerClock, Period, Run, RunIds, Versions};
 use floodwatch_model::sample::{Coverage, Delivery};
 use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
+use floodwatch_stream::listing::ListingCache;
 
 use crate::duty::Duty;
 use crate::intake::{Intake, Summary, Survivor};
@@ -21,7 +22,7 @@ use crate::shard::haste::Haste;
 use crate::shard::{Context, Shard};
 use crate::shards::{Shards, Spread};
 use crate::snapshot::{Cursor, Snapshot};
-use crate::time::{LONGEST_WINDOW_MS, Ms, WINDOWS_MS, millis, mono};
+use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms, WINDOWS_MS, millis, mono};
 
 /// Samples are counted in the next poll, unless so many have gathered for one shard.
 const MOST_GATHERED: usize = 131_072;
@@ -92,7 +93,9 @@ pub struct Tracker {
     /// By the routers' places in the roster.
     indices: Vec<Option<RouterIndex>>,
     removals: Removals,
+    /// For [`Self::on_delivery`].
     intake: Intake,
+    listed: ListingCache,
     shards: Shards,
     memory_bytes: usize,
     /// None until a router has been heard.
@@ -117,6 +120,7 @@ impl Tracker {
         let listings = Listings { list: prefixes, duty: Duty::Decide, routers: Arc::default() };
         let mut tracker = Self {
             intake: Intake::new(listings.list.clone(), seed),
+            listed: ListingCache::new(seed),
             cell: Cell {
                 id: cell,
                 now: 0,
@@ -161,8 +165,7 @@ impl Tracker {
             self.polled_at.get_or_insert(Ms::MIN);
         }
         (self.cell.listings.duty, self.cell.listings.routers) = (duty, roster.routers.as_slice().into());
-        self.intake.set_listings(self.cell.listings.clone());
-        self.intake.forget(Prefix::default());
+        self.listed.forget(Prefix::default());
         routers.tolerance = roster.tolerance;
         routers.summarize();
         self.shards.all.iter_mut().for_each(|it| it.room.set_routers(routers.len(), roster.routers.len()));
@@ -174,9 +177,9 @@ impl Tracker {
         self.shards.flush(self.cell.context());
         let next = Listings { list: prefixes, ..self.cell.listings.clone() };
         let former = std::mem::replace(&mut self.cell.listings, next);
-        self.intake.set_listings(self.cell.listings.clone());
+        self.intake.set_prefixes(self.cell.listings.list.clone());
         let (context, changes) = (self.cell.context(), former.changes(&self.cell.listings));
-        changes.iter().for_each(|&prefix| self.intake.forget(prefix));
+        changes.iter().for_each(|&prefix| self.listed.forget(prefix));
         let former = self.removals.on_edit(context, &changes, former, &self.shards);
         self.shards.relist(context, &former);
     }
@@ -219,9 +222,10 @@ impl Tracker {
         };
         self.polled_at.get_or_insert(Ms::MIN);
         self.cell.routers[index].on_delivery(summary);
-        for kept in kept {
+        for kept in kept.iter().filter(|it| it.entry.at > self.cell.now - LATEST_MS) {
+            let Ok(listed) = self.listed.get(&self.cell.listings, kept.destination()) else { continue };
             let shard = self.shards.of_mut(Prefix::host(kept.destination()));
-            shard.inbox.extend(self.intake.observe(self.cell.now, index, kept, summary.is_slow));
+            shard.inbox.push(kept.observed(self.cell.now, index, listed, summary.is_slow));
             if shard.inbox.len() >= MOST_GATHERED {
                 shard.flush(self.cell.context());
             }
@@ -390,12 +394,15 @@ impl Tracker {
         if !self.cell.listings.duty.names_floods() {
             let lately = self.cell.now - millis(Mono(LEASE));
             return self
-                .intake
-                .listed(address)
-                .is_some_and(|it| shard.was_flooded(address, it.length, lately));
+                .listed
+                .get(&self.cell.listings, address)
+                .is_ok_and(|it| shard.was_flooded(address, it.length, lately));
         }
         !shard.floods.is_empty()
-            && self.intake.listed(address).is_some_and(|listed| shard.is_flooded(address, listed.length))
+            && self
+                .listed
+                .get(&self.cell.listings, address)
+                .is_ok_and(|listed| shard.is_flooded(address, listed.length))
     }
 
     /// The baselines. They hold no flood, so they can be taken at any time.

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_flow::TunnelEnds;
-use floodwatch_model::time::{LEASE, Mono, Now, TICK, TICK_MS, UnixMs};
+use floodwatch_model::time::{Mono, Now, TICK, TICK_MS, UnixMs};
+use floodwatch_stream::STALL;
 use nix::time::ClockId;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
@@ -257,7 +258,7 @@ impl Cluster {
             seed.into_iter().for_each(|seed| program.revise(shell, seed));
             for (place, Letter { due, message, .. }) in inbox.drain(..).enumerate() {
                 program.on_message(shell, Mono(uptime + due), message);
-                if place % SWEEP == SWEEP - 1 && Mono(uptime + due) + LEASE < shell.now.mono {
+                if place % SWEEP == SWEEP - 1 && Mono(uptime + due) + STALL < shell.now.mono {
                     program.poll(shell);
                 }
             }

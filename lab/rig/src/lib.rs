@@ -18,6 +18,7 @@
 //! time, and a write is durable at once.
 
 mod cluster;
+mod comparison;
 mod deployment;
 mod fault;
 pub mod gate;

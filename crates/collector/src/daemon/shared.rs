@@ -108,11 +108,7 @@ impl Shared {
     pub(super) fn approach(&self, running: &Plan, prefixes: &PrefixList) {
         for step in running.prefixes.steps_towards(prefixes, PrefixList::ROWS_IN_A_STEP) {
             let began = Instant::now();
-            self.cells_for_long().collector.take_prefixes(
-                || clock::now().mono,
-                running.version,
-                &step.into(),
-            );
+            self.cells_for_long().collector.take_prefixes(running.version, &step.into());
             std::thread::sleep(began.elapsed());
         }
     }

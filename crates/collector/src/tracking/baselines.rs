@@ -1,6 +1,4 @@
 //! Baselines outlast a restart on the collector's disk, and go from one collector to another by way of the servers.
-//!
-//! There is one rule for all the ways: a router that has not been watched here lately takes the newest that is offered.
 
 use std::collections::BTreeSet;
 
@@ -8,7 +6,7 @@ use floodwatch_flow::Habits;
 use floodwatch_migrate::baselines as migrate;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::time::{LEASE, Mono, UnixMs};
+use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_model::wire::spells::SpellsPage;
 use floodwatch_runs::MachineBoot;
 use floodwatch_score::Baseline;
@@ -85,15 +83,6 @@ pub struct SavedSpells {
     is_true: bool,
 }
 
-/// Whether others may know more of a router.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Knowledge {
-    /// Nobody's baselines are newer.
-    Current,
-    /// It has not been watched here all the time, and no server has been asked since.
-    Interrupted,
-}
-
 /// Whether so many of the judges settle what is known of some routers. A judge that has nothing may have lost its disk,
 /// so it takes a majority to say that there is nothing.
 pub fn are_enough_answers(answered: usize, judges: usize, has_any_baselines: bool) -> bool {
@@ -164,27 +153,22 @@ impl Collector {
     /// What to leave with the servers, about once a minute. A cell that may have missed something leaves nothing, or it
     /// would replace what it has yet to fetch.
     pub fn deposits(&self, now: Mono) -> Vec<Baselines> {
-        let is_current = |cell: &&TrackedCell| {
-            let weigher = cell.weigher.lock();
-            self.clock.date(now).since(weigher.watched_until) <= LEASE
-                && weigher.routers.iter().all(|router| router.knowledge == Knowledge::Current)
-        };
+        let is_current = |cell: &&TrackedCell| cell.weigher.lock().owner.has_newest_baselines(now);
         self.cells.iter().filter(is_current).map(|cell| cell.baselines(now)).collect()
     }
 
     /// The routers whose baselines the servers should be asked for, each with the date of those that it has.
     pub fn lacking(&self) -> Vec<(VantageId, UnixMs)> {
-        let routers = self.cells.iter().flat_map(|cell| cell.weigher.lock().routers.clone());
-        let lacking = routers.filter(|router| router.knowledge != Knowledge::Current);
-        lacking.map(|router| (router.vantage, router.known_as_of)).collect()
+        self.cells.iter().flat_map(|cell| cell.weigher.lock().owner.lacking_baselines()).collect()
     }
 
     /// The servers have answered with all that they hold of the routers that were `asked` for. Gives the number of
     /// routers that have newer baselines now.
     pub fn on_baselines(&self, now: Mono, asked: &[VantageId], held: &[Baselines]) -> usize {
         let taken = self.offer(now, held);
-        for &(cell, router) in asked.iter().filter_map(|vantage| self.places.get(vantage)) {
-            self.cells[cell].weigher.lock().routers[router].knowledge = Knowledge::Current;
+        for &vantage in asked {
+            let cell = self.place_of(vantage).map(|(cell, _)| &self.cells[cell]);
+            cell.into_iter().for_each(|cell| cell.weigher.lock().owner.on_asked_for(vantage));
         }
         taken.len()
     }
@@ -198,11 +182,7 @@ impl TrackedCell {
     pub fn baselines(&self, now: Mono) -> Baselines {
         let mut weigher = self.weigher.lock();
         let snapshot = take_snapshot(&mut weigher);
-        // Links learn without a tracker too.
-        let learned_until = if snapshot.is_some() { weigher.watched_until } else { weigher.clock.date(now) };
-        let dated =
-            weigher.routers.iter().map(|router| (router.vantage, router.known_as_of.max(learned_until)));
-        let routers = dated.collect();
+        let routers = weigher.owner.baseline_dates(now);
         drop(weigher);
         let links = self.feeds.lock().links.baselines();
         let habits_of = |(place, &vantage)| Some((vantage, self.feeds.lock().habits(place)?));
@@ -211,23 +191,15 @@ impl TrackedCell {
         Baselines { cell: self.plan.id, routers, normals }
     }
 
-    /// A router takes them if they span more of the time that it has missed than it has watched since. Gives those that do.
+    /// Gives the routers that take them.
     pub fn offer(&self, now: Mono, offered: &Baselines) -> BTreeSet<VantageId> {
-        let (mut weigher, mut taken, mut newest) = (self.weigher.lock(), BTreeSet::new(), UnixMs(0));
-        for &(vantage, date) in &offered.routers {
-            let Ok(place) = self.plan.routers.binary_search(&vantage) else { continue };
-            let (watched_since, router) = (weigher.watched_until.since(date), &mut weigher.routers[place]);
-            if router.knowledge == Knowledge::Interrupted && date.since(router.known_as_of) > watched_since {
-                (router.known_as_of, newest) = (date, newest.max(date));
-                taken.insert(vantage);
-            }
-        }
-        if taken.is_empty() {
-            return taken;
-        }
+        let owner = &mut self.weigher.lock().owner;
+        let taken = owner.offer(&offered.routers, || offered.normals.snapshot());
+        let dates = offered.routers.iter().filter(|(vantage, _)| taken.contains(vantage));
+        let Some(newest) = dates.map(|&(_, date)| date).max() else { return taken };
         let links = offered.normals.links.iter().filter(|(vantage, _)| taken.contains(vantage));
         let links: Vec<_> = links.copied().collect();
-        match weigher.clock.date(now).since(newest) <= Baseline::SHELF_LIFE {
+        match owner.clock().date(now).since(newest) <= Baseline::SHELF_LIFE {
             true => {
                 let mut feeds = self.feeds.lock();
                 feeds.links.restore(&links);
@@ -236,19 +208,16 @@ impl TrackedCell {
             }
             false => self.feeds.lock().links.recall(&links),
         }
-        if let Some((tracker, snapshot)) = weigher.tracker.as_mut().zip(offered.normals.snapshot()) {
-            tracker.restore(now, &snapshot.of_routers(|vantage| taken.contains(&vantage)));
-        }
         taken
     }
 }
 
 /// The weigher has its turns between the slices, so that no alarm waits for a whole copy.
 fn take_snapshot(weigher: &mut MutexGuard<Weigher>) -> Option<Snapshot> {
-    let (mut snapshot, mut next) = weigher.tracker.as_ref()?.begin_snapshot();
+    let (mut snapshot, mut next) = weigher.owner.tracker.as_ref()?.begin_snapshot();
     while let Some(first) = next {
         MutexGuard::bump(weigher);
-        next = weigher.tracker.as_ref()?.continue_snapshot(&mut snapshot, first);
+        next = weigher.owner.tracker.as_ref()?.continue_snapshot(&mut snapshot, first);
     }
     Some(snapshot)
 }

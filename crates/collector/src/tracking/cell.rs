@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use floodwatch_model::groups::PrefixList;
 use floodwatch_model::time::Mono;
+use floodwatch_owner::Owner;
 use floodwatch_runs::Outbox;
-use floodwatch_tracker::{Haste, Intake};
+use floodwatch_stream::Intake;
+use floodwatch_tracker::Haste;
 use parking_lot::{Mutex, MutexGuard};
 use rand::RngCore;
 
@@ -85,12 +87,13 @@ impl Collector {
     }
 
     /// As `set_prefixes`, but it does the work itself, and each cell's weighing waits for that.
-    pub fn take_prefixes(&self, now: impl Fn() -> Mono, version: u64, prefixes: &Arc<PrefixList>) {
+    pub fn take_prefixes(&self, version: u64, prefixes: &Arc<PrefixList>) {
         for cell in &self.cells {
             let mut weigher = cell.weigher.lock();
             cell.feeds.lock().notices.retain(|notice| !matches!(notice, Notice::Prefixes(..)));
             cell.thin_by(prefixes);
-            weigher.set_prefixes(now(), version, prefixes.clone());
+            weigher.notices.retain(|notice| !matches!(notice, Notice::Prefixes(..)));
+            weigher.owner.set_prefixes(version, prefixes.clone());
         }
     }
 
@@ -106,7 +109,8 @@ impl Collector {
     pub(super) fn wind_up(&self, now: Mono, cell: &TrackedCell, goes_on: bool) {
         let weigher = &mut *cell.weigher.lock();
         cell.feeds.lock().hand_over(now, weigher);
-        let outcomes = [Some(weigher.turn(now)), (!goes_on).then(|| weigher.abandon(now))];
+        let caught_up = std::iter::repeat_with(|| weigher.turn(now)).flatten().next();
+        let outcomes = [caught_up, (!goes_on).then(|| weigher.abandon())];
         outcomes.into_iter().flatten().for_each(|outcome| self.file(now, &cell.plan, weigher, outcome));
         cell.feeds.lock().take_back(weigher, None, Haste::Keen);
     }
@@ -119,8 +123,8 @@ impl Collector {
         former: &mut [TrackedCell],
     ) -> TrackedCell {
         let seed = self.rng.next_u64();
-        let mut feeds = Feeds::new(plan, next, self.clock, seed);
-        let mut weigher = Weigher::new(self.ids.clone(), self.clock, self.rng.next_u64());
+        let mut feeds = Feeds::new(now, plan, next, self.clock, seed);
+        let mut weigher = Weigher::new(Owner::new(now, self.ids.clone(), self.clock), self.rng.next_u64());
         let mut channel = Channel::new(plan.key.clone(), next.tag, feeds.links.spare_per_s);
         if let Some(before) = former.iter_mut().find(|cell| cell.plan.tag == next.tag) {
             // A judge would take a lower sequence number for a replay.
@@ -130,7 +134,7 @@ impl Collector {
             feeds.succeed(before.feeds.get_mut());
             std::mem::swap(&mut weigher, before.weigher.get_mut());
         }
-        weigher.revise(now, plan, next, self.rng.next_u64());
+        weigher.revise(plan, next, self.rng.next_u64());
         for (place, vantage) in next.routers.iter().enumerate() {
             if let Some(&(home, from)) = self.places.get(vantage) {
                 feeds.take_router(place, former[home].feeds.get_mut(), from);

@@ -9,10 +9,9 @@ use floodwatch_flow::{Refused, Scratch};
 use floodwatch_model::sample::Delivery;
 use floodwatch_model::time::{Mono, Now};
 use floodwatch_score::Counts;
-use floodwatch_tracker::Intake;
+use floodwatch_stream::{Event, Intake, Stream};
 
 use super::exporter::{Arrival, SharedExporter};
-use super::queue::{Event, Queue};
 use crate::links::LinkNews;
 
 /// A router's state is fetched from memory while this many datagrams before its own are read.
@@ -28,7 +27,7 @@ pub(super) struct Decoding {
 /// What has been made of the deliveries, and is yet to be passed on.
 pub(super) struct Harvest {
     pub intake: Intake,
-    pub queue: Queue,
+    pub stream: Stream,
     /// Each with its router's place.
     pub news: Vec<(usize, LinkNews)>,
 }
@@ -36,7 +35,7 @@ pub(super) struct Harvest {
 impl Harvest {
     #[inline]
     fn add(&mut self, router: usize, arrived: Mono, delivery: &Delivery, counts: Option<&Counts>) {
-        self.queue.push_delivery(&mut self.intake, router, arrived, delivery);
+        self.stream.push_delivery(&mut self.intake, router, arrived, delivery);
         self.news.push((router, LinkNews::of(delivery, counts, self.intake.protections())));
     }
 }
@@ -45,14 +44,16 @@ impl Decoding {
     pub fn new(exporters: Arc<[SharedExporter]>, intake: Intake) -> Self {
         Self {
             exporters,
-            harvest: Harvest { intake, queue: Queue::default(), news: Vec::new() },
+            harvest: Harvest { intake, stream: Stream::default(), news: Vec::new() },
             checked_clock: None,
         }
     }
 
+    /// In a stall's backlog, each router has its ticks from `missed_tick` on between its datagrams.
     pub fn on_datagrams(
         &mut self,
         now: Now,
+        missed_tick: Option<Mono>,
         arrivals: &[Arrival],
         scratch: &mut Scratch,
         mut on_new: impl FnMut(usize),
@@ -61,6 +62,11 @@ impl Decoding {
         arrivals.iter().take(AHEAD).for_each(|next| self.prefetch(next));
         for (place, arrival) in arrivals.iter().enumerate() {
             arrivals.get(place + AHEAD).into_iter().for_each(|next| self.prefetch(next));
+            if let Some(due) = missed_tick {
+                let push =
+                    |at, coverage| self.harvest.stream.push(arrival.router, at, Event::Coverage(coverage));
+                self.exporters[arrival.router].lock().make_up_ticks(due, arrival.at, push);
+            }
             if self.on_datagram(now, arrival, scratch) {
                 on_new(place);
             }
@@ -95,7 +101,7 @@ impl Decoding {
             harvest.news.push((router, LinkNews::NoBacklog));
         }
         if exporter.decoder.has_grown() {
-            harvest.queue.push(router, Event::Grown);
+            harvest.stream.push(router, at, Event::Grown);
         }
         result != Err(Refused::Duplicate)
     }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use floodwatch_flow::{Router, prefetch};
 use floodwatch_model::link::Abstention;
-use floodwatch_model::time::Mono;
+use floodwatch_model::sample::Coverage;
+use floodwatch_model::time::{Mono, TICK};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::bucket::Bucket;
@@ -20,6 +21,8 @@ const LEAST_BURST: u32 = 96_000;
 const FLOWS_PER_SAMPLE: usize = 4;
 /// A cached flow that is left out may be all that tells of a flood until its next record, a timeout later.
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(62);
+/// A longer silence in a stall has longer ticks, so that the work of making them up is bounded.
+const MOST_MADE_UP_TICKS: u32 = 64;
 
 /// A datagram, when it arrived, the UDP port that it came from, and its router's place in its cell.
 #[derive(Clone, Copy, Default)]
@@ -60,6 +63,8 @@ pub(super) struct Exporter {
     /// When a datagram of its flow cache was last left out.
     cut_at: Option<Mono>,
     pub over_share: u64,
+    /// The first tick that it has not had, while a stall's are made up.
+    next_tick: Mono,
     pub decoder: Router,
 }
 
@@ -67,7 +72,7 @@ impl Exporter {
     /// `share_per_s` is how many samples are its own while reading is behind.
     pub fn new(decoder: Router, share_per_s: u32) -> Self {
         let share = Bucket::new(share_per_s.into(), LEAST_BURST.max(share_per_s / 2));
-        Self { has_cache: false, share, cut_at: None, over_share: 0, decoder }
+        Self { has_cache: false, share, cut_at: None, over_share: 0, next_tick: Mono::default(), decoder }
     }
 
     /// Takes all but the share from the same router, of the revision before.
@@ -100,6 +105,23 @@ impl Exporter {
         if self.share.has_more_than(0, arrival.at) {
             let cost = samples.max(arrival.bytes.len() / SAMPLE_BYTES).max(LEAST_SAMPLES);
             self.share.spend_many(cost as u32, arrival.at);
+        }
+    }
+
+    /// Gives the stretches that have become complete since the tick that was `due`, each with the time of its tick.
+    pub fn tick(&mut self, due: Mono, now: Mono, mut push: impl FnMut(Mono, Coverage)) {
+        self.make_up_ticks(due, Mono(now.0.saturating_sub(TICK / 2)), &mut push);
+        std::iter::from_fn(|| self.decoder.poll_coverage(now)).for_each(|it| push(now, it));
+    }
+
+    /// The same for the ticks before `until` that a stall has missed. All datagrams from before then must have been read.
+    pub fn make_up_ticks(&mut self, due: Mono, until: Mono, mut push: impl FnMut(Mono, Coverage)) {
+        self.next_tick = self.next_tick.max(due);
+        let step = TICK.max(until.since(self.next_tick) / MOST_MADE_UP_TICKS);
+        while self.next_tick < until {
+            let at = self.next_tick;
+            std::iter::from_fn(|| self.decoder.poll_coverage(at)).for_each(|it| push(at, it));
+            self.next_tick = at + step;
         }
     }
 

@@ -9,12 +9,12 @@ use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{BatchId, OwnerClock};
 use floodwatch_model::time::{Mono, Now, TICK};
 use floodwatch_model::wire::calm::{Calm, MAX_HEAD_BYTES};
+use floodwatch_stream::{Event, Stream};
 use floodwatch_tracker::{Haste, MANY_LIARS};
 
 use super::decoding::Harvest;
 use super::exporter::{Exporter, SharedExporter};
 use super::meter::Meter;
-use super::queue::{Event, Queue};
 use super::stall::Stall;
 use super::weigher::{Notice, Weigher};
 use super::{CellPlan, Plan};
@@ -34,7 +34,7 @@ pub(super) struct Feeds {
     tunnel_ends: Arc<TunnelEnds>,
     /// When the oldest datagram arrived, of each batch that is being decoded.
     in_hand: Vec<Mono>,
-    queue: Queue,
+    stream: Stream,
     /// What else the weigher is told in its next turn.
     pub notices: Vec<Notice>,
     /// When the oldest sample of the weigher's present turn arrived.
@@ -52,7 +52,7 @@ pub(super) struct Feeds {
 }
 
 impl Feeds {
-    pub fn new(plan: &Plan, cell: &CellPlan, clock: OwnerClock, seed: u64) -> Self {
+    pub fn new(now: Mono, plan: &Plan, cell: &CellPlan, clock: OwnerClock, seed: u64) -> Self {
         let share_per_s = plan.router_share_per_s();
         let exporter = |&export| {
             let mut decoder = Router::new(plan.tunnel_ends.clone());
@@ -68,13 +68,13 @@ impl Feeds {
             links,
             tunnel_ends: plan.tunnel_ends.clone(),
             in_hand: Vec::new(),
-            queue: Queue::default(),
+            stream: Stream::default(),
             notices: Vec::new(),
             weighing_since: None,
             vouched: None,
             risen_at: None,
             thinned: 0,
-            next_tick: Mono::default(),
+            next_tick: now,
             stall: Stall::default(),
             haste: Haste::default(),
             handed_over_at: Mono::default(),
@@ -108,10 +108,12 @@ impl Feeds {
         }
     }
 
-    /// Until it ends, no page vouches for any time after its `oldest` datagram arrived.
-    pub fn begin_batch(&mut self, now: Mono, oldest: Mono) {
+    /// Until it ends, no page vouches for any time after its `oldest` datagram arrived. If it is part of a stall's
+    /// backlog, this gives the first tick that the stall has missed.
+    pub fn begin_batch(&mut self, now: Mono, oldest: Mono) -> Option<Mono> {
         self.stall.on_read(now, oldest);
         self.in_hand.push(oldest);
+        self.stall.is_catching_up(now).then_some(self.next_tick)
     }
 
     pub fn end_batch(&mut self, oldest: Mono, harvest: &mut Harvest) {
@@ -121,23 +123,24 @@ impl Feeds {
     }
 
     /// Empties the harvest.
-    pub fn take(&mut self, Harvest { queue, news, .. }: &mut Harvest) {
+    pub fn take(&mut self, Harvest { stream, news, .. }: &mut Harvest) {
         self.links.on_news(news);
         news.clear();
-        self.queue.append(queue, |router| self.links.vantages[router].link.is_warm());
+        stream.mark_cold_links(|router| self.links.vantages[router].link.is_warm());
+        self.stream.append(stream);
     }
 
     /// None while the weigher's next turn can wait.
     pub fn due_turn(&self, now: Mono) -> Option<Haste> {
         let has_gathered =
-            now.since(self.handed_over_at) >= CALM_GATHER || self.queue.samples() >= CALM_SAMPLES;
+            now.since(self.handed_over_at) >= CALM_GATHER || self.stream.samples() >= CALM_SAMPLES;
         (has_gathered || self.haste > Haste::Calm).then_some(self.haste)
     }
 
     /// Begins the weigher's turn. It takes no time, so the readers never wait for it.
     pub fn hand_over(&mut self, now: Mono, weigher: &mut Weigher) {
-        (self.weighing_since, self.handed_over_at) = (self.queue.since, now);
-        std::mem::swap(&mut self.queue, &mut weigher.queue);
+        (self.weighing_since, self.handed_over_at) = (self.stream.since, now);
+        weigher.owner.take(&mut self.stream);
         weigher.notices.append(&mut self.notices);
     }
 
@@ -146,8 +149,8 @@ impl Feeds {
         self.haste = haste;
         let needs = if weigher.decides { needs.map(Some) } else { Some(None) };
         self.risen_at = weigher.forwarder.risen_at();
-        (self.weighing_since, self.vouched) = (None, weigher.calm_until().zip(needs));
-        self.thinned += std::mem::take(&mut weigher.queue.thinned);
+        (self.weighing_since, self.vouched) = (None, weigher.owner.calm_until().zip(needs));
+        self.thinned += weigher.owner.take_thinned();
         for (router, packets) in weigher.flooded.drain(..) {
             self.links.vantages[router].link.on_flooded(|| packets);
         }
@@ -162,15 +165,14 @@ impl Feeds {
         if !self.is_tick_due(now) {
             return;
         }
-        self.next_tick = now + TICK;
+        let due = std::mem::replace(&mut self.next_tick, now + TICK);
         for (router, (meter, exporter)) in self.meters.iter_mut().zip(&*self.exporters).enumerate() {
-            let next = || match meter {
-                Some(meter) => meter.poll_coverage(now),
-                None => exporter.lock().decoder.poll_coverage(now),
-            };
-            std::iter::from_fn(next).for_each(|it| self.queue.push(router, Event::Coverage(it)));
+            let mut push = |at, coverage| self.stream.push(router, at, Event::Coverage(coverage));
+            match meter {
+                Some(meter) => meter.poll_coverage(now).into_iter().for_each(|it| push(now, it)),
+                None => exporter.lock().tick(due, now, push),
+            }
         }
-        self.notices.push(Notice::Tick(now));
     }
 
     /// Sends the link pages that are due. Other threads may be decoding meanwhile.
@@ -193,7 +195,7 @@ impl Feeds {
     /// oldest sample that has not been weighed.
     fn calm(&self, now: Mono) -> Calm {
         let Some((looked_until, needs)) = self.vouched else { return Calm::Unknown };
-        let until = [self.queue.since, self.weighing_since]
+        let until = [self.stream.since, self.weighing_since]
             .into_iter()
             .flatten()
             .fold(self.passed_on_until(looked_until), Mono::min);

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!           read                          weighed
-//! datagram --> decoder --+--> queue ----> tracker --runs--> outbox --batches--> servers
+//! datagram --> decoder --+--> stream ---> tracker --runs--> outbox --batches--> servers
 //!                        '--> link scores --------------- pages --------------> judges
 //! ```
 //!
@@ -17,12 +17,10 @@ mod exporter;
 mod feeds;
 mod meter;
 mod plan;
-mod queue;
 mod region;
 mod stall;
 mod survey;
 mod tape_files;
-mod telemetry;
 mod weigher;
 
 use std::collections::BTreeMap;
@@ -32,7 +30,7 @@ use floodwatch_model::ids::CellId;
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::{Incarnation, OwnerClock, RunIds};
 use floodwatch_model::sample::Delivery;
-use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::time::{LEASE, Mono, Now};
 use floodwatch_model::wire::note::Note;
 use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_model::wire::{DropReason, Envelope, Kind};
@@ -119,8 +117,8 @@ impl Collector {
     ) {
         let Some(oldest) = arrivals.iter().map(|arrival| arrival.at).min() else { return };
         let (mut decoding, feeds) = (self.cells[cell].free_decoding(), &self.cells[cell].feeds);
-        feeds.lock().begin_batch(now.mono, oldest);
-        decoding.on_datagrams(now, arrivals, scratch, on_new);
+        let missed_tick = feeds.lock().begin_batch(now.mono, oldest);
+        decoding.on_datagrams(now, missed_tick, arrivals, scratch, on_new);
         feeds.lock().end_batch(oldest, &mut decoding.harvest);
     }
 
@@ -195,34 +193,44 @@ impl Collector {
     pub fn weigh(&self, clock: impl Fn() -> Now, cell: usize, mut send: impl Uplinks) -> bool {
         let TrackedCell { plan, weigher, feeds, channel, .. } = &self.cells[cell];
         let weigher = &mut *weigher.lock();
-        let is_catching_up = feeds.lock().stall.is_catching_up(clock().mono);
-        feeds.lock().hand_over(clock().mono, weigher);
-        if is_catching_up {
-            weigher.count(clock().mono);
+        // The clock is read once, so that no stall passes unnoticed between the question and the turn.
+        let began = clock().mono;
+        let is_reading_backlog = feeds.lock().stall.is_catching_up(began);
+        if is_reading_backlog && weigher.decides {
+            return false;
+        }
+        feeds.lock().hand_over(began, weigher);
+        if is_reading_backlog {
+            weigher.count(began);
             feeds.lock().take_back(weigher, None, Haste::Keen);
             return false;
         }
-        let outcome = weigher.turn(clock().mono);
+        let Some(outcome) = weigher.turn(began) else {
+            feeds.lock().take_back(weigher, None, Haste::Keen);
+            return true;
+        };
         self.file(clock().mono, plan, weigher, outcome);
-        weigher.forward(clock(), channel, |datagram| send(&plan.judges, datagram));
+        if let Some(now) = Some(clock()).filter(|now| now.mono.since(began) <= LEASE) {
+            weigher.forward(now, channel, |datagram| send(&plan.judges, datagram));
+        }
         if let Some(unsaved) = weigher.forwarder.take_unsaved_tape() {
             self.save_tape(clock(), plan.id, unsaved);
         }
         let (mut needs, mut haste) = (None, weigher.haste());
         if let Some(mut region) = plan.region.as_ref().map(|name| self.regions[name].lock()) {
             region.poll(clock(), &self.cells, &mut send);
-            needs = region.outbox.calm_needs();
-            if region.outbox.is_pressed(clock().mono) {
+            needs = region.reporter.outbox.calm_needs();
+            if region.reporter.outbox.is_pressed(clock().mono) {
                 haste = haste.max(Haste::Keen);
             }
         }
         feeds.lock().take_back(weigher, needs, haste);
         for mut region in self.left_regions.iter().map(|name| self.regions[name].lock()) {
-            if region.outbox.runs().len() > 0 {
+            if region.reporter.outbox.runs().len() > 0 {
                 region.poll(clock(), &self.cells, &mut send);
             }
         }
-        weigher.has_backlog()
+        weigher.owner.has_backlog()
     }
 
     /// All the work that is due, for a shell with one thread.
@@ -239,25 +247,27 @@ impl Collector {
     }
 
     /// Puts what a cell's turn has found into the outboxes.
-    fn file(&self, now: Mono, cell: &CellPlan, weigher: &mut Weigher, outcome: Outcome) {
+    fn file(&self, now: Mono, cell: &CellPlan, weigher: &mut Weigher, mut outcome: Outcome) {
         for (name, receipt) in outcome.receipts {
-            self.regions.get(&name).into_iter().for_each(|it| it.lock().outbox.on_receipt(now, receipt));
+            self.regions
+                .get(&name)
+                .into_iter()
+                .for_each(|it| it.lock().reporter.outbox.on_receipt(now, receipt));
         }
         let Some(name) = &cell.region else {
             let run = |report| if let Report::Run(run) = report { Some((run.id, run)) } else { None };
-            return weigher.unplaced.extend(outcome.reports.into_iter().filter_map(run));
+            return weigher.unplaced.extend(outcome.findings.reports.into_iter().filter_map(run));
         };
-        let mut region = self.regions[name].lock();
         let unplaced = std::mem::take(&mut weigher.unplaced).into_values().map(Report::Run);
-        unplaced.chain(outcome.reports).for_each(|report| region.take(now, report));
-        outcome.watched.into_iter().for_each(|period| region.outbox.watch(cell.id, period));
+        outcome.findings.reports.splice(..0, unplaced);
+        self.regions[name].lock().reporter.take(now, cell.id, outcome.findings);
     }
 
     /// Panics if one is broken. It looks at everything, so it is for simulations.
     pub fn check_invariants(&self) {
         for cell in &self.cells {
-            cell.weigher.lock().tracker.iter().for_each(|tracker| tracker.check_invariants());
+            cell.weigher.lock().owner.tracker.iter().for_each(|tracker| tracker.check_invariants());
         }
-        self.regions.values().for_each(|region| region.lock().outbox.check_invariants());
+        self.regions.values().for_each(|region| region.lock().reporter.outbox.check_invariants());
     }
 }

@@ -2,94 +2,61 @@
 
 use floodwatch_model::names::RegionName;
 use floodwatch_model::run::{Incarnation, Lane, OwnerClock};
-use floodwatch_model::time::{LEASE, Mono, Now, TICK};
+use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::wire::runs::{News, RunsPage};
 use floodwatch_model::wire::{self, Header, Kind};
+use floodwatch_owner::{Reporter, Room};
 use floodwatch_runs::{BadOutbox, Outbox, Write};
-use floodwatch_tracker::Report;
 
 use super::cell::TrackedCell;
-use super::telemetry::Telemetry;
 use super::weigher::Notice;
 use super::{Collector, Uplinks};
 
 pub(super) struct Region {
     name: RegionName,
-    me: Incarnation,
-    clock: OwnerClock,
-    pub outbox: Outbox,
+    pub reporter: Reporter,
     /// The places of the cells whose channels it uses.
     pub carriers: Vec<usize>,
-    telemetry: Telemetry,
-    /// It waits for a tick, so that many items share a page.
-    telemetry_due: Mono,
-    receipt_due: Mono,
 }
 
 impl Region {
     pub fn new(name: RegionName, me: Incarnation, clock: OwnerClock, outbox: Outbox) -> Self {
-        Self {
-            name,
-            me,
-            clock,
-            outbox,
-            carriers: Vec::new(),
-            telemetry: Telemetry::default(),
-            telemetry_due: Mono::default(),
-            receipt_due: Mono::default(),
-        }
-    }
-
-    pub fn take(&mut self, now: Mono, report: Report) {
-        match report {
-            Report::Run(run) => self.outbox.put(now, run),
-            Report::Size(size) => self.outbox.put_size(now, size),
-            Report::Unconfirmed(flood) => self.telemetry.add_sighting(flood.into()),
-        }
+        Self { name, reporter: Reporter::new(me, clock, outbox), carriers: Vec::new() }
     }
 
     pub fn poll(&mut self, now: Now, cells: &[TrackedCell], send: &mut impl Uplinks) {
-        for batch in self.outbox.poll_at_most(now.mono, self.room(now.mono, cells, |_| 0)) {
-            self.receipt_due = now.mono + LEASE;
-            self.send(now, News::Batch(batch), cells, send);
-        }
-        // A ledger that was restored or founded again lacks the batch on which this sender's calm rests.
-        if now.mono >= self.receipt_due && self.room(now.mono, cells, |_| 0) > 0 {
-            self.receipt_due = now.mono + LEASE;
-            self.send(now, News::Idle(self.me), cells, send);
-        }
-        if now.mono >= self.telemetry_due {
-            self.telemetry_due = now.mono + TICK;
+        let carriers = || self.carriers.iter().map(|&cell| &cells[cell]);
+        let room = || {
+            let least = |kept: fn(u32) -> u32| {
+                let spares = carriers().map(|cell| cell.channel.lock().spare.clone());
+                spares
+                    .map(|it| it.tokens(now.mono).saturating_sub(kept(it.size())) as usize)
+                    .min()
+                    .unwrap_or(0)
+            };
             // Half of each burst is kept for new runs and new witnesses.
-            for _ in 0..self.room(now.mono, cells, |burst| burst / 2) {
-                let (date, sizes) = (self.clock.date(now.mono), || self.outbox.next_sizes(now.mono));
-                let Some(news) = self.telemetry.next_page(self.me, date, sizes) else { break };
-                self.send(now, news, cells, send);
-            }
-        }
-    }
-
-    /// How many pages every carrier can send now, beyond the part of its burst that is `kept`.
-    fn room(&self, now: Mono, cells: &[TrackedCell], kept: fn(u32) -> u32) -> usize {
-        let room = |&cell: &usize| {
-            let spare = &cells[cell].channel.lock().spare;
-            spare.tokens(now).saturating_sub(kept(spare.size())) as usize
+            Room { for_runs: least(|_| 0), for_telemetry: least(|burst| burst / 2) }
         };
-        self.carriers.iter().map(room).min().unwrap_or(0)
+        self.reporter.poll(now.mono, room, |news| {
+            let page = RunsPage { region: self.name.clone(), news };
+            carriers().for_each(|cell| send_page(now, &page, cell, send));
+        });
     }
+}
 
-    fn send(&self, now: Now, news: News, cells: &[TrackedCell], send: &mut impl Uplinks) {
-        let is_urgent = matches!(&news, News::Batch(batch) if batch.id.lane == Lane::New);
-        let (page, buffer) = (RunsPage { region: self.name.clone(), news }, &mut [0; wire::MAX_LEN]);
-        for TrackedCell { channel, plan, .. } in self.carriers.iter().map(|&cell| &cells[cell]) {
-            let mut channel = channel.lock();
-            channel.spare.spend(now.mono);
-            let header = Header { is_urgent, ..channel.header(Kind::Runs, now) };
-            let datagram = header.seal(&channel.key, buffer, |body| page.write(body));
-            drop(channel);
-            send(&plan.judges, datagram);
-        }
-    }
+fn send_page(
+    now: Now,
+    page: &RunsPage,
+    TrackedCell { channel, plan, .. }: &TrackedCell,
+    send: &mut impl Uplinks,
+) {
+    let is_urgent = matches!(&page.news, News::Batch(batch) if batch.id.lane == Lane::New);
+    let (mut channel, buffer) = (channel.lock(), &mut [0; wire::MAX_LEN]);
+    channel.spare.spend(now.mono);
+    let header = Header { is_urgent, ..channel.header(Kind::Runs, now) };
+    let datagram = header.seal(&channel.key, buffer, |body| page.write(body));
+    drop(channel);
+    send(&plan.judges, datagram);
 }
 
 /// The cells whose channels carry a region's runs: of those with the same judges, the one with the largest budget.
@@ -121,12 +88,12 @@ impl Collector {
     pub fn take_writes(&self, now: Mono) -> Vec<(RegionName, Write)> {
         let regions = self.regions.iter();
         regions
-            .filter_map(|(name, it)| it.lock().outbox.take_write(now).map(|it| (name.clone(), it)))
+            .filter_map(|(name, it)| it.lock().reporter.outbox.take_write(now).map(|it| (name.clone(), it)))
             .collect()
     }
 
     pub fn on_write_failed(&self, now: Mono, region: &RegionName) {
-        self.regions[region].lock().outbox.on_write_failed(now);
+        self.regions[region].lock().reporter.outbox.on_write_failed(now);
     }
 
     /// For a process that ends. It tells the servers that its floods are no longer heard here, and gives each
@@ -136,7 +103,7 @@ impl Collector {
         let regions = self.regions.values().map(|region| region.lock());
         let last_write = |mut region: parking_lot::MutexGuard<Region>| {
             region.poll(now, &self.cells, &mut send);
-            (region.name.clone(), region.outbox.whole_file(now.mono))
+            (region.name.clone(), region.reporter.outbox.whole_file(now.mono))
         };
         regions.map(last_write).collect()
     }

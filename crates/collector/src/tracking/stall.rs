@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use floodwatch_model::time::{LEASE, Mono};
+use floodwatch_stream::STALL;
 
 /// A backlog has been read once this long has brought no more of it. That is several sweeps of all sockets.
 const QUIET: Duration = Duration::from_millis(20);
@@ -19,7 +20,7 @@ pub(super) struct Stall {
 impl Stall {
     /// Something has been waiting since `at`.
     pub fn on_read(&mut self, now: Mono, at: Mono) {
-        if now.since(at) > LEASE {
+        if now.since(at) > STALL {
             let first = self.backlog.filter(|&(_, last)| now < last + QUIET).map_or(now, |(first, _)| first);
             self.backlog = Some((first, now));
         }

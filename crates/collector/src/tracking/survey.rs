@@ -45,12 +45,12 @@ impl Collector {
     pub fn statistics(&self) -> Vec<Statistics> {
         self.cells
             .iter()
-            .filter_map(|cell| Some(cell.weigher.lock().tracker.as_ref()?.statistics()))
+            .filter_map(|cell| Some(cell.weigher.lock().owner.tracker.as_ref()?.statistics()))
             .collect()
     }
 
     /// How many runs are active, or not in the ledger yet.
     pub fn held_runs(&self) -> usize {
-        self.regions.values().map(|region| region.lock().outbox.runs().len()).sum()
+        self.regions.values().map(|region| region.lock().reporter.outbox.runs().len()).sum()
     }
 }

@@ -63,7 +63,8 @@ impl Collector {
     }
 
     pub(super) fn save_tape(&self, now: Now, cell: CellId, unsaved: Unsaved) {
-        let told = self.regions.values().find_map(|region| region.lock().outbox.members_time(now.mono));
+        let told =
+            self.regions.values().find_map(|region| region.lock().reporter.outbox.members_time(now.mono));
         let frame = |page: &[u8]| {
             frames::encode(&Frame {
                 wall: now.wall,

@@ -1,27 +1,23 @@
-//! The half of a cell that weighs: its tracker. Its work depends on the floods, so it takes its samples in turns.
+//! The half of a cell that weighs: its owner, and what that is told apart from traffic.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use floodwatch_model::groups::PrefixList;
-use floodwatch_model::names::{RegionName, VantageId};
-use floodwatch_model::run::{Handover, OwnerClock, Period, Receipt, Run, RunId, RunIds, Versions};
-use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
+use floodwatch_model::names::RegionName;
+use floodwatch_model::run::{Handover, Receipt, Run, RunId};
+use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::wire::note::Maintenance;
 use floodwatch_model::wire::{self, Header, Kind};
-use floodwatch_rule::trim::honest_most;
-use floodwatch_tracker::{Duty, Forwarder, Haste, Outgoing, Report, Roster, Settings, Tracker, WeighedPage};
+use floodwatch_owner::{Charge, Findings, Owner};
+use floodwatch_tracker::{Duty, Forwarder, Haste, Outgoing, Roster, WeighedPage};
 use parking_lot::Mutex;
 
-use super::baselines::Knowledge;
-use super::queue::{Event, Queue};
 use super::{CellPlan, Plan};
 use crate::channel::Channel;
 
-/// What the weigher is told, apart from traffic.
+/// What the weigher is told, apart from traffic. It is all of the present, so it waits while a backlog is played.
 pub(super) enum Notice {
-    /// The watermarks were moved on at this time.
-    Tick(Mono),
     Maintenance(Maintenance),
     /// The list of this version of the configuration.
     Prefixes(u64, Arc<PrefixList>),
@@ -32,164 +28,91 @@ pub(super) enum Notice {
 }
 
 pub(super) struct Weigher {
-    /// None from when it is abandoned until the next revision.
-    pub tracker: Option<Tracker>,
+    pub owner: Owner,
     /// False if the sender hears only a part of the cell, or is a lone vantage. The judges then decide.
     pub decides: bool,
     pub forwarder: Forwarder,
-    /// In the order of the plan.
-    pub routers: Vec<WatchedRouter>,
-    pub clock: OwnerClock,
-    /// The last time at which the tracker would have seen a flood.
-    pub watched_until: UnixMs,
-    /// The end of the last period that it has reported as watched.
-    heard_until: UnixMs,
-    /// These three pass between the halves, and are empty between turns.
-    pub queue: Queue,
     pub notices: Vec<Notice>,
-    /// The packets that cold links have carried to victims.
+    /// The packets that cold links have carried to victims. It is empty between turns.
     pub flooded: Vec<(usize, f32)>,
     /// The runs that wait to learn their region.
     pub unplaced: BTreeMap<RunId, Run>,
-    ids: RunIds,
-    maintenance: BTreeSet<VantageId>,
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct WatchedRouter {
-    pub vantage: VantageId,
-    pub knowledge: Knowledge,
-    /// How far its baselines reached before the last interruption.
-    pub known_as_of: UnixMs,
-    /// When its watermark last moved, if any of that time had arrived.
-    heard_at: Option<Mono>,
 }
 
 /// What a turn has for the outboxes.
 #[derive(Default)]
 pub(super) struct Outcome {
-    pub reports: Vec<Report>,
-    pub watched: Vec<Period>,
+    pub findings: Findings,
     pub receipts: Vec<(RegionName, Receipt)>,
 }
 
 impl Weigher {
     /// It has no routers until it is revised.
-    pub fn new(ids: RunIds, clock: OwnerClock, seed: u64) -> Self {
+    pub fn new(owner: Owner, seed: u64) -> Self {
         Self {
-            tracker: None,
+            owner,
             decides: false,
             forwarder: Forwarder::new(seed),
-            routers: Vec::new(),
-            clock,
-            watched_until: UnixMs(0),
-            heard_until: UnixMs(0),
-            queue: Queue::default(),
             notices: Vec::new(),
             flooded: Vec::new(),
             unplaced: BTreeMap::new(),
-            ids,
-            maintenance: BTreeSet::new(),
         }
     }
 
     /// The routers that stay keep all that is known of them. A tracker that no longer decides must be abandoned first.
-    pub fn revise(&mut self, now: Mono, plan: &Plan, cell: &CellPlan, seed: u64) {
-        let roster = Roster { routers: cell.routers.clone(), tolerance: plan.tolerance };
-        let (prefixes, memory_bytes, clock) =
-            (plan.prefixes.clone(), Tracker::DEFAULT_MEMORY_BYTES, self.clock);
-        let mut former = std::mem::take(&mut self.routers);
-        let tracker = self.tracker.get_or_insert_with(|| {
-            former.clear();
+    pub fn revise(&mut self, plan: &Plan, cell: &CellPlan, seed: u64) {
+        if self.owner.tracker.is_none() {
             self.forwarder = Forwarder::new(seed);
-            Tracker::with_shards(
-                Settings { cell: cell.id, roster: roster.clone(), prefixes, memory_bytes, seed, clock },
-                plan.threads.count,
-            )
-        });
-        self.decides = plan.decides(cell);
-        let duty = if self.decides { Duty::Decide } else { Duty::Forward { cell_routers: cell.roster } };
-        tracker.set_duty(&roster, duty);
-        tracker.set_spread(plan.threads.spread);
-        let router = |&vantage| match former.binary_search_by_key(&vantage, |it| it.vantage) {
-            Ok(place) => former[place],
-            Err(_) => WatchedRouter {
-                vantage,
-                knowledge: Knowledge::Interrupted,
-                known_as_of: UnixMs(0),
-                heard_at: None,
-            },
-        };
-        self.routers = cell.routers.iter().map(router).collect();
-        self.tracker.iter_mut().for_each(|tracker| tracker.set_maintenance(&self.maintenance));
-        self.set_prefixes(now, plan.version, plan.prefixes.clone());
-    }
-
-    pub fn set_prefixes(&mut self, now: Mono, version: u64, prefixes: Arc<PrefixList>) {
-        if let Some(tracker) = &mut self.tracker {
-            tracker.set_prefixes(now, prefixes);
-            // Notes do not number the maintenance that they tell of, so the fold holds each run against all of it.
-            tracker.set_versions(Versions { config: version, maintenance: 0 });
         }
+        self.decides = plan.decides(cell);
+        let charge = Charge {
+            cell: cell.id,
+            roster: Roster { routers: cell.routers.clone(), tolerance: plan.tolerance },
+            duty: if self.decides { Duty::Decide } else { Duty::Forward { cell_routers: cell.roster } },
+            version: plan.version,
+            prefixes: plan.prefixes.clone(),
+            shards: plan.threads.count,
+            spread: plan.threads.spread,
+        };
+        self.owner.revise(charge, seed);
     }
 
-    /// Weighs what has been handed over.
-    pub fn turn(&mut self, now: Mono) -> Outcome {
+    /// Weighs what has been handed over, or a turn's worth of a backlog. None until it has caught up.
+    pub fn turn(&mut self, now: Mono) -> Option<Outcome> {
         self.count(now);
-        let mut outcome = Outcome::default();
-        for notice in std::mem::take(&mut self.notices) {
+        let Self { owner, forwarder, notices, .. } = self;
+        let mut receipts = Vec::new();
+        for notice in notices.drain(..if owner.is_behind() { 0 } else { notices.len() }) {
             match notice {
-                Notice::Tick(at) if let Some(heard_at) = self.most_heard_at() => {
-                    outcome.watched.extend(Some(self.watch(at, heard_at)).filter(|_| self.decides))
-                }
-                Notice::Tick(_) => {}
-                Notice::Maintenance(told) => {
-                    told.update(&mut self.maintenance);
-                    self.tracker.iter_mut().for_each(|tracker| tracker.set_maintenance(&self.maintenance));
-                }
-                Notice::Prefixes(version, prefixes) => self.set_prefixes(now, version, prefixes),
-                Notice::Receipt(region, receipt) => outcome.receipts.push((region, receipt)),
+                Notice::Maintenance(told) => owner.update_maintenance(|out| told.update(out)),
+                Notice::Prefixes(version, prefixes) => owner.set_prefixes(version, prefixes),
+                Notice::Receipt(region, receipt) => receipts.push((region, receipt)),
                 Notice::Handover(handover) => {
-                    self.tracker.iter_mut().for_each(|it| self.forwarder.on_handover(it, &handover));
-                    self.tracker.iter_mut().for_each(|it| it.adopt(now, &handover));
+                    owner.tracker.iter_mut().for_each(|it| forwarder.on_handover(it, &handover));
+                    owner.adopt(&handover);
                 }
-                Notice::TapeNotSaved => self.forwarder.on_tape_not_saved(),
+                Notice::TapeNotSaved => forwarder.on_tape_not_saved(),
                 Notice::Weighed(page) => {
-                    self.tracker.iter_mut().for_each(|it| self.forwarder.on_answer(it, &page))
+                    owner.tracker.iter_mut().for_each(|it| forwarder.on_answer(it, &page))
                 }
             }
         }
-        if let Some(tracker) = &mut self.tracker {
-            tracker.poll(now, &mut self.ids, |report| outcome.reports.push(report));
-        }
-        outcome
+        let mut findings = owner.weigh()?;
+        findings.watched.retain(|_| self.decides);
+        Some(Outcome { findings, receipts })
     }
 
     pub fn count(&mut self, now: Mono) {
-        let Self { queue, tracker, routers, flooded, .. } = self;
-        queue.drain(|router, event, samples, soon| {
-            let Some(tracker) = tracker else { return };
-            tracker.prefetch(soon);
-            match event {
-                Event::Delivery { summary, is_link_cold, .. } => {
-                    tracker.on_thinned(now, router, summary, samples);
-                    if is_link_cold {
-                        let to_victims = samples.iter().filter(|it| tracker.is_flooded(it.destination()));
-                        flooded.push((router, to_victims.map(|sample| sample.packets()).sum()));
-                    }
-                }
-                Event::Coverage(coverage) => {
-                    routers[router].heard_at = (coverage.share > 0.0).then_some(now);
-                    tracker.on_coverage(router, coverage);
-                }
-                Event::Grown => tracker.make_cold(router),
-            }
-        });
+        // A forwarder tapes a stall as a whole, from a tracker that has learned none of it.
+        if !self.decides {
+            self.owner.skip_to(now);
+        }
+        self.owner.count(now, |router, packets| self.flooded.push((router, packets)));
     }
 
     /// Sends the samples that the judges must weigh. Half of the burst is kept for new runs and new witnesses.
     pub fn forward(&mut self, now: Now, channel: &Mutex<Channel>, mut send: impl FnMut(&[u8])) {
-        let Some(tracker) = &mut self.tracker else { return };
+        let Some(tracker) = &mut self.owner.tracker else { return };
         let spare = channel.lock().spare.clone();
         let pages = spare.tokens(now.mono).saturating_sub(spare.size() / 2);
         self.forwarder.poll(
@@ -211,50 +134,17 @@ impl Weigher {
     }
 
     /// Drops a tracker that decides, and reports that its floods are no longer heard here.
-    pub fn abandon(&mut self, now: Mono) -> Outcome {
-        let mut outcome = Outcome::default();
-        if let Some(mut tracker) = self.tracker.take_if(|_| self.decides) {
-            tracker.abandon(now, &mut self.ids, |report| outcome.reports.push(report));
-        }
-        outcome
-    }
-
-    pub fn calm_until(&self) -> Option<Mono> {
-        self.tracker.as_ref()?.calm_until()
+    pub fn abandon(&mut self) -> Outcome {
+        let findings = if self.decides { self.owner.abandon() } else { Findings::default() };
+        Outcome { findings, receipts: Vec::new() }
     }
 
     /// The judges weigh what is forwarded, so only they know how ripe it is.
     pub fn haste(&self) -> Haste {
-        if !self.decides && self.tracker.as_ref().is_some_and(|it| self.forwarder.can_wait(it)) {
+        if !self.decides && self.owner.tracker.as_ref().is_some_and(|it| self.forwarder.can_wait(it)) {
             return Haste::Calm;
         }
-        let own = self.tracker.as_ref().map_or(Haste::Calm, Tracker::haste);
+        let own = self.owner.haste();
         if self.forwarder.risen_at().is_some() { own.max(Haste::Keen) } else { own }
-    }
-
-    pub fn has_backlog(&self) -> bool {
-        self.tracker.as_ref().is_some_and(Tracker::has_backlog)
-    }
-
-    /// When most routers were last heard. None once they have been given up, which takes seconds.
-    fn most_heard_at(&self) -> Option<Mono> {
-        let serving = self.routers.iter().filter(|router| !self.maintenance.contains(&router.vantage));
-        let minority = serving.clone().count() / 2;
-        honest_most(serving.filter_map(|router| router.heard_at), minority).filter(|_| self.tracker.is_some())
-    }
-
-    /// Gives the time that has newly been watched.
-    fn watch(&mut self, now: Mono, heard_at: Mono) -> Period {
-        let (before, until) =
-            (std::mem::replace(&mut self.watched_until, self.clock.date(now)), self.clock.date(heard_at));
-        let from = std::mem::replace(&mut self.heard_until, until);
-        if self.watched_until.since(before) <= LEASE {
-            return Period { from: from.min(until), until };
-        }
-        // It has been stalled or deaf, and its twin may have learned more meanwhile.
-        for router in self.routers.iter_mut().filter(|it| it.knowledge == Knowledge::Current) {
-            (router.knowledge, router.known_as_of) = (Knowledge::Interrupted, router.known_as_of.max(before));
-        }
-        Period { from: until, until }
     }
 }

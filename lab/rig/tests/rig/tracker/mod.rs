@@ -15,6 +15,7 @@ mod maintenance;
 mod moves;
 mod onsets;
 mod outages;
+mod pauses;
 mod poison;
 mod ramps;
 mod rates;

@@ -11,7 +11,7 @@ use floodwatch_model::wire::runs::{ITEM_BYTES, News, encoded_len};
 const MAX_SIGHTINGS_EACH: usize = 256;
 
 #[derive(Default)]
-pub(super) struct Telemetry {
+pub(crate) struct Telemetry {
     /// By their loudest routers, which take turns, so that a liar crowds out only its own. No queue is empty.
     sightings: BTreeMap<VantageId, VecDeque<UnconfirmedSighting>>,
     turns: VecDeque<VantageId>,

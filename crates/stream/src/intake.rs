@@ -3,27 +3,23 @@
 //! It keeps nothing about any destination, so each reading thread has its own. Three in four calm samples end here,
 //! while they are still in that thread's cache. Passing one to another core costs more than all of this.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use floodwatch_model::groups::PrefixList;
 use floodwatch_model::sample::{Delivery, Protection, Sample};
 use floodwatch_model::shape::{Class, FULL_SEGMENT};
 use floodwatch_rule::survey::Header;
-use rustc_hash::FxHashMap;
 
-use crate::chance::{Dice, Digest, Digester};
-use crate::duty::Duty;
-use crate::listings::{Listed, Listings};
-use crate::prefix::Prefix;
-use crate::routers::RouterIndex;
+use crate::chance::Dice;
+use crate::listing::{Listed, ListingCache};
 use crate::sampling::{Breadth, SamplingPolicy};
-use crate::time::{LATEST_MS, Ms, millis};
+use crate::time::{Ms, millis};
+
+/// A router's place in its tracker. It stays the same when the roster changes.
+pub type RouterIndex = u16;
 
 /// Samples that are known only to lie within a longer time than this are taken to be spread evenly over it.
 const LONGEST_DATAGRAM_MS: Ms = 2000;
-/// How many blocks have their listing at hand. A search among a million prefixes costs ten times as much.
-const CACHED_BLOCKS: usize = 100_000;
 
 /// A sample, as the tracker keeps it.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -69,7 +65,7 @@ impl Entry {
 #[derive(Clone, Copy, Debug)]
 pub struct Survivor {
     /// With its router's weight, and without its router.
-    entry: Entry,
+    pub entry: Entry,
     /// One roll of the dice decides all of its thinning, so what a block keeps is a part of what its hosts keep.
     roll: f32,
     /// As in [`Listed`].
@@ -94,6 +90,13 @@ impl Survivor {
         self.weight_for(Breadth::Host)
     }
 
+    /// For the router with that index. No sample is dated after `now`.
+    #[inline]
+    pub fn observed(&self, now: Ms, router: RouterIndex, listed: Listed, is_slow: bool) -> Observation {
+        let entry = Entry { router, weight: self.packets(), at: self.entry.at.min(now), ..self.entry };
+        Observation { entry, block_weight: self.weight_for(Breadth::Block), listed, is_slow }
+    }
+
     /// Zero if it is thinned out.
     #[inline]
     fn weight_for(&self, breadth: Breadth) -> f32 {
@@ -107,16 +110,16 @@ impl Survivor {
 /// What a delivery says of its router, apart from any destination.
 #[derive(Clone, Copy, Debug)]
 pub struct Summary {
-    pub(crate) at: Ms,
+    pub at: Ms,
     /// That of its first sample.
-    pub(crate) weight: f32,
-    pub(crate) packets: f32,
+    pub weight: f32,
+    pub packets: f32,
     /// Whether it comes from a flow cache.
     pub is_slow: bool,
     /// None if it has no TCP.
-    pub(crate) lacks_flags: Option<bool>,
+    pub lacks_flags: Option<bool>,
     /// Whether overload has made its weight larger than the router's.
-    pub(crate) is_thinned: bool,
+    pub is_thinned: bool,
 }
 
 impl Summary {
@@ -154,20 +157,9 @@ pub struct Observation {
     pub is_slow: bool,
 }
 
-/// The listing of a whole block.
-#[derive(Clone, Copy)]
-enum BlockListing {
-    Whole(Listed),
-    Unprotected(Protection),
-    /// Its addresses differ. Its parts of this length are looked up next.
-    Divided(u8),
-}
-
 pub struct Intake {
-    listings: Listings,
-    /// A block is in here only if a wider one is divided, so for most lists it fits the processor's cache.
-    cache: FxHashMap<Digest, BlockListing>,
-    digester: Digester,
+    list: Arc<PrefixList>,
+    listings: ListingCache,
     dice: Dice,
     protections: Vec<Protection>,
 }
@@ -175,33 +167,13 @@ pub struct Intake {
 impl Intake {
     /// `seed` must be secret.
     pub fn new(list: Arc<PrefixList>, seed: u64) -> Self {
-        Self {
-            listings: Listings { list, duty: Duty::Decide, routers: Arc::default() },
-            cache: FxHashMap::default(),
-            digester: Digester { seed },
-            dice: Dice { state: seed },
-            protections: Vec::new(),
-        }
+        Self { list, listings: ListingCache::new(seed), dice: Dice { state: seed }, protections: Vec::new() }
     }
 
     /// Call it before the tracker is given them, so that a new prefix misses none of the samples that it learns from.
     pub fn set_prefixes(&mut self, list: Arc<PrefixList>) {
-        self.listings.list = list;
-        self.cache.clear();
-    }
-
-    /// It must then [forget](Self::forget) each prefix that has changed.
-    pub(crate) fn set_listings(&mut self, listings: Listings) {
-        self.listings = listings;
-    }
-
-    pub(crate) fn forget(&mut self, prefix: Prefix) {
-        let lengths = cached_lengths(prefix.first());
-        match prefix.length() >= *lengths.end() {
-            true => lengths
-                .for_each(|it| _ = self.cache.remove(&self.digester.of(Prefix::new(prefix.first(), it)))),
-            false => self.cache = FxHashMap::default(),
-        }
+        self.list = list;
+        self.listings.forget(Default::default());
     }
 
     /// For each sample of the last delivery.
@@ -237,7 +209,7 @@ impl Intake {
         let listing = if sample.destination == 0 {
             Err(Protection::Unlisted)
         } else {
-            self.listing(sample.destination)
+            self.listings.get(&*self.list, sample.destination)
         };
         self.protections.push(listing.err().unwrap_or(Protection::Protected));
         let listed = listing.ok()?;
@@ -258,64 +230,6 @@ impl Intake {
         Some(Survivor { entry, roll: self.dice.roll(), fineness, ceiling_weight })
             .filter(|kept| kept.packets() > 0.0)
     }
-
-    /// None if the sample is too old, or its address is no longer protected.
-    #[inline]
-    pub(crate) fn observe(
-        &mut self,
-        now: Ms,
-        router: RouterIndex,
-        kept: &Survivor,
-        is_slow: bool,
-    ) -> Option<Observation> {
-        let listed = self.listed(kept.destination()).filter(|_| kept.entry.at > now - LATEST_MS)?;
-        let entry = Entry { router, weight: kept.packets(), at: kept.entry.at.min(now), ..kept.entry };
-        Some(Observation { entry, block_weight: kept.weight_for(Breadth::Block), listed, is_slow })
-    }
-
-    #[inline(always)]
-    pub(crate) fn listed(&mut self, address: u128) -> Option<Listed> {
-        self.listing(address).ok()
-    }
-
-    #[inline(always)]
-    fn listing(&mut self, address: u128) -> Result<Listed, Protection> {
-        let mut length = *cached_lengths(address).start();
-        while length < 128 {
-            let block = Prefix::new(address, length);
-            match self.cache.get(&self.digester.of(block)).copied().unwrap_or_else(|| self.look_up(block)) {
-                BlockListing::Whole(listed) => return Ok(listed),
-                BlockListing::Unprotected(why) => return Err(why),
-                BlockListing::Divided(next) => length = next,
-            }
-        }
-        let host = Prefix::host(address);
-        self.listings.listed(host).ok_or_else(|| self.listings.lack_of(host))
-    }
-
-    #[cold]
-    fn look_up(&mut self, block: Prefix) -> BlockListing {
-        let narrowest = *cached_lengths(block.first()).end();
-        let listing = match self.listings.first_within(block) {
-            Some(_) if block.length() == narrowest => BlockListing::Divided(128),
-            Some(part) => BlockListing::Divided(part.length().next_multiple_of(4).min(narrowest)),
-            None => self
-                .listings
-                .listed(block)
-                .map_or_else(|| BlockListing::Unprotected(self.listings.lack_of(block)), BlockListing::Whole),
-        };
-        if self.cache.len() >= CACHED_BLOCKS {
-            self.cache.clear();
-        }
-        self.cache.insert(self.digester.of(block), listing);
-        listing
-    }
-}
-
-/// From the /16 to the /24, or in IPv6 from the /32 to the /48.
-#[inline]
-fn cached_lengths(address: u128) -> RangeInclusive<u8> {
-    if Prefix::host(address).is_v4() { 112..=120 } else { 32..=48 }
 }
 
 /// One push among a flow's full segments marks its whole record, so there it says nothing.

@@ -1,4 +1,4 @@
-//! The tracker's two sources of chance: a keyed digest, and dice for thinning.
+//! Two sources of chance: a keyed digest, and dice for thinning.
 
 use crate::prefix::Prefix;
 

@@ -1,0 +1,255 @@
+//! One group's tracker, on its stream's clock. Its work depends on the floods, so it takes its samples in turns.
+//!
+//! While it plays a backlog, what it finds is not news yet: a flood that it sees may have ended long ago. So it gives
+//! nothing out, and vouches for no calm, until it has caught up.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use floodwatch_model::groups::PrefixList;
+use floodwatch_model::ids::CellId;
+use floodwatch_model::names::VantageId;
+use floodwatch_model::run::{Handover, OwnerClock, Period, RunIds, Versions};
+use floodwatch_model::time::{LEASE, Mono, TICK, UnixMs};
+use floodwatch_rule::trim::honest_most;
+use floodwatch_stream::{Event, Playback, Stream, Told};
+use floodwatch_tracker::{Duty, Haste, Report, Roster, Settings, Snapshot, Spread, Tracker};
+
+use crate::baselines::Ages;
+
+/// An owner's part of one version of the configuration.
+pub struct Charge {
+    pub cell: CellId,
+    /// The stream names a router by its place in here.
+    pub roster: Roster,
+    pub duty: Duty,
+    pub version: u64,
+    pub prefixes: Arc<PrefixList>,
+    /// So many threads can weigh at once, if there is a `spread`.
+    pub shards: usize,
+    pub spread: Option<Spread>,
+}
+
+/// What an owner has for its outbox.
+#[derive(Default)]
+pub struct Findings {
+    pub reports: Vec<Report>,
+    pub watched: Vec<Period>,
+}
+
+pub struct Owner {
+    /// None from when it is abandoned until the next revision.
+    pub tracker: Option<Tracker>,
+    playback: Playback,
+    clock: OwnerClock,
+    ids: RunIds,
+    ages: Ages,
+    maintenance: BTreeSet<VantageId>,
+    /// When each router's watermark last moved, if any of that time had arrived.
+    heard_at: Vec<Option<Mono>>,
+    /// The end of the last period that it has reported as watched.
+    heard_until: UnixMs,
+    watch_due: Mono,
+    held: Findings,
+}
+
+impl Owner {
+    /// It has no routers until it is revised.
+    pub fn new(now: Mono, ids: RunIds, clock: OwnerClock) -> Self {
+        Self {
+            tracker: None,
+            playback: Playback::new(now),
+            clock,
+            ids,
+            ages: Ages::default(),
+            maintenance: BTreeSet::new(),
+            heard_at: Vec::new(),
+            heard_until: UnixMs(0),
+            watch_due: now,
+            held: Findings::default(),
+        }
+    }
+
+    /// The routers that stay keep all that is known of them. It must have weighed all that it was given, since their
+    /// places change. `seed` must be secret.
+    pub fn revise(&mut self, charge: Charge, seed: u64) {
+        let Charge { cell, roster, duty, version, prefixes, shards, spread } = charge;
+        let tracker = self.tracker.get_or_insert_with(|| {
+            self.ages.set_routers(&[]);
+            let (roster, prefixes, memory_bytes) =
+                (roster.clone(), prefixes.clone(), Tracker::DEFAULT_MEMORY_BYTES);
+            Tracker::with_shards(
+                Settings { cell, roster, prefixes, memory_bytes, seed, clock: self.clock },
+                shards,
+            )
+        });
+        tracker.set_duty(&roster, duty);
+        tracker.set_spread(spread);
+        tracker.set_maintenance(&self.maintenance);
+        self.heard_at = roster.routers.iter().map(|&it| self.heard_at[self.ages.place_of(it)?]).collect();
+        self.ages.set_routers(&roster.routers);
+        self.set_prefixes(version, prefixes);
+    }
+
+    pub fn set_prefixes(&mut self, version: u64, prefixes: Arc<PrefixList>) {
+        if let Some(tracker) = &mut self.tracker {
+            tracker.set_prefixes(self.playback.clock(), prefixes);
+            // Notes do not number the maintenance that they tell of, so the fold holds each run against all of it.
+            tracker.set_versions(Versions { config: version, maintenance: 0 });
+        }
+    }
+
+    pub fn update_maintenance(&mut self, update: impl FnOnce(&mut BTreeSet<VantageId>)) {
+        update(&mut self.maintenance);
+        self.tracker.iter_mut().for_each(|tracker| tracker.set_maintenance(&self.maintenance));
+    }
+
+    /// A handover tells of the present, so keep it while the owner [is behind](Self::is_behind).
+    pub fn adopt(&mut self, handover: &Handover) {
+        self.tracker.iter_mut().for_each(|tracker| tracker.adopt(self.playback.clock(), handover));
+    }
+
+    /// Empties `stream`, for the next turns.
+    pub fn take(&mut self, stream: &mut Stream) {
+        self.playback.take(stream);
+    }
+
+    /// As [`Playback::skip_to`].
+    pub fn skip_to(&mut self, now: Mono) {
+        self.playback.skip_to(now);
+    }
+
+    /// Begins a turn. `on_flooded` is given a cold link's place, and the packets that it has carried to victims.
+    pub fn count(&mut self, now: Mono, mut on_flooded: impl FnMut(usize, f32)) {
+        let Self { playback, tracker, heard_at, .. } = self;
+        let is_busy = tracker.as_ref().is_some_and(Tracker::has_backlog);
+        playback.turn(now, is_busy, |now, Told { router, event, .. }, samples, soon| {
+            let Some(tracker) = tracker else { return };
+            tracker.prefetch(soon);
+            match event {
+                Event::Delivery { summary, is_link_cold } => {
+                    tracker.on_thinned(now, router, summary, samples);
+                    if is_link_cold {
+                        let to_victims = samples.iter().filter(|it| tracker.is_flooded(it.destination()));
+                        on_flooded(router, to_victims.map(|sample| sample.packets()).sum());
+                    }
+                }
+                Event::Coverage(coverage) => {
+                    heard_at[router] = (coverage.share > 0.0).then_some(now);
+                    tracker.on_coverage(router, coverage);
+                }
+                Event::Grown => tracker.make_cold(router),
+            }
+        });
+    }
+
+    /// Ends the turn. None while it is behind.
+    pub fn weigh(&mut self) -> Option<Findings> {
+        let now = self.playback.clock();
+        if now >= self.watch_due {
+            self.watch_due = now + TICK;
+            self.most_heard_at().into_iter().for_each(|heard_at| self.watch(now, heard_at));
+        }
+        if let Some(tracker) = &mut self.tracker {
+            tracker.poll(now, &mut self.ids, |report| self.held.reports.push(report));
+        }
+        (!self.is_behind()).then(|| std::mem::take(&mut self.held))
+    }
+
+    /// Drops its tracker, and reports that its floods are no longer heard here.
+    pub fn abandon(&mut self) -> Findings {
+        if let Some(mut tracker) = self.tracker.take() {
+            tracker.abandon(self.playback.clock(), &mut self.ids, |report| self.held.reports.push(report));
+        }
+        std::mem::take(&mut self.held)
+    }
+
+    /// Whether it is playing a backlog.
+    pub fn is_behind(&self) -> bool {
+        self.playback.is_behind()
+    }
+
+    /// Whether work is left for another turn at once.
+    pub fn has_backlog(&self) -> bool {
+        self.is_behind() || self.tracker.as_ref().is_some_and(Tracker::has_backlog)
+    }
+
+    /// As [`Tracker::calm_until`].
+    pub fn calm_until(&self) -> Option<Mono> {
+        self.tracker.as_ref().filter(|_| !self.is_behind())?.calm_until()
+    }
+
+    pub fn haste(&self) -> Haste {
+        self.tracker.as_ref().map_or(Haste::Calm, Tracker::haste)
+    }
+
+    /// How many samples overload has thinned out since the last call.
+    pub fn take_thinned(&mut self) -> u64 {
+        self.playback.take_thinned()
+    }
+
+    /// When most routers were last heard. None once they have been given up, which takes seconds.
+    fn most_heard_at(&self) -> Option<Mono> {
+        let routers = self.ages.vantages().zip(&self.heard_at);
+        let serving = routers.filter(|(vantage, _)| !self.maintenance.contains(vantage));
+        let minority = serving.clone().count() / 2;
+        honest_most(serving.filter_map(|(_, &heard_at)| heard_at), minority)
+            .filter(|_| self.tracker.is_some())
+    }
+
+    fn watch(&mut self, now: Mono, heard_at: Mono) {
+        let (date, until) = (self.clock.date(now), self.clock.date(heard_at));
+        let before = std::mem::replace(&mut self.ages.watched_until, date);
+        let mut from = std::mem::replace(&mut self.heard_until, until).min(until);
+        if date.since(before) > LEASE {
+            self.ages.interrupt(before);
+            from = until;
+        }
+        match self.held.watched.last_mut() {
+            Some(last) if last.until == from => last.until = until,
+            _ => self.held.watched.push(Period { from, until }),
+        }
+    }
+}
+
+/// Its baselines. [`Tracker::begin_snapshot`] copies them.
+impl Owner {
+    /// How new they are, for each router. With no tracker they are as new as whatever is saved beside them.
+    pub fn baseline_dates(&self, now: Mono) -> Vec<(VantageId, UnixMs)> {
+        self.ages.dates(if self.tracker.is_some() { self.ages.watched_until } else { self.clock.date(now) })
+    }
+
+    /// Whether nobody's are newer.
+    pub fn has_newest_baselines(&self, now: Mono) -> bool {
+        self.clock.date(now).since(self.ages.watched_until) <= LEASE && self.ages.lacking().next().is_none()
+    }
+
+    /// The routers whose baselines the servers should be asked for, each with the date of those that it has.
+    pub fn lacking_baselines(&self) -> Vec<(VantageId, UnixMs)> {
+        self.ages.lacking().collect()
+    }
+
+    /// It has been offered all that the servers hold of this router.
+    pub fn on_asked_for(&mut self, vantage: VantageId) {
+        self.ages.set_current(vantage);
+    }
+
+    /// Gives the routers that take these baselines. `snapshot` is read only if there are any.
+    pub fn offer(
+        &mut self,
+        dates: &[(VantageId, UnixMs)],
+        snapshot: impl FnOnce() -> Option<Snapshot>,
+    ) -> BTreeSet<VantageId> {
+        let taken = self.ages.choose(dates);
+        if let Some(tracker) = self.tracker.as_mut().filter(|_| !taken.is_empty())
+            && let Some(snapshot) = snapshot()
+        {
+            tracker.restore(self.playback.clock(), &snapshot.of_routers(|vantage| taken.contains(&vantage)));
+        }
+        taken
+    }
+
+    pub fn clock(&self) -> OwnerClock {
+        self.clock
+    }
+}
