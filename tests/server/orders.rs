@@ -101,6 +101,23 @@ fn an_order_outlasts_every_server_reaches_a_controller_that_was_down_and_expires
 }
 
 #[test]
+fn an_order_exits_3_just_after_its_only_controller_has_died() {
+    let cluster = Cluster::running();
+    let code = |args: &str| {
+        floodwatch(cluster.path(""), &format!("{args} --config admin.toml")).output().unwrap().status.code()
+    };
+    assert_eq!(code("resume"), Some(0), "no controller is listed");
+    let one = controller(&cluster, "one", "");
+    // A `resume` never stands, so no list of standing orders shows it.
+    assert_eq!([code(&format!("divert {PREFIX}")), code("resume")], [Some(0); 2]);
+    drop(one);
+    assert_eq!([code(&format!("release {PREFIX}")), code("resume --json")], [Some(3), Some(0)]);
+    let _one = controller(&cluster, "one", "");
+    wait_for("the release", || page(&cluster, 0, "?order=4").controllers[0].has_order == Some(true));
+    assert_eq!(cluster.get(0, "/v1/diversions?order=9").send().unwrap().status(), 404);
+}
+
+#[test]
 fn an_attack_is_confirmed_released_and_explained_afterwards() {
     let cluster = Cluster::running();
     let fleet = Fleet::start(&cluster);

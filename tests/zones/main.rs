@@ -5,6 +5,7 @@ mod fleet;
 mod folders;
 mod following;
 mod likeness;
+mod outcomes;
 mod reading;
 mod relay;
 mod rosters;

@@ -15,7 +15,7 @@ use floodwatch_model::attack::{Attack, AttackId, AttackPage};
 use floodwatch_model::mitigation::Order;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
-use floodwatch_model::update::OrderProgress;
+use floodwatch_model::update::{LastOrders, OrderProgress};
 use floodwatch_model::verdict::{Began, Verdict};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -154,6 +154,11 @@ impl AttackFeed {
     /// How much of each zone's orders those take in.
     pub fn order_progress(&self) -> &OrderProgress {
         self.subscription.order_progress()
+    }
+
+    /// The last order of each ledger that those take in.
+    pub fn last_orders(&self) -> &LastOrders {
+        self.subscription.last_orders()
     }
 
     /// As [`Subscription::cluster_time`].

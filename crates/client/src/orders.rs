@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::anyhow;
 use bytes::Bytes;
 use floodwatch_model::controller_report::ControllerRoutes;
-use floodwatch_model::mitigation::{DiversionPage, NewOrder, Order};
+use floodwatch_model::mitigation::{ControllerStatus, DiversionPage, NewOrder, Order};
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder, Response};
 use tokio::time::timeout;
@@ -25,6 +25,14 @@ impl Client {
             take_newer(&mut page, other);
         }
         Ok(page)
+    }
+
+    /// What has come of an order, by the best report that any server has of each controller. None if no server answers.
+    pub async fn outcome(&self, order: u64, within: Duration) -> Option<DiversionPage> {
+        let mut pages = self.fetch_each(&format!("/v1/diversions?order={order}"), within).await.into_iter();
+        let mut page = pages.next()?;
+        pages.for_each(|other| take_newer(&mut page, other));
+        Some(page)
     }
 
     /// Gives the order through one server. With a `key` it is safe to try the next after a failure.
@@ -70,11 +78,11 @@ impl Client {
 pub fn take_newer(page: &mut DiversionPage, other: DiversionPage) {
     for controller in other.controllers {
         let name = controller.name.clone();
-        if page.controllers.iter().any(|own| {
-            own.name == name
-                && (own.up
-                    || (own.heard_ms, !own.out_of_reach) >= (controller.heard_ms, !controller.out_of_reach))
-        }) {
+        let rank = |it: &ControllerStatus| (it.has_order, it.heard_ms, !it.out_of_reach);
+        let is_as_good = |own: &ControllerStatus| {
+            own.up && own.has_order >= controller.has_order || rank(own) >= rank(&controller)
+        };
+        if page.controllers.iter().any(|own| own.name == name && is_as_good(own)) {
             continue;
         }
         page.controllers.retain(|own| own.name != name);

@@ -10,7 +10,7 @@ use floodwatch_model::controller_report::EndedOrder;
 use floodwatch_model::mitigation::Order;
 use floodwatch_model::names::ZoneName;
 use floodwatch_model::order_rule::add_released;
-use floodwatch_model::update::{OrderChanges, OrderProgress, ZoneProgress};
+use floodwatch_model::update::{LastOrders, OrderChanges, OrderProgress, ZoneProgress};
 
 #[derive(Clone, Debug, Default)]
 pub struct StandingOrders {
@@ -20,6 +20,8 @@ pub struct StandingOrders {
     pub zones: OrderProgress,
     /// The zones that may have been restored since they were known so far. A hub that hears one knows better.
     doubted: BTreeSet<ZoneName>,
+    /// `orders` takes in every order of each ledger up to these.
+    pub last_orders: LastOrders,
     /// Oldest first.
     pub orders: Arc<[Order]>,
 }
@@ -31,21 +33,28 @@ impl StandingOrders {
             let known = zones.entry(zone.clone()).or_default();
             known.given = known.given.max(id);
         }
-        Self { slot: 0, doubted: zones.keys().cloned().collect(), zones, orders: orders.into() }
+        Self { doubted: zones.keys().cloned().collect(), zones, orders: orders.into(), ..Self::default() }
     }
 
-    pub fn apply(&mut self, OrderChanges { slot, zones, whole, standing, ended }: OrderChanges) {
+    pub fn apply(&mut self, OrderChanges { slot, zones, last_orders, whole, standing, ended }: OrderChanges) {
         let earlier = if whole { &[] } else { &self.orders[..] };
         let mut by_id = BTreeMap::new();
         by_id.extend(earlier.iter().cloned().chain(standing).map(|order| (order.id, order)));
         for id in ended {
             by_id.remove(&id);
         }
-        *self = Self { slot, zones, doubted: BTreeSet::new(), orders: by_id.into_values().collect() };
+        *self = Self {
+            slot,
+            zones,
+            doubted: BTreeSet::new(),
+            last_orders,
+            orders: by_id.into_values().collect(),
+        };
     }
 
     pub(crate) fn doubt(&mut self) {
         (self.slot, self.doubted) = (0, self.zones.keys().cloned().collect());
+        self.last_orders.clear();
     }
 
     pub(crate) fn is_of_zones(&self) -> bool {
@@ -78,6 +87,10 @@ impl StandingOrders {
             keep_ended(&held, &mut self.orders);
         }
         (self.slot, self.zones) = (told.slot, zones);
+        for (ledger, &id) in &told.last_orders {
+            let last = self.last_orders.entry(ledger.clone()).or_default();
+            *last = id.max(*last);
+        }
         true
     }
 }

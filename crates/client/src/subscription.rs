@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use floodwatch_model::mitigation::Order;
 use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
-use floodwatch_model::update::OrderProgress;
+use floodwatch_model::update::{LastOrders, OrderProgress};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -107,6 +107,10 @@ impl Subscription {
 
     pub(crate) fn order_progress(&self) -> &OrderProgress {
         &self.orders.zones
+    }
+
+    pub(crate) fn last_orders(&self) -> &LastOrders {
+        &self.orders.last_orders
     }
 
     /// The cluster's time, by which orders expire. None unless `orders` are known.

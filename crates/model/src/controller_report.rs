@@ -12,6 +12,7 @@ use crate::mitigation::{Diversion, Order, OutputStatus};
 use crate::names::RegionName;
 use crate::order_rule::add_released;
 use crate::time::{Epoch, UnixMs};
+use crate::update::LastOrders;
 
 pub const MAX_REPORT_BYTES: usize = 8 << 20;
 
@@ -41,6 +42,10 @@ pub struct ControllerReport {
     #[serde(default)]
     #[schema(value_type = BTreeMap<String, BTreeMap<String, Delivered>>)]
     pub delivered: Deliveries,
+    /// By each ledger's identity, the last order that it has taken in. Its list shows what came of that.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, u64>)]
+    pub last_orders: LastOrders,
     #[serde(default)]
     pub refusals: Vec<RefusedOrder>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -297,6 +297,9 @@ pub struct ControllerStatus {
     /// At a hub, present and true if its zone has not answered. It may then be at work, though `up` is false.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub out_of_reach: bool,
+    /// Present if the request names an `order`: whether this report was made after the controller took that order in.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub has_order: Option<bool>,
     pub heard_ms: UnixMs,
     pub trouble: Option<String>,
     pub outputs: Vec<OutputStatus>,
@@ -318,6 +321,19 @@ pub struct DiversionPage {
     pub controllers: Vec<ControllerStatus>,
 }
 
+impl DiversionPage {
+    /// Keeps only that order, and the rows that overlap its prefix.
+    pub fn narrow_to(&mut self, order: Order) {
+        let overlaps = |row: &Arc<Diversion>| {
+            order.prefix.is_none_or(|prefix| prefix.contains(&row.prefix) || row.prefix.contains(&prefix))
+        };
+        for rows in [&mut self.diversions, &mut self.waiting, &mut self.past] {
+            rows.retain(overlaps);
+        }
+        self.orders = vec![order];
+    }
+}
+
 /// The answer to `GET /v1/release-preview`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ReleasePreview {
@@ -325,6 +341,9 @@ pub struct ReleasePreview {
     pub withdrawn: Vec<Arc<Diversion>>,
     /// The open attacks that those routes and rules protect, the newest first.
     pub unprotected: Vec<Unprotected>,
+    /// The victims of the unconfirmed floods that they protect.
+    #[schema(value_type = Vec<String>)]
+    pub unconfirmed: BTreeSet<IpNet>,
     /// In each region, the verdict that began the newest open attack on the prefix. Null if a hub has missed a zone.
     #[schema(value_type = Option<BTreeMap<String, u64>>)]
     pub up_to: Option<BTreeMap<RegionName, u64>>,

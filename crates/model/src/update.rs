@@ -33,6 +33,10 @@ pub struct OrderChanges {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schema(value_type = BTreeMap<String, ZoneProgress>)]
     pub zones: OrderProgress,
+    /// By each ledger's identity, its own id of its last order, which need not stand.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, u64>)]
+    pub last_orders: LastOrders,
     /// Whether `standing` has all that stand, as it does the first time.
     pub whole: bool,
     /// The orders that are new or have changed, oldest first, with those that a later order has replaced.
@@ -41,6 +45,7 @@ pub struct OrderChanges {
     pub ended: Vec<u64>,
 }
 
+pub type LastOrders = BTreeMap<String, u64>;
 pub type OrderProgress = BTreeMap<ZoneName, ZoneProgress>;
 
 /// How much a hub knows of one zone's orders.

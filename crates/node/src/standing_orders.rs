@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use floodwatch_ledger::LedgerId;
 use floodwatch_model::mitigation::{Order, OrderPage};
 use floodwatch_model::names::ZoneName;
 use floodwatch_model::time::UnixMs;
-use floodwatch_model::update::{OrderChanges, ZoneProgress};
+use floodwatch_model::update::{LastOrders, OrderChanges, ZoneProgress};
 use floodwatch_record::State;
 
 /// It follows from the log alone, so it is the same on every server: an order stands until its expiry is logged.
@@ -15,14 +16,19 @@ pub struct StandingOrders {
     slot: u64,
     /// Empty but at a hub.
     zones: BTreeMap<ZoneName, ZoneProgress>,
+    last_orders: LastOrders,
     /// Sorted by id.
     orders: Vec<Order>,
 }
 
 impl StandingOrders {
     /// A hub's list. `orders` must be sorted by id.
-    pub fn of_zones(zones: BTreeMap<ZoneName, ZoneProgress>, orders: Vec<Order>) -> Self {
-        Self { slot: zones.values().map(|zone| zone.given + zone.ended).sum(), zones, orders }
+    pub fn of_zones(
+        zones: BTreeMap<ZoneName, ZoneProgress>,
+        last_orders: LastOrders,
+        orders: Vec<Order>,
+    ) -> Self {
+        Self { slot: zones.values().map(|zone| zone.given + zone.ended).sum(), zones, last_orders, orders }
     }
 
     /// What a reader that was last `told` of those must be told now.
@@ -36,12 +42,14 @@ impl StandingOrders {
     }
 
     /// `state` is what the log adds up to after `slot`.
-    pub(crate) fn of(state: &State, slot: u64) -> Self {
+    pub(crate) fn of(state: &State, ledger: Option<LedgerId>, slot: u64) -> Self {
         let OrderPage { mut orders, replaced, .. } =
             state.orders().standing(UnixMs(0), |id| state.is_open(id));
         orders.extend(replaced);
         orders.sort_by_key(|order| order.id);
-        Self { slot, zones: BTreeMap::new(), orders }
+        let last_orders =
+            ledger.map(|ledger| (ledger.to_string(), state.orders().last_id())).into_iter().collect();
+        Self { slot, zones: BTreeMap::new(), last_orders, orders }
     }
 
     /// Whether one of them is about an attack that has ended since.
@@ -53,6 +61,7 @@ impl StandingOrders {
         OrderChanges {
             slot: self.slot,
             zones: self.zones.clone(),
+            last_orders: self.last_orders.clone(),
             whole: true,
             standing: self.orders.clone(),
             ended: Vec::new(),
@@ -65,6 +74,7 @@ impl StandingOrders {
         OrderChanges {
             slot: self.slot,
             zones: self.zones.clone(),
+            last_orders: self.last_orders.clone(),
             whole: false,
             standing: standing.cloned().collect(),
             ended: ended.collect(),

@@ -172,6 +172,8 @@ interface Controller {
   name: string;
   up: boolean;
   out_of_reach?: boolean;
+  /** Only in the answer for one order. */
+  has_order?: boolean;
   heard_ms: number;
   trouble: string | null;
   outputs: ({ name: string; kind: string; error: string | null; session?: Session | null } & Record<"routes" | "max_routes" | "rules" | "max_rules" | "queued", number>)[];
@@ -191,6 +193,8 @@ interface ReleasePreview extends Listed {
   withdrawn: Diversion[];
   up_to: Record<string, number> | null;
   unprotected: { id: string; victim: string; customer: string | null }[];
+  /** Their victims. */
+  unconfirmed: string[];
 }
 
 interface DiversionPage extends Listed {

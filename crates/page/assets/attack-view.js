@@ -1,14 +1,15 @@
 // One attack: what a post-mortem asks, and the orders that can be given about it.
 
-import { regionLinks, sizeNow } from "./attack-list.js";
+import { regionLinks, sizeNow, upTo } from "./attack-list.js";
+import { now } from "./clock.js";
 import { Refusal } from "./cluster.js";
 import { byId, el, table } from "./dom.js";
 import { diversionTable } from "./mitigation-view.js";
 import { extent, newestReports } from "./mitigation.js";
 import { orderButton } from "./order.js";
-import { Poll } from "./poll.js";
+import { Poll, pauseAfter } from "./poll.js";
 import { chartWidth, sizeChart } from "./size-chart.js";
-import { totalPeak } from "./totals.js";
+import { rowsOf, totalPeak } from "./totals.js";
 import * as words from "./words.js";
 
 /** A server that has restarted lacks the earlier sizes, so several are asked. */
@@ -19,6 +20,9 @@ const BASES = { guard: "the victim's guard", cell: "a cell", links: "a cell's wh
 export class AttackView {
   /** @type {Attack | undefined} */
   #attack;
+  /** @type {Attack[] | undefined} the same flood in other regions. Unset while that is not known. */
+  #elsewhere;
+  #searchAt = 0;
   /** @type {DiversionPage | undefined} */
   #done;
   /** @type {Sizes | undefined} */
@@ -53,6 +57,7 @@ export class AttackView {
         newestReports(cluster, `attack=${id}`, controllers),
       ]);
       if (!done) throw new Error("no server has answered");
+      if (now().mono >= this.#searchAt) await this.#searchElsewhere(cluster, attack);
       [this.#attack, this.#done] = [attack, done];
       this.#error = "";
     } catch (error) {
@@ -68,6 +73,27 @@ export class AttackView {
     await this.#poll.rest(this.#error ? undefined : 1);
   }
 
+  /**
+   * Finds the other attacks of its row on the wall and in a search.
+   * @param {import("./cluster.js").Cluster} cluster
+   * @param {Attack} attack
+   */
+  async #searchElsewhere(cluster, attack) {
+    const { id, victim, began_ms, ended_ms } = attack;
+    const query = new URLSearchParams({ prefix: victim ?? "", since: String(began_ms), limit: "1000", ...(ended_ms !== null && { until: String(ended_ms) }) });
+    const found = [];
+    for (let hasMore = victim !== null; hasMore; ) {
+      /** @type {{attacks: Attack[], next: string | null} | undefined} */
+      const page = await cluster.get(`/v1/attacks?${query}`);
+      if (!page) return;
+      found.push(...page.attacks);
+      query.set("before", page.next ?? "");
+      hasMore = Boolean(page.next);
+    }
+    this.#elsewhere = rowsOf([attack, ...found.filter((other) => other.victim === victim && other.id !== id)])[0]?.slice(1);
+    this.#searchAt = now().mono + pauseAfter(found.length);
+  }
+
   get #isLive() {
     return !this.#error && this.#poll.isFresh;
   }
@@ -76,15 +102,16 @@ export class AttackView {
     const error = !this.#isLive && el("p", { class: "advisory", role: "alert" }, this.#error || UNVOUCHED);
     const [attack, done] = [this.#attack, this.#done];
     if (!attack || !done) return [error || "Loading…"];
-    const now = [...done.diversions, ...done.waiting];
-    const flood = attack.ended_ms === null ? { id: attack.id, extent: extent(attack, now) } : undefined;
-    const isKnown = this.#isLive && done.controllers.length > 0 && (!done.missed || now.length > 0);
+    const rows = [...done.diversions, ...done.waiting];
+    const flood = attack.ended_ms === null ? { id: attack.id, extent: extent(attack, rows) } : undefined;
+    const isKnown = this.#isLive && done.controllers.length > 0 && (!done.missed || rows.length > 0);
     const doubt = el("p", { class: "quiet" }, "Not known.", this.#isLive && (done.missed ? ` ${words.outOfReach(done.missed)}.` : " No controller has reported."));
-    const mitigation = !isKnown ? doubt : now.length > 0 && diversionTable(this.#floor, now, flood, attack.customer);
+    const mitigation = !isKnown ? doubt : rows.length > 0 && diversionTable(this.#floor, rows, flood, attack.customer);
     return [
       el("div", {}, error),
       this.#actions(attack, done),
       this.#facts(attack),
+      el("div", {}, Boolean(this.#elsewhere?.length) && el("p", { class: "quiet" }, `The charts and entrances are those of ${attack.region} alone.`)),
       el("div", { class: "pair" }, ...this.#charts(attack, done)),
       el("section", { id: "mitigation-now" }, mitigation && el("h3", {}, "Mitigation now"), mitigation),
       el(
@@ -132,7 +159,12 @@ export class AttackView {
     const { id, region, victim, customer, began_ms, ended_ms, source_ports } = attack;
     /** @param {Record<string, string>} query @param {string} text */
     const search = (query, text) => el("a", { href: `#/search?${new URLSearchParams(query)}`, title: "Search for its other attacks" }, text);
-    const elsewhere = ended_ms === null && victim ? this.#floor.attacks.list().filter((other) => other.victim === victim && other.id !== id) : [];
+    const others = this.#elsewhere ?? [];
+    const [peak, theirs] = [this.#peak(attack), totalPeak(others)];
+    const total = { bps: peak.bps + theirs.bps, pps: peak.pps + theirs.pps, sureBps: peak.sureBps + theirs.sureBps };
+    const [first, ...rest] = [attack, ...others].filter((part) => part.ended_ms === null);
+    // Until the other regions are known, a figure is only this one's.
+    const scope = this.#elsewhere ? "" : ` in ${region}`;
     /** @type {[string, import("./dom.js").Child][]} */
     const facts = [
       ["Victim", victim ? search({ prefix: victim }, victim) : "None: whole links show the flood"],
@@ -140,13 +172,14 @@ export class AttackView {
       ["Began", `${words.date(began_ms)} UTC`],
       ["Ended", ended_ms !== null && `${words.date(ended_ms)} UTC`],
       [ended_ms === null ? "Open for" : "Lasted", words.age((ended_ms ?? this.#floor.time()) - began_ms, true)],
-      ["Now", ended_ms === null && victim && (this.#isLive ? unbroken(sizeNow(this.#floor, [attack])) : "?")],
-      ["Peak", victim && unbroken(words.bothSizes(this.#peak(attack)))],
+      [`Now${scope}`, first && victim && (this.#isLive ? unbroken(sizeNow(this.#floor, [first, ...rest])) : "?")],
+      [`Peak${scope}`, victim && unbroken(upTo([attack, ...others]) + words.bothSizes(total))],
+      [`Peak in ${region}`, others.length > 0 && unbroken(words.bothSizes(peak))],
       ["Vectors", words.vectors(attack)],
       ["Source ports", source_ports.join(", ") || "No reflector's"],
       ["Confirmed by", `${BASES[attack.basis]}${attack.slow ? ", from cached flows: the times are coarse" : ""}`],
       ["Region", el("a", { href: `#${region}` }, region)],
-      ["Also attacked in", elsewhere.length > 0 && regionLinks(elsewhere)],
+      ["Also attacked in", others.length > 0 && regionLinks(others)],
       ["Id", id],
     ];
     return el("dl", {}, ...facts.map(([name, fact]) => fact && el("div", { "data-key": name }, el("dt", {}, name), el("dd", {}, fact))));
@@ -178,9 +211,9 @@ export class AttackView {
     const size = (rates, wanted) => rates.filter(({ vantage }) => vantage === wanted).map(({ bps, pps }) => words.size(bps, pps))[0];
     const vantages = [...new Set([...peaks.map(({ vantage }) => vantage), ...entrances])];
     /** @param {number} vantage */
-    const now = (vantage) => (this.#isLive ? (size(entrance_rates, vantage) ?? (!this.#floor.routers.areHeard(region, [vantage]) && "?")) : "?");
+    const latest = (vantage) => (this.#isLive ? (size(entrance_rates, vantage) ?? (!this.#floor.routers.areHeard(region, [vantage]) && "?")) : "?");
     const columns = ended_ms === null ? 3 : 2;
-    const rows = vantages.map((vantage) => [this.#floor.routers.name(region, vantage), size(peaks, vantage), now(vantage)].slice(0, columns));
+    const rows = vantages.map((vantage) => [this.#floor.routers.name(region, vantage), size(peaks, vantage), latest(vantage)].slice(0, columns));
     const more = routers > rows.length && el("p", { class: "quiet" }, `${words.count(routers, "router")} saw it at once. Only the loudest are listed.`);
     return [rows.length > 0 && table(["router", "its peak", "now"].slice(0, columns), rows), more];
   }

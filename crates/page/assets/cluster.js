@@ -30,13 +30,21 @@ export class Refusal extends Error {
   }
 }
 
-/** A hub's word that an order has not reached every zone. Another hub may reach the rest. Its `cause` is the key for another try. */
-export class ZonesMissed extends Error {}
+/** A hub's word that an order has not reached every zone. Another hub may reach the rest. */
+export class ZonesMissed extends Error {
+  /** @param {{reached: string[], missed: string[], resend_key: string | null}} answer */
+  constructor({ reached, missed, resend_key }) {
+    super(`${reached.length ? `It is recorded in zone ${reached.join(", ")}, but has` : "It has"} not reached zone ${missed.join(", ")}.`);
+    this.resendKey = resend_key;
+  }
+}
 
 /** @typedef {{token: string, body: string, cancelled: AbortSignal}} Post one that is cancelled goes to no further server */
 
 export class Cluster {
   token = "";
+  /** Whether a server has refused the token, and none has taken it since. */
+  isRefused = false;
   /** @type {ClusterView | undefined} unset while no server answers */
   view;
   /** @type {Map<string, string>} each server's name by its base URL */
@@ -54,7 +62,7 @@ export class Cluster {
    * @param {import("./board.js").Board} board
    * @param {import("./attacks.js").Attacks} attacks
    * @param {import("./standing-orders.js").StandingOrders} orders
-   * @param {() => void} onRefused called when a server wants another token
+   * @param {(hadToken: boolean) => void} onRefused called when a server wants another token
    */
   constructor(board, attacks, orders, onRefused) {
     this.#orders = orders;
@@ -87,7 +95,7 @@ export class Cluster {
       } catch (error) {
         if (!(failure instanceof Refusal || failure instanceof ZonesMissed)) failure = error;
         // The next hub may not have copied any zone that took this try.
-        if (post && error instanceof ZonesMissed && error.cause) post = { ...post, body: JSON.stringify({ ...JSON.parse(post.body), key: error.cause }) };
+        if (post && error instanceof ZonesMissed && error.resendKey) post = { ...post, body: JSON.stringify({ ...JSON.parse(post.body), key: error.resendKey }) };
         // A token may be changing, one server at a time.
         if (error instanceof Refusal && error.status !== 401) break;
       }
@@ -221,7 +229,7 @@ export class Cluster {
       }
     };
     try {
-      await share(base, (signal) => bursts(this.#fetch(base, "/v1/stream?updates=true&orders=true", signal)), hear, hangUp.signal);
+      await share(`${base} ${this.token}`, (signal) => bursts(this.#fetch(base, "/v1/stream?updates=true&orders=true", signal)), hear, hangUp.signal);
     } finally {
       clearInterval(watchdog);
       hangUp.abort();
@@ -252,12 +260,16 @@ export class Cluster {
     const response = await fetch(base + path, { headers, signal, cache: "no-store", ...(post && { method: "POST", body: post.body }) });
     // A proxy answers for a dead server too.
     if (response.ok) noteContact();
+    if (response.ok && !post) this.isRefused = false;
     // While the token is being changed, one server at a time, a prompt would cover a wall that still works.
-    if ([401, 403].includes(response.status) && !post && token === this.token && !this.#live.size) this.#onRefused();
+    if ([401, 403].includes(response.status) && !post && token === this.token && !this.#live.size) {
+      this.isRefused = true;
+      this.#onRefused(Boolean(token));
+    }
     // What a proxy refuses is no JSON, and so no `Refusal`.
     if (response.status >= 400 && response.status < 500) throw new Refusal(response.status, (await response.json()).error);
-    const { code, error, resend_key } = response.status === 503 && post ? await response.json() : {};
-    if (code === "zones-missed") throw new ZonesMissed(error, { cause: resend_key });
+    const unmet = response.status === 503 && post ? await response.json() : {};
+    if (unmet.code === "zones-missed") throw new ZonesMissed(unmet);
     if (!response.ok) throw new Error(`${path}: ${response.status}`);
     return response;
   }

@@ -1,33 +1,39 @@
-// What a release would take away, beyond what the person who gives it has named.
+// What a release or a pause would take away, beyond the routes of the prefix that it names.
 
 import { Refusal } from "./cluster.js";
 import * as words from "./words.js";
 
 /**
- * One line for each loss, which stays the same for as long as that loss does.
- * @param {import("./cluster.js").Cluster} cluster
- * @param {string} prefix or an address
- * @param {string} from the attack whose button was pressed, if any
- * @returns {Promise<{lines: string[], up_to?: ReleasePreview["up_to"]} | Refusal>} the refusal of a bad prefix
+ * Each line stays the same for as long as its loss does. The `lasting` ones are those of manual routes, which never return.
+ * @typedef {{summary: string, lines: string[], lasting: string[], up_to?: ReleasePreview["up_to"]}} Losses
  */
-export async function losses(cluster, prefix, from) {
+
+/**
+ * @param {import("./cluster.js").Cluster} cluster
+ * @param {string | undefined} prefix or an address. None for a pause.
+ * @returns {Promise<Losses | Refusal>} the refusal of a bad prefix
+ */
+export async function losses(cluster, prefix) {
   /** @type {ReleasePreview} */
   let preview;
   try {
-    preview = await cluster.ask(`/v1/release-preview?${new URLSearchParams({ prefix })}`);
+    preview = await cluster.ask(`/v1/release-preview?${new URLSearchParams(prefix ? { prefix } : {})}`);
   } catch (error) {
-    return error instanceof Refusal && error.status === 400 ? error : { lines: ["whatever is in force inside it: no server says what that is"] };
+    if (error instanceof Refusal && error.status === 400) return error;
+    return { summary: "", lines: ["whatever is in force: no server says what that is"], lasting: [] };
   }
-  /** @param {string} net */
-  const isNamed = (net) => [net, words.victim({ victim: net })].includes(prefix);
-  const named = preview.unprotected.filter(({ victim }) => isNamed(victim));
-  const meant = from || (named.length === 1 && named[0]?.id);
-  const attacks = preview.unprotected.filter(({ id }) => id !== meant);
-  const routes = preview.withdrawn.filter((route) => !isNamed(route.prefix) && (route.by || !route.attacks.some((id) => id === meant)));
-  const lines = [
-    ...(preview.missed ?? []).map((zone) => `whatever is in force in zone ${zone}, which is out of reach`),
-    ...attacks.map(({ id, victim, customer }) => `the protection of ${id} on ${words.victim({ victim })}${customer ? ` (${customer})` : ""}`),
-    ...new Set(routes.map(({ action, prefix, by }) => `${action} ${prefix}${by ? `, from ${by}` : ""}`)),
-  ];
-  return { lines, up_to: preview.up_to };
+  const others = preview.withdrawn.filter((route) => ![route.prefix, words.victim({ victim: route.prefix })].includes(prefix ?? ""));
+  const { manual = [], automatic = [] } = Object.groupBy(others, ({ by, attacks }) => (by && !attacks.length ? "manual" : "automatic"));
+  /** @param {Diversion} route */
+  const line = ({ action, prefix, rule, by }) => `${action} ${prefix}${rule ? ` (${rule})` : ""}${by ? `, from ${by}` : ""}`;
+  const lasting = [...new Set(manual.map((route) => `${line(route)}, for good`))];
+  const attacks = preview.unprotected.map(({ id, victim, customer }) => `the protection of ${id} on ${words.victim({ victim })}${customer ? ` (${customer})` : ""}`);
+  const floods = preview.unconfirmed.map((victim) => `the protection of an unconfirmed flood on ${words.victim({ victim })}`);
+  const routes = [...new Set(automatic.map(line))];
+  const zones = (preview.missed ?? []).map((zone) => `whatever is in force in zone ${zone}, which is out of reach`);
+  /** @param {Record<string, string[]>} lists */
+  const counted = (lists) => Object.entries(lists).flatMap(([thing, { length }]) => (length ? words.count(length, thing) : [])).join(" and ");
+  const [bared, gone] = [counted({ attack: attacks, "unconfirmed flood": floods }), counted({ "manual route": lasting, "automatic route": routes })];
+  const summary = [bared && `This leaves ${bared} unprotected.`, gone && `It ${prefix ? "also " : ""}withdraws ${gone}.`].filter(Boolean).join(" ");
+  return { summary, lines: [...zones, ...lasting, ...attacks, ...floods, ...routes], lasting, up_to: preview.up_to };
 }

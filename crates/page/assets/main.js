@@ -17,14 +17,13 @@ import { RegionPanel } from "./region.js";
 import { RoutersView } from "./routers-view.js";
 import { Routers } from "./routers.js";
 import { SearchView } from "./search-view.js";
+import { askForToken, showAccess, takeTokens } from "./sign-in.js";
 import { offerRoster, pollTrial } from "./trial.js";
 import { UnconfirmedList } from "./unconfirmed-list.js";
 import { showWall } from "./wall.js";
 
 const DRAW_MS = 40;
 
-const login = /** @type {HTMLDialogElement} */ (byId("login"));
-const token = /** @type {HTMLInputElement} */ (byId("token"));
 const board = new Board();
 const attacks = new Attacks();
 const mitigation = new Mitigation();
@@ -36,21 +35,9 @@ let panel;
 let newestSeq = 0;
 let restores = 0;
 let wasInContact = true;
+let wasRefused = false;
 /** @type {HTMLElement | undefined} where the keyboard last was on the wall */
 let place;
-
-function askForToken() {
-  if (login.open) return;
-  byId("refused").hidden = !cluster.token;
-  login.showModal();
-  token.select();
-}
-
-function signIn() {
-  cluster.token = token.value.trim();
-  sessionStorage.setItem("token", cluster.token);
-  byId("sign-out").hidden = false;
-}
 
 /** @returns {View | undefined} none for the wall */
 function chosenView() {
@@ -78,6 +65,10 @@ async function turn(movesFocus) {
 }
 
 function draw() {
+  const isBack = wasRefused && !cluster.isRefused;
+  showAccess((wasRefused = cluster.isRefused));
+  if (wasRefused) return;
+  if (isBack) return void turn(false);
   // Read a draw ahead, so that the draw that shows a lease's end is not late.
   const { mono, wall } = now();
   const readings = board.read({ mono: mono + DRAW_MS, wall: wall + DRAW_MS });
@@ -99,9 +90,10 @@ function draw() {
 }
 
 function drawLists() {
+  if (cluster.isRefused) return;
   wasInContact = isInContact();
   showAlerts(floor, cluster.view);
-  showNotices(floor);
+  showNotices();
   if (!floor.view) return showAttackList(floor, panel?.region ?? "");
   const body = floor.view.draw();
   show(byId("view-title"), floor.view.title);
@@ -116,14 +108,6 @@ async function every(ms, job) {
   for (;;) await Promise.all([job()?.catch(reportError), sleep(ms)]);
 }
 
-// A token that no header can carry would fail each request before a server could refuse it.
-token.value = sessionStorage.getItem("token") ?? "";
-if (token.validity.valid) signIn();
-login.addEventListener("submit", signIn);
-byId("sign-out").addEventListener("click", () => {
-  sessionStorage.removeItem("token");
-  location.reload();
-});
 byId("older").addEventListener("click", () => panel?.turn(-1, newestSeq));
 byId("newer").addEventListener("click", () => panel?.turn(1, newestSeq));
 byId("to-attacks").addEventListener("click", () => byId("attacks").focus());
@@ -139,6 +123,7 @@ document.addEventListener("keydown", ({ key, target }) => {
 document.addEventListener("visibilitychange", draw);
 byId("floor").addEventListener("focusin", ({ target }) => (place = /** @type {HTMLElement} */ (target)));
 addEventListener("hashchange", () => turn(true));
+takeTokens(cluster);
 takeOrders(cluster, floor);
 offerRoster(cluster);
 setInterval(draw, DRAW_MS);

@@ -26,7 +26,7 @@ export async function newestReports(cluster, query, controllers) {
   if (!first || pages.length === 1) return first;
   const heard = pages.flatMap((page) => page.controllers.map((controller) => ({ page, controller })));
   heard.sort(({ controller: a }, { controller: b }) => Number(!a.out_of_reach) - Number(!b.out_of_reach));
-  heard.sort(({ controller: a }, { controller: b }) => a.name.localeCompare(b.name) || Number(a.up) - Number(b.up) || a.heard_ms - b.heard_ms);
+  heard.sort(({ controller: a }, { controller: b }) => a.name.localeCompare(b.name) || Number(a.has_order ?? false) - Number(b.has_order ?? false) || Number(a.up) - Number(b.up) || a.heard_ms - b.heard_ms);
   const newest = [...new Map(heard.map((own) => [own.controller.name, own])).values()];
   /** @param {"diversions" | "waiting" | "past"} list */
   const rows = (list) => newest.flatMap(({ page, controller }) => page[list].filter((done) => done.controller === controller.name));

@@ -3,10 +3,10 @@
 import { Refusal, ZonesMissed } from "./cluster.js";
 import { byId, el, show } from "./dom.js";
 import { losses } from "./losses.js";
-import { notify } from "./notices.js";
+import { follow, warn } from "./notices.js";
 import * as words from "./words.js";
 
-/** @type {Record<OrderKind, {verb: string, effect: string, needs?: "prefix" | "attack", lasts?: string}>} */
+/** @type {Record<OrderKind, {verb: string, effect: string, needs?: "prefix" | "attack", lasts?: string, timeLabel?: string}>} */
 const KINDS = {
   acknowledge: { verb: "Acknowledge", needs: "attack", effect: "Tells the floor that you are looking at this attack. It changes no route." },
   confirm: { verb: "Confirm", needs: "attack", effect: "The controllers carry out what their policy proposes for this attack now. Whatever more it proposes later needs another confirmation." },
@@ -16,10 +16,16 @@ const KINDS = {
     verb: "Release",
     needs: "prefix",
     lasts: "1 h",
-    effect: "Withdraws every route and rule inside this prefix, and a wider one that only attacks inside it have earned, also for attacks that go on. Later attacks are mitigated as usual.",
+    timeLabel: "Leave its open attacks unmitigated for",
+    effect: "Withdraws every route and rule inside this prefix, and a wider one that only attacks inside it have earned, also for attacks that go on. Later attacks are mitigated as usual. A manual route does not return.",
   },
-  pause: { verb: "Withdraw everything", lasts: "1 h", effect: "Withdraws every route and rule of every customer, and lets no policy act." },
-  resume: { verb: "Resume", effect: "The policies act again." },
+  pause: {
+    verb: "Withdraw everything",
+    lasts: "1 h",
+    timeLabel: "Let no policy act for",
+    effect: "Withdraws every route and rule of every customer. Manual diversions and blackholes end for good: they return neither after this time nor on Resume.",
+  },
+  resume: { verb: "Resume", effect: "The policies act again. The manual diversions and blackholes that were withdrawn do not return: order them anew." },
 };
 const SPANS_S = [900, 3600, 4 * 3600, 24 * 3600];
 
@@ -53,13 +59,14 @@ function proposed(proposals) {
 }
 
 /**
- * @param {string[]} lines
- * @param {string} meant
+ * @param {string[]} [lines]
+ * @param {string} [summary]
+ * @param {string} [meant] a narrower prefix that may do
  */
-function showLosses(lines, meant) {
+function showLosses(lines = [], summary = "", meant) {
   const advice = meant && el("p", {}, `To release only its own attack, give the prefix ${meant}.`);
   const list = el("ul", {}, ...lines.map((line) => el("li", {}, line)));
-  show(byId("order-losses"), lines.length > 0 && el("div", {}, "The release would also take away:", list, advice));
+  show(byId("order-losses"), lines.length > 0 && el("div", {}, `${summary} It takes away:`.trim(), list, advice));
   field("anyway").checked = false;
   offer("anyway", lines.length > 0);
   if (lines.length) field("give").scrollIntoView({ block: "end" });
@@ -69,12 +76,13 @@ function showLosses(lines, meant) {
  * @param {import("./cluster.js").Cluster} cluster
  * @param {Floor} floor
  */
-export function takeOrders(cluster, { mitigation }) {
+export function takeOrders(cluster, floor) {
+  const { mitigation } = floor;
   const dialog = /** @type {HTMLDialogElement} */ (byId("order"));
   /**
-   * Its `doubts` are the orders that it has sent with no answer. They are told of if the dialog closes.
+   * Its `doubts` are the orders that it has sent with no answer. What is known of each is told if the dialog closes.
    * The ledger takes only one try at each, so `spans` has the times that they asked for. `warned` has the losses that it has shown.
-   * @type {{kind: OrderKind, attack: string | undefined, proposals: object[] | undefined, from: string, meant: string, warned: Set<string>, key: string, closed: AbortController, doubts: Map<string, string>, spans: Map<string, Set<number | undefined>>, resendKeys: Map<string, unknown>} | undefined}
+   * @type {{kind: OrderKind, attack: string | undefined, proposals: object[] | undefined, meant: string, warned: Set<string>, key: string, closed: AbortController, doubts: Map<string, string>, spans: Map<string, Set<number | undefined>>, resendKeys: Map<string, unknown>} | undefined}
    */
   let draft;
 
@@ -82,17 +90,18 @@ export function takeOrders(cluster, { mitigation }) {
     if (!(target instanceof HTMLElement) || !target.dataset["order"]) return;
     const kind = /** @type {OrderKind} */ (target.dataset["order"]);
     const { attack = "", prefix = "", meant = "" } = target.dataset;
-    const { verb, effect, needs, lasts } = KINDS[kind];
+    const { verb, effect, needs, lasts, timeLabel = "For" } = KINDS[kind];
     // The key makes an order count once, to however many servers it must be sent.
     const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
     draft?.closed.abort();
     const proposals = kind === "confirm" ? mitigation.proposals(attack).map(({ prefix, action, rule }) => ({ prefix, action, rule })) : undefined;
-    draft = { kind, key, proposals, from: attack, meant, warned: new Set(), attack: needs === "attack" ? attack : undefined, closed: new AbortController(), doubts: new Map(), spans: new Map(), resendKeys: new Map() };
+    draft = { kind, key, proposals, meant, warned: new Set(), attack: needs === "attack" ? attack : undefined, closed: new AbortController(), doubts: new Map(), spans: new Map(), resendKeys: new Map() };
     const { closed, doubts } = draft;
-    closed.signal.onabort = () => doubts.forEach((what, id) => notify(id, `${what}: no server has confirmed the order, though it may have been given.`));
+    closed.signal.onabort = () => doubts.forEach((known, id) => warn(id, known));
     show(byId("order-title"), needs === "attack" ? `${verb} ${attack} on ${words.victim({ victim: prefix || null })}` : verb);
     show(byId("order-effect"), effect, kind === "confirm" && proposed(mitigation.proposals(attack)));
     show(byId("order-give"), verb);
+    show(byId("order-lasts"), timeLabel);
     show(byId("order-error"));
     field("give").ariaDisabled = null;
     const spans = SPANS_S.map((s) => el("option", { value: s }, words.age(s * 1000)));
@@ -101,13 +110,13 @@ export function takeOrders(cluster, { mitigation }) {
     field("by").value = localStorage.getItem("name") ?? "";
     offer("prefix", needs === "prefix");
     offer("for", lasts !== undefined);
-    showLosses([], "");
+    showLosses();
     dialog.showModal();
   });
 
   field("prefix").addEventListener("input", () => {
     draft?.warned.clear();
-    showLosses([], "");
+    showLosses();
   });
 
   byId("order-cancel").addEventListener("click", () => dialog.close());
@@ -123,21 +132,22 @@ export function takeOrders(cluster, { mitigation }) {
     if (!draft || field("give").ariaDisabled) return;
     /** @param {string} name */
     const given = (name) => (!field(name).disabled && field(name).value.trim()) || undefined;
-    const { kind, attack, proposals, from, meant, warned, key, closed, doubts, spans, resendKeys } = draft;
+    const { kind, attack, proposals, meant, warned, key, closed, doubts, spans, resendKeys } = draft;
     const prefix = given("prefix");
     let up_to;
-    if (kind === "release" && prefix) {
+    if ((kind === "release" && prefix) || kind === "pause") {
       field("give").ariaDisabled = "true";
-      const lost = await losses(cluster, prefix, from);
+      const lost = await losses(cluster, prefix);
       if (closed.signal.aborted) return;
       field("give").ariaDisabled = null;
       if (lost instanceof Refusal) return show(byId("order-error"), lost.message);
-      up_to = lost.up_to;
-      const unseen = lost.lines.filter((line) => !warned.has(line));
+      up_to = prefix && lost.up_to;
+      // A pause is meant for later attacks too, and in a campaign those never stop coming.
+      const unseen = (!prefix && warned.size ? lost.lasting : lost.lines).filter((line) => !warned.has(line));
       if (unseen.length) {
-        unseen.forEach((line) => warned.add(line));
+        lost.lines.forEach((line) => warned.add(line));
         show(byId("order-error"));
-        return showLosses([...new Set([...unseen, ...lost.lines])], meant === prefix ? "" : meant);
+        return showLosses([...new Set([...unseen, ...lost.lines])], lost.summary, meant === prefix ? "" : meant);
       }
     }
     const id = `${key} ${prefix}`;
@@ -151,7 +161,7 @@ export function takeOrders(cluster, { mitigation }) {
     localStorage.setItem("name", order.by ?? "");
     field("give").ariaDisabled = "true";
     show(byId("order-error"));
-    doubts.set(id, what);
+    if (!wasInDoubt) doubts.set(id, `${what}: no server has confirmed the order, though it may have been given.`);
     try {
       /** @type {Order} */
       const recorded = await cluster.ask("/v1/admin/orders", post);
@@ -159,14 +169,18 @@ export function takeOrders(cluster, { mitigation }) {
       const late = closed.signal.aborted ? " It had left before it was cancelled." : "";
       const end = recorded.expires_ms ? `${words.date(recorded.expires_ms)} UTC` : "it is released";
       const text = `${what}: order ${recorded.id} is recorded, from ${recorded.by}.${late}`;
-      if (tried.size > 1) notify(id, `${text} It was sent with different times, and stands until ${end}.`);
-      else notify(id, text, recorded);
+      if (tried.size > 1) warn(id, `${text} It was sent with different times, and stands until ${end}.`);
+      else follow(cluster, floor, id, text, recorded);
       if (!closed.signal.aborted) dialog.close();
     } catch (error) {
+      if (error instanceof ZonesMissed) {
+        resendKeys.set(id, error.resendKey);
+        doubts.set(id, `${what}: ${error.message}`);
+        if (closed.signal.aborted) warn(id, `${what}: ${error.message}`);
+      }
       if (closed.signal.aborted) return;
-      if (error instanceof ZonesMissed) resendKeys.set(id, error.cause);
       const isToken = error instanceof Refusal && [401, 403].includes(error.status);
-      const known = error instanceof ZonesMissed ? `Not every zone has it: ${error.message}.` : "No server has confirmed the order, though it may have been given.";
+      const known = error instanceof ZonesMissed ? error.message : "No server has confirmed the order, though it may have been given.";
       const refused = post.token ? "That token may not give orders." : "You may not give orders without an operator's token.";
       const doubt = `${known} Sending it again is safe.`;
       if (error instanceof Refusal && !wasInDoubt) doubts.delete(id);

@@ -15,12 +15,15 @@ export const noteContact = () => (heardAt = now().mono);
 /** Nothing is live once every server has been silent for a lease. */
 export const isInContact = () => now().mono - heardAt < LEASE_MS;
 
+/** @param {number | undefined} rows of an answer */
+export const pauseAfter = (rows) => Math.max(POLL_MS, PAUSE_FOR_A_ROW_MS * (rows ?? 0));
+
 export class Poll {
   #freshUntil = Infinity;
 
   /** @param {number | undefined} rows of the answer, if a server gave one */
   async rest(rows) {
-    const pause = Math.max(POLL_MS, PAUSE_FOR_A_ROW_MS * (rows ?? 0));
+    const pause = pauseAfter(rows);
     this.#freshUntil = rows === undefined ? Math.min(this.#freshUntil, now().mono + POLL_MS) : now().mono + 3 * pause;
     await sleep(pause);
   }

@@ -7,17 +7,19 @@
 /**
  * Hears a stream until it ends or fails, or until `signal` aborts.
  * @template T
- * @param {string} name
+ * @param {string} secret what the tabs that share it have in common: its server, and their token
  * @param {(signal: AbortSignal) => AsyncIterable<T>} open
  * @param {(event: T) => void} hear
  * @param {AbortSignal} signal
  */
-export async function share(name, open, hear, signal) {
+export async function share(secret, open, hear, signal) {
   // A page that a proxy serves over plain HTTP is given no locks.
   if (!isSecureContext) {
     for await (const event of open(signal)) hear(event);
     return;
   }
+  // Any tab can list the locks' names.
+  const name = new Uint32Array(await crypto.subtle.digest("SHA-256", new TextEncoder().encode(secret))).join("-");
   const channel = new BroadcastChannel(name);
   channel.onmessage = ({ data }) => hear(data);
   /** @param {AbortSignal} until */

@@ -21,8 +21,13 @@ export class UnconfirmedList {
    */
   constructor(floor, query) {
     this.#floor = floor;
-    this.#query = String(query);
-    this.title = query.has("vantage") ? `Unconfirmed floods of router #${query.get("vantage")}` : "Unconfirmed floods";
+    this.#query = new URLSearchParams(query);
+  }
+
+  get title() {
+    const [vantage, region] = [this.#query.get("vantage"), this.#page?.unconfirmed[0]?.region];
+    if (!vantage) return "Unconfirmed floods";
+    return `Unconfirmed floods of router ${region ? this.#floor.routers.name(region, Number(vantage)) : `#${vantage}`}`;
   }
 
   /** @param {import("./cluster.js").Cluster} cluster */

@@ -102,6 +102,8 @@ test("a flood is acknowledged, confirmed, released and looked up afterwards", { 
   await press(desk, "button", /^Release/);
   await desk.getByLabel("An operator's token").fill(site.adminToken);
   await desk.keyboard.press("Enter");
+  await shows(desk, "#order-losses", "on 10.0.0.77");
+  await desk.check("#order-anyway").then(() => desk.click("#order-give"));
   await shows(desk, "#timeline", "Withdrawn from scrubber");
   site.floods.delete(flood);
   await shows(desk, "#view .badge", "ended");

@@ -114,6 +114,21 @@ test("the page says what the router has", { timeout: 900_000 }, async (t) => {
     site.floods.delete(own);
   });
 
+  await step("a release names the unconfirmed flood under its manual route", async () => {
+    const lone = { vector: "syn", victim: "10.0.13.7", routers: site.routers.slice(0, 1), samples: 600 };
+    site.floods.add(lone);
+    await go("");
+    await shows(".tile", "10.0.13.7");
+    await go("#/mitigation");
+    await give("Release 10.0.13.0/24");
+    await shows("#order-losses", "unconfirmed flood on 10.0.13.7");
+    await routerHas("10.0.13.0/24");
+    await page.check("#order-anyway").then(() => page.click("#order-give"));
+    await shows("#notice .plain", "Nothing inside it is in force");
+    await routerHas("10.0.13.0/24", false);
+    site.floods.delete(lone);
+  });
+
   await step("rules mitigate only the flood that they match", async () => {
     await go("");
     const ntp = flood("ntp", "10.0.2.7");
@@ -149,11 +164,24 @@ test("the page says what the router has", { timeout: 900_000 }, async (t) => {
     await go("#/mitigation");
     site.controller.kill("SIGKILL");
     await give(/^Release/, { prefix: "10.0.10.0/24" });
-    await shows("#notice .waits", /is recorded.*No controller is up/);
+    await shows("#notice .waits", /is recorded.*No controller has confirmed.*ams-1 is down/);
     await site.restartServer(0);
     while (!(await page.reload().then((answer) => answer.ok(), () => false))) await sleep(200);
     await shows("#view tr", /10\.0\.10\.0\/24.*diverted, controller down/);
     await routerHas("10.0.10.0/24");
+  });
+
+  await step("a token that is revoked is named as the cause, and nothing stays on the screen", async () => {
+    await page.evaluate((token) => sessionStorage.setItem("token", token), site.noorsToken);
+    await page.reload();
+    await shows("#view tr", "10.0.10.0/24");
+    site.floodwatch("token revoke site noor");
+    site.floodwatch("apply site --config site/admin.toml");
+    await shows("#refused", "has been revoked");
+    await page.waitForFunction(() => !/10\.0\.|ams/.test(document.body.textContent + document.title));
+    await page.fill("#token", site.readToken);
+    await page.keyboard.press("Enter");
+    await shows("#view tr", "10.0.10.0/24");
   });
   assert.deepEqual(errors, []);
 });

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { ATTACK, ROUTE, limit, start } from "./stage.js";
+import { ATTACK, CONTROLLER, ROUTE, limit, start } from "./stage.js";
 
 const neighbour = (host) => ({ id: `eu-${host}-1`, victim: `203.0.113.${host}/32`, customer: null });
 
@@ -43,6 +43,64 @@ test("the release of a prefix that is flooded in two regions names both attacks"
   await shows("#order-losses", /eu-1-1.*us-1-1/);
 });
 
+test("the release of a flooded prefix names its attack, and that of a host the policy's route around it", limit, async (t) => {
+  const { page, world, shows, sent, give } = await startAtRoutes(t, { unprotected: [{ id: "eu-1-1", victim: ROUTE.prefix }], withdrawn: [{ ...ROUTE, by: "noor" }] });
+  await give("release", ROUTE.prefix);
+  await shows("#order-losses", /leaves 1 attack unprotected.*eu-1-1 on 203.0.113.0\/24/);
+  Object.assign(world, { unprotected: [ATTACK], withdrawn: [{ ...ROUTE, attacks: [ATTACK.id] }] });
+  await page.fill("#order-prefix", "203.0.113.7");
+  await page.click("#order-give");
+  await shows("#order-losses", /eu-1-1 on 203.0.113.7.*divert 203.0.113.0\/24/);
+  assert.equal(sent.length, 0);
+});
+
+test("a release names the unconfirmed flood under its route", limit, async (t) => {
+  const { shows, sent, give } = await startAtRoutes(t, { unconfirmed: ["203.0.113.9/32"] });
+  await give("release", ROUTE.prefix);
+  await shows("#order-losses", "unconfirmed flood on 203.0.113.9");
+  assert.equal(sent.length, 0);
+});
+
+test("a pause counts and names what it takes, and asks again for a new manual route but not for a new attack", limit, async (t) => {
+  const manual = (net) => ({ ...ROUTE, prefix: `203.0.${net}.0/24`, by: "noor" });
+  const { page, world, shows, until, sent, insist } = await startAtRoutes(t, { unprotected: [2, 3].map(neighbour), withdrawn: [manual(113)] });
+  await page.click("[data-order=pause]");
+  assert.match(await page.innerText("#order"), /Manual diversions and blackholes end for good.*Let no policy act for/s);
+  await page.click("#order-give");
+  await shows("#order-losses", /leaves 2 attacks unprotected. It withdraws 1 manual route.*113.0\/24, from noor, for good.*eu-2-1/);
+  world.withdrawn.push(manual(114));
+  await insist();
+  await shows("#order-losses li:first-child", "203.0.114.0/24");
+  assert.equal(sent.length, 0);
+  world.unprotected.push(neighbour(4));
+  await insist();
+  await until(() => sent.length);
+});
+
+test("a release is not done until a controller reports it, though no list has its route", limit, async (t) => {
+  const { page, world, shows, order } = await startAtRoutes(t, { diversions: [], controllers: [{ ...CONTROLLER, has_order: false }] });
+  await order(".actions [data-order=release]", { kind: "release", prefix: ROUTE.prefix });
+  await shows("#notice .waits", /No controller has confirmed.*ams has not reported it/);
+  Object.assign(world, { diversions: [{ ...ROUTE, state: "withdrawing" }], controllers: [CONTROLLER] });
+  await shows("#notice .waits", "Not all is withdrawn");
+  world.diversions = [];
+  await shows("#notice .plain", "Nothing inside it is in force");
+  assert.equal(await page.locator("#notice .waits").count(), 0);
+});
+
+test("a diversion is amber until every controller and every zone has carried it out", limit, async (t) => {
+  const twin = { ...CONTROLLER, name: "fra" };
+  const { world, shows, order } = await startAtRoutes(t, { controllers: [CONTROLLER, { ...twin, up: false, has_order: false }] });
+  await order(".actions [data-order=divert]", { kind: "divert", prefix: ROUTE.prefix });
+  await shows("#notice .waits", /Only some controllers.*fra is down/);
+  Object.assign(world, { controllers: [CONTROLLER, twin], waiting: [{ ...ROUTE, controller: "fra", state: "sending", attacks: [ATTACK.id] }] });
+  await shows("#notice .waits", "sending at fra");
+  Object.assign(world, { waiting: [], missed: ["us"] });
+  await shows("#notice .waits", "Zone us is out of reach");
+  world.missed = undefined;
+  await shows("#notice .done", "It is in force.");
+});
+
 test("the release of a wide prefix lists the routes inside it", limit, async (t) => {
   const withdrawn = [112, 113, 114].map((net) => ({ ...ROUTE, prefix: `203.0.${net}.0/24`, by: "noor" }));
   const { shows, sent, give } = await startAtRoutes(t, { withdrawn });
@@ -71,11 +129,11 @@ test("an order that the rules refuse can be released", limit, async (t) => {
 });
 
 test("an order that is in force in part says why", limit, async (t) => {
-  const { page, shows } = await startAtRoutes(t, {
+  const { order, shows } = await startAtRoutes(t, {
     diversions: [{ ...ROUTE, prefix: "203.0.113.0/25", by: "noc" }],
     waiting: [{ ...ROUTE, prefix: "203.0.113.128/25", state: "refused", by: "noc", reason: "it is on the never list" }],
   });
-  await page.evaluate(async (order) => (await import("/notices.js")).notify("key", "", order), { kind: "divert", prefix: ROUTE.prefix, by: "noc" });
+  await order(".actions [data-order=divert]", { kind: "divert", prefix: ROUTE.prefix });
   await shows("#notice .waits", /in force in part.*never list/);
 });
 
@@ -96,6 +154,16 @@ test("the token that the page reads with gives no order, and can be forgotten", 
   assert.equal(await page.evaluate(() => sessionStorage.length), 0);
 });
 
+test("signing out of one tab signs out of the others", limit, async (t) => {
+  const { page, shows } = await startAtRoutes(t);
+  const other = await page.context().newPage();
+  await other.goto(page.url());
+  for (const tab of [page, other]) await tab.evaluate(() => sessionStorage.setItem("token", "a-readers")).then(() => tab.reload());
+  await shows("#view h3", "In force");
+  await Promise.all([page.waitForEvent("load"), other.getByRole("button", { name: "Sign out" }).click()]);
+  assert.equal(await page.evaluate(() => sessionStorage.length), 0);
+});
+
 test("on a phone a release's warning and its buttons are in view, and no time is offered twice", limit, async (t) => {
   const { page, shows, give } = await startAtRoutes(t, { unprotected: [ATTACK, ...[2, 3, 4, 5, 6].map(neighbour)] });
   await page.setViewportSize({ width: 375, height: 667 });
@@ -105,6 +173,8 @@ test("on a phone a release's warning and its buttons are in view, and no time is
     const { y, height } = await page.locator(`#order-${part}`).boundingBox();
     assert.ok(y >= 0 && y + height <= 667, part);
   }
+  const [box, label] = await Promise.all(["#order-anyway", "#order .check"].map((part) => page.locator(part).boundingBox()));
+  assert.ok(label.height < 2 * box.height + 10, "the checkbox is beside its words");
   assert.deepEqual(await page.locator("#order-for option").allTextContents(), ["1 h", "15 min", "4 h", "24 h"]);
 });
 

@@ -52,12 +52,14 @@ test("a tab that is fed by another never blinks, steps back or outstays a lease"
   await openAnotherTab();
   await say(0, "attack", 1);
   // A draw may come after any message.
-  const drawn = await page.evaluateHandle(() => {
-    const drawn = { channel: new BroadcastChannel(location.origin), classes: [] };
-    drawn.channel.onmessage = () => {
+  const drawn = await page.evaluateHandle(async () => {
+    const { held } = await navigator.locks.query();
+    const drawn = { channels: held.map(({ name }) => new BroadcastChannel(name)), classes: [] };
+    const onmessage = () => {
       document.dispatchEvent(new Event("visibilitychange"));
       drawn.classes.push(document.querySelector('[data-region="eu"]').className);
     };
+    for (const channel of drawn.channels) channel.onmessage = onmessage;
     return drawn;
   });
   await say(0, "clear", 2, { verdict: { region: "eu", seq: 2, status: "clear" } });

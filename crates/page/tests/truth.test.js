@@ -53,14 +53,15 @@ test("a controller that one server has forgotten is read from another", limit, a
 test("the dialog says that a proposal blackholes, and the notice why it then waits", limit, async (t) => {
   const proposal = { ...ROUTE, prefix: ATTACK.victim, action: "blackhole", state: "proposed" };
   const waiting = ["eu-1-1", "us-1-1"].map((id) => ({ ...proposal, attacks: [id] }));
-  const { page, world, shows, say, pass } = await start(t, { waiting });
+  const { page, world, shows, say, pass, order } = await start(t, { waiting });
   await shows("#alerts", "1 proposal to confirm");
   await shows("#attacks button", "Confirm");
   await page.getByRole("button", { name: "Confirm" }).click();
   assert.match(await page.innerText("#order-effect"), /blackhole 203\.0\.113\.7\/32\. All traffic to this prefix is dropped/);
-  const order = { id: 1, kind: "confirm", attack: "eu-1-1", prefix: ATTACK.victim, by: "noc" };
+  await page.click("#order-cancel");
+  await order("[data-order=confirm]", { kind: "confirm", attack: "eu-1-1", prefix: ATTACK.victim });
+  await shows("#notice .waits", "proposed at ams");
   world.waiting = [{ ...waiting[0], state: "queued", reason: "the budget is full" }];
-  await page.evaluate(async (order) => (await import("/notices.js")).notify("key", "Recorded.", order), order);
   await shows("#notice", "the budget is full");
   [world.diversions, world.waiting] = [[{ ...waiting[0], state: "announced", by: "noc" }], []];
   await shows("#attacks", "blackholed");
@@ -192,6 +193,29 @@ test("an attack's page confirms only its own proposal, and says that a later one
   assert.match(await page.innerText("#order-effect"), /proposes later needs another confirmation/);
 });
 
+test("a flood through two regions has one total in its view, also after its end", limit, async (t) => {
+  const size = { bps: 14e9, peak_bps: 14e9, reported_bps: 14e9, reported_pps: 1e6 };
+  const [own, other] = [{ ...ATTACK, ...size }, { ...ATTACK, ...size, id: "us-1-1", region: "us" }];
+  const earlier = { ...other, id: "asia-1-1", region: "asia", began_ms: 1, ended_ms: 2 };
+  const { page, shows } = await startAtAttack(t, own, { attacks: [own, other, earlier], diversions: [ROUTE] });
+  await shows("[data-key=Now]", "28 Gbit/s");
+  for (const attack of [own, other]) attack.ended_ms = SERVER_TIME + 1000;
+  await page.reload();
+  await shows("[data-key=Ended]", "UTC");
+  assert.match(await page.innerText("#view dl"), /Peak\s+up to 28 Gbit.*Peak in eu\s+14 Gbit.*Also attacked in\s+us\s+Id/s);
+});
+
+test("a router's unconfirmed floods are listed under its name, and their tile fits a phone", limit, async (t) => {
+  const flood = { victim: "203.0.113.9/32", region: "eu", began_ms: SERVER_TIME, ended_ms: null, entrances: [9], peak_reported_bps: 1, peak_reported_pps: 1 };
+  const { page, say, shows, go } = await start(t, { unconfirmed: [flood], vantages: [{ vantage: 9, name: "edge9.ams" }] });
+  await page.setViewportSize({ width: 360, height: 640 });
+  await say(0, "clear", 2, { unconfirmed: [flood] });
+  const [word, tile] = await Promise.all([" .state", ""].map((part) => page.locator(`.tile[data-region=eu]${part}`).evaluate((element, part) => (part ? element.scrollWidth : element.clientWidth), part)));
+  assert.ok(word <= tile - 20, `${word} px in ${tile}`);
+  await go("#/unconfirmed?vantage=9");
+  await shows("#view-title", "router edge9.ams");
+});
+
 test("an attack's Release reaches every piece of its route", limit, async (t) => {
   const diversions = ["203.0.113.64/26", "203.0.113.128/25"].map((prefix) => ({ ...ROUTE, prefix, attacks: [ATTACK.id] }));
   const { page } = await startAtAttack(t, { ...ATTACK, victim: ROUTE.prefix }, { diversions });
@@ -206,7 +230,7 @@ test("a release that would bare another customer's attack names it, and waits fo
   await page.click(".actions [data-order=release]");
   await page.click("#order-give");
   await shows("#order-losses", "eu-2-1 on 203.0.113.200 (<b>bank)");
-  assert.doesNotMatch(await page.innerText("#order-losses"), /eu-1-1/);
+  assert.match(await page.innerText("#order-losses"), /eu-1-1/);
   await page.click("#order-give");
   await page.check("#order-anyway");
   assert.equal(orders, 0);
@@ -223,9 +247,9 @@ test("a release from an ended attack names the same victim's next attack", limit
 });
 
 test("a release is not done while a wider route stays", limit, async (t) => {
-  const { page, shows } = await start(t, { diversions: [{ ...ROUTE, prefix: "203.0.112.0/23", action: "blackhole" }] });
-  const order = { id: 1, kind: "release", prefix: ROUTE.prefix, by: "noc" };
-  await page.evaluate(async (order) => (await import("/notices.js")).notify("key", "Recorded.", order), order);
+  const { shows, go, order } = await start(t, { diversions: [{ ...ROUTE, prefix: "203.0.112.0/23", action: "blackhole" }] });
+  await go("#/mitigation");
+  await order(".actions [data-order=release]", { kind: "release", prefix: ROUTE.prefix });
   await shows("#notice .waits", "blackhole 203.0.112.0/23");
 });
 
@@ -268,7 +292,7 @@ test("a search lists unconfirmed floods too, and the routers that show them are 
   await go("#/routers");
   await shows("#routers-unconfirmed", "edge3 1 flood");
   await page.click("#routers-unconfirmed a");
-  await shows("#view", /router #3.*198.51.100.9/s);
+  await shows("#view", /router edge3.*198.51.100.9/s);
 });
 
 test("a victim in two regions is one row with the reported total, and the sure size beside it", limit, async (t) => {

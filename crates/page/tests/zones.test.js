@@ -18,7 +18,7 @@ test("a zone out of reach, and an order that has missed one, are named", limit, 
   await shows("#alerts", "blackhole 203.0.113.0/24 has ended only in zone eu");
   await shows("#alerts", "release 203.0.113.0/24 does not stand in zone us");
 
-  const missed = { code: "zones-missed", error: "it is in force in eu, but it has not reached us", resend_key: "first" };
+  const missed = { code: "zones-missed", error: "it has not reached us. Send it again with the key first", reached: ["eu"], missed: ["us"], resend_key: "first" };
   const keys = [];
   page.on("request", (request) => request.method() === "POST" && keys.push(request.postDataJSON().key));
   world.answer = (url, hub) => (url.pathname === "/v1/admin/orders" ? [missed, 503][hub] : undefined);
@@ -28,6 +28,9 @@ test("a zone out of reach, and an order that has missed one, are named", limit, 
   await page.fill("#order-prefix", "198.51.100.0/24");
   await page.fill("#order-by", "noc");
   await page.click("#order-give");
-  await shows("#order-error", "it has not reached us");
+  await shows("#order-error", "It is recorded in zone eu, but has not reached zone us.");
+  assert.doesNotMatch(await page.innerText("#order-error"), /key/);
   assert.deepEqual(keys.slice(1), ["first"]);
+  await page.click("#order-cancel");
+  await shows("#notice", "198.51.100.0/24: It is recorded in zone eu, but has not reached zone us.");
 });

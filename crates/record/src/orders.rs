@@ -201,6 +201,11 @@ impl Orders {
         self.kept.iter().any(|kept| kept.runs_out_by(at))
     }
 
+    /// 0 if there has been none.
+    pub fn last_id(&self) -> u64 {
+        self.count
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.count == 0
     }

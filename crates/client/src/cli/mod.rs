@@ -12,6 +12,7 @@ mod history;
 mod losses;
 mod maintenance;
 mod orders;
+mod outcome;
 mod proposals;
 mod provision;
 mod status;

@@ -2,35 +2,26 @@
 
 use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
-use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant, SystemTime};
+use std::sync::OnceLock;
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::groups::prefix_or_address;
-use floodwatch_model::mitigation::{
-    Action, DOWN_AFTER, Diversion, DiversionPage, DiversionState, NewOrder, Order, OrderKind,
-};
+use floodwatch_model::mitigation::{NewOrder, Order, OrderKind};
 use floodwatch_model::route::Treatment;
-use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
-use tokio::time::sleep;
 
 use super::admin::in_turn;
-use super::{ClusterArgs, diversions, losses, proposals, write_json_line};
+use super::{ClusterArgs, diversions, losses, outcome, proposals, write_json_line};
 use crate::Client;
-
-/// Controllers obey at once, but may report only once a second.
-const OBEYED_WITHIN: Duration = Duration::from_millis(1_200);
-/// The exit code of an order that stands, but that nothing can carry out at present.
-const NOT_CARRIED_OUT: u8 = 3;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Order every controller to divert a prefix (needs an operator's token)
     #[command(after_help = "\
-It shows what the controllers have done. It exits 2 if they all refuse the order, and 3 if the order stands but every
-controller is down or cannot reach its outputs.
+It shows what the controllers have done. It exits 2 if they all refuse the order, and 3 if the order stands but no
+controller with a working output has reported it within 5 s.
 
 Examples:
   floodwatch divert --config admin.toml 203.0.113.0/24 --for 2h --note 'ticket 4711'
@@ -54,8 +45,8 @@ Examples:
     /// Order every controller to withdraw a prefix's routes and rules (needs an operator's token)
     #[command(after_help = "\
 A later attack on the prefix is mitigated as usual. So is one that is still open when the order expires.
-It first names the open attacks, but for one on just that prefix, that would lose their protection. At a terminal
-it then asks.
+It first names the attacks and unconfirmed floods that would lose their protection, and the other routes that would
+go. At a terminal it then asks.
 
 Examples:
   floodwatch release --config admin.toml 203.0.113.0/24
@@ -65,7 +56,7 @@ Examples:
         /// A prefix or an address
         #[arg(value_parser = prefix, required_unless_present = "all")]
         prefix: Option<IpNet>,
-        /// Withdraw everything, and let no policy act until `resume` or the order's end
+        /// Withdraw everything, and let no policy act until `resume` or the order's end. Manual routes do not return
         #[arg(long, conflicts_with = "prefix")]
         all: bool,
         /// Withdraw just this route of the prefix: divert, blackhole, or a rule as `diversions` lists it
@@ -160,10 +151,7 @@ pub async fn run(command: Command) -> Result<ExitCode> {
         }
         Command::Release { prefix, all, only: route, yes, for_s, giver } => {
             only = route;
-            if let Some(prefix) = prefix {
-                up_to =
-                    losses::warn(&giver.cluster.client()?, prefix, only, !yes && giver.is_a_person()).await?;
-            }
+            up_to = losses::warn(&giver.cluster.client()?, prefix, only, !yes && giver.is_a_person()).await?;
             (if all { OrderKind::Pause } else { OrderKind::Release }, prefix, None, for_s, giver)
         }
         Command::Resume(giver) => (OrderKind::Resume, None, None, None, giver),
@@ -187,34 +175,7 @@ pub async fn run(command: Command) -> Result<ExitCode> {
     if kind == OrderKind::Acknowledge {
         return Ok(ExitCode::SUCCESS);
     }
-    let (before, page) = match outcome(&client, &order).await {
-        Ok(pages) => pages,
-        Err(error) => {
-            writeln!(io::stdout(), "\n{error:#}")?;
-            return Ok(ExitCode::SUCCESS);
-        }
-    };
-    write!(io::stdout(), "\n{}", diversions::render(&page))?;
-    ensure!(!is_refused(&order, &page), "every controller's rules refuse the order, so it does nothing");
-    if are_all_outputs_down(&page, last_heard(&before, &order)) {
-        writeln!(io::stderr(), "The order stands, but no controller can carry it out at present.")?;
-    }
-    Ok(if was_given_to_none(&before, &page) { NOT_CARRIED_OUT.into() } else { ExitCode::SUCCESS })
-}
-
-/// The pages are from just after the order, and from the end of the wait. A controller that still counted as up at
-/// the first may only be restarting, which must not fail a script.
-fn was_given_to_none(before: &DiversionPage, after: &DiversionPage) -> bool {
-    let mut controllers = after.controllers.clone();
-    for own in &mut controllers {
-        own.up |= before.controllers.iter().any(|then| then.up && then.name == own.name);
-    }
-    are_all_outputs_down(&DiversionPage { controllers, ..Default::default() }, UnixMs(0))
-}
-
-/// A controller that has just died still reads as up, so only a later report shows that it has lived to obey.
-fn last_heard(page: &DiversionPage, order: &Order) -> UnixMs {
-    page.controllers.iter().map(|own| own.heard_ms).fold(order.given_ms, UnixMs::max)
+    outcome::report(&client, &order).await
 }
 
 /// The next hub may not have copied any zone that took the first try, so it gets that try's rank.
@@ -255,59 +216,6 @@ pub(super) fn agrees(question: &str) -> Result<bool> {
     Ok(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()))
 }
 
-/// Whether there are outputs that take routes or rules, and each is failing or has a controller that is down, or was
-/// not heard `after` that time.
-fn are_all_outputs_down(page: &DiversionPage, after: UnixMs) -> bool {
-    let works = page.controllers.iter().flat_map(|controller| {
-        let outputs = controller.outputs.iter().filter(|output| output.max_routes.max(output.max_rules) > 0);
-        outputs.map(|output| {
-            controller.out_of_reach
-                || controller.up
-                    && controller.heard_ms > after
-                    && output.session.map_or(output.error.is_none(), |own| own.established)
-        })
-    });
-    works.max() == Some(false)
-}
-
-/// A controller that has not answered may yet obey it.
-fn is_refused(order: &Order, page: &DiversionPage) -> bool {
-    let action = match order.kind {
-        OrderKind::Divert => Action::Divert,
-        OrderKind::Blackhole => Action::Blackhole,
-        _ => return false,
-    };
-    let is_for_it = |row: &&Arc<Diversion>| {
-        Some(row.prefix) == order.prefix && row.action == action && row.by.as_ref() == Some(&order.by)
-    };
-    let rows = || page.diversions.iter().chain(&page.waiting).filter(is_for_it);
-    !page.controllers.is_empty()
-        && page.controllers.iter().all(|controller| rows().any(|row| row.controller == controller.name))
-        && rows().all(|row| row.state == DiversionState::Refused)
-}
-
-/// The rules may forbid what was ordered, and a controller may be down.
-async fn outcome(client: &Client, order: &Order) -> Result<(DiversionPage, DiversionPage)> {
-    let read = async || client.diversions("past=false", false).await;
-    let mut page = read().await.context("the order stands, but its outcome is not known")?;
-    // An output gets as long to come back as a silent controller does.
-    let gives_up_at = Instant::now() + DOWN_AFTER;
-    let (before, last_heard) = (page.clone(), last_heard(&page, order));
-    while page.controllers.iter().any(|controller| controller.up) && Instant::now() < gives_up_at {
-        sleep(OBEYED_WITHIN).await;
-        page = read().await.unwrap_or(page);
-        if !are_all_outputs_down(&page, last_heard) {
-            break;
-        }
-    }
-    let touches = |done: &Arc<Diversion>| {
-        order.prefix.is_none_or(|prefix| prefix.contains(&done.prefix) || done.prefix.contains(&prefix))
-    };
-    page.diversions.retain(touches);
-    page.waiting.retain(touches);
-    Ok((before, page))
-}
-
 fn prefix(text: &str) -> Result<IpNet> {
     prefix_or_address(text).context("write a prefix like 203.0.113.0/24, or an address")
 }
@@ -318,60 +226,4 @@ pub(super) fn seconds(text: &str) -> Result<u32> {
     let seconds = units.into_iter().find_map(read).context("write a time like 90s, 30m, 2h or 7d")?;
     ensure!(seconds > 0, "an order must stand for a second at least");
     Ok(seconds)
-}
-
-#[cfg(test)]
-mod tests {
-    use serde_json::{from_value, json};
-
-    use super::*;
-
-    #[test]
-    fn an_order_is_not_carried_out_by_a_dead_controller_or_speaker() {
-        let is_down = |(up, established, heard_ms)| {
-            let output = json!({"name": "edge", "kind": "bgp", "routes": 0, "max_routes": 1, "rules": 0, "max_rules": 0,
-                "queued": 0, "session": {"established": established}});
-            let controller = json!({"name": "ams", "up": up, "heard_ms": heard_ms, "outputs": [output]});
-            let page = json!({"controllers": [controller], "diversions": [], "waiting": [], "past": [], "orders": []});
-            are_all_outputs_down(&from_value(page).unwrap(), UnixMs(1))
-        };
-        assert_eq!(
-            [(true, true, 2), (true, false, 2), (false, true, 2), (true, true, 1)].map(is_down),
-            [false, true, true, true]
-        );
-    }
-
-    #[test]
-    fn an_order_fails_a_script_only_if_its_controller_was_down_before_and_after() {
-        let page = |up| {
-            let output = json!({"name": "o", "kind": "command", "routes": 0, "max_routes": 1, "rules": 0, "max_rules": 0, "queued": 0});
-            let controller = json!({"name": "ams", "up": up, "heard_ms": 1, "outputs": [output]});
-            DiversionPage { controllers: vec![from_value(controller).unwrap()], ..Default::default() }
-        };
-        let fails = |(before, after)| was_given_to_none(&page(before), &page(after));
-        assert_eq!([(false, false), (true, false), (false, true)].map(fails), [true, false, false]);
-    }
-
-    #[test]
-    fn an_earlier_diversion_is_no_obedience_to_a_blackhole() {
-        let prefix = "203.0.113.0/24";
-        let row = |action, state| json!({"prefix": prefix, "action": action, "state": state, "controller": "ams", "attacks": [], "by": "noc"});
-        let page = from_value(json!({
-            "controllers": [{"name": "ams", "up": true, "heard_ms": 1, "outputs": []}],
-            "diversions": [row("divert", "announced")],
-            "waiting": [row("blackhole", "refused")],
-            "past": [],
-            "orders": [],
-        }))
-        .unwrap();
-        let order = |kind| {
-            from_value(
-                json!({"id": 1, "kind": kind, "prefix": prefix, "by": "noc", "given_ms": 1, "up_to": {}}),
-            )
-        };
-        assert_eq!(
-            ["divert", "blackhole"].map(|kind| is_refused(&order(kind).unwrap(), &page)),
-            [false, true]
-        );
-    }
 }

@@ -15,6 +15,7 @@ use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{Statuses, VerdictPage};
 use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_model::unconfirmed::UnconfirmedPage;
+use floodwatch_model::update::LastOrders;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -73,6 +74,8 @@ pub struct Intake {
     is_behind: bool,
     /// When the plan was last given the orders and the cluster's time.
     orders_given: Option<Instant>,
+    /// The last order of each ledger that the plan has taken in.
+    pub last_orders: LastOrders,
     in_touch: Instant,
     tasks: JoinSet<Input>,
     /// Set when a report has not reached its server, which the streams may not be following.
@@ -116,6 +119,7 @@ impl Intake {
             verdict: None,
             is_behind,
             orders_given,
+            last_orders: LastOrders::new(),
             in_touch,
             has_missed_a_server: Arc::default(),
             tasks,
@@ -161,7 +165,9 @@ impl Intake {
             Input::Feed(AttackUpdate::Orders(_)) => self.give_orders(plan),
             Input::Feed(AttackUpdate::Statuses) => {
                 self.has_statuses = true;
-                if self.orders_given.is_none_or(|given| given.elapsed() >= LEASE) {
+                // A `resume` with no pause before it changes no order that stands.
+                let is_new = self.last_orders != *self.feed.last_orders();
+                if is_new || self.orders_given.is_none_or(|given| given.elapsed() >= LEASE) {
                     self.give_orders(plan);
                 }
             }
@@ -327,6 +333,10 @@ impl Intake {
         if let Some((orders, cluster_time)) = self.feed.orders(now).zip(self.feed.cluster_time(now)) {
             plan.on_orders(orders, cluster_time);
             plan.on_order_progress(self.feed.order_progress());
+            // The plan holds orders back only until it has taken in its first list.
+            if plan.has_orders() {
+                self.last_orders.clone_from(self.feed.last_orders());
+            }
             self.orders_given = Some(Instant::now());
         }
     }

@@ -342,7 +342,8 @@ impl Controller {
     fn publish(&mut self) {
         let unsaved = if let Memory::Disk { journal, .. } = &self.memory { journal.error() } else { None };
         let mut list = self.list.lock();
-        if !self.do_routes_go_first() {
+        let is_list_current = !self.do_routes_go_first();
+        if is_list_current {
             list.apply(self.plan.take_list_changes());
         }
         let counts = list.counts.clone();
@@ -352,6 +353,9 @@ impl Controller {
             report.trouble =
                 self.intake.trouble().or(unsaved).or_else(misconfigured).or_else(|| self.plan.trouble());
             report.outputs = self.plan.outputs();
+            if is_list_current {
+                report.last_orders.clone_from(&self.intake.last_orders);
+            }
             self.plan.add_to(report);
             self.notifications.iter().for_each(|own| own.add_to(report));
             (*at, *published) = (Some(Instant::now()), counts);

@@ -49,6 +49,11 @@ impl SharedList {
         Self { rows: self.rows.clone(), counts: self.counts.clone(), backlogs: BTreeMap::new() }
     }
 
+    /// Whether the last `next_for` has left rows for another.
+    pub fn has_more_for(&self, server: usize) -> bool {
+        self.backlogs.get(&server).is_some_and(|own| own.whole_from.is_some() || !own.changed.is_empty())
+    }
+
     /// What to tell a server that has taken the revision `after`. With no `after`, the whole list begins again.
     pub fn next_for(&mut self, server: usize, after: Option<u64>) -> Option<ListChanges> {
         let backlog = self.backlogs.entry(server).or_default();

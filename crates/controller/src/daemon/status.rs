@@ -9,6 +9,7 @@ use floodwatch_client::Client;
 use floodwatch_client::cli::ClusterArgs;
 use floodwatch_model::controller_report::ControllerReport;
 use floodwatch_model::mitigation::DiversionState;
+use floodwatch_model::update::LastOrders;
 use parking_lot::Mutex;
 use smol_str::SmolStr;
 use tokio::sync::watch;
@@ -50,12 +51,23 @@ impl Reporter {
         // No report of an earlier run or reload, which may still be on its way, has one of these revisions.
         let mut revision = floodwatch_client::clock::now().wall.0 << 10;
         let (mut taken, mut tried) = (None, None::<Instant>);
+        let mut last_orders = LastOrders::new();
         while self.statuses.changed().await.is_ok() {
             let report = self.statuses.borrow_and_update().report.clone();
-            let changes = self.list.lock().next_for(self.server, taken);
-            if changes.is_none() && tried.is_some_and(|tried| tried.elapsed() < REPORT_EVERY) {
+            let (changes, has_more) = {
+                let mut list = self.list.lock();
+                (list.next_for(self.server, taken), list.has_more_for(self.server))
+            };
+            let has_news = changes.is_some() || last_orders != report.last_orders;
+            if !has_news && tried.is_some_and(|tried| tried.elapsed() < REPORT_EVERY) {
                 continue;
             }
+            // A report names an order only once the server has all the rows that came of it.
+            if !has_more {
+                last_orders.clone_from(&report.last_orders);
+            }
+            let is_awaited = last_orders != report.last_orders;
+            let report = ControllerReport { last_orders: last_orders.clone(), ..report };
             let began = *tried.insert(Instant::now());
             revision += u64::from(changes.is_some());
             let body = serde_json::to_vec(&ControllerReport { revision, changes, ..report });
@@ -63,6 +75,7 @@ impl Reporter {
                 self.client.report(self.server, &self.name, body.expect("it is plain data").into()).await;
             let followed = std::mem::replace(&mut taken, outcome.is_ok().then_some(revision));
             match outcome {
+                Ok(()) if is_awaited => {}
                 Ok(()) => sleep((REST * began.elapsed()).min(REPORT_EVERY)).await,
                 // That server has restarted, and needs the whole list.
                 Err(error) if followed.is_some() && error.is_refused_with(&[409]) => {}

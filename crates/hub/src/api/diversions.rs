@@ -1,19 +1,20 @@
 //! What the controllers of all zones have done.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use axum::http::Method;
 use axum::http::request::Parts;
+use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use floodwatch_client::{clock, take_newer};
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::{Diversion, DiversionPage, ReleasePreview};
-use floodwatch_server::shared::Answer;
+use floodwatch_server::shared::{Answer, Refusal};
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::time::sleep;
@@ -35,6 +36,7 @@ pub struct LastLists(Mutex<HashMap<usize, DiversionPage>>);
 #[serde(deny_unknown_fields)]
 pub struct Selection {
     attack: Option<AttackId>,
+    order: Option<u64>,
     #[serde(default)]
     past: bool,
     orders: Option<bool>,
@@ -45,8 +47,11 @@ pub async fn list(
     query: Result<Query<Selection>, QueryRejection>,
     parts: Parts,
 ) -> Answer<Response> {
-    let Query(Selection { attack, past, orders }) = query?;
+    let Query(Selection { attack, order, past, orders }) = query?;
     let mut request = Request::of_caller(&parts, Bytes::new());
+    if let Some(id) = order {
+        return of_order(&hub, id, &parts).await;
+    }
     if let Some(attack) = attack {
         return of_attack(&hub, &attack, &request).await;
     }
@@ -122,17 +127,48 @@ async fn of_attack(hub: &Hub, attack: &AttackId, request: &Request) -> Answer<Re
     Ok(listed(page, &[]))
 }
 
+/// Each zone is asked by its own id of the order. The controllers of a zone that lacks the order lack it too.
+async fn of_order(hub: &Hub, id: u64, parts: &Parts) -> Answer<Response> {
+    let mut book = hub.view().orders.clone();
+    if book.get(id).is_none() {
+        book = hub.read(&hub.all_zones()).await.view.orders.clone();
+    }
+    let unknown = || Refusal::new(StatusCode::NOT_FOUND, format!("this hub knows no order {id}"));
+    let order = book.get(id).ok_or_else(unknown)?;
+    let zones = hub.zones_of(order.attack.as_ref().map(|attack| &attack.region)).await?;
+    let ask = async |zone| {
+        let query = book.id_in(zone, id).map_or("orders=false".into(), |own| format!("order={own}"));
+        let mut request = Request::of_caller(parts, Bytes::new());
+        request.path = format!("{}?{query}", parts.uri.path());
+        (zone, hub.gather::<DiversionPage>(vec![zone], &request).await)
+    };
+    let (mut page, mut missed) = (DiversionPage::default(), Vec::new());
+    for (zone, gathered) in join_all(zones.into_iter().map(ask)).await {
+        let mut gathered = match gathered {
+            Ok(gathered) => gathered,
+            Err(refusal) => return Ok(refusal),
+        };
+        missed.append(&mut gathered.missed);
+        let mut own = gathered.answers.remove(0).1.unwrap_or_else(|| hub.last_diversions.note(zone, None));
+        own.controllers.iter_mut().for_each(|status| _ = status.has_order.get_or_insert(false));
+        take_newer(&mut page, own);
+    }
+    page.narrow_to(order.clone());
+    Ok(listed(page, &missed))
+}
+
 /// A route of a controller that reports to every zone is listed once. It may protect attacks in several.
 pub async fn release_preview(State(hub): State<Arc<Hub>>, parts: Parts) -> Result<Response, Response> {
     let Gathered { answers, missed } =
         hub.gather(hub.all_zones(), &Request::of_caller(&parts, Bytes::new())).await?;
     let (mut withdrawn, mut unprotected, mut seen) = (Vec::new(), BTreeMap::new(), HashSet::new());
-    let mut up_to = BTreeMap::new();
+    let (mut up_to, mut unconfirmed) = (BTreeMap::new(), BTreeSet::new());
     for preview in answers.into_iter().filter_map(|(_, preview): (_, Option<ReleasePreview>)| preview) {
         let key = |it: &Arc<Diversion>| {
             (it.controller.clone(), it.output.clone(), it.prefix, it.action, it.rule.clone())
         };
         withdrawn.extend(preview.withdrawn.into_iter().filter(|route| seen.insert(key(route))));
+        unconfirmed.extend(preview.unconfirmed);
         up_to.extend(preview.up_to.into_iter().flatten());
         unprotected.extend(preview.unprotected.into_iter().map(|attack| (attack.id.clone(), attack)));
     }
@@ -140,6 +176,7 @@ pub async fn release_preview(State(hub): State<Arc<Hub>>, parts: Parts) -> Resul
         ReleasePreview {
             withdrawn,
             unprotected: unprotected.into_values().rev().collect(),
+            unconfirmed,
             up_to: missed.is_empty().then_some(up_to),
         },
         &missed,

@@ -105,7 +105,14 @@ impl OrderBook {
         let progress =
             zones.iter().map(|zone| (zone.name.clone(), zone.orders.progress(zone.trouble.is_none())));
         let all = joined.into_iter().map(|kept| (kept.order.id, kept)).collect();
-        Self { all, ids, standing: StandingOrders::of_zones(progress.collect(), standing).into() }
+        let last =
+            |zone: &Arc<ZoneView>| Some((zone.feed.ledger()?.to_string(), zone.orders.source.last_id()));
+        let last_orders = zones.iter().filter_map(last).collect();
+        Self {
+            all,
+            ids,
+            standing: StandingOrders::of_zones(progress.collect(), last_orders, standing).into(),
+        }
     }
 
     /// Oldest first.
@@ -135,6 +142,15 @@ impl OrderBook {
         lacked.extend(releases.iter().map(|id| &self.all[id]).filter(|it| !is_lacked(it)));
         lacked.sort_by_key(|it| it.order.id);
         lacked.into_iter().map(|it| (it.rank, it.order.clone())).collect()
+    }
+
+    pub fn get(&self, id: u64) -> Option<&Order> {
+        self.all.get(&id).map(|kept| &kept.order)
+    }
+
+    /// That zone's own id of the order, whether or not it stands there.
+    pub fn id_in(&self, zone: usize, id: u64) -> Option<u64> {
+        self.ids.iter().find(|&(&(own, _), &here)| (own, here) == (zone, id)).map(|(&(_, id), _)| id)
     }
 
     /// The order that has this id in that zone.

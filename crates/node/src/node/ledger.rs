@@ -99,7 +99,8 @@ impl Node {
     }
 
     fn show_orders(&mut self) {
-        self.publisher.tail().orders = StandingOrders::of(&self.state, self.applied.number).into();
+        let ledger = self.members().map(|members| members.ledger);
+        self.publisher.tail().orders = StandingOrders::of(&self.state, ledger, self.applied.number).into();
     }
 
     fn on_applied(&mut self, now: Now, last_version: Option<u64>) {

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use floodwatch_config::Role;
 use floodwatch_model::controller_report::{ControllerReport, LastReport};
-use floodwatch_model::mitigation::{ControllerStatus, DOWN_AFTER};
+use floodwatch_model::mitigation::{ControllerStatus, DOWN_AFTER, Order};
 use floodwatch_model::time::UnixMs;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -91,10 +91,16 @@ impl Heard {
             name: name.into(),
             up: self.is_up(),
             out_of_reach: false,
+            has_order: None,
             heard_ms: self.at_ms,
             trouble: trouble.or(cut),
             outputs,
         }
+    }
+
+    /// A report from before the order may count the orders of a ledger that has been restored since.
+    pub fn has_order(&self, ledger: &str, order: &Order) -> bool {
+        self.report.last_orders.get(ledger) >= Some(&order.id) && self.at_ms >= order.given_ms
     }
 
     /// Before 0.6, the list was saved inside the report.

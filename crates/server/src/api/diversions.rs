@@ -6,6 +6,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use floodwatch_model::attack::{Attack, AttackId};
 use floodwatch_model::groups::PrefixList;
@@ -28,6 +29,8 @@ pub struct Selection {
     /// All that was done and ordered for this attack, and nothing else.
     #[param(value_type = Option<String>)]
     attack: Option<AttackId>,
+    /// What has come of the order with this id: the rows that overlap its prefix, and each controller's `has_order`.
+    order: Option<u64>,
     /// Also what has been withdrawn, and the orders that no longer stand.
     #[serde(default)]
     past: bool,
@@ -38,21 +41,25 @@ pub struct Selection {
 /// What is diverted, blackholed or filtered, and which controllers are down
 #[utoipa::path(get, path = "/v1/diversions", operation_id = "diversions", params(Selection), responses(
     (status = 200, description = "As the controllers last reported", body = DiversionPage),
-    (status = 404, description = "No such attack", body = Refusal),
+    (status = 404, description = "No such attack or order", body = Refusal),
     (status = 503, description = "This server cannot vouch for the orders", body = Refusal),
 ))]
 pub async fn list(
     State(api): State<Arc<Api>>,
     query: Result<Query<Selection>, QueryRejection>,
 ) -> Answer<Response> {
-    let Query(Selection { attack: id, past, orders }) = query?;
+    let Query(Selection { attack: id, order, past, orders }) = query?;
     let past = past || id.is_some();
     let attack = match &id {
         Some(id) => Some(api.attack(&*api.open_attacks(Some(id.region.clone())).await?, id).await?),
         None => None,
     };
     let mut page = DiversionPage::default();
-    if orders != Some(false) {
+    let order = match order {
+        Some(id) => Some(find_order(&api, id).await?),
+        None => None,
+    };
+    if orders != Some(false) && order.is_none() {
         api.confirmed_read().await?;
         let orders = api.call(move |node, now| match past {
             true => node.orders().all().collect(),
@@ -62,13 +69,31 @@ pub async fn list(
     }
     let heard = api.controllers.heard.lock().clone();
     let config = api.revisions.config();
+    let ledger = api.node.feeds.borrow().as_ref().and_then(|feed| feed.statuses().ledger.clone());
     api.compute(move || {
-        let mut page = filled(page, heard, attack, past);
+        let mut page = filled(page, &heard, attack, past);
+        if let Some(order) = order {
+            for (status, heard) in page.controllers.iter_mut().zip(heard.values()) {
+                status.has_order =
+                    Some(ledger.as_ref().is_some_and(|ledger| heard.has_order(ledger, &order)));
+            }
+            page.narrow_to(order);
+        }
         let rows = page.diversions.iter_mut().chain(&mut page.waiting).chain(&mut page.past);
         rows.for_each(|row| name_customers(row, config.topology.prefixes()));
         Json(page).into_response()
     })
     .await
+}
+
+/// It needs a quorum only if this server has not applied the order yet.
+async fn find_order(api: &Api, id: u64) -> Answer<Order> {
+    let find = || api.call(move |node, _| node.orders().all().find(|order| order.id == id));
+    if let Some(order) = find().await? {
+        return Ok(order);
+    }
+    api.confirmed_read().await?;
+    find().await?.ok_or_else(|| Refusal::new(StatusCode::NOT_FOUND, format!("there is no order {id}")))
 }
 
 /// A controller names only the customer of one attack, and none for a person's order.
@@ -86,12 +111,12 @@ fn name_customers(row: &mut Arc<Diversion>, list: &PrefixList) {
 /// `page` has the orders.
 fn filled(
     mut page: DiversionPage,
-    heard: BTreeMap<String, Heard>,
+    heard: &BTreeMap<String, Heard>,
     attack: Option<Attack>,
     past: bool,
 ) -> DiversionPage {
     for (name, heard) in heard {
-        page.controllers.push(heard.status(name));
+        page.controllers.push(heard.status(name.clone()));
         let is_asked = |done: &Arc<Diversion>| attack.as_ref().is_none_or(|attack| was_for(done, attack));
         for diversion in without_needless(heard.list.sorted()).filter(is_asked) {
             match diversion.state {

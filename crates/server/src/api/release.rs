@@ -17,20 +17,20 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::error::{Answer, Refusal};
-use super::{Api, parameters};
+use super::{Api, parameters, unconfirmed};
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct Release {
-    /// The prefix or address that would be released.
-    prefix: String,
+    /// The prefix or address that would be released. Without one, the answer is for a `pause`.
+    prefix: Option<String>,
     /// Just this route of the prefix: `divert`, `blackhole`, or a row's `rule`.
     #[param(value_type = Option<String>)]
     only: Option<Treatment>,
 }
 
-/// What a release would withdraw, and which open attacks would lose their protection
+/// What a release would withdraw, and which floods would lose their protection
 #[utoipa::path(get, path = "/v1/release-preview", params(Release), responses(
     (status = 200, description = "By the controllers' last reports", body = ReleasePreview),
     (status = 503, description = "This server cannot vouch for the open attacks", body = Refusal),
@@ -40,14 +40,23 @@ pub async fn preview(
     query: Result<Query<Release>, QueryRejection>,
 ) -> Answer<Json<ReleasePreview>> {
     let Query(Release { prefix, only }) = query?;
-    let prefix = parameters::prefix(&prefix)?;
+    let prefix = prefix.as_deref().map(parameters::prefix).transpose()?.map(|prefix| prefix.trunc());
     let open = api.open_attacks(None).await?;
     let orders = api.call(|node, now| node.standing_orders(now)).await?;
     let reports = api.controllers.heard.lock().clone();
+    let unconfirmed = unconfirmed::open_victims(&api).await?;
     let work_out = move || {
         let routes = reports.values().flat_map(|heard| heard.list.sorted());
         let is_cut = reports.values().any(|heard| heard.list.is_cut);
-        preview_of(prefix.trunc(), only, routes.collect(), is_cut, &open.newest(None, usize::MAX), &orders)
+        preview_of(
+            prefix,
+            only,
+            routes.collect(),
+            is_cut,
+            &open.newest(None, usize::MAX),
+            unconfirmed,
+            &orders,
+        )
     };
     Ok(Json(api.compute(work_out).await?))
 }
@@ -55,11 +64,12 @@ pub async fn preview(
 /// The reports do not say which ended attacks still hold a route. So a route may be listed here that such a hold keeps.
 /// If a list `is_cut`, any attack on the prefix may have a route that is not among the `routes`.
 fn preview_of(
-    released: IpNet,
+    released: Option<IpNet>,
     only: Option<Treatment>,
     mut routes: Vec<Arc<Diversion>>,
     is_cut: bool,
     open: &[Attack],
+    mut unconfirmed: BTreeSet<IpNet>,
     orders: &[Order],
 ) -> ReleasePreview {
     // A route goes on listing an attack that has been released, which no longer keeps it.
@@ -88,8 +98,12 @@ fn preview_of(
         .collect();
     let goes = |route: &Diversion| {
         if let Some(only) = only {
-            return route.prefix == released && route.route().is_some_and(|own| own.treatment.is_like(only));
+            return Some(route.prefix) == released
+                && route.route().is_some_and(|own| own.treatment.is_like(only));
         }
+        let Some(released) = released.filter(|released| !released.contains(&route.prefix)) else {
+            return true;
+        };
         let is_ordered = orders.iter().any(|order| {
             matches!(
                 (order.kind, route.action),
@@ -99,8 +113,7 @@ fn preview_of(
         let mut served = route.attacks.iter().filter_map(|id| victims.get(id));
         let is_earned_only_inside =
             !route.attacks.is_empty() && served.all(|victim| released.contains(victim));
-        released.contains(&route.prefix)
-            || (route.prefix.contains(&released) && is_earned_only_inside && !is_ordered)
+        route.prefix.contains(&released) && is_earned_only_inside && !is_ordered
     };
     routes.retain(|route| {
         matches!(route.state, DiversionState::Announced | DiversionState::Held | DiversionState::Sending)
@@ -108,22 +121,24 @@ fn preview_of(
     });
 
     let gone = BTreeSet::from_iter(routes.iter().map(|route| route.prefix));
+    let is_touched =
+        |victim: IpNet| released.is_none_or(|own| own.contains(&victim) || victim.contains(&own));
     let loses = |victim: IpNet| {
         successors(Some(victim), IpNet::supernet).any(|around| gone.contains(&around))
             || gone.range(victim..).next().is_some_and(|inside| victim.contains(inside))
-            || (is_cut && (released.contains(&victim) || victim.contains(&released)))
+            || (is_cut && is_touched(victim))
     };
     let unprotected = open.iter().filter_map(|attack| {
         let victim = attack.victim.filter(|&victim| loses(victim))?;
         Some(Unprotected { id: attack.id.clone(), victim, customer: attack.customer.clone() })
     });
     // Those that are released already count too, since the new release ends the earlier ones inside it.
-    let is_touched = |victim: IpNet| released.contains(&victim) || victim.contains(&released);
     let touched = open.iter().filter(|attack| attack.victim.is_some_and(is_touched));
     let touched = BTreeSet::from_iter(touched.map(|attack| (attack.id.region.clone(), attack.id.seq)));
     // Of each region, the last one stays.
     let up_to = touched.into_iter().collect();
-    ReleasePreview { unprotected: unprotected.collect(), withdrawn: routes, up_to: Some(up_to) }
+    unconfirmed.retain(|&victim| loses(victim));
+    ReleasePreview { unprotected: unprotected.collect(), unconfirmed, withdrawn: routes, up_to: Some(up_to) }
 }
 
 #[cfg(test)]
@@ -161,7 +176,15 @@ mod tests {
         };
         let orders: Vec<Order> = from_value(orders.iter().enumerate().map(order).collect()).unwrap();
         let routes = from_value::<Vec<_>>(routes).unwrap()[..listed_routes].to_vec();
-        let preview = preview_of(released.parse().unwrap(), None, routes, listed_routes == 0, &open, &orders);
+        let preview = preview_of(
+            released.parse().ok(),
+            None,
+            routes,
+            listed_routes == 0,
+            &open,
+            BTreeSet::new(),
+            &orders,
+        );
         let is_attacked =
             open.iter().any(|own| released.parse::<IpNet>().unwrap().contains(&own.victim.unwrap()));
         // A release ends the earlier ones inside it, so it must be about their attacks too.
@@ -189,10 +212,30 @@ mod tests {
         for (only, withdrawn) in
             [("divert", &routes[..1]), ("discard udp", &routes[1..2]), ("discard tcp", &[])]
         {
-            let preview =
-                preview_of(ROUTE.parse().unwrap(), only.parse().ok(), routes.clone(), false, &[], &[]);
+            let preview = preview_of(
+                ROUTE.parse().ok(),
+                only.parse().ok(),
+                routes.clone(),
+                false,
+                &[],
+                BTreeSet::new(),
+                &[],
+            );
             assert_eq!(preview.withdrawn, withdrawn);
         }
+    }
+
+    #[test]
+    fn a_release_or_a_pause_names_the_unconfirmed_floods_under_its_routes() {
+        let route = json!([{"prefix": ROUTE, "action": "divert", "state": "announced", "controller": "one", "attacks": []}]);
+        let floods = ["192.0.2.9/32", "198.51.100.9/32"].map(|victim| victim.parse().unwrap());
+        let named = |released: &str| {
+            let routes = from_value(route.clone()).unwrap();
+            Vec::from_iter(
+                preview_of(released.parse().ok(), None, routes, false, &[], floods.into(), &[]).unconfirmed,
+            )
+        };
+        assert_eq!([ROUTE, "everything", "198.51.100.0/24"].map(named), [&floods[..1], &floods[..1], &[]]);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Searches the unconfirmed floods.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
@@ -89,6 +89,17 @@ pub async fn list(
     let next = last.map(|row| rank_text(&(row.first_seen_at, row.region.clone(), row.victim)));
     rows.truncate(limit);
     Ok(Json(UnconfirmedPage { unconfirmed: rows.into_iter().map(|row| shown(row, now)).collect(), next }))
+}
+
+/// The victims of the floods that are not over. The statuses have the newest, which another server's history gets later.
+pub(super) async fn open_victims(api: &Api) -> Answer<BTreeSet<IpNet>> {
+    let (now, history) = (api.call(|node, now| node.time(now).best).await?, api.unconfirmed.clone());
+    let is_open = move |row: &Row| now.since(row.last_seen_at) < OVER_AFTER;
+    let rows = api.compute(move || history.lock().search(None, usize::MAX, is_open)).await?;
+    let feed = api.node.feeds.borrow().clone();
+    let statuses = feed.iter().flat_map(|feed| &feed.statuses().regions);
+    let newest = statuses.flat_map(|status| &status.unconfirmed).map(|flood| flood.victim);
+    Ok(newest.chain(rows.iter().map(|row| row.victim)).collect())
 }
 
 /// Tells the history of each attack that is recorded from now on.

@@ -1,0 +1,146 @@
+//! What has come of an order, and so the exit code of the command that gave it.
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use floodwatch_model::mitigation::{
+    Action, ControllerStatus, Diversion, DiversionPage, DiversionState, Order, OrderKind, OutputStatus,
+};
+use tokio::time::sleep;
+
+use super::diversions;
+use crate::Client;
+
+const REPORTED_WITHIN: Duration = Duration::from_secs(5);
+/// Once one controller has the order, the command waits this long in all for the others and for the outputs, so that it
+/// prints the routes as they end up.
+const SETTLES_WITHIN: Duration = Duration::from_millis(1_200);
+const ASK_EVERY: Duration = Duration::from_millis(100);
+/// The exit code of an order that stands, but that is not known to be carried out.
+const NOT_CARRIED_OUT: u8 = 3;
+
+/// Waits for the controllers, and prints what they have done.
+pub(super) async fn report(client: &Client, order: &Order) -> Result<ExitCode> {
+    let Some(page) = awaited(client, order).await else {
+        writeln!(io::stderr(), "The order stands, but no server says what has come of it.")?;
+        return Ok(NOT_CARRIED_OUT.into());
+    };
+    write!(io::stdout(), "\n{}", diversions::render(&page))?;
+    ensure!(!is_refused(order, &page), "every controller's rules refuse the order, so it does nothing");
+    for ControllerStatus { name, .. } in page.controllers.iter().filter(|own| !has_order(own)) {
+        writeln!(io::stderr(), "Controller {name} has not reported the order.")?;
+    }
+    if is_taken(&page) {
+        return Ok(ExitCode::SUCCESS);
+    }
+    writeln!(io::stderr(), "The order stands, but no controller can carry it out at present.")?;
+    Ok(NOT_CARRIED_OUT.into())
+}
+
+async fn awaited(client: &Client, order: &Order) -> Option<DiversionPage> {
+    let (began, mut page) = (Instant::now(), None);
+    loop {
+        let is_last = began.elapsed() >= REPORTED_WITHIN;
+        page = client.outcome(order.id, SETTLES_WITHIN).await.or(page);
+        let is_done =
+            |page: &DiversionPage| is_taken(page) && (is_settled(page) || began.elapsed() >= SETTLES_WITHIN);
+        if is_last || page.as_ref().is_some_and(is_done) {
+            return page.map(|page| DiversionPage { orders: Vec::new(), ..page });
+        }
+        sleep(ASK_EVERY).await;
+    }
+}
+
+fn has_order(controller: &ControllerStatus) -> bool {
+    controller.has_order == Some(true)
+}
+
+/// Whether a controller has the order, and a working output for routes if any controller has such an output. Where none
+/// is listed there is nobody to wait for.
+fn is_taken(page: &DiversionPage) -> bool {
+    let takes_routes = |output: &OutputStatus| output.max_routes.max(output.max_rules) > 0;
+    let works = |output: &OutputStatus| {
+        takes_routes(output) && output.session.map_or(output.error.is_none(), |own| own.established)
+    };
+    let needs_output = page.controllers.iter().flat_map(|own| &own.outputs).any(takes_routes);
+    let can_act = |own: &ControllerStatus| has_order(own) && (!needs_output || own.outputs.iter().any(works));
+    page.controllers.is_empty() || page.controllers.iter().any(can_act)
+}
+
+fn is_settled(page: &DiversionPage) -> bool {
+    let is_under_way =
+        |row: &Arc<Diversion>| matches!(row.state, DiversionState::Sending | DiversionState::Withdrawing);
+    page.controllers.iter().all(|own| has_order(own) || !own.up)
+        && !page.diversions.iter().chain(&page.waiting).any(is_under_way)
+}
+
+/// A controller that has not answered may yet obey it.
+fn is_refused(order: &Order, page: &DiversionPage) -> bool {
+    let action = match order.kind {
+        OrderKind::Divert => Action::Divert,
+        OrderKind::Blackhole => Action::Blackhole,
+        _ => return false,
+    };
+    let is_for_it = |row: &&Arc<Diversion>| {
+        Some(row.prefix) == order.prefix && row.action == action && row.by.as_ref() == Some(&order.by)
+    };
+    let rows = || page.diversions.iter().chain(&page.waiting).filter(is_for_it);
+    !page.controllers.is_empty()
+        && page.controllers.iter().all(|own| has_order(own) && rows().any(|row| row.controller == own.name))
+        && rows().all(|row| row.state == DiversionState::Refused)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{from_value, json};
+
+    use super::*;
+
+    /// Each controller with whether it has the order, and whether its session is up if it has one.
+    fn is_taken_by(controllers: &[(bool, Option<bool>)]) -> bool {
+        let controller = |&(has_order, established): &(bool, Option<bool>)| {
+            let output = established.map(|established| {
+                json!({"name": "edge", "kind": "bgp", "routes": 0, "max_routes": 1, "rules": 0, "max_rules": 0,
+                    "queued": 0, "session": {"established": established}})
+            });
+            let outputs = Vec::from_iter(output);
+            json!({"name": "ams", "up": true, "has_order": has_order, "heard_ms": 1, "outputs": outputs})
+        };
+        let controllers = from_value(controllers.iter().map(controller).collect()).unwrap();
+        is_taken(&DiversionPage { controllers, ..Default::default() })
+    }
+
+    #[test]
+    fn an_order_is_taken_only_by_a_controller_that_reports_it_and_can_act() {
+        assert!(is_taken_by(&[]) && is_taken_by(&[(true, None)]));
+        assert!(is_taken_by(&[(false, Some(true)), (true, Some(true))]));
+        assert!(!is_taken_by(&[(false, Some(true))]) && !is_taken_by(&[(true, Some(false))]));
+        assert!(!is_taken_by(&[(true, None), (false, Some(true))]));
+    }
+
+    #[test]
+    fn an_earlier_diversion_is_no_obedience_to_a_blackhole() {
+        let prefix = "203.0.113.0/24";
+        let row = |action, state| json!({"prefix": prefix, "action": action, "state": state, "controller": "ams", "attacks": [], "by": "noc"});
+        let page = from_value(json!({
+            "controllers": [{"name": "ams", "up": true, "has_order": true, "heard_ms": 1, "outputs": []}],
+            "diversions": [row("divert", "announced")],
+            "waiting": [row("blackhole", "refused")],
+            "past": [],
+            "orders": [],
+        }))
+        .unwrap();
+        let order = |kind| {
+            from_value(
+                json!({"id": 1, "kind": kind, "prefix": prefix, "by": "noc", "given_ms": 1, "up_to": {}}),
+            )
+        };
+        assert_eq!(
+            ["divert", "blackhole"].map(|kind| is_refused(&order(kind).unwrap(), &page)),
+            [false, true]
+        );
+    }
+}

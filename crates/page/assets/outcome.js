@@ -1,0 +1,62 @@
+// What has come of an order, by the reports that the controllers made after they took it in.
+
+import { isInForce } from "./mitigation.js";
+import { bits, isCovered } from "./prefixes.js";
+import * as words from "./words.js";
+
+/** @typedef {{look: "done" | "plain" | "waits", text: string}} Outcome */
+
+/**
+ * It waits until every zone and every controller has the order, and has carried it out.
+ * @param {Order} given
+ * @param {DiversionPage | undefined} page the answer for that order
+ * @returns {Outcome}
+ */
+export function outcomeOf(given, page) {
+  if (!page) return { look: "waits", text: "What came of it is not known yet." };
+  const order = page.orders.find(({ id }) => id === given.id) ?? given;
+  const lacking = page.controllers.filter(({ has_order }) => !has_order);
+  const lacks = [
+    page.missed && `${words.outOfReach(page.missed)}.`,
+    order.missed?.length && `It has not reached zone ${order.missed.join(", ")}.`,
+    ...lacking.map(({ name, up, out_of_reach }) => `Controller ${name} ${out_of_reach ? "is out of reach" : up ? "has not reported it yet" : "is down"}.`),
+  ].filter(Boolean);
+  if (!page.controllers.length) return { look: "waits", text: ["No controller has reported, so what came of it is not known.", ...lacks].join(" ") };
+  if (lacking.length === page.controllers.length) return { look: "waits", text: ["No controller has confirmed that it is carried out.", ...lacks].join(" ") };
+  const outcome = order.ended_by ? { look: /** @type {const} */ ("plain"), text: `Order ${order.ended_by} has ended it since.` } : effectOf(order, page);
+  if (!lacks.length) return outcome;
+  return { look: "waits", text: [outcome.look === "waits" ? outcome.text : "Only some controllers have carried it out.", ...lacks].join(" ") };
+}
+
+/**
+ * @param {Order} order
+ * @param {DiversionPage} page
+ * @returns {Outcome}
+ */
+function effectOf({ kind, prefix, attack, by }, page) {
+  const net = prefix ? bits(prefix) : "";
+  /** @param {Diversion} done */
+  const isInside = (done) => bits(done.prefix).startsWith(net);
+  if (kind === "release" || kind === "pause") {
+    if (page.diversions.some(isInside)) return { look: "waits", text: "Not all is withdrawn yet." };
+    const wider = new Set(page.diversions.filter((done) => net.startsWith(bits(done.prefix))).map((done) => `${done.action} ${done.prefix}`));
+    if (wider.size) return { look: "waits", text: `It is still under ${[...wider].join(" and ")}, which must be released whole.` };
+    return { look: "plain", text: prefix ? "Nothing inside it is in force." : "Nothing is in force." };
+  }
+  if (kind === "confirm") {
+    const why = reasons(page.waiting.filter((done) => done.attacks.includes(attack ?? "") && done.state !== "refused"));
+    return why.length ? { look: "waits", text: `It is ${why.join("; ")}.` } : { look: "plain", text: "" };
+  }
+  if (kind === "resume") return { look: "plain", text: "The policies act again." };
+  const rows = [...page.diversions, ...page.waiting].filter((done) => done.action === kind && isInside(done));
+  const routes = rows.filter((done) => isInForce(done) && done.state !== "withdrawing");
+  /** @param {Diversion} done a route on its way may be for an attack too, but a refusal of that attack's is not this order's */
+  const isAwaited = (done) => ["sending", "queued"].includes(done.state) || (done.state === "refused" && done.by === by && !done.attacks.length);
+  const why = reasons(rows.filter(isAwaited));
+  const isWhole = isCovered(net, routes.map((done) => bits(done.prefix)));
+  const text = `It is ${[isWhole ? "in force" : routes.length > 0 && "in force in part", ...why].filter(Boolean).join("; ") || "not in force yet"}.`;
+  return { look: isWhole && !why.length ? "done" : "waits", text };
+}
+
+/** @param {Diversion[]} waiting */
+const reasons = (waiting) => [...new Set(waiting.map(({ controller, state, reason }) => `${state} at ${controller}${reason ? `: ${reason}` : ""}`))];

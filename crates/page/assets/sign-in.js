@@ -1,0 +1,48 @@
+// The token that the page reads with. No data stays on the screen of a tab whose token is refused or signed out.
+
+import { byId } from "./dom.js";
+
+const login = /** @type {HTMLDialogElement} */ (byId("login"));
+const token = /** @type {HTMLInputElement} */ (byId("token"));
+/** Whatever the page shows of the cluster goes into an element that it was served with empty. */
+const filled = [...document.querySelectorAll("body [id]:empty")];
+const tabs = new BroadcastChannel("sign-out");
+
+/** @param {import("./cluster.js").Cluster} cluster */
+export function takeTokens(cluster) {
+  function signIn() {
+    cluster.token = token.value.trim();
+    sessionStorage.setItem("token", cluster.token);
+    byId("sign-out").hidden = false;
+  }
+  function signOut() {
+    sessionStorage.removeItem("token");
+    location.reload();
+  }
+  // A token that no header can carry would fail each request before a server could refuse it.
+  token.value = sessionStorage.getItem("token") ?? "";
+  if (token.validity.valid) signIn();
+  login.addEventListener("submit", signIn);
+  tabs.onmessage = () => cluster.token && signOut();
+  byId("sign-out").addEventListener("click", () => {
+    tabs.postMessage("");
+    signOut();
+  });
+}
+
+/** @param {boolean} hadToken */
+export function askForToken(hadToken) {
+  if (login.open) return;
+  /** @type {HTMLDialogElement} */ (byId("order")).close();
+  byId("refused").hidden = !hadToken;
+  login.showModal();
+  token.select();
+}
+
+/** @param {boolean} isRefused */
+export function showAccess(isRefused) {
+  byId("main").hidden = isRefused;
+  if (!isRefused) return;
+  filled.forEach((element) => element.replaceChildren());
+  document.title = "Signed out · Floodwatch";
+}
