@@ -1,6 +1,5 @@
 //! One sender's way to the judges of one cell: its key, its page numbers and its budget.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use floodwatch_model::keys::SenderKey;
@@ -9,9 +8,6 @@ use floodwatch_model::wire::{CellTag, DropReason, Envelope, Header, Kind};
 
 use crate::bucket::Bucket;
 
-/// The spare budget of this long can go at once, within these bounds.
-const BURST_S: f64 = 0.2;
-const BURST: Range<u32> = 8..64;
 /// An answer to an older page than this is taken for a replay.
 const ANSWER_LIFE: Duration = Duration::from_secs(2);
 
@@ -25,8 +21,7 @@ pub(crate) struct Channel {
 
 impl Channel {
     pub fn new(key: SenderKey, cell: CellTag, spare_per_s: f64) -> Self {
-        let spare = Bucket::new(spare_per_s, ((spare_per_s * BURST_S) as u32).clamp(BURST.start, BURST.end));
-        Self { key, cell, sequence: 0, spare }
+        Self { key, cell, sequence: 0, spare: Bucket::of_datagrams(spare_per_s) }
     }
 
     /// The header of the next page.

@@ -4,7 +4,6 @@
 //! [`tracking::Collector`] decodes it, weighs it and packs what the servers are sent. Only `daemon` and [`capture`]
 //! do I/O.
 
-mod bucket;
 pub mod capture;
 mod channel;
 pub mod cli;
@@ -15,4 +14,5 @@ mod proof;
 pub mod tracking;
 
 pub use daemon::{Heard, Tap, Templates, now, run_with_tap};
+use floodwatch_relay::bucket;
 pub use tracking::Arrival;

@@ -20,6 +20,8 @@ pub type RouterIndex = u16;
 
 /// Samples that are known only to lie within a longer time than this are taken to be spread evenly over it.
 const LONGEST_DATAGRAM_MS: Ms = 2000;
+/// The fineness and the ceiling weight of a prefix with no limits of its own.
+const DEFAULT_LIMITS: (f32, f32) = (1.0, f32::INFINITY);
 
 /// A sample, as the tracker keeps it.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -71,9 +73,63 @@ pub struct Survivor {
     /// As in [`Listed`].
     fineness: f32,
     ceiling_weight: f32,
+    /// Its weights are so many times larger, since a relay has kept only one in as many.
+    scale: f32,
+}
+
+/// A [`Survivor`] on its way across the network. Of its roll, only the outcome is left.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Portable {
+    pub entry: Entry,
+    /// Its prefix's fineness and ceiling weight, unless the default ones give the same weights. They travel with it, so
+    /// that no weight changes while the two ends have different lists.
+    pub limits: Option<(f32, f32)>,
+    /// Whether it counts for the blocks around its host too.
+    pub is_in_block: bool,
+    /// How often its scale was doubled.
+    pub doublings: u8,
+}
+
+impl Portable {
+    /// `chance` is a new roll from 0 up to 1. None if no intake could have kept such a sample.
+    #[inline]
+    pub fn arrive(self, chance: f32) -> Option<Survivor> {
+        let Self { entry, limits, is_in_block, doublings } = self;
+        let (fineness, ceiling_weight) = limits.unwrap_or(DEFAULT_LIMITS);
+        let scale = (1_u32 << doublings) as f32;
+        let sample = Survivor { entry, roll: 0.0, fineness, ceiling_weight, scale };
+        let [host, block] =
+            [Breadth::Host, Breadth::Block].map(|it| entry.weight / sample.thinned_weight(it));
+        let (least, most) = if is_in_block { (0.0, block) } else { (block, host) };
+        // It keeps clear of the edges, where rounding could change the outcome.
+        let roll = least + (most - least) * (0.001 + 0.998 * chance);
+        let is_possible = least < most && fineness > 0.0 && fineness <= 1.0 && ceiling_weight >= 0.0;
+        is_possible.then_some(Survivor { roll, ..sample })
+    }
 }
 
 impl Survivor {
+    #[inline]
+    pub fn portable(&self) -> Portable {
+        let (fineness, ceiling_weight) = DEFAULT_LIMITS;
+        let (limits, usual) =
+            ((self.fineness, self.ceiling_weight), Self { fineness, ceiling_weight, ..*self });
+        let differs = |breadth| self.thinned_weight(breadth) != usual.thinned_weight(breadth);
+        let has_limits = limits != DEFAULT_LIMITS && (differs(Breadth::Host) || differs(Breadth::Block));
+        Portable {
+            entry: self.entry,
+            limits: has_limits.then_some(limits),
+            is_in_block: self.weight_for(Breadth::Block) > 0.0,
+            doublings: (self.scale as u32).ilog2() as u8,
+        }
+    }
+
+    /// For a sample that has outlasted so many even chances.
+    #[inline]
+    pub fn doubled(self, times: u8) -> Self {
+        Self { scale: self.scale * (1_u32 << times) as f32, ..self }
+    }
+
     /// What it would be if its router sampled so many times more coarsely.
     pub fn coarser(self, factor: f32) -> Option<Self> {
         let entry = Entry { weight: self.entry.weight * factor, ..self.entry };
@@ -100,10 +156,14 @@ impl Survivor {
     /// Zero if it is thinned out.
     #[inline]
     fn weight_for(&self, breadth: Breadth) -> f32 {
-        let Entry { class, weight, .. } = self.entry;
-        let Self { fineness, ceiling_weight, .. } = *self;
-        let thinned = SamplingPolicy { breadth, fineness, ceiling_weight, share: 1.0 }.thinned(class, weight);
-        if self.roll * thinned < weight { thinned } else { 0.0 }
+        let thinned = self.thinned_weight(breadth);
+        if self.roll * thinned < self.entry.weight { thinned * self.scale } else { 0.0 }
+    }
+
+    #[inline]
+    fn thinned_weight(&self, breadth: Breadth) -> f32 {
+        let Self { entry, fineness, ceiling_weight, .. } = *self;
+        SamplingPolicy { breadth, fineness, ceiling_weight, share: 1.0 }.thinned(entry.class, entry.weight)
     }
 }
 
@@ -227,7 +287,7 @@ impl Intake {
             source_port: sample.source_port,
             destination_port: sample.destination_port,
         };
-        Some(Survivor { entry, roll: self.dice.roll(), fineness, ceiling_weight })
+        Some(Survivor { entry, roll: self.dice.roll(), fineness, ceiling_weight, scale: 1.0 })
             .filter(|kept| kept.packets() > 0.0)
     }
 }

@@ -53,7 +53,7 @@ struct Tally {
 }
 
 /// Each router's events are in the order in which it told them.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Stream {
     events: Vec<(Told, Tally)>,
     samples: Vec<Survivor>,

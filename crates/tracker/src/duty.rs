@@ -12,6 +12,8 @@ pub enum Duty {
     /// A collector hears the whole cell. It forwards only the keys of guards that reach into other cells.
     #[default]
     Decide,
+    /// An owner hears all routers of these cells, and decides only the guards that have routers in several.
+    DecideGuards { cells: Arc<BTreeMap<VantageId, CellId>> },
     /// A lone vantage, or a collector that hears a part of a cell. It forwards every key that rises, and names no flood.
     Forward { cell_routers: usize },
     /// A judge decides a cell from what so many senders forward. Twins count as one.
@@ -29,17 +31,17 @@ impl Duty {
     /// How many senders forward to it. None if it reads the routers itself, and so learns its own baselines.
     pub fn senders(&self) -> Option<usize> {
         match *self {
-            Self::Decide | Self::Forward { .. } => None,
+            Self::Decide | Self::DecideGuards { .. } | Self::Forward { .. } => None,
             Self::JudgeCell { senders } | Self::JudgeGuards { senders, .. } => Some(senders),
         }
     }
 
     pub fn decides_cell(&self) -> bool {
-        !matches!(self, Self::JudgeGuards { .. })
+        !matches!(self, Self::DecideGuards { .. } | Self::JudgeGuards { .. })
     }
 
     pub fn decides_guard(&self, guard: &Guard) -> bool {
-        let Self::JudgeGuards { cells, .. } = self else { return true };
+        let (Self::DecideGuards { cells } | Self::JudgeGuards { cells, .. }) = self else { return true };
         guard.vantages.windows(2).any(|pair| cells.get(&pair[0]) != cells.get(&pair[1]))
     }
 
@@ -55,7 +57,7 @@ impl Duty {
             Self::Forward { cell_routers } => {
                 Some(shares.fold(routers.len() as f32 / cell_routers as f32, f32::min))
             }
-            Self::JudgeCell { .. } | Self::JudgeGuards { .. } => None,
+            Self::DecideGuards { .. } | Self::JudgeCell { .. } | Self::JudgeGuards { .. } => None,
         }
     }
 }

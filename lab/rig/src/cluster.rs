@@ -299,6 +299,7 @@ fn config(deployment: &Deployment, revision: u64) -> Config {
         maintenance: Default::default(),
         are_disks_stuck: false,
         overloads: Vec::new(),
+        relay: deployment.relay,
     }
 }
 

@@ -24,6 +24,15 @@ impl Outcome {
         differences.extend(unmatched.into_iter().map(|attack| describe(other, attack)));
         differences
     }
+
+    /// Its attacks that none of the `others` has, and those that all of them have and it lacks.
+    pub fn beyond_chance(&self, others: &[Self]) -> Vec<String> {
+        let has = |outcome: &Self, attack: &Attack| outcome.attacks().iter().any(|it| are_alike(it, attack));
+        let extra = self.attacks().into_iter().filter(|it| !others.iter().any(|other| has(other, it)));
+        let lacked = others[0].attacks().into_iter().filter(|it| !has(self, it));
+        let lacked = lacked.filter(|it| others.iter().all(|other| has(other, it)));
+        extra.map(|it| describe(self, it)).chain(lacked.map(|it| describe(&others[0], it))).collect()
+    }
 }
 
 fn describe(outcome: &Outcome, attack: &Attack) -> String {

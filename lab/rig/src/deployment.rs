@@ -27,6 +27,15 @@ pub struct Deployment {
     pub tunnel_ends: Vec<IpNet>,
     /// The round trip between any two collectors or servers.
     pub rtt_ms: f64,
+    /// None if senders forward the keys that rise, as the daemons do.
+    pub relay: Option<Relay>,
+}
+
+/// Senders relay their samples to owners in the servers, wherever no collector hears a whole group.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Relay {
+    /// The pages a second that each router adds to its sender's budget, as in a larger fleet. None is this fleet's own.
+    pub pages_per_router_s: Option<f64>,
 }
 
 /// A router's row of the roster.
@@ -99,6 +108,7 @@ impl Deployment {
             prefixes: carrier.prefix_list().into(),
             tunnel_ends: Vec::new(),
             rtt_ms: scenario.network.rtt_ms,
+            relay: None,
         }
     }
 

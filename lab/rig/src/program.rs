@@ -10,17 +10,18 @@ use std::sync::Arc;
 
 use floodwatch_flow::TunnelEnds;
 use floodwatch_model::export::ExportSettings;
+use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::{FleetSecret, Sender};
 use floodwatch_model::names::{ServerName, VantageId};
 use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::topology::{Cell, Topology};
-use floodwatch_model::wire::CellTag;
+use floodwatch_model::wire::{CellTag, links};
 
 pub(crate) use self::collector::Collector;
 pub(crate) use self::server::Server;
-use crate::Work;
 use crate::fault::Machines;
 use crate::history::Reader;
+use crate::{Relay, Work};
 
 pub(crate) const SECRET: FleetSecret = FleetSecret([7; 32]);
 
@@ -60,6 +61,7 @@ pub(crate) struct Config {
     pub are_disks_stuck: bool,
     /// As in [`crate::Fault::Overloaded`].
     pub overloads: Vec<(Machines, f64)>,
+    pub relay: Option<Relay>,
 }
 
 /// One sender's part of one cell.
@@ -76,6 +78,20 @@ impl Config {
     /// Its place among the servers.
     pub fn server(&self, name: &ServerName) -> usize {
         self.topology.servers().iter().position(|it| it.name == *name).expect("a known server")
+    }
+
+    /// The budget of a sender with so many of a cell's routers. Link pages take a third of the fleet's.
+    pub fn relay_pages_per_s(&self, routers: &[VantageId]) -> f64 {
+        let own =
+            f64::from(self.topology.budget().per_second()) * links::pages(routers).len() as f64 * 2.0 / 3.0;
+        self.relay.and_then(|it| it.pages_per_router_s).map_or(own, |each| each * routers.len() as f64)
+    }
+
+    /// Whether a guard joins the cell to another.
+    pub fn is_joined(&self, cell: CellId) -> bool {
+        let (topology, labels) = (&self.topology, self.topology.joined());
+        let own = topology.cells().iter().zip(labels).find(|(it, _)| topology.cell_id(&it.name) == cell);
+        own.is_some_and(|(_, own)| labels.iter().filter(|&label| label == own).count() > 1)
     }
 
     pub fn name_of(&self, machine: Machine) -> &ServerName {

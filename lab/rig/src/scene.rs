@@ -12,7 +12,7 @@ use floodwatch_synth::scenario::{Format, Routers};
 
 use crate::cluster::Tape;
 use crate::spans::Span;
-use crate::{Change, Cluster, Deployment, Fault, Layout, Outcome, Plot};
+use crate::{Change, Cluster, Deployment, Fault, Layout, Outcome, Plot, Relay};
 
 /// By this second of a [`Scene::new`], every baseline is warm.
 pub const WARM: f64 = 30.0;
@@ -44,6 +44,9 @@ pub struct Scene {
     /// None keeps the scenario's own, here and for the listings.
     layout: Option<Layout>,
     listings: Option<Vec<Listing>>,
+    relay: Option<Relay>,
+    /// Added to the seed for what the daemons and the network draw.
+    luck: u64,
     plot: Plot,
     checked_every: u32,
 }
@@ -83,6 +86,8 @@ impl Scene {
             settings: Vec::new(),
             layout: None,
             listings: None,
+            relay: None,
+            luck: 0,
             plot: Plot::default(),
             checked_every: 1,
         })
@@ -156,6 +161,15 @@ impl Scene {
         Self { layout: Some(layout), ..self }
     }
 
+    pub fn relayed(self, relay: Relay) -> Self {
+        Self { relay: Some(relay), ..self }
+    }
+
+    /// The routers make the same datagrams, and the daemons and the network throw other dice.
+    pub fn luck(self, luck: u64) -> Self {
+        Self { luck, ..self }
+    }
+
     pub fn listing(self, listings: impl IntoIterator<Item = Listing>) -> Self {
         Self { listings: Some(listings.into_iter().collect()), ..self }
     }
@@ -202,8 +216,9 @@ impl Scene {
     }
 
     fn play(&self, variants: Vec<Plot>, is_taped: bool) -> Vec<(Outcome, Option<Tape>)> {
-        let script = Arc::new(Script::with(&self.scenario, self.build_carrier(), &self.traffic));
-        let (deployment, seed) = (self.deployment(&script.carrier), self.scenario.seed);
+        let script = Arc::new(self.script());
+        let (deployment, seed) =
+            (self.deployment(&script.carrier), self.scenario.seed.wrapping_add(self.luck << 40));
         let warm_up_s = script.carrier.table.warm_up_s;
         let cluster =
             |plot| Cluster::new(deployment.clone(), plot, warm_up_s, seed).checked_every(self.checked_every);
@@ -219,10 +234,15 @@ impl Scene {
         let outcome = |(mut cluster, plot): (Cluster, _)| {
             let (tape, (history, work)) = (cluster.tape.take(), cluster.finish());
             let layout = self.layout.map_or(String::new(), |layout| format!("{layout:?}, "));
-            let title = format!("{layout}seed {seed}");
+            let title =
+                format!("{layout}{}seed {}", self.relay.map_or("", |_| "relayed, "), self.scenario.seed);
             (Outcome { title, script: script.clone(), plot, history, work }, tape)
         };
         clusters.into_iter().zip(variants).map(outcome).collect()
+    }
+
+    pub(crate) fn script(&self) -> Script {
+        Script::with(&self.scenario, self.build_carrier(), &self.traffic)
     }
 
     fn build_carrier(&self) -> Carrier {
@@ -245,7 +265,7 @@ impl Scene {
     }
 
     fn deployment(&self, carrier: &Carrier) -> Deployment {
-        let mut deployment = Deployment::of(&self.scenario, carrier);
+        let mut deployment = Deployment { relay: self.relay, ..Deployment::of(&self.scenario, carrier) };
         if let Some(layout) = self.layout {
             deployment.lay_out(layout);
         }

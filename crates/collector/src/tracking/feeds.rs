@@ -144,6 +144,17 @@ impl Feeds {
         weigher.notices.append(&mut self.notices);
     }
 
+    /// In place of a turn, for a cell whose stream is relayed.
+    pub fn relay(&mut self, now: Mono, relay: impl FnOnce(&mut Stream)) {
+        relay(&mut self.stream);
+        self.notices.clear();
+        self.vouched = Some((now, None));
+    }
+
+    pub fn copy_stream(&self) -> Stream {
+        self.stream.clone()
+    }
+
     /// Ends the weigher's turn. `needs` is the batch with the region's last new run.
     pub fn take_back(&mut self, weigher: &mut Weigher, needs: Option<BatchId>, haste: Haste) {
         self.haste = haste;

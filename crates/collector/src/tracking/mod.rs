@@ -36,6 +36,7 @@ use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_model::wire::{DropReason, Envelope, Kind};
 use floodwatch_runs::{MachineBoot, Write};
 use floodwatch_score::Counts;
+use floodwatch_stream::Stream;
 pub use floodwatch_tracker::Haste;
 use floodwatch_tracker::{Report, WeighedPage};
 use parking_lot::Mutex;
@@ -242,6 +243,25 @@ impl Collector {
             let is_due = feeds.due_turn(now.mono).is_some();
             drop(feeds);
             while is_due && self.weigh(|| now, place, &mut send) {}
+        }
+        (0..self.cells.len()).for_each(|cell| _ = self.report(|| now, cell, &mut send));
+    }
+
+    /// As [`Self::poll`], for a shell that relays. `relay` must empty each cell's stream, which it is given with the cell's
+    /// place. Only the cells that are decided here are weighed too.
+    pub fn poll_relaying(&self, now: Now, mut send: impl Uplinks, mut relay: impl FnMut(usize, &mut Stream)) {
+        for (place, cell) in self.cells.iter().enumerate() {
+            let (decides, mut feeds) = (cell.weigher.lock().decides, cell.feeds.lock());
+            feeds.tick(now.mono);
+            if feeds.stall.is_catching_up(now.mono) {
+                continue;
+            } else if !decides {
+                feeds.relay(now.mono, |stream| relay(place, stream));
+            } else if feeds.due_turn(now.mono).is_some() {
+                relay(place, &mut feeds.copy_stream());
+                drop(feeds);
+                while self.weigh(|| now, place, &mut send) {}
+            }
         }
         (0..self.cells.len()).for_each(|cell| _ = self.report(|| now, cell, &mut send));
     }

@@ -74,7 +74,7 @@ impl Plan {
     }
 
     /// Whether all of the cell's samples meet here, at a sender that is trusted with them.
-    pub(super) fn decides(&self, cell: &CellPlan) -> bool {
+    pub fn decides(&self, cell: &CellPlan) -> bool {
         matches!(self.key.sender, Sender::Collector(_)) && cell.routers.len() == cell.roster
     }
 

@@ -54,6 +54,10 @@ pub enum Kind {
     Weighed,
     /// A page of [`spells`].
     Spells,
+    /// A page of a relayed stream.
+    Relayed,
+    /// An owner's ack of such pages.
+    RelayAck,
 }
 
 /// Stands for a cell's name. A lone vantage is in one cell only, and sends the default.
@@ -150,6 +154,8 @@ impl<'a> Envelope<'a> {
                     Kind::Samples,
                     Kind::Weighed,
                     Kind::Spells,
+                    Kind::Relayed,
+                    Kind::RelayAck,
                 ]
                 .get(usize::from(kind))
                 .ok_or(DropReason::Malformed)?,

@@ -50,7 +50,7 @@ pub(super) fn check(story: &Story) -> Vec<Check> {
 }
 
 /// None unless the event is a flood. Liars claim large rates with few samples, which costs them nothing.
-fn lie_about(event: &Event, rng: &mut SmallRng) -> Option<Traffic> {
+pub(super) fn lie_about(event: &Event, rng: &mut SmallRng) -> Option<Traffic> {
     let (vector, victim, pps) = (event.attack()?.vectors[0], event.target?, event.pps);
     let (start_s, end_s) = (event.spell.start_s, event.spell.end_s);
     let wider = |bits: u8| IpNet::new_assert(victim.addr(), victim.prefix_len() - bits).trunc().to_string();

@@ -5,6 +5,7 @@ mod faults;
 mod intervals;
 mod liars;
 mod ramps;
+mod relay;
 mod story;
 mod work;
 
@@ -29,6 +30,8 @@ pub enum Property {
     Exports,
     /// Ten times the open attacks cost at most ten times the work, and a tick with no change costs the same.
     Work,
+    /// In a minute of floods, carpets, liars and guards, a relayed group records what twin collectors do.
+    Relay,
 }
 
 /// How one part of a property fared.
@@ -43,8 +46,16 @@ pub struct Check {
 }
 
 impl Property {
-    pub const ALL: [Self; 7] =
-        [Self::Right, Self::Liars, Self::Intervals, Self::Ramps, Self::Faults, Self::Exports, Self::Work];
+    pub const ALL: [Self; 8] = [
+        Self::Right,
+        Self::Liars,
+        Self::Intervals,
+        Self::Ramps,
+        Self::Faults,
+        Self::Exports,
+        Self::Work,
+        Self::Relay,
+    ];
 
     pub fn check(self, story: &Story) -> Vec<Check> {
         match self {
@@ -55,6 +66,7 @@ impl Property {
             Self::Faults => faults::check(story),
             Self::Exports => exports::check(story),
             Self::Work => work::check(story),
+            Self::Relay => relay::check(story),
         }
     }
 }

@@ -17,7 +17,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::deployment::{guard, listing};
 use crate::spans::Span;
-use crate::{Layout, Scene};
+use crate::{Layout, Scene, WARM};
 
 /// In each cell.
 pub(super) const ROUTERS: usize = 12;
@@ -88,11 +88,25 @@ impl Story {
             teller.episode(at_s, block);
             at_s += teller.rng.between(5.0, 90.0);
         }
-        self.varied(self.stage(action.end + CALM_S)).with_all(teller.traffic)
+        self.varied(self.stage(action.end + CALM_S), 1).with_all(teller.traffic)
+    }
+
+    /// A few episodes at once, as soon as the baselines are warm. The story's length does not count.
+    pub(super) fn short_scene(&self) -> Scene {
+        let (liars, routers) = (self.liars().len(), self.routers());
+        let mut teller =
+            Teller { rng: self.rng(0), liars, routers, until_s: WARM + 10.0, traffic: Vec::new() };
+        teller.pausing_service(Role::Tunnel, 1);
+        for block in [6, 8, 10] {
+            let at_s = teller.rng.between(WARM - 8.0, WARM - 2.0);
+            teller.episode(at_s, block);
+        }
+        let servers = if self.seed.is_multiple_of(7) { 3 } else { 1 };
+        self.varied(self.stage(teller.until_s + 5.0), 2).servers(servers).with_all(teller.traffic)
     }
 
     /// Stories differ in their routers' sampling, in their distances, and in whether there is a guard.
-    fn varied(&self, stage: Scene) -> Scene {
+    fn varied(&self, stage: Scene, coarseness: u32) -> Scene {
         let mut rng = self.rng(12);
         let mut scene =
             stage.routers(self.routers()).carrier(|table| table.flush_ms = rng.between(20.0, 250.0));
@@ -101,7 +115,7 @@ impl Story {
             scenario.network.rtt_ms = rng.one_of(&[0.0, 10.0, 40.0]);
         });
         for router in 0..self.routers() {
-            scene = scene.sampling(router..router + 1, rng.one_of(&[512, 1024, 2048]));
+            scene = scene.sampling(router..router + 1, coarseness * rng.one_of(&[512, 1024, 2048]));
         }
         let guarded = Listing { guards: vec![guard([0, 5, 6, 7, 8, 9])], ..listing("10.0.0.0/8") };
         if rng.random() { scene.listing([guarded, listing("2001::/16")]) } else { scene }

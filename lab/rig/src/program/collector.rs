@@ -1,5 +1,7 @@
 //! A collector that reports runs: the real decoders, links, trackers and outboxes.
 
+mod relay;
+
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -11,7 +13,9 @@ use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::time::Mono;
+use floodwatch_model::wire::{Envelope, Kind};
 
+use self::relay::Relays;
 use super::{Config, Machine, Message, Program, SECRET, Share, Shell};
 
 const SAVE_EVERY: Duration = Duration::from_secs(5);
@@ -30,6 +34,8 @@ pub(super) enum Errand {
 pub(crate) struct Collector {
     sender: Sender,
     core: tracking::Collector,
+    /// None unless the layout is relayed.
+    relays: Option<Relays>,
     scratch: Scratch,
     saves: u32,
     save_due: Mono,
@@ -61,6 +67,7 @@ impl Collector {
         Self {
             sender,
             core,
+            relays: shell.config.relay.map(|_| Relays::new(&plan(sender, shell.config), shell, seed)),
             scratch: Scratch::default(),
             saves: 0,
             save_due: now + SAVE_EVERY,
@@ -136,7 +143,11 @@ impl Program for Collector {
                 let arrival = Arrival { router, at: arrived, port: 0, bytes: &bytes };
                 self.core.on_datagrams(shell.now, cell, &[arrival], &mut self.scratch, |_| {});
             }
-            Message::Datagram { bytes, .. } => _ = self.core.on_answer(shell.now, &bytes),
+            Message::Datagram { from, bytes } => {
+                if self.relays.as_mut().and_then(|relays| relays.on_datagram(from, &bytes)).is_none() {
+                    _ = self.core.on_answer(shell.now, &bytes);
+                }
+            }
             Message::Own { body, .. } => {
                 let Some(Errand::Answer { asked, held }) = body.downcast_ref() else {
                     unreachable!("servers only answer")
@@ -147,7 +158,20 @@ impl Program for Collector {
     }
 
     fn poll(&mut self, shell: &mut Shell) {
-        self.core.poll(shell.now, |judges, datagram| shell.report(judges, datagram));
+        match &mut self.relays {
+            None => self.core.poll(shell.now, |judges, datagram| shell.report(judges, datagram)),
+            Some(relays) => {
+                let mut pages = Vec::new();
+                let keep =
+                    |judges: &[usize], datagram: &[u8]| pages.push((judges.to_vec(), datagram.to_vec()));
+                self.core.poll_relaying(shell.now, keep, |cell, stream| relays.take(shell, cell, stream));
+                // A collector that owns its cell still forwards the guards that reach beyond it.
+                pages.retain(|(_, page)| {
+                    Envelope::parse(page).is_ok_and(|it| it.header.kind != Kind::Samples)
+                });
+                pages.iter().for_each(|(judges, datagram)| shell.report(judges, datagram));
+            }
+        }
         for (region, write) in self.core.take_writes(shell.now.mono) {
             write.apply_to(shell.disk.files::<Files>().outboxes.entry(region).or_default());
         }
@@ -157,8 +181,10 @@ impl Program for Collector {
         self.keep_baselines(shell);
     }
 
-    fn revise(&mut self, shell: &mut Shell, _: u64) {
-        self.core.revise(shell.now.mono, &plan(self.sender, shell.config));
+    fn revise(&mut self, shell: &mut Shell, seed: u64) {
+        let plan = plan(self.sender, shell.config);
+        self.core.revise(shell.now.mono, &plan);
+        self.relays.iter_mut().for_each(|relays| relays.revise(&plan, shell, seed));
     }
 
     fn check_invariants(&self) {

@@ -1,6 +1,7 @@
 //! A server: the real judges, node and ledger.
 
 mod owners;
+mod relayed;
 mod weigher;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +25,8 @@ pub(crate) struct Server {
     node: Node,
     judges: Judges,
     weigher: weigher::Weigher,
+    /// There are none unless the layout is relayed.
+    owners: relayed::Owners,
     /// When the monotonic clock read zero, by a majority's clocks. The judges go by it.
     origin: Option<UnixMs>,
     polled_at: Mono,
@@ -44,6 +47,7 @@ struct Files {
     store: MemoryStore,
     kept: Vec<u8>,
     shelf: owners::Shelf,
+    baselines: relayed::Saved,
 }
 
 impl Server {
@@ -54,9 +58,15 @@ impl Server {
         let token = shell.reader.history.verdicts.is_empty().then_some(LedgerId([7; 16]));
         let start = Start { stored: store.stored(), kept: kept.clone(), token, nonce };
         let node = Node::new(topology.clone(), name.clone(), start, shell.now);
+        let (judges, mut owners) =
+            (Judges::new(topology, name, &SECRET), relayed::Owners::new(shell.now.mono, nonce));
+        if shell.config.relay.is_some() {
+            owners.revise(shell, nonce);
+        }
         Self {
             node,
-            judges: Judges::new(topology, name, &SECRET),
+            judges,
+            owners,
             weigher: Default::default(),
             origin: None,
             polled_at: Mono::default(),
@@ -76,7 +86,9 @@ impl Server {
     fn poll_judges(&mut self, own: Now) {
         let now = self.judges_clock(own);
         self.judges.poll(now, |output| match output {
-            Output::Finding(finding) => self.node.on_finding(own, finding),
+            Output::Finding(finding) => {
+                self.owners.limit(now, finding).into_iter().for_each(|it| self.node.on_finding(own, it))
+            }
             Output::Unconfirmed(region, list) => self.node.on_unconfirmed(own, region, list),
         });
         if now.mono >= self.views_due {
@@ -99,6 +111,7 @@ impl Server {
         if out.iter().ne(self.maintenance.keys()) {
             self.maintenance = self.node.out_of_service(shell.now.mono, shell.now.wall).into();
             self.judges.regions().iter_mut().for_each(|judge| judge.set_maintenance(&self.maintenance));
+            self.owners.set_maintenance(&self.maintenance);
         }
     }
 
@@ -141,9 +154,9 @@ impl Server {
 }
 
 impl Program for Server {
-    fn on_message(&mut self, shell: &mut Shell, _: Mono, message: Message) {
+    fn on_message(&mut self, shell: &mut Shell, arrived: Mono, message: Message) {
         match message {
-            Message::Datagram { from, bytes } => _ = self.on_page(shell, from, &bytes),
+            Message::Datagram { from, bytes } => _ = self.on_page(shell, arrived, from, &bytes),
             Message::Own { from, body } => match body.downcast() {
                 Ok(message) => self.node.on_message(shell.now, shell.config.name_of(from), *message),
                 Err(other) => {
@@ -157,6 +170,9 @@ impl Program for Server {
     fn poll(&mut self, shell: &mut Shell) {
         if std::mem::replace(&mut self.polled_at, shell.now.mono) != shell.now.mono {
             self.weigh(shell);
+            for news in self.owners.weigh(shell, self.judges_clock(shell.now)) {
+                self.node.on_tracked(shell.now, news);
+            }
             self.poll_judges(shell.now);
             self.follow_maintenance(shell);
         }
@@ -171,9 +187,10 @@ impl Program for Server {
 
     fn check_invariants(&self) {
         self.judges.check_invariants();
+        self.owners.check_invariants();
     }
 
-    fn revise(&mut self, shell: &mut Shell, _: u64) {
+    fn revise(&mut self, shell: &mut Shell, seed: u64) {
         let topology = &shell.config.topology;
         let mut old = std::mem::replace(
             &mut self.judges,
@@ -192,5 +209,9 @@ impl Program for Server {
             old.region(&region).into_iter().for_each(|old| judge.succeed(old));
         }
         self.node.set_topology(shell.now, topology.clone());
+        if shell.config.relay.is_some() {
+            self.owners.revise(shell, seed);
+            self.owners.set_maintenance(&self.maintenance);
+        }
     }
 }

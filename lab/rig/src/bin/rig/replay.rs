@@ -134,6 +134,7 @@ fn deployment(options: &Options) -> Result<Deployment> {
         prefixes: PrefixList::new(listings)?.into(),
         tunnel_ends: Vec::new(),
         rtt_ms: 0.0,
+        relay: None,
     };
     deployment.topology(1)?;
     Ok(deployment)

@@ -6,8 +6,9 @@ use floodwatch_collector::tracking::Baselines;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::Sender;
 use floodwatch_model::run::Owner;
+use floodwatch_model::time::Mono;
 use floodwatch_model::wire::runs::ReceiptPage;
-use floodwatch_model::wire::{self, DropReason, Kind};
+use floodwatch_model::wire::{self, DropReason, Envelope, Kind};
 
 use super::{Files, Server};
 use crate::program::collector::Errand;
@@ -20,10 +21,15 @@ impl Server {
     pub(super) fn on_page(
         &mut self,
         shell: &mut Shell,
+        arrived: Mono,
         from: Machine,
         bytes: &[u8],
     ) -> Result<(), DropReason> {
         let now = self.judges_clock(shell.now);
+        if let Some(page) = Envelope::parse(bytes).ok().filter(|it| it.header.kind == Kind::Relayed) {
+            shell.work.sample_pages += 1;
+            return self.owners.on_page(shell, now, arrived, from, &page);
+        }
         let (page, judge) = self.judges.open(bytes)?;
         let region = judge.assignment().region.clone();
         if page.has_samples() {
@@ -45,7 +51,12 @@ impl Server {
     /// It goes back the way that the owner's last page came.
     pub(super) fn send_receipt(&mut self, shell: &mut Shell, page: &ReceiptPage) {
         if let Owner::Judge(_) = page.receipt.to.owner {
-            self.tell_judge(&page.region, |judge| judge.on_receipt(shell.now.mono, page));
+            let mut page = page.clone();
+            if shell.config.relay.is_some() {
+                let on_victims = Vec::from_iter(page.handovers.extract_if(.., |it| it.victim.is_some()));
+                self.owners.on_handovers(&page.region, &on_victims);
+            }
+            self.tell_judge(&page.region, |judge| judge.on_receipt(shell.now.mono, &page));
         }
         if let Some((to, reply)) = self.replies.get(&(page.region.clone(), page.receipt.to.owner)) {
             shell.answer(*to, reply.seal(Kind::Receipt, &mut [0; wire::MAX_LEN], |body| page.write(body)));

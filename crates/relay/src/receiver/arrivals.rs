@@ -1,0 +1,94 @@
+//! Which of one sender's records have come.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use floodwatch_stream::time::{LONG_AGO, Ms};
+
+use super::losses::Losses;
+use crate::page::{Ack, MOST_RANGES};
+
+/// Beyond so many holes the oldest is given up. The largest budget leaves fewer at any loss.
+const MOST_HOLES: usize = 8192;
+
+pub struct Arrivals {
+    /// All records before this one have come, or have been given up.
+    below: u64,
+    /// The time of the last of those.
+    below_at: Ms,
+    /// In order, with a hole before each.
+    runs: VecDeque<Run>,
+    pub losses: Losses,
+}
+
+struct Run {
+    numbers: Range<u64>,
+    /// The times of its first and its last record.
+    times: Range<Ms>,
+}
+
+impl Default for Arrivals {
+    fn default() -> Self {
+        Self { below: 0, below_at: LONG_AGO, runs: VecDeque::new(), losses: Losses::default() }
+    }
+}
+
+impl Arrivals {
+    /// The sender has started again, and counts from 0.
+    pub fn restart(&mut self) {
+        self.below = 0;
+    }
+
+    pub fn below(&self) -> u64 {
+        self.below
+    }
+
+    pub fn has_holes(&self) -> bool {
+        !self.runs.is_empty()
+    }
+
+    /// False for a record that has come before, or has been given up.
+    #[inline]
+    pub fn add(&mut self, number: u64, at: Ms) -> bool {
+        if number == self.below && self.runs.is_empty() {
+            (self.below, self.below_at) = (number + 1, at);
+            return true;
+        }
+        let place = self.runs.partition_point(|run| run.numbers.end <= number);
+        if number < self.below || self.runs.get(place).is_some_and(|run| run.numbers.start <= number) {
+            return false;
+        }
+        let mut run = Run { numbers: number..number + 1, times: at..at };
+        if self.runs.get(place).is_some_and(|next| next.numbers.start == run.numbers.end) {
+            let next = self.runs.remove(place).expect("it was there");
+            (run.numbers.end, run.times.end) = (next.numbers.end, next.times.end);
+        }
+        match place.checked_sub(1).map(|it| &mut self.runs[it]) {
+            Some(last) if last.numbers.end == number => {
+                (last.numbers.end, last.times.end) = (run.numbers.end, run.times.end)
+            }
+            _ if number == self.below => (self.below, self.below_at) = (run.numbers.end, run.times.end),
+            _ => self.runs.insert(place, run),
+        }
+        true
+    }
+
+    /// Gives up each hole that ends by the record `floor`, or before that time.
+    pub fn give_up(&mut self, floor: u64, before: Ms) {
+        loop {
+            let is_full = self.runs.len() > MOST_HOLES;
+            let is_lost = |run: &mut Run| is_full || run.numbers.start <= floor || run.times.start < before;
+            let Some(Run { numbers, times }) = self.runs.pop_front_if(is_lost) else { return };
+            // With no record before it, a hole reaches as far back as any mark.
+            let from = self.below_at.max(times.start - 2 * super::losses::REMEMBERED_MS);
+            let count = if from > self.below_at { u32::MAX.into() } else { numbers.start - self.below };
+            self.losses.add(from..times.start, count);
+            (self.below, self.below_at) = (numbers.end, times.end);
+        }
+    }
+
+    pub fn ack(&self, boot: u64) -> Ack {
+        let newest = self.runs.range(self.runs.len().saturating_sub(MOST_RANGES)..);
+        Ack { boot, below: self.below, ranges: newest.map(|run| run.numbers.clone()).collect() }
+    }
+}

@@ -1,0 +1,132 @@
+//! What an owner knows of one sender: its clock, its budget, and the records that wait.
+
+use std::collections::BTreeMap;
+
+use floodwatch_model::names::VantageId;
+use floodwatch_model::time::Mono;
+use floodwatch_model::wire::{DropReason, MAX_BODY};
+use floodwatch_stream::time::{LONG_AGO, Ms};
+
+use super::arrivals::Arrivals;
+use crate::bucket::Bucket;
+use crate::log::Log;
+use crate::page::Head;
+
+/// The two clocks are compared anew only if they seem to have moved this far apart, so that rounding moves no sample.
+const CLOCK_JITTER_MS: Ms = 5;
+/// An ack waits this long after the last, or less if it tells of a hole.
+const ACK_EVERY_MS: Ms = 250;
+const HOLE_ACK_EVERY_MS: Ms = 25;
+/// A twin that is this far behind the other, beyond the usual gap between pages, has stopped.
+const LEAST_PATIENCE_MS: Ms = 50;
+
+pub struct Inflow {
+    /// Sorted by vantage.
+    pub feeds: Vec<Feed>,
+    pub arrivals: Arrivals,
+    /// The marks that came after a hole, by their numbers, each with its time. The budget bounds them.
+    pub held_marks: BTreeMap<u64, (Ms, Box<[u8]>)>,
+    /// The deliveries of routers for which its twin is read.
+    pub standby: Log,
+    /// The time of its newest record, and the mean step in which that moves.
+    pub heard_until: Ms,
+    step_ms: f32,
+    boot: Option<u64>,
+    /// What to add to the sender's clock, and when its newest page was written.
+    offset_ms: Ms,
+    written_at: Ms,
+    allowance: Bucket,
+    acked_at: Ms,
+}
+
+/// One router, as one sender hears it.
+pub struct Feed {
+    pub vantage: VantageId,
+    /// The router's place in the group.
+    pub router: usize,
+    /// When its newest delivery reached the sender.
+    pub delivered_at: Ms,
+    /// The mean age of its samples by then. None for a flow cache.
+    pub lag_ms: Option<f32>,
+    /// The share of its last second or so that has reached the owner.
+    pub share: f32,
+}
+
+impl Inflow {
+    pub fn new(feeds: Vec<Feed>, pages_per_s: f64) -> Self {
+        // The network can bunch pages up.
+        let burst = Bucket::of_datagrams(pages_per_s).size() + pages_per_s as u32;
+        Self {
+            feeds,
+            arrivals: Arrivals::default(),
+            held_marks: BTreeMap::new(),
+            standby: Log::new(crate::log_bytes(pages_per_s)),
+            heard_until: LONG_AGO,
+            step_ms: 0.0,
+            boot: None,
+            offset_ms: 0,
+            written_at: LONG_AGO,
+            allowance: Bucket::new(pages_per_s * 1.05, burst),
+            acked_at: LONG_AGO,
+        }
+    }
+
+    #[inline]
+    pub fn place_of(&self, vantage: VantageId) -> Option<usize> {
+        // Routers are mostly numbered without gaps.
+        let guess = vantage.0.wrapping_sub(self.feeds.first()?.vantage.0) as usize;
+        match self.feeds.get(guess) {
+            Some(feed) if feed.vantage == vantage => Some(guess),
+            _ => self.feeds.binary_search_by_key(&vantage, |feed| feed.vantage).ok(),
+        }
+    }
+
+    pub fn charge(&mut self, arrived: Mono) -> Result<(), DropReason> {
+        self.allowance
+            .has_more_than(0, arrived)
+            .then(|| self.allowance.spend(arrived))
+            .ok_or(DropReason::Excess)
+    }
+
+    /// Whether the page is from a later start of the sender. One from an earlier start is refused.
+    pub fn is_restarted_by(&self, head: Head, written_at: Ms) -> Result<bool, DropReason> {
+        match self.boot == Some(head.boot) {
+            false if written_at <= self.written_at => Err(DropReason::Replayed),
+            is_same => Ok(!is_same),
+        }
+    }
+
+    /// Gives the page's time by the owner's clock.
+    pub fn date(&mut self, head: Head, written_at: Ms) -> Ms {
+        let offset_ms = written_at - head.sent_at();
+        if self.boot.replace(head.boot) != Some(head.boot)
+            || (offset_ms - self.offset_ms).abs() > CLOCK_JITTER_MS
+        {
+            self.offset_ms = offset_ms;
+        }
+        self.written_at = self.written_at.max(written_at);
+        head.sent_at() + self.offset_ms
+    }
+
+    pub fn on_heard(&mut self, until: Ms) {
+        if until > self.heard_until {
+            self.step_ms += ((until - self.heard_until).min(1000) as f32 - self.step_ms) / 16.0;
+            self.heard_until = until;
+        }
+    }
+
+    /// How far a twin may be behind this sender by chance.
+    pub fn patience_ms(&self) -> Ms {
+        LEAST_PATIENCE_MS + (4.0 * self.step_ms) as Ms
+    }
+
+    pub fn acknowledge(&mut self, now: Ms, send: impl FnOnce(&[u8])) {
+        let every_ms = if self.arrivals.has_holes() { HOLE_ACK_EVERY_MS } else { ACK_EVERY_MS };
+        if let Some(boot) = self.boot.filter(|_| now >= self.acked_at + every_ms) {
+            self.acked_at = now;
+            let body = &mut [0; MAX_BODY];
+            let len = self.arrivals.ack(boot).write(body);
+            send(&body[..len]);
+        }
+    }
+}

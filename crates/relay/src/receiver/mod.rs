@@ -1,0 +1,270 @@
+//! Makes one group's stream out of its senders' pages.
+//!
+//! What a lying sender can do is bounded here. It speaks only for its own routers, and only within its budget. It dates
+//! nothing ahead of the owner's clock, and its watermarks neither go back nor fall further behind than a flow cache's. It
+//! cannot hold the owner up, since that waits only while it hears no more routers than may lie.
+
+mod arrivals;
+mod inflow;
+mod losses;
+mod router;
+
+use floodwatch_model::names::VantageId;
+use floodwatch_model::time::Mono;
+use floodwatch_model::wire::DropReason;
+use floodwatch_stream::chance::Dice;
+use floodwatch_stream::time::{LONG_AGO, Ms, millis, mono};
+use floodwatch_stream::{Event, Stream, Summary, Survivor};
+
+use self::inflow::{Feed, Inflow};
+use self::router::Router;
+use crate::page::Head;
+use crate::record::{self, Record, Samples};
+use crate::{GIVE_UP_AFTER_MS, REPEAT_FOR_MS};
+
+/// How often it looks at its twins, holes and silent senders.
+const ROUND_MS: Ms = 20;
+/// An owner that has heard no more routers than may lie for this long is deaf.
+const DEAF_AFTER_MS: Ms = 1000;
+/// Once it hears again, it waits this long at most for the repeats of what it has missed.
+const REPAIR_MS: Ms = 400;
+
+/// One sender of the group.
+pub struct Source {
+    /// Sorted.
+    pub routers: Vec<VantageId>,
+    /// Its budget.
+    pub pages_per_s: f64,
+}
+
+pub struct Receiver {
+    inflows: Vec<Inflow>,
+    routers: Vec<Router>,
+    liars: usize,
+    output: Output,
+    hearing: Hearing,
+    round_at: Ms,
+}
+
+struct Output {
+    stream: Stream,
+    samples: Vec<Survivor>,
+    dice: Dice,
+}
+
+#[derive(Clone, Copy)]
+enum Hearing {
+    Live,
+    /// The stream's clock stands still until then, so that what is repeated can be played in order.
+    Waiting {
+        until: Ms,
+    },
+    /// It has waited long enough, and the tracker is told of the silence.
+    Deaf,
+}
+
+impl Receiver {
+    /// `routers` must be sorted, and the stream names a router by its place in there. So many of them may lie.
+    pub fn new(routers: &[VantageId], liars: usize, sources: &[Source], seed: u64) -> Self {
+        let mut group = Vec::from_iter(routers.iter().map(|_| Router::default()));
+        let mut inflow = |(sender, source): (usize, &Source)| {
+            let feed = |&vantage| {
+                let router = routers.binary_search(&vantage).ok()?;
+                Some(Feed { vantage, router, delivered_at: LONG_AGO, lag_ms: Some(0.0), share: 1.0 })
+            };
+            let feeds = Vec::from_iter(source.routers.iter().filter_map(feed));
+            feeds.iter().enumerate().for_each(|(place, feed)| group[feed.router].twins.push((sender, place)));
+            Inflow::new(feeds, source.pages_per_s)
+        };
+        Self {
+            inflows: sources.iter().enumerate().map(&mut inflow).collect(),
+            routers: group,
+            liars,
+            output: Output { stream: Stream::default(), samples: Vec::new(), dice: Dice { state: seed } },
+            hearing: Hearing::Deaf,
+            round_at: LONG_AGO,
+        }
+    }
+
+    /// Takes a page that the source with that place has sealed. `written` is its stamp, by the clock that it `arrived` by.
+    /// `acknowledge` may be given an ack for the source. A page may come any number of times, and in any order.
+    pub fn on_page(
+        &mut self,
+        arrived: Mono,
+        source: usize,
+        written: Mono,
+        body: &[u8],
+        acknowledge: impl FnOnce(&[u8]),
+    ) -> Result<(), DropReason> {
+        self.inflows[source].charge(arrived)?;
+        self.on_spooled(source, written.min(arrived), body)?;
+        self.inflows[source].acknowledge(millis(arrived), acknowledge);
+        Ok(())
+    }
+
+    /// Takes a page of the source's ring, with its date by the owner's clock. Its caller sets the pace.
+    pub fn on_spooled(&mut self, source: usize, written: Mono, body: &[u8]) -> Result<(), DropReason> {
+        let ((head, mut records), written_at) = (Head::read(body)?, millis(written));
+        if self.inflows[source].is_restarted_by(head, written_at)? {
+            self.settle(source, u64::MAX, LONG_AGO);
+            self.inflows[source].arrivals.restart();
+        }
+        let (sent_at, mut newest, mut outcome) =
+            (self.inflows[source].date(head, written_at), LONG_AGO, Ok(()));
+        for (number, record) in (head.first..).zip(std::iter::from_fn(|| record::split_off(&mut records))) {
+            let at = sent_at - record::age_ms(record, head.sent_at());
+            if self.inflows[source].arrivals.add(number, at) {
+                newest = newest.max(at);
+                outcome = outcome.and(self.on_record(source, number, at, record));
+            }
+        }
+        self.inflows[source].on_heard(newest);
+        self.settle(source, head.first.saturating_sub(head.held_before.into()), LONG_AGO);
+        outcome
+    }
+
+    /// A sender's roster can be a revision ahead or behind, so routers that are not its own are skipped.
+    #[inline]
+    fn on_record(&mut self, source: usize, number: u64, at: Ms, bytes: &[u8]) -> Result<(), DropReason> {
+        let inflow = &mut self.inflows[source];
+        match Record::read(bytes, at)? {
+            Record::Delivery { router, summary, samples } if let Some(place) = inflow.place_of(router) => {
+                let feed = &mut inflow.feeds[place];
+                let lag_ms =
+                    (at - summary.at).min(losses::REMEMBERED_MS) as f32 + f32::from(samples.span_ms) / 2.0;
+                let mean_ms = feed.lag_ms.unwrap_or(lag_ms);
+                feed.lag_ms = (!summary.is_slow).then_some(mean_ms + (lag_ms - mean_ms) / 8.0);
+                feed.delivered_at = feed.delivered_at.max(at);
+                let router = &mut self.routers[feed.router];
+                match router.reads((source, place)) {
+                    true => self.output.deliver(feed.router, router, at, summary, samples),
+                    false => inflow.standby.push(at, bytes),
+                }
+            }
+            Record::Grown(router) if let Some(place) = inflow.place_of(router) => {
+                let router = inflow.feeds[place].router;
+                if self.routers[router].reads((source, place)) {
+                    self.output.stream.push(router, mono(at), Event::Grown);
+                }
+            }
+            Record::Mark { .. } if number < inflow.arrivals.below() && inflow.held_marks.is_empty() => {
+                self.on_mark(source, at, bytes)
+            }
+            Record::Mark { .. } => _ = inflow.held_marks.insert(number, (at, bytes.into())),
+            Record::Delivery { .. } | Record::Grown(_) => {}
+        }
+        Ok(())
+    }
+
+    /// Gives up holes as [`arrivals::Arrivals::give_up`] does, and takes the marks that no hole is before.
+    fn settle(&mut self, source: usize, floor: u64, before: Ms) {
+        self.inflows[source].arrivals.give_up(floor, before);
+        let below = self.inflows[source].arrivals.below();
+        while let Some(first) = self.inflows[source].held_marks.first_entry().filter(|it| *it.key() < below) {
+            let (at, bytes) = first.remove();
+            self.on_mark(source, at, &bytes);
+        }
+    }
+
+    fn on_mark(&mut self, source: usize, at: Ms, bytes: &[u8]) {
+        let Ok(Record::Mark { stretch, routers }) = Record::read(bytes, at) else { return };
+        let (inflow, stream) = (&mut self.inflows[source], &mut self.output.stream);
+        let share = f32::from(stretch.quality.share) / 255.0 * inflow.arrivals.losses.share(at - 1000..at);
+        for run in routers {
+            let first = inflow.feeds.partition_point(|feed| feed.vantage < *run.start());
+            for place in first..inflow.feeds.partition_point(|feed| feed.vantage <= *run.end()) {
+                let feed = &mut inflow.feeds[place];
+                feed.share += (share - feed.share) / 8.0;
+                let router = feed.router;
+                if self.routers[router].reads((source, place)) {
+                    let emit = |coverage| stream.push(router, mono(at), Event::Coverage(coverage));
+                    self.routers[router].on_mark(at, &stretch, inflow, place, emit);
+                }
+            }
+        }
+    }
+
+    /// Call it at least every 10 ms. It gives what has come, for the owner's next turn. While it gives none, the owner
+    /// must take no turn, and afterwards plays that time as a backlog.
+    pub fn poll(&mut self, now: Mono) -> Option<&mut Stream> {
+        let (now, before) = (millis(now), self.round_at);
+        if now >= before + ROUND_MS {
+            self.round_at = now;
+            self.listen(now);
+            if !matches!(self.hearing, Hearing::Waiting { .. }) {
+                self.round(now, now - before);
+            }
+        }
+        (!matches!(self.hearing, Hearing::Waiting { .. })).then_some(&mut self.output.stream)
+    }
+
+    fn listen(&mut self, now: Ms) {
+        let is_heard = |&(sender, _): &router::Twin| self.inflows[sender].heard_until > now - DEAF_AFTER_MS;
+        let hears =
+            self.routers.iter().filter(|router| router.twins.iter().any(is_heard)).nth(self.liars).is_some();
+        let lacks = || {
+            let has_holes =
+                |router: &&Router| router.reading.is_some_and(|it| self.inflows[it.0].arrivals.has_holes());
+            let unheard = |router: &&Router| router.reading.is_some() && !router.twins.iter().any(is_heard);
+            self.routers.iter().filter(|it| has_holes(it) || unheard(it)).nth(self.liars).is_some()
+        };
+        self.hearing = match (self.hearing, hears) {
+            (Hearing::Live, false) => Hearing::Waiting { until: now + REPEAT_FOR_MS - DEAF_AFTER_MS },
+            (Hearing::Waiting { until }, true) if now < until && lacks() => {
+                Hearing::Waiting { until: until.min(now + REPAIR_MS) }
+            }
+            (Hearing::Waiting { until }, false) if now < until => self.hearing,
+            (_, true) => Hearing::Live,
+            (_, false) => Hearing::Deaf,
+        };
+    }
+
+    fn round(&mut self, now: Ms, elapsed_ms: Ms) {
+        let (before, mut chosen) = (now - GIVE_UP_AFTER_MS, Vec::new());
+        for source in 0..self.inflows.len() {
+            self.settle(source, 0, before);
+            self.inflows[source].standby.forget_before(before);
+        }
+        for (place, router) in self.routers.iter_mut().enumerate() {
+            chosen.extend(router.change_twin(now, &self.inflows).map(|source| (source, place)));
+            let quiet_ms =
+                router.reading.map_or(0, |it| (before - self.inflows[it.0].heard_until).min(elapsed_ms));
+            if let Some(coverage) = router.on_silence(now, quiet_ms.max(0)) {
+                self.output.stream.push(place, mono(now), Event::Coverage(coverage));
+            }
+        }
+        chosen.sort_unstable();
+        for routers in chosen.chunk_by(|one, next| one.0 == next.0) {
+            let (source, inflow) = (routers[0].0, &self.inflows[routers[0].0]);
+            for (at, bytes) in inflow.standby.iter() {
+                if let Ok(Record::Delivery { router, summary, samples }) = Record::read(bytes, at)
+                    && let Some(place) = inflow.place_of(router).map(|feed| inflow.feeds[feed].router)
+                    && routers.binary_search(&(source, place)).is_ok()
+                {
+                    self.output.deliver(place, &mut self.routers[place], at, summary, samples);
+                }
+            }
+        }
+    }
+
+    /// Until when more routers than may lie have been heard. An alarm's lease counts from it.
+    pub fn heard_until(&self) -> Mono {
+        let newest = |router: &Router| router.twins.iter().map(|it| self.inflows[it.0].heard_until).max();
+        mono(
+            floodwatch_rule::trim::honest_most(self.routers.iter().filter_map(newest), self.liars)
+                .unwrap_or(0),
+        )
+    }
+}
+
+impl Output {
+    #[inline]
+    fn deliver(&mut self, place: usize, router: &mut Router, at: Ms, summary: Summary, samples: Samples) {
+        if at > router.since {
+            router.read_until = router.read_until.max(at);
+            self.samples.clear();
+            self.samples.extend(samples.filter_map(|sample| sample.arrive(self.dice.roll())));
+            self.stream.push_thinned(place, mono(at), summary, &self.samples);
+        }
+    }
+}

@@ -1,0 +1,257 @@
+//! One sender's part of one group's stream, on its way to that group's owners.
+//!
+//! All owners get the same pages, so each is sealed once, and the budget is what any one of them can be sent.
+
+mod marks;
+mod repeats;
+mod thinning;
+
+use std::ops::Range;
+
+use floodwatch_model::names::VantageId;
+use floodwatch_model::time::Mono;
+use floodwatch_model::wire::{DropReason, MAX_BODY};
+use floodwatch_stream::time::{LONG_AGO, Ms, millis, mono};
+use floodwatch_stream::{Event, Playback, Stream, Summary, Survivor, Told};
+
+use self::marks::Marks;
+use self::repeats::Repeats;
+use self::thinning::Thinner;
+use crate::bucket::Bucket;
+use crate::log::Log;
+use crate::page::{self, Ack, Head};
+use crate::{GuardFilter, QUIET_SUMMARY_MS, REPEAT_FOR_MS, record};
+
+/// The part of the budget that new records may take. The rest drains a burst, and fills holes.
+const NEW_SHARE: f64 = 0.75;
+/// A page that is not full leaves at most this often.
+const GATHER_MS: Ms = 20;
+/// A page for the ring that is not full waits this long. A crash loses that.
+const SPOOL_AFTER_MS: Ms = 1000;
+
+pub struct SenderSettings {
+    /// Sorted. The stream names a router by its place in here.
+    pub routers: Vec<VantageId>,
+    pub owners: usize,
+    /// The budget, for each owner.
+    pub pages_per_s: f64,
+    /// It must differ from that of each earlier sender with this key and cell.
+    pub boot: u64,
+    /// It must be secret.
+    pub seed: u64,
+}
+
+/// Figures for the metrics.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Statistics {
+    pub samples: u64,
+    /// The samples that the budget had no room for.
+    pub thinned: u64,
+    pub record_bytes: u64,
+    pub pages: u64,
+    pub repeated_pages: u64,
+}
+
+pub struct Sender {
+    boot: u64,
+    playback: Playback,
+    writer: Writer,
+    budget: Bucket,
+    repeats: Repeats,
+    owner_count: usize,
+    /// The first record that has never been sent, and the first that has not been spooled.
+    unsent: u64,
+    unspooled: u64,
+    sent_at: Ms,
+    /// The owners of the page in hand.
+    recipients: Vec<usize>,
+}
+
+/// Turns events into records.
+struct Writer {
+    routers: Vec<VantageId>,
+    /// For each router, when its last delivery was written, and the packets of those that were left out since.
+    untold: Vec<(Ms, f32)>,
+    filter: Option<GuardFilter>,
+    thinner: Thinner,
+    marks: Marks,
+    log: Log,
+    kept: Vec<Survivor>,
+    statistics: Statistics,
+}
+
+impl Sender {
+    pub fn new(
+        now: Mono,
+        SenderSettings { routers, owners, pages_per_s, boot, seed }: SenderSettings,
+    ) -> Self {
+        let bytes_per_s = pages_per_s * page::ROOM as f64;
+        let writer = Writer {
+            untold: vec![(LONG_AGO, 0.0); routers.len()],
+            filter: None,
+            thinner: Thinner::new(NEW_SHARE * bytes_per_s, routers.len(), seed),
+            marks: Marks::new(NEW_SHARE * bytes_per_s, routers.len()),
+            log: Log::new(crate::log_bytes(pages_per_s)),
+            kept: Vec::new(),
+            statistics: Statistics::default(),
+            routers,
+        };
+        Self {
+            boot,
+            playback: Playback::new(now),
+            writer,
+            budget: Bucket::of_datagrams(pages_per_s),
+            repeats: Repeats::new(owners),
+            owner_count: owners,
+            unsent: 0,
+            unspooled: 0,
+            sent_at: LONG_AGO,
+            recipients: Vec::new(),
+        }
+    }
+
+    /// With a filter it relays only the samples that pass, but all watermarks and each router's whole load.
+    pub fn set_filter(&mut self, filter: Option<GuardFilter>) {
+        self.writer.filter = filter;
+    }
+
+    /// Empties `stream` into records. `spool` is given each page for the ring, with the time of its last record.
+    pub fn take(&mut self, now: Mono, stream: &mut Stream, mut spool: impl FnMut(Mono, &[u8])) {
+        self.playback.take(stream);
+        loop {
+            let (writer, before) = (&mut self.writer, millis(self.playback.clock()));
+            writer.thinner.begin_turn(self.playback.clock());
+            self.playback.turn(now, false, |clock, told, samples, _| {
+                writer.write(millis(told.at.min(clock)).max(before), told, samples)
+            });
+            let clock = millis(self.playback.clock());
+            let Writer { marks, routers, log, thinner, statistics, .. } = writer;
+            marks.poll(clock, routers, |record| keep(clock, record, log, thinner, statistics));
+            self.spool(clock, &mut spool);
+            self.writer.log.forget_before(clock - REPEAT_FOR_MS);
+            if !self.playback.is_behind() {
+                return;
+            }
+        }
+    }
+
+    fn spool(&mut self, clock: Ms, spool: &mut impl FnMut(Mono, &[u8])) {
+        let log = &self.writer.log;
+        self.unspooled = self.unspooled.max(log.numbers().start);
+        while let Some(oldest) = log.time_of(self.unspooled) {
+            let mut numbers = self.unspooled..log.end_within(self.unspooled, page::ROOM);
+            if numbers.end == log.numbers().end && clock < oldest + SPOOL_AFTER_MS {
+                return;
+            }
+            // A page's records must be dated within 16 bits of each other, and the clock may have jumped.
+            let times =
+                numbers.clone().map_while(|it| log.time_of(it).filter(|&at| at <= oldest + REPEAT_FOR_MS));
+            let (count, newest) = times.fold((0, oldest), |(count, newest), at| (count + 1, newest.max(at)));
+            numbers.end = numbers.start + count;
+            let head = Head { boot: self.boot, sent_at: newest as u64, first: numbers.start, held_before: 0 };
+            let (body, end) = (&mut [0; MAX_BODY], numbers.end);
+            let len = head.write(log.bytes(numbers), body);
+            spool(mono(newest), &body[..len]);
+            self.unspooled = end;
+        }
+    }
+
+    /// Takes the body of an ack from the owner with that place.
+    pub fn on_ack(&mut self, owner: usize, body: &[u8]) -> Result<(), DropReason> {
+        let ack = Ack::read(body)?;
+        if ack.boot != self.boot {
+            return Err(DropReason::Replayed);
+        }
+        self.repeats.on_ack(owner, ack);
+        Ok(())
+    }
+
+    /// Sends what is due, as far as the budget allows. Call it after each [`Self::take`]. `send` is given the places of
+    /// some owners, and a body that must be stamped with `now`.
+    pub fn poll(&mut self, now: Mono, mut send: impl FnMut(&[usize], &[u8])) {
+        self.writer.log.forget_before(millis(now) - REPEAT_FOR_MS);
+        self.unsent = self.unsent.max(self.writer.log.numbers().start);
+        while let Some(numbers) = self.next_new(now) {
+            self.recipients.extend(0..self.owner_count);
+            (self.unsent, self.sent_at) = (numbers.end, millis(now));
+            self.transmit(now, numbers, &mut send);
+        }
+        self.repeats.begin_turn(millis(now), &self.writer.log, self.unsent);
+        // What repeats leave is more than new pages wait for, so they delay none.
+        while self.budget.has_more_than(self.budget.size() * 5 / 8, now)
+            && let Some(numbers) = self.repeats.next(millis(now), &self.writer.log, &mut self.recipients)
+        {
+            self.writer.statistics.repeated_pages += 1;
+            self.transmit(now, numbers, &mut send);
+        }
+    }
+
+    /// Half of the burst is kept for full pages.
+    fn next_new(&self, now: Mono) -> Option<Range<u64>> {
+        let log = &self.writer.log;
+        let end = log.end_within(self.unsent, page::ROOM);
+        let is_due = match end < log.numbers().end {
+            true => self.budget.has_more_than(0, now),
+            false => {
+                millis(now) >= self.sent_at + GATHER_MS
+                    && self.budget.has_more_than(self.budget.size() / 2, now)
+            }
+        };
+        let start =
+            if self.repeats.is_blind(millis(now)) { log.start_within(end, page::ROOM) } else { self.unsent };
+        (is_due && self.unsent < end).then_some(start..end)
+    }
+
+    fn transmit(&mut self, now: Mono, numbers: Range<u64>, send: &mut impl FnMut(&[usize], &[u8])) {
+        let (log, first, body) = (&self.writer.log, numbers.start, &mut [0; MAX_BODY]);
+        let held_before = (first - log.numbers().start) as u32;
+        let head = Head { boot: self.boot, sent_at: millis(now) as u64, first, held_before };
+        let len = head.write(log.bytes(numbers), body);
+        send(&self.recipients, &body[..len]);
+        self.recipients.clear();
+        self.budget.spend(now);
+        self.writer.statistics.pages += 1;
+    }
+
+    pub fn statistics(&self) -> Statistics {
+        self.writer.statistics
+    }
+}
+
+impl Writer {
+    #[inline]
+    fn write(&mut self, at: Ms, Told { router, event, .. }: Told, samples: &[Survivor]) {
+        let Self { log, thinner, statistics, kept, filter, .. } = self;
+        match event {
+            Event::Delivery { summary, .. } => {
+                kept.clear();
+                kept.extend(
+                    samples.iter().filter(|it| filter.as_mut().is_none_or(|f| f.passes(it.destination()))),
+                );
+                let (offered, factor) = (kept.len(), thinner.thin(router, kept));
+                statistics.samples += kept.len() as u64;
+                statistics.thinned += (offered - kept.len()) as u64;
+                let (told_at, untold_packets) = &mut self.untold[router];
+                *untold_packets += summary.packets;
+                if !kept.is_empty() || at >= *told_at + QUIET_SUMMARY_MS {
+                    let summary =
+                        Summary { packets: std::mem::take(untold_packets), ..summary.coarser(factor) };
+                    *told_at = at;
+                    let emit = |record: &[u8]| keep(at, record, log, thinner, statistics);
+                    record::write_delivery(at, self.routers[router], summary, kept, emit);
+                }
+            }
+            Event::Coverage(coverage) => self.marks.on_coverage(router, coverage),
+            Event::Grown => {
+                record::write_grown(at, self.routers[router], |it| keep(at, it, log, thinner, statistics))
+            }
+        }
+    }
+}
+
+#[inline]
+fn keep(at: Ms, record: &[u8], log: &mut Log, thinner: &mut Thinner, statistics: &mut Statistics) {
+    log.push(at, record);
+    thinner.on_written(record.len());
+    statistics.record_bytes += record.len() as u64;
+}

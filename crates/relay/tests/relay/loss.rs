@@ -1,0 +1,165 @@
+//! What arrives, and what counts as heard.
+
+use floodwatch_model::groups::{Limits, Listing, PrefixList};
+use floodwatch_model::names::VantageId;
+use floodwatch_model::sample::Sample;
+use floodwatch_relay::GuardFilter;
+use floodwatch_stream::Survivor;
+use floodwatch_stream::listing::Listed;
+use proptest::prelude::*;
+
+use crate::path::*;
+
+fn any_sample() -> impl Strategy<Value = Sample> {
+    let destination = prop_oneof![(0_u32..1 << 26).prop_map(Sample::ipv4), (1_u128 << 120..)];
+    let port = || prop_oneof![Just(443), Just(53), any::<u16>()];
+    let protocol = prop_oneof![Just(Sample::TCP), Just(Sample::UDP), any::<u8>()];
+    let weight = prop_oneof![Just(1024), 1..100_u32, 1_u32..];
+    (destination, any::<(u128, u16, u8)>(), port(), port(), protocol, weight).prop_map(
+        |(destination, (source, length, flags), source_port, destination_port, protocol, weight)| Sample {
+            destination,
+            source,
+            weight,
+            length,
+            source_port,
+            destination_port,
+            protocol,
+            flags,
+            ..Sample::default()
+        },
+    )
+}
+
+fn listing(net: &str) -> Listing {
+    Listing { net: net.parse().unwrap(), ..Listing::default() }
+}
+
+proptest! {
+    #[test]
+    fn a_clean_path_changes_no_sample(samples in prop::collection::vec(any_sample(), 0..200)) {
+        let list = PrefixList::new(vec![
+            listing("0.0.0.0/0"),
+            listing("::/0"),
+            Listing { limits: Limits { floor_pps: Some(300), ..Limits::default() }, ..listing("1.0.0.0/8") },
+            Listing { limits: Limits { ceiling_bps: Some(1 << 33), ..Limits::default() }, ..listing("2.0.0.0/8") },
+        ]);
+        let mut path = Path::listing(1, 1, 1000.0, list.unwrap().into());
+        path.run(5, |_, _| samples.clone());
+        path.idle(50);
+        // As the tracker would see it. The two ends' clocks differ, so it is dated by its age.
+        let observed = |sample: &Survivor| {
+            let seen = sample.observed(0, 0, Listed::of(0, &Limits::default()), false);
+            (seen.entry, seen.block_weight)
+        };
+        prop_assert!(path.samples.iter().all(|(.., it)| it.entry.at == START + 5));
+        prop_assert_eq!(
+            Vec::from_iter(path.samples.iter().map(|(.., it)| observed(it))),
+            Vec::from_iter(path.offered.iter().map(observed))
+        );
+    }
+}
+
+#[test]
+fn a_clean_path_carries_each_record_once_and_soon() {
+    let mut path = Path::new(8, 1, 500.0);
+    path.run(10_000, steady);
+    path.idle(400);
+    assert_eq!((path.samples.len(), path.ends[0].sender.statistics().repeated_pages), (16_000, 0));
+    assert!(path.samples.iter().all(|(_, given_at, it)| given_at - it.entry.at <= 20));
+    assert!((0..8).all(|router| path.heard_ms(router, 0..10_000) == 10_000.0));
+}
+
+#[test]
+fn level_routers_share_their_marks() {
+    let mut path = Path::new(1000, 1, 1000.0);
+    path.idle(10_000);
+    assert_eq!(path.heard_ms(999, 0..9000), 9000.0);
+    let bytes = path.ends[0].sender.statistics().record_bytes;
+    assert!(bytes < 4000, "{bytes} bytes");
+}
+
+#[test]
+fn spare_budget_makes_up_for_any_loss_that_it_can() {
+    for loss in [0.02, 0.5, 0.95] {
+        let mut path = Path::new(1, 1, 2000.0);
+        path.ends[0].loss = loss;
+        path.run(20_000, steady);
+        path.idle(4000);
+        assert_eq!((path.samples.len(), path.heard_ms(0, 0..20_000)), (4000, 20_000.0), "{loss}");
+        let pages = path.ends[0].sender.statistics().pages;
+        assert!(pages <= if loss < 0.1 { 2000 } else { 48_064 }, "{pages} pages at {loss}");
+    }
+}
+
+#[test]
+fn what_is_given_up_is_not_heard_so_rates_stay_true() {
+    for loss in [0.6, 0.9, 0.97] {
+        let mut path = Path::new(8, 1, 60.0);
+        path.ends[0].loss = loss;
+        path.run(120_000, steady);
+        let (time, heard_ms) = (5000..110_000, path.heard_ms(3, 5000..110_000));
+        assert!(heard_ms < 100_000.0);
+        assert_near(path.packets(time, |router, _| router == 3) / heard_ms, f64::from(WEIGHT) / 5.0, 0.05);
+    }
+}
+
+#[test]
+fn a_short_deafness_is_waited_out_and_a_long_one_is_unheard() {
+    // The last 3 s of a deafness are repeated, but the oldest of those expire meanwhile, and the marks before it are lost.
+    for (deaf_ms, heard_ms) in [(2000, 15_000.0..=15_000.0), (9000, 8500.0..=9000.0)] {
+        let mut path = Path::new(2, 1, 200.0);
+        path.run(3000, steady);
+        path.ends[0].loss = 1.0;
+        path.run(deaf_ms, steady);
+        path.ends[0].loss = 0.0;
+        path.run(15_000, steady);
+        assert!(heard_ms.contains(&path.heard_ms(0, 0..15_000)), "{} ms", path.heard_ms(0, 0..15_000));
+        assert!(heard_ms.contains(&(path.packets(0..15_000, |router, _| router == 0) / 200.0)));
+        assert!((900..=2100).contains(&path.waited_ms), "{} ms", path.waited_ms);
+    }
+}
+
+#[test]
+fn the_watermarks_of_a_dead_sender_pass_its_silence() {
+    let mut path = Path::new(1, 1, 200.0);
+    path.run(3000, steady);
+    path.ends[0].loss = 1.0;
+    path.idle(10_000);
+    let (_, last) = path.coverage.last().unwrap();
+    assert!(last.share == 0.0 && floodwatch_stream::time::millis(last.complete_until) > START + 9000);
+}
+
+#[test]
+fn a_restart_loses_only_its_own_time() {
+    let mut path = Path::new(1, 1, 200.0);
+    path.run(3000, steady);
+    path.ends[0].hears = 0..0;
+    path.idle(500);
+    (path.ends[0].sender, path.ends[0].hears) = (sender(path.now, 1, 200.0, 55), 0..1);
+    path.run(3000, steady);
+    path.idle(500);
+    assert_eq!(path.samples.len(), 1200);
+    assert_near(path.heard_ms(0, 0..6500), 5950.0, 0.02);
+}
+
+#[test]
+fn a_filter_passes_only_the_prefixes_of_guards_that_span_cells() {
+    let guarded =
+        |net, guard: [u32; 2]| Listing { guards: vec![guard.map(VantageId).into()], ..listing(net) };
+    let rows = vec![
+        listing("0.0.0.0/0"),
+        guarded("1.0.0.0/8", [1, 2]),
+        guarded("2.0.0.0/8", [2, 3]),
+        guarded("3.0.0.0/8", [3, 4]),
+    ];
+    let mut path = Path::new(2, 1, 200.0);
+    path.ends[0].sender.set_filter(Some(GuardFilter::new(
+        PrefixList::new(rows).unwrap().into(),
+        vantages(2),
+        1,
+    )));
+    path.run(1000, |_, _| (1..5).map(|block| syn(block << 24)).collect());
+    path.idle(400);
+    assert_eq!((path.samples.len(), path.packets(0..1000, |_, to| to != 2 << 24)), (400, 0.0));
+    assert_eq!(path.heard_ms(0, 0..1000), 1000.0);
+}
