@@ -15,6 +15,11 @@ pub fn fringes_of(carpet: &Flood) -> impl Iterator<Item = Fringe> + use<> {
     let bits = if pps >= carpet.lasting_pps() && pps > 0.0 { MOST_FRINGE_BITS } else { 0 };
     let lengths = victim.length() + 1..=(victim.length() + bits).min(127);
     lengths.flat_map(move |length| victim.beside().map(|it| Prefix::new(it, length))).map(move |prefix| {
-        Fringe { prefix, shape, limit_pps: pps * (prefix.addresses() / victim.addresses()) as f32 / RISE }
+        Fringe {
+            prefix,
+            shape,
+            limit_pps: pps * (prefix.addresses() / victim.addresses()) as f32 / RISE,
+            lasts: false,
+        }
     })
 }

@@ -39,6 +39,8 @@ pub struct OpenCarpet {
     pace: Pace,
     pub opened_at: Ms,
     pub share: Share,
+    /// Its share of the limit of the range in which it was named. Infinite if it is in none.
+    pub range_limit_pps: f32,
     /// When it was last seen to walk through its addresses, and its hits while it does.
     pub moved_at: Ms,
     swept: Reviewed,
@@ -144,6 +146,7 @@ impl OpenCarpet {
             pace: Pace::Steady { samples_per_s, excess: 0.0, at: now },
             opened_at: now,
             share: Share::default(),
+            range_limit_pps: f32::INFINITY,
             moved_at: LONG_AGO,
             swept: Reviewed::default(),
             wake: TimedHits::default(),

@@ -59,18 +59,20 @@ impl BaselineAround {
     }
 }
 
-/// A prefix in which the range of an open carpet beside it may go on, and the lower limit that it has for that.
+/// A prefix that may be one of several in a flooded range, and the lower limit that it has for that.
 #[derive(Clone, Copy, Debug)]
 pub struct Fringe {
     pub prefix: Prefix,
     pub shape: Shape,
     pub limit_pps: f32,
+    /// Whether its flood keeps that limit. If not, the limit goes with the open carpet beside it.
+    pub lasts: bool,
 }
 
 impl Fringe {
     /// Infinite unless the victim is one of the `fringes`.
-    pub fn limit_pps(fringes: &[Self], shape: Shape, victim: Prefix) -> f32 {
-        let own = fringes.iter().filter(|it| it.prefix == victim && it.shape == shape);
+    pub fn limit_pps<'a>(fringes: impl IntoIterator<Item = &'a Self>, shape: Shape, victim: Prefix) -> f32 {
+        let own = fringes.into_iter().filter(|it| it.prefix == victim && it.shape == shape);
         own.map(|it| it.limit_pps).fold(f32::INFINITY, f32::min)
     }
 }
@@ -120,6 +122,8 @@ pub struct Naming {
     pub released: Vec<Released>,
     /// Those that are the key's to name, as of this weighing.
     pub fringes: Vec<Fringe>,
+    /// The prefixes of the ranges that the block has found, and until when they may take to be named.
+    pub ranges: (Vec<Fringe>, Ms),
     /// The floods that have begun on narrower keys. Each fades as the samples that it took would have aged.
     taken_victims: f32,
     taken_at: Ms,

@@ -92,30 +92,14 @@ fn divide<'a>(whole: &Evidence<'a>, demand: &Demand) -> Division<'a> {
         false => return Division::default(),
     };
     let Some(timing) = Timing::of(block, loudest) else { return Division::default() };
-    let calm = block.expected(loudest);
-    let open: Vec<_> = key.claims.iter().map(|claim| claim.selector.victim).collect();
-    let class = sieve::classes(block.shape())[0];
-    let alike = key.rise.naming.carpets.iter().filter(|carpet| carpet.classes.has(class));
-    let holes = outermost(alike.map(|carpet| carpet.victim));
-    let lasted_ms = (timing.first_ms - timing.latest_ms).max(BURST_MS);
-    let floor_s = floor_seconds(block, loudest);
-    let fringes = key.rise.naming.fringes.iter().filter(|it| it.shape == block.shape());
-    let in_floors = |it: &Fringe| (it.prefix, it.limit_pps * floor_s / block.sum(loudest, |it| it.packets));
-    let scope = Scope {
-        block: block.victim,
-        liars: loudest,
-        // The rate is taken up to the last sample, so that the silence after a flood puts no host under its floor.
-        floors_per_sample: floor_s / block.sum(loudest, |it| it.samples) / seconds(lasted_ms),
-        age: if timing.first_ms < YOUNG_CARPET_MS { Age::Young(timing.first_ms) } else { Age::Settled },
-        calm: &|_| calm,
-        open: &open,
-        holes: &holes,
-        fringes: &Vec::from_iter(fringes.map(in_floors)),
-        taken_victims: key.rise.naming.taken_victims(window.of.now)
-            + brief_parts(block, lasted_ms, loudest) as f32,
-    };
     let hits = hits(block);
-    let names = names::choose(&scope, &hits);
+    let has_onset = timing.first_ms < window.length_ms * 3 / 4 || window.length_ms == LONGEST_WINDOW_MS;
+    let (names, undecided) = with_scope(block, loudest, timing, |scope| {
+        let names = names::choose(&scope, &hits);
+        let undecided =
+            (has_onset && loudest == window.liars).then(|| undecided(block, timing, &scope, &hits, &names));
+        (names, undecided)
+    });
     let is_own = |name: &Prefix| name.narrowest_key(key.listed.length) == Some(key.prefix);
     let mut hosts: Vec<_> = names.victims.iter().copied().filter(|it| it.is_host()).collect();
     hosts.sort_unstable();
@@ -138,7 +122,6 @@ fn divide<'a>(whole: &Evidence<'a>, demand: &Demand) -> Division<'a> {
             [part.victim.first(), part.victim.last()].map(|it| Prefix::new(it, part.victim.length() + 1));
         Some(pps >= (RISE - 1.0) * share_pps && halves.into_iter().all(|half| goes_on(&part_of(whole, half))))
     };
-    let has_onset = timing.first_ms < window.length_ms * 3 / 4 || window.length_ms == LONGEST_WINDOW_MS;
     // A part can stand where its block does not. Liars must have had no say in its name then.
     let trusted = |part: Evidence<'a>| match loudest < window.liars && part.stands(trust, demand) {
         true if part.victim == whole.victim => Vec::new(),
@@ -151,9 +134,63 @@ fn divide<'a>(whole: &Evidence<'a>, demand: &Demand) -> Division<'a> {
         is_thin: hits.len() < THIN_SAMPLES
             && timing.first_ms > BURST_MS
             && names.undecided.iter().any(|it| it.addresses() >= MANY_ADDRESSES as f64),
-        undecided: (has_onset && loudest == window.liars)
-            .then(|| undecided(block, timing, &scope, &hits, &names)),
+        undecided,
     }
+}
+
+/// Tells [`names`] what it needs to know of the block's samples, without so many of the `loudest` routers.
+fn with_scope<T>(block: &Evidence, loudest: usize, timing: Timing, then: impl FnOnce(Scope) -> T) -> T {
+    let (window, key) = (block.window, block.window.of.key);
+    let calm = block.expected(loudest);
+    let open: Vec<_> = key.claims.iter().map(|claim| claim.selector.victim).collect();
+    let class = sieve::classes(block.shape())[0];
+    let alike = key.rise.naming.carpets.iter().filter(|carpet| carpet.classes.has(class));
+    let holes = outermost(alike.map(|carpet| carpet.victim));
+    let lasted_ms = (timing.first_ms - timing.latest_ms).max(BURST_MS);
+    let floor_s = floor_seconds(block, loudest);
+    let fringes = key.rise.naming.fringes.iter().filter(|it| it.shape == block.shape());
+    let in_floors = |it: &Fringe| (it.prefix, it.limit_pps * floor_s / block.sum(loudest, |it| it.packets));
+    then(Scope {
+        block: block.victim,
+        liars: loudest,
+        // The rate is taken up to the last sample, so that the silence after a flood puts no host under its floor.
+        floors_per_sample: floor_s / block.sum(loudest, |it| it.samples) / seconds(lasted_ms),
+        age: if timing.first_ms < YOUNG_CARPET_MS { Age::Young(timing.first_ms) } else { Age::Settled },
+        calm: &|_| calm,
+        open: &open,
+        holes: &holes,
+        fringes: &Vec::from_iter(fringes.map(in_floors)),
+        taken_victims: key.rise.naming.taken_victims(window.of.now)
+            + brief_parts(block, lasted_ms, loudest) as f32,
+    })
+}
+
+/// The touching prefixes that make up a flooded range, each with its share of one limit. The range need not fill the
+/// prefix around it, and each of its prefixes may be under its own limit. The block must pass the rule as a whole.
+pub fn ranges_in(block: &Evidence, timing: Timing) -> Vec<Fringe> {
+    let (liars, shape, hits) = (block.window.liars, block.shape(), hits(block));
+    let packet_bits = block.sum(liars, |it| it.bits) / block.sum(liars, |it| it.packets);
+    with_scope(block, liars, timing, |scope| {
+        // The larger side of a range has half of it at least.
+        let scope = Scope { floors_per_sample: 2.0 * scope.floors_per_sample, ..scope };
+        let carpets = outermost(names::choose(&scope, &hits).victims.into_iter().filter(|it| !it.is_host()));
+        let share_out = |range: &[Prefix]| {
+            let addresses: f64 = range.iter().map(|it| it.addresses()).sum();
+            let alike = Prefix::new(range[0].first(), 128 - addresses.log2().ceil() as u8);
+            let limit = tiers::limit(shape, alike.into(), &block.window.of.terms.limits);
+            let samples_in = |&piece: &Prefix| names::samples_in(&scope, &hits, piece);
+            let each_pps = limit.pps.min(limit.bps / packet_bits) / range.iter().map(samples_in).sum::<f32>();
+            let piece = |it: &Prefix| Fringe {
+                prefix: *it,
+                shape,
+                limit_pps: each_pps * samples_in(it),
+                lasts: true,
+            };
+            Vec::from_iter(range.iter().map(piece))
+        };
+        let ranges = carpets.chunk_by(|one, next| one.beside()[1] == next.first());
+        ranges.filter(|range| range.len() > 1).flat_map(share_out).collect()
+    })
 }
 
 /// Whether it has lasted longer than it has been gone.

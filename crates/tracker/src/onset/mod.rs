@@ -34,6 +34,7 @@ use self::evidence::{Evidence, Trust};
 use self::finding::Finding;
 use self::parts::VictimFloods;
 use self::trial::Ruling;
+use self::unnamed::UnnamedBlock;
 use self::window::Window;
 use crate::baseline::doubt_per_s;
 use crate::claim::Role;
@@ -70,7 +71,7 @@ pub struct Outcome {
     pub confirmed: Vec<Finding>,
     pub unconfirmed: Option<Finding>,
     /// A block that passes as a whole, while no prefix in it does. It is sought together with unconfirmed floods.
-    pub unnamed: Option<Finding>,
+    pub unnamed: Option<UnnamedBlock>,
     /// The routers whose samples are an unconfirmed flood all by themselves.
     pub flooded_routers: Vec<RouterIndex>,
     /// How much longer a flood must last, if that may be all that it lacks.

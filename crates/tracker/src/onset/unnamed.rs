@@ -7,18 +7,26 @@ use floodwatch_rule::tiers::Demand;
 use floodwatch_rule::trim::trimmed;
 use rustc_hash::FxHashMap;
 
+use super::division;
 use super::evidence::{Evidence, Trust};
 use super::finding::Finding;
 use super::timing::Timing;
 use super::trial::Ruling;
 use super::window::{RouterSamples, Window};
 use crate::intake::Entry;
+use crate::key::naming::Fringe;
 use crate::thresholds::FEWEST_ADDRESSES;
+
+pub struct UnnamedBlock {
+    pub flood: Finding,
+    /// As [`division::ranges_in`] gives them.
+    pub ranges: Vec<Fringe>,
+}
 
 impl Evidence<'_> {
     /// The block's flood, if it passes without the loudest routers and without its busiest hosts. Those are too few for
     /// a carpet, and their own keys hold them against their own limits.
-    pub fn flood_beyond_its_hosts(&self, demand: &Demand) -> Option<Finding> {
+    pub fn flood_beyond_its_hosts(&self, demand: &Demand) -> Option<UnnamedBlock> {
         self.clone().passes(demand)?;
         let (window, busiest) = (self.window, self.busiest_hosts());
         let rest_of = |router| {
@@ -33,7 +41,10 @@ impl Evidence<'_> {
             window.routers.iter().zip(&rests).map(|(own, entries)| RouterSamples { entries, ..*own });
         let window = Window { routers: routers.collect(), ..window.clone() };
         let (rest, timing) = Evidence::new(&window, self.sieve, self.victim).passes(demand)?;
-        rest.describe(window.liars, timing)
+        Some(UnnamedBlock {
+            flood: rest.describe(window.liars, timing)?,
+            ranges: division::ranges_in(&rest, timing),
+        })
     }
 
     fn passes(mut self, demand: &Demand) -> Option<(Self, Timing)> {

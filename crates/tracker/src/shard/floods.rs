@@ -95,7 +95,7 @@ impl Shard {
             flood.facts.gappy_until = self.room.overflowed_at;
         }
         flood.set_carriers(self.carriers(context, id, terms));
-        flood.facts.fringe_limit_pps = self.fringe_limit_pps(&flood);
+        flood.facts.fringe_limit_pps = self.fringe_limit_pps(&flood, &carpet);
         flood.begin(context.now, finding, backlog_from.is_some(), &terms.limits, context.routers, reporter);
         self.install(context, id, flood, carpet);
         // Once a part is released, its block's copies of the carpet's first samples would pass for a flood of that time.
@@ -256,7 +256,9 @@ impl Shard {
         // Half of an excuse counts against a flood that is open, so a part goes on with twice its share.
         let carpets_pps = 2.0 * (RISE - 1.0) * self.share_of_carpets_pps(id);
         let parts_named_by = self.parts_named_by(context, id);
-        self.floods[id].facts.fringe_limit_pps = self.fringe_limit_pps(&self.floods[id]);
+        if let Some(carpet) = self.floods.carpet(id) {
+            self.floods[id].facts.fringe_limit_pps = self.fringe_limit_pps(&self.floods[id], carpet);
+        }
         let was_relisted = self.floods.take_relisted(id);
         let (flood, carpet) = self.floods.with_carpet(id);
         // A victim that is no longer protected gets no more samples, so its flood ends by itself.

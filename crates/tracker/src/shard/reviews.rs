@@ -35,6 +35,8 @@ pub fn open_carpet(
     let mut carpet = OpenCarpet::new(now, samples_per_s);
     carpet.share.set(now, finding.rate.pps / selector.victim.addresses() as f32);
     carpet.release(now, finding.apart.clone());
+    let ranges = key.rise.naming.fringes.iter().filter(|it| it.lasts);
+    carpet.range_limit_pps = Fringe::limit_pps(ranges, finding.shape, selector.victim);
     if !selector.victim.is_host() && !key.log.late().is_empty() {
         let floor = tiers::floor(Prefix::host(selector.victim.first()).into(), &terms.limits);
         let calm_pps = flood.facts.baseline.trimmed_pps(group.liars(routers));
@@ -111,10 +113,20 @@ impl Shard {
         fringes.filter(|it| it.prefix.narrowest_key(listed.length) == Some(key)).collect()
     }
 
-    pub(super) fn fringe_limit_pps(&self, flood: &Flood) -> f32 {
+    /// The same for the ranges that the key has lately found, or the blocks around it.
+    pub(super) fn range_pieces_in(&self, now: Ms, id: KeyId) -> impl Iterator<Item = Fringe> {
+        let Key { prefix: key, listed, .. } = self.keys[id];
+        let blocks = (!key.is_host()).then(|| self.keys.around(key, listed.length).chain([id]));
+        let ranges = blocks.into_iter().flatten().map(|block| &self.keys[block].rise.naming.ranges);
+        let pieces = ranges.filter(move |(_, until)| now < *until).flat_map(|(pieces, _)| pieces);
+        pieces.filter(move |it| it.prefix.narrowest_key(listed.length) == Some(key)).copied()
+    }
+
+    pub(super) fn fringe_limit_pps(&self, flood: &Flood, carpet: &OpenCarpet) -> f32 {
         let may_be_one = !flood.victim().is_host() && flood.facts.kind.role == Role::Shaped;
         let fringes = may_be_one.then(|| self.keys.find(flood.key)).flatten().map(|id| self.fringes_in(id));
         Fringe::limit_pps(&fringes.unwrap_or_default(), flood.facts.shape, flood.victim())
+            .min(carpet.range_limit_pps)
     }
 
     /// The open floods on wider prefixes that share a vector with it.

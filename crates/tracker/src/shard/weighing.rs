@@ -15,7 +15,7 @@ use crate::onset::{Outcome, Weighing};
 use crate::report::{Report, Reporter, UnconfirmedFlood, rate_of};
 use crate::routers::{RouterIndex, Routers};
 use crate::thresholds::{LEAST_CALM_MS, RECENT_MS, UNCONFIRMED_AFTER_MS};
-use crate::time::{Ms, WINDOWS_MS};
+use crate::time::{LONGEST_WINDOW_MS, Ms, WINDOWS_MS};
 
 /// A key rests for a millisecond for every so many samples that it took to weigh, which bounds its share of a core.
 const WORK_PER_REST_MS: usize = 512;
@@ -82,7 +82,8 @@ impl Shard {
         self.note_carpets_within(id);
         self.note_baseline_around(context, id);
         self.note_releases(now, id);
-        self.keys[id].rise.naming.fringes = self.fringes_in(id);
+        self.keys[id].rise.naming.fringes =
+            self.fringes_in(id).into_iter().chain(self.range_pieces_in(now, id)).collect();
         loop {
             work += self.drop_claimed_samples(now, id) / DROPPED_PER_WORK;
             let key = &self.keys[id];
@@ -221,12 +222,17 @@ impl Shard {
             self.signs.on_ripening(context.now + wait_ms, self.keys.digester.of(self.keys[id].prefix));
         }
         let (now, prefix) = (context.now, self.keys[id].prefix);
-        if let Some(finding) = &outcome.unnamed {
+        let unnamed = outcome.unnamed.map(|unnamed| {
             // The block is searched again by then, if the flood goes on.
-            let until = now + (RECENT_MS - finding.age_ms).max(UNCONFIRMED_EVERY_MS + 2 * UNHURRIED_REST_MS);
+            let until =
+                now + (RECENT_MS - unnamed.flood.age_ms).max(UNCONFIRMED_EVERY_MS + 2 * UNHURRIED_REST_MS);
             self.doubts.on_unnamed(now, prefix, until);
-        }
-        let unnamed = outcome.unnamed.filter(|_| !self.doubts.has_unnamed_inside(now, prefix));
+            if !unnamed.ranges.is_empty() {
+                self.keys[id].rise.naming.ranges = (unnamed.ranges, now + LONGEST_WINDOW_MS);
+            }
+            unnamed.flood
+        });
+        let unnamed = unnamed.filter(|_| !self.doubts.has_unnamed_inside(now, prefix));
         let key = &mut self.keys[id];
         key.rise.is_doubted = outcome.doubted_ms > Some(RECENT_MS);
         if let Some(window_ms) = outcome.doubted_ms {

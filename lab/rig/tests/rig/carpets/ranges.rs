@@ -157,9 +157,28 @@ fn short_carpets_in_turn_do_not_make_their_block_one() {
     }
 }
 
+/// Each lies across the middle of a prefix that it does not nearly fill.
+const ACROSS: [Range<u32>; 5] = [15_360..17_408, 32_512..33_024, 1792..2304, 112..144, 15_872..17_408];
+
 #[test]
-#[should_panic = "has no name"]
-fn known_bug_a_range_across_the_middle_of_a_wide_prefix_needs_the_limit_on_one_side() {
-    let floods = pieces(1, 15_360..17_408).map(|(to, share)| surge(&to, share * 1.9e6));
-    assert_covered(&run(&scene(40.0), floods), "10.2.60.0/22", 39..40);
+fn a_range_across_the_middle_of_a_wide_prefix_is_held_against_one_limit() {
+    for scene in scenes(70.0) {
+        for (kind, pps) in [(syn as Kind, 8.5e4), (surge, 1.65e6)] {
+            let all = || (1..).zip(ACROSS).flat_map(|(block, range)| pieces(block, range));
+            let outcome = run(&scene, all().map(|(to, share)| kind(&to, share * pps).during(WARM..60.0)));
+            all().for_each(|(to, _)| assert_covered(&outcome, &to, 42..60));
+            assert_eq!(still_open(&outcome), [], "{outcome}");
+        }
+    }
+}
+
+#[test]
+fn so_a_range_under_that_limit_has_no_name() {
+    for (scene, (kind, pps)) in
+        scenes(50.0).flat_map(|it| [(syn as Kind, 3e4), (surge, 6e5)].map(|kind| (it.clone(), kind)))
+    {
+        let all = (1..).zip(ACROSS).flat_map(|(block, range)| pieces(block, range));
+        let floods = all.map(|(to, share)| kind(&to, share * pps).bytes(60..=60).during(WARM..50.0));
+        run(&scene, floods).assert_victims([]);
+    }
 }
