@@ -286,11 +286,11 @@ impl OpenCarpet {
         apart
     }
 
-    /// A carpet that walks through its addresses has not narrowed to those where it is now. Its parts are judged by
-    /// a whole longest window.
+    /// A carpet that walks through its addresses has not narrowed to those where it is now, and however loud it
+    /// is, the hosts that it passes are no victims of their own. Its parts are judged by a whole longest window.
     fn keep_moving_parts(&mut self, review: &Review, hits: &mut TimedHits, apart: &mut Vec<Prefix>) {
-        let hosts = hosts_among(apart);
-        if apart.iter().any(|it| !it.is_host()) && hits.moves(&hosts, review.liars()) {
+        let hosts = hits.lasting(hosts_among(apart), review.liars());
+        if apart.iter().any(|it| hosts.binary_search(it).is_err()) && hits.moves(&hosts, review.liars()) {
             self.moved_at = review.now;
         }
         match self.is_moving(review.now) {

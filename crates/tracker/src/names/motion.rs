@@ -43,6 +43,23 @@ impl TimedHits {
         excess(votes.into_values(), liars, 0, 0.0) >= FEWEST_MOTION_VOTES
     }
 
+    /// Those of the sorted `hosts` that were surely hit for over half of the time. A walk hits each only in passing.
+    pub fn lasting(&self, mut hosts: Vec<Prefix>, liars: usize) -> Vec<Prefix> {
+        if hosts.is_empty() {
+            return hosts;
+        }
+        let length_ms = |hits: &[(Ms, Hit)]| sure_span(hits, liars).map_or(0, |(first, last)| last - first);
+        let mut hits = self.0.clone();
+        hits.sort_unstable_by_key(|&(at, hit)| (hit.router, at));
+        let all_ms = length_ms(&hits);
+        hits.sort_by_key(|(_, hit)| hit.address);
+        hosts.retain(|host| {
+            let own = &hits[hits.partition_point(|it| it.1.address < host.first())..];
+            2 * length_ms(&own[..own.partition_point(|it| host.has(it.1.address))]) > all_ms
+        });
+        hosts
+    }
+
     /// How many parts of the block were surely flooded for only some of the `lasted_ms`, and may be floods of their own.
     /// A long succession of such parts is one carpet that hops, so only a few count beyond those that came together.
     pub fn brief_parts(mut self, block: Prefix, lasted_ms: Ms, liars: usize) -> usize {
@@ -50,8 +67,7 @@ impl TimedHits {
         self.0.sort_unstable_by_key(|it| (part_of(it), it.1.router, it.0));
         let brief_span = |part: &[(Ms, Hit)]| {
             let routers = part.chunk_by(|one, next| one.1.router == next.1.router);
-            let first = -honest_most(routers.clone().map(|own| -own[0].0), liars)?;
-            let last = honest_most(routers.clone().map(|own| own[own.len() - 1].0), liars)?;
+            let (first, last) = sure_span(part, liars)?;
             let between =
                 routers.map(|own| own.iter().filter(|it| first < it.0 && it.0 < last).count() as f32);
             let rarity = (lasted_ms as f32 / (last - first).max(1) as f32).ln();
@@ -72,4 +88,11 @@ impl TimedHits {
 
 pub fn hit(entry: &Entry) -> Hit {
     Hit { address: entry.destination, router: entry.router.into() }
+}
+
+/// The first and the last time that more than the liars bear out. The hits are sorted by router, and then by time.
+fn sure_span(hits: &[(Ms, Hit)], liars: usize) -> Option<(Ms, Ms)> {
+    let routers = hits.chunk_by(|one, next| one.1.router == next.1.router);
+    let first = -honest_most(routers.clone().map(|own| -own[0].0), liars)?;
+    Some((first, honest_most(routers.map(|own| own[own.len() - 1].0), liars)?))
 }

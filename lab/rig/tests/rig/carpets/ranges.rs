@@ -71,6 +71,19 @@ fn a_carpet_that_walks_through_its_addresses_comes_to_stay_named() {
     }
 }
 
+/// Each of its hosts is far over the floor while the carpet passes it.
+#[test]
+fn so_does_a_loud_one_and_a_host_that_is_attacked_inside_it_still_gets_its_own_name() {
+    for scene in scenes(70.0) {
+        let host = ntp("10.2.1.9", 4e6).during(55.0..70.0);
+        let outcome =
+            run(&scene.sampling(0..8, 2048).checked_every(999), sweep(1, 1024, 5.4, 1.4e7).chain([host]));
+        assert_covered(&outcome, "10.2.0.0/22", 42..70);
+        let later = outcome.attacks().into_iter().filter(|it| it.shown.start > 42.0);
+        assert_eq!(Vec::from_iter(later.filter_map(|it| it.victim)), [net("10.2.1.9")]);
+    }
+}
+
 #[test]
 fn a_carpet_that_hops_between_the_parts_of_its_block_comes_to_stay_named() {
     let carpets = [(256, 0.1), (16, 0.2)];
