@@ -47,9 +47,9 @@ impl Numbering {
     }
 
     #[inline]
-    pub fn remember(&mut self, now: Micros, fingerprint: u32) {
+    pub fn remember(&mut self, now: Micros, message: &Message, fingerprint: u32) {
         self.datagrams = self.datagrams.wrapping_add(1);
-        self.fingerprints.put(now, self.datagrams, fingerprint);
+        self.fingerprints.put(now, self.datagrams, fingerprint, self.is_behind(message));
     }
 
     /// How far the datagram's number is from the latest one, in either direction.

@@ -99,7 +99,7 @@ impl Sessions {
             session.pause = (pause, now);
         }
         (session.port, session.heard, session.uptime_ms) = (Some(port), now, message.uptime_ms);
-        session.numbering.remember(now, fingerprint);
+        session.numbering.remember(now, message, fingerprint);
         Ok(Admitted { place, id: session.id, is_copy: false, is_overtaken: false })
     }
 

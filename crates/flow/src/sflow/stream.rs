@@ -17,6 +17,9 @@ pub struct Stream {
     pub sub_agent: u32,
     /// Never used again by this router, so that no sampler outlives its stream.
     pub id: u32,
+    /// The stream whose bytes it began by repeating, in a pause of that one, and when. It is that sender begun again,
+    /// as when a capture is played in a loop, unless the other goes on.
+    repeats: Option<(u32, Micros)>,
     /// The count of drops in its latest sample.
     pub drops: u32,
     /// Samples that missing datagrams may have held, and that no sampler has missed yet.
@@ -74,15 +77,33 @@ impl Streams {
         let has_sent =
             |it: &Stream| it.is_named_in(datagram) && it.numbers.has_seen(now, datagram.fingerprint());
         match nearest.or_else(|| self.all.iter().position(|it| has_sent(it) || has_hole(it))) {
+            Some(index) if self.is_copy(&self.all[index]) => {
+                self.all.swap_remove(index);
+                self.of(now, datagram)
+            }
             Some(index) => Ok(&mut self.all[index]),
             None => self.add(now, datagram),
         }
     }
 
+    #[inline]
+    fn is_copy(&self, stream: &Stream) -> bool {
+        stream.repeats.is_some_and(|(id, since)| self.all.iter().any(|it| it.id == id && it.heard > since))
+    }
+
     #[cold]
     fn add(&mut self, now: Micros, datagram: &Datagram) -> Result<&mut Stream, Refused> {
         let is_dead = |stream: &Stream| now > stream.heard + MAX_GAP;
-        self.all.retain(|stream| !(is_dead(stream) && stream.is_named_in(datagram)));
+        let has_sent =
+            |it: &&Stream| it.is_named_in(datagram) && it.numbers.has_ever_seen(datagram.fingerprint());
+        let repeated = self.all.iter().filter(has_sent).max_by_key(|it| it.heard).map(|it| it.id);
+        self.all.retain(|it| {
+            let is_replaced = is_dead(it) && it.is_named_in(datagram);
+            if is_replaced {
+                it.pace = Pace::default();
+            }
+            !is_replaced || Some(it.id) == repeated
+        });
         if self.all.len() == MAX_STREAMS {
             let oldest = (0..MAX_STREAMS).min_by_key(|&index| self.all[index].heard);
             let dead = oldest.filter(|&index| is_dead(&self.all[index])).ok_or(Refused::TooManyStreams)?;
@@ -94,6 +115,7 @@ impl Streams {
             agent: datagram.agent,
             sub_agent: datagram.sub_agent,
             id: self.made,
+            repeats: repeated.map(|id| (id, now)),
             drops: 0,
             missing: 0.0,
             owed: 0.0,

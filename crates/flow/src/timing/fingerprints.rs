@@ -45,12 +45,13 @@ impl Default for Fingerprints {
 }
 
 impl Fingerprints {
-    /// `number` counts the datagrams.
+    /// `number` counts the datagrams. Only one that `is_behind` the one before it can be from a sender that has begun again.
     #[inline]
-    pub fn put(&mut self, now: Micros, number: u32, fingerprint: u32) {
+    pub fn put(&mut self, now: Micros, number: u32, fingerprint: u32, is_behind: bool) {
         self.latest[number as usize % REMEMBERED] = (fingerprint, (now / MILLISECOND) as u32);
-        if self.heard == 0 || !self.goes_on(now) && self.has_older(fingerprint) {
-            (self.generations, self.heard) = (Default::default(), now);
+        // What it remembers stays, since these may yet turn out to be copies that came in a pause.
+        if self.heard == 0 || is_behind && !self.goes_on(now) && self.has_older(fingerprint) {
+            self.heard = now;
             self.has_repeated.set(false);
         }
         self.is_copied = self.has_repeated.get();
@@ -86,7 +87,7 @@ impl Fingerprints {
     }
 
     #[cold]
-    fn has_older(&self, fingerprint: u32) -> bool {
+    pub fn has_older(&self, fingerprint: u32) -> bool {
         self.generations.iter().any(|it| it.fingerprints.contains(&fingerprint))
     }
 }

@@ -56,6 +56,11 @@ impl Numbers {
         self.fingerprints.has_recent(now, fingerprint)
     }
 
+    /// Whether it has sent the same bytes, even if it may have begun again since.
+    pub fn has_ever_seen(&self, fingerprint: u32) -> bool {
+        self.fingerprints.has_older(fingerprint)
+    }
+
     #[inline]
     pub fn admit(&mut self, now: Micros, number: u32, fingerprint: u32) -> Arrival {
         let step = number.wrapping_sub(self.highest).cast_signed();
@@ -64,7 +69,7 @@ impl Numbers {
         {
             return Arrival::Duplicate;
         }
-        self.fingerprints.put(now, number, fingerprint);
+        self.fingerprints.put(now, number, fingerprint, step < 0);
         if step < -MAX_BEHIND {
             return Arrival::WrittenOff;
         }

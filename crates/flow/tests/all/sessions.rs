@@ -217,19 +217,48 @@ fn limit_an_overdue_rate_ends_in_a_very_large_flood_that_copies_all_of_a_links_t
     overdue(|_| (0xcb00_7109, 17), 1000, 1).assert_steady(20_100..49_900, 1001e6);
 }
 
-#[test]
-fn a_copy_that_comes_thousands_of_datagrams_later_counts_once() {
+/// One of sFlow, and one of IPFIX.
+fn busy_senders(until_ms: u64) -> [Vec<crate::trace::Arrival>; 2] {
     let mut exporter = Exporter::new(Ipfix);
     let export = |ms| {
         let record = [&flow(9, 0, &[])[..5], &[number(34, 2, 1000), number(2, 8, 1)]].concat();
         (ms * 1000, exporter.message(ms, 1, &[&exporter.template(300, &record), &data(300, &[record])]))
     };
-    let senders =
-        [crate::agent::Agent::default().run(0..120_000), (0..120_000).step_by(10).map(export).collect()];
+    [crate::agent::Agent::default().run(0..until_ms), (0..until_ms).step_by(10).map(export).collect()]
+}
+
+#[test]
+fn a_copy_that_comes_thousands_of_datagrams_later_counts_once() {
+    let senders = busy_senders(120_000);
     for (sent, late_s) in senders.iter().flat_map(|it| [2, 5, 50].map(|late_s| (it, late_s))) {
         let copies = sent.iter().map(|(micros, bytes)| (micros + late_s * 1_000_000, bytes.clone()));
         let [once, twice] = [sent.clone(), copies.chain(sent.clone()).collect()]
             .map(|arrivals| crate::trace::play(arrivals).given.iter().map(|it| it.packets).sum::<f64>());
         assert_eq!(once, twice);
+    }
+}
+
+#[test]
+fn copies_that_begin_in_a_pause_are_known_once_their_router_goes_on() {
+    for sent in busy_senders(60_000) {
+        // The router's datagrams of half a second are lost, just as the first copies come.
+        let direct =
+            Vec::from_iter(sent.iter().filter(|it| !(19_700_000..20_200_000).contains(&it.0)).cloned());
+        let copies = sent.iter().filter(|it| (15_000_000..19_700_000).contains(&it.0) || it.0 >= 20_200_000);
+        let copies = copies.map(|(micros, bytes)| (micros + 5_000_000, bytes.clone()));
+        let [once, twice] = [direct.clone(), copies.chain(direct).collect()].map(crate::trace::play);
+        twice.assert_steady(21_000..59_000, once.pps(21_000..59_000));
+    }
+}
+
+#[test]
+fn a_capture_that_is_played_in_a_loop_counts_each_time() {
+    for sent in busy_senders(10_000) {
+        let turn =
+            |turn: u64| sent.iter().map(move |(micros, bytes)| (micros + turn * 10_000_000, bytes.clone()));
+        let trace = crate::trace::play((0..4).flat_map(turn).collect());
+        for from_ms in [11_000, 21_000, 31_000] {
+            trace.assert_steady(from_ms..from_ms + 8000, trace.pps(1000..9000));
+        }
     }
 }
