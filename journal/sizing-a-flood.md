@@ -38,6 +38,26 @@ We did not spread the first size itself over 0.75 s, since a first notice would 
 
 Spreading every young stretch failed: pulses of 0.4 s read 37% of their size. So a batch in a later young stretch can still raise the peak, as can one in a flood that ends within 0.75 s.
 
+## A batch that catches up evenly
+
+A later independent test, run by a model, let a carpet's first 0.14 s come on top of its next 30 to 70 ms. Every third of that time is equally full, so the first size was up to 2.3 times the truth, and it stayed the peak. A policy from twice the truth would blackhole for that.
+
+At the alarm these are the very samples of a flood of five times the size. A peak never falls, so nothing can get both right: the first peak must allow for some backlog. It is now at most the packets so far over their time and 250 ms more. The same bound replaces the first stretch's spreading over 0.75 s.
+
+The table has ten such carpets, and 60 smooth floods each of 0.2 and 2 million packets a second.
+
+| allowance | worst peak of the carpets | median first size of the smooth floods | their verdicts |
+|---|---|---|---|
+| None | 2.32 times the truth | 45% and 74% | 303 and 218 |
+| 0.7 s, times the other deductions | 1.09 | 5% and 6% | 341 and 272 |
+| 250 ms, times the other deductions | 1.09 | 12% and 14% | 326 and 264 |
+| 150 ms, or the other deductions if those are more | 1.09 | 36% and 28% | 297 and 249 |
+| **250 ms, or the other deductions if those are more** | 1.09 | 27% and 19% | 299 and 250 |
+
+Multiplying was a mistake: it takes off one batch twice, and failed the test of the section above. 150 ms would fit this test alone. With 250 ms, a backlog of up to 0.4 s raises a first size by no more than it raises a closed stretch.
+
+**Cost.** A first notice gives a fifth of a large flood, where it gave three quarters. A policy with a threshold acts about half a second later on floods of 1.4 to 5 times that threshold. The size now is as before.
+
 ## Short NTP packets
 
 Each long NTP answer ends in a short packet. The filter for `ntp` spares short packets, so a flood with many of them also needs the vector `udp`, and one with few must not get it.

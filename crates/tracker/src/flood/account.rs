@@ -21,6 +21,8 @@ pub struct Account {
     run: Run,
     pub first_seen: Ms,
     pub measured_until: Ms,
+    /// As the rule saw it, which may be too brief for a peak.
+    first_size: Size,
     size_now: Size,
     /// It keeps up with the group's watermark.
     sizer: Sizer,
@@ -38,13 +40,16 @@ impl Account {
         let (id, group) = (reporter.ids.next_id(), scope.group.id(reporter.cell));
         let mut run = Run::new(id, group, Some(kind.selector.victim.into()), reporter.date(first.from));
         run.confirmed_at = reporter.date(scope.now);
-        let (size_now, sizer) = (first.lower_bound(LUCKY_WINDOW_DEVIATIONS), Sizer::starting_at(first.from));
-        run.sizes.record(run.first_seen_at, size_now);
-        let unclosed = Some(Measurement { size: size_now, ..first });
+        let uneven = Measurement { steady_share: 1.0, ..first };
+        let size_now = share_of(uneven.lower_bound(LUCKY_WINDOW_DEVIATIONS), first.steady_share);
+        run.sizes.record(run.first_seen_at, size_now.zip(first.lasting_size(), u64::min));
+        let (sizer, unclosed) =
+            (Sizer::starting_at(first.from), Some(Measurement { size: size_now, ..uneven }));
         Self {
             run,
             first_seen: first.from,
             measured_until: first.from,
+            first_size: size_now,
             size_now,
             sizer,
             late_sizer: sizer,
@@ -119,15 +124,14 @@ impl Account {
     }
 
     pub fn peak(&self) -> Size {
-        self.run.sizes.peak()
+        self.run.sizes.peak().max(self.first_size)
     }
 
-    /// The onset's batch can fill the first stretch while that is young, so its packets are spread over a whole one.
-    /// A later stretch may be all there is of a short pulse.
+    /// The onset's batch can fill the first stretch while that is young. A later stretch may be all there is of a short pulse.
     fn raise_peak_so_far(&mut self, open: Measurement) {
-        let is_first = open.from == Sizer::starting_at(self.first_seen).from;
-        let share = if is_first { open.grown_share() } else { 1.0 };
-        self.raise_peak(open.from, share_of(open.lower_bound(OPEN_DEVIATIONS), share));
+        let (size, is_first) =
+            (open.lower_bound(OPEN_DEVIATIONS), open.from == Sizer::starting_at(self.first_seen).from);
+        self.raise_peak(open.from, if is_first { size.zip(open.lasting_size(), u64::min) } else { size });
     }
 
     fn raise_peak(&mut self, from: Ms, size: Size) {

@@ -15,7 +15,9 @@ use super::stretch::Stretch;
 use super::tallies::{BIN_MS, Tallies, end_of_bin, last_bin_end};
 use crate::report::rate_of;
 use crate::routers::RouterIndex;
-use crate::thresholds::{FAINT_SHARE, GOOD_SAMPLES, LEAST_HEARD_MS, LONGEST_SIZED_MS, SURE_DEVIATIONS};
+use crate::thresholds::{
+    BURST_MS, FAINT_SHARE, GOOD_SAMPLES, HELD_UP_MS, LEAST_HEARD_MS, LONGEST_SIZED_MS, SURE_DEVIATIONS,
+};
 use crate::time::{Ms, SHORTEST_STRETCH_MS, seconds};
 
 #[derive(Clone, Copy, Debug)]
@@ -37,9 +39,14 @@ impl Measurement {
         share_of(self.size, (-slack).exp().min(self.steady_share))
     }
 
-    /// How much it has of the time that a stretch needs.
-    pub fn grown_share(&self) -> f32 {
-        ((self.until - self.from) as f32 / SHORTEST_STRETCH_MS as f32).min(1.0)
+    /// What stands of a flood's first figure even if its samples had been held up, and have been catching up since. Until
+    /// they have, they come as evenly as those of a larger flood. A whole stretch stands however they came.
+    pub fn lasting_size(&self) -> Size {
+        let length_ms = (self.until - self.from).max(BURST_MS);
+        share_of(
+            self.size,
+            (length_ms as f32 / (length_ms + HELD_UP_MS).min(SHORTEST_STRETCH_MS) as f32).min(1.0),
+        )
     }
 }
 

@@ -12,7 +12,7 @@ use super::arrears::unbroken_ms;
 use super::ending::{Decision, EndTest, Lull, Thresholds, calm_needed_ms, sure_pps};
 use super::excuse::RecentRate;
 use super::latest_samples::Mix;
-use super::sizes::{Measurement, share_of, size_of_entrances};
+use super::sizes::{Measurement, size_of_entrances};
 use super::stretch::{Edge, Stretch, find_edge};
 use super::tallies::{Tallies, Tally, last_bin_end};
 use super::witnesses::{Witness, Witnesses};
@@ -212,14 +212,13 @@ impl Track {
         self.witnesses.add(scope, shown.collect(), onset.seen_at);
 
         let size = size_of_entrances(scope, onset.entrances, onset.seen_at - first_seen).unwrap_or_default();
-        let size = share_of(size, onset.steady_share);
         let first = Measurement {
             from: first_seen,
             until: onset.seen_at,
             size,
             samples: onset.samples,
             is_closed: false,
-            steady_share: 1.0,
+            steady_share: onset.steady_share,
         };
         self.state = State::Active(Account::open(scope, first, reporter));
         self.report(scope, reporter);

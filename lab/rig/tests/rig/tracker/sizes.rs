@@ -130,6 +130,20 @@ fn a_flood_whose_first_samples_arrive_together_has_its_true_peak() {
     }
 }
 
+/// The first 0.14 s come on top of the next 30 to 70 ms, so evenly that no part of that time looks like a batch.
+#[test]
+fn so_has_one_whose_first_samples_catch_up_evenly() {
+    let cases = Vec::from_iter((0..10).map(|case| (format!("10.{}.4.0/22", 1 + case), f64::from(case))));
+    let traffic = cases.iter().flat_map(|(victim, case)| {
+        let (start_s, catch_up_s) = (WARM + 1.013 * case, 0.03 + 0.01 * (case % 5.0));
+        [(4e6, 2.0), (4e6 * 0.14 / catch_up_s, catch_up_s)]
+            .map(|(pps, length_s)| flood(Vector::Syn, victim, pps).during(start_s..start_s + length_s))
+    });
+    let outcome = run(scene(45.0).checked_every(199).with_all(traffic));
+    outcome.assert_victims(cases.iter().map(|case| case.0.as_str()));
+    outcome.attacks().iter().for_each(|attack| assert_peak(attack, 4e6, 0.25));
+}
+
 #[test]
 fn a_flood_that_is_shorter_than_a_stretch_has_its_true_peak() {
     for length_s in [0.1, 0.3, 0.6] {
