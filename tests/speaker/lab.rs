@@ -6,6 +6,7 @@ use std::net::{IpAddr, TcpStream};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::mpsc;
 
 use floodwatch_bgp::{Settings, run_until};
 use floodwatch_routes::*;
@@ -92,19 +93,26 @@ impl Lab {
             UnixStream::connect(self.path("state").join(SPEAKER_SOCKET)).ok()
         });
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
-        Speaker { _runtime: runtime, socket: BufReader::new(socket), peer: self.peer.clone(), number: 0 }
+        Speaker { runtime, socket: BufReader::new(socket), peer: self.peer.clone(), number: 0 }
     }
 }
 
 /// Dropping it is a crash: its tasks end wherever they are.
 pub struct Speaker {
-    _runtime: Runtime,
+    runtime: Runtime,
     socket: BufReader<UnixStream>,
     pub peer: PeerSettings,
     number: u64,
 }
 
 impl Speaker {
+    /// Its sockets stay open, but it does nothing until the result is dropped.
+    pub fn hang(&self) -> mpsc::Sender<()> {
+        let (hold, release) = mpsc::channel();
+        self.runtime.spawn(async move { release.recv() });
+        hold
+    }
+
     pub fn send(&mut self, update: Update) {
         self.number = update.number();
         writeln!(self.socket.get_ref(), "{}", serde_json::to_string(&update).unwrap()).unwrap();

@@ -1,8 +1,9 @@
 //! GoBGP and FRR as the router. Neither shares any code with BIRD.
 
-use floodwatch_routes::Table;
+use floodwatch_routes::{Table, Tables, Update};
 
 use crate::lab::*;
+use crate::support::Process;
 
 /// Each listing must come to show its words, and lose its routes when they are withdrawn.
 fn announce_and_withdraw(lab: &Lab, listings: &[(Vec<&str>, &[&str])]) {
@@ -56,28 +57,34 @@ fn gobgp_reads_every_route_and_rule() {
     }
 }
 
+fn start_frr(lab: &Lab) -> Process {
+    let local_as = lab.peer.local_as;
+    let families = ["ipv6 unicast", "ipv4 flowspec", "ipv6 flowspec"]
+        .map(|name| format!("address-family {name}\nneighbor {SPEAKER} activate\nexit-address-family\n"));
+    let configuration = format!(
+        "router bgp {ROUTER_AS}
+        bgp router-id {ROUTER}
+        no bgp ebgp-requires-policy
+        neighbor {SPEAKER} remote-as {local_as}
+        neighbor {SPEAKER} passive
+        neighbor {SPEAKER} disable-connected-check
+        {}",
+        families.concat()
+    );
+    let (file, folder) = (lab.write("bgpd.conf", &configuration), lab.path(""));
+    let (file, folder) = (file.display(), folder.to_str().unwrap());
+    lab.start_router(&format!(
+            "/usr/lib/frr/bgpd --no_zebra --skip_runas --log stdout -f {file} -i {folder}pid --vty_socket {folder}"
+        ))
+}
+
 #[test]
 #[ignore = "needs root and FRR"]
 fn frr_reads_every_route_and_rule() {
     for local_as in [ROUTER_AS, OTHER_AS] {
         let lab = Lab::new(local_as);
-        let families = ["ipv6 unicast", "ipv4 flowspec", "ipv6 flowspec"]
-            .map(|name| format!("address-family {name}\nneighbor {SPEAKER} activate\nexit-address-family\n"));
-        let configuration = format!(
-            "router bgp {ROUTER_AS}
-            bgp router-id {ROUTER}
-            no bgp ebgp-requires-policy
-            neighbor {SPEAKER} remote-as {local_as}
-            neighbor {SPEAKER} passive
-            neighbor {SPEAKER} disable-connected-check
-            {}",
-            families.concat()
-        );
-        let (file, folder) = (lab.write("bgpd.conf", &configuration), lab.path(""));
-        let (file, folder) = (file.display(), folder.to_str().unwrap());
-        let _router = lab.start_router(&format!(
-            "/usr/lib/frr/bgpd --no_zebra --skip_runas --log stdout -f {file} -i {folder}pid --vty_socket {folder}"
-        ));
+        let (_router, folder) = (start_frr(&lab), lab.path(""));
+        let folder = folder.to_str().unwrap();
         let show = |command| vec!["vtysh", "--vty_socket", folder, "-c", command];
         announce_and_withdraw(
             &lab,
@@ -95,4 +102,28 @@ fn frr_reads_every_route_and_rule() {
             ],
         );
     }
+}
+
+#[test]
+#[ignore = "needs root and FRR"]
+fn frr_keeps_routes_when_its_hold_timer_expires_and_drops_them_when_it_is_removed() {
+    let mut lab = Lab::new(ROUTER_AS);
+    lab.peer.hold_time_s = 3;
+    let (_router, mut speaker) = (start_frr(&lab), lab.start_speaker());
+    speaker.send_table(&assortment());
+    let folder = lab.path("");
+    let show = |command| ["vtysh", "--vty_socket", folder.to_str().unwrap(), "-c", command];
+    let (routes, has_route) = (show("show bgp ipv4"), |listing: &str| listing.contains("192.0.2.66"));
+    lab.ask_until(&routes, has_route);
+
+    let hang = speaker.hang();
+    lab.ask_until(&show("show bgp neighbors"), |text| {
+        text.contains("Hold Timer Expired") && text.contains("BGP state = Active")
+    });
+    assert!(has_route(&lab.ask(&routes)), "{}", lab.ask(&routes));
+    drop(hang);
+
+    lab.ask_until(&show("show bgp neighbors"), |text| text.contains("BGP state = Established"));
+    speaker.send(Update::Snapshot { number: 9, peers: Vec::new(), tables: Tables::new() });
+    lab.ask_until(&routes, |listing| !has_route(listing));
 }

@@ -199,6 +199,38 @@ fn only_a_peer_that_will_not_see_us_again_is_told_to_drop_our_routes() {
 }
 
 #[test]
+fn an_expired_hold_timer_costs_no_routes_at_a_peer_with_graceful_restart_but_a_removal_does() {
+    let notice = |code, subcode, data: &'static [u8]| {
+        bytes(&[Message::Notification(NotificationMessage::new(code, subcode, data.into()))])
+    };
+    let session = |notification| {
+        let mut speaker = Speaker::new(at(0), vec![settings()], Saved::default());
+        let restart = Capability::GracefulRestart {
+            restart_state: false,
+            notification,
+            restart_time: 120,
+            families: Vec::new(),
+        };
+        speaker.peer().on_connected(at(0));
+        speaker.peer().on_bytes(at(0), &greeting(vec![restart])).unwrap();
+        let Message::Open(open) = &speaker.messages()[0] else { panic!("no OPEN") };
+        assert!(
+            open.capabilities
+                .iter()
+                .any(|it| matches!(it, Capability::GracefulRestart { notification: true, .. }))
+        );
+        speaker
+    };
+    let after_expiry = |has_n_bit| session(has_n_bit).peer().on_time(at(90)).unwrap_err().last_bytes;
+    assert_eq!(after_expiry(true), notice(NotificationCode::HoldTimerExpired, 0, &[]));
+    assert_eq!(after_expiry(false), Vec::new());
+    assert_eq!(session(true).peer().cease("").last_bytes, notice(NotificationCode::Cease, 9, &[6, 3]));
+    assert_eq!(session(false).peer().cease("").last_bytes, notice(NotificationCode::Cease, 3, &[]));
+    let over_limit = session(true).peer().on_bytes(at(0), &notice(NotificationCode::Cease, 9, &[6, 1]));
+    assert!(over_limit.unwrap_err().is_over_limit);
+}
+
+#[test]
 fn a_peer_without_four_octet_as_numbers_still_learns_our_path() {
     let settings = PeerSettings { local_as: 4_200_000_000, ..settings() };
     let mut speaker = Speaker::established(settings.clone(), Tables::new());

@@ -7,6 +7,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use floodwatch_model::time::Mono;
 use floodwatch_routes::{Family, PeerSettings};
 use rustbgpd_fsm::{Action, Event, NegotiatedSession, PeerConfig, SessionState, TimerType};
+use rustbgpd_wire::notification::cease_subcode::{HARD_RESET, MAX_PREFIXES, PEER_DECONFIGURED};
 use rustbgpd_wire::notification::{self, NotificationCode};
 use rustbgpd_wire::{
     BgpCodec, BgpCodecError, Capability, Message, NotificationMessage, OpenMessage, RouteRefreshSubtype,
@@ -16,14 +17,12 @@ use tokio_util::codec::Decoder;
 
 use super::update::{Advertisement, Encoder, codes};
 
-/// Subcodes of Cease (RFC 4486).
-const MAX_PREFIXES: u8 = 1;
-const PEER_DECONFIGURED: u8 = 3;
-
 pub struct Session {
     machine: rustbgpd_fsm::Session,
     encoder: Encoder,
     is_restart: bool,
+    offers_graceful_restart: bool,
+    retention: Retention,
     /// At most one incomplete message.
     input: BytesMut,
     output: BytesMut,
@@ -32,6 +31,16 @@ pub struct Session {
     hold_time: Duration,
     hold_expires_at: Option<Mono>,
     keepalive_due_at: Option<Mono>,
+}
+
+/// When the peer keeps our routes beyond the end of the session.
+#[derive(Clone, Copy, PartialEq)]
+enum Retention {
+    Never,
+    /// Graceful restart (RFC 4724).
+    WithoutNotification,
+    /// Also after a NOTIFICATION or an expired hold timer (RFC 8538).
+    WithoutHardReset,
 }
 
 pub enum SessionEvent {
@@ -70,6 +79,8 @@ impl Session {
             machine: rustbgpd_fsm::Session::new(config),
             encoder: Encoder { path, has_four_octet_as: false },
             is_restart,
+            offers_graceful_restart: settings.graceful_restart_s > 0,
+            retention: Retention::Never,
             input: BytesMut::new(),
             output: BytesMut::new(),
             output_moved_at: now,
@@ -102,9 +113,13 @@ impl Session {
 
     fn on_message(&mut self, now: Mono, message: Message) -> Result<Option<SessionEvent>, Closed> {
         match message {
-            Message::Open(open) => self.handle(now, Event::OpenReceived(open)),
+            Message::Open(open) => {
+                self.retention = self.retention_of(&open);
+                self.handle(now, Event::OpenReceived(open))
+            }
             Message::Keepalive => self.handle(now, Event::KeepaliveReceived),
             Message::Notification(notice) => {
+                let notice = cause_of(notice);
                 let is_over_limit = (notice.code, notice.subcode) == (NotificationCode::Cease, MAX_PREFIXES);
                 Err(Closed {
                     is_over_limit,
@@ -136,6 +151,10 @@ impl Session {
             return Err(Closed::silently("the peer has stopped reading"));
         }
         if self.hold_expires_at.take_if(|at| now >= *at).is_some() {
+            // A flood on the path can expire the timer, and our NOTIFICATION would then remove its mitigation.
+            if self.retention == Retention::WithoutNotification {
+                return Err(Closed::silently("the hold timer expired"));
+            }
             self.handle(now, Event::HoldTimerExpires)?;
         }
         if self.keepalive_due_at.take_if(|at| now >= *at).is_some() {
@@ -172,8 +191,7 @@ impl Session {
     fn own_open(&self, mut open: OpenMessage) -> OpenMessage {
         open.capabilities.retain_mut(|capability| match capability {
             Capability::GracefulRestart { restart_state, notification, families, .. } => {
-                // Without RFC 8538, any NOTIFICATION makes the peer drop our routes, as `cease` needs.
-                (*restart_state, *notification) = (self.is_restart, false);
+                (*restart_state, *notification) = (self.is_restart, true);
                 for family in families {
                     family.forwarding_preserved = true;
                 }
@@ -185,6 +203,16 @@ impl Session {
             _ => false,
         });
         open
+    }
+
+    fn retention_of(&self, peers_open: &OpenMessage) -> Retention {
+        let retention = |capability: &Capability| match capability {
+            Capability::GracefulRestart { notification: true, .. } => Some(Retention::WithoutHardReset),
+            Capability::GracefulRestart { .. } => Some(Retention::WithoutNotification),
+            _ => None,
+        };
+        let offered = peers_open.capabilities.iter().rev().find_map(retention);
+        offered.filter(|_| self.offers_graceful_restart).unwrap_or(Retention::Never)
     }
 
     fn on_established(&mut self, negotiated: &NegotiatedSession) -> SessionEvent {
@@ -207,8 +235,17 @@ impl Session {
 
     /// Ends the session so that the peer drops our routes at once.
     pub fn cease(&mut self, reason: &str) -> Closed {
-        let notice = NotificationMessage::new(NotificationCode::Cease, PEER_DECONFIGURED, Bytes::new());
-        self.send(&Message::Notification(notice));
+        let (subcode, data) = match self.retention {
+            Retention::WithoutHardReset => {
+                (HARD_RESET, vec![NotificationCode::Cease.as_u8(), PEER_DECONFIGURED])
+            }
+            _ => (PEER_DECONFIGURED, Vec::new()),
+        };
+        self.send(&Message::Notification(NotificationMessage::new(
+            NotificationCode::Cease,
+            subcode,
+            data.into(),
+        )));
         self.close(reason.into())
     }
 
@@ -228,6 +265,16 @@ impl Session {
     pub fn on_written(&mut self, now: Mono, bytes: usize) {
         self.output.advance(bytes);
         self.output_moved_at = now;
+    }
+}
+
+/// A Hard Reset wraps the NOTIFICATION that caused it.
+fn cause_of(notice: NotificationMessage) -> NotificationMessage {
+    match (notice.code, notice.subcode, &notice.data[..]) {
+        (NotificationCode::Cease, HARD_RESET, &[code, subcode, ..]) => {
+            NotificationMessage::new(NotificationCode::from_u8(code), subcode, notice.data.slice(2..))
+        }
+        _ => notice,
     }
 }
 
