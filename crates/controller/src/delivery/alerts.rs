@@ -1,7 +1,8 @@
 //! Which alerts the open attacks make, beside their regions' own.
 //!
 //! Alertmanager knows an alert by its labels, and each new set of labels pages. So an attack is given its scope once,
-//! and changes it only if it comes to stand out from its group.
+//! and gets another only if it comes to stand out from its group. An alert that ends is announced as resolved, so an attack
+//! stays in each of its alerts until it ends, also after it has turned critical or left its group.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,7 +28,8 @@ pub struct Alerts {
     pub critical_bps: u64,
     /// Rises whenever an alert begins or ends. Sizes wait for the next repeat.
     pub revision: u64,
-    attacks: HashMap<Victim, (AlertKey, Sighting)>,
+    /// Each with its alerts, the latest last.
+    attacks: HashMap<Victim, (Vec<AlertKey>, Sighting)>,
     /// The attacks of each alert, by size.
     alerts: BTreeMap<AlertKey, BTreeSet<(u64, IpNet)>>,
     /// The alerts that Alertmanager may have, and when each began.
@@ -64,21 +66,30 @@ impl Alerts {
     /// Takes the victim's open attack, or that it has none.
     pub fn set(&mut self, victim: &Victim, attack: Option<&AttackState>, now: Mono) {
         let old = self.attacks.remove(victim);
-        let members = old.as_ref().and_then(|(key, old)| Some((self.alerts.get_mut(key)?, old.size.bps)));
-        if let Some((members, bps)) = members {
-            members.remove(&(bps, victim.net));
+        if let Some((keys, old)) = &old {
+            for key in keys {
+                self.alerts.entry(key.clone()).or_default().remove(&(old.size.bps, victim.net));
+            }
         }
+        let (old_keys, old_id) = old.map_or((Vec::new(), None), |(keys, old)| (keys, Some(old.id)));
         if let Some(sighting) = attack.and_then(|attack| sighting(victim, attack)) {
-            let scope = self.scope_for(&sighting, old.as_ref().map(|(key, _)| &key.scope), now);
+            let scope = self.scope_for(&sighting, old_keys.last().map(|key| &key.scope), now);
             let is_critical = sighting.size.bps >= self.critical_bps;
             let key = AlertKey { region: victim.region.clone(), scope, is_critical };
-            self.revision += u64::from(!self.alerts.contains_key(&key));
-            self.alerts.entry(key.clone()).or_default().insert((sighting.size.bps, victim.net));
-            self.attacks.insert(victim.clone(), (key, sighting));
+            let is_same_attack = old_id.as_ref() == Some(&sighting.id);
+            let earlier = old_keys.iter().filter(|earlier| is_same_attack && **earlier != key);
+            let keys = Vec::from_iter(earlier.chain([&key]).cloned());
+            for key in &keys {
+                self.revision += u64::from(!self.alerts.contains_key(key));
+                self.alerts.entry(key.clone()).or_default().insert((sighting.size.bps, victim.net));
+            }
+            self.attacks.insert(victim.clone(), (keys, sighting));
         }
-        if let Some((key, _)) = old.filter(|(key, _)| self.alerts[key].is_empty()) {
-            self.alerts.remove(&key);
-            self.revision += 1;
+        for key in old_keys {
+            if self.alerts[&key].is_empty() {
+                self.alerts.remove(&key);
+                self.revision += 1;
+            }
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::rig::{Rig, net};
-use crate::event::{AlertKey, AlertScope};
+use crate::event::{Alert, AlertKey, AlertScope};
 
 const PAGER: &str = "[output.out]\nkind = 'alertmanager'\nurl = 'http://localhost'\ncritical_bps = 100";
 
@@ -38,7 +38,23 @@ fn each_victim_has_an_alert_whose_severity_rises_with_its_size_and_which_ends_wi
     rig.open.get_mut(&small).unwrap().reported_bps = 100;
     rig.read_growth();
     rig.wait(2);
-    assert_eq!((firing(&rig), rig.alerts.last().unwrap().len()), (vec![(of("10.0.1.7"), true)], 1));
+    assert_eq!(firing(&rig), [(of("10.0.1.7"), false), (of("10.0.1.7"), true)]);
+    let is_resolved = |alert: &&Alert| alert.key.scope == of("10.0.1.7") && alert.attacks == 0;
+    assert_eq!(rig.alerts.iter().flatten().filter(is_resolved).count(), 0);
+    rig.end(&small);
+    assert_eq!(rig.alerts.last().unwrap().iter().filter(is_resolved).count(), 2);
+}
+
+#[test]
+fn a_group_is_not_resolved_when_its_only_attack_comes_to_stand_out() {
+    let mut rig = Rig::new(PAGER);
+    (0..20).for_each(|k| _ = rig.begin_with("r0", &format!("10.1.0.{k}"), |began| began.bps = 1));
+    let growing = rig.begin_with("r0", "10.0.1.7", |began| began.bps = 1);
+    rig.open.get_mut(&growing).unwrap().reported_bps = 300;
+    rig.read_growth();
+    rig.wait(2);
+    assert!(firing(&rig).contains(&(of("10.0.1.7"), true)));
+    assert!(rig.alerts.iter().flatten().all(|alert| alert.attacks > 0));
 }
 
 #[test]
