@@ -50,7 +50,7 @@ fn rights(site: &Site, token: &str) -> [bool; 4] {
 fn each_role_may_do_its_own_and_a_revoked_token_nothing() {
     let site = start();
     let reader = token(&site, "reader.toml");
-    assert_eq!(rights(&site, &reader), [true, true, false, false], "a controller of 0.3.0 has this one");
+    assert_eq!(rights(&site, &reader), [true, false, false, false]);
     for (name, role) in
         [("grafana", "read"), ("scrubber", "controller"), ("alice", "operator"), ("bob", "admin")]
     {

@@ -35,11 +35,11 @@ impl Bearer {
 }
 
 pub struct Callers {
-    /// Of the configuration that they come from, or 0.
+    /// The configuration version that defines these tokens, or 0.
     pub version: u64,
     /// Only digests are compared, so the time that a lookup takes says nothing about any token.
     by_digest: HashMap<TokenDigest, (Caller, Option<String>)>,
-    /// On loopback, reading needs no token.
+    /// On loopback, reading needs no token. Nor does reporting, until a controller has one.
     anybody: Option<Caller>,
     /// Until the server has fetched the configuration, it cannot tell a named token from a wrong one.
     has_only_seeds: bool,
@@ -75,14 +75,10 @@ impl Callers {
     }
 
     fn with(initial: InitialTokens, cluster: &ClusterFile) -> Self {
-        // A controller of 0.3.0 has the readers' token. That reports until controllers have their own.
-        let has_own = cluster.tokens.iter().any(|entry| entry.role == Role::Controller);
-        let reading = if has_own { Role::Read } else { Role::Controller };
         let shared = |name: &str, role| Caller { name: name.into(), role, is_shared: true };
         let mut by_digest = HashMap::new();
         for entry in cluster.all_tokens() {
             let caller = match (entry.name.as_str(), entry.role) {
-                (INITIAL_READER, Role::Read) => shared(INITIAL_READER, reading),
                 (name @ (INITIAL_READER | INITIAL_ADMIN), role) => shared(name, role),
                 (name, role) => Caller { name: name.into(), role, is_shared: false },
             };
@@ -93,7 +89,9 @@ impl Callers {
             let digests = entry.digests.into_iter().chain(initial.filter(|_| entry.initial));
             by_digest.extend(digests.map(|it| (it, (caller.clone(), entry.identity_header.clone()))));
         }
-        let anybody = initial.reader.is_none().then(|| shared("anybody", reading));
+        let has_controller_token = cluster.tokens.iter().any(|entry| entry.role == Role::Controller);
+        let tokenless_role = if has_controller_token { Role::Read } else { Role::Controller };
+        let anybody = initial.reader.is_none().then(|| shared("anybody", tokenless_role));
         Self { version: 0, by_digest, anybody, has_only_seeds: cluster.is_seeds() }
     }
 
@@ -174,7 +172,7 @@ fn behind(proxy: &Caller, header: &str, headers: &HeaderMap, needed: Role) -> An
 fn wanted(role: Role) -> &'static str {
     match role {
         Role::Read => "the read token, or any other that may read",
-        Role::Controller => "a controller's token",
+        Role::Controller => "a controller's token, from `floodwatch token add DIR NAME --role controller`",
         Role::Operator => "an operator's token or the admin token",
         Role::Provisioner => "a provisioner's token or the admin token",
         Role::Admin => "the admin token",
