@@ -193,6 +193,25 @@ impl EditRequest {
         Ok(Self::adding(table, &roster::COLUMNS))
     }
 
+    /// The JSON bodies that add its rows, each of about `most_bytes` at most. The rows of one key stay together, since
+    /// a later request would replace them.
+    pub fn split(self, key_column: &str, most_bytes: usize) -> Vec<String> {
+        let mut by_key = BTreeMap::<_, Vec<_>>::new();
+        for row in self.add {
+            let key = row[key_column].as_str().unwrap_or_default();
+            let key = (prefixes::net(key).ok(), roster::vantage(key).ok());
+            by_key.entry(key).or_default().push(row.to_string());
+        }
+        let mut lists = Vec::<String>::new();
+        for rows in by_key.into_values().map(|rows| rows.join(",")) {
+            match lists.last_mut().filter(|list| list.len() + rows.len() < most_bytes) {
+                Some(list) => list.extend([",", &rows]),
+                None => lists.push(rows),
+            }
+        }
+        lists.iter().map(|list| format!(r#"{{"add":[{list}]}}"#)).collect()
+    }
+
     fn adding<const N: usize>(table: table::Table<N>, columns: &[Column; N]) -> (Self, Vec<String>) {
         let object = |row: table::Row<N>| {
             let fields = columns.iter().map(|column| column.name).zip(row.fields);
@@ -253,4 +272,13 @@ fn keys<K: Display>(
         Ok(key)
     };
     (1..).zip(values).map(|(row, value)| key(value).with_context(|| format!("removed row {row}"))).collect()
+}
+
+#[cfg(test)]
+#[test]
+fn a_split_request_keeps_the_rows_of_one_prefix_together_however_they_are_spelled() {
+    let text = "prefix,vantages\n2001:db8::/48,1-3\n192.0.2.0/24,1-3\n2001:DB8:0::/48,4-6\n";
+    let bodies = EditRequest::of_prefix_file(text, |_| false).unwrap().0.split("prefix", 1);
+    let rows = |body: &String| serde_json::from_str::<EditRequest>(body).unwrap().add.len();
+    assert_eq!(Vec::from_iter(bodies.iter().map(rows)), [1, 2]);
 }

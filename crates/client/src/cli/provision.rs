@@ -1,10 +1,13 @@
 //! `floodwatch prefixes` and `floodwatch routers`.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_model::listed::Edited;
+use floodwatch_model::names::VantageId;
+use floodwatch_model::status::VantagePage;
 use floodwatch_setup::{EditRequest, import};
 use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
@@ -17,6 +20,10 @@ use super::{ClusterArgs, write_json_line};
 use crate::words::printable;
 
 const PAGE_ROWS: usize = 10_000;
+/// A server takes 8 MiB of rows in one request. A hub's copy for a zone may be longer than the request.
+const REQUEST_BYTES: usize = 6 << 20;
+const CSV: &str = "text/csv";
+const JSON: &str = "application/json";
 
 #[derive(clap::Subcommand)]
 pub enum PrefixCommand {
@@ -79,17 +86,20 @@ pub struct Table {
     read_file: ReadFile,
 }
 
-/// Gives the request that adds a CSV file's rows, and the columns that were not read.
-type ReadFile = fn(&str) -> Result<(EditRequest, Vec<String>)>;
+/// Gives the request that adds a CSV file's rows, and the columns that were not read. The routers' numbers tell the rest
+/// of an unquoted guard from a rate.
+type ReadFile = fn(&str, &BTreeSet<VantageId>) -> Result<(EditRequest, Vec<String>)>;
 
-/// Only the server has the roster, by which it tells the rest of an unquoted guard from a rate.
 const PREFIXES: Table = Table {
     path: "/v1/admin/prefixes",
     key_column: "prefix",
-    read_file: |text| EditRequest::of_prefix_file(text, |_| false),
+    read_file: |text, routers| EditRequest::of_prefix_file(text, |it| routers.contains(&it)),
 };
-pub const ROUTERS: Table =
-    Table { path: "/v1/admin/routers", key_column: "vantage", read_file: EditRequest::of_roster_file };
+pub const ROUTERS: Table = Table {
+    path: "/v1/admin/routers",
+    key_column: "vantage",
+    read_file: |text, _| EditRequest::of_roster_file(text),
+};
 
 fn column(text: &str) -> Result<(String, String)> {
     let (name, value) =
@@ -107,11 +117,10 @@ pub async fn prefixes(command: PrefixCommand) -> Result<()> {
 pub async fn edit(table: &Table, command: EditCommand) -> Result<()> {
     let replace = matches!(command, EditCommand::Add { replace: true, .. });
     let removes_several = matches!(&command, EditCommand::Remove { keys, .. } if keys.len() > 1);
-    let json = |request: EditRequest| serde_json::to_string(&request).map(|json| ("application/json", json));
-    let ((kind, body), Options { dry_run, cluster }) = match command {
+    let json = |request: EditRequest| serde_json::to_string(&request).map(|json| (JSON, vec![json]));
+    let ((kind, bodies), Options { dry_run, cluster }) = match command {
         EditCommand::Add { file: Some(file), options, .. } => {
-            let check = |text: &str| Ok((text.to_owned(), (table.read_file)(text)?.1));
-            (("text/csv", import(&file, check)?), options)
+            (file_requests(table, &file, &options.cluster).await?, options)
         }
         EditCommand::Add { key, columns, options, .. } => {
             let mut row = Map::new();
@@ -127,7 +136,7 @@ pub async fn edit(table: &Table, command: EditCommand) -> Result<()> {
         ),
     };
     let (client, mut out) = (cluster.client()?, io::stdout());
-    let send = async |dry_run: bool| {
+    let send = async |body: &String, dry_run: bool| {
         let path = format!("{}?dry_run={dry_run}&replace={replace}", table.path);
         let post = |server| {
             client.request(server, Method::POST, &path).header(CONTENT_TYPE, kind).body(body.clone())
@@ -135,19 +144,50 @@ pub async fn edit(table: &Table, command: EditCommand) -> Result<()> {
         in_turn::<Edited>(&client, async |server| Ok(change(&client, server, post(server)).await?)).await
     };
     // If the check fails, as it does while a zone is cut off, the request itself says why.
-    if removes_several && let Ok((_, plan)) = send(true).await {
+    if removes_several && let Ok((_, plan)) = send(&bodies[0], true).await {
         ensure_whole_rows(&plan.not_removed, "Nothing was changed")?;
     }
-    let (_, Edited { version, changes, not_removed, .. }) = send(dry_run).await?;
-    for change in &changes {
-        writeln!(out, "version {version} {}", printable(change))?;
+    // One bad row refuses the whole file.
+    for body in bodies.iter().skip(1).filter(|_| !dry_run) {
+        send(body, true).await?;
     }
-    ensure_whole_rows(&not_removed, "If it had a row, that is gone")?;
-    Ok(match (changes.is_empty(), dry_run) {
+    let (mut version, mut is_unchanged) = (0, true);
+    for (sent, body) in bodies.iter().enumerate() {
+        let (_, edited) = send(body, dry_run).await.inspect_err(|_| {
+            if sent > 0 && !dry_run {
+                eprintln!(
+                    "warning: {sent} of the file's {} parts are in force. It is safe to repeat",
+                    bodies.len()
+                );
+            }
+        })?;
+        (version, is_unchanged) = (edited.version, is_unchanged && edited.changes.is_empty());
+        for change in &edited.changes {
+            writeln!(out, "version {version} {}", printable(change))?;
+        }
+        ensure_whole_rows(&edited.not_removed, "If it had a row, that is gone")?;
+    }
+    Ok(match (is_unchanged, dry_run) {
         (true, _) => writeln!(out, "version {version} says so already; nothing was changed"),
         (false, true) => writeln!(out, "that can be done; nothing was changed"),
         (false, false) => writeln!(out, "version {version} is in force"),
     }?)
+}
+
+/// Their content type and bodies. A file that fits one request goes as it is, so the server's errors name its lines.
+async fn file_requests(
+    table: &Table,
+    file: &Path,
+    cluster: &ClusterArgs,
+) -> Result<(&'static str, Vec<String>)> {
+    if !file.metadata().is_ok_and(|it| it.len() > REQUEST_BYTES as u64) {
+        let check = |text: &str| Ok((text.to_owned(), (table.read_file)(text, &BTreeSet::new())?.1));
+        return Ok((CSV, vec![import(file, check)?]));
+    }
+    let VantagePage { vantages, .. } = cluster.client()?.fetch("/v1/vantages").await?;
+    let routers = vantages.iter().map(|status| status.vantage).collect();
+    let request = import(file, |text| (table.read_file)(text, &routers))?;
+    Ok((JSON, request.split(table.key_column, REQUEST_BYTES)))
 }
 
 fn ensure_whole_rows(parts: &[String], outcome: &str) -> Result<()> {
