@@ -146,7 +146,11 @@ impl Listing {
             let memo = memo.map(|memo| serde_json::to_string(&memo).expect("it is plain data").into());
             ListRow { number, diversion, memo }
         };
-        std::mem::take(&mut self.changed).into_iter().map(move |(number, row)| (number, row.map(encode)))
+        // Only now, so that the servers hear of every withdrawal, however many came at once.
+        let forgotten = self.past.drain(..self.past.len().saturating_sub(MOST_PAST));
+        let forgotten = Vec::from_iter(forgotten.map(|row| (row.number, None)));
+        let changed = std::mem::take(&mut self.changed).into_iter().chain(forgotten);
+        changed.map(move |(number, row)| (number, row.map(encode)))
     }
 
     #[cfg(test)]
@@ -240,8 +244,6 @@ impl Listing {
     pub fn add_past(&mut self, withdrawn: Arc<Diversion>) {
         let row = self.note(None, withdrawn, None);
         self.past.push_back(row);
-        let forgotten = self.past.drain(..self.past.len().saturating_sub(MOST_PAST));
-        self.changed.extend(forgotten.map(|row| (row.number, None)));
     }
 
     /// Takes the region's attacks out of the withdrawn routes, and returns those that had any.

@@ -10,11 +10,14 @@ use serde::{Deserialize, Serialize};
 use crate::folded::Fold;
 use crate::maintenance::Schedule;
 use crate::orders::Given;
+use crate::past::PastActions;
 use crate::record::Record;
 use crate::version::{ConfigChange, ConfigVersion};
 
 /// The first byte of an [`Entry::Folded`].
 const FOLDED: u8 = 10;
+/// The first byte of an [`Entry::Past`].
+const PAST: u8 = 13;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Entry {
@@ -47,6 +50,8 @@ pub enum Entry {
     Configured(ConfigVersion, UnixMs),
     /// An order that came through a hub, with its stamp.
     StampedOrder(Given, u64),
+    /// Withdrawn routes and rules, and orders that the state no longer holds.
+    Past(PastActions),
 }
 
 /// Holds the place of a tag that only 0.6.0's trial of runs has written, so that such data is refused and never misread.
@@ -117,6 +122,11 @@ impl Entry {
             Some((&FOLDED, fold)) => Fold::verdict_in(fold).map_err(|_| BadBytes),
             _ => Self::decode(bytes).map(Self::into_verdict),
         }
+    }
+
+    /// Decodes no other kind of entry.
+    pub fn past_in(bytes: &[u8]) -> Result<Option<PastActions>, BadBytes> {
+        bytes.strip_prefix(&[PAST]).map(decode).transpose()
     }
 
     pub fn verdict_mut(&mut self) -> Option<&mut Record> {

@@ -16,6 +16,8 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+use crate::entry::BadBytes;
+use crate::past::{PastAction, PastActions, PastOrder};
 use crate::stored_order::StoredOrder;
 
 /// How many of the last orders the state holds, beside those that stand. The log keeps all.
@@ -55,6 +57,9 @@ pub struct Orders {
     /// The last tries that found no room, by nonce and date. A copy that is proposed later must not find some.
     #[serde(skip)]
     refused: VecDeque<([u8; 16], UnixMs)>,
+    /// Those that have left `kept`, until the log has them as past actions.
+    #[serde(skip)]
+    retired: VecDeque<PastOrder>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -159,7 +164,13 @@ impl Orders {
         }
         let ended = self.kept.iter().rev().filter(|kept| kept.id <= last_old && kept.may_stand_elsewhere());
         needed.extend(ended.take(MOST_STANDING).map(|kept| kept.id));
-        self.kept.retain(|kept| kept.id > last_old || needed.contains(&kept.id));
+        let stays = |kept: &Kept| kept.id > last_old || needed.contains(&kept.id);
+        let given_at = |id| self.kept.iter().find(|kept| kept.id == id).map(|kept| kept.given.at);
+        let past =
+            |kept: &Kept| PastOrder { order: kept.to_order(), ended_ms: kept.ended_by.and_then(given_at) };
+        self.retired.extend(self.kept.iter().filter(|kept| !stays(kept)).map(past));
+        self.retired.drain(..self.retired.len().saturating_sub(MOST_KEPT));
+        self.kept.retain(stays);
     }
 
     /// The rules that entries before `Entry::Format3` were written under. They never change.
@@ -230,6 +241,28 @@ impl Orders {
 
     pub(crate) fn take_stamps(&mut self, stamps: Vec<Option<Stamped>>) {
         self.kept.iter_mut().zip(stamps).for_each(|(kept, stamped)| kept.stamped = stamped);
+    }
+
+    pub fn retired(&self) -> impl Iterator<Item = &PastOrder> {
+        self.retired.iter()
+    }
+
+    pub(crate) fn on_recorded(&mut self, actions: &PastActions) {
+        self.retired.retain(|past| !actions.orders.contains(&past.order.id));
+    }
+
+    pub(crate) fn to_retired(&self) -> Option<PastActions> {
+        let mut actions = PastActions::default();
+        self.retired().for_each(|past| actions.push(&PastAction::Order(past.clone().into())));
+        (actions.count() > 0).then_some(actions)
+    }
+
+    pub(crate) fn take_retired(&mut self, actions: &PastActions) -> Result<(), BadBytes> {
+        for action in actions.iter() {
+            let PastAction::Order(past) = action? else { return Err(BadBytes) };
+            self.retired.push_back(*past);
+        }
+        Ok(())
     }
 
     pub fn with_nonce(&self, nonce: [u8; 16]) -> Option<Order> {

@@ -13,6 +13,7 @@ use crate::folded::FoldState;
 use crate::folded::verdict::BeginExtras;
 use crate::maintenance::{Absences, Schedule};
 use crate::orders::{Notes, Orders, Stamped};
+use crate::past::PastActions;
 use crate::record::Key;
 use crate::region::{Core, Ends, RegionState};
 use crate::version::{ConfigVersion, Touched};
@@ -67,6 +68,7 @@ enum Part<C, F> {
     Touched(Touched),
     Stamps(Vec<Option<Stamped>>),
     RevisionIsRecovered,
+    RetiredOrders(PastActions),
 }
 
 impl State {
@@ -94,6 +96,7 @@ impl State {
                 self.orders.expire(*at);
                 self.maintenance.windows.retain(|window| *at < window.until);
             }
+            Entry::Past(actions) => self.orders.on_recorded(actions),
             Entry::Format3 => self.is_format_3 = true,
             Entry::Revision(revision) => self.revise(&revision.clone().into(), None),
             Entry::Revised(revision, at) => self.revise(&revision.clone().into(), Some(*at)),
@@ -213,6 +216,7 @@ impl State {
                 .chain(self.touched.clone().map(Part::Touched))
                 .chain(self.orders.to_stamps().map(Part::Stamps))
                 .chain(self.is_revision_recovered.then_some(Part::RevisionIsRecovered))
+                .chain(self.orders.to_retired().map(Part::RetiredOrders))
                 .collect::<Vec<_>>(),
         )
     }
@@ -231,6 +235,7 @@ impl State {
                 Part::Touched(touched) => state.touched = Some(touched),
                 Part::Stamps(stamps) => state.orders.take_stamps(stamps),
                 Part::RevisionIsRecovered => state.is_revision_recovered = true,
+                Part::RetiredOrders(retired) => state.orders.take_retired(&retired)?,
                 Part::Orders(orders) => state.orders = orders,
                 Part::Maintenance(schedule) => state.maintenance = schedule,
                 Part::Revision(revision) => {

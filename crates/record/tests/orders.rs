@@ -4,7 +4,9 @@ use floodwatch_model::mitigation::Order;
 use floodwatch_model::mitigation::OrderKind::{self, *};
 use floodwatch_model::time::{Epoch, UnixMs};
 use floodwatch_model::verdict::Ruling;
-use floodwatch_record::{Begin, Entry, Given, MOST_ROUTES, MOST_STANDING, Record, State};
+use floodwatch_record::{
+    Begin, Entry, Given, MOST_ROUTES, MOST_STANDING, PastAction, PastActions, Record, State,
+};
 
 const NET: &str = "10.0.1.0/24";
 
@@ -283,4 +285,25 @@ fn a_release_ends_none_that_is_about_later_attacks() {
         }
         assert_eq!(log.standing(3_000)[0].len(), standing);
     }
+}
+
+#[test]
+fn an_order_that_leaves_the_state_waits_with_its_end_until_the_log_has_it_as_past() {
+    let mut log = Log::new();
+    log.give(OrderKind::Divert, "10.0.0.0/24", None);
+    log.give(OrderKind::Release, "10.0.0.0/24", None);
+    (0..3_999).for_each(|_| _ = log.give(OrderKind::Resume, "", None));
+    log.orders(0);
+    let retired = Vec::from_iter(log.state.orders().retired().cloned());
+    assert_eq!(
+        Vec::from_iter(retired.iter().map(|it| (it.order.id, it.ended_ms))),
+        [(1, Some(UnixMs(1_000)))]
+    );
+
+    let mut actions = PastActions::default();
+    actions.push(&PastAction::Order(retired[0].clone().into()));
+    let bytes = Entry::Past(actions.clone()).encode();
+    assert_eq!(Entry::past_in(&bytes), Ok(Some(actions)));
+    log.state.apply(&Entry::decode(&bytes).unwrap());
+    assert_eq!(log.state.orders().retired().count(), 0);
 }

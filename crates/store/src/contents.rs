@@ -1,7 +1,7 @@
 //! Decodes what slots and checkpoints hold. What is whole and cannot be decoded is an error, and is never passed over.
 
 use floodwatch_ledger::{Checkpoint, Slot};
-use floodwatch_record::{Entry, Record, State};
+use floodwatch_record::{Entry, PastAction, Record, State};
 
 use crate::Store;
 use crate::archive::{Archive, Reading};
@@ -20,6 +20,19 @@ pub fn records(slot: &Slot) -> Result<Vec<(u64, Record)>> {
         records.extend(record.map(|record| (place, record)));
     }
     Ok(records)
+}
+
+/// The past actions in a slot, each with the place of its entry and its place there.
+pub fn past_actions(slot: &Slot) -> Result<Vec<([u64; 2], PastAction)>> {
+    let (mut actions, unreadable) = (Vec::new(), |_| StoreError::UnreadableSlot(slot.number()));
+    for (entry, bytes) in (0..).zip(slot.entries()) {
+        for (place, action) in
+            (0..).zip(Entry::past_in(bytes).map_err(unreadable)?.unwrap_or_default().iter())
+        {
+            actions.push(([entry, place], action.map_err(unreadable)?));
+        }
+    }
+    Ok(actions)
 }
 
 pub fn state(checkpoint: &[u8]) -> Result<State> {

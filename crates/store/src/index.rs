@@ -18,10 +18,11 @@ use floodwatch_record::Key;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::contents::records;
+use crate::contents::{past_actions, records};
 use crate::error::{Result, StoreError};
 use crate::folder::Folder;
 use crate::keys::{self, Keys};
+use crate::past::PastRow;
 use crate::table::Table;
 
 pub const MARK: &str = "index";
@@ -40,6 +41,8 @@ pub struct Index {
     pub ends: Table<2>,
     /// By attack: what a search tests.
     pub keys: Table<4>,
+    /// By past action, in the order of the log.
+    pub past: Table<7>,
     pub mark: Mutex<Mark>,
     /// Set until the rows have been written again.
     pub is_damaged: AtomicBool,
@@ -55,6 +58,16 @@ pub struct Mark {
     /// They are stored after the rest, where format 2 has nothing.
     #[serde(skip)]
     pub holes: Vec<Hole>,
+    /// It is stored last, where format 6 has nothing.
+    #[serde(skip)]
+    pub past: PastMark,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct PastMark {
+    pub rows: u64,
+    /// When the last of their actions was over.
+    pub latest: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,7 +86,9 @@ impl Hole {
 
 impl Mark {
     fn load(folder: &Folder) -> Option<Self> {
-        folder.load(MARK).map(|(mark, holes)| Self { holes, ..mark }).or_else(|| folder.load(MARK))
+        (folder.load(MARK).map(|(mark, holes, past)| Self { holes, past, ..mark }))
+            .or_else(|| folder.load(MARK).map(|(mark, holes)| Self { holes, ..mark }))
+            .or_else(|| folder.load(MARK))
     }
 
     /// Goes past the gap, which holds the next slot.
@@ -91,6 +106,7 @@ impl Index {
             begins: Table(folder.file("index-begins")?),
             ends: Table(folder.file("index-ends")?),
             keys: Table(folder.file("index-keys")?),
+            past: Table(folder.file("index-past")?),
             mark: Mark::load(folder).unwrap_or_default().into(),
             is_damaged: false.into(),
         })
@@ -108,7 +124,11 @@ impl Index {
     pub fn extend(&self, mark: &mut Mark, slots: &[Slot]) -> Result<()> {
         let mut verdicts = BTreeMap::<_, (u64, Vec<_>)>::new();
         let (mut begins, mut keys, mut ends) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut past, mut past_mark) = (Vec::new(), mark.past);
         for slot in slots {
+            for ([entry, place], action) in past_actions(slot)? {
+                past.push(PastRow::next(&mut past_mark, &action, [slot.number(), entry, place]).columns());
+            }
             for (place, record) in records(slot)? {
                 let first_attack = mark.begun + begins.len() as u64;
                 begins.extend(record.keyed_begins().map(|(key, _)| [slot.number(), place, key.place.into()]));
@@ -127,6 +147,7 @@ impl Index {
             }
             table.put(*first, rows)?;
         }
+        self.past.put(mark.past.rows, &past)?;
         self.begins.put(mark.begun, &begins)?;
         self.keys.put(mark.begun, &keys)?;
         // Their numbers may have been those of attacks that were given up.
@@ -150,6 +171,7 @@ impl Index {
         );
         mark.begun += begins.len() as u64;
         mark.ended += ended;
+        mark.past = past_mark;
         mark.link = slots.last().map_or(mark.link, Slot::link);
         Ok(())
     }
@@ -182,9 +204,9 @@ impl Index {
         tables
             .iter()
             .map(|table| &table.0)
-            .chain([&self.begins.0, &self.ends.0, &self.keys.0])
+            .chain([&self.begins.0, &self.ends.0, &self.keys.0, &self.past.0])
             .try_for_each(|file| file.sync())?;
         self.folder.sync_names()?;
-        self.folder.save(MARK, &(&mark, &mark.holes))
+        self.folder.save(MARK, &(&mark, &mark.holes, mark.past))
     }
 }

@@ -31,6 +31,12 @@ pub fn leading_bits(net: IpNet) -> (u64, u8) {
     (family << ADDRESS_BITS | address, 2 + net.prefix_len().min(ADDRESS_BITS))
 }
 
+/// Of two prefixes as [`leading_bits`] gives them. One of length 0 is no prefix.
+pub fn overlap((a, a_length): (u64, u8), (b, b_length): (u64, u8)) -> bool {
+    let shared = a_length.min(b_length);
+    shared > 0 && (a ^ b) >> (48 - shared) == 0
+}
+
 pub fn region_hash(region: &RegionName) -> u64 {
     u64::from(crc32fast::hash(region.as_str().as_bytes())) & 0xffff
 }

@@ -28,6 +28,7 @@ mod keys;
 mod label;
 mod overlay;
 mod packer;
+mod past;
 mod queries;
 mod remains;
 mod restore;

@@ -32,7 +32,7 @@ impl Store {
     }
 
     /// Whether the index holds every slot that was written before this call.
-    fn is_indexed(&self) -> bool {
+    pub(crate) fn is_indexed(&self) -> bool {
         self.follow().unwrap_or(false)
     }
 

@@ -27,6 +27,7 @@ enum Part {
     Verdicts(RegionName),
     Begins,
     Keys,
+    Past,
     /// With the whole rows so far. An open attack's is blank, so only their number shows a zeroed page.
     Ends(u64),
 }
@@ -80,6 +81,14 @@ impl Scrub {
                     }
                 }
                 if self.next >= self.mark.begun {
+                    (self.part, self.next) = (Part::Past, 0);
+                }
+            }
+            Part::Past => {
+                if self.rows(&index.past, self.mark.past.rows).iter().any(|row| row.whole().is_none()) {
+                    index.on_damage();
+                }
+                if self.next >= self.mark.past.rows {
                     (self.part, self.next) = (Part::Ends(0), 0);
                 }
             }

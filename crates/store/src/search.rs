@@ -11,7 +11,7 @@ use ipnet::IpNet;
 use crate::Store;
 use crate::error::{Result, StoreError};
 use crate::index::Hole;
-use crate::keys::{Keys, NEVER, customer_hash, leading_bits, region_hash};
+use crate::keys::{Keys, NEVER, customer_hash, leading_bits, overlap, region_hash};
 use crate::queries::Reader;
 
 /// Some 28 MB, which a slow disk still reads within a request's time.
@@ -63,15 +63,11 @@ impl Search {
         let (region, prefix) = (self.region.as_ref().map(region_hash), self.prefix.map(leading_bits));
         let customer = self.customer.as_deref().map(customer_hash);
         move |[began, ended, address, labels]| {
-            let overlaps = |(bits, length): (u64, u8)| {
-                let shared = length.min((labels >> 40) as u8);
-                shared > 0 && (bits ^ address) >> (48 - shared) == 0
-            };
             began <= until
                 && ended >= since
                 && region.is_none_or(|region| region == labels >> 24 & 0xffff)
                 && customer.is_none_or(|customer| customer == labels & 0xff_ffff)
-                && prefix.is_none_or(overlaps)
+                && prefix.is_none_or(|prefix| overlap(prefix, (address, (labels >> 40) as u8)))
         }
     }
 }

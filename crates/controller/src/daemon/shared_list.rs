@@ -22,11 +22,14 @@ struct Backlog {
     whole_from: Option<u64>,
     /// The numbers of the other rows that it lacks, or that have been removed.
     changed: BTreeSet<u64>,
+    /// Withdrawn routes that left the list before it had them. It must hear of those too, since it records them.
+    unsent: BTreeMap<u64, ListRow>,
 }
 
 impl SharedList {
     pub fn apply(&mut self, changes: impl Iterator<Item = (u64, Option<ListRow>)>) {
         for (number, row) in changes {
+            let is_removed = row.is_none();
             let old = match row {
                 Some(row) => {
                     *self.counts.entry(row.diversion.state).or_default() += 1;
@@ -34,12 +37,19 @@ impl SharedList {
                 }
                 None => self.rows.remove(&number),
             };
-            if let Some(old) = old {
+            if let Some(old) = &old {
                 *self.counts.entry(old.diversion.state).or_default() -= 1;
             }
-            for backlog in
-                self.backlogs.values_mut().filter(|own| own.whole_from.is_none_or(|from| number < from))
-            {
+            let dropped = old.filter(|old| is_removed && old.diversion.state == DiversionState::Withdrawn);
+            for backlog in self.backlogs.values_mut() {
+                let is_to_come = backlog.whole_from.is_some_and(|from| number >= from);
+                if let Some(row) =
+                    dropped.as_ref().filter(|_| is_to_come || backlog.changed.contains(&number))
+                {
+                    backlog.unsent.insert(number, row.clone());
+                } else if is_to_come {
+                    continue;
+                }
                 backlog.changed.insert(number);
             }
         }
@@ -58,7 +68,7 @@ impl SharedList {
     pub fn next_for(&mut self, server: usize, after: Option<u64>) -> Option<ListChanges> {
         let backlog = self.backlogs.entry(server).or_default();
         if after.is_none() {
-            *backlog = Backlog { whole_from: Some(0), changed: BTreeSet::new() };
+            *backlog = Backlog { whole_from: Some(0), ..Backlog::default() };
         }
         let mut changes = ListChanges { after, ..ListChanges::default() };
         if let Some(from) = backlog.whole_from {
@@ -69,7 +79,13 @@ impl SharedList {
             return Some(changes);
         }
         backlog.changed.first()?;
-        for number in std::iter::from_fn(|| backlog.changed.pop_first()).take(ROWS_IN_REPORT) {
+        for number in Vec::from_iter(backlog.changed.iter().copied().take(ROWS_IN_REPORT)) {
+            // It stays among the changed, so that the next report removes it.
+            if let Some(row) = backlog.unsent.remove(&number) {
+                changes.rows.push(row);
+                continue;
+            }
+            backlog.changed.remove(&number);
             match self.rows.get(&number) {
                 Some(row) => changes.rows.push(row.clone()),
                 None => changes.removed.push(number),
@@ -89,11 +105,29 @@ mod tests {
 
     use super::*;
     use crate::listing::Listing;
+    use crate::state::MOST_PAST;
 
     fn row(number: u64, version: u64) -> (u64, Option<ListRow>) {
         let blank = Listing::default().blank_row(Default::default(), Action::Divert, DiversionState::Held);
         let diversion = Arc::new(Diversion { reason: Some(version.to_string()), ..blank });
         (number, Some(ListRow { number, diversion, memo: None }))
+    }
+
+    #[test]
+    fn a_server_hears_of_every_withdrawal_though_the_list_keeps_only_the_last() {
+        let (mut listing, mut list) = (Listing::default(), SharedList::default());
+        list.next_for(0, None).unwrap();
+        let withdrawn =
+            Arc::new(listing.blank_row(Default::default(), Action::Divert, DiversionState::Withdrawn));
+        (0..3 * MOST_PAST).for_each(|_| listing.add_past(withdrawn.clone()));
+        list.apply(listing.take_changes());
+        let (mut heard, mut listed) = (0, BTreeSet::new());
+        while let Some(changes) = list.next_for(0, Some(1)) {
+            heard += changes.rows.len();
+            listed.extend(changes.rows.iter().map(|row| row.number));
+            changes.removed.iter().for_each(|number| _ = listed.remove(number));
+        }
+        assert_eq!((heard, listed.len()), (3 * MOST_PAST, MOST_PAST));
     }
 
     #[test]

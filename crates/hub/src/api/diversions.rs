@@ -123,7 +123,10 @@ async fn of_attack(hub: &Hub, attack: &AttackId, request: &Request) -> Answer<Re
     };
     let Some(mut page) = reply.json::<DiversionPage>() else { return Ok(reply.into_response()) };
     let view = hub.view();
-    page.orders = page.orders.iter().filter_map(|order| view.orders.find(zone, order.id)).cloned().collect();
+    // An old order, which only its zone's log still has, keeps its id there.
+    for order in &mut page.orders {
+        *order = view.orders.find(zone, order.id).unwrap_or(order).clone();
+    }
     Ok(listed(page, &[]))
 }
 

@@ -49,6 +49,7 @@ impl Node {
     fn restore(&mut self, now: Now, checkpoint: &Checkpoint) {
         let old = std::mem::replace(&mut self.state, State::restore(&checkpoint.state).expect(UNREADABLE));
         self.applied = checkpoint.link;
+        self.wanted_past.on_recorded(checkpoint.link.number);
         *self.publisher.tail() = Tail::at(checkpoint.link, &self.state);
         self.show_orders();
         self.recording.add(Input::Restored(self.state.clone().into()), Need::Vital);
@@ -80,6 +81,7 @@ impl Node {
             }
             match entry {
                 Entry::Order(_) | Entry::StampedOrder(..) | Entry::Expired(_) => has_orders = true,
+                Entry::Past(_) => self.wanted_past.on_recorded(slot.number()),
                 _ => self.recording.offers_need_slot = slot.number(),
             }
             shown
@@ -151,7 +153,8 @@ impl Node {
             .map(|it| Entry::Configured(it, time.best))
             .chain(expired.map(Entry::Expired))
             .chain(orders);
-        let mut owed = owed.map(OfferedEntry::from).chain(offered).peekable();
+        let past = self.wanted_past.entry().map(OfferedEntry::from);
+        let mut owed = owed.map(OfferedEntry::from).chain(offered).chain(past).peekable();
         let format = owed.peek().filter(|_| !self.state.is_format_3()).map(|_| Entry::Format3.into());
         for entry in format.into_iter().chain(owed) {
             let Some(left) = room.checked_sub(entry.bytes.len() + ENTRY_OVERHEAD) else { break };

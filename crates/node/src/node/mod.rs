@@ -4,6 +4,7 @@ mod ledger;
 mod maintenance;
 mod news;
 mod orders;
+mod past;
 mod reads;
 mod recording;
 mod revision;
@@ -23,6 +24,7 @@ use floodwatch_model::topology::Topology;
 use floodwatch_record::{ConfigVersion, Given, State};
 
 pub use self::orders::OrderError;
+use self::past::WantedPast;
 use self::recording::{Need, Recording};
 pub use self::revision::REVISION_GRACE;
 use crate::action::Action;
@@ -80,6 +82,7 @@ pub struct Node {
     grace: Vec<(Option<u64>, Mono)>,
     /// Each with its hub's stamp.
     wanted_orders: Vec<(Given, Option<u64>)>,
+    wanted_past: WantedPast,
     wanted_maintenance: floodwatch_record::Schedule,
     /// The number of the schedule before the one in force, and when that changed here.
     last_schedule: (u64, Mono),
@@ -130,6 +133,7 @@ impl Node {
             wanted_version: None,
             grace: Vec::new(),
             wanted_orders: Vec::new(),
+            wanted_past: WantedPast::default(),
             wanted_maintenance: Default::default(),
             last_schedule: (0, now.mono),
             clock: Clock::new(nonce),

@@ -3,7 +3,7 @@
 use floodwatch_model::mitigation::OrderKind::{self, Confirm, Divert, Release};
 use floodwatch_model::names::VantageId;
 use floodwatch_node::{OrderError, Subscriber};
-use floodwatch_record::{Given, MOST_ROUTES, Window};
+use floodwatch_record::{Given, MOST_ROUTES, PastAction, PastActions, Window};
 
 use crate::cluster::{A, Cluster, ms, topology};
 use crate::judge::CELLS;
@@ -140,4 +140,22 @@ fn a_stream_tells_how_the_standing_orders_change_and_nothing_without_a_quorum() 
     cluster.cut_off(&[3]);
     let answer = cluster.read(3);
     assert_eq!(Subscriber::new(None, answer).unwrap().order_changes(&cluster.feed(3)), None);
+}
+
+#[test]
+fn a_withdrawal_that_every_member_has_heard_of_is_recorded_once() {
+    let mut cluster = Cluster::calm();
+    let route = r#"{"prefix": "10.0.0.0/24", "action": "divert", "state": "withdrawn", "controller": "c", "attacks": []}"#;
+    let mut actions = PastActions::default();
+    actions.push(&PastAction::Route(serde_json::from_str(route).unwrap()));
+    let before = cluster.hosts[0].node.past_recorded_up_to();
+    cluster.hosts[..2].iter_mut().for_each(|host| host.node.record_past(actions.clone(), before));
+    cluster.run(300);
+    let recorded_in = cluster.hosts[0].node.past_recorded_up_to();
+    assert!(recorded_in > before);
+
+    // The third searched the log before that slot.
+    cluster.hosts[2].node.record_past(actions, before);
+    cluster.run(1_000);
+    assert!(cluster.hosts.iter().all(|host| host.node.past_recorded_up_to() == recorded_in));
 }

@@ -22,6 +22,7 @@ use tracing::warn;
 
 use super::Api;
 use super::callers::Bearer;
+use super::past::Unrecorded;
 use super::route_list::RouteList;
 use crate::peers::{Errand, Outcome};
 use crate::rota::Rota;
@@ -65,6 +66,8 @@ pub struct Heard {
     /// A new list that is still coming, part by part.
     #[serde(skip)]
     draft: Option<Arc<RouteList>>,
+    #[serde(skip)]
+    pub unrecorded: Arc<Mutex<Unrecorded>>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -110,7 +113,14 @@ impl Heard {
         }
     }
 
+    /// For a list that did not come by a report.
+    fn note_withdrawals(&self) {
+        self.unrecorded.lock().add(self.list.rows().map(|row| &row.diversion));
+    }
+
     fn take(&mut self, mut report: ControllerReport) {
+        let changed = report.changes.iter().flat_map(|changes| &changes.rows).map(|row| &row.diversion);
+        self.unrecorded.lock().add(changed.chain(report.diversions.iter().flatten()));
         if let Some(diversions) = report.diversions.take() {
             (self.list, self.draft, self.listed_at) = (RouteList::of(diversions).into(), None, self.at);
         } else if let Some(changes) = report.changes.take() {
@@ -208,7 +218,10 @@ impl Controllers {
             None => heard.len() < MAX_CONTROLLERS && self.forgotten.lock().get(&name) < Some(&copy.at_ms),
         };
         if is_later {
-            heard.insert(name, Heard { listed_at: Some(Instant::now()), ..copy });
+            let unrecorded = heard.remove(&name).map(|own| own.unrecorded).unwrap_or_default();
+            let copy = Heard { listed_at: Some(Instant::now()), unrecorded, ..copy };
+            copy.note_withdrawals();
+            heard.insert(name, copy);
         }
     }
 
@@ -237,6 +250,7 @@ fn load(file: &Path) -> Result<Saved> {
     };
     ensure!(saved.version == VERSION, "it has version {}", saved.version);
     saved.controllers.values_mut().for_each(Heard::migrate);
+    saved.controllers.values().for_each(Heard::note_withdrawals);
     Ok(saved)
 }
 

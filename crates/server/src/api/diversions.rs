@@ -12,12 +12,14 @@ use floodwatch_model::attack::{Attack, AttackId};
 use floodwatch_model::groups::PrefixList;
 use floodwatch_model::mitigation::{Diversion, DiversionPage, DiversionState, Order, OrderKind};
 use floodwatch_model::time::UnixMs;
+use floodwatch_record::PastOrder;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::Api;
 use super::controllers::Heard;
 use super::error::{Answer, Refusal};
+use super::past::was_for;
 
 /// Of the listed prefixes inside one route, so many are named: all that a /24 can hold.
 const MOST_TOUCHED: usize = 512;
@@ -49,7 +51,7 @@ pub async fn list(
     query: Result<Query<Selection>, QueryRejection>,
 ) -> Answer<Response> {
     let Query(Selection { attack: id, order, past, orders }) = query?;
-    let past = past || id.is_some();
+    let (lists_all_orders, past) = (past || id.is_some(), past && id.is_none());
     let attack = match &id {
         Some(id) => Some(api.attack(&*api.open_attacks(Some(id.region.clone())).await?, id).await?),
         None => None,
@@ -61,7 +63,7 @@ pub async fn list(
     };
     if orders != Some(false) && order.is_none() {
         api.confirmed_read().await?;
-        let orders = api.call(move |node, now| match past {
+        let orders = api.call(move |node, now| match lists_all_orders {
             true => node.orders().all().collect(),
             false => node.standing_orders(now),
         });
@@ -70,8 +72,13 @@ pub async fn list(
     let heard = api.controllers.heard.lock().clone();
     let config = api.revisions.config();
     let ledger = api.node.feeds.borrow().as_ref().and_then(|feed| feed.statuses().ledger.clone());
+    let (sought, listed) = (attack.clone(), heard.clone());
+    let mut page = api.compute(move || filled(page, &listed, sought.as_ref(), past)).await?;
+    if let Some(attack) = &attack {
+        page.past = api.past_routes(attack, &heard).await?;
+        narrow_orders(&api, &mut page, attack).await?;
+    }
     api.compute(move || {
-        let mut page = filled(page, &heard, attack, past);
         if let Some(order) = order {
             for (status, heard) in page.controllers.iter_mut().zip(heard.values()) {
                 status.has_order =
@@ -112,12 +119,12 @@ fn name_customers(row: &mut Arc<Diversion>, list: &PrefixList) {
 fn filled(
     mut page: DiversionPage,
     heard: &BTreeMap<String, Heard>,
-    attack: Option<Attack>,
+    attack: Option<&Attack>,
     past: bool,
 ) -> DiversionPage {
     for (name, heard) in heard {
         page.controllers.push(heard.status(name.clone()));
-        let is_asked = |done: &Arc<Diversion>| attack.as_ref().is_none_or(|attack| was_for(done, attack));
+        let is_asked = |done: &Arc<Diversion>| attack.is_none_or(|attack| was_for(done, attack));
         for diversion in without_needless(heard.list.sorted()).filter(is_asked) {
             match diversion.state {
                 DiversionState::Withdrawn => page.past.extend(past.then_some(diversion)),
@@ -126,15 +133,24 @@ fn filled(
             }
         }
     }
-    if let Some(attack) = &attack {
-        let ends = page.past.iter().map(|done| done.withdrawn_ms).chain([attack.ended_ms]);
-        let until = ends.collect::<Option<Vec<_>>>().and_then(|ends| ends.into_iter().max());
-        let until = until.filter(|_| page.diversions.is_empty());
-        let given: BTreeMap<_, _> = page.orders.iter().map(|order| (order.id, order.given_ms)).collect();
-        let ended = |order: &Order| order.ended_by.and_then(|id| given.get(&id).copied());
-        page.orders.retain(|order| bears_on(order, ended(order), attack, until));
-    }
     page
+}
+
+/// Leaves the orders that bear on the attack, whose routes the page has, and adds those that have left the state.
+async fn narrow_orders(api: &Api, page: &mut DiversionPage, attack: &Attack) -> Answer<()> {
+    let ends = page.past.iter().map(|done| done.withdrawn_ms).chain([attack.ended_ms]);
+    let until = ends.collect::<Option<Vec<_>>>().and_then(|ends| ends.into_iter().max());
+    let until = until.filter(|_| page.diversions.is_empty());
+    let has_retired = page.orders.last().is_some_and(|last| last.id > page.orders.len() as u64);
+    let retired = if has_retired { api.past_orders(attack, until).await? } else { Vec::new() };
+    let all = page.orders.iter().chain(retired.iter().map(|past| &past.order));
+    let given = BTreeMap::from_iter(all.map(|order| (order.id, order.given_ms)));
+    let ended = |order: &Order| order.ended_by.and_then(|id| given.get(&id).copied());
+    let held = page.orders.drain(..).map(|order| PastOrder { ended_ms: ended(&order), order });
+    let bearing = held.chain(retired).filter(|past| bears_on(&past.order, past.ended_ms, attack, until));
+    page.orders =
+        BTreeMap::from_iter(bearing.map(|past| (past.order.id, past.order))).into_values().collect();
+    Ok(())
 }
 
 /// Leaves out one controller's proposals of what it has in force already, as for the same victim in another region.
@@ -146,15 +162,6 @@ fn without_needless(all: Vec<Arc<Diversion>>) -> impl Iterator<Item = Arc<Divers
         own.state == DiversionState::Proposed && in_force.contains(&(own.action, own.prefix))
     };
     all.into_iter().filter(move |own| !is_needless(own))
-}
-
-/// A route that a person ordered names no attack, and counts for those that it met.
-fn was_for(done: &Diversion, attack: &Attack) -> bool {
-    let covers =
-        attack.victim.is_some_and(|victim| done.prefix.contains(&victim) || victim.contains(&done.prefix));
-    let met = done.withdrawn_ms.is_none_or(|withdrawn| withdrawn >= attack.began_ms)
-        && attack.ended_ms.is_none_or(|ended| done.since_ms.is_some_and(|since| since <= ended));
-    done.attacks.contains(&attack.id) || (covers && met)
 }
 
 /// `ended` is when another order ended it, and `until` when the attack and all that was done for it had ended.

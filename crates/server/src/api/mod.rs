@@ -23,6 +23,7 @@ pub mod order_key;
 pub mod orders;
 mod page;
 mod parameters;
+mod past;
 pub mod prefixes;
 pub mod provision;
 pub mod regions;
@@ -138,6 +139,7 @@ pub fn start(
         Rota::new(api.node.clone(), api.peers.clone()),
     ));
     runtime.spawn(controllers::drop_revoked(api.clone()));
+    runtime.spawn(past::keep_recording(api.clone()));
     runtime.spawn(unconfirmed::keep_confirming(api.clone()));
     runtime.spawn(sampler::keep_sampling(api.clone()));
     runtime.spawn(sizes::keep_saving(api.clone(), chart_file));

@@ -5,6 +5,7 @@ mod folds;
 mod formats;
 mod history;
 mod holes;
+mod past;
 mod release_0_6;
 mod search;
 mod server;
