@@ -3,6 +3,8 @@
 //! Each tracker thins its samples by its own dice, and takes its turns at its own times. So dates and sizes are held
 //! only to what that can change.
 
+use ipnet::IpNet;
+
 use crate::{Attack, Outcome};
 
 /// A few samples of the thinnest flood that is named in under a second.
@@ -25,13 +27,23 @@ impl Outcome {
         differences
     }
 
-    /// Its attacks that none of the `others` has, and those that all of them have and it lacks.
-    pub fn beyond_chance(&self, others: &[Self]) -> Vec<String> {
-        let has = |outcome: &Self, attack: &Attack| outcome.attacks().iter().any(|it| are_alike(it, attack));
-        let extra = self.attacks().into_iter().filter(|it| !others.iter().any(|other| has(other, it)));
-        let lacked = others[0].attacks().into_iter().filter(|it| !has(self, it));
-        let lacked = lacked.filter(|it| others.iter().all(|other| has(other, it)));
-        extra.map(|it| describe(self, it)).chain(lacked.map(|it| describe(&others[0], it))).collect()
+    /// For several plays of each of two clusters: the victims of which no play of the one has the record that some play of
+    /// the other has.
+    pub fn lasting_differences(plays: &[Self], others: &[Self]) -> Vec<String> {
+        let agree_on = |victim| {
+            let are_same = |one: &Self, other: &Self| {
+                let [one, other] = [one, other].map(|it| it.attacks_on(victim));
+                one.len() == other.len() && one.iter().zip(other).all(|(one, other)| are_alike(one, other))
+            };
+            plays.iter().any(|one| others.iter().any(|other| are_same(one, other)))
+        };
+        let firsts = [&plays[0], &others[0]].into_iter();
+        let attacks = firsts.flat_map(|outcome| outcome.attacks().into_iter().map(move |it| (outcome, it)));
+        attacks.filter(|(_, it)| !agree_on(it.victim)).map(|(outcome, it)| describe(outcome, it)).collect()
+    }
+
+    fn attacks_on(&self, victim: Option<IpNet>) -> Vec<&Attack> {
+        self.history.attacks.iter().filter(|attack| attack.victim == victim).collect()
     }
 }
 

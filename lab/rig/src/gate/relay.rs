@@ -1,15 +1,15 @@
 //! Plays the same datagrams to twin collectors, and to senders that relay them. With no loss and no thinning, the two
 //! records must be the same.
 //!
-//! Each sender thins by its own dice, and each tracker has its own rhythm, so twins do not always repeat their own record either. A relayed record that differs
-//! is therefore held against the twins' with other dice and starts, and it fails if it has an attack that none of those has, or lacks
-//! one that all of them have.
+//! Each sender thins by its own dice, and each tracker counts its seconds from its own start. So twins do not always repeat
+//! their own record either. Where the two differ, both are played again with other dice and starts, and a difference counts
+//! if it stays. A flood that is missed, a false attack and a false clear count in the first play.
 
-use super::{Check, Story, liars};
-use crate::{Fault, Layout, Machines, Outcome, Relay};
+use super::{Check, Story, liars, newly_wrong};
+use crate::score::Flaw;
+use crate::{Fault, Layout, Machines, Outcome, Relay, Scene};
 
-/// How many more times the twins play a scene whose records differ.
-const MORE_LUCKS: u64 = 12;
+const MOST_PLAYS: u64 = 8;
 const LAYOUTS: [Layout; 3] = [Layout::Split, Layout::Scattered, Layout::Lone];
 
 pub(super) fn check(story: &Story) -> Vec<Check> {
@@ -20,24 +20,26 @@ pub(super) fn check(story: &Story) -> Vec<Check> {
             events.iter().filter_map(|event| Some(liars::lie_about(event, &mut rng)?.through(story.liars())));
         scene = scene.hiding(story.liars()).with_all(lies);
     }
-    let layout = LAYOUTS[(story.seed / 6 % 3) as usize];
-    let (relayed, mut twins) =
-        (scene.clone().layout(layout).relayed(Relay::default()).run(), vec![scene.run()]);
-    let is_same = |twins: &[Outcome]| relayed.differences(&twins[twins.len() - 1]).is_empty();
-    let is_same_at_once = is_same(&twins);
-    while !is_same(&twins) && twins.len() as u64 <= MORE_LUCKS {
-        // A tracker counts its seconds from its start.
-        let (luck, late_s) = (twins.len() as u64, twins.len() as f64 / (MORE_LUCKS + 1) as f64);
-        twins
-            .push(scene.clone().luck(luck).fault(0.0..late_s, Fault::Kill(Machines::Collectors(0..2))).run());
+    let relaying = scene.clone().layout(LAYOUTS[(story.seed / 6 % 3) as usize]).relayed(Relay::default());
+    let (mut twins, mut relayed) = (vec![scene.run()], vec![relaying.run()]);
+    let mut differences = relayed[0].differences(&twins[0]);
+    while !differences.is_empty() && (twins.len() as u64) < MOST_PLAYS {
+        twins.push(play_again(&scene, twins.len() as u64));
+        relayed.push(play_again(&relaying, relayed.len() as u64));
+        differences = Outcome::lasting_differences(&relayed, &twins);
     }
-    let figures = (!is_same_at_once).then(|| format!("{} more plays of the twins", twins.len() - 1));
+    let (control, score) = (twins[0].score(), relayed[0].score());
+    let grave = newly_wrong(&control, &score)
+        .filter(|it| matches!(it.flaw, Flaw::Missed | Flaw::False | Flaw::Clear | Flaw::Broken));
+    let figures = (twins.len() > 1).then(|| format!("it took {} plays", twins.len()));
     vec![
-        Check::new(
-            "a relayed group records what twins do",
-            relayed.attacks().len(),
-            relayed.beyond_chance(&twins),
-        ),
+        Check::new("a relayed group records what twins do", relayed[0].attacks().len(), differences),
+        Check::new("it misses and invents no flood that they do not", score.floods.len(), grave),
         Check { figures, ..Check::new("scenes", 1, [""; 0]) },
     ]
+}
+
+fn play_again(scene: &Scene, play: u64) -> Outcome {
+    let late = Fault::Kill(Machines::Collectors(0..usize::MAX));
+    scene.clone().luck(play).fault(0.0..play as f64 / MOST_PLAYS as f64, late).run()
 }
