@@ -174,6 +174,8 @@ fn two_controllers_use_the_same_keys_and_a_failing_webhook_loses_nothing() {
             .map(|event| event["key"].clone())
             .collect::<Vec<_>>()
     };
+    // A new controller begins with each region's latest verdict, so both must have met the first ones.
+    bench.until("both report the two regions", || keys("verdict").len() >= 4);
     bench.cluster.attack("r0", &[A]);
     bench.until("both divert", || keys("divert").len() == 2);
     bench.cluster.clear("r0");
