@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use crate::coverage::{Caches, CoverageHistory};
 use crate::intake::Summary;
 use crate::sampling::FINEST_WEIGHT;
+use crate::thresholds::LEAST_LEARNED_MS;
 use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, PROMPT_MS, seconds};
 
 /// A baseline's recent mean is that of about this long.
@@ -324,13 +325,14 @@ impl Routers {
 
     /// Whether they are cold, but the keys that are not followed are known to have been quiet for long enough.
     pub fn are_nearly_warm(&self) -> bool {
-        !self.is_warm() && self.exposure_ms() + self.unlearned_quiet_ms() >= WARM_MS
+        !self.is_warm() && self.exposure_ms() + self.unlearned_quiet_ms() >= LEAST_LEARNED_MS
     }
 
     /// The exposure that outlasts a restart. That loses the logs, so a cold router would learn the next seconds in their
     /// place, with any flood that has begun.
     pub fn lasting_exposure_ms(&self, router: &Router) -> Ms {
-        let is_enough = self.are_nearly_warm() && router.exposure_ms + router.unlearned_quiet_ms() >= WARM_MS;
+        let is_enough =
+            self.are_nearly_warm() && router.exposure_ms + router.unlearned_quiet_ms() >= LEAST_LEARNED_MS;
         if is_enough { WARM_MS } else { router.exposure_ms }
     }
 

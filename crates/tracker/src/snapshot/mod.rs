@@ -25,10 +25,11 @@ use crate::baseline::level::Level;
 use crate::baseline::surplus::Slot;
 use crate::key::Key;
 use crate::prefix::Prefix;
-use crate::routers::{Routers, Standing, WARM_MS};
+use crate::routers::{Routers, Standing};
 use crate::shard::Context;
 use crate::shard::unwatched::Extent;
 use crate::shards::Shards;
+use crate::thresholds::LEAST_LEARNED_MS;
 
 /// The first byte. The lower numbers are those of earlier releases.
 const VERSION: u8 = 5;
@@ -215,7 +216,7 @@ impl SavedKey {
         // What is known only in part is learned anew.
         let is_whole = !key.lacks_annexes(routers)
             && baselines.cold_classes(routers).is_none()
-            && !(routers.are_nearly_warm() && baselines.exposure_ms < WARM_MS);
+            && !(routers.are_nearly_warm() && baselines.exposure_ms < LEAST_LEARNED_MS);
         Self {
             net: key.prefix.into(),
             exposure_ms: if is_whole { baselines.exposure_ms.cast_unsigned() } else { 0 },

@@ -198,23 +198,24 @@ fn a_quorum_that_returns_just_after_a_pulse_records_no_attack_on_whole_links_bes
     }
 }
 
-fn after_an_early_restart(scene: Scene, at_s: f64) -> Outcome {
+fn after_an_early_restart(scene: Scene, from_s: f64, at_s: f64) -> Outcome {
     let hubs = (0..40).map(|case| gre_hub(&format!("10.{}.2.3", 2 + case), 4e3 + 1e3 * f64::from(case)));
-    let scene = scene.with_all(hubs).with(spray(HOST, 1e5, 13.0..50.0));
+    let scene = scene.with_all(hubs).with(spray(HOST, 1e5, from_s..50.0));
     run(scene.fault(at_s..at_s + 0.3, Fault::Kill(ALL_SENDERS)))
 }
 
 #[test]
 fn a_restart_just_before_a_first_start_is_warm_keeps_what_was_known_to_be_quiet() {
     for scene in layouts(60.0) {
-        for at_s in [15.5, 17.0] {
-            after_an_early_restart(scene.clone(), at_s).assert_one(HOST, 13.0..at_s + 2.0, 52.0..53.0);
+        for (from_s, at_s) in [(13.0, 15.5), (13.0, 17.0), (13.0, 14.0), (13.0, 10.5), (8.0, 12.0)] {
+            let named_s = from_s..f64::max(from_s, at_s) + 2.0;
+            after_an_early_restart(scene.clone(), from_s, at_s).assert_one(HOST, named_s, 52.0..53.0);
         }
     }
 }
 
 #[test]
 #[should_panic = "the victims are not"]
-fn known_bug_an_earlier_restart_learns_a_flood_that_has_just_begun() {
-    after_an_early_restart(scene(60.0).checked_every(199), 14.0).assert_victims([HOST]);
+fn known_bug_a_crash_in_the_first_ten_seconds_learns_a_flood_that_has_just_begun() {
+    after_an_early_restart(scene(60.0).checked_every(199), 8.0, 9.5).assert_victims([HOST]);
 }
