@@ -38,6 +38,8 @@ pub struct OpenCarpet {
     reviewed_per_s: f32,
     pace: Pace,
     pub opened_at: Ms,
+    /// Whether it was named by another owner, which may have seen it move.
+    is_adopted: bool,
     pub share: Share,
     /// Its share of the limit of the range in which it was named. Infinite if it is in none.
     pub range_limit_pps: f32,
@@ -145,6 +147,7 @@ impl OpenCarpet {
             reviewed_per_s: 0.0,
             pace: Pace::Steady { samples_per_s, excess: 0.0, at: now },
             opened_at: now,
+            is_adopted: false,
             share: Share::default(),
             range_limit_pps: f32::INFINITY,
             moved_at: LONG_AGO,
@@ -156,6 +159,10 @@ impl OpenCarpet {
             released: Releases::default(),
             lapsed: Releases::default(),
         }
+    }
+
+    pub fn adopted(now: Ms) -> Self {
+        Self { is_adopted: true, ..Self::new(now, 0.0) }
     }
 
     #[inline]
@@ -212,6 +219,11 @@ impl OpenCarpet {
             self.moved_at = review.now;
         }
         self.keep_moving_parts(review, &mut latest.hits, &mut apart);
+        // A new owner's first samples of a carpet that walks all lie in one part, and are too few to show that it moves.
+        let is_new = self.is_adopted && review.now < self.opened_at + LONGEST_WINDOW_MS;
+        if is_new && period_ms < MOVING_MS && apart.iter().any(|it| !it.is_host()) {
+            (apart, self.pace) = (hosts_among(&apart), Pace::Surging { since: review.now, samples: 0 });
+        }
         if let (Some(_), Pace::Surging { since, .. }) = (self.holds_until(review.now), &self.pace) {
             let since = *since;
             self.release(review.now, apart);

@@ -157,7 +157,7 @@ impl Shard {
             let mut flood = Flood::like(&missing, victim, &self.keys[id], &terms, context.routers);
             flood.adopt(context.now, group, &missing, &terms.limits, context.routers);
             self.keys[id].stale_classes |= flood.facts.kind.selector.classes;
-            self.install(context, id, flood, OpenCarpet::new(context.now, 0.0));
+            self.install(context, id, flood, OpenCarpet::adopted(context.now));
         }
     }
 

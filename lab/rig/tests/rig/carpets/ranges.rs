@@ -128,11 +128,26 @@ fn a_thin_carpet_that_stops_walking_narrows() {
 }
 
 #[test]
+fn a_restart_ends_no_carpet_that_walks() {
+    let blocks = [1, 3, 4, 5, 6];
+    for at_s in [48.3, 50.0, 52.7] {
+        let scene = scene(65.0).sampling(0..8, 1000).fault(at_s..at_s + 0.5, Fault::Kill(Collectors(0..1)));
+        let outcome = run(&scene, (1..=6).flat_map(walk));
+        blocks.iter().for_each(|&it| assert_covered(&outcome, &format!("{}/24", address(it, 0)), 48..65));
+        let later = blocks.iter().flat_map(|&it| attacks_in(&outcome, it)).filter(|it| it.shown.start > at_s);
+        assert_eq!(later.count(), 0, "{outcome}");
+    }
+}
+
+/// The second block's round takes 4 s.
+fn walk(block: u8) -> impl Iterator<Item = Traffic> + Clone {
+    sweep(block, 256, 3.0 + f64::from(block) / 2.0, 1e5)
+}
+
+#[test]
 #[should_panic = "has no name"]
-fn known_bug_a_restart_ends_a_carpet_that_walks() {
-    let scene = scene(60.0).sampling(0..8, 1000).fault(50.0..50.5, Fault::Kill(Collectors(0..1)));
-    let outcome = run(&scene, (1..=6).flat_map(|block| sweep(block, 256, 3.0 + f64::from(block) / 2.0, 1e5)));
-    prefixes(6, "0.0/24").iter().for_each(|it| assert_covered(&outcome, it, 50..60));
+fn known_bug_a_walk_of_four_seconds_can_stay_named_as_halves_that_end_in_turn() {
+    assert_covered(&run(&scene(60.0).sampling(0..8, 1000), (1..=6).flat_map(walk)), "10.4.0.0/24", 42..60);
 }
 
 fn assert_many_short_carpets_name_no_block(layout: Layout) {
