@@ -118,6 +118,50 @@ fn an_order_exits_3_just_after_its_only_controller_has_died() {
 }
 
 #[test]
+fn syslog_has_each_order_and_who_withdrew_a_route_and_the_customer_after_a_restart() {
+    let cluster = Cluster::write("http");
+    let (net, customer) = (format!("{VICTIM}/32").parse().unwrap(), Some("acme".into()));
+    let listing = Listing { net, customer, guards: Vec::new(), limits: Default::default() };
+    cluster.edit_cluster(|file| file.prefixes = PrefixList::new(vec![listing]).unwrap().into());
+    let cluster = cluster.started();
+    let fleet = Fleet::start(&cluster);
+    cluster.wait_until_reading(Status::Clear);
+    let syslog = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    syslog.set_nonblocking(true).unwrap();
+    let rules =
+        format!("[output.s]\nkind = 'syslog'\nformat = 'json'\naddress = '{}'", syslog.local_addr().unwrap());
+    let (mut lines, mut buffer) = (Vec::<Value>::new(), [0; 2_048]);
+    let mut hears = |wanted: Value| {
+        wait_for(&wanted.to_string(), || {
+            while let Ok(length) = syslog.recv(&mut buffer) {
+                let start = buffer.iter().position(|&byte| byte == b'{').unwrap();
+                lines.push(serde_json::from_slice(&buffer[start..length]).unwrap());
+            }
+            lines
+                .iter()
+                .any(|line| wanted.as_object().unwrap().iter().all(|(key, value)| line[key] == *value))
+        })
+    };
+    let one = controller(&cluster, "one", &rules);
+    fleet.flood(true);
+    hears(json!({"event": "divert", "customer": "acme"}));
+    order(&cluster, &format!("release {VICTIM} --by kim --note ticket-7 --json"));
+    hears(json!({"event": "order", "kind": "release", "by": "kim", "note": "ticket-7"}));
+    hears(json!({"event": "release", "by": "kim", "order": 1}));
+
+    drop(one);
+    order(&cluster, "resume --by noor --json");
+    let _one = controller(&cluster, "one", &rules);
+    hears(json!({"event": "order", "kind": "resume", "by": "noor"}));
+    order(&cluster, &format!("divert {PREFIX} --by kim --json"));
+    hears(json!({"event": "divert", "prefix": PREFIX, "by": "kim"}));
+    order(&cluster, "release --all --by noor --json");
+    hears(json!({"event": "release", "prefix": PREFIX, "by": "noor", "order": 4}));
+    fleet.flood(false);
+    hears(json!({"event": "ended", "customer": "acme"}));
+}
+
+#[test]
 fn an_attack_is_confirmed_released_and_explained_afterwards() {
     let cluster = Cluster::running();
     let fleet = Fleet::start(&cluster);

@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::fmt::Write;
 
 use floodwatch_model::attack::Attack;
+use floodwatch_model::attack::AttackId;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::Size;
 use floodwatch_model::status::{RegionStatus, Status};
@@ -116,6 +117,14 @@ pub fn columns<const N: usize>(heading: [&str; N], rows: impl Iterator<Item = [S
 
 /// A line for each attack that the verdict begins, changes or ends, and one if it leaves the region clear.
 pub fn verdict_lines(verdict: &Verdict) -> Vec<String> {
+    verdict_lines_with(verdict, |_| None)
+}
+
+/// The same, for a reader that knows the customers of the attacks that change or end.
+pub fn verdict_lines_with<'a>(
+    verdict: &Verdict,
+    customer: impl Fn(&AttackId) -> Option<&'a str>,
+) -> Vec<String> {
     let began = verdict.began.iter().map(|a| {
         let flood = words::flood(&a.vectors, a.victim, a.customer.as_deref());
         format!(
@@ -129,12 +138,13 @@ pub fn verdict_lines(verdict: &Verdict) -> Vec<String> {
         format!(
             "{} changed: {}, peak {}",
             a.id,
-            words::flood(&a.vectors, a.victim, None),
+            words::flood(&a.vectors, a.victim, customer(&a.id)),
             both_sizes(a.peak())
         )
     });
-    let ended = (verdict.ended.iter())
-        .map(|a| format!("{} ended: {}, peak {}", a.id, words::victim(a.victim), both_sizes(a.peak())));
+    let ended = verdict.ended.iter().map(|a| {
+        format!("{} ended: {}, peak {}", a.id, words::target(a.victim, customer(&a.id)), both_sizes(a.peak()))
+    });
     let mut lines: Vec<_> = began.chain(changed).chain(ended).collect();
     match verdict.status {
         Ruling::Clear => lines.push("clear".into()),

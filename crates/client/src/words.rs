@@ -38,9 +38,14 @@ pub fn unwatched(Unwatched { region, cells, from_ms, until_ms }: &Unwatched) -> 
 }
 
 /// Such as "dns+ntp on 203.0.113.7/32 (acme)".
-pub fn flood(vectors: &[Vector], target: Option<IpNet>, customer: Option<&str>) -> String {
+pub fn flood(vectors: &[Vector], victim: Option<IpNet>, customer: Option<&str>) -> String {
+    format!("{} on {}", mix(vectors), target(victim, customer))
+}
+
+/// A victim with its customer.
+pub fn target(net: Option<IpNet>, customer: Option<&str>) -> String {
     let customer = customer.map(|name| format!(" ({})", printable(name))).unwrap_or_default();
-    format!("{} on {}{customer}", mix(vectors), victim(target))
+    format!("{}{customer}", victim(net))
 }
 
 pub fn victim(victim: Option<IpNet>) -> String {

@@ -142,6 +142,8 @@ interface Order {
   id: number;
   kind: OrderKind;
   prefix: string | null;
+  /** The one route of that prefix which a release names: its rule, or else its action. */
+  only?: string;
   attack: string | null;
   by: string;
   note: string | null;

@@ -1,7 +1,7 @@
 // A route or rule in a few words. Green is kept for what is known to be in force, and to stop the flood beside it.
 
 import { el } from "./dom.js";
-import { isInForce } from "./mitigation.js";
+import { isInForce, isPartial } from "./mitigation.js";
 import * as words from "./words.js";
 
 /** @typedef {import("./mitigation.js").Flood} Flood */
@@ -14,7 +14,7 @@ import * as words from "./words.js";
 export function chip({ mitigation }, done, flood) {
   const isForAnother = flood && done.action === "flowspec" && !done.attacks.includes(flood.id ?? "");
   const doubts = [
-    isInForce(done) && (isForAnother ? "for another flood" : flood?.extent === "part" && "in part"),
+    isInForce(done) && (isForAnother ? "for another flood" : (flood?.extent === "part" || isPartial(done)) && "in part"),
     !mitigation.isFresh ? "when last heard" : mitigation.isControllerDown(done) && "controller down",
   ].filter(Boolean);
   const look = isInForce(done) && !doubts.length ? "chip done" : "chip waits";

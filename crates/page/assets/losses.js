@@ -11,13 +11,14 @@ import * as words from "./words.js";
 /**
  * @param {import("./cluster.js").Cluster} cluster
  * @param {string | undefined} prefix or an address. None for a pause.
+ * @param {string | undefined} only one of its routes
  * @returns {Promise<Losses | Refusal>} the refusal of a bad prefix
  */
-export async function losses(cluster, prefix) {
+export async function losses(cluster, prefix, only) {
   /** @type {ReleasePreview} */
   let preview;
   try {
-    preview = await cluster.ask(`/v1/release-preview?${new URLSearchParams(prefix ? { prefix } : {})}`);
+    preview = await cluster.ask(`/v1/release-preview?${new URLSearchParams({ ...(prefix && { prefix }), ...(only && { only }) })}`);
   } catch (error) {
     if (error instanceof Refusal && error.status === 400) return error;
     return { summary: "", lines: ["whatever is in force: no server says what that is"], lasting: [] };
@@ -27,13 +28,14 @@ export async function losses(cluster, prefix) {
   /** @param {Diversion} route */
   const line = ({ action, prefix, rule, by }) => `${action} ${prefix}${rule ? ` (${rule})` : ""}${by ? `, from ${by}` : ""}`;
   const lasting = [...new Set(manual.map((route) => `${line(route)}, for good`))];
-  const attacks = preview.unprotected.map(({ id, victim, customer }) => `the protection of ${id} on ${words.victim({ victim })}${customer ? ` (${customer})` : ""}`);
-  const floods = preview.unconfirmed.map((victim) => `the protection of an unconfirmed flood on ${words.victim({ victim })}`);
+  const protection = only ? "its part in the protection" : "the protection";
+  const attacks = preview.unprotected.map(({ id, victim, customer }) => `${protection} of ${id} on ${words.victim({ victim })}${customer ? ` (${customer})` : ""}`);
+  const floods = preview.unconfirmed.map((victim) => `${protection} of an unconfirmed flood on ${words.victim({ victim })}`);
   const routes = [...new Set(automatic.map(line))];
   const zones = (preview.missed ?? []).map((zone) => `whatever is in force in zone ${zone}, which is out of reach`);
   /** @param {Record<string, string[]>} lists */
   const counted = (lists) => Object.entries(lists).flatMap(([thing, { length }]) => (length ? words.count(length, thing) : [])).join(" and ");
   const [bared, gone] = [counted({ attack: attacks, "unconfirmed flood": floods }), counted({ "manual route": lasting, "automatic route": routes })];
-  const summary = [bared && `This leaves ${bared} unprotected.`, gone && `It ${prefix ? "also " : ""}withdraws ${gone}.`].filter(Boolean).join(" ");
+  const summary = [bared && (only ? `This weakens or ends the protection of ${bared}.` : `This leaves ${bared} unprotected.`), gone && `It ${prefix ? "also " : ""}withdraws ${gone}.`].filter(Boolean).join(" ");
   return { summary, lines: [...zones, ...lasting, ...attacks, ...floods, ...routes], lasting, up_to: preview.up_to };
 }

@@ -80,7 +80,7 @@ export function diversionTable(floor, all, flood, customer) {
   const shown = all.slice(0, ROWS);
   const rows = shown.map((done) => {
     const attack = done.attacks.at(-1);
-    const order = done.state === "proposed" && attack ? orderButton("confirm", { id: attack, victim: done.prefix }) : orderButton("release", { victim: done.prefix });
+    const order = done.state === "proposed" && attack ? orderButton("confirm", { id: attack, victim: done.prefix }) : orderButton("release", { victim: done.prefix, only: done.rule ?? done.action });
     const [first, ...others] = new Set([customer, done.customer, done.other_customers].flatMap((names) => names ?? []));
     const links = done.attacks.slice(-NAMED).toReversed().flatMap((id) => [el("a", { href: `#/attack/${id}` }, id), " "]);
     return [

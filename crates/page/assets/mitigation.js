@@ -9,6 +9,9 @@ import { StandingOrders } from "./standing-orders.js";
 /** @param {Diversion} diversion */
 export const isInForce = ({ state }) => ["announced", "held", "withdrawing"].includes(state);
 
+/** @param {Diversion} diversion a wide one whose narrower routes did not fit, so that a customer's own may beat it */
+export const isPartial = ({ reason }) => Boolean(reason?.startsWith("partly diverted"));
+
 /** @param {Diversion} diversion */
 const isRoute = ({ action }) => action !== "flowspec";
 
@@ -43,7 +46,7 @@ export function extent({ id = "", victim }, all) {
   const serving = all.filter((done) => isInForce(done) && (isRoute(done) || done.attacks.includes(id)));
   if (!victim || !serving.length) return "none";
   const wanting = all.filter((done) => !isInForce(done) && done.attacks.includes(id));
-  const whole = serving.filter((done) => isRoute(done) || !wanting.some(({ controller }) => controller === done.controller));
+  const whole = serving.filter((done) => (isRoute(done) ? !isPartial(done) : !wanting.some(({ controller }) => controller === done.controller)));
   return isCovered(bits(victim), whole.map(({ prefix }) => bits(prefix))) ? "whole" : "part";
 }
 

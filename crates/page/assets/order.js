@@ -9,7 +9,7 @@ import * as words from "./words.js";
 /** @type {Record<OrderKind, {verb: string, effect: string, needs?: "prefix" | "attack", lasts?: string, timeLabel?: string}>} */
 const KINDS = {
   acknowledge: { verb: "Acknowledge", needs: "attack", effect: "Tells the floor that you are looking at this attack. It changes no route." },
-  confirm: { verb: "Confirm", needs: "attack", effect: "The controllers carry out what their policy proposes for this attack now. Whatever more it proposes later needs another confirmation." },
+  confirm: { verb: "Confirm", needs: "attack", effect: "The controllers carry out exactly what is proposed for this attack now. Whatever more their policy proposes later needs another confirmation." },
   divert: { verb: "Divert", needs: "prefix", lasts: "until released", effect: "Every controller diverts this prefix, as far as its rules allow." },
   blackhole: { verb: "Blackhole", needs: "prefix", lasts: "until released", effect: "All traffic to this prefix is dropped, the customer's own too." },
   release: {
@@ -27,16 +27,17 @@ const KINDS = {
   },
   resume: { verb: "Resume", effect: "The policies act again. The manual diversions and blackholes that were withdrawn do not return: order them anew." },
 };
+const RELEASE_OF_ONE = "Withdraws just this route or rule, also for attacks that go on. The prefix keeps its others. A manual route does not return.";
 const SPANS_S = [900, 3600, 4 * 3600, 24 * 3600];
 
 /**
  * @param {OrderKind} kind
- * @param {{id?: string, victim: string | null, meant?: string | null}} [about] an attack, or just a prefix. A release may be `meant` for a narrower victim.
+ * @param {{id?: string, victim: string | null, meant?: string | null, only?: string}} [about] an attack, or just a prefix. A release may be `meant` for a narrower victim, or be of `only` one route.
  */
 export function orderButton(kind, about) {
   const { verb } = KINDS[kind];
-  const name = about?.victim ? `${verb} ${words.victim(about)}` : verb;
-  return el("button", { type: "button", "aria-label": name, "data-order": kind, "data-attack": about?.id ?? "", "data-prefix": about?.victim ?? "", "data-meant": about?.meant ?? "" }, verb);
+  const name = [verb, about?.victim && words.victim(about), about?.only && `(${about.only})`].filter(Boolean).join(" ");
+  return el("button", { type: "button", "aria-label": name, "data-order": kind, "data-attack": about?.id ?? "", "data-prefix": about?.victim ?? "", "data-meant": about?.meant ?? "", "data-only": about?.only ?? "" }, verb);
 }
 
 /** @param {string} name */
@@ -53,7 +54,7 @@ function offer(name, isAsked) {
 
 /** @param {Diversion[]} proposals */
 function proposed(proposals) {
-  const steps = new Set(proposals.map(({ action, prefix }) => `${action === "flowspec" ? "filter" : action} ${prefix}`));
+  const steps = new Set(proposals.map(({ action, prefix, rule }) => (rule ? `filter ${prefix} (${rule})` : `${action} ${prefix}`)));
   const warning = proposals.some(({ action }) => action === "blackhole") ? ` ${KINDS.blackhole.effect}` : "";
   return steps.size ? ` For now that is to ${[...steps].join(" and ")}.${warning}` : "";
 }
@@ -82,32 +83,33 @@ export function takeOrders(cluster, floor) {
   /**
    * Its `doubts` are the orders that it has sent with no answer. What is known of each is told if the dialog closes.
    * The ledger takes only one try at each, so `spans` has the times that they asked for. `warned` has the losses that it has shown.
-   * @type {{kind: OrderKind, attack: string | undefined, proposals: object[] | undefined, meant: string, warned: Set<string>, key: string, closed: AbortController, doubts: Map<string, string>, spans: Map<string, Set<number | undefined>>, resendKeys: Map<string, unknown>} | undefined}
+   * @type {{kind: OrderKind, attack: string | undefined, proposals: object[] | undefined, only: string | undefined, meant: string, warned: Set<string>, key: string, closed: AbortController, doubts: Map<string, string>, spans: Map<string, Set<number | undefined>>, resendKeys: Map<string, unknown>} | undefined}
    */
   let draft;
 
   document.addEventListener("click", ({ target }) => {
     if (!(target instanceof HTMLElement) || !target.dataset["order"]) return;
     const kind = /** @type {OrderKind} */ (target.dataset["order"]);
-    const { attack = "", prefix = "", meant = "" } = target.dataset;
+    const { attack = "", prefix = "", meant = "", only } = target.dataset;
     const { verb, effect, needs, lasts, timeLabel = "For" } = KINDS[kind];
     // The key makes an order count once, to however many servers it must be sent.
     const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
     draft?.closed.abort();
     const proposals = kind === "confirm" ? mitigation.proposals(attack).map(({ prefix, action, rule }) => ({ prefix, action, rule })) : undefined;
-    draft = { kind, key, proposals, meant, warned: new Set(), attack: needs === "attack" ? attack : undefined, closed: new AbortController(), doubts: new Map(), spans: new Map(), resendKeys: new Map() };
+    draft = { kind, key, proposals, only: only || undefined, meant, warned: new Set(), attack: needs === "attack" ? attack : undefined, closed: new AbortController(), doubts: new Map(), spans: new Map(), resendKeys: new Map() };
     const { closed, doubts } = draft;
     closed.signal.onabort = () => doubts.forEach((known, id) => warn(id, known));
-    show(byId("order-title"), needs === "attack" ? `${verb} ${attack} on ${words.victim({ victim: prefix || null })}` : verb);
-    show(byId("order-effect"), effect, kind === "confirm" && proposed(mitigation.proposals(attack)));
+    show(byId("order-title"), needs === "attack" ? `${verb} ${attack} on ${words.victim({ victim: prefix || null })}` : only ? `${verb} only “${only}”` : verb);
+    show(byId("order-effect"), only ? RELEASE_OF_ONE : effect, kind === "confirm" && proposed(mitigation.proposals(attack)));
     show(byId("order-give"), verb);
-    show(byId("order-lasts"), timeLabel);
+    show(byId("order-lasts"), only ? "Withhold it from open attacks for" : timeLabel);
     show(byId("order-error"));
     field("give").ariaDisabled = null;
     const spans = SPANS_S.map((s) => el("option", { value: s }, words.age(s * 1000)));
     field("for").replaceChildren(el("option", { value: "" }, lasts), ...spans.filter(({ textContent }) => textContent !== lasts));
     [field("prefix").value, field("note").value, field("token").value] = [prefix, "", ""];
     field("by").value = localStorage.getItem("name") ?? "";
+    field("prefix").readOnly = Boolean(only);
     offer("prefix", needs === "prefix");
     offer("for", lasts !== undefined);
     showLosses();
@@ -132,12 +134,12 @@ export function takeOrders(cluster, floor) {
     if (!draft || field("give").ariaDisabled) return;
     /** @param {string} name */
     const given = (name) => (!field(name).disabled && field(name).value.trim()) || undefined;
-    const { kind, attack, proposals, meant, warned, key, closed, doubts, spans, resendKeys } = draft;
+    const { kind, attack, proposals, only, meant, warned, key, closed, doubts, spans, resendKeys } = draft;
     const prefix = given("prefix");
     let up_to;
     if ((kind === "release" && prefix) || kind === "pause") {
       field("give").ariaDisabled = "true";
-      const lost = await losses(cluster, prefix);
+      const lost = await losses(cluster, prefix, only);
       if (closed.signal.aborted) return;
       field("give").ariaDisabled = null;
       if (lost instanceof Refusal) return show(byId("order-error"), lost.message);
@@ -151,8 +153,8 @@ export function takeOrders(cluster, floor) {
       }
     }
     const id = `${key} ${prefix}`;
-    const order = { kind, attack, key: resendKeys.get(id) ?? key, prefix, up_to, proposals, for_s: Number(given("for")) || undefined, by: given("by"), note: given("note") };
-    const what = [KINDS[kind].verb, attack ?? prefix].filter(Boolean).join(" ");
+    const order = { kind, attack, key: resendKeys.get(id) ?? key, prefix, only, up_to, proposals, for_s: Number(given("for")) || undefined, by: given("by"), note: given("note") };
+    const what = [KINDS[kind].verb, attack ?? prefix, only && `(${only})`].filter(Boolean).join(" ");
     // The tab keeps the token that it reads with, so anybody who sits down at it could order with that.
     const post = { token: given("token") ?? "", body: JSON.stringify(order), cancelled: closed.signal };
     const wasInDoubt = doubts.has(id);

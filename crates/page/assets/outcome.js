@@ -1,6 +1,6 @@
 // What has come of an order, by the reports that the controllers made after they took it in.
 
-import { isInForce } from "./mitigation.js";
+import { isInForce, isPartial } from "./mitigation.js";
 import { bits, isCovered } from "./prefixes.js";
 import * as words from "./words.js";
 
@@ -33,10 +33,14 @@ export function outcomeOf(given, page) {
  * @param {DiversionPage} page
  * @returns {Outcome}
  */
-function effectOf({ kind, prefix, attack, by }, page) {
+function effectOf({ kind, prefix, only, attack, by }, page) {
   const net = prefix ? bits(prefix) : "";
   /** @param {Diversion} done */
   const isInside = (done) => bits(done.prefix).startsWith(net);
+  if (only) {
+    const stays = page.diversions.some((done) => done.prefix === prefix && (done.rule ?? done.action) === only);
+    return stays ? { look: "waits", text: "It is not withdrawn yet." } : { look: "plain", text: "It is withdrawn." };
+  }
   if (kind === "release" || kind === "pause") {
     if (page.diversions.some(isInside)) return { look: "waits", text: "Not all is withdrawn yet." };
     const wider = new Set(page.diversions.filter((done) => net.startsWith(bits(done.prefix))).map((done) => `${done.action} ${done.prefix}`));
@@ -52,7 +56,7 @@ function effectOf({ kind, prefix, attack, by }, page) {
   const routes = rows.filter((done) => isInForce(done) && done.state !== "withdrawing");
   /** @param {Diversion} done a route on its way may be for an attack too, but a refusal of that attack's is not this order's */
   const isAwaited = (done) => ["sending", "queued"].includes(done.state) || (done.state === "refused" && done.by === by && !done.attacks.length);
-  const why = reasons(rows.filter(isAwaited));
+  const why = reasons(rows.filter((done) => isAwaited(done) || isPartial(done)));
   const isWhole = isCovered(net, routes.map((done) => bits(done.prefix)));
   const text = `It is ${[isWhole ? "in force" : routes.length > 0 && "in force in part", ...why].filter(Boolean).join("; ") || "not in force yet"}.`;
   return { look: isWhole && !why.length ? "done" : "waits", text };

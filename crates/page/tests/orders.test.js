@@ -124,7 +124,7 @@ test("the page says what the router has", { timeout: 900_000 }, async (t) => {
     await shows("#order-losses", "unconfirmed flood on 10.0.13.7");
     await routerHas("10.0.13.0/24");
     await page.check("#order-anyway").then(() => page.click("#order-give"));
-    await shows("#notice .plain", "Nothing inside it is in force");
+    await shows("#notice .plain", "It is withdrawn");
     await routerHas("10.0.13.0/24", false);
     site.floods.delete(lone);
   });
@@ -148,6 +148,18 @@ test("the page says what the router has", { timeout: 900_000 }, async (t) => {
     await shows(".tile", "0 of 1 mitigated, 1 in part");
   });
 
+  await step("the Release beside a rule takes that rule alone", async () => {
+    await go("#/mitigation");
+    await routerHas("fragment");
+    await give(/^Release 10.0.2.7 .*port 123/);
+    await shows("#order-losses", "weakens or ends the protection of 1 attack");
+    await page.check("#order-anyway").then(() => page.click("#order-give"));
+    await shows("#notice .plain", /port 123.*It is withdrawn/);
+    await routerHas("sport 123", false);
+    await routerHas("fragment");
+    await shows("#view tr", /Ordered: release 10.0.2.7\/32, only discard/);
+  });
+
   await step("a flood whose collector is dead has not stopped", async () => {
     flood("syn", "10.0.2.7");
     await openAttack("10.0.2.7");
@@ -163,7 +175,7 @@ test("the page says what the router has", { timeout: 900_000 }, async (t) => {
   await step("a dead controller's routes are still shown after a server's restart", async () => {
     await go("#/mitigation");
     site.controller.kill("SIGKILL");
-    await give(/^Release/, { prefix: "10.0.10.0/24" });
+    await give(/^Release$/, { prefix: "10.0.10.0/24" });
     await shows("#notice .waits", /is recorded.*No controller has confirmed.*ams-1 is down/);
     await site.restartServer(0);
     while (!(await page.reload().then((answer) => answer.ok(), () => false))) await sleep(200);

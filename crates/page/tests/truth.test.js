@@ -193,6 +193,19 @@ test("an attack's page confirms only its own proposal, and says that a later one
   assert.match(await page.innerText("#order-effect"), /proposes later needs another confirmation/);
 });
 
+test("a wide diversion whose narrower routes did not fit is amber, and counts as partial", limit, async (t) => {
+  const { shows } = await start(t, { diversions: [{ ...ROUTE, reason: "partly diverted: its /24s do not fit" }] });
+  await shows("#attacks .chip.waits", "diverted, in part");
+  await shows(".tile", "0 of 1 mitigated, 1 in part");
+});
+
+test("a confirmation shows each rule that it approves", limit, async (t) => {
+  const { page, shows } = await start(t, { waiting: [{ ...ROUTE, action: "flowspec", rule: "limit udp to 1000 bit/s", state: "proposed", attacks: [ATTACK.id] }] });
+  await shows("#attacks button", "Confirm");
+  await page.click("[data-order=confirm]");
+  await shows("#order-effect", "filter 203.0.113.0/24 (limit udp to 1000 bit/s)");
+});
+
 test("a flood through two regions has one total in its view, also after its end", limit, async (t) => {
   const size = { bps: 14e9, peak_bps: 14e9, reported_bps: 14e9, reported_pps: 1e6 };
   const [own, other] = [{ ...ATTACK, ...size }, { ...ATTACK, ...size, id: "us-1-1", region: "us" }];

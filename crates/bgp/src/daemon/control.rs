@@ -35,7 +35,7 @@ impl Listener {
             match timeout(CHECK_PATH_EVERY, self.socket.accept()).await {
                 Ok(Ok((stream, _))) => return stream,
                 Ok(Err(_)) => tokio::time::sleep(RETRY).await,
-                Err(_) if identity(&self.path) == self.identity => {}
+                Err(_) if self.identity.is_some() && identity(&self.path) == self.identity => {}
                 // It fails until the folder is back.
                 Err(_) => _ = Self::bind(self.path.clone()).await.map(|again| *self = again),
             }
@@ -102,4 +102,20 @@ async fn converse(
         outcome = read => outcome.inspect_err(|error| warn!("hanging up on a controller: {error:#}")),
         outcome = write => outcome,
     }
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_socket_that_vanished_just_as_it_was_bound_is_bound_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("socket");
+    let socket = listen(&path).await.unwrap();
+    std::fs::remove_file(&path).unwrap();
+    let mut listener = Listener { socket, identity: identity(&path), path: path.clone() };
+    let connect = async {
+        while UnixStream::connect(&path).await.is_err() {
+            tokio::time::sleep(RETRY).await;
+        }
+    };
+    timeout(Duration::from_secs(60), async { tokio::join!(listener.accept(), connect) }).await.unwrap();
 }

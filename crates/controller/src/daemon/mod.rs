@@ -4,6 +4,7 @@ mod bulk;
 mod dry_run;
 mod intake;
 mod metrics;
+mod order_log;
 mod outputs;
 mod reported;
 mod shared_list;
@@ -24,6 +25,7 @@ use floodwatch_config::{folder_of, make_private_folder};
 use floodwatch_daemon::signals::{Signal, Signals};
 use floodwatch_daemon::systemd::{Pulse, bad_configuration};
 use floodwatch_daemon::{dns, health};
+use floodwatch_model::time::UnixMs;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -31,6 +33,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use self::dry_run::Tally;
 use self::intake::{Input, Intake, Renewal};
+use self::order_log::OrderLog;
 use self::outputs::{Built, Outputs};
 use self::reported::Identity;
 use self::shared_list::SharedList;
@@ -38,6 +41,7 @@ use self::speakers::Speakers;
 use self::status::{Reporter, Status};
 use crate::event::News;
 use crate::notify::{self, Channels, Notifications};
+use crate::output::Mention;
 use crate::plan::{Outgoing, Plan};
 use crate::rules::Rules;
 use crate::state::{Fact, Journal, Progress, State, StateDir};
@@ -85,6 +89,7 @@ struct Controller {
     plan: Plan,
     intake: Intake,
     outputs: Outputs,
+    order_log: OrderLog,
     speakers: Speakers,
     /// None in a dry run.
     notifications: Option<Notifications>,
@@ -160,6 +165,7 @@ pub async fn run(settings: Settings) -> Result<()> {
         plan,
         intake,
         outputs,
+        order_log: OrderLog::default(),
         speakers,
         notifications,
         memory,
@@ -223,6 +229,8 @@ impl Controller {
                     notifications.on_others(seniors, twins.clone())
                 }
                 Some((Input::LastRun(Some(last)), notifications)) => {
+                    let has_run = last.heard_at > UnixMs(0);
+                    self.order_log.begin(if has_run { last.heard_at } else { clock::now().wall });
                     notifications.on_last_run(&last.report, last.heard_at)
                 }
                 _ => {}
@@ -235,7 +243,7 @@ impl Controller {
                 Some(Renewal::Reports) => self.start_reports(),
                 None => {}
             }
-            for (delivery, outcome) in self.outputs.ended(outcome) {
+            for (delivery, outcome) in self.outputs.ended(outcome, self.plan.orders()) {
                 self.plan.on_outcome(&delivery, outcome);
             }
             if let Some((speaker, notice)) = notice {
@@ -251,6 +259,10 @@ impl Controller {
                     self.plan.on_own_speaker_found();
                 }
                 self.publish();
+                if self.outputs.has_syslog() {
+                    let orders = self.order_log.poll(&self.intake.client, &self.intake.last_orders);
+                    self.outputs.mention(orders.into_iter().map(Mention::Order).collect());
+                }
                 if !self.plan.has_backlog() || self.caught_up_at.elapsed() >= ROUTES_GO_FIRST_FOR + TICK {
                     self.caught_up_at = Instant::now();
                 }
@@ -274,7 +286,7 @@ impl Controller {
             self.speakers.send(&speaker, update);
         }
         self.speakers.keep(self.plan.speakers());
-        self.outputs.on_delivered(delivered);
+        self.outputs.on_delivered(delivered, self.plan.orders());
         let facts = if self.do_routes_go_first() { Vec::new() } else { self.plan.take_facts() };
         let place =
             |fact: &Fact| if let Fact::Route(_, target, Some(_)) = fact { Some(*target) } else { None };
@@ -293,7 +305,12 @@ impl Controller {
             let saved = awaited
                 .filter(|_| is_new && !delivery.event.repeat)
                 .map(|(change, journal)| saved(journal.progress(), (change, Instant::now() + WAIT_FOR_DISK)));
-            self.outputs.deliver(delivery, timeout, futures_util::future::OptionFuture::from(saved));
+            self.outputs.deliver(
+                delivery,
+                self.intake.client.clone(),
+                timeout,
+                futures_util::future::OptionFuture::from(saved),
+            );
         }
         Ok(())
     }

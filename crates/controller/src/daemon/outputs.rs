@@ -6,13 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use floodwatch_client::Client;
+use floodwatch_model::mitigation::Order;
 use smol_str::SmolStr;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
+use super::order_log::obeyed_by;
 use crate::delivery::{Delivery, Failure};
 use crate::event::News;
-use crate::output::Output;
+use crate::output::{Mention, Output};
 use crate::plan::Plan;
 use crate::rules::Rules;
 use crate::threads;
@@ -87,7 +90,13 @@ impl Outputs {
     }
 
     /// It begins once `first` has completed.
-    pub fn deliver(&mut self, delivery: Delivery, timeout: Duration, first: impl Future + Send + 'static) {
+    pub fn deliver(
+        &mut self,
+        delivery: Delivery,
+        client: Client,
+        timeout: Duration,
+        first: impl Future + Send + 'static,
+    ) {
         let output = self.built[&delivery.output].clone();
 
         self.webhook_threads.rotate_left(1);
@@ -98,7 +107,7 @@ impl Outputs {
         };
         let flight = async move {
             first.await;
-            let outcome = output.deliver(&delivery.event, timeout).await;
+            let outcome = output.deliver(&delivery.event, &client, timeout).await;
             (delivery, outcome)
         };
         self.flights.spawn_on(flight, &runtime);
@@ -110,18 +119,18 @@ impl Outputs {
     }
 
     /// All the deliveries that have ended, beginning with one from `next`.
-    pub fn ended(&mut self, first: Option<Outcome>) -> Vec<Outcome> {
+    pub fn ended(&mut self, first: Option<Outcome>, orders: &[Order]) -> Vec<Outcome> {
         let others =
             std::iter::from_fn(|| Some(self.flights.try_join_next()?.expect("a delivery does not panic")));
         let outcomes = Vec::from_iter(first.into_iter().chain(others));
-        outcomes.iter().for_each(|outcome| self.count(outcome));
+        outcomes.iter().for_each(|outcome| self.count(outcome, orders));
         outcomes
     }
 
-    fn count(&mut self, (Delivery { output, event, .. }, outcome): &Outcome) {
+    fn count(&mut self, (Delivery { output, event, .. }, outcome): &Outcome, orders: &[Order]) {
         match outcome {
             Ok(()) if !event.repeat && self.prints.is_none() && event.news.route().is_some() => {
-                self.on_delivered(vec![(output.clone(), event.news.clone())]);
+                self.on_delivered(vec![(output.clone(), event.news.clone())], orders);
             }
             _ => *self.counts.entry((output.clone(), outcome.is_ok())).or_default() += 1,
         }
@@ -131,23 +140,36 @@ impl Outputs {
     }
 
     /// Counts and logs the routes that have been announced or withdrawn, each with its output's name.
-    pub fn on_delivered(&mut self, delivered: Vec<(SmolStr, News)>) {
+    pub fn on_delivered(&mut self, delivered: Vec<(SmolStr, News)>, orders: &[Order]) {
         for (output, news) in &delivered {
             *self.counts.entry((output.clone(), true)).or_default() += 1;
             tracing::info!("{output} is done: {news}");
         }
+        let mention = |(output, news)| {
+            let order = obeyed_by(&news, orders).map(|order| (order.id, order.by.clone()));
+            Mention::Done { output, news, order }
+        };
+        if self.has_syslog() {
+            self.mention(delivered.into_iter().map(mention).collect());
+        }
+    }
+
+    pub fn has_syslog(&self) -> bool {
+        self.built.values().any(|output| matches!(**output, Output::Syslog(_)))
+    }
+
+    pub fn mention(&mut self, mentions: Arc<[Mention]>) {
         while self.mentions.try_join_next().is_some() {}
-        let delivered = Arc::new(delivered);
         let syslogs = self.built.values().filter(|output| matches!(***output, Output::Syslog(_)));
-        for output in syslogs.filter(|_| !delivered.is_empty()) {
+        for output in syslogs.filter(|_| !mentions.is_empty()) {
             if self.mentions.len() >= MAX_MENTIONS {
                 return tracing::warn!("syslog is too slow, and has missed a line");
             }
-            let (output, delivered) = (output.clone(), delivered.clone());
+            let (output, mentions) = (output.clone(), mentions.clone());
             self.mentions.spawn(async move {
                 let Output::Syslog(syslog) = &*output else { return };
-                for (done_by, news) in delivered.iter() {
-                    if let Err(error) = syslog.mention(done_by, news).await {
+                for mention in mentions.iter() {
+                    if let Err(error) = syslog.mention(mention).await {
                         tracing::warn!("syslog has missed a line: {error:#}");
                     }
                 }

@@ -399,17 +399,20 @@ impl Campaign {
     }
 }
 
-/// A flood on whole links has no size, and counts as larger than any other.
+/// A flood on whole links has no size, so it comes after the others.
 fn size(flood: &Flood) -> (bool, u64) {
-    (flood.victim.is_none(), flood.peak_bps)
+    (flood.victim.is_some(), flood.peak_bps)
 }
 
-/// Keeps the largest few.
+/// Keeps the largest few, each victim once. One on whole links always keeps a place, since it makes a campaign critical.
 fn rank(largest: &mut Vec<Flood>, flood: &Flood) {
-    largest.retain(|own| (&own.id, own.victim) != (&flood.id, flood.victim));
-    let place = largest.partition_point(|own| size(own) >= size(flood));
-    if place < FLOODS_LISTED {
-        largest.insert(place, flood.clone());
-        largest.truncate(FLOODS_LISTED);
+    let is_same =
+        |own: &mut Flood| (&own.id, own.victim) == (&flood.id, flood.victim) || own.is_one_with(flood);
+    let others = largest.extract_if(.., is_same).filter(|own| own.region != flood.region);
+    let flood = others.fold(flood.clone(), |all, own| all.joined(&own));
+    largest.insert(largest.partition_point(|own| size(own) >= size(&flood)), flood);
+    if largest.len() > FLOODS_LISTED {
+        let has_one_on_links = largest.iter().filter(|own| own.victim.is_none()).count() == 1;
+        largest.remove(FLOODS_LISTED - usize::from(has_one_on_links));
     }
 }

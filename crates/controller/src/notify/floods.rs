@@ -307,10 +307,8 @@ impl Floods {
             let place = self.record.places.get(&status.region);
             status.seq = place.filter(|_| self.footing(&status.region) == Footing::Firm).map(|own| own.seq);
         }
-        let grown = self.sizes.take_known(&statuses);
-        let floods =
-            grown.iter().filter_map(|growth| self.record.edit(&growth.id, growth.reported_peak, |_| {}));
-        Change { lane: Lane::Attacks, floods: floods.collect(), is_replaced: false }
+        let floods = self.record.on_growth(&self.sizes.take_known(&statuses));
+        Change { lane: Lane::Attacks, floods, is_replaced: false }
     }
 
     fn on_unconfirmed(&mut self, page: UnconfirmedPage) -> Change {
@@ -329,6 +327,7 @@ fn is_heard(status: &RegionStatus) -> bool {
 
 fn unconfirmed_flood(flood: UnconfirmedFlood) -> Flood {
     Flood {
+        also_in: BTreeSet::new(),
         id: None,
         region: flood.region,
         victim: Some(flood.victim),

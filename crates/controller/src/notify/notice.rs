@@ -1,5 +1,7 @@
 //! What people are told. A template and syslog get this as it is.
 
+use std::collections::BTreeSet;
+
 use floodwatch_client::words;
 use floodwatch_model::attack::{AttackId, Vector};
 use floodwatch_model::names::RegionName;
@@ -19,7 +21,10 @@ pub struct Flood {
     pub vectors: Vec<Vector>,
     pub began_ms: UnixMs,
     pub ended_ms: Option<UnixMs>,
-    /// The reported peak.
+    /// The other regions through which its victim has been flooded meanwhile.
+    #[serde(default)]
+    pub also_in: BTreeSet<RegionName>,
+    /// The reported peak, of the sum over all those regions.
     pub peak_pps: u64,
     pub peak_bps: u64,
 }
@@ -43,13 +48,17 @@ impl Flood {
             && meets(other, self)
     }
 
-    fn words(&self, regions: &str) -> String {
+    fn words(&self) -> String {
+        let regions = BTreeSet::from_iter(self.also_in.iter().chain([&self.region]).map(RegionName::as_str));
+        let regions = Vec::from_iter(regions).join(" and ");
         let flood = words::flood(&self.vectors, self.victim, self.customer.as_deref());
         format!("{flood} in {regions}, {}", words::size(self.peak_pps, self.peak_bps))
     }
 
     /// Each region's peak is that of the sum over all.
-    fn joined(mut self, other: &Self) -> Self {
+    pub fn joined(mut self, other: &Self) -> Self {
+        self.also_in.extend(other.also_in.iter().chain([&other.region]).cloned());
+        self.also_in.remove(&self.region);
         let new = Vec::from_iter(other.vectors.iter().filter(|vector| !self.vectors.contains(vector)));
         self.vectors.extend(new);
         Self {
@@ -89,7 +98,7 @@ pub struct Notice {
     /// How many floods the incident has had, and on how many customers.
     pub count: usize,
     pub customers: usize,
-    /// The largest of those that are news, the largest first. Never empty.
+    /// The largest of those that are news, the largest first, and last those with no victim. Never empty.
     pub floods: Vec<Flood>,
 }
 
@@ -123,19 +132,21 @@ impl Message {
         let (summary, lines) = if *campaign {
             let whose = (*customers > 0).then(|| format!(" on {}", words::count(*customers, "customer")));
             let heading = if *event == Step::Grew { "The largest of the new ones:" } else { "The largest:" };
-            let lines = std::iter::once(heading.into())
-                .chain(floods.iter().map(|own| own.words(own.region.as_str())));
+            let (named, nameless) = floods.split_at(floods.partition_point(|own| own.victim.is_some()));
+            let parts = [(heading, named), ("With no victim named:", nameless)];
+            let lines =
+                parts.into_iter().filter(|(_, floods)| !floods.is_empty()).flat_map(|(heading, floods)| {
+                    std::iter::once(heading.into()).chain(floods.iter().map(Flood::words))
+                });
             (format!("{}{}", words::count(*count, "flood"), whose.unwrap_or_default()), lines.collect())
         } else {
             let first = floods.iter().fold(first.clone(), Flood::joined);
-            let mut regions = Vec::from_iter(floods.iter().map(|own| own.region.as_str()));
-            regions.dedup();
             let lasted = first
                 .ended_ms
                 .map(|ended| format!(", and lasted {}", words::age(ended.since(first.began_ms))));
             let began =
                 format!("It began at {:.0}{}.", words::timestamp(first.began_ms), lasted.unwrap_or_default());
-            (first.words(&regions.join(" and ")), vec![began])
+            (first.words(), vec![began])
         };
         let link = match &first.id {
             Some(id) if !campaign => format!("{page_url}/#/attack/{id}"),
@@ -153,6 +164,7 @@ impl Message {
             victim: "192.0.2.1/32".parse().ok(),
             customer: Some("Example".into()),
             vectors: vec![Vector::Ntp],
+            also_in: BTreeSet::new(),
             began_ms: now,
             ended_ms: (event == Step::Ended).then_some(now),
             peak_pps: 2_500_000,

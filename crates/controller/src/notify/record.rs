@@ -2,10 +2,11 @@
 //!
 //! Only a verdict ends an attack. A list of open attacks counts only where there is no place to go on from.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use floodwatch_client::{Client, Error, begun};
 use floodwatch_model::attack::{Attack, AttackId, Rate};
+use floodwatch_model::growth::Growth;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::RegionStatus;
 use floodwatch_model::time::{Epoch, UnixMs};
@@ -70,8 +71,24 @@ impl Record {
         floods
     }
 
+    /// A reported peak is the sum over its victim's regions, so each flood notes those.
+    pub fn on_growth(&mut self, grown: &[Growth]) -> Changed {
+        let mut regions =
+            HashMap::<_, BTreeSet<_>>::from_iter(grown.iter().map(|it| (it.victim, BTreeSet::new())));
+        for flood in self.open.values().take_while(|_| !grown.is_empty()) {
+            if let Some(regions) = flood.victim.and_then(|victim| regions.get_mut(&victim)) {
+                regions.insert(flood.region.clone());
+            }
+        }
+        let note = |Growth { id, victim, reported_peak, .. }: &Growth| {
+            let others = regions[victim].iter().filter(|&region| *region != id.region).cloned();
+            self.edit(id, *reported_peak, |own| own.also_in.extend(others))
+        };
+        grown.iter().filter_map(note).collect()
+    }
+
     /// Returns the flood as it is afterwards, if it was open.
-    pub fn edit(
+    fn edit(
         &mut self,
         id: &AttackId,
         peak: Rate,
@@ -148,6 +165,7 @@ fn flood_of(attack: &Attack) -> (SmolStr, Flood) {
         vectors: attack.vectors.clone(),
         began_ms: attack.began_ms,
         ended_ms: None,
+        also_in: BTreeSet::new(),
         peak_pps: pps,
         peak_bps: bps,
     };

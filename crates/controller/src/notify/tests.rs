@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use floodwatch_model::attack::{AttackId, Rate};
 use floodwatch_model::controller_report::Notifying;
+use floodwatch_model::growth::Growth;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Mono, UnixMs};
 
@@ -11,6 +13,7 @@ use super::floods::{Change, Lane, Open};
 use super::incidents::TwinIncidents;
 use super::notice::{Flood, Message, Notice, Severity, Step};
 use super::notifier::Notifier;
+use super::record::Record;
 use super::services::Failure;
 use crate::listing::Senior;
 use crate::rules::notify::Common;
@@ -177,15 +180,51 @@ fn a_small_attack_that_joins_a_campaign_is_told_when_that_closes() {
 }
 
 #[test]
-fn a_flood_on_whole_links_leads_its_campaign_and_makes_it_critical() {
+fn a_flood_on_whole_links_is_listed_apart_in_its_campaign_and_makes_it_critical() {
     let mut rig = Rig::new("");
     (0..9).for_each(|host| _ = rig.begin(host, 1_000));
     let links = Flood { victim: None, ..rig.flood(99, 0) };
     rig.set(&links);
     assert_eq!(rig.wait(3), ["Campaign"]);
-    assert_eq!((rig.told[0].severity, &rig.told[0].floods[0]), (Severity::Critical, &links));
+    assert_eq!((rig.told[0].severity, &rig.told[0].floods[4]), (Severity::Critical, &links));
+    let lines = Message::new(rig.told[0].clone(), "").lines;
+    assert_eq!([&lines[0], &lines[5]], ["The largest:", "With no victim named:"]);
     rig.restart();
     assert!(rig.wait(100).is_empty());
+}
+
+/// The floods of one victim in two regions, each with the sum of both as its size.
+fn through_two_regions(rig: &Rig, peak_bps: u64) -> Vec<Flood> {
+    let (mut record, peak) = (Record::default(), Rate { pps: 1, bps: peak_bps });
+    let grown = ["ams-1-1", "fra-1-1"].map(|id| {
+        let id: AttackId = id.parse().unwrap();
+        let flood = Flood { id: Some(id.clone()), region: id.region.clone(), ..rig.flood(99, 1) };
+        record.open.insert(flood.key(), flood.clone());
+        Growth { id, victim: flood.victim.unwrap(), routers: 2, peak, reported_peak: peak }
+    });
+    record.on_growth(&grown).into_iter().map(|(_, flood)| flood).collect()
+}
+
+#[test]
+fn a_size_of_two_regions_is_told_with_both_and_once() {
+    let mut rig = Rig::new("");
+    (0..9).for_each(|host| _ = rig.begin(host, 1_000));
+    through_two_regions(&rig, GIGA).iter().for_each(|flood| rig.set(flood));
+    rig.wait(3);
+    let lines = Message::new(rig.told[0].clone(), "").lines;
+    assert!(
+        lines[1].contains("10.0.0.99/32 (c9) in ams and fra, ") && !lines[2].contains("0.99"),
+        "{lines:?}"
+    );
+
+    // Only the first stands out of the campaign, which takes in the second.
+    let mut rig = Rig::new("");
+    (0..9).for_each(|host| _ = rig.begin(host, 1_000));
+    rig.wait(3);
+    through_two_regions(&rig, GIGA).iter().for_each(|flood| rig.set(flood));
+    rig.wait(3);
+    let title = Message::new(rig.told[1].clone(), "").title;
+    assert!(title.starts_with("Attack: ") && title.contains(" in ams and fra, "), "{title}");
 }
 
 #[test]

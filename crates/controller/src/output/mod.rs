@@ -2,6 +2,7 @@
 
 mod alertmanager;
 mod command;
+mod customers;
 mod endpoint;
 mod syslog;
 mod webhook;
@@ -11,12 +12,12 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use floodwatch_client::{clock, table};
+use floodwatch_client::{Client, clock, table};
 
 use self::alertmanager::Alertmanager;
 use self::command::Command;
 pub use self::endpoint::HttpEndpoint;
-pub use self::syslog::{Syslog, host_name};
+pub use self::syslog::{Mention, Syslog, host_name};
 pub use self::webhook::{Busy, Webhook};
 use crate::delivery::Failure;
 use crate::event::{Event, News};
@@ -59,14 +60,14 @@ impl Output {
         }))
     }
 
-    pub async fn deliver(&self, event: &Event, timeout: Duration) -> Result<(), Failure> {
+    pub async fn deliver(&self, event: &Event, client: &Client, timeout: Duration) -> Result<(), Failure> {
         let sending = async {
             match self {
                 Self::Command(command) => command.deliver(event).await,
                 Self::Webhook(webhook) => webhook.post(event, &event.news.key()).await,
                 Self::Alertmanager(alertmanager) => alertmanager.deliver(event).await,
                 Self::Unusable(why) => Err(anyhow!(Refused(why.clone()))),
-                Self::Syslog(syslog) => syslog.deliver(&event.news).await,
+                Self::Syslog(syslog) => syslog.deliver(&event.news, client).await,
                 Self::DryRun { json, name } => print(event, *json, name.as_deref()),
             }
         };

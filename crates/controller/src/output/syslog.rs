@@ -1,18 +1,22 @@
-//! A syslog line for each attack that begins, changes or ends, and for each thing that another output has done.
+//! A syslog line for each attack that begins, changes or ends, for each order, and for each thing that another output has done.
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use floodwatch_client::{clock, table, words};
+use floodwatch_client::{Client, clock, table, words};
 use floodwatch_config::Address;
 use floodwatch_daemon::dns;
+use floodwatch_model::attack::AttackId;
+use floodwatch_model::mitigation::Order;
 use floodwatch_model::verdict::{Ruling, Verdict};
 use serde::Serialize;
 use serde_json::{Value, json};
+use smol_str::SmolStr;
 use tokio::net::{UdpSocket, UnixDatagram};
 use tokio::sync::Mutex;
 
+use super::customers::{ByAttack, Customers};
 use crate::event::{News, Route};
 use crate::rules::SyslogTarget;
 
@@ -26,6 +30,18 @@ const ATTACKS_IN_LINE: usize = 8;
 pub struct Syslog {
     target: Target,
     is_json: bool,
+    customers: Customers,
+}
+
+/// What syslog is told beside the verdicts, as well as it can be.
+pub enum Mention {
+    /// What an output has done, with the id and the giver of the order that a withdrawal obeys.
+    Done {
+        output: SmolStr,
+        news: News,
+        order: Option<(u64, SmolStr)>,
+    },
+    Order(Order),
 }
 
 enum Target {
@@ -43,32 +59,44 @@ impl Syslog {
             SyslogTarget::Socket(socket) => Target::Local(folder.join(socket), Mutex::default()),
             SyslogTarget::Server(address) => Target::Remote(address.clone()),
         };
-        Self { target, is_json }
+        Self { target, is_json, customers: Customers::default() }
     }
 
-    pub async fn deliver(&self, news: &News) -> Result<()> {
+    pub async fn deliver(&self, news: &News, client: &Client) -> Result<()> {
         let News::Verdict(verdict) = news else { return Ok(()) };
-        let in_words =
-            || table::verdict_lines(verdict).into_iter().map(|line| (line.contains(" ATTACK "), line));
-        for (is_warning, line) in if self.is_json { json_lines(verdict) } else { in_words().collect() } {
+        let customers = self.customers.of(verdict, client).await;
+        let in_words = || {
+            let lines = table::verdict_lines_with(verdict, |id| customers.get(id)?.as_deref());
+            lines.into_iter().map(|line| (line.contains(" ATTACK "), line)).collect()
+        };
+        for (is_warning, line) in if self.is_json { json_lines(verdict, &customers) } else { in_words() } {
             self.send(is_warning, "verdict", &line).await?;
         }
         Ok(())
     }
 
-    pub async fn mention(&self, output: &str, news: &News) -> Result<()> {
-        let line = match news.route().filter(|_| self.is_json) {
-            Some(route) => {
-                // Only the newest attacks, so that the line is not cut.
-                let attacks = route.attacks[route.attacks.len().saturating_sub(ATTACKS_IN_LINE)..].to_vec();
-                json_line(
-                    &Route { attacks, ..route.clone() },
-                    [("event", json!(news.name())), ("output", json!(output))],
-                )
+    pub async fn mention(&self, mention: &Mention) -> Result<()> {
+        let (id, line) = match mention {
+            Mention::Order(order) => {
+                ("order", if self.is_json { order_json(order) } else { order_words(order) })
             }
-            None => format!("{news} at {output}"),
+            Mention::Done { output, news, order } => {
+                (news.name(), self.done_line(output, news, order.as_ref()))
+            }
         };
-        self.send(false, news.name(), &line).await
+        self.send(false, id, &line).await
+    }
+
+    fn done_line(&self, output: &str, news: &News, order: Option<&(u64, SmolStr)>) -> String {
+        let Some(route) = news.route().filter(|_| self.is_json) else {
+            let order = order.map(|(id, by)| format!(", on order {id} from {by}")).unwrap_or_default();
+            return format!("{news} at {output}{order}");
+        };
+        // Only the newest attacks, so that the line is not cut.
+        let attacks = route.attacks[route.attacks.len().saturating_sub(ATTACKS_IN_LINE)..].to_vec();
+        let order = order.into_iter().flat_map(|(id, by)| [("order", json!(id)), ("by", json!(by))]);
+        let about = [("event", json!(news.name())), ("output", json!(output))];
+        json_line(&Route { attacks, ..route.clone() }, about.into_iter().chain(order))
     }
 
     pub async fn send(&self, is_warning: bool, id: &str, text: &str) -> Result<()> {
@@ -102,17 +130,42 @@ impl Syslog {
 }
 
 /// Each with whether it is a warning.
-fn json_lines(verdict: &Verdict) -> Vec<(bool, String)> {
+fn json_lines(verdict: &Verdict, customers: &ByAttack) -> Vec<(bool, String)> {
     let about =
         |event| [("event", json!(event)), ("region", json!(verdict.region)), ("seq", json!(verdict.seq))];
     let began = verdict.began.iter().map(|attack| (true, json_line(attack, about("began"))));
-    let changed = verdict.changed.iter().map(|attack| (false, json_line(attack, about("changed"))));
-    let ended = verdict.ended.iter().map(|attack| (false, json_line(attack, about("ended"))));
+    let with_customer =
+        |event, id: &AttackId| about(event).into_iter().chain([("customer", json!(customers.get(id)))]);
+    let changed = verdict.changed.iter().map(|it| (false, json_line(it, with_customer("changed", &it.id))));
+    let ended = verdict.ended.iter().map(|it| (false, json_line(it, with_customer("ended", &it.id))));
     let clear = (verdict.status == Ruling::Clear).then(|| (false, json_line(&json!({}), about("clear"))));
     began.chain(changed).chain(ended).chain(clear).collect()
 }
 
-fn json_line<const N: usize>(fields: &impl Serialize, more: [(&str, Value); N]) -> String {
+fn order_json(
+    Order { id, kind, prefix, attack, by, note, given_ms, expires_ms, only, .. }: &Order,
+) -> String {
+    json!({"event": "order", "id": id, "kind": kind, "prefix": prefix, "only": only, "attack": attack, "by": by, "note": note,
+        "given_ms": given_ms, "expires_ms": expires_ms})
+    .to_string()
+}
+
+fn order_words(
+    Order { id, kind, prefix, attack, by, note, given_ms, expires_ms, only, .. }: &Order,
+) -> String {
+    let parts = [
+        Some(format!("{:.3} order {id}: {}", words::timestamp(*given_ms), words::word(kind))),
+        attack.as_ref().map(|attack| format!(" {attack} on")),
+        prefix.map(|prefix| format!(" {prefix}")),
+        only.as_ref().map(|only| format!(" (only {only})")),
+        Some(format!(", by {by}")),
+        expires_ms.map(|end| format!(", until {:.0}", words::timestamp(end))),
+        note.as_ref().map(|note| format!(": {note}")),
+    ];
+    parts.into_iter().flatten().collect()
+}
+
+fn json_line(fields: &impl Serialize, more: impl IntoIterator<Item = (&'static str, Value)>) -> String {
     let mut line = json!(fields);
     more.into_iter().for_each(|(key, value)| line[key] = value);
     line.to_string()

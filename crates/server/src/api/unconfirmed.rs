@@ -102,7 +102,7 @@ pub(super) async fn open_victims(api: &Api) -> Answer<BTreeSet<IpNet>> {
     Ok(newest.chain(rows.iter().map(|row| row.victim)).collect())
 }
 
-/// Tells the history of each attack that is recorded from now on.
+/// Tells the history of each attack that begins or ends from now on.
 pub(super) async fn keep_confirming(api: Arc<Api>) {
     let mut read = BTreeMap::new();
     loop {
@@ -124,10 +124,17 @@ pub(super) async fn keep_confirming(api: Arc<Api>) {
                     .flat_map(|verdict| &verdict.began)
                     .filter_map(|it| Some((it.victim?, it.began_ms))),
             );
-            if !began.is_empty() {
+            let ended = page.verdicts.iter().flat_map(|verdict| &verdict.ended);
+            let ended = Vec::from_iter(ended.filter_map(|it| Some((it.victim?, it.ended_ms))));
+            if !began.is_empty() || !ended.is_empty() {
                 let history = api.unconfirmed.clone();
-                let note = move |(victim, at)| history.lock().on_recorded(&region, victim, at);
-                _ = spawn_blocking(|| began.into_iter().for_each(note)).await;
+                let note = move || {
+                    began
+                        .into_iter()
+                        .for_each(|(victim, at)| history.lock().on_recorded(&region, victim, at));
+                    ended.into_iter().for_each(|(victim, at)| history.lock().on_ended(&region, victim, at));
+                };
+                _ = spawn_blocking(note).await;
             }
         }
     }

@@ -12,7 +12,7 @@ use floodwatch_model::unconfirmed::UnconfirmedSighting;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use super::rows::{Number, Row, Rows};
+use super::rows::{GAP, Number, Row, Rows};
 
 const KEPT_FOR: Duration = Duration::from_secs(30 * 86_400);
 const COUNTED_FOR: Duration = Duration::from_secs(86_400);
@@ -30,6 +30,8 @@ pub struct History {
     kept: Rows,
     /// The new floods of this server's own judges, and since when each has been on trial.
     on_trial: BTreeMap<(RegionName, IpNet), (UnixMs, Row)>,
+    /// When the attacks that have just ended were last seen. Judges repeat a sighting for seconds after that.
+    attacked_until: BTreeMap<(RegionName, IpNet), UnixMs>,
 }
 
 /// How far another server's rows, or the file, have been copied.
@@ -50,7 +52,12 @@ pub type Rank = (UnixMs, RegionName, IpNet);
 
 impl History {
     pub fn new(boot: u64) -> Self {
-        Self { boot, kept: Rows::with_room(PLACES), on_trial: BTreeMap::new() }
+        Self {
+            boot,
+            kept: Rows::with_room(PLACES),
+            on_trial: BTreeMap::new(),
+            attacked_until: BTreeMap::new(),
+        }
     }
 
     pub fn on_sightings(
@@ -120,7 +127,16 @@ impl History {
         }
     }
 
+    /// What was seen of its victim up to its end was that attack.
+    pub fn on_ended(&mut self, region: &RegionName, victim: IpNet, ended: UnixMs) {
+        self.attacked_until.insert((region.clone(), victim), ended);
+    }
+
     pub fn end_trials(&mut self, now: UnixMs) {
+        self.on_trial.retain(|key, (_, row)| {
+            self.attacked_until.get(key).is_none_or(|&ended| ended + GAP < row.last_seen_at)
+        });
+        self.attacked_until.retain(|_, ended| now.since(*ended) < 2 * TRIAL);
         for (_, (_, row)) in
             self.on_trial.extract_if(.., |_, (since, _)| now.since(*since).max(since.since(now)) >= TRIAL)
         {

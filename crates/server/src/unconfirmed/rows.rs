@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 /// Sightings that lie closer are one flood: the 2 s that make one attack, and the second between two sightings.
-const GAP: Duration = Duration::from_secs(3);
+pub const GAP: Duration = Duration::from_secs(3);
 
 /// A flood as it is stored, and as servers send it to each other.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -90,6 +90,17 @@ fn a_long_attack_stands_for_a_sighting_of_its_own_victim_alone() {
 }
 
 #[test]
+fn the_last_moments_of_an_attack_are_not_kept_but_a_flood_that_outlasts_it_is() {
+    for (seen_until_s, is_kept) in [(60, false), (65, true)] {
+        let mut history = History::new(1);
+        history.on_ended(&"r0".parse().unwrap(), "10.0.0.1/32".parse().unwrap(), at(60));
+        (60..=seen_until_s).for_each(|s| sight(&mut history, row(1, &[3, 4], 59, s)));
+        history.end_trials(at(75));
+        assert_eq!(listed(&history).len(), usize::from(is_kept));
+    }
+}
+
+#[test]
 fn the_first_moments_of_an_attack_that_is_recorded_late_are_listed_by_no_server() {
     for (victim, began_s, is_kept) in [
         ("10.0.0.1/32", 0, false),
