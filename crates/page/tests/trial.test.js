@@ -96,7 +96,7 @@ test("writes a roster that init takes", limit, async () => {
   const [download] = await Promise.all([page.waitForEvent("download"), page.getByRole("button", { name: "Download the roster" }).click()]);
   const roster = readFileSync(await download.path(), "utf8");
   while (roster !== readFileSync(join(dir, "data/roster.csv"), "utf8")) await sleep(100);
-  assert.match(roster, new RegExp(`^4,trial,trial,${net}.3,${net}.3,,${net}.9:6343,500,,$`, "m"));
+  assert.match(roster, new RegExp(`^4,trial,trial,${net}.3,${net}.3,,${net}.9:6343,500,,,,$`, "m"));
   assert.match(run("init prod --roster data/roster.csv --max-liars 1"), new RegExp(`new: ${net}.9:6343`));
 });
 

@@ -194,9 +194,10 @@ test("an attack's page confirms only its own proposal, and says that a later one
 });
 
 test("a wide diversion whose narrower routes did not fit is amber, and counts as partial", limit, async (t) => {
-  const { shows } = await start(t, { diversions: [{ ...ROUTE, reason: "partly diverted: its /24s do not fit" }] });
+  const { page, say, shows } = await start(t, { diversions: [{ ...ROUTE, reason: "partly diverted: its /24s do not fit" }] });
   await shows("#attacks .chip.waits", "diverted, in part");
-  await shows(".tile", "0 of 1 mitigated, 1 in part");
+  await say(0, "attack", 1);
+  assert.match(await page.innerText(".tile[data-region=eu]"), /0 of 1 mitigated, 1 in part/);
 });
 
 test("a confirmation shows each rule that it approves", limit, async (t) => {
