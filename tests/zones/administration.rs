@@ -173,23 +173,17 @@ fn while_a_zone_is_cut_off_a_new_token_works_and_its_routes_stay_listed_also_aft
     }
 }
 
-#[test]
-#[ignore = "needs root"]
-fn a_hub_with_a_full_disk_learns_of_a_revocation() {
+fn with_a_small_disk_at_the_second_hub() -> Fleet {
     unshare(CloneFlags::CLONE_NEWNS).unwrap();
     run("mount", "--make-rprivate /");
     let mut fleet = Fleet::start();
     fleet.kill("h1");
     run("mount", &format!("-t tmpfs -o size=32m,mode=700 small {}", fleet.path("data/h1").display()));
     fleet.start_hub(1);
-    fleet.run("token add . alice --role admin", 0);
-    fleet.insist("apply . --config admin.toml");
-    let alice = ClientFile::load(&fleet.path("tokens/alice.toml")).unwrap().token.unwrap();
-    let backup = || {
-        let request = fleet.http.post(format!("{}/zones/eu/v1/admin/backup", HUBS[1]));
-        request.bearer_auth(alice.expose()).send().unwrap().status()
-    };
-    wait_for("her token", || backup() == 200);
+    fleet
+}
+
+fn fill_the_second_hubs_disk(fleet: &Fleet) {
     wait_for("the copies to fall behind", || {
         _ = fs::File::options()
             .append(true)
@@ -208,6 +202,38 @@ fn a_hub_with_a_full_disk_learns_of_a_revocation() {
         let zones = &fleet.get(HUBS[1], "/v1/cluster").1["zones"];
         zones[0]["trouble"].is_string() && zones[1]["trouble"].is_string()
     });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_lost_zone_is_not_rebuilt_without_the_slots_that_wait_for_a_hubs_disk() {
+    let mut fleet = with_a_small_disk_at_the_second_hub();
+    fleet.until_reading(HUBS[1], "clear clear clear");
+    fill_the_second_hubs_disk(&fleet);
+    fleet.kill("us-s");
+    let backup = format!("backup --zone us --server {} us.backup", HUBS[1]);
+    assert!(fleet.run(&backup, 2).contains("disk has not taken all"));
+    fs::remove_file(fleet.path("data/h1/filler")).unwrap();
+    fleet.insist(&backup);
+    fs::remove_dir_all(fleet.path("us/data")).unwrap();
+    fleet.run("ledger restore us.backup --config us/server-s0.toml", 0);
+    fleet.start_servers("us");
+    fleet.until_reading(HUBS[1], "clear clear clear");
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_hub_with_a_full_disk_learns_of_a_revocation() {
+    let fleet = with_a_small_disk_at_the_second_hub();
+    fleet.run("token add . alice --role admin", 0);
+    fleet.insist("apply . --config admin.toml");
+    let alice = ClientFile::load(&fleet.path("tokens/alice.toml")).unwrap().token.unwrap();
+    let backup = || {
+        let request = fleet.http.post(format!("{}/zones/eu/v1/admin/backup", HUBS[1]));
+        request.bearer_auth(alice.expose()).send().unwrap().status()
+    };
+    wait_for("her token", || backup() == 200);
+    fill_the_second_hubs_disk(&fleet);
     fleet.run("token revoke . alice", 0);
     fleet.insist("apply . --config admin.toml");
     wait_for("the revocation", || backup() == 401);

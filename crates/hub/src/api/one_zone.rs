@@ -2,6 +2,7 @@
 //! server's address, and needs nothing else.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Extension;
 use axum::body::Body;
@@ -17,6 +18,8 @@ use tokio::time::timeout;
 
 use super::Hub;
 use crate::zone::{Reply, Request};
+
+const SYNCED_WITHIN: Duration = Duration::from_secs(10);
 
 pub type Named = Result<Path<ZoneName>, PathRejection>;
 
@@ -65,8 +68,16 @@ pub async fn backup(
         known.or_else(|| hub.known(index).filter(|_| is_gone)).filter(|_| view.feed.ledger().is_some());
     let known =
         known.ok_or_else(|| Refusal::unavailable("this hub has no whole copy of that zone: ask another"))?;
+    // A zone that is rebuilt without a slot which this hub has received would contradict its copy for good.
+    let is_last_copy = is_gone || !reading.is_fresh[index];
+    let mut received = zone.received.subscribe();
+    if is_last_copy && timeout(SYNCED_WITHIN, received.wait_for(|&(_, is_synced)| is_synced)).await.is_err() {
+        return Err(Refusal::unavailable(
+            "this hub's disk has not taken all that the zone has sent: make room on it, or restart the hub to do without",
+        ));
+    }
     permit.caller()?;
-    let last_slot = if is_gone { u64::MAX } else { view.feed.last_slot() };
+    let last_slot = if is_last_copy { u64::MAX } else { view.feed.last_slot() };
     let chunks =
         zone.archive.backup(vec![known.configuration.clone()], last_slot).map_err(Refusal::unavailable)?;
     Ok(([(header::CONTENT_TYPE, "application/jsonl")], Body::from_stream(chunks)))

@@ -72,6 +72,10 @@ impl Copy {
         self.unwritten_weight < MOST_UNWRITTEN
     }
 
+    pub fn is_synced(&self) -> bool {
+        self.unwritten.is_empty() && self.writing.is_none()
+    }
+
     /// It takes the slot only if that follows the last.
     pub fn push(&mut self, ledger: LedgerId, slot: Slot) {
         if self.chain.push(&slot) {

@@ -96,6 +96,11 @@ impl Replica {
         self.copy.chain.head().number
     }
 
+    /// Whether all that it has received is on the disk.
+    pub fn is_synced(&self) -> bool {
+        self.copy.is_synced()
+    }
+
     /// Whether it takes more shipments now.
     pub fn has_room(&self) -> bool {
         self.copy.has_room()

@@ -59,8 +59,7 @@ impl Driver {
     }
 
     async fn run(mut self, views: watch::Sender<Arc<View>>) -> Error {
-        let received = watch::Sender::new(self.replica.received());
-        tokio::spawn(follow_all(self.zone.clone(), received.subscribe()));
+        tokio::spawn(follow_all(self.zone.clone()));
         let mut mending = JoinSet::new();
         loop {
             let rest = self.replica.due().map_or(TICK, |due| due.since(clock::now().mono).min(TICK));
@@ -82,7 +81,7 @@ impl Driver {
             }
             self.replica.take_write().into_iter().for_each(|write| self.disk.write(write));
             self.disk.store().on_lost(self.replica.holes());
-            received.send_replace(self.replica.received());
+            self.zone.received.send_replace((self.replica.received(), self.replica.is_synced()));
             if let Some(view) = self.replica.poll_view(clock::now()) {
                 self.publish(&views, view);
             }
@@ -121,11 +120,11 @@ impl Driver {
 }
 
 /// The streams of a route go on for a while after its end, so that no lease runs out before the next route's have begun.
-async fn follow_all(zone: Arc<Zone>, received: watch::Receiver<u64>) {
+async fn follow_all(zone: Arc<Zone>) {
     let (mut routes, mut numbers) = (zone.route.subscribe(), 0..);
     loop {
         let client = routes.borrow_and_update().own_client.clone();
-        let start = |place| follow(zone.clone(), client.clone(), place, received.clone());
+        let start = |place| follow(zone.clone(), client.clone(), place);
         let streams: JoinSet<_> = (0..client.servers().len()).zip(&mut numbers).map(start).collect();
         _ = routes.changed().await;
         tokio::spawn(async move { (sleep(OVERLAP).await, drop(streams)) });
@@ -133,15 +132,10 @@ async fn follow_all(zone: Arc<Zone>, received: watch::Receiver<u64>) {
 }
 
 /// Keeps a stream from one server flowing. Each new one starts after all that any server has brought.
-async fn follow(
-    zone: Arc<Zone>,
-    client: Client,
-    (server, stream): (usize, usize),
-    received: watch::Receiver<u64>,
-) {
+async fn follow(zone: Arc<Zone>, client: Client, (server, stream): (usize, usize)) {
     let (name, url, mut last_complaint) = (&zone.name, &client.servers()[server], String::new());
     loop {
-        let follower = zone.follower(&client, server, *received.borrow());
+        let follower = zone.follower(&client, server, zone.received.borrow().0);
         let Err(why) = deliver(&zone, follower, stream, &mut last_complaint).await;
         let refusal = match why.downcast_ref() {
             Some(&ClientError::Refused { status, .. }) => Some(status),

@@ -43,6 +43,8 @@ pub struct Zone {
     cluster: ClusterName,
     pub dir: PathBuf,
     pub archive: Archive,
+    /// The number of the last slot that has been received, and whether `archive` has them all.
+    pub received: watch::Sender<(u64, bool)>,
     /// None until the hub has fetched a version.
     pub known: watch::Sender<Option<Arc<Known>>>,
     /// The newest version that a read has told of, and in which ledger.
@@ -80,6 +82,7 @@ impl Zone {
         let zone = Arc::new(Self {
             index,
             archive: disk.archive(),
+            received: watch::Sender::new((replica.received(), true)),
             known: watch::Sender::new(known.map(Arc::new)),
             heard_version: watch::Sender::new(None),
             heard_tokens: watch::Sender::new(None),
