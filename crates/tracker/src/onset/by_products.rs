@@ -20,6 +20,9 @@ use crate::time::{WINDOWS_MS, seconds};
 
 /// The floods that have been named in a key, in the keys inside it, and in those around it.
 pub trait NamedFloods {
+    /// False if there are surely none. That is cheap to tell.
+    fn may_touch(&self, key: Prefix) -> bool;
+
     /// The claims on an address, the narrowest victim's first.
     fn claims_on(&self, address: u128) -> impl Iterator<Item = &Claim>;
 
@@ -40,6 +43,9 @@ impl Weighing<'_> {
         mut gathered: Vec<Entry>,
         named: &impl NamedFloods,
     ) -> Vec<Entry> {
+        if !named.may_touch(self.key.prefix) {
+            return gathered;
+        }
         let mut strays = FxHashMap::<(Prefix, Class, Option<usize>), Vec<usize>>::default();
         let mut is_left_out = Vec::new();
         let mut leave_out = |place: usize| {

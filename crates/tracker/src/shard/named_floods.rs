@@ -5,6 +5,7 @@ use floodwatch_model::shape::Size;
 use super::{Context, Shard};
 use crate::claim::{Claim, FloodId};
 use crate::onset::by_products::NamedFloods;
+use crate::prefix::Prefix;
 use crate::time::WINDOWS_MS;
 
 /// The floods of one listed prefix.
@@ -15,6 +16,10 @@ pub struct ListedFloods<'a> {
 }
 
 impl NamedFloods for ListedFloods<'_> {
+    fn may_touch(&self, key: Prefix) -> bool {
+        self.shard.floods.may_touch(self.context.now, key)
+    }
+
     fn claims_on(&self, address: u128) -> impl Iterator<Item = &Claim> {
         let keys = &self.shard.keys;
         let claims = keys.on_path(address, self.listed_length).flat_map(|id| &keys[id].claims);

@@ -12,7 +12,8 @@ use crate::carpets::open::OpenCarpet;
 use crate::claim::{Claim, FloodId};
 use crate::flood::Flood;
 use crate::intake::{Entry, Observation};
-use crate::time::Ms;
+use crate::prefix::Prefix;
+use crate::time::{LATEST_MS, Ms};
 
 /// Sizes renew the lease of an open alarm, and a steady flood is measured only once in a lease. So one size is repeated.
 const REPEAT_SIZE_EVERY_MS: Ms = 250;
@@ -29,6 +30,8 @@ pub struct OpenFloods {
     /// Each flood is in here once, but while it is being advanced.
     to_advance: Schedule<FloodId>,
     repeat_size_at: Ms,
+    /// For each /16 or IPv6 /32, how many floods are open in it, and when any that has ended was last seen.
+    by_block: FxHashMap<Prefix, (usize, Ms)>,
 }
 
 impl OpenFloods {
@@ -52,6 +55,7 @@ impl OpenFloods {
     /// The `carpet` is dropped if the flood is on a host.
     pub fn insert(&mut self, now: Ms, flood: Flood, carpet: OpenCarpet) -> FloodId {
         let (due, is_carpet) = (flood.first_due(now), !flood.victim().is_host());
+        self.by_block.entry(flood.victim().widest_block()).or_default().0 += 1;
         let id = self.floods.insert(flood);
         self.carpets.extend(is_carpet.then_some((id, carpet)));
         self.advance_at(due, id);
@@ -61,7 +65,18 @@ impl OpenFloods {
     /// For a flood that has just been [taken](Self::take_due).
     pub fn remove(&mut self, id: FloodId) -> Flood {
         self.carpets.remove(&id);
-        self.floods.remove(id)
+        let flood = self.floods.remove(id);
+        let (open, last_seen) = self.by_block.entry(flood.victim().widest_block()).or_default();
+        (*open, *last_seen) = (*open - 1, flood.last_seen().max(*last_seen));
+        if *open == 0 {
+            self.by_block.retain(|_, &mut (open, at)| open > 0 || flood.last_seen() < at + LATEST_MS);
+        }
+        flood
+    }
+
+    /// False if no flood can have claimed any sample that the key still weighs.
+    pub fn may_touch(&self, now: Ms, key: Prefix) -> bool {
+        self.by_block.get(&key.widest_block()).is_some_and(|&(open, at)| open > 0 || now < at + LATEST_MS)
     }
 
     pub fn advance_at(&mut self, due: Ms, id: FloodId) {
