@@ -166,8 +166,9 @@ fn with_scope<T>(block: &Evidence, loudest: usize, timing: Timing, then: impl Fn
 }
 
 /// The touching prefixes that make up a flooded range, each with its share of one limit. The range need not fill the
-/// prefix around it, and each of its prefixes may be under its own limit. The block must pass the rule as a whole.
-pub fn ranges_in(block: &Evidence, timing: Timing) -> Vec<Fringe> {
+/// prefix around it, and each of its prefixes may be under its own limit. The block must pass the rule in those
+/// sorted `parts` together, and no prefix reaches beyond one of them.
+pub fn ranges_in(block: &Evidence, parts: &[Prefix], timing: Timing) -> Vec<Fringe> {
     let (liars, shape, hits) = (block.window.liars, block.shape(), hits(block));
     let packet_bits = block.sum(liars, |it| it.bits) / block.sum(liars, |it| it.packets);
     with_scope(block, liars, timing, |scope| {
@@ -189,7 +190,13 @@ pub fn ranges_in(block: &Evidence, timing: Timing) -> Vec<Fringe> {
             Vec::from_iter(range.iter().map(piece))
         };
         let ranges = carpets.chunk_by(|one, next| one.beside()[1] == next.first());
-        ranges.filter(|range| range.len() > 1).flat_map(share_out).collect()
+        let cut = |&carpet: &Prefix| {
+            let overlapping =
+                parts.iter().filter(move |&&part| part.contains(carpet) || carpet.contains(part));
+            overlapping.map(move |&part| if part.contains(carpet) { carpet } else { part })
+        };
+        let ranges = ranges.map(|range| Vec::from_iter(range.iter().flat_map(cut)));
+        ranges.filter(|range| range.len() > 1).flat_map(|range| share_out(&range)).collect()
     })
 }
 

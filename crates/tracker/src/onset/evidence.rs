@@ -105,23 +105,30 @@ impl<'a> Evidence<'a> {
     }
 
     /// For a part of a block. It expects no more than its own areas have.
-    pub fn localized(mut self) -> Self {
+    pub fn localized(self) -> Self {
+        let victim = self.victim;
+        self.expecting_only(&[victim]).explained_by_its_own_rise()
+    }
+
+    /// It expects no more of the shape than those parts of its block have.
+    pub fn expecting_only(mut self, parts: &[Prefix]) -> Self {
         let Window { of: weighing, liars, .. } = *self.window;
         let (key, doubt) = (weighing.key, self.doubt_per_s() * self.window.seconds());
         let drawn_on = sieve::classes(self.shape()).iter().copied();
-        let most_pps: f32 =
-            drawn_on.clone().map(|class| key.most_pps_in(self.victim, class, weighing.routers)).sum();
+        let most_in =
+            |&part: &Prefix| drawn_on.clone().map(move |it| key.most_pps_in(part, it, weighing.routers));
+        let most_pps: f32 = parts.iter().flat_map(most_in).sum();
         let usual_packets = self.sum(liars, |router| router.expected * router.weight)
             + (self.shared_expected - doubt)
                 * self.window.weight_of(self.class(), weighing.routers.typical_weight);
         let share = (most_pps * self.window.seconds() / usual_packets.max(0.0)).min(1.0);
         self.shared_expected = doubt + share * (self.shared_expected - doubt);
         for router in &mut self.routers {
-            let surplus =
-                key.surplus_pps_in(self.victim, drawn_on.clone(), router.own.index) * self.window.seconds();
+            let surplus_in = |&part: &Prefix| key.surplus_pps_in(part, drawn_on.clone(), router.own.index);
+            let surplus = parts.iter().map(surplus_in).sum::<f32>() * self.window.seconds();
             router.expected = router.expected.min(share * router.expected + surplus / router.weight);
         }
-        self.explained_by_its_own_rise()
+        self
     }
 
     /// What has fallen elsewhere in the block takes nothing from what the rise in the victim's own areas explains.

@@ -222,8 +222,8 @@ fn weigh_window(window: &Window, risen: ClassSet, outcome: &mut Outcome) {
             return;
         }
         let seeks_unnamed = window.of.seeks_unconfirmed && !evidence.victim.is_host();
-        if seeks_unnamed && outcome.unnamed.is_none() && evidence.could_stand(&demand) {
-            outcome.unnamed = evidence.flood_beyond_its_hosts(&demand);
+        if seeks_unnamed && outcome.unnamed.is_none() {
+            outcome.unnamed = evidence.as_unnamed_block(&demand);
         }
     }
     outcome.confirmed.extend(window.of.attacks.iter().find_map(|attack| window.find_part(attack, risen)));

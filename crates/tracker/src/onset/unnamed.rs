@@ -3,18 +3,21 @@
 //! The first seconds of a carpet that hops give the same samples as a few short carpets, and a range of addresses may
 //! fill no prefix. A wide name would divert innocent addresses, and calm would be false. So the tracker says neither.
 
+use floodwatch_rule::sieve;
 use floodwatch_rule::tiers::Demand;
 use floodwatch_rule::trim::trimmed;
 use rustc_hash::FxHashMap;
 
-use super::division;
 use super::evidence::{Evidence, Trust};
 use super::finding::Finding;
 use super::timing::Timing;
 use super::trial::Ruling;
 use super::window::{RouterSamples, Window};
+use super::{Weighing, division};
+use crate::baseline::areas::AreaSet;
 use crate::intake::Entry;
 use crate::key::naming::Fringe;
+use crate::prefix::Prefix;
 use crate::thresholds::FEWEST_ADDRESSES;
 
 pub struct UnnamedBlock {
@@ -24,27 +27,49 @@ pub struct UnnamedBlock {
 }
 
 impl Evidence<'_> {
-    /// The block's flood, if it passes without the loudest routers and without its busiest hosts. Those are too few for
-    /// a carpet, and their own keys hold them against their own limits.
-    pub fn flood_beyond_its_hosts(&self, demand: &Demand) -> Option<UnnamedBlock> {
-        self.clone().passes(demand)?;
+    /// A block can pass as a whole, or in all the areas together that lie beside its busy ones.
+    pub fn as_unnamed_block(&self, demand: &Demand) -> Option<UnnamedBlock> {
+        let Weighing { now, key, .. } = *self.window.of;
+        let risen = key.gauges.risen_areas(now, sieve::classes(self.shape())[0]);
+        let quiet = risen.filter(|areas| areas.grid.depth == 0);
+        let whole = self.could_stand(demand).then(|| vec![self.victim]);
+        let mut choices =
+            whole.into_iter().chain(quiet.map(|it| AreaSet::prefixes(&[it], key.prefix, |_| true)));
+        choices.find_map(|parts| self.flood_beyond_its_hosts(&parts, demand))
+    }
+
+    /// The flood in the sorted `parts`, if it passes without the loudest routers and without its busiest hosts. Those
+    /// are too few for a carpet, and their own keys hold them against their own limits.
+    fn flood_beyond_its_hosts(&self, parts: &[Prefix], demand: &Demand) -> Option<UnnamedBlock> {
+        // Most rises fail with all their hosts, which is far cheaper to tell.
+        if parts == [self.victim] {
+            self.clone().passes(demand)?;
+        }
         let (window, busiest) = (self.window, self.busiest_hosts());
         let rest_of = |router| {
             // A host that enters through one router has no trimmed count.
             let own = most_hit(self.hits_by_host(router).filter(|&(_, samples)| samples > 1.0));
-            let is_kept = |it: &&Entry| !busiest.contains(&it.destination) && !own.contains(&it.destination);
-            let is_other = |it: &&Entry| !self.sieve.passes(&it.header());
-            Vec::from_iter(router.entries.iter().filter(|it| is_other(it) || is_kept(it)).copied())
+            let is_of_a_host = |it: &Entry| {
+                self.sieve.passes(&it.header())
+                    && (busiest.contains(&it.destination) || own.contains(&it.destination))
+            };
+            let is_kept =
+                |it: &&Entry| parts.iter().any(|part| part.has(it.destination)) && !is_of_a_host(it);
+            Vec::from_iter(router.entries.iter().filter(is_kept).copied())
         };
         let rests = Vec::from_iter(window.routers.iter().map(rest_of));
         let routers =
             window.routers.iter().zip(&rests).map(|(own, entries)| RouterSamples { entries, ..*own });
         let window = Window { routers: routers.collect(), ..window.clone() };
-        let (rest, timing) = Evidence::new(&window, self.sieve, self.victim).passes(demand)?;
-        Some(UnnamedBlock {
-            flood: rest.describe(window.liars, timing)?,
-            ranges: division::ranges_in(&rest, timing),
-        })
+        let mut rest = Evidence::new(&window, self.sieve, self.victim);
+        if parts != [self.victim] {
+            // The baselines of other traffic are the whole block's, so all that is left of that traffic explains.
+            rest = Evidence { shared_credit: 0.0, ..rest.expecting_only(parts) };
+            rest.routers.iter_mut().for_each(|it| it.explained += std::mem::take(&mut it.credit));
+        }
+        let (rest, timing) = rest.passes(demand)?;
+        let flood = rest.describe(window.liars, timing)?;
+        Some(UnnamedBlock { flood, ranges: division::ranges_in(&rest, parts, timing) })
     }
 
     fn passes(mut self, demand: &Demand) -> Option<(Self, Timing)> {
