@@ -50,7 +50,8 @@ pub trait Survey {
         let votes = votes(self, class, VOTES, value);
         let tally = |same: &[Vote]| {
             let each = same.chunk_by(|a, b| a.router == b.router).map(|own| own.len() as f32);
-            (trimmed(each, self.liars()) as usize, same.len(), same[0].value)
+            let sure = if same.len() > self.liars() { trimmed(each, self.liars()) as usize } else { 0 };
+            (sure, same.len(), same[0].value)
         };
         let contenders = votes.chunk_by(|a, b| a.value == b.value).filter(|same| same.len() > 1);
         contenders.map(tally).max().map(|(.., value)| value)
@@ -69,8 +70,9 @@ pub trait Survey {
             let sources = trimmed(sources.iter().map(|own| own.len() as f32), self.liars()) as usize;
             (sources >= SHARING_SOURCES).then_some((sources, same[0].value))
         };
-        let contenders =
-            votes.chunk_by(|a, b| a.value == b.value).filter(|same| same.len() >= SHARING_SOURCES);
+        // Each router that is left out takes at least one vote with it.
+        let fewest = SHARING_SOURCES + self.liars();
+        let contenders = votes.chunk_by(|a, b| a.value == b.value).filter(|same| same.len() >= fewest);
         let mut shared: Vec<_> = contenders.filter_map(tally).collect();
         shared.sort_unstable();
         shared.into_iter().rev().map(|(_, port)| port).collect()
@@ -113,7 +115,6 @@ pub enum Recurrence {
     Often,
 }
 
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Vote {
     value: u16,
     router: u32,
@@ -127,6 +128,9 @@ fn votes(survey: &(impl Survey + ?Sized), class: Class, each: usize, value: fn(&
         let own = own.filter(|header| header.class == class).take(each);
         votes.extend(own.map(|header| Vote { value: value(&header), router, source: header.source }));
     }
-    votes.sort_unstable();
+    // Plain numbers sort several times faster than structs do.
+    votes.sort_unstable_by_key(|it| {
+        u64::from(it.value) << 48 | u64::from(it.router) << 16 | u64::from(it.source)
+    });
     votes
 }

@@ -127,6 +127,14 @@ impl AreaSet {
         self.bits >> self.grid.area_of(block, address) & 1 == 1
     }
 
+    /// The largest sum of the areas' figures in any prefix that lies wholly in the set.
+    pub fn most_in_one_prefix(self, each: [f32; AREAS]) -> f32 {
+        let parts = (0..=AREA_BITS)
+            .flat_map(|bits| (0..AREAS).step_by(1 << bits).map(move |it| it..it + (1 << bits)));
+        let quiet = parts.filter(|part| part.clone().all(|area| self.bits >> area & 1 == 1));
+        quiet.map(|part| each[part].iter().sum()).fold(0.0, f32::max)
+    }
+
     pub fn count(self) -> u32 {
         self.bits.count_ones()
     }
@@ -145,4 +153,11 @@ impl AreaSet {
         }
         prefixes
     }
+}
+
+#[test]
+fn areas_add_up_only_within_a_prefix_that_lies_in_the_set() {
+    let most =
+        |bits| AreaSet { grid: 0.into(), bits }.most_in_one_prefix(std::array::from_fn(|area| area as f32));
+    assert_eq!([0, 0b0110, 0b1100, 0b1111, u32::MAX].map(most), [0.0, 2.0, 5.0, 6.0, 496.0]);
 }

@@ -5,12 +5,11 @@
 //! traffic of its classes too, so those stand still meanwhile. In the blocks around its victim they fade a little.
 
 use floodwatch_model::shape::{CLASSES, Class};
-use rustc_hash::FxHashMap;
 
 use super::Key;
 use crate::baseline::areas::Grid;
 use crate::baseline::level::Level;
-use crate::baseline::surplus::Slot;
+use crate::baseline::surplus::{SharedAdditions, Slot};
 use crate::baseline::{Row, has_lengths};
 use crate::classes::ClassSet;
 use crate::group::Group;
@@ -22,9 +21,6 @@ use crate::thresholds::{
     YOUNG_BASELINE_MS,
 };
 use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
-
-/// What each router adds to the levels that all share.
-type SharedAdditions = FxHashMap<(Slot, RouterIndex), f32>;
 
 /// How one round of learning changes the means of one router, or the shared ones.
 #[derive(Clone, Copy)]
@@ -131,7 +127,7 @@ impl Key {
         });
         // A sender may hear no more routers than may lie. Its judge trims what it is told.
         let liars = routers.liars().min(routers.len() / 2);
-        baselines.share(additions.into_iter().collect(), liars, |slot| gain.per_unit * sample(slot));
+        baselines.share(additions.into_sums(), liars, |slot| gain.per_unit * sample(slot));
         for (&(_, slot), level) in &mut baselines.surpluses.0 {
             if level.usual() >= SELDOM_PER_S * sample(slot) {
                 level.note_peak(gain.is_young);
@@ -186,7 +182,7 @@ impl Key {
                 return;
             }
             let pps = entry.weight * gain_of(entry.router, entry.class).per_unit;
-            let mut add = |slot, figure| *shared.entry((slot, entry.router)).or_default() += figure;
+            let mut add = |slot, figure| shared.add(slot, entry.router, figure);
             if !self.prefix.is_host() && policy.can_flood(entry.class) {
                 for grid in Grid::all(entry.class, self.prefix) {
                     add(Slot::of_area(grid, self.prefix, entry.destination), pps);

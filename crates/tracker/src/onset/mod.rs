@@ -1,6 +1,6 @@
 //! The rule that begins a track. It looks at one key's log, and changes nothing.
 //!
-//! For each group and [`window`], the risen classes suggest some [`shapes`]. The [`evidence`] for each goes to the
+//! For each group and [`window`], the classes that pass the [`gate`] suggest some [`shapes`]. The [`evidence`] for each goes to the
 //! [`trial`], and the first to pass becomes a [`finding`]. In a block, the shape's addresses
 //! first choose its names, in the [`division`].
 
@@ -12,6 +12,7 @@ mod company;
 mod division;
 pub mod evidence;
 pub mod finding;
+mod gate;
 mod loud;
 mod moments;
 pub mod parts;
@@ -167,14 +168,19 @@ impl Weighing<'_> {
         if (classes & self.key.rise.classes).is_empty() && !has_ceiling {
             return;
         }
-        let candidates = self.candidates(anchor, self.telling_windows(windows));
-        let candidates = WINDOWS_MS.into_iter().zip(candidates.into_iter().map(|risen| risen & classes));
-        let candidates: Vec<_> = candidates.filter(|(_, risen)| has_ceiling || !risen.is_empty()).collect();
-        let Some(&(longest_ms, _)) = candidates.last() else { return };
+        let windows = self.telling_windows(windows);
+        let windows_of = |risen: &[ClassSet]| {
+            let each = WINDOWS_MS.into_iter().zip(risen.iter().map(|&risen| risen & classes));
+            Vec::from_iter(each.take(windows).filter(|(_, risen)| has_ceiling || !risen.is_empty()))
+        };
+        let candidates = Vec::from_iter(self.candidates(anchor, windows).iter().map(|it| windows_of(it)));
+        let Some(longest_ms) = candidates.iter().flatten().map(|&(length_ms, _)| length_ms).max() else {
+            return;
+        };
         let sift = |(gathered, strides)| (self.without_by_products(gathered, named), strides);
         let all = (!self.has_plenty()).then(|| sift((self.gather(anchor, longest_ms), [1; _])));
-        for group in &self.terms.groups {
-            for &(length_ms, risen) in &candidates {
+        for (group, candidates) in self.terms.groups.iter().zip(&candidates) {
+            for &(length_ms, risen) in candidates {
                 let &(ref gathered, strides) = match &all {
                     Some(all) => all,
                     None => &sift(self.gather_enough(anchor, length_ms)),

@@ -4,7 +4,7 @@ use floodwatch_model::shape::Class::{self, *};
 use floodwatch_model::shape::Shape;
 use floodwatch_rule::sieve::{Sieve, may_be_of_one_size};
 use floodwatch_rule::survey::Survey;
-use floodwatch_rule::tiers;
+use floodwatch_rule::tiers::{self, Demand};
 use floodwatch_rule::trim::trimmed;
 
 use super::window::{RouterSamples, Window};
@@ -104,7 +104,13 @@ impl Window<'_> {
     fn source_ports(&self) -> impl Iterator<Item = u16> {
         let shared = self.shared_source_ports().into_iter().take(SHARED_PORTS);
         let most_risen = self.most_risen(Udp, |entry| Some(entry.source_port), |_| 1.0);
-        shared.chain(self.commonest(Udp, |header| header.source_port)).chain(most_risen)
+        // In calm, the commonest port is one that two samples share by chance, and its sieve is costly.
+        let has_enough = |&port: &u16| {
+            let entries = self.routers.iter().flat_map(|own| own.entries);
+            let samples = entries.filter(|it| it.class == Udp && it.source_port == port).count();
+            samples as f32 >= Demand::of(Shape::OnePort(port)).samples
+        };
+        shared.chain(self.commonest(Udp, |header| header.source_port)).chain(most_risen).filter(has_enough)
     }
 
     /// The value with the most packets above the routers' baselines, of which `usual_share` is the most that it can

@@ -1,20 +1,17 @@
 //! Lays a key's log out by router, and cuts it into windows.
 
-use floodwatch_model::shape::{CLASSES, Class};
+use floodwatch_model::shape::Class;
 use floodwatch_rule::survey::{Header, Survey};
 
 use super::Weighing;
 use super::anchor::Anchor;
-use super::loud::LoudSamples;
 use super::plenty::Strides;
 use crate::baseline::Row;
-use crate::classes::ClassSet;
 use crate::group::Group;
 use crate::intake::Entry;
 use crate::routers::{PICKING_MS, Router, RouterIndex};
-use crate::sampling::{Breadth, SamplingPolicy, floor_seconds};
-use crate::thresholds::{COLD_BLOCK_SHARE, RECENT_MS};
-use crate::time::{LONGEST_WINDOW_MS, Ms, WINDOWS_MS, seconds};
+use crate::sampling::{Breadth, SamplingPolicy};
+use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
 
 /// One router's samples and baselines for a key.
 #[derive(Clone, Copy)]
@@ -100,53 +97,14 @@ impl<'a> Weighing<'a> {
         entries.map(move |entry| (entry, age(&entry))).filter(move |(_, age)| (0..=length_ms).contains(age))
     }
 
-    /// For each of the first windows, the risen classes whose plain totals could be a flood. Liars can only add to those.
-    pub fn candidates(&self, anchor: &Anchor, windows: usize) -> Vec<ClassSet> {
-        let [mut samples, mut floor_s] = [[[0.0f32; CLASSES]; WINDOWS_MS.len()]; 2];
-        let (mut recent, mut loud) = (ClassSet::default(), LoudSamples::default());
-        for (entry, age) in self.aged(anchor, WINDOWS_MS[windows - 1]) {
-            let band = WINDOWS_MS.iter().filter(|&&length| length < age).count();
-            samples[band][entry.class as usize] += 1.0;
-            floor_s[band][entry.class as usize] += floor_seconds(entry.weight, entry.length);
-            loud.add(self, &entry, band);
-            if age <= RECENT_MS {
-                recent |= entry.class.into();
-            }
-        }
-        let policy = self.key.policy();
-        let in_window = |window: usize| {
-            let total = |bands: &[[f32; CLASSES]], class: Class| {
-                let with_tails = f32::from(matches!(class, Class::Amplified | Class::Head));
-                let own =
-                    |band: &[f32; CLASSES]| band[class as usize] + with_tails * band[Class::Tail as usize];
-                bands[..=window].iter().map(own).sum::<f32>()
-            };
-            let is_cold_block = self.key.is_cold_block(self.routers);
-            let all: f32 = if is_cold_block { samples[..=window].iter().flatten().sum() } else { 0.0 };
-            let usual_of_loud = loud.usual(window);
-            let could_be = |&class: &Class| {
-                // Forwarded samples are thinned, so they can be fewer than the baseline's even in a flood.
-                let is_comparable = self.is_warm()
-                    && self.routers.senders.is_none()
-                    && self.key.gauges.risen_areas(self.now, class).next().is_none();
-                let baseline_per_s = if is_comparable { self.key.gauges.baseline_per_s(class) } else { 0.0 };
-                let doubled = 2.0 * (baseline_per_s + self.doubt_per_s()) * seconds(WINDOWS_MS[window])
-                    + f32::from(is_comparable) * usual_of_loud[class as usize];
-                total(&samples, class) >= (policy.least_rise(class) + doubled).max(COLD_BLOCK_SHARE * all)
-                    && total(&floor_s, class) >= policy.least_floor_s(class) / 2.0
-            };
-            (self.key.rise.classes & recent).iter().filter(could_be).collect()
-        };
-        (0..windows).map(in_window).collect()
-    }
-
     /// The samples of the last `length_ms` by router, newest first. Their times are moved so that all windows end now.
     pub fn gather(&self, anchor: &Anchor, length_ms: Ms) -> Vec<Entry> {
         self.lay_out(self.aged(anchor, length_ms))
     }
 
     pub(super) fn lay_out(&self, aged: impl Iterator<Item = (Entry, Ms)>) -> Vec<Entry> {
-        let entries: Vec<_> = aged.map(|(entry, age)| Entry { at: self.now - age, ..entry }).collect();
+        let mut entries = Vec::with_capacity(aged.size_hint().1.unwrap_or(0));
+        aged.for_each(|(entry, age)| entries.push(Entry { at: self.now - age, ..entry }));
         // Plain numbers sort several times faster than entries do.
         let number = |(place, entry): (u64, &Entry)| {
             u64::from(entry.router) << 48 | ((self.now - entry.at) as u64) << 32 | place
@@ -181,8 +139,9 @@ impl<'a> Weighing<'a> {
         };
         // A cold key's rows are only lower bounds, so they say nothing of a router that has no samples.
         let matters = |own: &RouterSamples| !own.entries.is_empty() || self.is_warm() && !own.rows.is_empty();
-        let mut routers: Vec<_> =
-            std::iter::from_fn(next).filter(|own| matters(own) && group.counts(own.router)).collect();
+        let mut routers =
+            Vec::with_capacity(self.routers.len().min(gathered.len() + self.key.baselines.rows.len()));
+        routers.extend(std::iter::from_fn(next).filter(|own| matters(own) && group.counts(own.router)));
         for own in &mut routers {
             // A router's first seconds leave no row if the key was picked only after them.
             own.is_warm = self.key.baselines.has_learned(own.index, self.routers)

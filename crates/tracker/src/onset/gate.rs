@@ -1,0 +1,193 @@
+//! Which classes are worth weighing in which windows, by their plain totals.
+//!
+//! One pass over the log costs a fiftieth of a weighing. Liars can only add to the totals, so they can make the gate
+//! pass too much, but never too little.
+
+use floodwatch_model::shape::{CLASSES, Class, FULL_SEGMENT, Shape, Size};
+use floodwatch_rule::sieve::{self, may_be_of_one_size};
+use floodwatch_rule::tiers::{self, Demand};
+
+use super::Weighing;
+use super::anchor::Anchor;
+use super::loud::LoudSamples;
+use crate::baseline::areas::{AREAS, AreaSet};
+use crate::classes::ClassSet;
+use crate::group::Group;
+use crate::intake::Entry;
+use crate::prefix::Prefix;
+use crate::sampling::floor_seconds;
+use crate::thresholds::{COLD_BLOCK_SHARE, RECENT_MS, RISE};
+use crate::time::{WINDOWS_MS, seconds};
+
+/// One figure for each window, the shortest first.
+type ByWindow<T> = [T; WINDOWS_MS.len()];
+
+#[derive(Clone, Copy, Default)]
+struct Total {
+    samples: f32,
+    packets: f32,
+    bits: f32,
+    floor_s: f32,
+}
+
+/// Each class's total, by the shortest window that its samples lie in.
+#[derive(Default)]
+struct Totals(ByWindow<[Total; CLASSES]>);
+
+impl Totals {
+    #[inline]
+    fn add(&mut self, band: usize, entry: &Entry) {
+        let total = &mut self.0[band][entry.class as usize];
+        total.samples += 1.0;
+        total.packets += entry.weight;
+        total.bits += entry.bits();
+        total.floor_s += floor_seconds(entry.weight, entry.length);
+    }
+
+    fn sum(&self, window: usize, classes: &[Class], figure: impl Fn(&Total) -> f32) -> f32 {
+        let of_band =
+            |band: &[Total; CLASSES]| classes.iter().map(|&it| figure(&band[it as usize])).sum::<f32>();
+        self.0[..=window].iter().map(of_band).sum()
+    }
+}
+
+/// The samples of one class in each area of a block whose quiet areas have filled their gauge.
+struct AreaCounts {
+    quiet: AreaSet,
+    samples: ByWindow<[f32; AREAS]>,
+}
+
+impl Weighing<'_> {
+    /// For each group, the risen classes that could be a flood in each of the first `windows`.
+    pub(super) fn candidates(&self, anchor: &Anchor, windows: usize) -> Vec<ByWindow<ClassSet>> {
+        let Self { now, key, routers, terms, .. } = *self;
+        // Forwarded samples are thinned, so they can be fewer than the baseline's even in a flood.
+        let has_baseline = self.is_warm() && routers.senders.is_none();
+        let (mut totals, mut recent, mut loud) =
+            (Totals::default(), ClassSet::default(), LoudSamples::default());
+        let quiet = key.rise.classes.iter().flat_map(|class| key.gauges.risen_areas(now, class));
+        let mut areas = Vec::from_iter(quiet.map(|quiet| AreaCounts { quiet, samples: Default::default() }));
+        let indices =
+            |group: &Group| Vec::from_iter(group.guarding().iter().filter_map(|&it| routers.index_of(it)));
+        let mut guards = Vec::from_iter(terms.groups.iter().map(|group| (indices(group), Totals::default())));
+        self.aged(anchor, WINDOWS_MS[windows - 1]).for_each(|(entry, age)| {
+            let band = WINDOWS_MS.iter().filter(|&&length| length < age).count();
+            totals.add(band, &entry);
+            for (_, totals) in guards.iter_mut().filter(|(own, _)| own.contains(&entry.router)) {
+                totals.add(band, &entry);
+            }
+            for counts in areas.iter_mut().filter(|it| with_tails(it.quiet.grid.class).contains(&entry.class))
+            {
+                counts.samples[band]
+                    [usize::from(counts.quiet.grid.area_of(key.prefix, entry.destination))] += 1.0;
+            }
+            loud.add(self, &entry, band);
+            if age <= RECENT_MS {
+                recent |= entry.class.into();
+            }
+        });
+        let risen_in = |window: usize| {
+            let samples = |classes| totals.sum(window, classes, |it| it.samples);
+            let all = if key.is_cold_block(routers) { samples(&Class::ALL) } else { 0.0 };
+            let (usual_of_loud, length_s) = (loud.usual(window), seconds(WINDOWS_MS[window]));
+            let has_risen = |&class: &Class| {
+                let mut own_areas = areas.iter().filter(|it| it.quiet.grid.class == class);
+                let doubled = match has_baseline && !own_areas.any(|it| self.could_hold_a_carpet(it, window))
+                {
+                    true => 2.0 * key.gauges.baseline_per_s(class) * length_s + usual_of_loud[class as usize],
+                    false => 0.0,
+                };
+                let least = key.policy().least_rise(class) + doubled + 2.0 * self.doubt_per_s() * length_s;
+                samples(with_tails(class)) >= least.max(COLD_BLOCK_SHARE * all)
+                    && totals.sum(window, with_tails(class), |it| it.floor_s)
+                        >= key.policy().least_floor_s(class) / 2.0
+            };
+            (key.rise.classes & recent).iter().filter(has_risen).collect()
+        };
+        let risen: ByWindow<ClassSet> =
+            std::array::from_fn(
+                |window| if window < windows { risen_in(window) } else { ClassSet::default() },
+            );
+        let of_group = |(group, (_, own)): (&Group, &(_, Totals))| {
+            let totals = if group.is_guard() { own } else { &totals };
+            let could_be_found = |window, class| self.could_be_found(group, totals, window, class);
+            std::array::from_fn(|window| {
+                risen[window].iter().filter(|&it| could_be_found(window, it)).collect()
+            })
+        };
+        terms.groups.iter().zip(&guards).map(of_group).collect()
+    }
+
+    /// A carpet that is lost in its block's baseline lies in one quiet prefix. The baseline there is at least the doubt.
+    fn could_hold_a_carpet(&self, AreaCounts { quiet, samples }: &AreaCounts, window: usize) -> bool {
+        let each = std::array::from_fn(|area| samples[..=window].iter().map(|band| band[area]).sum());
+        let demands = shapes_of(quiet.grid.class).map(Demand::of);
+        let fewest = demands.map(|it| it.for_suspicion().unwrap_or(it).samples).fold(f32::INFINITY, f32::min);
+        quiet.most_in_one_prefix(each) >= fewest.max(RISE * self.doubt_per_s() * seconds(WINDOWS_MS[window]))
+    }
+
+    /// Nothing is left of f samples without the f loudest routers, so only the search for unconfirmed floods can use
+    /// those. On a cold block, that finds only what outgrows any service that the block may always have had.
+    fn could_be_found(&self, group: &Group, totals: &Totals, window: usize, class: Class) -> bool {
+        let (key, liars) = (self.key, group.liars(self.routers));
+        let is_presumed = key.is_cold_block(self.routers) && key.rise.naming.baseline_around.is_none();
+        let outgrows = |shape: Shape| {
+            let sum = |figure: fn(&Total) -> f32| totals.sum(window, sieve::classes(shape), figure);
+            let presumed = match is_presumed {
+                true => tiers::presumed(shape, narrowest_carpet(key.prefix).into(), &self.terms.limits),
+                false => Size::default(),
+            };
+            let usual = tiers::times(presumed, seconds(WINDOWS_MS[window]));
+            sum(|it| it.samples) > liars as f32
+                || self.seeks_unconfirmed
+                    && (sum(|it| it.packets) > usual.pps || sum(|it| it.bits) > usual.bps)
+        };
+        shapes_of(class).any(outgrows)
+    }
+}
+
+/// Later fragments are weighed with the packets that they follow.
+#[inline]
+fn with_tails(class: Class) -> &'static [Class] {
+    sieve::classes(match class {
+        Class::Amplified => Shape::Amplified,
+        Class::Head => Shape::Fragments,
+        _ => Shape::Only(class),
+    })
+}
+
+/// One of each kind of [shape](super::shapes) that a rise in the class can suggest.
+fn shapes_of(class: Class) -> impl Iterator<Item = Shape> {
+    let others: &[Shape] = match class {
+        Class::Amplified | Class::Tail | Class::Head => &[Shape::Amplified, Shape::Fragments],
+        Class::Udp => &[Shape::Spray(0), Shape::OnePort(0), Shape::Scatter, Shape::Surge],
+        Class::Service => &[Shape::Surge],
+        _ => &[],
+    };
+    let lengths = [0, FULL_SEGMENT].into_iter().filter(move |&it| may_be_of_one_size(class, it));
+    let whole = (!matches!(class, Class::Udp | Class::Service)).then_some(Shape::Only(class));
+    lengths.map(move |it| Shape::OneSize(class, it)).chain(whole).chain(others.iter().copied())
+}
+
+/// Of the carpets that are the block's to name, one with the lowest limits.
+fn narrowest_carpet(block: Prefix) -> Prefix {
+    Prefix::new(block.first(), block.narrower_block_length().unwrap_or(128) - 1)
+}
+
+#[test]
+fn two_lengths_stand_for_all_that_the_gate_asks_of_a_shape() {
+    let carpet = Prefix::new(0, 120).into();
+    let asked = |shape| {
+        let demand = Demand::of(shape);
+        (
+            demand.for_suspicion().unwrap_or(demand).samples,
+            tiers::presumed(shape, carpet, &Default::default()).pps,
+        )
+    };
+    for class in Class::ALL {
+        for length in (0..=9000).filter(|&it| may_be_of_one_size(class, it)) {
+            let own = asked(Shape::OneSize(class, length));
+            assert!(shapes_of(class).any(|it| asked(it) == own), "{class:?} of {length} bytes");
+        }
+    }
+}
