@@ -57,3 +57,5 @@ While a carpet moves, a host is now released only if it was hit for over half of
 | A carpet on a /12 under the floor of each /16 | Not built. Touching /16s could share a limit as a range does, but that would divert a million addresses for 0.06 packets a second each. A botnet's scan gives the same samples, so even unknown would be common |
 | The seven neighbours of a busy host in a carpet | Not built. They have 3% of a /24's flood, which any name may leave as strays. To name the whole would put the busy host's own traffic under the carpet's rule |
 | A narrow IPv6 carpet amid widely spread traffic | It needs no busy host: a /56 must triple its whole /48, since only areas far quieter than the mean have a gauge. A gauge for each area would cost every calm sample, and was not built |
+| A carpet that begins with a denser quarter is named in pieces | 9 of 1,600 were, in a whole cell. We let a half wait whenever the other half has samples, even if the whole had failed the tests of spread. That left 7, which is within chance: the faults moved to quarters, and to the halves of the dense part. The change was dropped |
+| A listed part with a busy service is named as its hosts | Replayed. The part has 3.5 times its baseline, so the rule would need some 1,600 samples, and a longest window holds under 700. Each host is truly over its own floor. To make them wait for the part would lose the flood |

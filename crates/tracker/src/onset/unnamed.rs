@@ -4,7 +4,7 @@
 //! fill no prefix. A wide name would divert innocent addresses, and calm would be false. So the tracker says neither.
 
 use floodwatch_rule::sieve;
-use floodwatch_rule::tiers::Demand;
+use floodwatch_rule::tiers::{self, Demand};
 use floodwatch_rule::trim::trimmed;
 use rustc_hash::FxHashMap;
 
@@ -32,19 +32,33 @@ impl Evidence<'_> {
         let Weighing { now, key, .. } = *self.window.of;
         let risen = key.gauges.risen_areas(now, sieve::classes(self.shape())[0]);
         let quiet = risen.filter(|areas| areas.grid.depth == 0);
-        let whole = self.could_stand(demand).then(|| vec![self.victim]);
-        let mut choices =
-            whole.into_iter().chain(quiet.map(|it| AreaSet::prefixes(&[it], key.prefix, |_| true)));
-        choices.find_map(|parts| self.flood_beyond_its_hosts(&parts, demand))
+        // Most rises fail even with all their hosts, which is far cheaper to tell.
+        let whole =
+            (self.could_stand(demand) && self.clone().passes(demand).is_some()).then(|| vec![self.victim]);
+        let parts = quiet
+            .filter(|&it| self.may_pass_in(it, demand))
+            .map(|it| AreaSet::prefixes(&[it], key.prefix, |_| true));
+        whole.into_iter().chain(parts).find_map(|parts| self.flood_beyond_its_hosts(&parts, demand))
+    }
+
+    /// Whether the shape's samples in those areas are enough, and have half of a host's limit, if no baseline is taken off.
+    fn may_pass_in(&self, areas: AreaSet, demand: &Demand) -> bool {
+        let limit = tiers::limit(
+            self.shape(),
+            Prefix::host(self.victim.first()).into(),
+            &self.window.of.terms.limits,
+        );
+        let entries = self.routers.iter().flat_map(|router| self.shaped(router));
+        let each = entries.filter(|it| areas.has(self.victim, it.destination));
+        let (samples, limit_s) = each.fold((0.0, 0.0), |(samples, limit_s), it| {
+            (samples + 1.0, limit_s + f32::max(it.weight / limit.pps, it.bits() / limit.bps))
+        });
+        samples >= demand.samples && limit_s >= self.window.seconds() / 2.0
     }
 
     /// The flood in the sorted `parts`, if it passes without the loudest routers and without its busiest hosts. Those
     /// are too few for a carpet, and their own keys hold them against their own limits.
     fn flood_beyond_its_hosts(&self, parts: &[Prefix], demand: &Demand) -> Option<UnnamedBlock> {
-        // Most rises fail with all their hosts, which is far cheaper to tell.
-        if parts == [self.victim] {
-            self.clone().passes(demand)?;
-        }
         let (window, busiest) = (self.window, self.busiest_hosts());
         let rest_of = |router| {
             // A host that enters through one router has no trimmed count.

@@ -114,3 +114,13 @@ fn a_part_keeps_its_samples_when_its_release_lapses() {
     let outcome = run(&scene(42.0).layout(Layout::Lone).sampling(0..8, 4096).checked_every(999), traffic);
     hosts.iter().for_each(|host| assert_covered(&outcome, host, 25..42));
 }
+
+#[test]
+#[should_panic = "the victims are not"]
+fn known_bug_one_in_200_carpets_that_begin_with_a_denser_quarter_is_named_in_pieces() {
+    let victims = [prefixes(40, "0.0/22"), prefixes(40, "1.0/24")].concat();
+    for seed in 101..200 {
+        let scene = scene(33.0).seed(seed).sampling(0..8, 2048).checked_every(999);
+        run(&scene, victims.iter().map(|it| ntp(it, 5e5))).assert_victims(victims.iter().map(String::as_str));
+    }
+}
