@@ -35,6 +35,13 @@ On the carrier, in ns a sample, with the work in brackets. The floods are includ
 | small cells | 67, 61 | 50, 32 | 31, 11 |
 | sparse | 88, 28 | 217, 131 | 55, 9 |
 
+Side by side on a quieter machine, twice, against 0.7.0. The new build has other changes of the rule too:
+
+| ns a sample | 0–15 s | 15–20 s | 20–40 s | 40–60 s |
+|---|---|---|---|---|
+| 0.7.0 | 2,110; 2,000 | 2,330; 1,950 | 1,450; 1,480 | 790; 800 |
+| now | 1,180; 1,160 | 1,660; 1,620 | 1,340; 1,260 | 590; 650 |
+
 **Decisions.** All 13 runs of the carrier and all 95 of the small cells are the same in victim, vectors, dates and peak. Cheaper weighings rest for less time, so the search comes at other moments: three unconfirmed floods were first listed at other times, and one small cell doubted for 2 s more.
 
 ## What was not taken
@@ -43,6 +50,6 @@ On the carrier, in ns a sample, with the work in brackets. The floods are includ
 
 ## What is left
 
-The aim was 1.5 times the warm cost. A cold carrier still costs nearly three times as much, since its /16s and /20s have over f samples and are weighed for doubts. Small cells gain little until they are warm, since nearly every block has over f samples.
+The aim was 1.5 times the warm cost. A cold carrier still costs twice as much, and more as it turns warm, since its /16s and /20s have over f samples and are weighed for doubts. Small cells gain little until they are warm, since nearly every block has over f samples.
 
 Sparse traffic is dear at any age: 2.6 to 3.5 µs a sample when warm, half of it in learning, since coarse samples are never thinned and each key has few. For about 5 s after its routers turn warm it takes 15 µs, mostly in dividing blocks into carpets that then fail the rule. Counting calm keys in place of logging them is the cure for the first. The second was not traced further.

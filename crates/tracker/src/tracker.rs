@@ -378,12 +378,11 @@ impl Tracker {
     /// For a flood that is known to have had no samples since that time.
     pub(crate) fn adopt_as_of(&mut self, now: Ms, handover: &Handover) {
         if let Some(victim) = handover.victim {
-            self.shards.of_mut(victim.into()).adopt(
-                Context { now, ..self.cell.context() },
-                self.cell.id,
-                victim.into(),
-                handover,
-            );
+            let (context, began) =
+                (Context { now, ..self.cell.context() }, self.time_of(handover.first_seen_at));
+            let shard = self.shards.of_mut(victim.into());
+            shard.unlearn(context, victim.into(), handover, began);
+            shard.adopt(context, self.cell.id, victim.into(), handover);
         }
     }
 

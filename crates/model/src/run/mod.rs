@@ -164,6 +164,7 @@ impl TrackerNews {
 ///   flood it begins an ordinary run, and if it hears calm it reports a run that is [`RunState::Absent`].
 /// - A tracker whose track is cold takes the baseline. Its run has a baseline only once the flood has been seen
 ///   against it.
+/// - A tracker that started in the flood, and has learned it as normal, forgets that and adopts it.
 /// - Any other tracker ignores it. It is repeated for as long as it holds.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Handover {
@@ -180,6 +181,8 @@ pub struct Handover {
     pub is_slow: bool,
     pub outlasts_faults: bool,
     pub signature: Option<Signature>,
+    /// A tracker that has learned its baselines only since then may have learned the flood.
+    pub first_seen_at: UnixMs,
 }
 
 impl Run {
@@ -286,6 +289,7 @@ impl Run {
             is_slow: self.is_slow,
             outlasts_faults: self.outlasts_faults,
             signature: self.signature,
+            first_seen_at: self.first_seen_at,
         }
     }
 }

@@ -152,6 +152,15 @@ impl Baselines {
         routers[router].exposure_since(from) - unlearned_ms
     }
 
+    /// Drops all that is known of some classes, their peaks included. The levels of lengths are only upper bounds, and stay.
+    pub fn forget(&mut self, classes: ClassSet) {
+        self.rows.retain(|row| !classes.has(row.class));
+        self.surpluses.0.retain(|(_, slot), _| !slot.class().is_some_and(|class| classes.has(class)));
+        classes.iter().for_each(|class| self.shared[class as usize] = Shared::default());
+        let areas = self.areas.levels_mut().filter(|&(class, _)| classes.has(class));
+        areas.for_each(|(_, level)| *level = Level::default());
+    }
+
     /// The log has nothing from before now, and that time must not be learned as a lull.
     pub fn learn_only_the_future(&mut self, routers: &Routers) {
         self.learned_second = routers.second + seconds(LONGEST_WINDOW_MS).ceil() as u32;

@@ -19,6 +19,7 @@ mod reviews;
 mod sweeps;
 pub mod table;
 pub mod tap;
+mod unlearning;
 pub mod unwatched;
 mod upkeep;
 mod weighing;

@@ -3,6 +3,7 @@
 mod bounds;
 mod caches;
 mod cell;
+mod handovers;
 mod overload;
 mod snapshots;
 mod stalls;

@@ -5,6 +5,7 @@ mod baselines;
 mod caches;
 mod cells;
 mod changing;
+mod cold_owners;
 mod cuts;
 mod edits;
 mod ends;
