@@ -16,7 +16,7 @@ use floodwatch_model::verdict::Verdict;
 use floodwatch_record::State;
 use serde::Serialize;
 
-use crate::cursor::{Cursor, Place};
+use crate::cursor::{Cursor, CursorError, Place};
 use crate::standing_orders::StandingOrders;
 
 /// How many of the newest slots a feed holds, and how many of their stored bytes. They may not be in this
@@ -152,7 +152,22 @@ impl Feed {
 
     /// The end of the log. None until the server has joined a ledger.
     pub fn cursor(&self) -> Option<Cursor> {
-        Some(Cursor { ledger: self.ledger?, place: Place::after_slot(self.tail.head) })
+        Some(Cursor::after(self.ledger?, self.link()))
+    }
+
+    /// Whether only the store can say if the cursor is of this history.
+    pub fn has_passed(&self, cursor: Cursor) -> bool {
+        cursor.slot() <= self.tail.head && self.tail.slot(cursor.slot()).is_none()
+    }
+
+    /// Holds a cursor of this ledger against the newest slots.
+    pub(crate) fn check(&self, cursor: &mut Cursor) -> Result<(), CursorError> {
+        match self.tail.slot(cursor.slot()) {
+            _ if self.ledger != Some(cursor.ledger) => Ok(()),
+            Some(shown) => cursor.check(&shown.slot),
+            None if cursor.place == Place::after_slot(self.tail.head) => cursor.check_link(self.link()),
+            None => Ok(()),
+        }
     }
 
     /// The `seq` of the region's newest verdict, or 0.

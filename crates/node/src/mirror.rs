@@ -12,7 +12,7 @@ use floodwatch_model::verdict::Verdict;
 use floodwatch_record::{BadBytes, Entry, State};
 
 use crate::attacks::OpenAttacks;
-use crate::cursor::{Cursor, Place};
+use crate::cursor::Cursor;
 use crate::feed::{Feed, Shared, ShownSlot, Tail};
 use crate::publisher::Publisher;
 use crate::status::{self, Reason};
@@ -83,7 +83,7 @@ impl Mirror {
 
     /// As the ledger holds them, with no size now.
     pub fn open_attacks(&self) -> Option<OpenAttacks> {
-        let cursor = Cursor { ledger: self.ledger?, place: Place::after_slot(self.head.number) };
+        let cursor = Cursor::after(self.ledger?, self.head);
         Some(OpenAttacks::of(cursor, &self.state))
     }
 

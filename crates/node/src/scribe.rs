@@ -8,7 +8,7 @@ use floodwatch_ledger::{LedgerId, Link, Slot};
 use floodwatch_record::{Entry, State};
 
 use crate::attacks::OpenAttacks;
-use crate::cursor::{Cursor, Place};
+use crate::cursor::Cursor;
 
 /// The chain's hashes vouch for these bytes. Skipping them would fork this server's state.
 pub(crate) const UNREADABLE: &str = "the ledger was written by a later release: upgrade this server";
@@ -47,7 +47,7 @@ impl Scribe {
 
     /// None until the server holds a ledger. [`OpenAttacks::with_sizes`] adds their sizes now.
     pub fn open_attacks(&self) -> Option<OpenAttacks> {
-        let cursor = Cursor { ledger: self.ledger?, place: Place::after_slot(self.head.number) };
+        let cursor = Cursor::after(self.ledger?, self.head);
         Some(OpenAttacks::of(cursor, &self.state))
     }
 }

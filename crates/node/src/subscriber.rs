@@ -16,7 +16,7 @@ use floodwatch_model::update::OrderChanges;
 use floodwatch_model::verdict::Verdict;
 use floodwatch_record::Entry;
 
-use crate::cursor::{Cursor, CursorError, Place};
+use crate::cursor::{Cursor, CursorError, Place, history_until};
 use crate::feed::{Feed, Shared};
 use crate::publisher::HEARTBEAT;
 use crate::scribe::UNREADABLE;
@@ -34,7 +34,7 @@ pub enum Step {
     Load { after: u64 },
     /// Wait for a newer feed.
     Wait,
-    /// End the stream. The server has turned out to serve another ledger than the cursor's.
+    /// End the stream. The server has turned out to serve another ledger or history than the cursor's.
     Close,
     /// End the stream. The server lacks what comes next, and another may have it.
     Stuck,
@@ -72,13 +72,14 @@ struct Stream {
 impl Subscriber {
     /// `answer` must answer a read that began after the request arrived. That keeps a new stream
     /// from starting behind something that its reader saw elsewhere.
-    pub fn new(cursor: Option<Cursor>, answer: Arc<Feed>) -> Result<Self, CursorError> {
+    pub fn new(mut cursor: Option<Cursor>, answer: Arc<Feed>) -> Result<Self, CursorError> {
         let end = answer.cursor().filter(|_| answer.confirmed);
         match cursor.zip(end) {
             Some((own, end)) if own.ledger != end.ledger => return Err(CursorError::OtherLedger),
             Some((own, end)) if own.place > end.place => return Err(CursorError::Ahead),
             _ => {}
         }
+        cursor.iter_mut().try_for_each(|cursor| answer.check(cursor))?;
         let stream = Stream {
             cursor: cursor.or(end),
             only: None,
@@ -139,7 +140,7 @@ impl Stream {
             self.cursor = end;
         }
         let is_foreign = self.cursor.map(|own| own.ledger) != end.map(|end| end.ledger);
-        if is_foreign && feed.confirmed {
+        if is_foreign && feed.confirmed || self.cursor.as_mut().is_some_and(|own| feed.check(own).is_err()) {
             return Step::Close;
         }
         self.starved_since = self.starved_at.map(|_| self.starved_since.unwrap_or(feed.made));
@@ -168,27 +169,35 @@ impl Stream {
     }
 
     fn next_verdict(&mut self, feed: &Feed) -> Option<Step> {
-        let place = &mut self.cursor.as_mut()?.place;
-        while place.slot <= feed.tail.head {
+        let cursor = self.cursor.as_mut()?;
+        while cursor.slot() <= feed.tail.head {
+            let place = cursor.place;
             let is_wanted = |region: &RegionName| self.only.as_ref().is_none_or(|only| only.contains(region));
             while self.page.pop_front_if(|slot| slot.number() < place.slot).is_some() {}
-            let entry = match (feed.tail.slot(place.slot), self.page.front()) {
-                (Some(slot), _) => {
-                    slot.entries.get(place.entry).map(|v| v.clone().filter(|v| is_wanted(&v.region)))
-                }
-                (None, Some(slot)) => slot.entries().get(place.entry).map(|bytes| {
-                    let record = Entry::verdict_in(bytes).expect(UNREADABLE)?;
-                    is_wanted(&record.region).then(|| Shared::new(record.to_verdict()))
-                }),
+            let (slot, entry) = match (feed.tail.slot(place.slot), self.page.front()) {
+                (Some(shown), _) => (
+                    &shown.slot,
+                    shown.entries.get(place.entry).map(|v| v.clone().filter(|v| is_wanted(&v.region))),
+                ),
+                (None, Some(slot)) => (
+                    slot,
+                    slot.entries().get(place.entry).map(|bytes| {
+                        let record = Entry::verdict_in(bytes).expect(UNREADABLE)?;
+                        is_wanted(&record.region).then(|| Shared::new(record.to_verdict()))
+                    }),
+                ),
                 (None, None) if self.starved_at == Some(feed.version) => return None,
                 (None, None) => return Some(Step::Load { after: place.slot - 1 }),
             };
-            self.starved_at = None;
+            if cursor.check(slot).is_err() {
+                return Some(Step::Close);
+            }
+            (self.starved_at, cursor.history) = (None, history_until(slot.link()));
             let Some(entry) = entry else {
-                *place = Place::after_slot(place.slot);
+                cursor.place = Place::after_slot(place.slot);
                 continue;
             };
-            place.entry += 1;
+            cursor.place.entry += 1;
             if let Some(verdict) = entry {
                 self.owed_bytes = self.owed_bytes.saturating_sub(verdict.json().len());
                 return Some(Step::Verdict(verdict));

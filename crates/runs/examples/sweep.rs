@@ -4,6 +4,7 @@
 //! sweep singles EVERY_MS
 //! sweep pairs EVERY_MS
 //! sweep random FIRST_SEED COUNT MOST_FAULTS
+//! sweep thinned FIRST_SEED COUNT MOST_FAULTS
 //! sweep mistakes EVERY_MS
 //! sweep interleavings RECOVERIES RESTARTS POLLS MOST_EVENTS
 //! ```
@@ -21,7 +22,7 @@ use std::sync::Mutex;
 
 use rayon::prelude::*;
 
-use crate::histories::{MISTAKES, Script, check, pairs_of_faults, single_faults};
+use crate::histories::{MISTAKES, Script, check, pairs_of_faults, single_faults, with_thinned_owners};
 use crate::interleavings::{Bounds, explore};
 
 #[derive(Default)]
@@ -58,6 +59,11 @@ fn main() -> ExitCode {
         (Some("pairs"), &[every_ms]) => sweep(pairs_of_faults(every_ms)),
         (Some("random"), &[first, count, most_faults]) => {
             sweep((first..first + count).into_par_iter().map(|seed| Script::random(seed as u64, most_faults)))
+        }
+        (Some("thinned"), &[first, count, most_faults]) => {
+            let random =
+                (first..first + count).into_par_iter().map(|seed| Script::random(seed as u64, most_faults));
+            sweep(random.map(with_thinned_owners))
         }
         (Some("mistakes"), &[every_ms]) => MISTAKES.into_iter().all(|mistake| {
             println!("{mistake:?}");

@@ -129,7 +129,7 @@ impl Inbox {
     /// Whether an owner is still sending a new run that the ledger lacks. What a dead one has left may never be folded.
     pub fn has_fresh_news(&self, now: Mono, state: &FoldState) -> bool {
         let mut arrivals = self.ready(state, Lane::New).flatten().chain(self.overtaking(state));
-        arrivals.any(|arrival| now.since(arrival.at) < LEASE)
+        arrivals.any(|arrival| arrival.priority.is_some() && now.since(arrival.at) < LEASE)
     }
 
     /// That of the first new run which could be folded now.

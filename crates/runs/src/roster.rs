@@ -75,6 +75,11 @@ impl Roster {
         self.former.iter().find(was_in_force).map_or(self, |it| &it.roster)
     }
 
+    /// Whether that version is older than any that this server has had.
+    pub(crate) fn lacks(&self, version: u64) -> bool {
+        version < self.former.first().map_or(self.version, |oldest| oldest.roster.version)
+    }
+
     fn successor(&self, topology: Arc<Topology>, version: u64) -> Self {
         let (old, new) = (&self.topology, &topology);
         if (old.cells(), old.collectors(), old.tolerance())
@@ -215,6 +220,15 @@ impl Roster {
             && run.judged_under.config <= self.version
             && self.protects(run.victim)
             && self.guards(run.victim).all(|guard| guard.id() != id)
+    }
+
+    /// How many routers of the run's group may lie.
+    pub(crate) fn liars(&self, run: &Run) -> usize {
+        let routers = match run.group {
+            GroupId::Cell(id) => self.cell(id).map_or(0, |cell| cell.roster.len()),
+            GroupId::Guard(_) => self.members(run).len(),
+        };
+        self.topology.tolerance().liars(routers)
     }
 
     /// The routers of the run's group, sorted.

@@ -35,13 +35,17 @@ pub struct Batch {
     pub runs: Vec<Run>,
 }
 
-/// The sender's clock when this copy of a batch left. The true time then lay between `not_before` and the batch's
-/// arrival. The fold shifts dates only by as much as `sent_at` lies outside that, so a delay shifts nothing.
+/// The sender's clock when this copy of a batch left. The true time then lay after `not_before`, and before both
+/// `not_after` and the batch's arrival. The fold shifts dates only by as much as `sent_at` lies outside that, so a delay
+/// shifts nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SenderClock {
     pub sent_at: UnixMs,
     /// The latest time in the last few [`Receipt`]s, and what has passed since it came. None before the first.
     pub not_before: Option<UnixMs>,
+    /// The time in a receipt, and what has passed since the batch that it answered first left. The members' clocks can be
+    /// later by the width of their time. None before the first answer.
+    pub not_after: Option<UnixMs>,
 }
 
 /// Only changes travel, so this says for how long the runs that are not mentioned have gone on.

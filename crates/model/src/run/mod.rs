@@ -7,6 +7,7 @@
 //! Every date in a run is by its owner's [`OwnerClock`], which never steps. The fold corrects that clock's error.
 
 mod batch;
+mod hearing;
 mod ids;
 mod signature;
 mod size;
@@ -19,6 +20,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 pub use self::batch::{Batch, BatchId, Heartbeat, Lane, Marks, Receipt, SenderClock, SizeNow, Watched};
+pub use self::hearing::{Hearing, Weights};
 pub use self::ids::{Boot, Incarnation, JudgeId, Owner, OwnerClock, RunId, RunIds};
 pub use self::signature::{Mark, Role, Signature};
 pub use self::size::{Curve, Size};
@@ -26,6 +28,7 @@ pub use self::vectors::VectorSet;
 pub use self::witness::Witness;
 use crate::attack::Rate;
 pub use crate::ids::GroupId;
+use crate::names::VantageId;
 use crate::time::{Now, UnixMs};
 
 /// The most witnesses that a run lists.
@@ -68,8 +71,7 @@ pub struct Run {
     pub baseline: Option<Rate>,
     /// Whether only cached flows show it.
     pub is_slow: bool,
-    /// Whether some witnesses have records that cannot be read, and each of those has shown the flood all the same.
-    pub outlasts_faults: bool,
+    pub hearing: Hearing,
     /// Whether a judge has closed it on the calm of the whole group: all but f of its routers, or for whole links the quorum
     /// that makes a cell clear. Other judges hear the same senders, so they have no other evidence.
     pub is_group_calm: bool,
@@ -204,7 +206,7 @@ impl Run {
             witnesses: Vec::new(),
             baseline: None,
             is_slow: false,
-            outlasts_faults: false,
+            hearing: Hearing::default(),
             is_group_calm: false,
             judged_under: Versions::default(),
             signature: None,
@@ -218,6 +220,11 @@ impl Run {
     /// The routers that a victim's flood is known to come through.
     pub fn entrances(&self) -> &[Witness] {
         if self.victim.is_some() { &self.witnesses } else { &[] }
+    }
+
+    /// How well each entrance was heard.
+    pub fn weights(&self) -> impl Iterator<Item = (VantageId, Weights)> + Clone {
+        self.entrances().iter().map(|witness| witness.vantage).zip(self.hearing.weights.iter().copied())
     }
 
     pub fn is_cold(&self) -> bool {
@@ -260,6 +267,7 @@ impl Run {
             && self.calm().is_none_or(|calm| calm.from <= calm.until)
             && self.source_ports.len() <= MAX_SOURCE_PORTS
             && self.witnesses.len() <= MAX_WITNESSES
+            && self.hearing.weights.len() <= self.witnesses.len()
             && self.sizes.is_well_formed()
     }
 
@@ -272,6 +280,7 @@ impl Run {
         }
         self.source_ports.truncate(MAX_SOURCE_PORTS);
         self.witnesses.truncate(MAX_WITNESSES);
+        self.hearing.weights.truncate(self.witnesses.len());
         self
     }
 
@@ -287,7 +296,7 @@ impl Run {
             witnesses: self.witnesses.clone(),
             baseline: self.baseline,
             is_slow: self.is_slow,
-            outlasts_faults: self.outlasts_faults,
+            outlasts_faults: self.hearing.outlasts_faults,
             signature: self.signature,
             first_seen_at: self.first_seen_at,
         }

@@ -17,7 +17,7 @@ pub struct Witness {
 }
 
 /// A float with five bits of exponent and three of fraction. It is exact up to 16, and ends at 16 billion.
-mod one_byte {
+pub(super) mod one_byte {
     use serde::{Deserialize, Deserializer, Serializer};
 
     fn encode(value: u64) -> u8 {

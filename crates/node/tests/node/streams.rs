@@ -179,6 +179,37 @@ fn a_cursor_of_another_ledger_is_refused_whenever_that_shows() {
     assert!(matches!(subscriber.step(&cluster.feed(2)), Step::Close));
 }
 
+/// The second cluster is the first as it would be if its members had all gone back to old disks.
+#[test]
+fn a_cursor_of_a_history_that_was_rewritten_is_refused_whenever_that_shows() {
+    let (mut lost, mut cluster) = (Cluster::calm(), Cluster::calm());
+    let shared = lost.feed(0).cursor().unwrap();
+    assert_eq!(cluster.feed(0).cursor(), Some(shared));
+    let mut reader = Reader::new(&mut lost, 0);
+    storm(&mut lost, 500..505, |_| {});
+    reader.take(&lost, 2);
+    let cursors = [reader.subscriber.cursor(), lost.feed(0).cursor()];
+    let cursors = cursors.map(|cursor| cursor.unwrap().to_string().parse::<Cursor>().unwrap());
+
+    cluster.cut_off(&[2]);
+    let mut waiting = Subscriber::new(Some(cursors[1]), cluster.read(2)).unwrap();
+    cluster.cut_off(&[]);
+    storm(&mut cluster, 0..50, |_| {});
+    assert!(matches!(waiting.step(&cluster.feed(2)), Step::Close));
+    assert!(Subscriber::new(Some(shared), cluster.read(0)).is_ok());
+    for cursor in cursors {
+        assert_eq!(Subscriber::new(Some(cursor), cluster.read(0)).unwrap_err(), CursorError::Rewritten);
+    }
+
+    storm(&mut cluster, 50..400, |_| {});
+    for cursor in cursors {
+        let mut late = Subscriber::new(Some(cursor), cluster.read(0)).unwrap();
+        let Step::Load { after } = late.step(&cluster.feed(0)) else { panic!("the feed has passed it") };
+        late.on_page(vec![cluster.hosts[0].store.slots[&(after + 1)].clone()]);
+        assert!(matches!(late.step(&cluster.feed(0)), Step::Close));
+    }
+}
+
 #[test]
 fn a_stream_ends_when_its_server_cannot_find_what_comes_next() {
     let mut cluster = Cluster::calm();

@@ -20,7 +20,7 @@ pub struct EndedAttack {
     /// For how long calm was heard after that.
     pub calm_ms: u32,
     pub routers: u32,
-    /// The runs of cold owners that went on when a warm one heard calm.
+    /// The runs that went on when a warm owner heard calm: those of cold owners, and of far worse informed ones.
     pub overruled: Vec<RunId>,
 }
 
@@ -37,7 +37,7 @@ pub struct EndedAttacks {
 
 impl EndedAttacks {
     /// The first to be recorded comes first.
-    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &EndedAttack> + ExactSizeIterator {
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &EndedAttack> + ExactSizeIterator + Clone {
         self.queue.iter()
     }
 

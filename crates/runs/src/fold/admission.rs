@@ -47,7 +47,7 @@ pub(super) fn admits(context: &Context, groups: &mut Groups, run: &Run, last_see
                 .is_some_and(|(version, at)| known.config < version && at <= run.confirmed_at + DATING_ERROR)
     };
     let is_revoked = |vantage| {
-        members.binary_search(&vantage).is_err()
+        (members.binary_search(&vantage).is_err() && !context.predates_known_versions(run))
             || (doubtful.binary_search(&vantage).is_ok()
                 && (is_rekeyed(vantage) || has_no_key(context, vantage)))
     };

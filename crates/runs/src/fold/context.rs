@@ -1,7 +1,7 @@
 //! All that the fold reads, apart from the batches.
 
 use floodwatch_model::names::RegionName;
-use floodwatch_model::run::Run;
+use floodwatch_model::run::{Owner, Run};
 use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_model::verdict::Evidence;
 use floodwatch_record::folded::FoldState;
@@ -69,6 +69,14 @@ impl<'a> Context<'a> {
     /// A flood that is reported late belongs to the groups and the customer of its own time.
     pub(super) fn roster_of(&self, run: &Run) -> &'a Roster {
         self.roster_at(run, run.confirmed_at)
+    }
+
+    /// Whether only its owner knows what was listed in this past flood's time. A collector is trusted to have gone by that.
+    pub(super) fn predates_known_versions(&self, run: &Run) -> bool {
+        matches!(run.id.by.owner, Owner::Collector(_))
+            && !run.is_active()
+            && self.roster.lacks(run.judged_under.config)
+            && self.ledger.revised().is_some_and(|revised| run.confirmed_at < revised.at)
     }
 
     pub(super) fn roster_at(&self, run: &Run, at: UnixMs) -> &'a Roster {

@@ -12,7 +12,7 @@ use super::context::{Context, FoldTime};
 use super::profile::former_release;
 use super::senders::Senders;
 use crate::inbox::Arrival;
-use crate::{DATING_ERROR, HEARTBEAT, IDLE_HEARTBEAT, Inbox, Priority};
+use crate::{DATING_ERROR, HEARTBEAT, IDLE_HEARTBEAT, Inbox, LIVE_FOR, Priority};
 
 /// What holding a victim takes beside its runs.
 pub(super) const VICTIM_BYTES: usize = 48;
@@ -109,7 +109,7 @@ fn in_turn<'a>(context: &Context, queues: Vec<Vec<&'a Arrival>>) -> Vec<&'a Arri
 /// The time nearest to the sender's stamp at which this copy can have left. None if a slow clock cannot be told from a
 /// long delay: the sender's next copy will say, once it has had a receipt.
 fn true_send_time(time: FoldTime, arrival: &Arrival) -> Option<UnixMs> {
-    let SenderClock { sent_at, not_before } = arrival.batch.clock;
+    let SenderClock { sent_at, not_before, not_after } = arrival.batch.clock;
     let Some(latest) = time.latest else { return Some(sent_at) };
     let arrived_by = latest - time.mono.since(arrival.at);
     // If other servers have told the sender a later time, this one may have stood still without knowing it yet.
@@ -117,6 +117,8 @@ fn true_send_time(time: FoldTime, arrival: &Arrival) -> Option<UnixMs> {
     // A stamp from the future says nothing, and the copy may have waited for this server. So the sender's receipts date it.
     let at_most =
         not_before.filter(|_| sent_at > at_most).map_or(at_most, |told| at_most.min(told + LEASE / 2));
+    // After a wait that is longer than a fast clock's error, only the sender's round trips show that error.
+    let at_most = not_after.filter(|&by| by + LEASE / 2 < sent_at).map_or(at_most, |by| at_most.min(by));
     let not_before = not_before.or((sent_at + LEASE >= arrived_by).then_some(sent_at))?;
     (not_before <= arrived_by + LEASE / 4).then(|| sent_at.max(not_before).min(at_most))
 }
@@ -163,10 +165,12 @@ impl News {
         let doubted_at = known
             .and_then(|state| state.doubted_at)
             .filter(|&at| now.uptime < at + HEARTBEAT && senders.had_active_run(sender));
-        senders.put(
-            sender,
-            SenderState { marks, heard_at: now.uptime, current_at, is_behind, is_live: true, doubted_at },
-        );
+        // A live owner repeats a batch until it is folded, so one that has waited is no sign of life now. But this server
+        // may be the only one that no longer hears that owner, so its next heartbeat must still be in time.
+        let waited = time.mono.since(arrival.at).saturating_sub(LEASE).min(LIVE_FOR - HEARTBEAT - LEASE);
+        let heard_at = (now.uptime - waited).max(known.unwrap_or_default().heard_at);
+        senders
+            .put(sender, SenderState { marks, heard_at, current_at, is_behind, is_live: true, doubted_at });
 
         let watched = batch.heartbeat.watched.iter();
         self.watched

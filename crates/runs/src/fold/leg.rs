@@ -18,7 +18,7 @@ pub(super) const JOIN_WITHIN: Duration = CALM_BEFORE_CLEAR;
 /// The longest calm that an end needs, and so the longest gap between a flood's samples.
 pub(super) const LONGEST_CALM: Duration = Duration::from_secs(15);
 /// Another run's calm counts only if it reaches this far past a flood, so that an error of dating is no end.
-const CALM_MARGIN: Duration = Duration::from_millis(DATING_ERROR.as_millis() as u64 / 2);
+pub(super) const CALM_MARGIN: Duration = Duration::from_millis(DATING_ERROR.as_millis() as u64 / 2);
 
 /// In the order in which one holds an attack open against another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,6 +55,8 @@ pub(super) struct Extent {
     pub is_overruled: bool,
     /// Some of its witnesses have since moved to another cell.
     pub spans_cells: bool,
+    /// Until then a far better informed owner's sizes stand in place of its own.
+    pub outweighed_until: Option<UnixMs>,
 }
 
 /// When a run that was still active at `active_at` was last flooded, to within [`DATING_ERROR`] if it ended then.
@@ -173,6 +175,7 @@ impl Extent {
             standing: Standing::Over,
             is_overruled: false,
             spans_cells: false,
+            outweighed_until: None,
         }
     }
 }

@@ -8,12 +8,14 @@
 //! 3. A victim's legs within 2 s are one attack. It ends when all have finished, at the last of their dates.
 //! 4. A victim inside a wider attack is an attack of its own, and adds nothing to that one.
 //! 5. Late evidence inside an ended attack changes nothing. What reaches beyond it is another attack.
+//! 6. The calm and the sizes of a far better informed owner stand in place of a poorer one's.
 //!
 //! Work follows changes: a fold looks only at the victims that its batches name, and at those that asked to be looked at
 //! by now. Folding a run twice changes nothing.
 
 mod admission;
 mod context;
+mod informed;
 mod intake;
 mod leg;
 mod nesting;

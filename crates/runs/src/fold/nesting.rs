@@ -15,7 +15,7 @@ use floodwatch_record::folded::{Admission, HeldRun, Victim, VictimEdit};
 use ipnet::IpNet;
 
 use super::context::Context;
-use super::leg::{JOIN_WITHIN, sure_last_sight};
+use super::leg::{JOIN_WITHIN, LONGEST_CALM, sure_last_sight};
 use super::senders::Senders;
 use super::timeline::{Cover, FOR_EVER};
 use super::verdict::Draft;
@@ -99,9 +99,10 @@ impl Recorded<'_> {
         self,
         run: &Run,
         all: &[HeldRun],
-        is_open: bool,
+        open: Option<Period>,
         stopped_by: Option<UnixMs>,
     ) -> Vec<Cover> {
+        let is_open = open.is_some();
         let mut cells = BTreeMap::new();
         for other in all {
             let routers: &mut u32 = cells.entry(other.run.group).or_default();
@@ -112,17 +113,18 @@ impl Recorded<'_> {
         let coincides = |cover: &Cover| onset.from <= cover.period.from && cover.period.from <= onset.until;
 
         let index = self.context.state.open_index();
-        let open = index.begun_in(onset).take(MAX_ASKED).chain(index.through(enough).take(MAX_ASKED));
-        let recent = open.chain(self.draft.begun()).filter(|&key| self.draft.attack(key).victim.is_some());
+        let older = index.begun_in(onset).take(MAX_ASKED).chain(index.through(enough).take(MAX_ASKED));
+        let recent = older.chain(self.draft.begun()).filter(|&key| self.draft.attack(key).victim.is_some());
         let recent = recent.map(|key| (self.heard_cover(key), self.draft.profile(key).routers));
-        let ended = self
-            .context
-            .folds()
-            .ended()
-            .iter()
-            .rev()
-            .take(MAX_ASKED)
-            .filter(|attack| attack.victim.is_some());
+        // A run that has outlasted all but the last ended attacks was held against the others in their own time.
+        let ended = self.context.folds().ended().iter().rev();
+        let settled_until = ended.clone().skip(MAX_ASKED).take(MAX_ASKED).map(|it| it.flooded.until).max();
+        let settled_until = settled_until.filter(|&until| until < stopped_by.unwrap_or(FOR_EVER));
+        let ended =
+            ended.take(if settled_until.is_some() { MAX_ASKED } else { usize::MAX }).filter(|attack| {
+                attack.victim.is_some()
+                    && attack.flooded.from <= stopped_by.map_or(FOR_EVER, |at| at + LONGEST_CALM)
+            });
         let before_folds = self.context.state.spans().filter(|span| span.victim.is_some());
         let asked = recent.chain(ended.map(|attack| (attack.into(), attack.routers)));
         let asked = asked.chain(before_folds.map(|span| (span.into(), 0)));
@@ -141,7 +143,11 @@ impl Recorded<'_> {
             }
             cover
         };
-        let mut covers = Vec::new();
+        let settled = settled_until.map(|until| Cover {
+            period: Period { from: UnixMs(0), until: open.map_or(until, |open| until.min(open.from)) },
+            calm: Duration::ZERO,
+        });
+        let mut covers = Vec::from_iter(settled);
         for cover in explaining.map(from_onset) {
             // In a campaign the first one mostly covers the whole run.
             if cover.period.from <= run.first_seen_at && cover.period.until == FOR_EVER {

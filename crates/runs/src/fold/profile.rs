@@ -11,7 +11,7 @@ use floodwatch_model::attack::MAX_ENTRANCES;
 use floodwatch_model::ids::GroupId;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{JudgeId, MAX_SOURCE_PORTS, Owner, Period, Run, Size, VectorSet};
-use floodwatch_model::time::UnixMs;
+use floodwatch_model::time::{TICK, UnixMs};
 use floodwatch_record::Profile;
 
 use super::leg::{Extent, Standing};
@@ -111,11 +111,15 @@ impl<'a> Parts<'a> {
 
     /// The largest sum at one moment. A sum can rise only when a run begins or its size changes.
     fn peak(&self, until: impl Fn(&Extent) -> UnixMs) -> Size {
-        let moments =
-            self.runs.iter().flat_map(|(run, extent)| run.sizes.changes().chain([extent.flooded.from]));
+        let moments = self.runs.iter().flat_map(|(run, extent)| {
+            let counts_from = extent.outweighed_until.map(|until| until.min(self.flooded.until) + TICK);
+            run.sizes.changes().chain([extent.flooded.from]).chain(counts_from)
+        });
         let sums = moments.map(|at| self.size_at(at.clamp(self.flooded.from, self.flooded.until), &until));
         // A run that another attack shares may have had its peak there.
-        let whole = self.runs.iter().filter(|(_, extent)| self.flooded.hull(extent.flooded) == self.flooded);
+        let whole = self.runs.iter().filter(|(_, extent)| {
+            self.flooded.hull(extent.flooded) == self.flooded && extent.outweighed_until.is_none()
+        });
         sums.chain(whole.map(|(run, _)| run.sizes.peak())).fold(Size::default(), Size::max)
     }
 
@@ -124,17 +128,21 @@ impl<'a> Parts<'a> {
         let is_flooded = |extent: &Extent| {
             extent.flooded.from <= at && (at <= extent.flooded.from + SKEW || at + SKEW < until(extent))
         };
+        let size_of = |run: &Run, extent: &Extent| match extent.outweighed_until {
+            Some(until) if at <= until => Size::default(),
+            _ => run.sizes.at(at),
+        };
         let sum = add_up(&self.runs, |(run, extent)| {
             let is_pausing = run.sizes.at(at + SKEW) == Size::default();
             if is_flooded(extent) && !is_pausing && adds_up(run, extent) {
-                run.sizes.at(at)
+                size_of(run, extent)
             } else {
                 Size::default()
             }
         });
         let lasting =
             self.runs.iter().filter(|(_, extent)| extent.flooded.overlaps(Period { from: at, until: at }));
-        lasting.map(|(run, _)| run.sizes.at(at)).fold(sum, Size::max)
+        lasting.map(|(run, extent)| size_of(run, extent)).fold(sum, Size::max)
     }
 
     /// The loudest first. The runs take turns for the places, so that every cell which the flood reaches is listed.

@@ -10,12 +10,13 @@ use floodwatch_model::attack::{Basis, SILENCE_HOLDS};
 use floodwatch_model::ids::GroupId;
 use floodwatch_model::run::{Period, Run, RunId, RunState};
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, TICK, UnixMs};
-use floodwatch_record::folded::{Admission, HeldRun, Position, Progress, Victim};
+use floodwatch_record::folded::{Admission, EndedAttack, HeldRun, Position, Progress, Victim};
 use floodwatch_record::{Begin, Profile};
 use serde::Serialize;
 
+use super::informed::{Pulse, longest_lull, outweighed_until, overruled_until};
 use super::leg::{
-    Extent, JOIN_WITHIN, LONGEST_CALM, Standing, is_forwarded, is_found_after, needs_handover,
+    CALM_MARGIN, Extent, JOIN_WITHIN, LONGEST_CALM, Standing, is_forwarded, is_found_after, needs_handover,
     sure_last_sight,
 };
 use super::nesting::Recorded;
@@ -78,6 +79,8 @@ pub(super) struct Review<'a> {
     runs: &'a [HeldRun],
     /// For each run. None if it says nothing of a flood.
     extents: Vec<Option<Extent>>,
+    /// The runs in which a far better informed owner has heard calm.
+    overruled: Vec<RunId>,
     /// For how long something has waited to be recorded.
     waited: Duration,
     is_waiting: bool,
@@ -116,6 +119,7 @@ impl<'a> Review<'a> {
             victim,
             runs,
             extents: Vec::with_capacity(runs.len()),
+            overruled: Vec::new(),
             waited: now.uptime.since(waiting_since),
             is_waiting: false,
             review_after: None,
@@ -181,6 +185,7 @@ impl<'a> Review<'a> {
                 || matches!(run.state, RunState::Absent { .. })
                 || (run.is_cold() && overruled.contains(&run.id));
             let extent = (!is_refused && !is_void).then(|| self.extent_of(held));
+            let extent = extent.and_then(|extent| self.beyond_better_calm(held, extent));
             self.extents.push(extent);
             if let Some(extent) = extent {
                 self.lay_out_run(&mut timeline, place, extent);
@@ -195,8 +200,35 @@ impl<'a> Review<'a> {
             Extent::of(&placed, self.runs, self.senders, self.now.at, context.may_be_listed(&placed.run));
         Extent {
             spans_cells: context.roster.spans_cells(&held.run, self.runs.iter().map(|other| &other.run)),
+            outweighed_until: outweighed_until(context, &held.run, self.runs, self.senders),
             ..extent
         }
+    }
+
+    /// What is left of a run after the calms that far better informed owners have heard in it. A cold run has its own rule.
+    fn beyond_better_calm(&mut self, held: &HeldRun, mut extent: Extent) -> Option<Extent> {
+        let (context, run) = (self.recorded.context, &held.run);
+        let pulse = |attack: &EndedAttack| {
+            let (from, length) = (attack.flooded.until, Duration::from_millis(attack.calm_ms.into()));
+            let calm = attack.overruled.contains(&run.id).then_some(Period { from, until: from + length });
+            Pulse { from: attack.flooded.from, calm }
+        };
+        let open = self.outcome.progress.attack.map(|open| Pulse { from: open.from, calm: None });
+        let recorded = context.folds().ended().on(self.victim, run.first_seen_at - DATING_ERROR).map(pulse);
+        let counts_from = overruled_until(context, run, self.runs, recorded.chain(open));
+        let Some(from) = counts_from.filter(|_| !run.is_cold()) else { return Some(extent) };
+        self.overruled.push(run.id);
+        if extent.sure_until <= from + CALM_MARGIN {
+            if self.senders.follows(held) {
+                self.review_in(REVIEW_EVERY);
+            }
+            return None;
+        }
+        extent.flooded.from = from;
+        // The flood may have come back only later, and the run's size until then is that of the earlier pulse.
+        let back_by = extent.sure_until.min(from + longest_lull(run));
+        extent.outweighed_until = extent.outweighed_until.max(Some(back_by - TICK));
+        Some(extent)
     }
 
     /// If a run's witnesses have left its cell, no calm there speaks of its flood. It is then an unheard run of their new cell.
@@ -231,7 +263,7 @@ impl<'a> Review<'a> {
                 self.recorded.covers_of_links(
                     &held.run,
                     self.runs,
-                    self.outcome.progress.attack.is_some(),
+                    self.outcome.progress.attack,
                     (!goes_on).then_some(extent.sure_until),
                 )
             }
@@ -501,7 +533,10 @@ impl<'a> Review<'a> {
         Ending {
             flooded,
             calm_ms: calm_until.since(flooded.until).as_millis().try_into().unwrap_or(u32::MAX),
-            overruled: overruled.map(|&place| self.runs[place].run.id).collect(),
+            overruled: overruled
+                .map(|&place| self.runs[place].run.id)
+                .chain(self.overruled.iter().copied())
+                .collect(),
         }
     }
 

@@ -10,7 +10,7 @@ use floodwatch_model::time::{TICK, UnixMs};
 use floodwatch_record::Span;
 use floodwatch_record::folded::{EndedAttack, HeldRun};
 
-use super::leg::{Extent, JOIN_WITHIN, Standing, end_error, is_found_after};
+use super::leg::{Extent, JOIN_WITHIN, LONGEST_CALM, Standing, end_error, is_found_after};
 use crate::DATING_ERROR;
 
 /// The longest window in which a tracker counts samples, and so the furthest that it dates a flood back.
@@ -122,7 +122,9 @@ impl Timeline {
                 }
                 extent.flooded.from = if is_echo { run.last_seen_at.min(until) } else { period.until };
                 // A run spans its flood's lulls, so it is no evidence against a short gap between two attacks.
-                start_error = error_at(period.until).max(JOIN_WITHIN);
+                let unseen_lull =
+                    if calm.is_zero() { Duration::ZERO } else { run.end_delay().min(LONGEST_CALM) };
+                start_error = error_at(period.until).max(JOIN_WITHIN).max(unseen_lull);
             }
         }
         self.push(place, extent);

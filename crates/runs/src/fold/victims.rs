@@ -141,7 +141,7 @@ impl<'a> Victims<'a> {
 
     fn admission_of(&mut self, held: &HeldRun, namesakes: &[HeldRun]) -> Admission {
         let (context, run) = (self.context, &held.run);
-        if !context.roster_of(run).lists(context.region, run)
+        if !(context.roster_of(run).lists(context.region, run) || context.predates_known_versions(run))
             || !admits(context, &mut self.groups, run, sure_last_sight(held, &self.senders))
         {
             return Admission::Refused;

@@ -19,6 +19,8 @@ pub(super) struct Clock {
     pub machine: Option<MachineBoot>,
     /// By how much the members' time is ahead of the own clock, at least.
     lead_ms: Option<i64>,
+    /// The same at most, once a batch has been answered.
+    most_lead_ms: Option<i64>,
     /// Since when every receipt has shown a smaller lead, and the largest of those. A receipt that was delayed, or whose
     /// server has stood still, understates the time. So they count only once they have gone on for a lease.
     smaller: Option<(Mono, i64)>,
@@ -32,7 +34,7 @@ pub fn patience_with_set_back(uptime: Duration) -> Duration {
 
 impl Clock {
     pub(super) fn new(own: OwnerClock) -> Self {
-        Self { own, machine: None, lead_ms: None, smaller: None }
+        Self { own, machine: None, lead_ms: None, most_lead_ms: None, smaller: None }
     }
 
     pub(super) fn date(&self, at: Mono) -> UnixMs {
@@ -63,13 +65,20 @@ impl Clock {
         } else {
             self.smaller = Some((since, best_ms));
         }
+        self.most_lead_ms = self.most_lead_ms.and(self.most_lead_ms.max(self.lead_ms));
         lead_ms.saturating_sub(before_ms) > LEASE.as_millis() as i64
+    }
+
+    /// A receipt is made after the batch that it acknowledges has left, however long either was under way.
+    pub(super) fn on_answer(&mut self, asked_at: Mono, time: UnixMs) {
+        let lead_ms = time.0.wrapping_sub(self.date(asked_at).0) as i64;
+        self.most_lead_ms = Some(lead_ms.min(self.most_lead_ms.unwrap_or(lead_ms))).max(self.lead_ms);
     }
 
     pub(super) fn stamp(&self, now: Mono) -> SenderClock {
         let sent_at = self.date(now);
-        let not_before = self.lead_ms.map(|lead_ms| UnixMs(sent_at.0.saturating_add_signed(lead_ms)));
-        SenderClock { sent_at, not_before }
+        let date = |lead_ms| UnixMs(sent_at.0.saturating_add_signed(lead_ms));
+        SenderClock { sent_at, not_before: self.lead_ms.map(date), not_after: self.most_lead_ms.map(date) }
     }
 
     /// Its date when the machine's monotonic clock read zero. None once it has been told the time.

@@ -17,7 +17,9 @@ use crate::fold::likely_last_sight;
 use crate::frames;
 
 /// The last byte is the format's version.
-const MAGIC: [u8; 4] = *b"FWO\x02";
+const MAGIC: [u8; 4] = *b"FWO\x03";
+/// Its runs have no weights, and read as they are.
+const MAGIC_2: [u8; 4] = *b"FWO\x02";
 /// A change is written this long after it was made, together with all that have followed it. That a run has gone
 /// on counts as a change.
 const WRITE_AFTER: Duration = Duration::from_millis(200);
@@ -99,7 +101,8 @@ pub(super) fn is_worth_writing(old: &Run, new: &Run) -> bool {
 }
 
 fn read_frames(file: &[u8]) -> Result<Vec<(Frame<Run>, bool)>, BadOutbox> {
-    frames::read(if MAGIC.starts_with(file) { &[] } else { file.strip_prefix(&MAGIC).ok_or(BadOutbox)? })
+    let frames = [MAGIC, MAGIC_2].iter().find_map(|magic| file.strip_prefix(magic));
+    frames::read(if MAGIC.starts_with(file) { &[] } else { frames.ok_or(BadOutbox)? })
 }
 
 fn stop_hearing(run: &mut Run, at: UnixMs) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use floodwatch_model::run::{Lane, Owner, Run, RunState, Size, VectorSet};
+use floodwatch_model::run::{Hearing, Lane, Owner, Run, RunState, Size, VectorSet};
 use floodwatch_model::time::{Mono, UnixMs};
 
 use super::sizes::SizeError;
@@ -49,6 +49,7 @@ struct Sent {
     paused_at: Option<UnixMs>,
     routers: u32,
     end_delay: Duration,
+    weight: u64,
 }
 
 /// The parts of a run in which any change is sent at once.
@@ -86,6 +87,7 @@ impl Sent {
             paused_at: run.sizes.paused_at(),
             routers: run.routers,
             end_delay: run.end_delay(),
+            weight: run.hearing.usual_weight(),
         }
     }
 
@@ -104,12 +106,14 @@ impl Sent {
             || sure(new.peak).exceeds(sure(self.peak), 5)
             || self.is_outlasted_by(run)
             || new.routers.saturating_sub(self.routers) > self.routers / 4
+            || new.weight < self.weight / Hearing::FAR_BETTER
         {
             Some(Change::Growth)
         } else {
             let has_moved = new.latest.exceeds(self.latest, 25)
                 || self.latest.exceeds(new.latest, 25)
-                || new.paused_at > self.paused_at;
+                || new.paused_at > self.paused_at
+                || new.weight / Hearing::FAR_BETTER > self.weight;
             (has_moved || new.peak.exceeds(self.peak, 5) || new.routers > self.routers)
                 .then_some(Change::Minor)
         }
@@ -176,6 +180,10 @@ impl Entry {
         let is_told =
             self.is_in(Lane::New) && self.sent.is_some_and(|sent| sent.nature.state == self.run.state);
         self.overstated_since.is_some() && !self.run.is_active() && !is_told
+    }
+
+    pub(super) fn has_unsent_end(&self) -> bool {
+        self.sent.is_some_and(|sent| sent.nature.state != self.run.state)
     }
 
     pub(super) fn is_lacked(&self) -> bool {

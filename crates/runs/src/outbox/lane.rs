@@ -30,6 +30,7 @@ pub(super) struct InFlight {
 struct Numbered {
     batch: Batch,
     priority: Priority,
+    first_sent_at: Mono,
     sent_at: Mono,
 }
 
@@ -64,25 +65,38 @@ impl InFlight {
         if self.batches.is_empty() {
             self.progress_at = now;
         }
-        self.batches.push_back(Numbered { priority: Priority::highest_of(&batch.runs), batch, sent_at: now });
+        let priority = Priority::highest_of(&batch.runs);
+        self.batches.push_back(Numbered { batch, priority, first_sent_at: now, sent_at: now });
     }
 
-    /// Gives the batches that the mark has passed.
-    pub(super) fn acknowledge(&mut self, now: Mono, mark: u64) -> Vec<Batch> {
+    /// Gives the batches that the mark has passed, each with when it first left.
+    pub(super) fn acknowledge(&mut self, now: Mono, mark: u64) -> Vec<(Batch, Mono)> {
         let count = mark.min(self.newest()).saturating_sub(self.acknowledged);
         if count > 0 {
             self.progress_at = now;
         }
         self.acknowledged += count;
-        self.batches.drain(..count as usize).map(|numbered| numbered.batch).collect()
+        self.batches
+            .drain(..count as usize)
+            .map(|numbered| (numbered.batch, numbered.first_sent_at))
+            .collect()
     }
 
-    /// The batches to send now. While no server answers, only the oldest few are repeated.
-    pub(super) fn take_due(&mut self, now: Mono, is_answered: bool) -> impl Iterator<Item = &Batch> {
+    /// The batches to send now. While no server answers, only the oldest few are repeated, and the oldest few whose
+    /// flood `goes_on`. Those date the attacks that another owner's word would open when the servers return.
+    pub(super) fn take_due(
+        &mut self,
+        now: Mono,
+        is_answered: bool,
+        goes_on: impl Fn(&Batch) -> bool,
+    ) -> impl Iterator<Item = &Batch> {
+        let mut going_on = 0;
         self.batches.iter_mut().enumerate().filter_map(move |(place, numbered)| {
+            let is_early_flood = !is_answered && going_on < EAGER_BATCHES && goes_on(&numbered.batch);
+            going_on += usize::from(is_early_flood);
             let waited = now.since(numbered.sent_at);
-            let is_due =
-                if place < EAGER_BATCHES { waited >= TICK } else { is_answered && waited >= REPEAT_AFTER };
+            let is_eager = place < EAGER_BATCHES || is_early_flood;
+            let is_due = if is_eager { waited >= TICK } else { is_answered && waited >= REPEAT_AFTER };
             is_due.then(|| {
                 numbered.sent_at = now;
                 &numbered.batch

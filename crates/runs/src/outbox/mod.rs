@@ -6,6 +6,7 @@
 //!
 //! Why nothing stays open: a heartbeat speaks only for the time before the oldest end that is not acknowledged, and not
 //! for a stall that its owner has yet to catch up on. An end that may have been folded before an older version is sent once more.
+//! While the lane of changes stands still, ends go with the new runs, so an owner whose new runs keep it live also tells its ends.
 
 mod clock;
 mod disk;
@@ -73,6 +74,7 @@ struct Queues {
     new: BTreeSet<(Priority, RunId)>,
     changes: BTreeSet<(Mono, RunId)>,
     overstated_by_time: BTreeSet<(Mono, RunId)>,
+    unsent_ends: BTreeSet<(Mono, RunId)>,
     sizes: BTreeSet<(SizeError, RunId)>,
     /// The runs that the ledger lacks, or believes too much of.
     untold_by_victim: BTreeMap<Victim, BTreeSet<RunId>>,
@@ -207,7 +209,10 @@ impl Outbox {
     fn poll_lane(&mut self, now: Mono, lane: Lane, most: usize) -> Vec<Batch> {
         let (clock, heartbeat) = (self.clock.stamp(now), self.heartbeat(now));
         let is_answered = self.last_receipt.is_some_and(|(_, at)| now.since(at) < LEASE);
-        let repeats = self.lanes[lane as usize].take_due(now, is_answered).take(most);
+        let goes_on = |batch: &Batch| {
+            lane == Lane::New && batch.runs.iter().any(|run| self.entries[&run.id].run.is_active())
+        };
+        let repeats = self.lanes[lane as usize].take_due(now, is_answered, goes_on).take(most);
         let mut batches: Vec<_> =
             repeats.map(|batch| refreshed(batch, &self.entries, clock, &heartbeat)).collect();
         while batches.len() < most && self.needs_batch(now, lane) {
@@ -221,7 +226,10 @@ impl Outbox {
     fn needs_batch(&self, now: Mono, lane: Lane) -> bool {
         let in_flight = self.lane(lane);
         match lane {
-            Lane::New => self.queues.new.last().is_some_and(|&(first, _)| in_flight.has_room_for(first)),
+            Lane::New => match self.queues.new.last() {
+                Some(&(first, _)) => in_flight.has_room_for(first),
+                None => self.next_held_up_end(now).is_some() && in_flight.has_room(),
+            },
             // In an outage changes stay here, where each version replaces the last.
             Lane::Changes => {
                 let has_news = self.next_change(now).is_some() || self.is_heartbeat_due(now);
@@ -257,7 +265,8 @@ impl Outbox {
             return self.start_round(now, receipt.marks.round.max(self.round).saturating_add(1));
         }
         for (lane, mark) in marks {
-            for batch in self.lanes[lane as usize].acknowledge(now, mark) {
+            for (batch, first_sent_at) in self.lanes[lane as usize].acknowledge(now, mark) {
+                receipt.time.into_iter().for_each(|time| self.clock.on_answer(first_sent_at, time));
                 for run in batch.runs {
                     self.change(now, run.id, |entry| entry.on_acknowledged(lane));
                 }
@@ -382,11 +391,20 @@ impl Outbox {
         self.queues.changes.first().filter(|(due, _)| *due <= now).map(|&(_, id)| id)
     }
 
+    /// The owner cannot tell an outage from the loss of its receipts, in which its batches are still folded.
+    fn next_held_up_end(&self, now: Mono) -> Option<RunId> {
+        self.queues
+            .unsent_ends
+            .first()
+            .filter(|_| self.lane(Lane::Changes).is_stalled(now))
+            .map(|&(_, id)| id)
+    }
+
     /// The next new run comes last. Before it come the ends of the earlier runs on its victim, or the fold would join
     /// them to it. So do the last few that the ledger lacks, since it may overtake their batches, and they date its attack.
-    fn next_new_runs(&self) -> Vec<RunId> {
+    fn next_new_runs(&self, now: Mono) -> Vec<RunId> {
         let Some(new) = self.queues.new.last().map(|(_, id)| &self.entries[id].run) else {
-            return Vec::new();
+            return Vec::from_iter(self.next_held_up_end(now));
         };
         let others = || self.queues.untold_by_victim[&new.victim].iter().map(|id| &self.entries[id]);
         let is_earlier = |entry: &&Entry| entry.run.first_seen_at + DATING_ERROR / 2 < new.first_seen_at;
@@ -400,8 +418,11 @@ impl Outbox {
         let watched = if lane == Lane::Changes { self.take_watched() } else { Vec::new() };
         let (mut runs, mut bytes) = (Vec::new(), watched.iter().map(encoded_len).sum::<usize>());
         loop {
-            let mut ids =
-                if lane == Lane::New { self.next_new_runs() } else { Vec::from_iter(self.next_change(now)) };
+            let mut ids = if lane == Lane::New {
+                self.next_new_runs(now)
+            } else {
+                Vec::from_iter(self.next_change(now))
+            };
             ids.retain(|id| runs.iter().all(|run: &Run| run.id != *id));
             let bytes_of =
                 |ids: &[RunId]| ids.iter().map(|id| encoded_len(&self.entries[id].run)).sum::<usize>();
@@ -483,6 +504,7 @@ impl Queues {
         }
         if let Some(overstated_since) = entry.overstated_since {
             self.overstated_by_time.insert((overstated_since, id));
+            self.unsent_ends.extend(entry.has_unsent_end().then_some((overstated_since, id)));
         }
         self.sizes.extend(entry.unsent_size.map(|(error, _)| (error, id)));
         if entry.overstated_since.is_some() || entry.is_lacked() {
@@ -499,6 +521,7 @@ impl Queues {
         }
         if let Some(overstated_since) = entry.overstated_since {
             self.overstated_by_time.remove(&(overstated_since, id));
+            self.unsent_ends.remove(&(overstated_since, id));
         }
         if let Some((error, _)) = entry.unsent_size {
             self.sizes.remove(&(error, id));

@@ -17,6 +17,15 @@ pub struct Sender {
     pub ids: RunIds,
     pub outbox: Outbox,
     pub is_cut_off: bool,
+    /// Its batches arrive, but it gets no receipt.
+    pub is_unanswered: bool,
+}
+
+impl Sender {
+    pub fn new(me: Incarnation) -> Self {
+        let outbox = Outbox::new(me, OwnerClock::new(Now { wall: date(0), mono: mono(0) }));
+        Self { me, ids: RunIds::new(me), outbox, is_cut_off: false, is_unanswered: false }
+    }
 }
 
 pub struct Bench {
@@ -36,12 +45,9 @@ impl Bench {
     pub fn new() -> Self {
         let judge =
             Incarnation { owner: Owner::Judge(JudgeId::of(&"s".parse().unwrap())), ..collector(0, 1) };
-        let clock = OwnerClock::new(Now { wall: date(0), mono: mono(0) });
-        let sender =
-            |me| Sender { me, ids: RunIds::new(me), outbox: Outbox::new(me, clock), is_cut_off: false };
         Self {
             now_ms: 0,
-            senders: (0..JUDGE).map(|number| collector(number, 1)).chain([judge]).map(sender).collect(),
+            senders: (0..JUDGE).map(|number| collector(number, 1)).chain([judge]).map(Sender::new).collect(),
             ledger: Ledger::default(),
             roster: ROSTER.clone(),
             server_error_ms: 0,
@@ -57,8 +63,7 @@ impl Bench {
         let server = Server { name: name.parse().unwrap(), domain: String::new(), member: false };
         self.roster = Roster::new(topology(|parts| parts.servers.push(server)), 1);
         let me = Incarnation { owner: Owner::Judge(JudgeId::of(&name.parse().unwrap())), ..collector(0, 1) };
-        let outbox = Outbox::new(me, OwnerClock::new(Now { wall: date(0), mono: mono(0) }));
-        self.senders.push(Sender { me, ids: RunIds::new(me), outbox, is_cut_off: false });
+        self.senders.push(Sender::new(me));
         self.senders.len() - 1
     }
 
@@ -130,7 +135,7 @@ impl Bench {
             self.ledger.region().check_invariants();
             self.inbox.prune(time.mono, self.ledger.folds());
         }
-        for sender in self.senders.iter_mut().filter(|sender| !sender.is_cut_off) {
+        for sender in self.senders.iter_mut().filter(|sender| !sender.is_cut_off && !sender.is_unanswered) {
             sender.outbox.on_receipt(time.mono, self.ledger.receipt(sender.me, time));
         }
         self.now_ms += TICK_MS;

@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 
-use crate::histories::{MISTAKES, Script, check, pairs_of_faults, single_faults};
+use crate::histories::{MISTAKES, Script, check, pairs_of_faults, single_faults, with_thinned_owners};
 use crate::interleavings::{Bounds, explore};
 
 fn assert_all_hold(scripts: impl ParallelIterator<Item = Script>) {
@@ -24,6 +24,11 @@ fn no_pair_of_faults_breaks_a_promise() {
 #[test]
 fn no_random_history_breaks_a_promise() {
     assert_all_hold((0..2000).into_par_iter().map(|seed| Script::random(seed, 6)));
+}
+
+#[test]
+fn no_history_with_thinned_owners_breaks_a_promise() {
+    assert_all_hold((0..2000).into_par_iter().map(|seed| with_thinned_owners(Script::random(seed, 3))));
 }
 
 #[test]

@@ -3,10 +3,10 @@
 use floodwatch_model::attack::Vector;
 use floodwatch_model::run::{OwnerClock, Run, RunState};
 use floodwatch_model::time::{Now, UnixMs};
-use floodwatch_runs::{MachineBoot, Outbox, Roster};
+use floodwatch_runs::{MachineBoot, Outbox};
 
 use crate::bench::Bench;
-use crate::parts::{collector, date, list, mono, topology};
+use crate::parts::{collector, date, mono};
 
 const HOST: &str = "10.0.0.7/32";
 
@@ -83,18 +83,4 @@ fn known_bug_an_attack_keeps_the_vector_of_a_pulse_that_silence_had_joined_to_it
     bench.until(16_000);
     assert_eq!(bench.dates(HOST), [(0, Some(3000)), (12_000, None)]);
     assert_eq!(bench.attacks_on(HOST)[0].vectors, [Vector::Syn], "it has the next pulse's vector");
-}
-
-#[test]
-#[should_panic = "left: []"]
-fn known_bug_a_server_that_never_had_a_removed_prefix_drops_its_kept_flood() {
-    let mut bench = Bench::new();
-    bench.cut_all(true);
-    let run = bench.begin(0, 0, HOST, 1000);
-    bench.until(6000);
-    bench.close(&run);
-    bench.roster = Roster::new(topology(|parts| parts.prefixes = list("11.0.0.0/8")), 2);
-    bench.cut_all(false);
-    bench.until(12_000);
-    assert_eq!(bench.dates(HOST), [(0, Some(4000))]);
 }

@@ -2,6 +2,7 @@ mod bench;
 mod faults;
 mod files;
 mod histories;
+mod informed;
 mod interleavings;
 mod known_bugs;
 mod outages;

@@ -3,11 +3,11 @@
 use floodwatch_model::attack::Vector;
 use floodwatch_model::groups::{Listing, PrefixList};
 use floodwatch_model::names::VantageId;
-use floodwatch_model::run::{Batch, Incarnation, Lane, OwnerClock, Period, Run, RunIds, RunState, Size};
+use floodwatch_model::run::{Batch, Incarnation, Lane, OwnerClock, Period, Run, RunState, Size};
 use floodwatch_model::time::{Now, UnixMs};
-use floodwatch_record::Entry;
 use floodwatch_record::folded::Fold;
-use floodwatch_runs::{Outbox, fold, former_release};
+use floodwatch_record::{Entry, Revision};
+use floodwatch_runs::{Outbox, Roster, fold, former_release};
 
 use crate::bench::{Bench, JUDGE, Sender};
 use crate::parts::{REGION, collector, date, list, mono, topology};
@@ -133,8 +133,7 @@ fn an_attack_whose_close_is_late_gains_nothing_from_the_next_flood() {
 fn no_cell_adds_to_the_total_that_a_former_release_left() {
     let mut bench = Bench::new();
     let me = Incarnation { owner: former_release(), ..collector(0, 1) };
-    let outbox = Outbox::new(me, OwnerClock::new(Now { wall: date(0), mono: mono(0) }));
-    bench.senders[JUDGE] = Sender { me, ids: RunIds::new(me), outbox, is_cut_off: false };
+    bench.senders[JUDGE] = Sender::new(me);
     bench.until(3000);
     let total = bench.draft(JUDGE, 0, HOST, 2000);
     bench.put(Run { first_seen_at: date(0), state: RunState::Unheard, ..total });
@@ -316,8 +315,13 @@ fn a_kept_flood_is_recorded_as_things_stood_when_it_happened() {
 
 #[test]
 fn a_fast_clocks_batch_that_waited_at_a_paused_server_keeps_its_true_dates() {
+    // After a wait that is longer than the error, the stamp no longer lies in the future.
+    [30_000, 3000].into_iter().for_each(batch_of_a_fast_clock_waits);
+}
+
+fn batch_of_a_fast_clock_waits(fast_ms: u64) {
     let mut bench = Bench::new();
-    let fast = |at: UnixMs| UnixMs(at.0 + 30_000);
+    let fast = |at: UnixMs| UnixMs(at.0 + fast_ms);
     let clock = OwnerClock::new(Now { wall: fast(date(0)), mono: mono(0) });
     bench.senders[0].outbox = Outbox::new(bench.senders[0].me, clock);
     bench.until(5000);
@@ -363,4 +367,75 @@ fn an_attack_that_a_former_release_left_open_is_not_split_by_a_run_that_comes_be
     bench.inbox.add(mono(20_000), bench.ledger.folds(), batch);
     let folded = fold(&bench.ledger.context(&bench.roster, bench.time()), &bench.inbox).unwrap();
     assert_eq!((folded.victims.len(), folded.verdict), (1, None));
+}
+
+#[test]
+fn late_receipts_move_no_date_of_a_right_clock() {
+    let mut bench = Bench::new();
+    bench.senders[0].is_unanswered = true;
+    bench.until(1000);
+    let receipt = bench.ledger.receipt(bench.senders[0].me, bench.time());
+    bench.until(9000);
+    bench.senders[0].outbox.on_receipt(mono(9000), receipt);
+    bench.begin(0, 0, HOST, 1000);
+    bench.tick();
+    assert_eq!(bench.dates(HOST), [(9000, None)]);
+}
+
+/// Its new floods keep it live. There are more of them than it may have batches in flight.
+#[test]
+fn an_owner_that_gets_no_receipts_holds_no_attack_longer_than_a_dead_one() {
+    for owners in [&[0][..], &[0, 1]] {
+        let mut bench = Bench::new();
+        let victim = |number: u64| format!("10.1.{}.{}/32", number / 256, number % 256);
+        let begin = |bench: &mut Bench, number| {
+            Vec::from_iter(owners.iter().map(|&it| bench.begin(it, 0, &victim(number), 1000)))
+        };
+        let mut runs = begin(&mut bench, 0);
+        bench.until(1000);
+        bench.senders[0].is_unanswered = true;
+        for number in 1..if owners.len() > 1 { 600 } else { 100 } {
+            bench.until(4000 * number);
+            runs.iter().for_each(|run| bench.close(run));
+            runs = begin(&mut bench, number);
+            let open = bench.ledger.attacks.iter().filter(|attack| attack.ended_ms.is_none());
+            assert!(open.count() <= 2, "at flood {number}");
+        }
+        assert!(bench.ledger.attacks.len() > 90);
+    }
+}
+
+#[test]
+fn a_server_that_never_had_a_removed_prefix_records_the_kept_floods_from_before_the_removal() {
+    for (group, removed_ms, dates) in
+        [(0, 8000, vec![(1000, Some(4000))]), (2, 8000, vec![(1000, Some(4000))]), (0, 500, vec![])]
+    {
+        let mut bench = Bench::new();
+        bench.until(1000);
+        bench.cut_all(true);
+        let run = bench.begin(0, group, HOST, 1000);
+        bench.until(6000);
+        bench.close(&run);
+        bench.until(9000);
+        let revision = Revision { number: 2, digest: [0; 32], members: Default::default() };
+        bench.ledger.apply(&Entry::Revised(revision, date(removed_ms)));
+        bench.roster = Roster::new(topology(|parts| parts.prefixes = list("11.0.0.0/8")), 2);
+        bench.cut_all(false);
+        bench.until(12_000);
+        assert_eq!(bench.dates(HOST), dates);
+    }
+}
+
+#[test]
+fn a_dead_owners_batch_that_waited_out_an_outage_keeps_it_live_only_for_a_heartbeat_and_a_lease() {
+    let mut bench = Bench::new();
+    bench.begin(2, 1, "10.0.0.1/32", 1000);
+    bench.until(5000);
+    let twins = [0, 1].map(|twin| bench.begin(twin, 0, HOST, 1000));
+    let last = newest_batch(&mut bench);
+    bench.inbox.add(mono(5000), bench.ledger.folds(), last);
+    (bench.senders[0].is_cut_off, bench.now_ms) = (true, 13_000);
+    bench.close(&twins[1]);
+    bench.until(17_200);
+    assert_eq!(bench.dates(HOST), [(5000, Some(11_000))]);
 }

@@ -485,3 +485,44 @@ fn a_judge_that_finds_a_flood_only_afterwards_delays_no_end_or_clear_and_dates_n
         assert_eq!(bench.dates(victim), [(0, Some(3000)), (if is_alone { 9500 } else { 9000 }, None)]);
     }
 }
+
+/// 200 hosts a second get a flood of 1 s.
+#[test]
+fn a_campaign_explains_its_flood_on_whole_links_however_many_of_its_attacks_have_ended() {
+    let (mut bench, mut runs) = (Bench::new(), std::collections::VecDeque::new());
+    let links = bench.draft(JUDGE, 0, LINKS, 1000);
+    bench.put(links);
+    for number in 0..9000 {
+        runs.push_back(bench.begin(0, 0, &format!("10.1.{}.{}/32", number / 256, number % 256), 1000));
+        if runs.len() > 600 {
+            bench.close(&runs.pop_front().unwrap());
+        }
+        if number % 10 == 9 {
+            bench.tick();
+        }
+    }
+    assert_eq!((bench.dates(LINKS), bench.ledger.attacks.len()), (vec![], 9000));
+}
+
+#[test]
+fn late_word_of_whole_links_is_held_against_the_attacks_of_its_own_time() {
+    let mut bench = Bench::new();
+    bench.tick();
+    bench.senders[JUDGE].is_cut_off = true;
+    let explained = [flood_links(&mut bench), bench.begin(0, 0, HOST, 1000)];
+    bench.until(12_000);
+    explained.iter().for_each(|run| bench.close(run));
+    bench.until(30_000);
+    let alone = flood_links(&mut bench);
+    bench.until(42_000);
+    bench.close(&alone);
+    bench.until(60_000);
+    let victims = (0..9000).map(|number| format!("10.1.{}.{}/32", number / 256, number % 256));
+    let campaign = Vec::from_iter(victims.map(|victim| bench.begin(0, 0, &victim, 1000)));
+    bench.until(65_000);
+    campaign.iter().for_each(|run| bench.close(run));
+    bench.until(70_000);
+    bench.senders[JUDGE].is_cut_off = false;
+    bench.until(75_000);
+    assert_eq!(bench.dates(LINKS), [(30_000, Some(40_000))]);
+}

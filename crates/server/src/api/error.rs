@@ -105,7 +105,7 @@ impl From<CursorError> for Refusal {
     fn from(error: CursorError) -> Self {
         let (status, code) = match error {
             CursorError::Malformed => (StatusCode::BAD_REQUEST, "bad-cursor"),
-            CursorError::OtherLedger => (StatusCode::CONFLICT, "other-ledger"),
+            CursorError::OtherLedger | CursorError::Rewritten => (StatusCode::CONFLICT, "other-ledger"),
             CursorError::Ahead => (StatusCode::CONFLICT, "cursor-ahead"),
         };
         Self::new(status, error).with_code(code)

@@ -82,7 +82,11 @@ pub async fn stream(
             false => Refusal::unavailable("this server cannot yet tell its part of the cursor: ask another"),
         });
     }
-    let mut subscriber = Subscriber::new(cursor, answer)?;
+    let mut subscriber = Subscriber::new(cursor, answer.clone())?;
+    if let Some(mut old) = own.filter(|&own| answer.is_confirmed() && answer.has_passed(own)) {
+        let page = api.stored(move |store| store.few_slots(old.slot() - 1, 1)).await.unwrap_or_default();
+        page.first().filter(|slot| slot.number() == old.slot()).map_or(Ok(()), |slot| old.check(slot))?;
+    }
     if cursor.is_some_and(|cursor| api.archive.is_lost(cursor.slot())) {
         return Err(lost_cursor());
     }

@@ -21,7 +21,7 @@ pub struct Logged {
 }
 
 /// Rises when the framing or the encoding of messages changes, or the state that follows from a log.
-const PROTOCOL: u32 = 5;
+const PROTOCOL: u32 = 6;
 
 /// Sent as JSON, so that any two versions can at least tell each other why they disagree.
 #[derive(Clone, Serialize, Deserialize)]
@@ -178,7 +178,7 @@ mod tests {
 
     use super::*;
 
-    const FIXTURE: &[u8] = include_bytes!("../../tests/fixtures/hello-v5.json");
+    const FIXTURE: &[u8] = include_bytes!("../../tests/fixtures/hello-v6.json");
 
     fn name(text: &str) -> ServerName {
         text.parse().unwrap()
@@ -208,10 +208,12 @@ mod tests {
         assert_eq!(meet(|theirs| *theirs = old), Err(Conflict::Protocol(3)));
         let old = serde_json::from_slice(include_bytes!("../../tests/fixtures/hello-v4.json")).unwrap();
         assert_eq!(meet(|theirs| *theirs = old), Err(Conflict::Protocol(4)));
+        let old = serde_json::from_slice(include_bytes!("../../tests/fixtures/hello-v5.json")).unwrap();
+        assert_eq!(meet(|theirs| *theirs = old), Err(Conflict::Protocol(5)));
     }
 
     #[test]
-    fn version_5_is_what_this_release_speaks() {
+    fn version_6_is_what_this_release_speaks() {
         let hello: Hello = serde_json::from_slice(FIXTURE).unwrap();
         assert_eq!(hello.protocol, PROTOCOL);
         assert_eq!(serde_json::to_vec(&hello).unwrap(), FIXTURE.trim_ascii_end());

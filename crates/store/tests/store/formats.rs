@@ -118,7 +118,7 @@ fn a_later_format_and_another_clusters_folder_are_refused_untouched() {
         fs::write(dir.path().join("ledger.redb"), bytes).unwrap();
         assert!(matches!(refusal(dir.path()), StoreError::LaterFormat));
     }
-    fs::copy(fixture("format-7"), new.path().join("log/format")).unwrap();
+    fs::copy(fixture("format-8"), new.path().join("log/format")).unwrap();
     assert!(matches!(refusal(new.path()), StoreError::LaterFormat));
 }
 
@@ -139,13 +139,13 @@ fn format_2_still_opens() {
 }
 
 #[test]
-fn a_folder_of_format_2_is_labelled_6_at_its_first_write() {
+fn a_folder_of_format_2_is_labelled_7_at_its_first_write() {
     let dir = copy_of(&fixture("data-v2"));
     let format = || fs::read(dir.path().join("log/format")).unwrap()[16];
     drop(Store::open(Folder::read_only(dir.path()).unwrap(), &cluster()).unwrap());
     assert_eq!(format(), 2);
     drop(open(dir.path()));
-    assert_eq!(format(), 6);
+    assert_eq!(format(), 7);
 }
 
 /// An IPv6 address can spell an empty frame. It is laid bare when the head of its record is overwritten.
@@ -188,6 +188,22 @@ fn the_verdicts_of_0_5_are_served_byte_for_byte() {
     let served = fs::read_to_string(fixture("verdicts-0.5.0.json")).unwrap();
     assert_eq!(format!(r#"{{"verdicts":{verdicts}}}"#), served);
     assert!(!store.kept().is_empty() && store.damage().found() == 0);
+}
+
+/// A server of that release was backed up and then killed, with one attack ended and one open.
+#[test]
+fn the_folds_of_format_6_open_with_their_runs() {
+    let (folder, restored) = (copy_of(&fixture("data-0.7.0")), tempdir().unwrap());
+    let [kept, founded] = [&folder, &restored].map(|dir| {
+        Store::open(Folder::writable(dir.path()).unwrap(), &"floodwatch".parse().unwrap()).unwrap().0
+    });
+    Backup::open(&fixture("backup-v6.jsonl")).unwrap().found(&founded).unwrap().finish([me()]).unwrap();
+    for store in [kept, founded] {
+        keep_up(&store).unwrap();
+        let attacks = store.search(&Default::default(), None, 99).unwrap().attacks;
+        assert_eq!(attacks.iter().filter(|attack| attack.victim.is_some()).count(), 2);
+        assert_eq!(store.damage().found(), 0);
+    }
 }
 
 /// It lacks the slot of each region's verdict 3.

@@ -2,7 +2,10 @@
 
 use std::ops::Range;
 
-use floodwatch_model::run::{Handover, MAX_WITNESSES, Period, Run, RunState, Signature, Size, SizeNow};
+use floodwatch_model::names::VantageId;
+use floodwatch_model::run::{
+    Handover, Hearing, MAX_WITNESSES, Period, Run, RunState, Signature, Size, SizeNow, Weights,
+};
 use floodwatch_model::time::UnixMs;
 
 use super::TrackScope;
@@ -24,6 +27,10 @@ pub struct Account {
     /// As the rule saw it, which may be too brief for a peak.
     first_size: Size,
     size_now: Size,
+    /// Until when the flood had been measured when its peak last rose.
+    peaked_at: Ms,
+    /// The same, when the run's weights were last worked out.
+    weighed_peak_at: Option<Ms>,
     /// It keeps up with the group's watermark.
     sizer: Sizer,
     /// It waits for the slowest router too, and can only raise the peak.
@@ -51,6 +58,8 @@ impl Account {
             measured_until: first.from,
             first_size: size_now,
             size_now,
+            peaked_at: first.until,
+            weighed_peak_at: None,
             sizer,
             late_sizer: sizer,
             unclosed,
@@ -66,7 +75,7 @@ impl Account {
             self.size_now = measured.size;
         }
         if measured.is_closed {
-            self.run.sizes.record(self.date(measured.from), measured.lower_bound(CLOSED_DEVIATIONS));
+            self.record(measured.from, measured.lower_bound(CLOSED_DEVIATIONS));
             self.unclosed = None;
         } else {
             self.raise_peak_so_far(measured);
@@ -136,8 +145,46 @@ impl Account {
 
     fn raise_peak(&mut self, from: Ms, size: Size) {
         if size.exceeds(self.run.sizes.peak(), 0) {
-            self.run.sizes.record(self.date(from), size);
+            self.record(from, size);
         }
+    }
+
+    fn record(&mut self, from: Ms, size: Size) {
+        if size.sure.pps > self.peak().sure.pps {
+            self.peaked_at = self.peaked_at.max(self.measured_until);
+        }
+        self.run.sizes.record(self.date(from), size);
+    }
+
+    /// Puts in the run how well its witnesses are heard. Coverage is remembered only for minutes, so the weights of an
+    /// older peak stay as they are.
+    pub fn weigh_witnesses(
+        &mut self,
+        scope: &TrackScope,
+        witnesses: &Witnesses,
+        former: &[(VantageId, Weights)],
+    ) {
+        let is_peak_new = self.weighed_peak_at.replace(self.peaked_at) != Some(self.peaked_at);
+        let weigh = |vantage| {
+            let former = former.iter().find(|(it, _)| *it == vantage && !is_peak_new);
+            let weight = |until| witnesses.heard_weight(scope, vantage, until);
+            let at_peak = former.map_or_else(|| weight(self.peaked_at), |(_, weights)| weights.at_peak);
+            Weights { lately: weight(scope.now), at_peak }
+        };
+        self.run.hearing.weights = self.run.witnesses.iter().map(|it| weigh(it.vantage)).collect();
+    }
+
+    pub fn weights(&self) -> Vec<(VantageId, Weights)> {
+        self.run.weights().collect()
+    }
+
+    /// Whether the median witness is heard far better or worse than was reported.
+    fn is_heard_otherwise(&self, scope: &TrackScope, witnesses: &Witnesses) -> bool {
+        let has_changed = |&(vantage, then): &(_, Weights)| {
+            let now = witnesses.heard_weight(scope, vantage, scope.now);
+            now.min(then.lately) < now.max(then.lately) / Hearing::FAR_BETTER
+        };
+        2 * self.run.weights().filter(has_changed).count() > self.run.witnesses.len()
     }
 
     fn date(&self, time: Ms) -> UnixMs {
@@ -164,8 +211,9 @@ impl Account {
             || self.run.baseline != baseline
             || self.run.judged_under != reporter.versions
             || progress.end_delay_ms > self.run.end_delay_ms.into()
-            || self.run.outlasts_faults != outlasts_faults
-            || self.has_other_witnesses(scope, witnesses);
+            || self.run.hearing.outlasts_faults != outlasts_faults
+            || self.has_other_witnesses(scope, witnesses)
+            || self.is_heard_otherwise(scope, witnesses);
         if has_changed {
             self.reported = Some((peak, last_change));
             self.run.baseline = baseline;
@@ -176,10 +224,12 @@ impl Account {
             self.run.signature =
                 Some(Signature { shape, mark: kind.selector.mark, role: kind.role, baseline_pps });
             self.run.judged_under = reporter.versions;
+            let former = self.weights();
             self.run.witnesses = witnesses.for_run(scope);
+            self.weigh_witnesses(scope, witnesses, &former);
             self.run.routers = witnesses.count as u32;
             self.run.is_slow = witnesses.are_all_slow(scope);
-            self.run.outlasts_faults = outlasts_faults;
+            self.run.hearing.outlasts_faults = outlasts_faults;
             self.report(progress, reporter);
         }
         (reporter.emit)(Report::Size(self.last_size()));

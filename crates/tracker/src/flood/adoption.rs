@@ -81,6 +81,7 @@ impl Flood {
                     pps: listed.pps as f32,
                     shown_at: now,
                     weight: None,
+                    flood_weight: None,
                     cache_known_at: now + LONGEST_TIMEOUT_MS,
                     outlasts_fault: handover.outlasts_faults,
                 })

@@ -527,6 +527,9 @@ impl Track {
         if let State::Active(account) = &mut self.state {
             account.measure_rest(scope, &self.tallies, self.last_seen);
         }
+        if let State::Active(account) | State::Unheard { account, .. } = &mut self.state {
+            account.weigh_witnesses(scope, &self.witnesses, &account.weights());
+        }
         let is_group_calm = scope.is_judge() && scope.has_heard_group(self.heard_part(calm.clone()));
         let (progress, calm) = (self.progress(scope), reporter.period(self.heard_part(calm)));
         match self.become_quiet() {

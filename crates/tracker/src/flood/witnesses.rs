@@ -19,6 +19,8 @@ pub struct Witness {
     pub shown_at: Ms,
     /// What one of its samples stood for then. None if another owner heard that.
     pub weight: Option<f32>,
+    /// The same for this flood's own samples, which may have been thinned more than the router's others.
+    pub flood_weight: Option<f32>,
     /// Whether it has shown the flood since some of its records became unreadable. Those then hide nothing.
     pub outlasts_fault: bool,
     /// If it has a flow cache, it counts as silent until then.
@@ -27,7 +29,15 @@ pub struct Witness {
 
 impl Witness {
     pub fn new(router: RouterIndex, pps: f32, shown_at: Ms) -> Self {
-        Self { router, pps, shown_at, weight: None, outlasts_fault: false, cache_known_at: LONG_AGO }
+        Self {
+            router,
+            pps,
+            shown_at,
+            weight: None,
+            flood_weight: None,
+            outlasts_fault: false,
+            cache_known_at: LONG_AGO,
+        }
     }
 
     /// The part of a span in which the flood cannot have gone on in records that were not read.
@@ -92,7 +102,10 @@ impl Witnesses {
         let shown = recent.sums.iter().filter(|sum| {
             sum.carries_flood() && scope.is_beyond_chance(sum.tally.router, sum.excess_pps(), sum.seconds)
         });
-        let witness = |sum: &RouterSum| Witness::new(sum.tally.router, sum.excess_pps(), sum.tally.at);
+        let witness = |sum: &RouterSum| Witness {
+            flood_weight: Some(sum.tally.packets / sum.tally.samples),
+            ..Witness::new(sum.tally.router, sum.excess_pps(), sum.tally.at)
+        };
         self.add(scope, shown.map(witness).collect(), from);
     }
 
@@ -251,11 +264,21 @@ impl Witnesses {
         self.list.iter().all(|witness| scope.routers[witness.router].is_slow)
     }
 
-    /// As [`run::Run::outlasts_faults`].
+    /// As [`run::Hearing::outlasts_faults`].
     pub fn outlast_faults(&self, scope: &TrackScope) -> bool {
         let is_impaired = |it: &&Witness| scope.routers[it.router].coverage.is_impaired(scope.now);
         let impaired = self.list.iter().filter(is_impaired).map(|witness| witness.outlasts_fault);
         impaired.reduce(|all, next| all && next).unwrap_or(false)
+    }
+
+    /// As [`run::Weights`], for the few seconds up to `until`.
+    pub fn heard_weight(&self, scope: &TrackScope, vantage: VantageId, until: Ms) -> u64 {
+        let Some(router) = scope.routers.index_of(vantage) else { return u64::MAX };
+        let shown = self.list.iter().find(|it| it.router == router).and_then(|it| it.flood_weight);
+        let coverage = &scope.routers[router].coverage;
+        let until = until.min(coverage.complete_until());
+        let share = coverage.heard_ms(until - LISTED_MS..until) as f32 / LISTED_MS as f32;
+        (shown.unwrap_or_else(|| scope.weight_of(router)) / share) as u64
     }
 
     pub fn for_run(&self, scope: &TrackScope) -> Vec<run::Witness> {

@@ -9,8 +9,8 @@ use rayon::prelude::*;
 
 pub use self::owner::Tracker;
 pub use self::promises::check;
+use self::script::{Fault, Kind, faults, traffics};
 pub use self::script::{Mistake, Script};
-use self::script::{faults, traffics};
 
 pub const MISTAKES: [Mistake; 6] = [
     Mistake::OneCloseEndsTheLeg,
@@ -46,4 +46,11 @@ pub fn pairs_of_faults(every_ms: usize) -> impl ParallelIterator<Item = Script> 
             mistake: None,
         })
     })
+}
+
+/// One owner of each group is thinned throughout.
+pub fn with_thinned_owners(mut script: Script) -> Script {
+    let thinned = (0..3).map(|group| Kind::Thinned(2 * group + (script.seed >> group) as usize % 2));
+    script.faults.extend(thinned.map(|kind| Fault { kind, during_ms: 0..script::TRAFFIC_MS + 10_000 }));
+    script
 }

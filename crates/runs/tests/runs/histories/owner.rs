@@ -1,13 +1,15 @@
 //! A stand-in for a tracker. It is told the truth whenever it hears, and does with it what a [`Run`]'s owner must.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use floodwatch_model::attack::Vector;
-use floodwatch_model::run::{Handover, Incarnation, OwnerClock, Period, Run, RunIds, RunState};
+use floodwatch_model::run::{Handover, Incarnation, OwnerClock, Period, Run, RunIds, RunState, Weights};
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, Mono, Now, UnixMs};
 use floodwatch_record::folded::Victim;
 use floodwatch_runs::Outbox;
 
+use super::script::THINNED_CALM_MS;
 use crate::parts::{run, size};
 
 pub type Target = (Victim, Vector);
@@ -29,6 +31,9 @@ enum Subject {
 pub struct Tracker {
     pub me: Incarnation,
     pub outbox: Outbox,
+    pub is_thinned: bool,
+    /// What the group's liar makes one of its samples stand for here.
+    pub liars_weight: u64,
     group: usize,
     clock: OwnerClock,
     ids: RunIds,
@@ -39,7 +44,16 @@ impl Tracker {
     pub fn start(me: Incarnation, group: usize, now: Now, file: &[u8]) -> Self {
         let clock = OwnerClock::new(now);
         let outbox = Outbox::restore(me, clock, now.mono, file).unwrap();
-        Self { me, outbox, group, clock, ids: RunIds::new(me), tracks: BTreeMap::new() }
+        Self {
+            me,
+            outbox,
+            is_thinned: false,
+            liars_weight: 1,
+            group,
+            clock,
+            ids: RunIds::new(me),
+            tracks: BTreeMap::new(),
+        }
     }
 
     pub fn active_runs(&self) -> impl Iterator<Item = &Run> {
@@ -73,20 +87,29 @@ impl Tracker {
 
     pub fn hear(&mut self, now: Mono, floods_pps: &BTreeMap<Target, u64>) {
         let date = self.clock.date(now);
+        let (weight, calm_needed) = if self.is_thinned {
+            (4096, Duration::from_millis(THINNED_CALM_MS))
+        } else {
+            (64, CALM_BEFORE_CLEAR)
+        };
         for (&(victim, vector), &pps) in floods_pps {
             let mut run = match self.tracks.remove(&(victim, vector)) {
                 Some(Track { subject: Subject::Own(run), .. }) if run.is_active() => run,
                 _ => run(self.ids.next_id(), self.group, victim, vector, pps, date),
             };
             run.last_seen_at = date;
+            run.end_delay_ms = run.end_delay_ms.max(calm_needed.as_millis() as u32);
+            run.hearing.weights =
+                [self.liars_weight, weight, weight].map(|it| Weights { lately: it, at_peak: it }).into();
             run.sizes.record(date, size(pps));
             self.outbox.put(now, run.clone());
             self.tracks.insert((victim, vector), Track { subject: Subject::Own(run), calm_from: Some(date) });
         }
         self.tracks.retain(|_, track| {
             let calm = Period { from: *track.calm_from.get_or_insert(date), until: date };
-            let is_over = calm.length() >= CALM_BEFORE_CLEAR;
+            let is_over = calm.length() >= calm_needed;
             if let Subject::Own(run) = &mut track.subject
+                && !self.is_thinned
                 && run.is_active()
                 && run.last_seen_at < date
             {

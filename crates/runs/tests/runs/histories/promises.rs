@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use floodwatch_record::folded::Victim;
 
-use super::script::{Disk, Fault, Flood, Kind, OWNERS, Script, TRAFFIC_MS};
+use super::script::{Disk, Fault, Flood, Kind, OWNERS, Script, THINNED_CALM_MS, TRAFFIC_MS};
 use super::world::{STEP_MS, World};
 use crate::parts::Attack;
 
@@ -84,6 +84,18 @@ impl Script {
         self.hears(owner, during_ms) && !self.any(during_ms, |kind| kind == Kind::Dull(owner))
     }
 
+    fn is_thinned(&self, owner: usize) -> bool {
+        self.any(&(0..u64::MAX), |kind| kind == Kind::Thinned(owner))
+    }
+
+    /// Whether it is thinned, and its twin has heard calm, rightly or not, for too short a time for it to tell.
+    fn is_overruled(&self, owner: usize, at_ms: u64) -> bool {
+        let calms = self.faults.iter().filter(|fault| fault.kind == Kind::Dull(owner ^ 1));
+        let mut starts_ms = calms.map(|fault| fault.during_ms.start);
+        self.is_thinned(owner)
+            && starts_ms.any(|from_ms| (from_ms..from_ms + THINNED_CALM_MS + 2 * GAP_MS).contains(&at_ms))
+    }
+
     fn is_in_touch(&self, owner: usize, during_ms: &Range<u64>) -> bool {
         let parts = [Kind::Outage, Kind::BadNetwork, Kind::CutOff(owner), Kind::Unanswered(owner)];
         !self.any(during_ms, |kind| parts.contains(&kind))
@@ -131,7 +143,8 @@ impl Script {
 
 fn alarms_are_raised(world: &World) -> Result<(), String> {
     let (script, now_ms) = (world.script, world.now_ms);
-    for (owner, tracker) in world.trackers() {
+    // A thinned owner can tell neither an onset nor an end promptly.
+    for (owner, tracker) in world.trackers().filter(|(_, tracker)| !tracker.is_thinned) {
         let counts_as_calm = tracker
             .outbox
             .calm_needs()
@@ -195,7 +208,9 @@ impl History<'_> {
         for flood in self.floods(0..TRAFFIC_MS) {
             for at_ms in steps(flood.during_ms.clone()) {
                 let is_witness = |owner| {
-                    self.script.sees(owner, &(at_ms..at_ms + 1)) && self.script.remembers(owner, at_ms)
+                    self.script.sees(owner, &(at_ms..at_ms + 1))
+                        && self.script.remembers(owner, at_ms)
+                        && !self.script.is_overruled(owner, at_ms)
                 };
                 let is_recorded =
                     self.attacks.iter().any(|attack| around(&dates(attack), ERROR_MS).contains(&at_ms));
@@ -225,12 +240,15 @@ impl History<'_> {
                 let speaks = |owner| {
                     self.script.hears(owner, &before_ms)
                         && self.script.sees(owner, &calm_ms)
+                        && !self.script.is_thinned(owner)
                         && self.script.is_in_touch(owner, &calm_ms)
                 };
-                twins
-                    .into_iter()
-                    .all(|owner| self.script.hears(owner, &(0..u64::MAX)) && !self.is_alone_cut_off(owner))
-                    || twins.into_iter().any(speaks)
+                let is_sound = |owner| {
+                    self.script.hears(owner, &(0..u64::MAX))
+                        && !self.is_alone_cut_off(owner)
+                        && !self.script.is_thinned(owner)
+                };
+                twins.into_iter().all(is_sound) || twins.into_iter().any(speaks)
             };
             promise!(!self.floods(0..at_ms).all(is_heard_calm), "joined: at {at_ms}");
         }
@@ -244,7 +262,11 @@ impl History<'_> {
 
     /// Whether each group has an owner that saw everything, and whom only outages of all servers kept from telling.
     fn is_fully_told(&self) -> bool {
-        let is_sound = |owner| self.script.sees(owner, &(0..u64::MAX)) && !self.is_alone_cut_off(owner);
+        let is_sound = |owner| {
+            self.script.sees(owner, &(0..u64::MAX))
+                && !self.script.is_thinned(owner)
+                && !self.is_alone_cut_off(owner)
+        };
         (0..OWNERS / 2).all(|group| is_sound(2 * group) || is_sound(2 * group + 1))
     }
 

@@ -10,6 +10,8 @@ use rand::prelude::*;
 pub const OWNERS: usize = 6;
 /// No flood goes on, and no fault begins, after this.
 pub const TRAFFIC_MS: u64 = 32_000;
+/// How much calm a thinned owner needs.
+pub const THINNED_CALM_MS: u64 = 8000;
 const HOUR_MS: i64 = 3_600_000;
 
 #[derive(Clone, Debug)]
@@ -43,6 +45,8 @@ pub enum Kind {
     Deaf(usize),
     /// It hears calm where its twin sees a thin flood.
     Dull(usize),
+    /// It gets few of its routers' samples, so it needs a long calm for an end.
+    Thinned(usize),
     /// A revision takes its group away, and another gives it back.
     Moved(usize),
     Down(usize, Disk),

@@ -142,6 +142,9 @@ impl<'a> World<'a> {
     fn run_owner(&mut self, owner: usize) {
         let Some(mut tracker) = self.hosts[owner].tracker.take() else { return };
         let now = mono(self.now_ms);
+        tracker.is_thinned = self.has(Kind::Thinned(owner));
+        tracker.liars_weight =
+            if (owner as u64 + self.script.seed / 8).is_multiple_of(2) { 1 } else { 1 << 20 };
         if self.has(Kind::Moved(owner)) {
             tracker.lose_group(now);
         } else if !self.has(Kind::Deaf(owner)) {
@@ -207,7 +210,7 @@ impl<'a> World<'a> {
     fn mistaken(&mut self, mut batch: Batch) -> Batch {
         match self.script.mistake {
             Some(Mistake::StampsAreKept) => {
-                batch.clock = SenderClock { sent_at: date(self.now_ms), not_before: None }
+                batch.clock = SenderClock { sent_at: date(self.now_ms), not_before: None, not_after: None }
             }
             Some(Mistake::OneMarkOverRuns) if batch.id.lane == Lane::New => {
                 let (highest, in_batch) = self.highest_runs.entry(batch.id.sender).or_default();

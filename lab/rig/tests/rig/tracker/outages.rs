@@ -77,8 +77,7 @@ fn a_twin_that_is_deaf_at_times_adds_no_attack() {
 }
 
 #[test]
-#[should_panic = "the victims are not"]
-fn known_bug_a_twin_that_loses_nearly_all_can_join_two_pulses() {
+fn a_twin_that_loses_nearly_all_joins_no_pulses() {
     for seed in 7..100 {
         run(ten_pulses(seed).fault(25.0..110.0, Fault::Lossy(Collectors(0..1), 0.95)))
             .assert_victims([HOST; 10]);

@@ -1,0 +1,135 @@
+//! Which of two owners is believed, for every way in which honest routers and a liar can be heard.
+
+use floodwatch_model::names::VantageId;
+use floodwatch_model::run::{Hearing, Run, Weights, Witness};
+use rayon::prelude::*;
+
+use crate::bench::Bench;
+use crate::parts::{date, size};
+
+const HOST: &str = "10.0.0.7/32";
+const WELL: u64 = 1024;
+const BADLY: u64 = 16 * WELL;
+
+/// The router at each place has that weight. One that is not heard is no witness.
+fn heard(run: Run, each: &[Option<u64>]) -> Run {
+    let heard = (0..).zip(each).filter_map(|(router, weight)| Some((VantageId(router), (*weight)?)));
+    let (witnesses, weights): (Vec<_>, _) = heard
+        .map(|(vantage, it)| (Witness { vantage, ..run.witnesses[0] }, Weights { lately: it, at_peak: it }))
+        .unzip();
+    Run { routers: witnesses.len() as u32, witnesses, hearing: Hearing { weights, ..run.hearing }, ..run }
+}
+
+/// It needs 15 s of calm.
+fn begin_poorly(bench: &mut Bench, each: &[Option<u64>]) -> Run {
+    let run = Run { end_delay_ms: 15_000, ..bench.draft(1, 0, HOST, 1000) };
+    bench.put(heard(run, each))
+}
+
+fn begin_well(bench: &mut Bench) -> Run {
+    let run = bench.draft(0, 0, HOST, 1000);
+    bench.put(heard(run, &[Some(WELL); 3]))
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Baseline {
+    BeforeTheOnset,
+    /// It may have learned the flood.
+    AfterTheOnset,
+    None,
+}
+
+/// One owner hears calm while its twin still sees the flood. Says whether that ends the attack.
+fn is_believed(calm: &[Option<u64>], flooded: &[Option<u64>], baseline: Baseline) -> bool {
+    let mut bench = Bench::new();
+    begin_poorly(&mut bench, flooded);
+    bench.until(if baseline == Baseline::AfterTheOnset { 3000 } else { 100 });
+    let run = bench.draft(0, 0, HOST, 1000);
+    let run = Run { baseline: run.baseline.filter(|_| baseline != Baseline::None), ..run };
+    let run = bench.put(heard(run, calm));
+    bench.until(6000);
+    bench.close(&run);
+    bench.until(6200);
+    bench.dates(HOST)[0].1.is_some()
+}
+
+/// The first router lies, and may send each owner what it likes. The fold cannot know which one that is.
+#[test]
+fn no_liar_or_cold_twin_decides_whose_calm_ends_an_attack() {
+    let ways = [None, Some(WELL), Some(WELL * 3 / 2), Some(BADLY)];
+    (0..ways.len().pow(8)).into_par_iter().for_each(|code| {
+        let each = Vec::from_iter((0..8).map(|place| ways[code / ways.len().pow(7 - place) % ways.len()]));
+        let [calm, flooded] = [0, 1].map(|owner| Vec::from_iter(each.iter().copied().skip(owner).step_by(2)));
+        if [&calm, &flooded].iter().any(|heard| heard.iter().flatten().count() < 2) {
+            return;
+        }
+        let entrances = (1..4).filter(|&router| flooded[router].is_some());
+        let (better, others): (Vec<_>, Vec<_>) = entrances
+            .partition(|&router| flooded[router] == Some(BADLY) && calm[router].is_some_and(|it| it < BADLY));
+        if is_believed(&calm, &flooded, Baseline::BeforeTheOnset) {
+            assert!(!better.is_empty() && others.len() <= 1, "a liar ended it: {calm:?} {flooded:?}");
+            for baseline in [Baseline::AfterTheOnset, Baseline::None] {
+                assert!(!is_believed(&calm, &flooded, baseline), "{baseline:?}: {calm:?} {flooded:?}");
+            }
+        } else {
+            assert!(better.len() < 2 || !others.is_empty(), "a liar held it: {calm:?} {flooded:?}");
+        }
+    });
+}
+
+#[test]
+fn a_poorly_informed_owner_joins_no_pulses_and_delays_no_clear() {
+    for is_outage in [false, true] {
+        let mut bench = Bench::new();
+        bench.tick();
+        bench.cut_all(is_outage);
+        let poor = begin_poorly(&mut bench, &[Some(BADLY); 3]);
+        for from_ms in [50, 10_000, 20_000, 30_000] {
+            bench.until(from_ms);
+            let run = begin_well(&mut bench);
+            bench.until(from_ms + 5000);
+            bench.close(&run);
+            bench.until(from_ms + 6000);
+            assert!(bench.ledger.reads_clear());
+        }
+        bench.cut_all(false);
+        bench.until(47_000);
+        let calm = floodwatch_model::run::Period { from: date(33_000), until: date(47_000) };
+        let state = floodwatch_model::run::RunState::Closed { calm };
+        bench.put(Run { last_seen_at: calm.from, state, ..poor });
+        bench.until(50_000);
+        assert_eq!(bench.dates(HOST), [50, 10_000, 20_000, 30_000].map(|from| (from, Some(from + 3000))));
+    }
+}
+
+#[test]
+fn a_flood_that_only_the_poorer_owner_sees_afterwards_is_recorded() {
+    let mut bench = Bench::new();
+    begin_poorly(&mut bench, &[Some(BADLY); 3]);
+    let run = begin_well(&mut bench);
+    bench.until(5000);
+    bench.close(&run);
+    bench.until(60_000);
+    assert_eq!(bench.dates(HOST), [(0, Some(3000)), (5000, None)]);
+}
+
+#[test]
+fn the_sizes_of_the_better_informed_owner_win_for_as_long_as_it_hears() {
+    let mut bench = Bench::new();
+    let sound = begin_well(&mut bench);
+    let mut stalled = begin_poorly(&mut bench, &[Some(WELL); 3]);
+    bench.until(5000);
+    // It has since recovered, but its peak is from the time in which it lost exports.
+    stalled.sizes.record(date(3000), size(3000));
+    stalled.sizes.record(date(4000), size(1000));
+    stalled.hearing.weights.iter_mut().for_each(|weights| weights.at_peak = 3 * WELL);
+    bench.put(stalled.clone());
+    bench.until(20_000);
+    bench.senders[0].is_cut_off = true;
+    bench.until(40_000);
+    assert_eq!(bench.ledger.attacks[0].peak_pps, sound.sizes.peak().sure.pps);
+    stalled.sizes.record(date(39_000), size(5000));
+    bench.put(Run { last_seen_at: date(40_000), ..stalled });
+    bench.until(45_000);
+    assert_eq!(bench.ledger.attacks[0].peak_pps, 5000);
+}
