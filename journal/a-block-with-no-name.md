@@ -42,6 +42,12 @@ Around a busy host the whole never triples, so its quiet areas are tried togethe
 
 We first meant to let two touching carpets of one length be each other's fringe. Each would then need a third of the other, and neither would end however far both fell.
 
+## What it costs
+
+Trying the quiet areas at first cost 13% of the CPU of a harmless replay, since each try counted hosts and built a second window. One pass over the samples now rules most tries out, and the whole search takes about 0.1%.
+
+That replay, of crowds, failovers and forgeries, was 99.999% available before and after. One with 80 floods went from 99.999% to 99.995%, named the same 77, and listed two more blocks as unconfirmed. Three hours of `calm-trusting`, with 900 changes in services, had no unnamed block.
+
 ## The loud walk
 
 A carpet of 14 million packets a second that walked through a /22 was only half named after 19 s. It is seed 27 of the random carpets, and failed each time. Its log had over 400 verdicts: the /22 was named in every round, and ended at once.
