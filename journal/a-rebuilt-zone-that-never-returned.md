@@ -13,6 +13,8 @@ With each `fsync` of the hubs held for 4.5 s, 0.7.0 showed just that at the firs
 | Let the hub drop the slots that no reader has seen | They may hold orders that the zone has acknowledged, and they are on the hub's disk a moment later |
 | **The backup waits for the disk** | Chosen. After 10 s it is refused, with the reason |
 
+With that, the same scene returns at both hubs, and so did 20 replays of the first. One gap is left: the command chooses between the hubs by their stored slots. So it can choose the shorter copy if one hub has missed the zone's last slots and the other has yet to store them.
+
 ## Routes that stayed `sending`
 
-It was seen in one of 669 rounds, after a controller's start with an empty folder. The speaker's socket lies in that folder, and the speaker binds again when the file at its path is no longer the one that it bound. If the file vanished between the bind and the look at it, the speaker remembered "no file", found no file ever after, and so never bound again. A test shows that. The window is a few microseconds unless the speaker loses the processor in it, which fits the rarity, but no log proves that this was the cause.
+It was seen in one of 669 rounds, after a controller's start with an empty folder. The speaker's socket lies in that folder, and the speaker binds again when the file at its path is no longer the one that it bound. If the file vanished between the bind and the look at it, the speaker remembered "no file", found no file ever after, and so never bound again. With the file removed at just that moment, the speaker of 0.7.0 had no socket 3 s later, and the mended one had. The window is a few microseconds unless the speaker loses the processor in it, which fits the rarity, but no log proves that this was the cause.

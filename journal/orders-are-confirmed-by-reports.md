@@ -21,6 +21,8 @@ The stream's orders carry `last_orders`, and the controller repeats them in its 
 
 `GET /v1/diversions?order=ID` makes the comparison on the server, so that it is written once. A hub asks each zone by that zone's own id. The answer has only the rows that overlap the order's prefix, so the command and the page can ask often in a campaign.
 
+A `divert` at a hub took 1.24 to 1.27 s, most of it a fixed wait, and now takes 0.14 to 0.15 s (six each, on loopback).
+
 ## What a release takes
 
 The page and the command left out the one attack on exactly the released prefix, and the policy's wider route for it, as "meant". But whoever presses Release beside a manual route may not know that a flood has begun under it. The guess is gone: every flood is named, at the price of one more click for whoever did mean it.

@@ -16,4 +16,6 @@ A flood on whole links had counted as the largest, so that it would stay among a
 
 ## An attack's last second as an unconfirmed flood
 
-Two demos of 7 minutes each left three such rows, all on a carpet, with 28 routers, and last seen 0.2 to 0.5 s before the attack's end. A tracker can report a sighting on a victim that has an open attack. The server dropped those for as long as the attack was open, but judges repeat a sighting for over 2 s, and the last repeat came after the end. The server now also drops a sighting that does not outlast its victim's attack.
+Two demos of 7 minutes left three such rows between them, all on a carpet, with 28 routers, and last seen 0.2 to 0.5 s before the attack's end. A tracker can report a sighting on a victim that has an open attack. The server dropped those for as long as the attack was open, but judges repeat a sighting for over 2 s, and the last repeat came after the end. The server now also drops a sighting that does not outlast its victim's attack.
+
+Three demos of 7 minutes then left no such row.

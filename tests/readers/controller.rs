@@ -276,7 +276,7 @@ fn no_start_strands_a_route() {
     bench.until("the route of the lost lines is withdrawn", || routes(&bench).is_empty());
     assert!(bench.read("state.err").contains("state.jsonl is damaged"));
     drop(controller);
-    bench.write("state/state.jsonl", "{\"version\":7}\n");
+    bench.write("state/state.jsonl", "{\"version\":999}\n");
     start().assert_refused("upgrade Floodwatch");
 }
 

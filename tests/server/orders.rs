@@ -26,7 +26,7 @@ fn controller(cluster: &Cluster, name: &str, policy: &str) -> Process {
         fs::write(cluster.path("ok"), "#!/bin/sh\n").unwrap();
         fs::set_permissions(cluster.path("ok"), fs::Permissions::from_mode(0o755)).unwrap();
     }
-    let args = format!("controller --config reader.toml --rules rules.toml --state-dir {name} --name {name}");
+    let args = format!("controller --config admin.toml --rules rules.toml --state-dir {name} --name {name}");
     let process = Process::start(floodwatch(cluster.path(""), &args).stderr(Stdio::null()));
     wait_for("its report", || page(cluster, 2, "").controllers.iter().any(|own| own.name == name && own.up));
     process

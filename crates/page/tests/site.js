@@ -44,6 +44,7 @@ export async function startSite(after, { regions, size, customers, rules, bgp = 
   write("site/cluster.toml", read("site/cluster.toml").replaceAll("http://", "https://").replace("[[collector]]", `$&\nmetrics = "${net}.9:7410"`));
   run(BINARY, "init site --update");
   run(BINARY, "token add site noor --role operator");
+  run(BINARY, "token add site ams --role controller");
   const startServer = (k) => start(BINARY, `server --config site/server-s${k}.toml`);
   const servers = [0, 1, 2].map(startServer);
   async function restartServer(k, ...lost) {
@@ -66,7 +67,7 @@ export async function startSite(after, { regions, size, customers, rules, bgp = 
   }
   const routes = () => run("birdc", "-s bird.sock show route table all");
   write("rules.toml", rules);
-  const controller = start(BINARY, `controller --config site/reader.toml --rules rules.toml --state-dir controller --name ams-1 --metrics ${net}.9:7411`);
+  const controller = start(BINARY, `controller --config site/tokens/ams.toml --rules rules.toml --state-dir controller --name ams-1 --metrics ${net}.9:7411`);
   const { floods, stop } = play(routers, `${net}.8`, [`${net}.9`, ...ports]);
   stops.push(stop);
 
