@@ -18,6 +18,7 @@ use floodwatch_tracker::{Duty, Haste, Report, Roster, Settings, Snapshot, Spread
 use crate::baselines::Ages;
 
 /// An owner's part of one version of the configuration.
+#[derive(Clone)]
 pub struct Charge {
     pub cell: CellId,
     /// The stream names a router by its place in here.

@@ -3,7 +3,7 @@
 //! ```text
 //! stream --> Sender --pages--> Receiver --> stream --> owner
 //!             |  ^---- acks ------'
-//!             '--> Ring
+//!             '--> Ring ---------> Replay ---> stream --> a second instance of the owner
 //! ```
 //!
 //! A [`Sender`] decides nothing about floods. It writes its stream as numbered records, and sends them within a budget.
@@ -22,6 +22,7 @@ mod log;
 mod page;
 mod receiver;
 mod record;
+mod replay;
 mod ring;
 mod sender;
 
@@ -29,7 +30,8 @@ use floodwatch_stream::time::Ms;
 
 pub use guards::GuardFilter;
 pub use receiver::{Receiver, Source};
-pub use ring::Ring;
+pub use replay::Replay;
+pub use ring::{Ring, Spooled};
 pub use sender::{Sender, SenderSettings, Statistics};
 
 /// A record is repeated until it is this old. What is older is only in the ring.
@@ -38,6 +40,8 @@ const REPEAT_FOR_MS: Ms = 3000;
 const GIVE_UP_AFTER_MS: Ms = REPEAT_FOR_MS + 500;
 /// A router tells of its load at least this often, even if the intake keeps none of its samples.
 const QUIET_SUMMARY_MS: Ms = 200;
+/// A page for the ring that is not full waits this long. A crash loses that.
+const SPOOL_AFTER_MS: Ms = 1000;
 
 /// What a sender with that budget can write in the time for which records are held.
 fn log_bytes(pages_per_s: f64) -> usize {

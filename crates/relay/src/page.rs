@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::record;
 
-const MAX_HEAD_LEN: usize = 32;
+/// A page of the ring has the head of its recall too.
+const MAX_HEAD_LEN: usize = 52;
 /// How many bytes of records a page holds.
 pub const ROOM: usize = MAX_BODY - MAX_HEAD_LEN;
 /// No sender gets this far, in milliseconds or in records. It keeps the receiver's sums from overflowing.

@@ -21,17 +21,18 @@ pub struct Ring<B> {
     serial: u64,
 }
 
-struct Slot<'a> {
-    serial: u64,
-    date: UnixMs,
-    page: &'a [u8],
+/// A page in a ring.
+pub struct Spooled<'a> {
+    pub serial: u64,
+    pub date: UnixMs,
+    pub body: &'a [u8],
 }
 
 impl<B: AsRef<[u8]> + AsMut<[u8]>> Ring<B> {
     /// Carries on after whatever the bytes hold.
     pub fn open(bytes: B) -> Self {
         let newest =
-            bytes.as_ref().chunks_exact(SLOT_LEN).filter_map(Slot::read).map(|slot| slot.serial).max();
+            bytes.as_ref().chunks_exact(SLOT_LEN).filter_map(Spooled::read).map(|slot| slot.serial).max();
         Self { serial: newest.map_or(0, |serial| serial.saturating_add(1)), bytes }
     }
 
@@ -57,8 +58,8 @@ impl<B: AsRef<[u8]> + AsMut<[u8]>> Ring<B> {
         Some(self.pages_from(self.serials().start).next()?.date)
     }
 
-    /// The pages with the records of that time, each with its date, in order. They are for a [`crate::Receiver`].
-    pub fn read(&self, time: Range<UnixMs>) -> impl Iterator<Item = (UnixMs, &[u8])> {
+    /// The pages with the records of that time, in order, from that serial number on.
+    pub fn read(&self, time: Range<UnixMs>, first: u64) -> impl Iterator<Item = Spooled<'_>> {
         let Range { start: mut low, end: mut high } = self.serials();
         while low < high {
             let middle = low.midpoint(high);
@@ -68,15 +69,16 @@ impl<B: AsRef<[u8]> + AsMut<[u8]>> Ring<B> {
             }
         }
         // The first page that is dated later holds the last of that time.
-        let mut is_done = false;
-        let is_needed = move |slot: &Slot| !std::mem::replace(&mut is_done, slot.date > time.end);
-        self.pages_from(low).take_while(is_needed).map(|slot| (slot.date, slot.page))
+        let mut is_done =
+            first > low && self.pages_from(first - 1).next().is_none_or(|it| it.date > time.end);
+        self.pages_from(low.max(first))
+            .take_while(move |it| !std::mem::replace(&mut is_done, it.date > time.end))
     }
 
-    fn pages_from(&self, first: u64) -> impl Iterator<Item = Slot<'_>> {
+    fn pages_from(&self, first: u64) -> impl Iterator<Item = Spooled<'_>> {
         (first..self.serial).filter_map(|serial| {
             let slot = &self.bytes.as_ref()[(serial % self.slots()) as usize * SLOT_LEN..][..SLOT_LEN];
-            Slot::read(slot).filter(|slot| slot.serial == serial)
+            Spooled::read(slot).filter(|slot| slot.serial == serial)
         })
     }
 
@@ -89,14 +91,14 @@ impl<B: AsRef<[u8]> + AsMut<[u8]>> Ring<B> {
     }
 }
 
-impl<'a> Slot<'a> {
+impl<'a> Spooled<'a> {
     fn read(slot: &'a [u8]) -> Option<Self> {
         let word = |at: usize| u64::from_le_bytes(*slot[at..].first_chunk().expect("a slot is longer"));
         let used = slot.get(..SLOT_HEAD_LEN + usize::from(word(24) as u16))?;
         (SipHasher13::new().hash(&used[8..]) == word(0)).then(|| Self {
             serial: word(8),
             date: UnixMs(word(16)),
-            page: &used[SLOT_HEAD_LEN..],
+            body: &used[SLOT_HEAD_LEN..],
         })
     }
 }
@@ -105,7 +107,7 @@ impl<'a> Slot<'a> {
 fn it_keeps_the_newest_pages_across_a_restart_and_a_torn_write() {
     let mut ring = Ring::open(vec![0; 10 * SLOT_LEN + 5]);
     let read = |ring: &Ring<_>, from, until| {
-        Vec::from_iter(ring.read(UnixMs(from)..UnixMs(until)).map(|(_, page)| page[0]))
+        Vec::from_iter(ring.read(UnixMs(from)..UnixMs(until), 0).map(|page| page.body[0]))
     };
     assert_eq!((ring.reaches_back_to(), read(&ring, 0, 9999)), (None, vec![]));
     (0..25).for_each(|page| ring.push(UnixMs(100 * u64::from(page)), &[page; 700]));

@@ -156,6 +156,13 @@ impl Stream {
         self.clear();
     }
 
+    /// Moves the events that had arrived by then to `earlier`.
+    pub fn move_until(&mut self, until: Mono, earlier: &mut Self) {
+        let mut parts = [std::mem::take(earlier), Self::default()];
+        self.deal(&mut parts, |parts, at| &mut parts[usize::from(at > until)]);
+        [*earlier, *self] = parts;
+    }
+
     /// Empties it into other streams. `slice_of` is given each event's arrival.
     pub(crate) fn deal<S>(&mut self, slices: &mut S, slice_of: impl Fn(&mut S, Mono) -> &mut Self) {
         for (told, tally, samples) in self.tallied() {

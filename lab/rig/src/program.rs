@@ -11,11 +11,11 @@ use std::sync::Arc;
 use floodwatch_flow::TunnelEnds;
 use floodwatch_model::export::ExportSettings;
 use floodwatch_model::ids::CellId;
-use floodwatch_model::keys::{FleetSecret, Sender};
+use floodwatch_model::keys::{FleetSecret, Sender, SenderKey};
 use floodwatch_model::names::{ServerName, VantageId};
-use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::topology::{Cell, Topology};
-use floodwatch_model::wire::{CellTag, links};
+use floodwatch_model::wire::{self, CellTag, Header, Kind, links};
 
 pub(crate) use self::collector::Collector;
 pub(crate) use self::server::Server;
@@ -168,4 +168,14 @@ impl Shell<'_> {
     pub fn tell(&mut self, to: Machine, body: impl Any) {
         self.sent.push((to, Message::Own { from: self.me, body: Box::new(body) }));
     }
+}
+
+/// A datagram of the relay's. Its records have numbers of their own, so it needs no sequence number.
+fn sealed(key: &SenderKey, kind: Kind, cell: CellTag, stamp: UnixMs, body: &[u8]) -> Vec<u8> {
+    let (header, buffer) = (
+        Header { kind, cell, stamp, sequence: 0, is_urgent: false, asks_for_note: false },
+        &mut [0; wire::MAX_LEN],
+    );
+    buffer[wire::HEADER_LEN..][..body.len()].copy_from_slice(body);
+    header.seal_in_place(key, buffer, body.len()).to_vec()
 }

@@ -58,6 +58,10 @@ pub enum Kind {
     Relayed,
     /// An owner's ack of such pages.
     RelayAck,
+    /// An owner asks for pages of a sender's ring.
+    Recall,
+    /// One of those.
+    Recalled,
 }
 
 /// Stands for a cell's name. A lone vantage is in one cell only, and sends the default.
@@ -156,6 +160,8 @@ impl<'a> Envelope<'a> {
                     Kind::Spells,
                     Kind::Relayed,
                     Kind::RelayAck,
+                    Kind::Recall,
+                    Kind::Recalled,
                 ]
                 .get(usize::from(kind))
                 .ok_or(DropReason::Malformed)?,

@@ -47,6 +47,10 @@ impl Arrivals {
         !self.runs.is_empty()
     }
 
+    pub fn first_hole(&self) -> Option<Range<Ms>> {
+        Some(self.below_at..self.runs.front()?.times.start)
+    }
+
     /// False for a record that has come before, or has been given up.
     #[inline]
     pub fn add(&mut self, number: u64, at: Ms) -> bool {
@@ -73,8 +77,8 @@ impl Arrivals {
         true
     }
 
-    /// Gives up each hole that ends by the record `floor`, or before that time.
-    pub fn give_up(&mut self, floor: u64, before: Ms) {
+    /// Gives up each hole that ends by the record `floor`, or before that time. `on_hole` is given the time of each.
+    pub fn give_up(&mut self, floor: u64, before: Ms, mut on_hole: impl FnMut(Range<Ms>)) {
         loop {
             let is_full = self.runs.len() > MOST_HOLES;
             let is_lost = |run: &mut Run| is_full || run.numbers.start <= floor || run.times.start < before;
@@ -82,6 +86,7 @@ impl Arrivals {
             // With no record before it, a hole reaches as far back as any mark.
             let from = self.below_at.max(times.start - 2 * super::losses::REMEMBERED_MS);
             let count = if from > self.below_at { u32::MAX.into() } else { numbers.start - self.below };
+            on_hole(self.below_at..times.start);
             self.losses.add(from..times.start, count);
             (self.below, self.below_at) = (numbers.end, times.end);
         }

@@ -35,6 +35,7 @@ pub struct Inflow {
     /// What to add to the sender's clock, and when its newest page was written.
     offset_ms: Ms,
     written_at: Ms,
+    pub pages_per_s: f64,
     allowance: Bucket,
     acked_at: Ms,
 }
@@ -66,6 +67,7 @@ impl Inflow {
             boot: None,
             offset_ms: 0,
             written_at: LONG_AGO,
+            pages_per_s,
             allowance: Bucket::new(pages_per_s * 1.05, burst),
             acked_at: LONG_AGO,
         }

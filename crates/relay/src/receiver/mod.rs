@@ -5,9 +5,12 @@
 //! cannot hold the owner up, since that waits only while it hears no more routers than may lie.
 
 mod arrivals;
+mod gaps;
 mod inflow;
 mod losses;
 mod router;
+
+use std::ops::Range;
 
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::Mono;
@@ -16,6 +19,7 @@ use floodwatch_stream::chance::Dice;
 use floodwatch_stream::time::{LONG_AGO, Ms, millis, mono};
 use floodwatch_stream::{Event, Stream, Summary, Survivor};
 
+use self::gaps::Gaps;
 use self::inflow::{Feed, Inflow};
 use self::router::Router;
 use crate::page::Head;
@@ -30,6 +34,7 @@ const DEAF_AFTER_MS: Ms = 1000;
 const REPAIR_MS: Ms = 400;
 
 /// One sender of the group.
+#[derive(Clone, Debug, PartialEq)]
 pub struct Source {
     /// Sorted.
     pub routers: Vec<VantageId>,
@@ -42,6 +47,7 @@ pub struct Receiver {
     routers: Vec<Router>,
     liars: usize,
     output: Output,
+    gaps: Gaps,
     hearing: Hearing,
     round_at: Ms,
 }
@@ -81,6 +87,7 @@ impl Receiver {
             routers: group,
             liars,
             output: Output { stream: Stream::default(), samples: Vec::new(), dice: Dice { state: seed } },
+            gaps: Gaps::new(sources.len(), Ms::MAX),
             hearing: Hearing::Deaf,
             round_at: LONG_AGO,
         }
@@ -103,7 +110,7 @@ impl Receiver {
     }
 
     /// Takes a page of the source's ring, with its date by the owner's clock. Its caller sets the pace.
-    pub fn on_spooled(&mut self, source: usize, written: Mono, body: &[u8]) -> Result<(), DropReason> {
+    pub(crate) fn on_spooled(&mut self, source: usize, written: Mono, body: &[u8]) -> Result<(), DropReason> {
         let ((head, mut records), written_at) = (Head::read(body)?, millis(written));
         if self.inflows[source].is_restarted_by(head, written_at)? {
             self.settle(source, u64::MAX, LONG_AGO);
@@ -158,7 +165,7 @@ impl Receiver {
 
     /// Gives up holes as [`arrivals::Arrivals::give_up`] does, and takes the marks that no hole is before.
     fn settle(&mut self, source: usize, floor: u64, before: Ms) {
-        self.inflows[source].arrivals.give_up(floor, before);
+        self.inflows[source].arrivals.give_up(floor, before, |hole| self.gaps.on_hole(source, hole));
         let below = self.inflows[source].arrivals.below();
         while let Some(first) = self.inflows[source].held_marks.first_entry().filter(|it| *it.key() < below) {
             let (at, bytes) = first.remove();
@@ -198,15 +205,48 @@ impl Receiver {
         (!matches!(self.hearing, Hearing::Waiting { .. })).then_some(&mut self.output.stream)
     }
 
+    /// In place of [`Self::poll`] in a replay, which waits for its senders itself.
+    pub(crate) fn take_spooled(&mut self, now: Mono) -> &mut Stream {
+        let before = std::mem::replace(&mut self.round_at, millis(now));
+        self.round(millis(now), millis(now) - before);
+        &mut self.output.stream
+    }
+
+    /// It looks for gaps from then on. That is where the owner's last start left off.
+    pub fn find_gaps_since(&mut self, time: Mono) {
+        self.gaps = Gaps::new(self.inflows.len(), millis(time));
+    }
+
+    /// Time that the owner has missed, and that its senders' rings may hold. Call it with each poll.
+    pub fn take_gap(&mut self, now: Mono) -> Option<Range<Mono>> {
+        let Self { gaps, routers, liars, .. } = self;
+        let gap =
+            gaps.poll(millis(now), |gaps| are_over(*liars, routers, |sender| gaps.has_missed(sender)))?;
+        Some(mono(gap.start)..mono(gap.end))
+    }
+
+    /// Whether more routers than may lie have missed time that no repeat can fill, and that is yet to be given as a gap.
+    pub fn awaits_gap(&self) -> bool {
+        are_over(self.liars, &self.routers, |sender| {
+            let open =
+                self.inflows[sender].arrivals.first_hole().and_then(|hole| self.gaps.wanted(sender, hole));
+            self.gaps.has_missed(sender) || open.is_some_and(|it| it.end - it.start > REPEAT_FOR_MS)
+        })
+    }
+
+    /// Whether each is heard, and its budget.
+    pub(crate) fn sources(&self, now: Mono) -> impl Iterator<Item = (bool, f64)> {
+        self.inflows.iter().map(move |it| (it.heard_until > millis(now) - DEAF_AFTER_MS, it.pages_per_s))
+    }
+
     fn listen(&mut self, now: Ms) {
         let is_heard = |&(sender, _): &router::Twin| self.inflows[sender].heard_until > now - DEAF_AFTER_MS;
         let hears =
             self.routers.iter().filter(|router| router.twins.iter().any(is_heard)).nth(self.liars).is_some();
         let lacks = || {
-            let has_holes =
-                |router: &&Router| router.reading.is_some_and(|it| self.inflows[it.0].arrivals.has_holes());
-            let unheard = |router: &&Router| router.reading.is_some() && !router.twins.iter().any(is_heard);
-            self.routers.iter().filter(|it| has_holes(it) || unheard(it)).nth(self.liars).is_some()
+            are_over(self.liars, &self.routers, |it| {
+                self.inflows[it].arrivals.has_holes() || !is_heard(&(it, 0))
+            })
         };
         self.hearing = match (self.hearing, hears) {
             (Hearing::Live, false) => Hearing::Waiting { until: now + REPEAT_FOR_MS - DEAF_AFTER_MS },
@@ -255,6 +295,15 @@ impl Receiver {
                 .unwrap_or(0),
         )
     }
+}
+
+/// Whether more than so many routers are read from senders of which that holds.
+fn are_over(count: usize, routers: &[Router], holds: impl Fn(usize) -> bool) -> bool {
+    routers
+        .iter()
+        .filter(|router| router.reading.is_some_and(|(sender, _)| holds(sender)))
+        .nth(count)
+        .is_some()
 }
 
 impl Output {

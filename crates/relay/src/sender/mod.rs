@@ -20,14 +20,12 @@ use self::thinning::Thinner;
 use crate::bucket::Bucket;
 use crate::log::Log;
 use crate::page::{self, Ack, Head};
-use crate::{GuardFilter, QUIET_SUMMARY_MS, REPEAT_FOR_MS, record};
+use crate::{GuardFilter, QUIET_SUMMARY_MS, REPEAT_FOR_MS, Ring, SPOOL_AFTER_MS, record, replay};
 
 /// The part of the budget that new records may take. The rest drains a burst, and fills holes.
 const NEW_SHARE: f64 = 0.75;
 /// A page that is not full leaves at most this often.
 const GATHER_MS: Ms = 20;
-/// A page for the ring that is not full waits this long. A crash loses that.
-const SPOOL_AFTER_MS: Ms = 1000;
 
 pub struct SenderSettings {
     /// Sorted. The stream names a router by its place in here.
@@ -143,9 +141,9 @@ impl Sender {
             if numbers.end == log.numbers().end && clock < oldest + SPOOL_AFTER_MS {
                 return;
             }
-            // A page's records must be dated within 16 bits of each other, and the clock may have jumped.
+            // A replay relies on a page holding no more time than that, and the clock may have jumped.
             let times =
-                numbers.clone().map_while(|it| log.time_of(it).filter(|&at| at <= oldest + REPEAT_FOR_MS));
+                numbers.clone().map_while(|it| log.time_of(it).filter(|&at| at <= oldest + SPOOL_AFTER_MS));
             let (count, newest) = times.fold((0, oldest), |(count, newest), at| (count + 1, newest.max(at)));
             numbers.end = numbers.start + count;
             let head = Head { boot: self.boot, sent_at: newest as u64, first: numbers.start, held_before: 0 };
@@ -164,6 +162,24 @@ impl Sender {
         }
         self.repeats.on_ack(owner, ack);
         Ok(())
+    }
+
+    /// Answers an owner's recall from the ring, with the budget that new pages leave.
+    pub fn on_recall(
+        &mut self,
+        now: Mono,
+        ring: &Ring<impl AsRef<[u8]> + AsMut<[u8]>>,
+        body: &[u8],
+        mut send: impl FnMut(&[u8]),
+    ) -> Result<(), DropReason> {
+        replay::answer(ring, body, |answer| {
+            let has_room = self.budget.has_more_than(self.budget.size() / 2, now);
+            if has_room {
+                self.budget.spend(now);
+                send(answer);
+            }
+            has_room
+        })
     }
 
     /// Sends what is due, as far as the budget allows. Call it after each [`Self::take`]. `send` is given the places of

@@ -3,6 +3,8 @@
 use std::sync::LazyLock;
 
 use floodwatch_model::sample::{Coverage, Delivery, Sample};
+use floodwatch_model::time::{Now, UnixMs};
+use floodwatch_relay::Replay;
 use floodwatch_stream::time::{Ms, millis, mono};
 use floodwatch_stream::{Event, Intake, Stream};
 use proptest::prelude::*;
@@ -73,6 +75,25 @@ proptest! {
             }
             stream.clear();
         }
+    }
+
+    #[test]
+    fn no_answer_keeps_a_replay_from_its_end(
+        answers in prop::collection::vec((mutant(), prop_oneof![START as u64 - 30_000..START as u64, any::<u64>()]), 0..20),
+    ) {
+        let (mut live, mut stream) = (receiver(), Stream::default());
+        live.on_page(mono(START), 0, mono(START), &PAGES[0], |_| {}).unwrap();
+        let now = Now { wall: UnixMs(START as u64), mono: mono(START) };
+        let mut replay = Replay::new(now, mono(START - 13_000)..mono(START - 3000), &live, receiver());
+        for (cursor, (page, date)) in (0_u64..).zip(answers) {
+            let head = postcard::to_stdvec(&((START - 1500) as u16, cursor, 1_u64, date)).unwrap();
+            prop_assert_eq!(replay.on_recalled(0, &[head, page].concat()), Ok(()));
+        }
+        for now in (START..START + 25_000).step_by(20) {
+            replay.poll(mono(now), |_, _| {});
+            while replay.step(&mut stream) {}
+        }
+        prop_assert!(replay.is_done() && stream.iter().all(|(told, _)| told.router == 0 && told.at <= replay.clock()));
     }
 
     #[test]

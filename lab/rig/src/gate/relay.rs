@@ -2,7 +2,7 @@
 //! records must be the same.
 //!
 //! Each sender thins by its own dice, and each tracker counts its seconds from its own start. So twins do not always repeat
-//! their own record either. Where the two differ, both are played again with other dice and starts, and a difference counts
+//! their own record either. Where the two differ, both are played again with other dice, starts and delays, and a difference counts
 //! if it stays. A flood that is missed, a false attack and a false clear count in the first play.
 
 use super::{Check, Story, liars, newly_wrong};
@@ -41,5 +41,8 @@ pub(super) fn check(story: &Story) -> Vec<Check> {
 
 fn play_again(scene: &Scene, play: u64) -> Outcome {
     let late = Fault::Kill(Machines::Collectors(0..usize::MAX));
-    scene.clone().luck(play).fault(0.0..play as f64 / MOST_PLAYS as f64, late).run()
+    // A relayed sample waits up to 20 ms for its page, so it meets other turns of the tracker.
+    let delayed = Fault::Exports { routers: 0..usize::MAX, loss: 0.0, delay_s: 0.005 * (play % 5) as f64 };
+    let scene = scene.clone().luck(play).fault(0.0..f64::INFINITY, delayed);
+    scene.fault(0.0..play as f64 / MOST_PLAYS as f64, late).run()
 }

@@ -50,13 +50,14 @@ struct Files {
     saved: Saved,
     outboxes: BTreeMap<RegionName, Vec<u8>>,
     tapes: BTreeMap<CellId, Vec<u8>>,
+    rings: relay::Rings,
 }
 
 impl Collector {
     pub fn start(sender: Sender, shell: &mut Shell, seed: u64) -> Self {
         let (mut core, now) =
             (tracking::Collector::new(&plan(sender, shell.config), shell.now, seed), shell.now.mono);
-        let Files { saved, outboxes, tapes } = shell.disk.files();
+        let Files { saved, outboxes, tapes, .. } = shell.disk.files();
         core.restore(now, saved);
         for (region, file) in outboxes {
             core.restore_outbox(now, region, file).expect("its own file");
@@ -144,7 +145,7 @@ impl Program for Collector {
                 self.core.on_datagrams(shell.now, cell, &[arrival], &mut self.scratch, |_| {});
             }
             Message::Datagram { from, bytes } => {
-                if self.relays.as_mut().and_then(|relays| relays.on_datagram(from, &bytes)).is_none() {
+                if self.relays.as_mut().and_then(|relays| relays.on_datagram(shell, from, &bytes)).is_none() {
                     _ = self.core.on_answer(shell.now, &bytes);
                 }
             }

@@ -114,3 +114,34 @@ fn a_guard_that_spans_cells_is_decided_from_its_prefixes_alone() {
         assert_eq!(outcome.assert_one(HOST, WARM..30.2, 40.0..40.8).basis, Basis::Guard);
     }
 }
+
+#[test]
+fn floods_that_no_owner_heard_are_replayed_from_the_rings() {
+    let outages =
+        [Fault::Kill(Servers(0..3)), Fault::Isolate(Collectors(0..8)), Fault::Pause(Collectors(0..8))];
+    let floods = [
+        flood(Vector::Ntp, "10.2.2.2", 5e5).during(26.0..36.0),
+        flood(Vector::Syn, HOST, 5e5).pulsed(2.0, 5.0).during(32.0..41.0),
+        flood(Vector::Dns, "10.4.0.0/22", 1e6).during(35.0..38.0),
+        flood(Vector::Icmp, "10.6.6.6", 5e5).during(42.0..55.0),
+    ];
+    for scene in layouts(62.0) {
+        let plot = |fault| floodwatch_rig::Plot { faults: Vec::from_iter(fault), changes: Vec::new() };
+        let plots = [None].into_iter().chain(outages.clone().map(|it| Some((WARM..50.0, it)))).map(plot);
+        let outcomes = scene.with_all(floods.clone()).run_variants(plots.collect());
+        assert_eq!(outcomes[0].assert_right().attacks().len(), 5);
+        for outcome in &outcomes {
+            let differences = outcome.differences(&outcomes[0]);
+            assert!(differences.is_empty(), "{:?}\n{}", outcome.plot, differences.join("\n"));
+        }
+    }
+}
+
+#[test]
+fn a_flood_that_needs_the_ring_of_one_late_vantage_is_recorded() {
+    let [.., scene] = layouts(50.0);
+    let scene = scene.servers(1).fault(WARM..45.0, Fault::Isolate(Collectors(0..1)));
+    let outcome = scene.with(syn().through(0..2)).run();
+    let attack = outcome.assert_one(HOST, 45.0..46.0, 45.0..46.0);
+    assert!((attack.dated.start - WARM).abs() < 0.1 && (attack.dated.end - 38.0).abs() < 0.1, "{outcome}");
+}

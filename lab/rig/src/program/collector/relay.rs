@@ -1,13 +1,21 @@
 //! A sender's side of a relayed layout: it relays each cell that it does not own, and the guards that span cells.
 
+use std::collections::BTreeMap;
+
 use floodwatch_collector::tracking::{CellPlan, Plan};
+use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::SenderKey;
-use floodwatch_model::wire::{self, Envelope, Header, Kind};
-use floodwatch_relay::{GuardFilter, Sender, SenderSettings};
+use floodwatch_model::wire::{Envelope, Kind};
+use floodwatch_relay::{GuardFilter, Ring, Sender, SenderSettings};
 use floodwatch_stream::Stream;
 use floodwatch_stream::chance::mix;
 
-use crate::program::{Machine, Shell};
+use super::Files;
+use crate::program::{Machine, Shell, sealed};
+
+const RING_BYTES_EACH: usize = 1 << 20;
+
+pub(super) type Rings = BTreeMap<CellId, Ring<Vec<u8>>>;
 
 pub(super) struct Relays {
     key: SenderKey,
@@ -46,29 +54,35 @@ impl Relays {
 
     pub fn take(&mut self, shell: &mut Shell, cell: usize, stream: &mut Stream) {
         let (plan, Some(sender)) = &mut self.cells[cell] else { return stream.clear() };
-        sender.take(shell.now.mono, stream, |_, _| {});
-        let stamp = shell.now.wall;
-        sender.poll(shell.now.mono, |owners, body| {
-            let header = Header {
-                kind: Kind::Relayed,
-                cell: plan.tag,
-                stamp,
-                sequence: 0,
-                is_urgent: false,
-                asks_for_note: false,
-            };
-            let buffer = &mut [0; wire::MAX_LEN];
-            buffer[wire::HEADER_LEN..][..body.len()].copy_from_slice(body);
+        let (now, rings) = (shell.now, &mut shell.disk.files::<Files>().rings);
+        let ring =
+            rings.entry(plan.id).or_insert_with(|| Ring::open(vec![0; RING_BYTES_EACH * plan.routers.len()]));
+        sender.take(now.mono, stream, |at, page| ring.push(now.wall - now.mono.since(at), page));
+        sender.poll(now.mono, |owners, body| {
             let judges = Vec::from_iter(owners.iter().map(|&owner| plan.judges[owner]));
-            shell.report(&judges, header.seal_in_place(&self.key, buffer, body.len()));
+            shell.report(&judges, &sealed(&self.key, Kind::Relayed, plan.tag, now.wall, body));
         });
     }
 
-    /// None if the datagram is no ack of an owner's.
-    pub fn on_datagram(&mut self, from: Machine, datagram: &[u8]) -> Option<()> {
-        let ack = Envelope::parse(datagram).ok().filter(|it| it.header.kind == Kind::RelayAck)?;
-        let (plan, sender) = self.cells.iter_mut().find(|(plan, _)| plan.tag == ack.header.cell)?;
-        let owner = plan.judges.iter().position(|&judge| Machine::Server(judge) == from)?;
-        sender.as_mut()?.on_ack(owner, ack.open(&self.key).ok()?).ok()
+    /// None if the datagram is not an owner's.
+    pub fn on_datagram(&mut self, shell: &mut Shell, from: Machine, datagram: &[u8]) -> Option<()> {
+        let (envelope, now) = (Envelope::parse(datagram).ok()?, shell.now);
+        let (plan, sender) = self.cells.iter_mut().find(|(plan, _)| plan.tag == envelope.header.cell)?;
+        let (sender, body) = (sender.as_mut()?, envelope.open(&self.key).ok()?);
+        match envelope.header.kind {
+            Kind::RelayAck => {
+                sender.on_ack(plan.judges.iter().position(|&it| Machine::Server(it) == from)?, body).ok()
+            }
+            Kind::Recall => {
+                let (ring, mut answers) = (shell.disk.files::<Files>().rings.get(&plan.id)?, Vec::new());
+                let keep = |answer: &[u8]| {
+                    answers.push(sealed(&self.key, Kind::Recalled, plan.tag, now.wall, answer))
+                };
+                sender.on_recall(now.mono, ring, body, keep).ok()?;
+                answers.iter().for_each(|answer| shell.answer(from, answer));
+                Some(())
+            }
+            _ => None,
+        }
     }
 }

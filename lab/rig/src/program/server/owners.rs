@@ -26,7 +26,9 @@ impl Server {
         bytes: &[u8],
     ) -> Result<(), DropReason> {
         let now = self.judges_clock(shell.now);
-        if let Some(page) = Envelope::parse(bytes).ok().filter(|it| it.header.kind == Kind::Relayed) {
+        if let Some(page) =
+            Envelope::parse(bytes).ok().filter(|it| matches!(it.header.kind, Kind::Relayed | Kind::Recalled))
+        {
             shell.work.sample_pages += 1;
             return self.owners.on_page(shell, now, arrived, from, &page);
         }

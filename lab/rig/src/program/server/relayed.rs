@@ -1,6 +1,8 @@
 //! A server's side of a relayed layout: an owner for each cell that no collector hears whole, and for each region's guards
 //! that span cells. Their runs go to the server's own outbox.
 
+mod group;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,45 +11,34 @@ use floodwatch_model::finding::Finding;
 use floodwatch_model::ids::{CellId, GroupId};
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::{RegionName, VantageId};
-use floodwatch_model::run::{self, Boot, Handover, Incarnation, JudgeId, RunIds, SizeNow, TrackerNews};
+use floodwatch_model::run::{self, Boot, Handover, Incarnation, JudgeId, RunIds, TrackerNews};
 use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
 use floodwatch_model::topology::{Cell, Topology};
 use floodwatch_model::verdict::Ruling;
-use floodwatch_model::wire::{self, CellTag, DropReason, Envelope, Header, Kind};
-use floodwatch_owner::{Charge, Findings, Owner};
-use floodwatch_relay::{Receiver, Source};
+use floodwatch_model::wire::{CellTag, DropReason, Envelope, Kind};
+use floodwatch_owner::{Charge, Findings};
+use floodwatch_relay::Source;
 use floodwatch_stream::chance::mix;
-use floodwatch_tracker::{Duty, Report, Roster, Snapshot};
+use floodwatch_tracker::{Duty, Roster};
 
+use self::group::{Group, Setup};
 use super::Files;
-use crate::program::{Config, Machine, SECRET, Shell};
+use crate::program::{Config, Machine, SECRET, Shell, sealed};
 
 const SAVE_EVERY: Duration = Duration::from_secs(5);
-/// Each size renews the lease of the region's alarm, and a tracker gives only one in a lease.
-const SIZE_EVERY: Duration = Duration::from_millis(200);
 
 /// A region, and one of its cells. None stands for the guards that span its cells.
 type GroupKey = (RegionName, Option<CellId>);
-/// The owners' baselines, with their dates by the servers' clock.
-pub(super) type Saved = BTreeMap<GroupKey, (Vec<(VantageId, UnixMs)>, Snapshot)>;
+pub(super) type Saved = BTreeMap<GroupKey, group::Saved>;
 
 pub(super) struct Owners {
     groups: BTreeMap<GroupKey, Group>,
     boot: Boot,
     ids: RunIds,
     save_due: Mono,
+    addresses: BTreeMap<Sender, Machine>,
     /// What owners that were given up have left, for the next poll.
     abandoned: Vec<(RegionName, Findings)>,
-}
-
-struct Group {
-    owner: Owner,
-    receiver: Receiver,
-    /// In the order of the receiver's sources, each with its routers.
-    senders: Vec<((Sender, CellTag), Vec<VantageId>)>,
-    handovers: Vec<Handover>,
-    /// The last size of a run that is still active, and when it was last given out.
-    last_size: Option<(SizeNow, Mono)>,
 }
 
 impl Owners {
@@ -58,6 +49,7 @@ impl Owners {
             boot: Boot(boot),
             ids,
             save_due: now + SAVE_EVERY,
+            addresses: BTreeMap::new(),
             abandoned: Vec::new(),
         }
     }
@@ -69,25 +61,7 @@ impl Owners {
             let (senders, seed) = (senders(topology, &cells), mix(seed, self.groups.len() as u64 + 1));
             let mut routers = Vec::from_iter(cells.iter().flat_map(|it| &it.roster).map(|it| it.vantage));
             routers.sort();
-            let source = |(_, own): &(_, Vec<_>)| Source {
-                routers: own.clone(),
-                pages_per_s: config.relay_pages_per_s(own),
-            };
-            let sources = Vec::from_iter(senders.iter().map(source));
-            let receiver =
-                || Receiver::new(&routers, topology.tolerance().liars(routers.len()), &sources, seed);
-            let saved =
-                shell.disk.files::<Files>().baselines.get(&key).filter(|_| !former.contains_key(&key));
-            let mut group = former.remove(&key).unwrap_or_else(|| Group {
-                owner: Owner::new(shell.now.mono, self.ids.clone(), TrackerNews::clock()),
-                receiver: receiver(),
-                senders: senders.clone(),
-                handovers: Vec::new(),
-                last_size: None,
-            });
-            if group.senders != senders {
-                (group.receiver, group.senders) = (receiver(), senders);
-            }
+            let saved = shell.disk.files::<Files>().baselines.get(&key);
             let charge = Charge {
                 cell: key.1.unwrap_or_default(),
                 roster: Roster { routers, tolerance: topology.tolerance() },
@@ -97,10 +71,14 @@ impl Owners {
                 shards: 1,
                 spread: None,
             };
-            group.owner.revise(charge, seed);
-            saved
-                .into_iter()
-                .for_each(|(dates, snapshot)| _ = group.owner.offer(dates, || Some(snapshot.clone())));
+            let source = |(name, routers): (_, Vec<_>)| {
+                (name, Source { pages_per_s: config.relay_pages_per_s(&routers), routers })
+            };
+            let setup = Setup { charge, sources: senders.into_iter().map(source).collect(), seed };
+            let group = match former.remove(&key) {
+                Some(group) => group.revised(shell.now, setup),
+                None => Group::start(shell.now, setup, self.ids.clone(), saved),
+            };
             self.groups.insert(key, group);
         }
         self.abandoned
@@ -116,24 +94,24 @@ impl Owners {
         from: Machine,
         page: &Envelope,
     ) -> Result<(), DropReason> {
-        let key = SECRET.sender_key(page.sender, page.generation);
+        let (key, name) = (SECRET.sender_key(page.sender, page.generation), (page.sender, page.header.cell));
         let (body, written) =
             (page.open(&key)?, Mono(now.mono.0.saturating_sub(now.wall.since(page.header.stamp))));
+        self.addresses.insert(page.sender, from);
         // Where a cell's owner and the guards' both take the page, the cell's answers.
         let mut answer = None;
-        for Group { receiver, senders, .. } in self.groups.values_mut() {
-            if let Some(source) = senders.iter().position(|(it, _)| *it == (page.sender, page.header.cell)) {
-                receiver.on_page(arrived, source, written, body, |ack| answer = Some(ack.to_vec()))?;
+        for group in self.groups.values_mut() {
+            let Some(source) = group.source(name) else { continue };
+            match page.header.kind {
+                Kind::Recalled => group.on_recalled(source, body),
+                _ => group
+                    .receiver
+                    .on_page(arrived, source, written, body, |ack| answer = Some(ack.to_vec()))?,
             }
         }
-        if let Some(ack) = answer {
-            let buffer = &mut [0; wire::MAX_LEN];
-            buffer[wire::HEADER_LEN..][..ack.len()].copy_from_slice(&ack);
-            shell.answer(
-                from,
-                Header { kind: Kind::RelayAck, ..page.header }.seal_in_place(&key, buffer, ack.len()),
-            );
-        }
+        answer
+            .iter()
+            .for_each(|ack| shell.answer(from, &sealed(&key, Kind::RelayAck, name.1, now.wall, ack)));
         Ok(())
     }
 
@@ -162,23 +140,21 @@ impl Owners {
         };
         let mut all = Vec::new();
         for (region, findings) in self.abandoned.drain(..) {
-            let run = |report| if let Report::Run(run) = report { Some(run) } else { None };
-            let runs = findings.reports.into_iter().filter_map(run).collect();
+            let runs = group::runs_of(findings).collect();
             all.push(TrackerNews { runs, ..blank(&region, UnixMs(0)) });
         }
         for ((region, _), group) in &mut self.groups {
             let mut news = blank(region, now.wall - now.mono.since(group.receiver.heard_until()));
-            group.weigh(now.mono, &mut news);
+            group.weigh(now, &mut news, |(sender, cell), recall| {
+                let datagram = sealed(&SECRET.sender_key(sender, 0), Kind::Recall, cell, now.wall, recall);
+                self.addresses.get(&sender).into_iter().for_each(|&to| shell.answer(to, &datagram));
+            });
             all.push(news);
         }
-        if now.mono >= self.save_due {
+        if now.mono >= self.save_due && !shell.config.are_disks_stuck {
             self.save_due = now.mono + SAVE_EVERY;
-            for (key, Group { owner, .. }) in &self.groups {
-                let dates =
-                    owner.baseline_dates(now.mono).into_iter().map(|(vantage, _)| (vantage, now.wall));
-                let saved = owner.tracker.as_ref().map(|tracker| (dates.collect(), tracker.snapshot()));
-                shell.disk.files::<Files>().baselines.extend(saved.map(|saved| (key.clone(), saved)));
-            }
+            let saved = self.groups.iter().filter_map(|(key, group)| Some((key.clone(), group.save(now)?)));
+            shell.disk.files::<Files>().baselines.extend(saved);
         }
         all.retain(|news| !(news.runs.is_empty() && news.sizes.is_empty()));
         all
@@ -188,7 +164,8 @@ impl Owners {
     pub fn limit(&self, now: Now, mut finding: Finding) -> Option<Finding> {
         let own = self.groups.iter().filter(|((region, _), _)| *region == finding.region);
         for (_, group) in own.filter(|_| finding.ruling == Ruling::Clear) {
-            let until = group.owner.calm_until()?.min(group.receiver.heard_until());
+            let until =
+                group.owner.calm_until().filter(|_| !group.holds_runs())?.min(group.receiver.heard_until());
             finding.valid_until = finding.valid_until.min(now.wall - now.mono.since(until) + LEASE);
         }
         Some(finding)
@@ -196,34 +173,6 @@ impl Owners {
 
     pub fn check_invariants(&self) {
         self.groups.values().flat_map(|group| &group.owner.tracker).for_each(|it| it.check_invariants());
-    }
-}
-
-impl Group {
-    fn weigh(&mut self, now: Mono, news: &mut TrackerNews) {
-        let Self { owner, receiver, handovers, last_size, .. } = self;
-        let mut has_work = receiver.poll(now).map(|stream| owner.take(stream)).is_some();
-        while has_work {
-            owner.count(now, |_, _| {});
-            handovers
-                .drain(..if owner.is_behind() { 0 } else { handovers.len() })
-                .for_each(|it| owner.adopt(&it));
-            for report in owner.weigh().into_iter().flat_map(|findings| findings.reports) {
-                match report {
-                    Report::Run(run) => {
-                        last_size.take_if(|(size, _)| size.number == run.id.number && !run.is_active());
-                        news.runs.push(run);
-                    }
-                    Report::Size(size) => news.sizes.push(last_size.insert((size, now)).0),
-                    Report::Unconfirmed(_) => {}
-                }
-            }
-            has_work = owner.has_backlog();
-        }
-        if let Some((size, given_at)) = last_size.as_mut().filter(|(_, at)| now.since(*at) >= SIZE_EVERY) {
-            *given_at = now;
-            news.sizes.push(*size);
-        }
     }
 }
 
