@@ -20,7 +20,7 @@ use crate::prefetch::prefetch;
 use crate::quality::Quality;
 use crate::scratch::Scratch;
 use crate::settings::Settings;
-use crate::timing::{MAX_SILENCE, Micros, Pace, SECOND, micros, mono};
+use crate::timing::{ExportClock, MAX_SILENCE, Micros, Pace, SECOND, micros, mono};
 use crate::watermark::{MAJOR_SHARE, Sender, Watermark};
 use crate::{evenness, netflow, sflow};
 
@@ -367,8 +367,17 @@ impl Router {
 
     /// An operator says that its exports are not queued, so whatever lag they have is their clocks' own.
     pub fn forgive_lag(&mut self) {
+        self.clocks().for_each(ExportClock::forgive);
+    }
+
+    /// The clock by which its datagrams are timed has been slewed forward by so much, which is no lag of theirs.
+    pub fn on_own_clock_gain(&mut self, gain: Duration) {
+        self.clocks().for_each(|clock| clock.on_own_gain(gain.as_micros() as Micros));
+    }
+
+    fn clocks(&mut self) -> impl Iterator<Item = &mut ExportClock> {
         let netflow = self.netflow.iter_mut().flat_map(|feed| feed.timings());
-        self.sflow.timings().chain(netflow).for_each(|(_, clock, _)| clock.forgive());
+        self.sflow.timings().chain(netflow).map(|(_, clock, _)| clock)
     }
 
     /// Takes back what [`Self::habits`] gave, here or at another collector.

@@ -7,7 +7,7 @@ use super::flow::{FRESH_MS, Flow};
 use super::message::{Domain, Message};
 use crate::health::Format;
 use crate::timing::{
-    Contents, Departure, ExportClock, Holes, MAX_GAP, MILLISECOND, Micros, Pace, SECOND, Stamp, micros,
+    Departure, ExportClock, Holes, MAX_GAP, MILLISECOND, Micros, Pace, SECOND, Stamp, micros,
 };
 
 /// An exporter has no cache once this many records in a row were single, fresh packets.
@@ -135,9 +135,7 @@ impl Stream {
         let own_ms = message.uptime_ms.is_none().then_some(own_ms as u32);
         // It may be of the second before, and would pass for a wall clock that was set back.
         if own_ms.is_none() || !decoded.step.is_overtaken {
-            let contents =
-                Contents { records: decoded.records.unwrap_or(0), follows_loss: decoded.step.follows_loss };
-            self.clock.on_datagram(now, reading_ms(message), own_ms, contents);
+            self.clock.on_datagram(now, reading_ms(message), own_ms);
         }
         self.clock.lag()
     }

@@ -15,7 +15,7 @@ use crate::habits::{SenderName, Timing};
 use crate::health::{Counters, Format, Refused};
 use crate::scratch::Scratch;
 use crate::settings::Settings;
-use crate::timing::{Arrival, Came, ClockMark, Contents, MAX_GAP, Micros, Pace};
+use crate::timing::{Arrival, Came, ClockMark, MAX_GAP, Micros, Pace};
 use crate::watermark::Sender;
 
 #[derive(Default)]
@@ -119,12 +119,7 @@ impl Feed {
         if let Some(lost) = lost {
             is_first_loss = stream.holes.on_next(now, datagram.stamp(), lost > 0);
             stream.uptime.observe(now, datagram.uptime_ms);
-            stream.clock.on_datagram(
-                now,
-                datagram.uptime_ms,
-                None,
-                Contents { records: read as u32, follows_loss },
-            );
+            stream.clock.on_datagram(now, datagram.uptime_ms, None);
         }
         // Each port notices a loss only at its own next sample, so the bound lingers. After an outage, a few
         // samples would stand for too much.

@@ -4,13 +4,12 @@
 //! than that has waited on its way. [`Lag`] follows the offset through drift and steps. A backlog is then dated into
 //! its own past however fast it drains, so it is neither a hole nor a spike.
 //!
-//! A clock that loses time sends the same bytes as a queue that fills. Only what follows tells them apart: a real
-//! queue goes on to vary or to overflow. [`Level`] watches for that.
+//! A clock that loses time sends the same bytes as a queue that fills. Only another clock tells them apart: the true
+//! time for a wall clock, and our own crystal if it is our clock that has gained. Any other lag may be a queue.
 
 use std::ops::Range;
 
 use super::lag::{ClockMark, LONGEST, Lag, PROBATION, SPARE};
-use super::level::{Cause, Contents, Level};
 use super::{MILLISECOND, Micros};
 
 /// Less lateness than this is jitter.
@@ -40,7 +39,6 @@ impl Departure {
 
 pub struct ExportClock {
     lag: Lag,
-    level: Level,
     standstill: Standstill,
     /// The part of the lag that is not taken off any date, because it is likelier to be the clock's own.
     undated: Micros,
@@ -78,7 +76,7 @@ impl ExportClock {
     }
 
     fn new(now: Micros, lag: Lag) -> Self {
-        Self { lag, level: Level::default(), standstill: Standstill::new(now), undated: 0, dates_from: 0 }
+        Self { lag, standstill: Standstill::new(now), undated: 0, dates_from: 0 }
     }
 
     pub fn mark(&self) -> Option<ClockMark> {
@@ -91,6 +89,11 @@ impl ExportClock {
     pub fn forgive(&mut self) {
         self.lag.forgive();
         self.undated = 0;
+    }
+
+    /// As [`Lag::on_own_gain`].
+    pub fn on_own_gain(&mut self, gain: Micros) {
+        self.lag.on_own_gain(gain);
     }
 
     /// As [`Lag::resumed`].
@@ -133,7 +136,7 @@ impl ExportClock {
 
     /// `own_ms` is our own wall clock, if the reading is a wall clock's.
     #[inline]
-    pub fn on_datagram(&mut self, now: Micros, reading_ms: u32, own_ms: Option<u32>, contents: Contents) {
+    pub fn on_datagram(&mut self, now: Micros, reading_ms: u32, own_ms: Option<u32>) {
         if reading_ms != self.lag.reading_ms() {
             self.standstill = Standstill::new(now);
         } else if self.standstill.extend(now) > STRETCHED_TICKS * self.lag.tick() + STRETCHED {
@@ -143,12 +146,6 @@ impl ExportClock {
             Some(own_ms) => self.lag.read_beside(now, reading_ms, own_ms),
             None => self.lag.read(now, reading_ms),
         }
-        let cause = self.level.add(now, self.lag(), self.lag.unsure(), contents);
-        if cause == Some(Cause::Slew) {
-            self.lag.forgive_slew();
-        }
-        // What is left of a level lag may be a longer path, so it still makes calm older.
-        let is_the_clocks = cause.is_some() || now < self.dates_from;
-        self.undated = self.lag.behind().min(if is_the_clocks { Micros::MAX } else { self.undated });
+        self.undated = self.lag.behind().min(if now < self.dates_from { Micros::MAX } else { self.undated });
     }
 }

@@ -16,7 +16,7 @@ const PROVEN: f64 = 1.0 / 128.0;
 pub const SPARE: Micros = 250 * MILLISECOND;
 const FADING: f64 = 2.0 * PROVEN;
 /// A longer one fades only by the clock's measured drift, and by what a crystal can wander.
-pub(super) const WANDER: f64 = 1e-4;
+const WANDER: f64 = 1e-4;
 /// A wall clock that never goes back can be slewed by up to a tenth, and lose a second at once, as at a leap second.
 const SLEW: f64 = 1.0 / 8.0;
 const LEAP: Micros = 1100 * MILLISECOND;
@@ -47,7 +47,9 @@ pub struct Lag {
     /// When the uptime last stepped, and how much later that was than by the quickest path.
     stepped: Option<Micros>,
     behind: f64,
-    /// The part of that which came faster than a slew.
+    /// What our own clock has gained, and has not been taken off that yet.
+    own_gain: f64,
+    /// The part of that lag which came faster than a slew.
     sudden: f64,
     /// The part that came while a busy sender's datagrams paused. A clock that is corrected lets them flow on.
     queued: f64,
@@ -81,6 +83,7 @@ impl Lag {
             stepped,
             behind,
             sudden,
+            own_gain: 0.0,
             queued: 0.0,
             pauses: [0; 2],
             datagrams: [0; 3],
@@ -114,13 +117,9 @@ impl Lag {
         Micros::from(self.grain_ms) * MILLISECOND
     }
 
-    /// How late the latest step was at most, and by how much it may have been less.
+    /// How late the latest step was at most.
     pub fn behind(&self) -> Micros {
         self.behind as Micros
-    }
-
-    pub fn unsure(&self) -> Micros {
-        self.unsure
     }
 
     /// When the clock's step to that reading would have shown by the quickest path, if the clock is believed.
@@ -161,10 +160,9 @@ impl Lag {
         })
     }
 
-    /// The part of the lag that came no faster than a slew has turned out to be the clock's own.
-    pub fn forgive_slew(&mut self) {
-        self.behind = self.behind.min(self.sudden);
-        self.lag = self.lag.min(self.behind());
+    /// Our own clock has been slewed forward by so much, in which time no datagram has waited.
+    pub fn on_own_gain(&mut self, gain: Micros) {
+        self.own_gain += gain as f64;
     }
 
     /// All of the lag has turned out to be the clock's own.
@@ -220,7 +218,8 @@ impl Lag {
             true if self.lag < SPARE => FADING,
             true => ((self.slip - (IN_STEP + self.doubt) as f64) / self.kept).max(0.0) + WANDER,
         };
-        self.behind = (self.behind + elapsed - step * (1.0 + fading)).max(0.0);
+        let own_gain = std::mem::take(&mut self.own_gain);
+        self.behind = (self.behind + elapsed - own_gain - step * (1.0 + fading)).max(0.0);
         let noise = unsure.max(std::mem::replace(&mut self.unsure, unsure)) as f64;
         let is_sudden = (elapsed - step).abs() > SLEW * step + noise;
         let leap = std::mem::replace(&mut self.leap, f64::from(is_sudden) * (elapsed - step));
@@ -238,7 +237,7 @@ impl Lag {
         self.queued = (self.queued + queued).clamp(0.0, self.behind);
         let lag = if self.is_believed { (self.behind as Micros).saturating_sub(unsure) } else { 0 };
         if lag.max(std::mem::replace(&mut self.lag, lag)) < IN_STEP {
-            (self.kept, self.slip) = (self.kept + step, self.slip + elapsed - step);
+            (self.kept, self.slip) = (self.kept + step, self.slip + elapsed - own_gain - step);
         }
         if !self.is_believed {
             self.doubt = self.doubt.max(unsure);

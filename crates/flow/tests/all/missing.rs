@@ -294,9 +294,9 @@ fn an_ipfix_clock_that_is_slewed_back_is_no_queue() {
 }
 
 #[test]
-fn an_ipfix_clock_that_stays_wrong_is_no_queue_once_it_has_stood_level_for_a_quarter_of_an_hour() {
+fn an_ipfix_queue_that_has_stood_level_for_a_quarter_of_an_hour_supports_no_clear() {
     let lost = |ms: u64| (ms.saturating_sub(10_000) / 12).min(2500);
-    play_ahead(ipfix_until(990_000, lost), |_| 60_000).assert_status(970_000..990_000, Ok(()));
+    play_ahead(ipfix_until(990_000, lost), |_| 60_000).assert_status(970_000..990_000, Err(NoSamples));
 }
 
 #[test]

@@ -1,10 +1,14 @@
 //! A clock that is slewed back, and the queues that look most like one.
 
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwatch_flow::Router;
 use floodwatch_model::link::Abstention::NoSamples;
 
 use crate::agent::Agent;
 use crate::timing::delayed;
-use crate::trace::{Arrival, play, play_on};
+use crate::trace::{Arrival, Trace, at, play, play_on};
 
 /// From 30 s on, one part in `one_in` of the time, up to `most_ms`.
 fn ramp(one_in: u64, most_ms: u64) -> impl Fn(u64) -> u64 {
@@ -36,12 +40,42 @@ fn limit_an_uptime_that_was_slewed_back_is_taken_for_a_queue() {
 }
 
 #[test]
-fn an_uptime_that_was_slewed_back_is_no_queue_once_it_has_stood_level_for_a_quarter_of_an_hour() {
-    for (uptime_grain_ms, most_ms) in [(1, 3000), (10, 20_000), (1000, 3000)] {
-        let (agent, known_ms) =
-            (Agent { calm_pps: 100_000.0, uptime_grain_ms, ..Agent::default() }, 960_000 + 12 * most_ms);
-        play(slewed(&agent, known_ms + 20_000, ramp(12, most_ms)))
-            .assert_status(known_ms..known_ms + 20_000, Ok(()));
+fn an_uptime_that_was_slewed_back_is_late_until_two_crystals_could_have_drifted_that_far_apart() {
+    for uptime_grain_ms in [1, 10] {
+        let agent = Agent { calm_pps: 100_000.0, uptime_grain_ms, ..Agent::default() };
+        let trace = play(slewed(&agent, 6_000_000, ramp(12, 1300)));
+        trace.assert_status(50_000..2_000_000, Err(NoSamples));
+        trace.assert_status(5_980_000..6_000_000, Ok(()));
+    }
+}
+
+/// The collector's clock gains 3 s over 36 s, and it says so after each second. A queue then adds `queue_ms`.
+fn at_a_slewed_collector(uptime_grain_ms: u64, queue_ms: u64) -> Trace {
+    let (agent, gained) = (Agent { uptime_grain_ms, ..Agent::default() }, ramp(12, 3000));
+    let arrivals = delayed(slewed(&agent, 90_000, &gained), |ms| queue_ms * u64::from(ms > 50_000));
+    let (before, after): (Vec<_>, _) = arrivals.into_iter().partition(|(micros, _)| *micros < 70_000_000);
+    let (mut router, mut told_ms) = (Router::new(Arc::default()), 0);
+    for (micros, bytes) in before {
+        let by_then_ms = gained(micros / 1_000_000 * 1000);
+        router.on_own_clock_gain(Duration::from_millis(
+            by_then_ms - std::mem::replace(&mut told_ms, by_then_ms),
+        ));
+        _ = router.on_datagram(
+            at(0) + Duration::from_micros(micros),
+            1,
+            &bytes,
+            &mut Default::default(),
+            |_| (),
+        );
+    }
+    play_on(router, after)
+}
+
+#[test]
+fn a_collectors_own_slew_makes_no_router_late_and_hides_no_queue() {
+    for uptime_grain_ms in [1, 1000] {
+        at_a_slewed_collector(uptime_grain_ms, 0).assert_status(71_000..90_000, Ok(()));
+        at_a_slewed_collector(uptime_grain_ms, 1500).assert_status(71_000..90_000, Err(NoSamples));
     }
 }
 
@@ -108,8 +142,7 @@ fn a_link_that_is_a_little_too_slow_supports_no_clear_whether_its_buffer_fills_o
 }
 
 #[test]
-#[should_panic(expected = "at 1000000 ms")]
-fn known_bug_a_level_queue_now_and_then_passes_for_a_slew() {
+fn a_level_queue_never_passes_for_a_slew() {
     for seed in 0..20 {
         let agent = Agent { seed, calm_pps: 100_000.0, ..Agent::default() };
         play(delayed(agent.run(0..1_020_000), ramp(12, 1500)))
