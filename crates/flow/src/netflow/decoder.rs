@@ -157,13 +157,14 @@ impl Decoder {
         let (mut values, mut last_packets) = (Values::default(), 0);
         while set.len() >= min_length && (set.len() > ALIGNMENT || !is_padding(set)) {
             reading.records += 1;
+            let digests = move || template.digests(set);
             if reading.records > MAX_RECORDS || template.read(&mut set, &mut values).is_none() {
                 return Err(Refused::Malformed);
             }
             let session = &mut sessions[place];
             if template.is_options {
                 session.rates.on_options(now, fields, &values);
-                session.sampler_counts.on_options(now, fields, &values);
+                session.sampler_counts.on_options(now, fields, &values, digests);
                 continue;
             }
             let mut flow = Flow::of(template, &values, tunnels, &mut session.shown);
@@ -200,7 +201,7 @@ impl Decoder {
                     && (timeout_ms.is_some() || session.has_shown_cache);
                 let start = times.written_start.filter(|_| !is_dubious);
                 let is_guessed = start.is_none() && timeout_ms.or(session.long_flows.interval_ms()).is_none();
-                session.long_flows.since_record_before(now, &mut flow, &values, start, timeout_ms);
+                session.long_flows.since_record_before(now, &mut flow, &values, digests, start, timeout_ms);
                 flow.lacks_usual_start = fields.has(Field::Start) && is_guessed;
                 if flow.packets == 0 {
                     continue;
@@ -220,8 +221,11 @@ impl Decoder {
                     Some((known, rate)) if known == asked => rate,
                     _ => found.insert((asked, rates::find(sessions, &sessions[place], flow.origin))).1,
                 };
-                let mut signs = RATE_FIELDS.into_iter().chain([Field::Sampler]);
-                flow.seems_unsampled = may_be_unsampled && signs.all(|field| values[field] == 0);
+                let is_zero = |field| values[field] == 0;
+                flow.seems_unsampled = flow.rate.is_none()
+                    && may_be_unsampled
+                    && is_zero(Field::Sampler)
+                    && RATE_FIELDS.into_iter().all(is_zero);
             }
             each(Part::Flow(flow));
         }

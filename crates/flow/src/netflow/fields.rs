@@ -238,14 +238,11 @@ pub struct Values<'a> {
     pub ipv6: [u128; 2],
     pub inner_ipv6: [u128; 2],
     pub section: &'a [u8],
-    /// Digests of its [`Field::Key`]s and its [`Field::Detail`]s.
-    pub keys: u64,
-    pub details: u64,
 }
 
 impl Default for Values<'_> {
     fn default() -> Self {
-        Self { numbers: [0; _], ipv6: [0; 2], inner_ipv6: [0; 2], section: &[], keys: 0, details: 0 }
+        Self { numbers: [0; _], ipv6: [0; 2], inner_ipv6: [0; 2], section: &[] }
     }
 }
 

@@ -104,7 +104,7 @@ impl Flow {
             is_egress: values[Field::Direction] == 1,
             // Any other value says that the router does not know. Junos writes 255.
             has_direction: fields.has(Field::Direction) && values[Field::Direction] <= 1,
-            vrfs: [Field::InputVrf, Field::OutputVrf].map(|field| values[field] as u32),
+            vrfs: [values[Field::InputVrf] as u32, values[Field::OutputVrf] as u32],
             ..flow
         }
     }

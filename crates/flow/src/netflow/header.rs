@@ -92,15 +92,18 @@ impl Header {
 
 #[inline(always)]
 fn ipv4(values: &Values, fields: [Field; 2]) -> [u128; 2] {
-    fields.map(|field| Sample::ipv4(values[field] as u32))
+    [Sample::ipv4(values[fields[0]] as u32), Sample::ipv4(values[fields[1]] as u32)]
 }
 
 #[inline(always)]
 fn first_ports(values: &Values, protocol: u8) -> [u16; 2] {
-    let own = match protocol {
-        Sample::TCP => [Field::TcpSourcePort, Field::TcpDestinationPort],
-        _ => [Field::UdpSourcePort, Field::UdpDestinationPort],
+    let port = |any, tcp, udp| match values[any] {
+        0 => values[if protocol == Sample::TCP { tcp } else { udp }] as u16,
+        port => port as u16,
     };
-    [(Field::SourcePort, own[0]), (Field::DestinationPort, own[1])]
-        .map(|(any, own)| if values[any] > 0 { values[any] } else { values[own] } as u16 * u16::from(has_ports(protocol)))
+    let mask = u16::from(has_ports(protocol));
+    [
+        mask * port(Field::SourcePort, Field::TcpSourcePort, Field::UdpSourcePort),
+        mask * port(Field::DestinationPort, Field::TcpDestinationPort, Field::UdpDestinationPort),
+    ]
 }

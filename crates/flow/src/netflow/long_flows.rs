@@ -15,6 +15,7 @@ use smallvec::SmallVec;
 
 use super::fields::{Field, Values};
 use super::flow::{Counting, Flow};
+use super::template::Digests;
 use crate::timing::{MILLISECOND, Micros};
 
 /// The longest timeout that we support, and so the span of a flow where nothing tells it.
@@ -87,6 +88,7 @@ impl LongFlows {
         now: Micros,
         flow: &mut Flow,
         values: &Values,
+        digests: impl Fn() -> Digests,
         start: Option<u64>,
         timeout_ms: Option<u32>,
     ) {
@@ -99,20 +101,22 @@ impl LongFlows {
         let ended_ms = now_ms - i64::from(end_ms);
         let it = &flow.sample;
         let ends = (it.source, it.destination, it.source_port, it.destination_port, it.protocol);
+        let digests = digests();
+        let keys = digests.keys ^ values[Field::InputVrf] ^ values[Field::OutputVrf] << 32;
         // A firewall's flow is its connection, and each of its events may have other fields.
         let class = (values[Field::FirewallEvent] == 0).then(|| {
-            let keys = if start.is_some() { 0 } else { values.keys };
-            let vrfs = if start.is_some() { [0; 2] } else { flow.vrfs };
+            let keys = if start.is_some() { 0 } else { keys };
             // Flows inside a stranger's tunnel have only its header as their sample.
-            let inner =
-                [Field::Destination4, Field::InnerDestination4, Field::InnerSourcePort].map(|it| values[it]);
-            (keys, vrfs, inner, values.inner_ipv6, values[Field::Sampler], values[Field::DestinationPort])
+            let inner = values[Field::Destination4]
+                ^ values[Field::InnerDestination4] << 16
+                ^ values[Field::InnerSourcePort] << 48
+                ^ values.inner_ipv6[1] as u64;
+            (keys, inner, values[Field::Sampler], values[Field::DestinationPort])
         });
         let hasher = self.flows.hasher();
         let key = hasher.hash_one((ends, it.input_interface, flow.is_egress, start, class));
-        let details = class.map_or(0, |_| {
-            hasher.hash_one((values.keys, flow.vrfs, values.details, it.output_interface, it.source_as))
-        });
+        let details =
+            class.map_or(0, |_| hasher.hash_one((keys, digests.details, it.output_interface, it.source_as)));
         let mut alike = self.flows.remove(&key).unwrap_or_default();
         alike.retain(|it| ended_ms < it.counted.ended_ms + MEMORY_MS);
         // Records with no start may be one flow's, however often they come.

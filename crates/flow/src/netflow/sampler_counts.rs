@@ -3,6 +3,7 @@
 use foldhash::HashMap;
 
 use super::fields::{Field, Fields, Values};
+use super::template::Digests;
 use crate::quality::COUNTED_SAMPLES;
 use crate::timing::{Micros, SECOND};
 
@@ -26,8 +27,14 @@ struct Counted {
 }
 
 impl SamplerCounts {
-    pub fn on_options(&mut self, now: Micros, fields: Fields, values: &Values) {
-        let key = [values[Field::Sampler], values[Field::Input], values.keys];
+    pub fn on_options(
+        &mut self,
+        now: Micros,
+        fields: Fields,
+        values: &Values,
+        digests: impl Fn() -> Digests,
+    ) {
+        let key = [values[Field::Sampler], values[Field::Input], digests().keys];
         if !fields.has(Field::PacketsObserved)
             || self.samplers.len() == MAX_SAMPLERS && !self.samplers.contains_key(&key)
         {

@@ -36,24 +36,26 @@ pub fn spread(sent: Micros, flow: &Flow, rate: u32, scratch: &mut Scratch) {
     let is_one_each = copies == flow.packets && start <= sent && flow.recent == 1.0;
     let weight = if is_one_each { rate.into() } else { packets.saturating_add(copies / 2) / copies };
     let sample = Sample { weight: weight.min(u32::MAX.into()) as u32, ..flow.sample };
-    let mut add = |copies: u64, span: Range<Micros>| {
-        scratch.flows.extend(std::iter::repeat_n(sample, copies as usize));
-        let is_like = |other: &Range<Micros>| {
-            other.start.abs_diff(span.start).max(other.end.abs_diff(span.end)) < SAME_TIME
-        };
-        match scratch.flow_spans.last_mut() {
-            _ if copies == 0 => {}
-            Some((last, until)) if is_like(last) => *until = scratch.flows.len(),
-            _ => scratch.flow_spans.push((span, scratch.flows.len())),
-        }
-    };
     let (from, until) = (sent.saturating_sub(start), sent - end);
     if is_one_each && copies > 1 && flow.has_packet_times {
         // Spread like the rest, the first and the last would make every flood bulge in its middle.
-        add(1, from..from);
-        add(copies - 2, from..until);
-        add(1, until..until);
+        add(scratch, sample, 1, from..from);
+        add(scratch, sample, copies - 2, from..until);
+        add(scratch, sample, 1, until..until);
     } else {
-        add(copies, from..until);
+        add(scratch, sample, copies, from..until);
+    }
+}
+
+#[inline(always)]
+fn add(scratch: &mut Scratch, sample: Sample, copies: u64, span: Range<Micros>) {
+    scratch.flows.extend(std::iter::repeat_n(sample, copies as usize));
+    let is_like = |other: &Range<Micros>| {
+        other.start.abs_diff(span.start).max(other.end.abs_diff(span.end)) < SAME_TIME
+    };
+    match scratch.flow_spans.last_mut() {
+        _ if copies == 0 => {}
+        Some((last, until)) if is_like(last) => *until = scratch.flows.len(),
+        _ => scratch.flow_spans.push((span, scratch.flows.len())),
     }
 }

@@ -47,6 +47,8 @@ struct Run {
     numbers: SmallVec<[Number; 16]>,
     /// Each with its offset and length.
     others: SmallVec<[(Field, u16, u16); 2]>,
+    /// The same for its keys and details, which few records need.
+    digested: Vec<(Field, u16, u16)>,
     then: Option<Field>,
 }
 
@@ -89,7 +91,6 @@ impl Template {
     /// Takes one record. `None` if it is cut short.
     #[inline(always)]
     pub fn read<'a>(&self, rest: &mut &'a [u8], values: &mut Values<'a>) -> Option<()> {
-        (values.keys, values.details) = (0, 0);
         for run in &self.runs {
             // Each number is loaded as eight bytes, which may reach past the record.
             let (bytes, fixed) = (*rest, rest.split_off(..run.length)?);
@@ -100,15 +101,46 @@ impl Template {
                 put(values, field, fixed.get(offset.into()..)?.get(..length.into())?);
             }
             if let Some(field) = run.then {
-                let length = match *rest.split_off_first()? {
-                    255 => take_u16(rest)?,
-                    short => short.into(),
-                };
-                put(values, field, rest.split_off(..length.into())?);
+                put(values, field, take_varying(rest)?);
             }
         }
         Some(())
     }
+
+    /// Of the record that `rest` begins with.
+    pub fn digests(&self, mut rest: &[u8]) -> Digests {
+        let mut digests = Digests::default();
+        let mut add = |field, bytes: Option<&[u8]>| match field {
+            Field::Key => digests.keys = FixedState::with_seed(digests.keys).hash_one(bytes),
+            Field::Detail => digests.details = FixedState::with_seed(digests.details).hash_one(bytes),
+            _ => {}
+        };
+        for run in &self.runs {
+            let fixed = rest.split_off(..run.length).unwrap_or_default();
+            for &(field, offset, length) in &run.digested {
+                add(field, fixed.get(offset.into()..usize::from(offset + length)));
+            }
+            run.then.into_iter().for_each(|field| add(field, take_varying(&mut rest)));
+        }
+        digests
+    }
+}
+
+/// Of a record's [`Field::Key`]s, and of its [`Field::Detail`]s.
+#[derive(Clone, Copy, Default)]
+pub struct Digests {
+    pub keys: u64,
+    pub details: u64,
+}
+
+/// Takes a field that begins with its length.
+#[inline(always)]
+fn take_varying<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = match *rest.split_off_first()? {
+        255 => take_u16(rest)?,
+        short => short.into(),
+    };
+    rest.split_off(..length.into())
 }
 
 #[inline(always)]
@@ -132,8 +164,6 @@ fn put<'a>(values: &mut Values<'a>, field: Field, bytes: &'a [u8]) {
         Field::InnerSource6 => values.inner_ipv6[0] = address(),
         Field::InnerDestination6 => values.inner_ipv6[1] = address(),
         Field::FrameSection | Field::IpSection => values.section = bytes,
-        Field::Key => values.keys = FixedState::with_seed(values.keys).hash_one(bytes),
-        Field::Detail => values.details = FixedState::with_seed(values.details).hash_one(bytes),
         _ => {}
     }
 }
@@ -176,6 +206,8 @@ impl Builder {
         let offset = self.run.length;
         if field.is_number() {
             self.run.numbers.push(Number { field, spare_bits: 64 - 8 * length as u8, offset: offset as u16 });
+        } else if matches!(field, Field::Key | Field::Detail) {
+            self.run.digested.push((field, offset as u16, length as u16));
         } else if field != Field::Unused {
             self.run.others.push((field, offset as u16, length as u16));
         }
