@@ -21,3 +21,7 @@
 **Cost.** An sFlow router whose uptime is slewed back by 3 s is late for about six hours, where most were for 15 minutes. It takes a host whose time daemon slews by over a second, and faster than one part in 64. ntpd steps its clock in that case, which leaves the uptime alone. `relearn --force` ends it at once. In that time its samples are also dated 3 s early.
 
 **Tests.** Two tests asked for the guess, and now ask for the opposite. One shows that the lag of 1.3 s ends by itself within 100 minutes.
+
+## An end whose last exports are overtaken
+
+If a flood's last 2 s of exports are held up for 6 s, and newer ones pass them, its end is dated 2 s early. That stays open. When the calm has lasted long enough to end the attack, those exports have not come, and the datagrams so far are just those of a loss. Waiting for them would delay every end after a loss by the longest delay that we allow, which is two minutes. Dating the end at the start of the calm would date it late after every real loss. And a verdict that has been shown cannot change.

@@ -1,4 +1,4 @@
-//! What the log says about a running collector: changes only, and at a bounded rate.
+//! A running collector's regular check. It corrects for a slew of the clock, and logs changes at a bounded rate.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,6 +10,7 @@ use floodwatch_model::names::list;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
+use super::clock::Slew;
 use super::shared::Shared;
 use super::survey::{State, Survey};
 
@@ -23,8 +24,12 @@ const MOST_NAMED: usize = 5;
 pub(super) async fn watch(shared: &Shared) {
     let (mut last, mut logged, mut rest) = (None, BTreeMap::new(), 0_u32);
     let (began, mut pulse, mut pages) = (Instant::now(), Pulse::default(), 0);
+    let mut slew = Slew::default();
     loop {
         sleep(CHECK_EVERY).await;
+        if let Some(gain) = slew.gain() {
+            shared.cells().collector.on_clock_gain(gain);
+        }
         if let Some(awaited) = shared.revision.read().plan.awaited() {
             let trouble = format!("waiting for a server to send {awaited}");
             pulse.beat(Some(trouble.as_str()).filter(|_| began.elapsed() < START_WITHIN));
@@ -81,8 +86,8 @@ fn abstaining(survey: &Survey) -> Vec<String> {
 fn log_losses(shared: &Shared, survey: &Survey, logged: &mut BTreeMap<&'static str, u64>) -> bool {
     let mut any = false;
     for (what, totals) in [("datagrams refused", &survey.refused), ("samples missed", &survey.missed)] {
-        // Sampling in both directions is no fault.
-        let totals = totals.iter().filter(|(why, _)| **why != "seen_twice");
+        // Sampling in both directions is no fault, and nor is a VPN.
+        let totals = totals.iter().filter(|(why, _)| !matches!(**why, "seen_twice" | "other_vrf"));
         let rises =
             totals.map(|(&why, &total)| (why, total.saturating_sub(logged.insert(why, total).unwrap_or(0))));
         let rises: Vec<_> =

@@ -172,6 +172,13 @@ impl Collector {
         Ok(())
     }
 
+    /// The monotonic clock has been slewed forward by so much, which no router's exports have waited.
+    pub fn on_clock_gain(&self, gain: std::time::Duration) {
+        for cell in &self.cells {
+            cell.feeds.lock().exporters.iter().for_each(|it| it.lock().decoder.on_own_clock_gain(gain));
+        }
+    }
+
     /// The readers' timed work: it moves the watermarks on, and sends the link pages. Call it after each batch of
     /// datagrams, and at least every 10 ms. It gives the cell's haste if that is due to be [weighed](Self::weigh).
     pub fn report(&self, clock: impl Fn() -> Now, cell: usize, mut send: impl Uplinks) -> Option<Haste> {
