@@ -27,6 +27,8 @@
 
 The second cause cannot show in the rig, whose collectors read a backlog in no time. A router's silence now counts from when its latest datagram was *read*.
 
+On real processes, both collectors stood still for 35 s, or ran for 1 ms in 500 or 3 ms in 1,000. Their sockets overflowed, and each of the twelve floods was one attack of 1.00 to 1.05 times its size.
+
 An sFlow pool goes on growing through a gap. That passed for drops at the router, and scaled up the samples after each gap by half. A test of the weights found it, and the rig did not.
 
 The list of gaps replaced a sum, two special edges and the cache's `heard_since`. A cache now also keeps the coverage of a backlog that an outage follows.

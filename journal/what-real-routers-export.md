@@ -43,3 +43,15 @@ A template's second address, protocol, ports and flags are the inner header's (R
 A direction other than 0 or 1 states none. With `direction = both`, an egress sample with no input port is the second sample of its packet. Without the roster's word it must count: a router that samples only its customers' ports sees a flood only on its way out.
 
 `--forward` sends each source port of a router from a socket of its own. A raw socket could keep the very port, but it gets a copy of all UDP that reaches the host. A transparent bind fails wherever the router's port is also a local one, as 6343 often is.
+
+## What it costs
+
+Instructions for a datagram, by `examples/speed.rs` under cachegrind. The machine was too busy for times.
+
+| | 0.7.0 | at first | and with `spread` inlined again | and keys digested only for long flows |
+|---|---|---|---|---|
+| sFlow, 7 samples | 5,372 | 5,473 | 5,458 | 5,472 |
+| 10 packet sections | 11,246 | 10,834 | 10,642 | 10,889 |
+| IPFIX with no cache, 20 records | 30,081 | 31,986 | 31,343 | 26,153 |
+| NetFlow 9 from a cache, 20 records | 40,218 | 43,862 | 41,947 | 37,579 |
+| NetFlow 5, 30 records | 49,738 | 54,647 | 51,999 | 49,037 |
