@@ -1,6 +1,7 @@
 # Faults that campaigns showed in the fold
 
-Each test named here was written first. Those of the first three sections were seen to fail without their fixes.
+The tests of the first three sections were seen to fail without their fixes, but for the one of late receipts, which guards the other side.
+On real processes, the outside scenes of those three faults pass.
 
 ## An owner that gets no receipts held every attack open
 
@@ -38,9 +39,15 @@ It now takes a collector's word for a past flood from before the last change, if
 
 ## A dead twin was waited for after an outage
 
-An owner was live for 5 s from the fold of its last batch. A batch that has waited now counts from its arrival, less a lease, but always leaves a heartbeat and a lease, in case only this server had stopped hearing the owner.
+This is seed 93035530, and it is still open. An owner is live for 5 s from the fold of its last batch. I took up to 2 s off that for a batch that had waited over a lease, first counted from its arrival and then from its sending.
+Both ended a hand-made history sooner, but the seed had the same 0.39 s of unknown with each. So the wait of the batch is not its whole cause, and the change was taken out.
 
 ## A reader could not tell that history was rewritten
 
 A cursor now has four bytes of the hash of the last slot that it has entered. Slots are chained, so that stands for all before it. Cursors of 0.7.0 have none, and are taken on trust once.
 A hub checks a cursor that is older than its newest 256 slots only by closing the stream, and not with 409.
+
+## A returning judge adds an old vector
+
+This is still open: 19 of 24 attacks had it with the rule for better informed owners. That rule sets a run aside only for an owner that has all of its vectors, since a vector that one owner alone has named may be real.
+It was not traced further, since forwarding is to be replaced.

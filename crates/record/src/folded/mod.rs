@@ -9,7 +9,7 @@ mod state;
 pub(crate) mod verdict;
 mod watched;
 
-use std::ops::{Add, Sub};
+use std::ops::Add;
 use std::time::Duration;
 
 use floodwatch_model::names::{RegionName, VantageId};
@@ -107,14 +107,6 @@ impl Add<Duration> for Uptime {
 
     fn add(self, span: Duration) -> Self {
         Self(self.0.saturating_add(span.as_millis() as u64))
-    }
-}
-
-impl Sub<Duration> for Uptime {
-    type Output = Self;
-
-    fn sub(self, span: Duration) -> Self {
-        Self(self.0.saturating_sub(span.as_millis() as u64))
     }
 }
 

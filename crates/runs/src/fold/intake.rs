@@ -12,7 +12,7 @@ use super::context::{Context, FoldTime};
 use super::profile::former_release;
 use super::senders::Senders;
 use crate::inbox::Arrival;
-use crate::{DATING_ERROR, HEARTBEAT, IDLE_HEARTBEAT, Inbox, LIVE_FOR, Priority};
+use crate::{DATING_ERROR, HEARTBEAT, IDLE_HEARTBEAT, Inbox, Priority};
 
 /// What holding a victim takes beside its runs.
 pub(super) const VICTIM_BYTES: usize = 48;
@@ -165,12 +165,10 @@ impl News {
         let doubted_at = known
             .and_then(|state| state.doubted_at)
             .filter(|&at| now.uptime < at + HEARTBEAT && senders.had_active_run(sender));
-        // A live owner repeats a batch until it is folded, so one that has waited is no sign of life now. But this server
-        // may be the only one that no longer hears that owner, so its next heartbeat must still be in time.
-        let waited = time.mono.since(arrival.at).saturating_sub(LEASE).min(LIVE_FOR - HEARTBEAT - LEASE);
-        let heard_at = (now.uptime - waited).max(known.unwrap_or_default().heard_at);
-        senders
-            .put(sender, SenderState { marks, heard_at, current_at, is_behind, is_live: true, doubted_at });
+        senders.put(
+            sender,
+            SenderState { marks, heard_at: now.uptime, current_at, is_behind, is_live: true, doubted_at },
+        );
 
         let watched = batch.heartbeat.watched.iter();
         self.watched

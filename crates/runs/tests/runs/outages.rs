@@ -425,17 +425,3 @@ fn a_server_that_never_had_a_removed_prefix_records_the_kept_floods_from_before_
         assert_eq!(bench.dates(HOST), dates);
     }
 }
-
-#[test]
-fn a_dead_owners_batch_that_waited_out_an_outage_keeps_it_live_only_for_a_heartbeat_and_a_lease() {
-    let mut bench = Bench::new();
-    bench.begin(2, 1, "10.0.0.1/32", 1000);
-    bench.until(5000);
-    let twins = [0, 1].map(|twin| bench.begin(twin, 0, HOST, 1000));
-    let last = newest_batch(&mut bench);
-    bench.inbox.add(mono(5000), bench.ledger.folds(), last);
-    (bench.senders[0].is_cut_off, bench.now_ms) = (true, 13_000);
-    bench.close(&twins[1]);
-    bench.until(17_200);
-    assert_eq!(bench.dates(HOST), [(5000, Some(11_000))]);
-}
