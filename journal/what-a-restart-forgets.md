@@ -34,7 +34,9 @@ One of the old test's six carpets failed for another reason. With a round of 4 s
 
 ## The gate's failing stories
 
-A story's first minutes do not depend on its length, so `--minutes 2` repeats an early failure in seconds. In `rig gate intervals`, seeds 850003 and 850008 recorded a carpet's /24s and a host twice. Both follow a *pause* of one twin, at about 64 s, and not a restart. Those scenes pass now that the tracker runs on its stream's clock.
+A story's first minutes do not depend on its length, so `--minutes 2` repeats an early failure in seconds. In `rig gate intervals`, seeds 850003 and 850008 recorded a carpet's /24s and a host twice. Both follow a *pause* of one twin, at about 64 s, and not a restart. Both whole stories now hold in their restarts. The likely cure is that the tracker runs on its stream's clock, though that was not tried by itself. Seed 850004 already held with 0.7.0's rule.
+
+Seed 850008 still fails once in its outages, as `EndedEarly`. Two of three servers are down from 7042.6 to 7092.8 s, and a flood on 10.222.155.156 lasts from 7074.5 to 7112.5 s. Its own attack has the right dates, and no address has other intervals. So some other attack that covers it is probably shown as ended just before it is shown. That was not traced.
 
 ## Still open
 
