@@ -51,3 +51,10 @@ A hub checks a cursor that is older than its newest 256 slots only by closing th
 
 This is still open: 19 of 24 attacks had it with the rule for better informed owners. That rule sets a run aside only for an owner that has all of its vectors, since a vector that one owner alone has named may be real.
 It was not traced further, since forwarding is to be replaced.
+
+## What an outside load with faults still shows
+
+Two fresh runs of 300 s in whole cells had 1,009 floods and nine breaches. All nine came from a crash of all of a cell's collectors: the end is dated 1.2 to 1.7 s before the crash.
+One of them counted as a lost flood, since it followed another on its victim by 0.5 s, and lay wholly in that time and the outage. Two runs of 0.7.0 on other seeds had two such ends, and one flood that late word of its onset had parted.
+The outbox's file knows only that a run was active, so `stop_hearing` guesses its last sight from the end delay. Any other guess is as wrong for a flood that had just ended.
+The cure is for the tracker to state its last sights, for example the oldest of them in each frame. That was not built.
