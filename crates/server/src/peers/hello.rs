@@ -32,8 +32,6 @@ pub struct Hello {
     pub revision: u64,
     /// Where that revision says that it is.
     pub address: Option<Address>,
-    /// Releases up to 0.3.0 cannot read a greeting without it, and so could not say why they refuse it.
-    members: Vec<ServerName>,
     /// With the members that are leaving, and any that the log wants and the file lacks.
     servers: Vec<ServerName>,
     /// The revision that the log names, if the file is ahead of it. Servers that run it are let in too.
@@ -101,7 +99,6 @@ impl Hello {
             server: name.clone(),
             revision: topology.revision(),
             address: cluster.server(name).ok().map(|own| own.peer.clone()),
-            members: topology.members().cloned().collect(),
             servers: peers.keys().chain([name]).cloned().collect(),
             logged: None,
             applied: false,
@@ -266,14 +263,13 @@ mod tests {
         let added = |h: &mut Hello| {
             (h.revision, h.topology, h.secret, h.server) = (8, [1; 32], [2; 32], name("s9"));
             h.servers.push(name("s9"));
-            h.members.push(name("s9"));
         };
         assert_eq!(meet(added), Ok(()));
     }
 
     #[test]
     fn mistakes_are_refused_by_kind() {
-        assert_eq!(meet(|h| h.protocol = 6), Err(Conflict::Protocol(6)));
+        assert_eq!(meet(|h| h.protocol = PROTOCOL + 1), Err(Conflict::Protocol(PROTOCOL + 1)));
         assert!(matches!(meet(|h| h.cluster = "other".parse().unwrap()), Err(Conflict::Cluster { .. })));
         assert_eq!(meet(|h| h.server = name("s0")), Err(Conflict::SameName));
         assert_eq!(meet(|h| h.topology = [1; 32]), Err(Conflict::Topology(7)));
