@@ -65,7 +65,7 @@ class Edge:
         command = {
             "bird": ["bird", "-f", "-c", "bird.conf", "-s", "bird.ctl"],
             "exabgp": ["exabgp", str(self.folder / "exabgp.conf")],
-            "controller": self.shift.clients.command("controller", *options),
+            "controller": self.shift.clients.command("controller", *options, config="admin"),
         }[name]
         env = os.environ | {"exabgp_daemon_user": pwd.getpwuid(os.getuid()).pw_name, "exabgp_api_cli": "false"}
         with (self.folder / f"{name}.log").open("a") as log:

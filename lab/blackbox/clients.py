@@ -41,7 +41,7 @@ def trust(folder: Path, api: str) -> list[urllib.request.HTTPSHandler]:
 class Clients:
     def __init__(self, binary: str, folder: Path, scenario: Json) -> None:
         run = json.loads((folder / "run/run.json").read_text())
-        self.controller_config = "reader"
+        self.controller_config = "admin"
         self.binary, self.folder = binary, folder
         self.apis = [server["api"] for server in run["servers"]]
         self.headers = {"Authorization": f"Bearer {run['token']}"} if run["token"] else {}

@@ -140,7 +140,7 @@ fn every_alert_fires_for_its_failure() {
     fs::write(network.site.path("rules.toml"), rules).unwrap();
     let metrics = private_address();
     let args =
-        format!("controller --config reader.toml --rules rules.toml --state-dir state --metrics {metrics}");
+        format!("controller --config admin.toml --rules rules.toml --state-dir state --metrics {metrics}");
     let controller = Process::start(floodwatch(network.site.path(""), &args).stderr(Stdio::null()));
     let mut prometheus = Prometheus::start(&network.site, metrics);
     wait_for("a well cluster to fire nothing", || prometheus.get("alerts")["alerts"] == json!([]));
