@@ -70,10 +70,11 @@ The tracker is less repeatable than was assumed. Among twins, a carpet's peak be
 
 | seeds | scenes | played again | lasting differences | missed, false or clear |
 |---|---|---|---|---|
-| Relayed, from 1001, before later plays had delays | 1,000 | 84 | 5 scenes. Two went with the delays | 0 of 5,092 floods |
+| Relayed, from 1001, before later plays had delays | 1,000 | 85 | 5 scenes. Two went with the delays | 0 of 5,092 floods |
+| Relayed, from 500001, with the test as it is | 1,000 | 79 | **3 scenes** | 0 of 4,996 |
 | Twins against twins, from 1001 | 300 | 19 | 0 | 0 of 1,593 |
 
-The three that stay (1047, 1050 and 1433) differ only in the number of entrances, and the twins list more. In the first two, the twins' carpet takes on the routers of a later flood on one of its hosts, as does the relayed one in 1047. That is a fault of the tracker, which turns on where its seconds fall. The third is not traced.
+**So the test does not quite pass.** The six scenes that stay (1047, 1050, 1433, 500084, 500141 and 500516) differ only in the number of entrances, and the twins always list more. In 1047, 1050, 500084 and 500516 those are wrong ones: a carpet takes on the routers of a flood on one of its hosts, or a host those of the carpet around it. In 1433 and 500141, both with liars, the relayed record lacks one that the twins list. The cause is not traced. It outlasts other dice and starts, and in five of the six a single collector sides with the twins. The first thing to try is marks that are not rounded, since a run's witnesses are listed for stretches that end at its watermarks.
 
 ## Choices
 

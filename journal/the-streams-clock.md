@@ -25,7 +25,7 @@ A stall is a wait of over 500 ms, which is where the tracker begins to call a sa
 
 ## Evidence
 
-`a_pause_changes_no_run` plays eight floods on four seeds, with no pause and with pauses of 0.9 to 18 s. It fails with the playback switched off. The rig's other 599 tests passed unchanged. On real processes, three outside cases of paused and stalled senders were right, once each.
+`a_pause_changes_no_run` plays eight floods on four seeds, with no pause and with pauses of 0.9 to 18 s. It fails with the playback switched off. No other test of the rig was changed. With the moves into `stream` and `owner`, the collectors of 60 calm routers take 24.12 billion instructions for 24.07. On real processes, three outside cases of paused and stalled senders were right, once each.
 
 ## What is left
 

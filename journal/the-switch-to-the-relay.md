@@ -16,7 +16,7 @@ To run them relayed, set `deployment.relay` in `Scene::deployment`. Of the 72 te
 |---|---|---|
 | `a_liars_decoys_are_unconfirmed…` and `liars_forge_nothing…` | The rig's owners drop unconfirmed floods | 2 |
 | `a_judge_that_goes_deaf…`, `so_does_one_whose_server_dies` | An end is shown 0.7 to 1.3 s too late. A deaf owner's run stays active until its watermarks pass the silence, after 3.5 s. The second is not traced | 2 |
-| `a_judge_that_hears_few_of_the_senders…` | An owner that hears 3 routers of 8 holds a flood open | The fold's comparison of owners, which this run lacked |
+| `a_judge_that_hears_few_of_the_senders…` | An owner that hears 3 routers of 8 joins three floods, though two that hear all are calm. It stays with the fold's comparison of owners, probably since this one is as well informed on its own witnesses | The fold |
 | `tapes_meet_though_their_judge_restarts…` | A restarted owner forgets which senders it had missed | 4 |
 | `the_collectors_of_a_large_cell…` | Named after 160 ms, where 151 are allowed. A page waits up to 20 ms | 1 |
 | `nor_while_they_lack_the_rise_of_a_guard` | The clear before a cut ends 64 ms sooner | Change the test |
