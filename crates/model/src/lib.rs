@@ -12,6 +12,7 @@ pub mod growth;
 pub mod ids;
 pub mod keys;
 pub mod link;
+pub mod link_bounds;
 pub mod listed;
 pub mod mitigation;
 pub mod names;

@@ -1,7 +1,7 @@
 //! The counts that a cell's rules rest on. `docs/links.md` argues each.
 
-use floodwatch_model::groups::Tolerance;
-use floodwatch_model::link::Axis;
+use crate::groups::Tolerance;
+use crate::link::Axis;
 
 /// The length that the geometric median must pass. Tripled packets score 11, and the rest is room for
 /// noise and for liars' pull: this is 2.7 times.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 
 use floodwatch_config::VantageIds;
-use floodwatch_judge::links::Bounds;
+use floodwatch_model::link_bounds::Bounds;
 use floodwatch_model::names::{CellName, RegionName, ServerName, VantageId};
 use floodwatch_model::topology::Topology;
 use ipnet::IpNet;

@@ -7,7 +7,6 @@
 //!   median. Traffic with the normal mix needs that, or to triple the cell's sum, since a failover triples some links too.
 //! - A clear quorum is larger than f and no larger than the honest part of the roster.
 
-mod bounds;
 mod count;
 mod median;
 mod normals;
@@ -26,7 +25,6 @@ use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::Cell;
 use floodwatch_model::verdict::{Evidence, Ruling};
 
-pub use self::bounds::Bounds;
 use self::count::Count;
 pub use self::median::{geometric_median, length};
 use self::normals::Normals;
@@ -34,6 +32,7 @@ pub(crate) use self::past::PastFlood;
 use self::rises::Showing;
 use self::seat::{Seat, Word};
 use self::view::Gauges;
+pub use floodwatch_model::link_bounds::Bounds;
 
 /// How far ahead of a judge's clock a report may be stamped.
 pub const MAX_CLOCK_SKEW: Duration = Duration::from_millis(100);
