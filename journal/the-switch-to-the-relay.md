@@ -46,3 +46,7 @@ Of 209 tests of `tracker` and `carpets`, run once before the replay existed, two
 5. **Ring files.** `Ring` takes any bytes, so a file that is mapped, or written slot by slot, will do. State its size in the sender's file: a calm router of 60 samples a second needs about 6 MB an hour. Its slots and records then become a stored format, which needs a version and a fixture. Dates must not go back, so take them from the sender's `OwnerClock`, corrected as an outbox's are. A ring is read with a checksum for each slot, once at a start.
 6. **The tapes of 0.7.0.** Read each with today's reader, moved to `migrate`, and write its samples through a `Sender` into the ring. Those are only the keys that rose, so a tape's time must not be learned, and a second instance never saves what it learns. Upgraded owners are cold, and a replay needs baselines: either take the tape's own, or play it once they are warm.
 7. **Delete** `forward/`, `Duty::Forward` and the two judges' duties, `Listed::forwarded_share`, `Playback::skip_to`, `Calm`'s `risen_ms`, the kinds `Samples` and `Weighed`, and `Scene::relayed`'s other branch.
+
+## The test of equal records is weaker than its name
+
+`rig gate relay` plays a scene up to eight times, and counts only a difference that lasts. It was loosened to that after it had failed, and 3 scenes of 1,000 still differ. A second reader found that it is not as strict as equal records: a fault that changes one play in four would pass, unless it misses or invents a flood. The excuse is real, since twins differ from twins in 19 of 300 scenes. But its causes can be removed: thin by a hash of the sample in place of each sender's dice, and count a tracker's seconds from the stream's clock in place of its start. One play can then be compared exactly. Do that before the switch.
