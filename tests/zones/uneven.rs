@@ -253,19 +253,3 @@ fn a_kept_flood_outlasts_the_removal_of_its_prefix_and_a_restart_of_the_servers(
     fleet.signal("us-collector", Signal::SIGCONT);
     wait_for("the attack", || column(&fleet.list(US, "/v1/attacks")["attacks"], "customer") == "acme");
 }
-
-#[test]
-#[should_panic(expected = "the flood is lost")]
-fn known_bug_a_collector_with_an_empty_disk_misses_the_floods_of_an_outage() {
-    let mut fleet = Fleet::start();
-    fleet.kill("us-");
-    std::fs::copy(fleet.path("us/collectors/127.0.0.1-6344.toml"), fleet.path("new-host.toml")).unwrap();
-    fleet.spawn("us-collector", "collector --config new-host.toml");
-    fleet.flood("nyc", "203.0.113.1");
-    thread::sleep(Duration::from_secs(8));
-    fleet.calm();
-    thread::sleep(Duration::from_secs(2));
-    fleet.start_servers("us");
-    fleet.until_reading(US, "clear");
-    assert_ne!(fleet.list(US, "/v1/attacks")["attacks"], json!([]), "the flood is lost");
-}

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use floodwatch_daemon::shelf::{Heading, MAX_DEPOSIT_BYTES};
-use floodwatch_model::time::UnixMs;
+use floodwatch_model::names::VantageId;
+use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_tables::Blob;
 use futures_util::future::join_all;
 use tokio::task::spawn_blocking;
@@ -17,6 +18,7 @@ use tracing::{debug, info, warn};
 use super::clock;
 use super::fetch::Fetcher;
 use super::plan::Plan;
+use super::revision::Revision;
 use super::shared::Shared;
 use crate::tracking::{Baselines, Collector, are_enough_answers};
 
@@ -30,22 +32,26 @@ pub(super) async fn keep_fetching(shared: Arc<Shared>) -> Result<()> {
         sleep(ASK_EVERY).await;
         let (asked, dates): (Vec<_>, Vec<_>) = with(&shared, Collector::lacking).await?.into_iter().unzip();
         let Some(known_as_of) = dates.into_iter().min() else { continue };
-        match fetch(&shared, known_as_of).await {
-            Ok(held) => {
-                let taken =
-                    with(&shared, move |it| it.on_baselines(clock::now().mono, &asked, &held)).await?;
-                if taken > 0 {
-                    info!("took the baselines of {taken} routers from the servers");
-                }
-            }
+        let judges = judges(&shared.revision.read());
+        match fetch(judges, known_as_of).await {
+            Ok(held) => with(&shared, move |it| take(it, clock::now().mono, &asked, &held)).await?,
             Err(why) => debug!("cannot fetch baselines yet: {why:#}"),
         }
     }
 }
 
+pub(super) fn take(collector: &Collector, now: Mono, asked: &[VantageId], held: &[Baselines]) {
+    let taken = collector.on_baselines(now, asked, held);
+    if taken > 0 {
+        info!("took the baselines of {taken} routers from the servers");
+    }
+}
+
 /// A judge may have been down or lost its disk, so all are asked.
-async fn fetch(shared: &Shared, newer_than: UnixMs) -> Result<Vec<Baselines>> {
-    let (plan, judges) = judges(shared);
+pub(super) async fn fetch(
+    (plan, judges): (Arc<Plan>, Vec<SocketAddr>),
+    newer_than: UnixMs,
+) -> Result<Vec<Baselines>> {
     let fetchers = judges.into_iter().map(|judge| Fetcher::new(judge, &plan)).collect::<Result<Vec<_>>>()?;
     let answers = join_all(fetchers.iter().map(Fetcher::labels)).await;
     let (answered, has_any) =
@@ -70,7 +76,8 @@ pub(super) async fn keep_leaving(shared: Arc<Shared>) -> Result<()> {
         sleep(pause).await;
         pause = LAST_PAUSE.min(2 * pause);
         let make = |it: &Collector| it.deposits(clock::now().mono).iter().map(deposit).collect::<Vec<_>>();
-        let (mut deposits, (plan, judges)) = (with(&shared, make).await?, judges(&shared));
+        let mut deposits = with(&shared, make).await?;
+        let (plan, judges) = judges(&shared.revision.read());
         for large in deposits.extract_if(.., |deposit| deposit.bytes().len() > MAX_DEPOSIT_BYTES as usize) {
             warn!("a cell's baselines take {} bytes, which no server keeps", large.bytes().len());
         }
@@ -93,8 +100,7 @@ fn deposit(baselines: &Baselines) -> Blob {
     Blob::encode(&(Heading::new(dates.into_iter().max().unwrap_or_default(), routers), baselines))
 }
 
-fn judges(shared: &Shared) -> (Arc<Plan>, Vec<SocketAddr>) {
-    let revision = shared.revision.read();
+pub(super) fn judges(revision: &Revision) -> (Arc<Plan>, Vec<SocketAddr>) {
     (revision.plan.clone(), revision.uplinks.iter().filter_map(|uplink| uplink.address()).collect())
 }
 

@@ -9,13 +9,14 @@ use floodwatch_config::Address;
 use floodwatch_daemon::dns;
 use floodwatch_daemon::parts::{Edition, Offer, Step, Summary};
 use floodwatch_model::groups::PrefixList;
-use floodwatch_model::time::LEASE;
+use floodwatch_model::time::{LEASE, UnixMs};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info, warn};
 
+use super::deposits;
 use super::fetch::Fetcher;
 use super::kept::{Kept, Part};
 use super::plan::{CellPlan, Local, Plan};
@@ -25,6 +26,8 @@ use super::uplink::Uplink;
 
 /// How long a new judge's name may take to resolve, before reports go without it.
 const ROUTE_WAIT: Duration = Duration::from_millis(500);
+/// How long the first reports may wait for the servers' baselines. Those are fetched later if they take longer.
+const BASELINE_WAIT: Duration = Duration::from_secs(2);
 const LEAST_PERIOD: Duration = Duration::from_millis(100);
 /// For this long after a revision, a server may still vouch for the one before: its quorum's lease, and its own.
 const OVERLAP: Duration = LEASE.saturating_mul(2);
@@ -288,7 +291,15 @@ impl Follower {
             sleep(Duration::from_millis(1)).await;
         }
         self.plan = next.plan.clone();
-        Ok(spawn_blocking(move || shared.put_in_use(next)).await?)
+        // Without baselines, the early exports would show no flood on whole links.
+        let baselines = match shared.is_first(&next) {
+            true => {
+                let fetch = deposits::fetch(deposits::judges(&next), UnixMs(0));
+                timeout(BASELINE_WAIT, fetch).await.ok().and_then(Result::ok).unwrap_or_default()
+            }
+            false => Vec::new(),
+        };
+        Ok(spawn_blocking(move || shared.put_in_use(next, &baselines)).await?)
     }
 
     /// Keeps the way open to these judges, and to no others.

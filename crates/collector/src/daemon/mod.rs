@@ -6,6 +6,7 @@
 mod clock;
 mod crew;
 mod deposits;
+mod early_exports;
 mod fetch;
 mod follow;
 mod forward;
@@ -86,7 +87,7 @@ pub(crate) fn run(config: &Path, local: Local, tap: Option<Arc<dyn Tap>>) -> Res
     let outboxes = Outboxes::restore(&local.state, &mut collector)?;
     let shared = Arc::new(Shared::new(revision, collector, local.forwarding.start()?, tap));
     *shared.unrestored.lock() = state;
-    shared.restore_into(&shared.revision.read());
+    shared.restore_into(&shared.cells().collector, clock::now().mono, &shared.revision.read());
     let (saving, path) = (shared.clone(), local.state.clone());
     let save = move || {
         let sender = saving.revision.read().plan.key.sender;

@@ -93,14 +93,14 @@ impl floodwatch_udp::Reader for Reader {
         let Self { shared, scratch, sorted, touched, .. } = self;
         let Cells { revision, collector, .. } = shared.cells();
         sorted.clear();
-        for (index, Datagram { bytes, origin, .. }) in datagrams.iter().enumerate() {
+        let (clock, mut to_forward) = (clock::read(), Vec::new());
+        for (index, datagram @ Datagram { bytes, origin, arrived }) in datagrams.iter().enumerate() {
             match revision.directory.find(origin.ip(), bytes) {
                 Some(place) => sorted.push((place, index)),
-                None => shared.on_stranger(&revision.plan, origin.ip(), bytes),
+                None => shared.on_stranger(&revision.plan, clock.arrival(*arrived), datagram),
             }
         }
         sorted.sort_unstable_by_key(|&(place, index)| (place.cell, index));
-        let (clock, mut to_forward) = (clock::read(), Vec::new());
         if let Some(tap) = &shared.tap {
             let mut heard = datagrams.iter().map(|&Datagram { bytes, origin, arrived }| Heard {
                 exporter: origin.ip(),

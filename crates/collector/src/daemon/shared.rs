@@ -11,16 +11,19 @@ use std::time::{Duration, Instant};
 use floodwatch_config::Address;
 use floodwatch_daemon::parts::Answer;
 use floodwatch_model::groups::PrefixList;
+use floodwatch_model::time::Mono;
+use floodwatch_udp::Datagram;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
-use super::clock;
+use super::early_exports::{EarlyExports, Export};
 use super::forward::Batch;
 use super::plan::Plan;
 use super::revision::Revision;
 use super::state::State;
 use super::tap::Tap;
 use super::weighers::Weighers;
-use crate::tracking::Collector;
+use super::{clock, deposits};
+use crate::tracking::{Baselines, Collector};
 
 const MOST_STRANGERS: usize = 256;
 
@@ -35,6 +38,8 @@ pub(super) struct Shared {
     pub(super) weighers: Weighers,
     /// What was on disk at the start, for as long as the collector has no routers to give it to.
     pub(super) unrestored: Mutex<Option<State>>,
+    /// Some until it has had routers. Those that it loses later are no longer its own to watch.
+    early_exports: Mutex<Option<EarlyExports>>,
     /// The last server that has asked this collector to get in touch.
     pub(super) inviter: Mutex<Option<Address>>,
     /// Datagrams from each of the first senders that no roster names, with its sFlow agent.
@@ -79,6 +84,7 @@ impl Shared {
         Self {
             long_work: RwLock::default(),
             version: revision.plan.version.into(),
+            early_exports: (!revision.plan.has_routers() && tap.is_none()).then(EarlyExports::default).into(),
             revision: revision.into(),
             collector: collector.into(),
             weighers: Weighers::default(),
@@ -124,35 +130,79 @@ impl Shared {
         true
     }
 
-    /// Returns for how long traffic waited.
-    pub(super) fn put_in_use(&self, mut next: Revision) -> Duration {
-        let (_no_long_work, began) = (self.long_work.write(), Instant::now());
-        let mut current = self.revision.write();
-        self.collector.write().revise(clock::now().mono, &next.tracking);
-        self.restore_into(&next);
+    /// Whether it brings the routers for which exports have been kept.
+    pub(super) fn is_first(&self, next: &Revision) -> bool {
+        next.plan.has_routers() && self.early_exports.lock().is_some()
+    }
+
+    /// Returns for how long traffic waited. `baselines` are for [the first](Self::is_first).
+    pub(super) fn put_in_use(&self, mut next: Revision, baselines: &[Baselines]) -> Duration {
+        let _no_long_work = self.long_work.write();
+        let caught_up = self.is_first(&next).then(|| self.catch_up(&next, baselines));
+        let (began, mut current) = (Instant::now(), self.revision.write());
+        if let Some((collector, reached)) = caught_up {
+            let rest = self.early_exports.lock().take().unwrap_or_default();
+            rest.play(&collector, &next.directory, reached, clock::now());
+            *self.collector.write() = collector;
+        } else {
+            let (mut collector, now) = (self.collector.write(), clock::now().mono);
+            collector.revise(now, &next.tracking);
+            self.restore_into(&collector, now, &next);
+        }
         self.version.store(next.plan.version, Relaxed);
         std::mem::swap(&mut next, &mut current);
         began.elapsed()
     }
 
+    /// Takes the collector away from the readers, gives it its first routers, and plays it what those have sent. The
+    /// readers go on keeping exports meanwhile, so it gives the time that it has reached.
+    fn catch_up(&self, first: &Revision, baselines: &[Baselines]) -> (Collector, Mono) {
+        let stand_in = Collector::new(&self.revision.read().tracking, clock::now(), rand::random());
+        let mut collector = std::mem::replace(&mut *self.collector.write(), stand_in);
+        let take =
+            || (self.early_exports.lock().replace(EarlyExports::default()).unwrap_or_default(), clock::now());
+        let (mut exports, mut now) = take();
+        let mut reached = exports.begin_playing(now.mono);
+        collector.revise(reached, &first.tracking);
+        self.restore_into(&collector, reached, first);
+        deposits::take(&collector, reached, &[], baselines);
+        loop {
+            let played = exports.len();
+            exports.play(&collector, &first.directory, reached, now);
+            reached = now.mono;
+            // It goes on for as long as it gains on the routers.
+            if self.early_exports.lock().as_ref().is_none_or(|waiting| waiting.len() >= played) {
+                return (collector, reached);
+            }
+            (exports, now) = take();
+        }
+    }
+
     /// Call it before that revision has had any traffic.
-    pub(super) fn restore_into(&self, revision: &Revision) {
+    pub(super) fn restore_into(&self, collector: &Collector, now: Mono, revision: &Revision) {
         let state = self.unrestored.lock().take_if(|_| revision.plan.has_routers());
         if let Some(tap) = self.tap.as_ref().filter(|_| revision.plan.has_routers()) {
             let routers: Vec<_> = revision.plan.cells.iter().flat_map(|cell| &cell.routers).collect();
             let saved = state.as_ref().map(State::templates).unwrap_or_default();
-            self.collector.read().restore_templates(&tap.on_roster(clock::now().mono, &routers, saved));
+            collector.restore_templates(&tap.on_roster(now, &routers, saved));
         }
-        state.into_iter().for_each(|state| state.restore(&self.collector.read()));
+        state.into_iter().for_each(|state| state.restore(collector, now));
     }
 
     /// A datagram from no router of the roster.
-    pub(super) fn on_stranger(&self, plan: &Plan, exporter: IpAddr, datagram: &[u8]) {
+    pub(super) fn on_stranger(
+        &self,
+        plan: &Plan,
+        at: Mono,
+        &Datagram { bytes: datagram, origin, .. }: &Datagram,
+    ) {
+        let exporter = origin.ip();
         if let Some((_, Answer::Invitation(server))) = Answer::open(datagram, &plan.key) {
             return *self.inviter.lock() = server.parse().ok();
         }
         if !plan.has_routers() || self.tap.is_some() {
-            return;
+            let export = || Export { exporter, port: origin.port(), at, bytes: datagram.into() };
+            return self.early_exports.lock().iter_mut().for_each(|kept| kept.push(export()));
         }
         self.strange_datagrams.fetch_add(1, Relaxed);
         let (mut strangers, sender) =

@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use floodwatch_migrate::baselines as migrate;
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::VantageId;
+use floodwatch_model::time::Mono;
 use tracing::error;
 
 use super::clock;
@@ -59,8 +60,8 @@ impl State {
     }
 
     /// Before any traffic.
-    pub(super) fn restore(self, collector: &Collector) {
-        collector.restore(clock::now().mono, &self.0);
+    pub(super) fn restore(self, collector: &Collector, now: Mono) {
+        collector.restore(now, &self.0);
     }
 
     /// None if the file is missing or damaged. Refuses a file that is not this sender's to overwrite.
