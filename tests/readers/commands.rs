@@ -84,7 +84,7 @@ fn history_starts_at_a_time_and_spreadsheets_get_plain_times() {
     let [heading, row] = &lines("attacks --csv")[..] else { panic!("one attack is open") };
     assert!(
         heading.split(',').count() == row.split(',').count()
-            && row.ends_with(",2 edge1,1200000,500000000,1200000,500000000"),
+            && row.ends_with(",2 edge1,1200000,500000000,1200000,500000000,"),
         "{row}"
     );
 }

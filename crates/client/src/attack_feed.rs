@@ -361,5 +361,6 @@ pub fn begun(began: Began) -> Attack {
         routers,
         entrances,
         entrance_rates: Vec::new(),
+        explained_by: None,
     }
 }

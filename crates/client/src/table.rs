@@ -60,9 +60,10 @@ fn attack_row(mut parts: Vec<&Attack>, names: &Names, now: UnixMs) -> [String; 9
     let listed: Vec<_> = all().flat_map(|attack| attack.entrances.iter().copied()).collect();
     let began = all().map(|attack| attack.began_ms).fold(largest.began_ms, UnixMs::min);
     let until = all().map(|attack| attack.ended_ms.unwrap_or(now)).fold(began, UnixMs::max);
+    let explanation = largest.explained_by.as_ref().map(|id| format!(", see {id}"));
     [
         Vec::from_iter(all().map(|attack| attack.id.to_string())).join(","),
-        words::victim(largest.victim),
+        words::victim(largest.victim) + &explanation.unwrap_or_default(),
         largest.customer.as_deref().unwrap_or("-").into(),
         words::mix(&Vec::from_iter(vectors)),
         size_now(&parts),
@@ -233,4 +234,15 @@ fn a_victim_in_two_regions_has_one_row_with_the_total_of_both_sizes() {
     assert!(open.starts_with("eu-9-1,us-4-1") && open.ends_with("12s  6 routers"), "{table}");
     assert_eq!(open.matches("120.0 Gbit/s (23.0 Gbit/s sure)").count(), 2, "{table}");
     assert!(ended.contains("60.0 Gbit/s") && !ended.contains("sure"), "{table}");
+}
+
+#[test]
+fn an_alarm_on_whole_links_points_to_the_attack_that_explains_it() {
+    let fields = serde_json::json!({
+        "id": "r0-2-1", "region": "r0", "victim": null, "vectors": [], "source_ports": [], "basis": "links", "slow": false,
+        "began_ms": 1, "ended_ms": 1, "pps": 0, "bps": 0, "peak_pps": 0, "peak_bps": 0, "routers": 3, "entrances": [],
+        "entrance_rates": [], "explained_by": "r0-3-1",
+    });
+    let table = attacks([&serde_json::from_value(fields).unwrap()], &Names::new(), UnixMs(9));
+    assert!(table.contains("r0-2-1  whole links, see r0-3-1"), "{table}");
 }

@@ -106,6 +106,9 @@ pub struct Attack {
     pub entrances: Vec<VantageId>,
     /// Each entrance's own figure now. Empty once no judge sees the flood.
     pub entrance_rates: Vec<Entrance>,
+    /// For an alarm on whole links that only came before its victim's name: the attack on that victim. Both are one flood.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub explained_by: Option<AttackId>,
 }
 
 impl Attack {

@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 use crate::attack::{AttackId, Basis, Vector};
 use crate::names::{RegionName, VantageId};
 use crate::run::Size;
-use crate::time::{Epoch, UnixMs};
+use crate::time::{CALM_BEFORE_CLEAR, Epoch, UnixMs};
 
 /// The most prefixes in a verdict's `targets`.
 pub const MAX_TARGETS: usize = 256;
@@ -38,6 +38,18 @@ impl Verdict {
     pub fn plain(region: RegionName, seq: u64, epoch: Epoch, status: Ruling, evidence: Evidence) -> Self {
         let (began, changed, ended) = Default::default();
         Self { region, seq, epoch, status, began, changed, ended, evidence }
+    }
+
+    /// The attack on a victim that it puts in the place of `alarm`, an attack on whole links which only came a moment
+    /// before that victim's name. Of several, it is the one with the most routers.
+    pub fn explanation(&self, alarm: &AttackId, began_ms: UnixMs) -> Option<&AttackId> {
+        let ended_ms = self.ended.iter().find(|it| it.id == *alarm && it.victim.is_none())?.ended_ms;
+        let is_same_flood = |it: &&Began| {
+            it.victim.is_some() && it.began_ms <= ended_ms && began_ms <= it.began_ms + CALM_BEFORE_CLEAR
+        };
+        let victims = self.began.iter().filter(is_same_flood);
+        let largest = victims.max_by_key(|it| (it.routers, it.pps))?;
+        (ended_ms <= began_ms + CALM_BEFORE_CLEAR).then_some(&largest.id)
     }
 }
 

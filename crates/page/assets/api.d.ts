@@ -36,6 +36,7 @@ interface Attack {
   routers: number;
   entrances: number[];
   entrance_rates: Entrance[];
+  explained_by?: string;
 }
 
 interface Unwatched {

@@ -168,6 +168,7 @@ export class AttackView {
     /** @type {[string, import("./dom.js").Child][]} */
     const facts = [
       ["Victim", victim ? search({ prefix: victim }, victim) : "None: whole links show the flood"],
+      ["Same flood as", attack.explained_by && el("a", { href: `#/attack/${attack.explained_by}` }, `${attack.explained_by}, which names its victim`)],
       ["Customer", customer && search({ customer }, customer)],
       ["Began", `${words.date(began_ms)} UTC`],
       ["Ended", ended_ms !== null && `${words.date(ended_ms)} UTC`],

@@ -102,3 +102,12 @@ test("a controller in a zone that is out of reach is not called down", limit, as
   await go("#/mitigation");
   await shows("#view .chip", "not known");
 });
+
+test("an alarm on whole links leads to the attack that explains it", limit, async (t) => {
+  const alarm = { ...ATTACK, victim: null, basis: "links", ended_ms: SERVER_TIME, explained_by: "eu-2-1" };
+  const { shows, go } = await start(t, { attacks: [alarm], ...alarm });
+  await go("#/search");
+  await shows('#view a[href="#/attack/eu-2-1"]', /^eu-2-1$/);
+  await go("#/attack/eu-1-1");
+  await shows('#view a[href="#/attack/eu-2-1"]', "which names its victim");
+});

@@ -225,6 +225,7 @@ impl Begin {
             routers,
             entrances,
             entrance_rates: Vec::new(),
+            explained_by: None,
         }
     }
 }
@@ -279,5 +280,7 @@ pub fn attack(id: &AttackId, began: &Record, ended: Option<&Record>) -> Option<A
     let begin = begin.filter(|_| began.seq == key.seq && began.region == id.region)?;
     let end = ended.and_then(|record| record.ended.iter().find(|end| end.last.key == key));
     let profile = end.map_or(&begin.profile, |end| &end.last.profile);
-    Some(begin.to_attack(id.clone(), profile.clone(), end.map(|end| end.ended)))
+    let attack = begin.to_attack(id.clone(), profile.clone(), end.map(|end| end.ended));
+    let last = ended.filter(|_| begin.victim.is_none()).map(Record::to_verdict);
+    Some(Attack { explained_by: last.and_then(|it| it.explanation(id, begin.began).cloned()), ..attack })
 }

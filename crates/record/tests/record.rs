@@ -212,3 +212,17 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn an_attack_on_whole_links_names_the_victims_attack_that_took_its_place_at_once() {
+    let mut state = State::default();
+    let alarm = next(state.region(&region()), &[None], &BTreeSet::new());
+    let (key, victim) = (Key { seq: 1, place: 1 }, "203.0.113.0/24".parse().ok());
+    state.apply(&Entry::Verdict(alarm.clone()));
+    for (lasted_ms, explained_by) in [(0, "eu-west-2-1".parse().ok()), (4000, None)] {
+        let mut named = next(state.region(&region()), &[victim], &[key].into());
+        named.ended[0].ended = UnixMs(alarm.began[0].began.0 + lasted_ms);
+        let attack = floodwatch_record::attack(&key.id(&region()), &alarm, Some(&named)).unwrap();
+        assert_eq!(attack.explained_by, explained_by);
+    }
+}

@@ -12,7 +12,7 @@ use crate::words::{self, printable, word};
 
 pub const ATTACK_HEADING: &str = "id,region,victim,customer,vectors,source_ports,basis,began_at,ended_at,\
     began_ms,ended_ms,pps,bps,peak_pps,peak_bps,routers,entrances,\
-    reported_pps,reported_bps,peak_reported_pps,peak_reported_bps";
+    reported_pps,reported_bps,peak_reported_pps,peak_reported_bps,explained_by";
 pub const VERDICT_HEADING: &str =
     "decided_at,region,seq,status,event,attack,victim,customer,vectors,pps,bps,reported_pps,reported_bps";
 
@@ -34,7 +34,15 @@ pub fn attack(out: &mut impl Write, attack: &Attack, names: &Names) -> io::Resul
     ];
     let sizes = [*pps, *bps, *peak_pps, *peak_bps, u64::from(*routers)].map(|size| size.to_string());
     let reported = [attack.size().reported, attack.peak().reported].into_iter().flat_map(figures);
-    row(out, fields.into_iter().chain(sizes).chain([joined(entrances)]).chain(reported))
+    row(
+        out,
+        fields
+            .into_iter()
+            .chain(sizes)
+            .chain([joined(entrances)])
+            .chain(reported)
+            .chain([joined(&attack.explained_by)]),
+    )
 }
 
 /// A row for each attack that it begins, changes or ends, or else one for the verdict itself.

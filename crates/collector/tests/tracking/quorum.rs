@@ -36,6 +36,7 @@ fn attack_of(run: &Run) -> Attack {
         routers: run.routers,
         entrances: run.witnesses.iter().map(|it| it.vantage).collect(),
         entrance_rates: run.witnesses.iter().map(entrance).collect(),
+        explained_by: None,
     }
 }
 

@@ -1,5 +1,6 @@
 //! Floods on whole links.
 
+use floodwatch_model::attack::AttackId;
 use floodwatch_rig::Machines;
 use floodwatch_rig::prelude::*;
 
@@ -269,10 +270,32 @@ fn a_carpet_through_a_few_routers_is_named_before_their_links_raise_an_alarm() {
     LAYOUTS.into_iter().for_each(|layout| assert_only_the_carpet(scene(33.0).layout(layout), 1e6, 3));
 }
 
+/// The attacks on whole links, each with the attack that the record gives as its explanation.
+fn explanations(outcome: &Outcome) -> Vec<Option<AttackId>> {
+    let verdicts = || outcome.history.verdicts.iter().map(|(_, verdict)| verdict);
+    let alarms = verdicts().flat_map(|verdict| &verdict.began).filter(|it| it.victim.is_none());
+    alarms.map(|alarm| verdicts().find_map(|it| it.explanation(&alarm.id, alarm.began_ms)).cloned()).collect()
+}
+
 #[test]
-#[should_panic(expected = "on whole links too")]
-fn known_bug_an_alarm_that_comes_before_its_carpets_name_stays_on_record() {
-    LAYOUTS.into_iter().for_each(|layout| assert_only_the_carpet(scene(33.0).layout(layout), 1e6, 4));
+fn an_alarm_that_comes_before_its_carpets_name_is_labelled_with_that_attack() {
+    let mut alarms = 0;
+    for (layout, seed) in LAYOUTS.into_iter().flat_map(|layout| (1..=4).map(move |seed| (layout, seed))) {
+        let carpet = flood(Vector::Ntp, "10.16.0.0/20", 1e6).through(0..4).during(WARM..32.0);
+        let outcome = scene(35.0).seed(seed).layout(layout).with(carpet).run();
+        for explanation in explanations(&outcome) {
+            assert!(outcome.attacks().iter().any(|it| Some(&it.id) == explanation.as_ref()), "{outcome}");
+            alarms += 1;
+        }
+    }
+    assert!(alarms > 0, "no alarm came first");
+}
+
+#[test]
+fn a_later_victim_explains_no_flood_on_whole_links() {
+    let floods = [flood(Vector::Syn, EVERYWHERE, 2e6), flood(Vector::Ntp, "10.5.5.5", 2e6)];
+    let floods = floods.into_iter().zip([WARM..38.0, 36.0..38.0]).map(|(flood, span)| flood.during(span));
+    assert_eq!(explanations(&scene(42.0).with_all(floods).run()), [None]);
 }
 
 #[test]
