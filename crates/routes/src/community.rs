@@ -6,7 +6,9 @@ use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize, Serializer};
 
 /// RFC 7999: the BLACKHOLE community, and NO_EXPORT to keep the route from spreading.
-pub const BLACKHOLE: [Community; 2] = [Community::Standard(65_535, 666), Community::Standard(65_535, 65_281)];
+pub const BLACKHOLE: [Community; 2] = [Community::Standard(65_535, 666), NO_EXPORT];
+/// RFC 1997: the route stays inside the AS.
+pub const NO_EXPORT: Community = Community::Standard(65_535, 65_281);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
 #[serde(try_from = "String")]

@@ -11,7 +11,7 @@ mod table;
 
 pub use floodwatch_model::flowspec::{FlagTest, Match, Ports, Protocol, TcpFlags};
 
-pub use self::community::{BLACKHOLE, Community};
+pub use self::community::{BLACKHOLE, Community, NO_EXPORT};
 pub use self::flowspec::{Component, components};
 pub use self::messages::{Change, Notice, Session, SessionState, Update};
 pub use self::peer::{PeerAddress, PeerSettings};

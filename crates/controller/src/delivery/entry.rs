@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use floodwatch_model::mitigation::DiversionState;
 use floodwatch_model::time::{Mono, UnixMs};
+use ipnet::IpNet;
 
 use super::Stage;
 use super::timers::{Retry, Told};
@@ -227,9 +228,15 @@ impl Entry {
             Receipt::Presumed => is_carried && self.retry.is_none(),
             Receipt::Told(..) => is_carried,
         };
+        let partly = wanted.as_ref().filter(|wanted| wanted.is_partial).map(|_| match route.target.prefix {
+            IpNet::V4(_) => "partly diverted: some of its /24s are not announced",
+            IpNet::V6(_) => "partly diverted: some of its /48s are not announced",
+        });
         match wanted {
-            Some(wanted) if is_in_force && !wanted.is_held => Some((route, DiversionState::Announced, None)),
-            _ if is_in_force => Some((route, DiversionState::Held, None)),
+            Some(wanted) if is_in_force && !wanted.is_held => {
+                Some((route, DiversionState::Announced, partly))
+            }
+            _ if is_in_force => Some((route, DiversionState::Held, partly)),
             Some(_) if self.waits_for_senior => {
                 Some((route, DiversionState::Sending, Some("an older controller may need its place")))
             }

@@ -380,6 +380,9 @@ impl Plan {
         for victim in self.planner.holds.run(statuses, passed, &mut self.effects) {
             self.planner.end_phase(&victim);
         }
+        if let Some(time) = self.cluster_now() {
+            self.planner.end_unearned_blackholes(time);
+        }
     }
 
     /// Unless this is empty, holds wait for a read of the statuses that begins now.

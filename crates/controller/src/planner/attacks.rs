@@ -7,9 +7,10 @@ use floodwatch_model::mitigation::Action;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Epoch, UnixMs};
 
-use super::earned::{Case, Earning};
-use super::holds::stretched_hold;
+use super::earned::{Earning, Role};
+use super::holds::{longest_hold, stretched_hold};
 use super::request::{Reason, Request, Standing};
+use super::steps::Case;
 use super::{Planner, Wait, possible_routes};
 use crate::event::{MAX_ATTACKS_LISTED, Route};
 use crate::listing::ReportedRoute;
@@ -34,7 +35,8 @@ impl Planner {
                 self.confirm_late(&mut attack);
                 self.inherit(victim, &mut attack);
                 let mut state = VictimState::new(attack, Phase::Open);
-                if let Some(old) = old {
+                if let Some(mut old) = old {
+                    old.latest.ended.get_or_insert(state.latest.cause.epoch);
                     let has_returned = matches!(old.phase, Phase::Released(_));
                     state.returns = old.returns.saturating_add(has_returned.into());
                     state.earlier = still_needed(old.attacks());
@@ -77,7 +79,12 @@ impl Planner {
     /// An attack shares in whatever is granted or tolerated for others, as far as it earns that itself.
     fn inherit(&self, victim: &Victim, attack: &mut AttackState) {
         let earned = Case { victim, attack, rules: &self.rules }.earned(&[]);
-        for grant in earned.earnings.iter().map(Earning::grant) {
+        for grant in earned
+            .earnings
+            .iter()
+            .filter(|own| !own.is_standby && own.role != Role::Merged)
+            .map(Earning::grant)
+        {
             if self.tables.has_request(&grant, Request::is_granted) {
                 attack.grants.insert(grant);
             } else if self
@@ -113,6 +120,23 @@ impl Planner {
         });
         self.store(victim, released);
         self.undecided.insert(victim.clone(), Some(Reason::over("its hold has ended")));
+    }
+
+    /// Ends the blackholes that only smaller attacks have kept in force, and none has earned, for the longest hold.
+    pub fn end_unearned_blackholes(&mut self, now: UnixMs) {
+        for victim in self.holds.with_unearned_blackholes(now) {
+            let Some(mut state) = self.victims.get(&victim).cloned() else { continue };
+            let longest = longest_hold(&victim, &state, &self.rules);
+            let is_over =
+                |attack: &&mut AttackState| attack.ended.is_some_and(|ended| ended.start() + longest <= now);
+            for attack in state.earlier.iter_mut().filter(is_over) {
+                for grants in [&mut attack.grants, &mut attack.suspected] {
+                    grants.retain(|grant| grant.action != Action::Blackhole);
+                }
+            }
+            self.store(&victim, Some(state));
+            self.undecided.insert(victim, Some(Reason::own("no attack has earned it for max_hold_s")));
+        }
     }
 
     pub fn set_wait(&mut self, victim: &Victim, wait: Option<Wait>) {

@@ -13,7 +13,7 @@ use smol_str::SmolStr;
 
 use super::grants;
 use super::orders::Orders;
-use super::request::{Class, Desired, Rank, Reason, Request, Source};
+use super::request::{Class, Desired, Rank, Reason, Request, Source, Standing};
 use super::table::{Regrant, Table};
 use super::victims::Victims;
 use crate::event::Target;
@@ -188,6 +188,21 @@ impl Tables {
 
     pub fn regrants(&self) -> Vec<Regrant> {
         self.outputs.values().flat_map(|output| output.table.regrants()).collect()
+    }
+
+    pub fn merges(&self) -> Vec<Regrant> {
+        self.outputs.values().flat_map(|output| output.table.merges()).collect()
+    }
+
+    /// The prefixes of the Flowspec rules that `source` asks for in vain.
+    pub fn unfiltered(&self, source: &Source) -> BTreeSet<IpNet> {
+        let rules =
+            self.requests.get(source).into_iter().flatten().filter(|own| own.route.target.filter.is_some());
+        let is_queued = |own: &&Request| {
+            matches!(own.standing, Standing::Asks { .. })
+                && !self.outputs[&own.output].table.is_placed(own.route.target)
+        };
+        rules.filter(is_queued).map(|own| own.route.target.prefix).collect()
     }
 
     /// All that may read differently than at the last call.

@@ -1,24 +1,20 @@
-//! What the policies give one attack.
-//!
-//! Each attack earns its own actions, and each address gets only what its own policies allow.
+//! The routes that carry out an attack's steps at each output, as far as people have approved and not released them.
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodwatch_client::words;
 use floodwatch_model::attack::Rate;
 use floodwatch_model::mitigation::{Action, DiversionState, Order, OrderKind};
 use floodwatch_model::route::ExactRoute;
-use floodwatch_routes::Match;
 use ipnet::IpNet;
 use smol_str::SmolStr;
 
 use super::orders::is_released_by;
 use super::request::Reason;
-use crate::event::{Ending, Measure, Target, exact};
-use crate::flowspec;
-use crate::rules::{Lengths, Policy, Profile, Rules, Size, Zone, halves, overlaps};
-use crate::state::{AttackState, Confirmation, Grant, Victim};
+use super::steps::{Case, Note, Step};
+use crate::event::{Ending, Measure, Target};
+use crate::rules::{Lengths, Profile};
+use crate::state::{AttackState, Grant};
 
 #[derive(Debug, Default)]
 pub struct Earned {
@@ -26,6 +22,8 @@ pub struct Earned {
     pub notes: BTreeSet<Note>,
     /// The order that keeps something from an output.
     pub overruled: Option<Reason>,
+    /// Whether some `otherwise` acts only if the attack's rules do not fit.
+    pub has_fallback: bool,
 }
 
 #[derive(Debug)]
@@ -36,6 +34,21 @@ pub struct Earning {
     pub confirmed_by: Option<SmolStr>,
     /// Whether it may reach a customer whose policies are unknown until the prefix list has been read.
     pub needs_prefix_list: bool,
+    /// Whether it is an `otherwise` that is not needed at present. It is not asked for, but a hold may keep it.
+    pub is_standby: bool,
+    pub role: Role,
+}
+
+/// What a route is for, at an output that adapts its diversions' lengths. At any other, each is `Plain`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Plain,
+    /// It can be merged into this block, which may be just itself.
+    Within(IpNet),
+    /// The route of such a block, which is asked for only once the hosts have been merged.
+    Merged,
+    /// A block inside a wider diversion.
+    MoreSpecific,
 }
 
 impl Earning {
@@ -44,366 +57,175 @@ impl Earning {
     }
 }
 
-/// An action that reaches no output, and why.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Note {
-    pub action: Action,
-    pub state: DiversionState,
-    pub why: String,
-    /// For a proposal, the prefix that confirming it would send.
-    pub prefix: IpNet,
-    pub rule: Option<String>,
-}
-
-impl Note {
-    fn on(ExactRoute { prefix, treatment }: ExactRoute, state: DiversionState, why: String) -> Self {
-        Self {
-            action: treatment.action(),
-            state,
-            why,
-            prefix,
-            rule: treatment.rule().map(|rule| rule.to_string()),
-        }
-    }
-
-    pub fn refusal(action: Action, prefix: IpNet, why: impl ToString) -> Self {
-        Self { action, state: DiversionState::Refused, why: why.to_string(), prefix, rule: None }
-    }
-}
-
-/// An action that a policy asks of one output.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-struct Step {
-    measure: Measure,
-    /// None for a route.
-    filter: Option<Match>,
-    /// Why a person must confirm it.
-    doubt: Option<String>,
-}
-
-impl Step {
-    fn on(&self, prefix: IpNet) -> ExactRoute {
-        exact(Target { prefix, filter: self.filter }, self.measure)
-    }
-}
-
-/// What one attack has earned so far.
-struct Tally<'a> {
-    case: Case<'a>,
-    /// The pauses and releases that apply to the attack, the newest first.
-    releases: &'a [&'a Order],
-    /// Whether every proposal counts as confirmed.
-    is_all_approved: bool,
-    earned: Earned,
-}
-
-/// One attack, and what it is judged by.
-#[derive(Clone, Copy)]
-pub struct Case<'a> {
-    pub victim: &'a Victim,
-    pub attack: &'a AttackState,
-    pub rules: &'a Rules,
-}
-
-impl<'a> Case<'a> {
+impl Case<'_> {
     /// `releases` are the pauses and releases that apply to the attack, the newest first.
     pub fn earned(self, releases: &[&Order]) -> Earned {
-        Tally { case: self, releases, is_all_approved: false, earned: Earned::default() }.count()
+        self.earned_if(releases, false)
     }
 
     /// As if it had reached every size, and a person had confirmed every proposal.
     pub fn earned_at_worst(self, releases: &[&Order]) -> Earned {
         let peak = Rate { pps: u64::MAX, bps: u64::MAX };
-        let case = Case { attack: &AttackState { peak, reported_peak: peak, ..self.attack.clone() }, ..self };
-        Tally { case, releases, is_all_approved: true, earned: Earned::default() }.count()
+        Case { attack: &AttackState { peak, reported_peak: peak, ..self.attack.clone() }, ..self }
+            .earned_if(releases, true)
     }
 
-    /// The policies of all the victim's addresses.
-    pub fn policies(self) -> impl Iterator<Item = &'a Policy> {
-        let all = self.zones(self.victim.net).into_iter().flat_map(|zone| zone.policies());
-        all.filter(move |policy| self.victim.is_confirmed || policy.unconfirmed)
-    }
-
-    fn zones(self, net: IpNet) -> Vec<Zone<'a>> {
-        self.rules.policies.zones(net, self.victim.net, self.attack.customer.as_deref())
-    }
-
-    fn is_permitted(self, action: Action, notes: &mut BTreeSet<Note>) -> bool {
-        let why = match self.rules.bounds.prefixes(self.victim.net, Lengths::HOST) {
-            // With no allow list the controller is there only to report.
-            Err(_) if self.rules.bounds.allowed().next().is_none() => return false,
-            Err(refusal) => refusal.to_string(),
-            Ok(_) if action == Action::Blackhole && !self.victim.is_confirmed => {
-                "an unconfirmed flood is never blackholed".into()
-            }
-            Ok(_) => return true,
-        };
-        notes.insert(Note::refusal(action, self.victim.net, why));
-        false
-    }
-
-    /// An attack names the customer of the moment when it began. Where the list differs, either may be the newer, until
-    /// the list has been read again.
-    fn needs_prefix_list(self, action: Action, prefix: IpNet) -> bool {
-        let Self { victim, attack, rules: Rules { policies, .. } } = self;
-        if !policies.is_list_known() {
-            let is_one_customers = prefix.prefix_len() == prefix.max_prefix_len() && victim.is_confirmed;
-            return !is_one_customers || action == Action::Blackhole;
-        }
-        attack.id.is_some()
-            && policies.list_read_at <= attack.cause.epoch.start()
-            && policies.differ_from_list(victim.net, attack.customer.as_deref())
-    }
-
-    /// What the output would do by the policies of a zone in the victim.
-    fn steps(self, zone: &Zone, profile: &Profile, notes: &mut BTreeSet<Note>) -> Vec<Step> {
-        // Such an attack was taken over from a release that knew only diversions.
-        if self.victim.is_confirmed && self.attack.id.is_none() {
-            let step = |(action, _)| Step { measure: Measure::plain(action), filter: None, doubt: None };
-            return profile.does(Action::Divert).map(step).into_iter().collect();
-        }
-        let mut steps = self.steps_by_policy(zone, profile, notes);
-        // The attack's size and routers are those of the whole victim, and may say little of a part.
-        let is_unasked = |step: &Step| step.measure.action == Action::Blackhole && step.doubt.is_none();
-        if zone.net != self.victim.net && steps.iter().any(is_unasked) {
-            let whole =
-                self.rules.policies.of(self.victim.net, self.victim.net, self.attack.customer.as_deref());
-            if !self.steps_by_policy(&whole, profile, &mut BTreeSet::new()).iter().any(is_unasked) {
-                for step in steps.iter_mut().filter(|step| is_unasked(step)) {
-                    step.doubt = Some("the attack is on a wider prefix, with other policies".into());
-                }
-            }
-        }
-        steps
-    }
-
-    fn steps_by_policy(self, zone: &Zone, profile: &Profile, notes: &mut BTreeSet<Note>) -> Vec<Step> {
-        let Self { victim, attack, .. } = self;
-        let applies = |policy: &&Policy| {
-            let size = if policy.size == Size::Sure { attack.peak } else { attack.reported_peak };
-            (victim.is_confirmed || policy.unconfirmed) && policy.is_reached_by(size)
-        };
-        let mut steps = Vec::new();
-        for policy in zone.policies().filter(applies) {
-            let mut ask = |asked, filter: Option<Match>, is_broad: bool| {
-                let Some((action, _)) = profile.does(asked) else { return };
-                let measure = Measure { action, rate_bps: filter.and(policy.rate_bps()) };
-                let doubt = self.doubt(policy, action, is_broad || action == Action::Blackhole);
-                steps.push(Step { measure, filter, doubt });
-            };
-            match policy.action() {
-                None => {}
-                Some(action @ Action::Flowspec) => {
-                    let narrow = flowspec::cover(&attack.vectors, &attack.source_ports, false).matches;
-                    let mut cover = flowspec::cover(&attack.vectors, &attack.source_ports, policy.broad);
-                    match policy.otherwise {
-                        _ if cover.missed.is_empty() && !cover.matches.is_empty() => {}
-                        Some(otherwise) => ask(otherwise, None, false),
-                        None => {
-                            let missed = words::mix(&cover.missed);
-                            let why = format!("a rule for all of {missed} would drop ordinary traffic too");
-                            notes.insert(Note::refusal(action, victim.net, why));
-                        }
-                    }
-                    if !policy.is_reached_by(attack.peak) {
-                        cover.matches.extend(&narrow);
-                    }
-                    for filter in cover.matches {
-                        ask(action, Some(filter), !narrow.contains(&filter));
-                    }
-                }
-                Some(action) => ask(action, None, false),
-            }
-        }
-        steps
-    }
-
-    /// Why a person must confirm the policy's action.
-    fn doubt(self, policy: &Policy, action: Action, drops_ordinary_traffic: bool) -> Option<String> {
-        let needed = policy.min_routers(action);
-        if policy.confirm {
-            Some("its policy asks for a person".into())
-        } else if self.attack.routers < needed {
-            Some(format!("fewer than {needed} routers see it"))
-        } else if drops_ordinary_traffic && !policy.is_reached_by(self.attack.peak) {
-            Some("too few routers vouch for its size".into())
-        } else {
-            None
-        }
-    }
-
-    /// The pieces of a wide victim add up, so its own width counts too.
-    fn doubt_of_width(self, action: Action, prefix: IpNet) -> Option<String> {
-        let widest = Lengths::ROUTABLE.of(prefix);
-        let is_wide = prefix.prefix_len().min(self.victim.net.prefix_len()) < widest;
-        (action == Action::Blackhole && is_wide && self.attack.id.is_some())
-            .then(|| format!("it is wider than a /{widest}"))
-    }
-
-    /// What to announce for a part of the victim. It is widened only over addresses whose policies bear that.
-    fn widen(
-        self,
-        part: IpNet,
-        step: &Step,
-        profile: &Profile,
-        lengths: Lengths,
-        is_confirmed: bool,
-    ) -> Vec<IpNet> {
-        let mut pieces = self.rules.bounds.prefixes(part, lengths).unwrap_or_default();
-        let mut prefixes = Vec::new();
-        while let Some(piece) = pieces.pop() {
-            let bears =
-                |zone: &Zone| overlaps(zone.net, part) || self.bears(zone, step, profile, is_confirmed);
-            if part.contains(&piece) || self.zones(piece).iter().all(bears) {
-                prefixes.push(piece);
-            } else {
-                pieces.extend(halves(piece).filter(|&half| overlaps(half, part)));
-            }
-        }
-        prefixes
-    }
-
-    /// Whether a step for a neighbour may cover the zone too.
-    fn bears(self, zone: &Zone, step: &Step, profile: &Profile, is_confirmed: bool) -> bool {
-        match step.measure.action {
-            // A diversion drops nothing, and few networks take a narrower route. So only a wish to be left alone stops it.
-            Action::Divert => {
-                zone.policies().any(|policy| policy.action().is_some() && (is_confirmed || !policy.confirm))
-            }
-            Action::Blackhole | Action::Flowspec => {
-                self.steps(zone, profile, &mut BTreeSet::new()).iter().any(|own| {
-                    (own.measure, own.filter) == (step.measure, step.filter)
-                        && (is_confirmed || own.doubt.is_none())
-                })
-            }
-        }
-    }
-
-    /// The approved routes that stay in force while `step` is proposed for `prefix` in their place, after an edit of the
-    /// rules. Of several for the same addresses, that is the newest which the rules do not forbid.
-    fn approved_instead(self, step: &Step, prefix: IpNet, output: &SmolStr) -> Vec<ExactRoute> {
-        let Self { attack, rules, .. } = self;
-        let is_permitted = |route: IpNet| {
-            let grant = Grant {
-                output: output.clone(),
-                target: Target { prefix: route, filter: step.filter },
-                action: step.measure.action,
-            };
-            // An output that never had the wider route must not begin to drop more than its own lengths say.
-            (grant.action == Action::Divert || attack.grants.contains(&grant))
-                && rules.bounds.prefixes(route, Lengths::HOST).is_ok_and(|pieces| pieces == [route])
-                && self.zones(route).iter().all(|zone| self.bears(zone, step, &rules.profiles[output], true))
-        };
-        let mut staying = Vec::<ExactRoute>::new();
-        for route in attack.confirmation.iter().flat_map(Confirmation::newest_first) {
-            if overlaps(route.prefix, prefix)
-                && overlaps(route.prefix, self.victim.net)
-                && route.treatment.is_like(step.on(prefix).treatment)
-                && !staying.iter().any(|newer| overlaps(newer.prefix, route.prefix))
-                && (prefix.contains(&route.prefix) || is_permitted(route.prefix))
-            {
-                staying.push(route);
-            }
-        }
-        staying
-    }
-}
-
-impl Tally<'_> {
-    fn count(mut self) -> Earned {
-        let case = self.case;
-        let zones = case.zones(case.victim.net);
-        for (output, profile) in &case.rules.profiles {
+    fn earned_if(self, releases: &[&Order], is_all_approved: bool) -> Earned {
+        let (zones, mut earned) = (self.zones(self.victim.net), Earned::default());
+        earned.has_fallback = !self.attack.unfiltered.is_empty();
+        for (output, profile) in &self.rules.profiles {
             let mut parts = BTreeMap::<Step, Vec<IpNet>>::new();
             for zone in &zones {
-                for step in case.steps(zone, profile, &mut self.earned.notes) {
+                for step in self.steps(zone, profile, &mut earned.notes) {
                     parts.entry(step).or_default().push(zone.net);
                 }
             }
             for (step, nets) in parts {
-                if case.is_permitted(step.measure.action, &mut self.earned.notes) {
-                    self.take_step(&step, &joined(nets), output);
+                earned.has_fallback |= step.is_standby;
+                StepRoutes {
+                    case: self,
+                    step: &step,
+                    output,
+                    profile,
+                    releases,
+                    is_all_approved,
+                    earned: &mut earned,
                 }
+                .add_for(&joined(nets));
             }
         }
-        self.earned
+        earned
     }
+}
 
-    /// Takes one step for the parts of the victim that have it.
-    fn take_step(&mut self, step: &Step, parts: &[IpNet], output: &SmolStr) {
-        let (case, action) = (self.case, step.measure.action);
-        let (profile, given) = (&case.rules.profiles[output], case.attack.confirmation.as_ref());
+/// Adds the routes of one step at one output to what is `earned`.
+struct StepRoutes<'a> {
+    case: Case<'a>,
+    step: &'a Step,
+    output: &'a SmolStr,
+    profile: &'a Profile,
+    releases: &'a [&'a Order],
+    /// Whether every proposal counts as confirmed.
+    is_all_approved: bool,
+    earned: &'a mut Earned,
+}
+
+impl StepRoutes<'_> {
+    /// `parts` are those of the victim that have the step.
+    fn add_for(&mut self, parts: &[IpNet]) {
+        let Self { case, step, profile, .. } = *self;
+        let (action, mut refusals) = (step.measure.action, BTreeSet::new());
+        if !case.is_permitted(action, &mut refusals) {
+            return refusals.into_iter().for_each(|refusal| self.note(refusal));
+        }
         // Widening may close the gaps between the parts, so they are joined again after it.
         let widened = |is_confirmed| {
             let widen = |&part| case.widen(part, step, profile, profile.actions[&action], is_confirmed);
             joined(parts.iter().flat_map(widen).collect())
         };
         // What a person confirms may also cover neighbours whose policies ask for one.
-        let once_confirmed = LazyCell::new(|| widened(true));
-        for prefix in widened(false) {
+        let (prefixes, once_confirmed) = (widened(false), LazyCell::new(|| widened(true)));
+        let block_length = profile.block_length(case.victim.net).filter(|_| action == Action::Divert);
+        for &prefix in &prefixes {
             let doubt = step.doubt.clone().or_else(|| case.doubt_of_width(action, prefix));
-            if doubt.is_none() && given.is_none() {
-                self.earn(step.on(prefix), output, false);
-                continue;
-            }
-            let proposed = once_confirmed.iter().copied().find(|own| own.contains(&prefix)).unwrap_or(prefix);
-            match doubt {
-                _ if given.is_some_and(|given| given.approves(step.on(proposed))) => {
-                    self.earn(step.on(proposed), output, true);
+            let wider = (doubt.is_some() || case.attack.confirmation.is_some())
+                .then(|| once_confirmed.iter().copied().find(|own| own.contains(&prefix)));
+            let proposed = wider.flatten().unwrap_or(prefix);
+            if self.is_approved(proposed) {
+                self.earn(step.on(proposed), Role::Plain, true);
+            } else if let Some(why) = doubt {
+                for route in case.approved_instead(step, proposed, self.output) {
+                    self.earn(route, Role::Plain, true);
                 }
-                Some(why) => self.propose(step, proposed, why, output),
-                None => self.earn(step.on(prefix), output, false),
+                self.propose(proposed, Role::Plain, why);
+            } else {
+                let block = block_length
+                    .filter(|&length| length <= prefix.prefix_len())
+                    .and_then(|_| self.block_of(prefix));
+                self.earn(step.on(prefix), block.map_or(Role::Plain, Role::Within), false);
+                if let Some(block) = block.filter(|&block| block != prefix) {
+                    self.earn(step.on(block), Role::Merged, false);
+                }
+            }
+        }
+        // A liar can make an unconfirmed flood up, so that gets one route.
+        if let Some(length) = block_length.filter(|_| case.victim.is_confirmed) {
+            let wide = prefixes.iter().filter(|own| own.prefix_len() < length);
+            for block in
+                wide.flat_map(|own| own.subnets(length).into_iter().flatten()).take(profile.max_routes)
+            {
+                match step.doubt.clone().filter(|_| !self.is_approved(block)) {
+                    Some(why) => self.propose(block, Role::MoreSpecific, why),
+                    None => self.earn(step.on(block), Role::MoreSpecific, step.doubt.is_some()),
+                }
             }
         }
     }
 
-    fn propose(&mut self, step: &Step, prefix: IpNet, why: String, output: &SmolStr) {
-        for route in self.case.approved_instead(step, prefix, output) {
-            self.earn(route, output, true);
-        }
-        let route = step.on(prefix);
+    /// As much of the /24 or /48 around `prefix` as may be diverted.
+    fn block_of(&self, prefix: IpNet) -> Option<IpNet> {
+        let blocks = self.case.widen(prefix, self.step, self.profile, Lengths::ROUTABLE, false);
+        blocks
+            .into_iter()
+            .find(|&block| block.contains(&prefix) && self.release_of(self.step.on(block)).is_none())
+    }
+
+    fn is_approved(&self, prefix: IpNet) -> bool {
+        self.case.attack.confirmation.as_ref().is_some_and(|given| given.approves(self.step.on(prefix)))
+    }
+
+    fn propose(&mut self, prefix: IpNet, role: Role, why: String) {
+        let route = self.step.on(prefix);
         if self.is_all_approved {
-            self.earn(route, output, true);
-        } else if !self.is_released(route) {
-            self.earned.notes.insert(Note::on(route, DiversionState::Proposed, why));
+            self.earn(route, role, true);
+        } else if !self.note_release(route) {
+            self.note(Note::on(route, DiversionState::Proposed, why));
         }
     }
 
-    fn earn(&mut self, route: ExactRoute, output: &SmolStr, is_approved: bool) {
-        if self.is_released(route) {
+    fn earn(&mut self, route: ExactRoute, role: Role, is_approved: bool) {
+        if self.note_release(route) {
             return;
         }
         let (Case { victim, attack, .. }, ExactRoute { prefix, treatment }) = (self.case, route);
         let measure =
             Measure { action: treatment.action(), rate_bps: treatment.rule().and_then(|rule| rule.rate_bps) };
         let needs_prefix_list = self.case.needs_prefix_list(measure.action, prefix);
-        if needs_prefix_list {
+        if needs_prefix_list && role != Role::Merged {
             let refusal = Note::refusal(measure.action, victim.net, "the prefix list has not been read");
-            self.earned.notes.insert(Note { state: DiversionState::Queued, ..refusal });
+            self.note(Note { state: DiversionState::Queued, ..refusal });
         }
         self.earned.earnings.push(Earning {
-            output: output.clone(),
+            output: self.output.clone(),
             target: Target { prefix, filter: treatment.filter() },
             measure,
             confirmed_by: attack.confirmation.as_ref().filter(|_| is_approved).map(|given| given.by.clone()),
             needs_prefix_list,
+            is_standby: self.step.is_standby,
+            role,
         });
     }
 
-    /// If it is, that is noted.
-    fn is_released(&mut self, route: ExactRoute) -> bool {
-        let victim = self.case.victim;
-        let Some(order) = self.releases.iter().find(|order| is_released_by(order, victim, route)) else {
-            return false;
-        };
+    fn release_of(&self, route: ExactRoute) -> Option<&Order> {
+        self.releases.iter().copied().find(|order| is_released_by(order, self.case.victim, route))
+    }
+
+    /// Returns whether an order takes the route away.
+    fn note_release(&mut self, route: ExactRoute) -> bool {
+        let Some(order) = self.release_of(route) else { return false };
         let verb = if order.kind == OrderKind::Pause { "paused" } else { "released" };
         let words = format!("{verb} by {} (order {})", order.by, order.id);
-        self.earned.notes.insert(match order.only {
+        let note = match order.only {
             Some(_) => Note::on(route, DiversionState::Refused, words.clone()),
-            None => Note::refusal(route.treatment.action(), victim.net, &words),
-        });
+            None => Note::refusal(route.treatment.action(), self.case.victim.net, &words),
+        };
         self.earned.overruled = Some(Reason { words: words.into(), ending: Some(Ending::Order(order.id)) });
+        self.note(note);
         true
+    }
+
+    fn note(&mut self, note: Note) {
+        self.earned.notes.extend((!self.step.is_standby).then_some(note));
     }
 }
 

@@ -8,10 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodwatch_model::mitigation::Action;
 use smol_str::SmolStr;
 
-use super::earned::{Case, Earned, Earning, Note};
+use super::earned::{Earned, Earning, Role};
 use super::holds::stretched_hold;
 use super::orders::Orders;
 use super::request::{Class, Rank, Reason, Request, Standing};
+use super::steps::{Case, Note};
 use crate::event::{Route, Target};
 use crate::rules::Rules;
 use crate::state::{AttackState, Grant, Phase, Victim, VictimState};
@@ -22,6 +23,8 @@ pub struct Decision {
     pub notes: BTreeSet<Note>,
     /// The order that keeps something from an output.
     pub overruled: Option<Reason>,
+    /// Whether its open attack asks for more if its rules do not fit.
+    pub has_fallback: bool,
 }
 
 /// It also cuts the grants in `state` down to those that still count. Unless the victim `is_acting`, its latest attack
@@ -44,7 +47,8 @@ pub fn decide(
             continue;
         }
         let releases = orders.releases(victim, attack, is_open && age == 0);
-        let Earned { mut earnings, notes, overruled } = Case { victim, attack, rules }.earned(&releases);
+        let Earned { mut earnings, notes, overruled, has_fallback } =
+            Case { victim, attack, rules }.earned(&releases);
         earnings.retain(|own| {
             own.measure.action != Action::Blackhole || !orders.divert_beside(&own.output, own.target, rules)
         });
@@ -54,14 +58,24 @@ pub fn decide(
         };
         decision.overruled = decision.overruled.or(overruled).or(at_worst.overruled);
         if is_asking {
-            decision.notes = notes;
+            (decision.notes, decision.has_fallback) = (notes, has_fallback);
         }
 
         let asker = Asker { victim, latest: &latest, attack, is_open };
         let mut counted = Vec::new();
         for earning in &earnings {
+            let is_granted = attack.grants.contains(&earning.grant());
+            let is_needed = match earning.role {
+                Role::Within(block) if block != earning.target.prefix => {
+                    !attack.grants.contains(&Grant { target: Target::route(block), ..earning.grant() })
+                }
+                Role::Merged => is_granted,
+                _ => true,
+            };
+            if !is_needed || (is_asking && earning.is_standby) {
+                continue;
+            }
             if is_asking && !earning.needs_prefix_list {
-                let is_granted = attack.grants.contains(&earning.grant());
                 counted.push(asker.request(earning, earning.target, Standing::Asks { is_granted }));
             } else {
                 counted.extend(asker.within(earning, &attack.grants, Standing::Keeps { is_held: !is_open }));
@@ -82,8 +96,53 @@ pub fn decide(
             requests.entry(key).or_insert(Request { held_until, ..request });
         }
     }
+    let mut requests = Vec::from_iter(requests.into_values());
+    for undercutting in take_undercutting(&mut requests, rules) {
+        state.revoke(&undercutting.grant());
+    }
+    mark_partial(&mut requests, rules);
     state.earlier.retain(|attack| !attack.is_spent());
-    Decision { requests: requests.into_values().collect(), ..decision }
+    Decision { requests, ..decision }
+}
+
+/// If it is a diversion whose length is adapted, that of its blocks.
+fn block_length(request: &Request, rules: &Rules) -> Option<u8> {
+    let length = rules.profiles[&request.output].block_length(request.route.target.prefix);
+    length.filter(|_| request.action() == Action::Divert)
+}
+
+/// A router takes the longest prefix, so a diversion that nobody asked to be narrower must not lie in a blackhole.
+fn take_undercutting(requests: &mut Vec<Request>, rules: &Rules) -> Vec<Request> {
+    let blackholes = requests.iter().filter(|own| own.action() == Action::Blackhole && own.counts());
+    let blackholes =
+        Vec::from_iter(blackholes.map(|own| (&rules.profiles[&own.output], own.route.target.prefix)));
+    let undercuts = |request: &mut Request| {
+        let prefix = request.route.target.prefix;
+        block_length(request, rules).is_some()
+            && blackholes.iter().any(|(profile, wide)| {
+                *wide != prefix
+                    && wide.contains(&prefix)
+                    && profile.reaches_every_router_of(&rules.profiles[&request.output])
+            })
+    };
+    requests.extract_if(.., undercuts).collect()
+}
+
+/// Marks each wide diversion that lacks the route of a block inside it.
+fn mark_partial(requests: &mut [Request], rules: &Rules) {
+    for place in 0..requests.len() {
+        let (wide, prefix) = (&requests[place], requests[place].route.target.prefix);
+        let Some(length) = block_length(wide, rules).filter(|&length| prefix.prefix_len() < length) else {
+            continue;
+        };
+        let is_its_block = |own: &&Request| {
+            let block = own.route.target.prefix;
+            (&own.output, own.action(), block.prefix_len()) == (&wide.output, Action::Divert, length)
+                && prefix.contains(&block)
+        };
+        let granted = requests.iter().filter(is_its_block).filter(|own| own.is_granted()).count();
+        requests[place].is_partial = (granted as u64) < 1 << (length - prefix.prefix_len());
+    }
 }
 
 /// All that a controller with these rules can have announced for the attack, by output.
@@ -111,6 +170,9 @@ impl Asker<'_> {
         let Earning { output, target, measure, .. } = earning;
         if grants.contains(&earning.grant()) {
             return vec![self.request(earning, *target, standing)];
+        }
+        if matches!(earning.role, Role::Merged | Role::MoreSpecific) {
+            return Vec::new();
         }
         let is_alike = |grant: &&Grant| {
             (&grant.output, grant.target.filter, grant.action) == (output, target.filter, measure.action)
@@ -142,15 +204,20 @@ impl Asker<'_> {
             customer: latest.customer.clone(),
             by: earning.confirmed_by.clone().filter(|_| !matches!(standing, Standing::Suspects { .. })),
         };
-        let rank = Rank { class, weight: latest.peak.bps };
-        let mut request = Request {
-            output: earning.output.clone(),
-            route,
-            rank,
-            standing,
-            unmatched: None,
-            held_until: None,
+        let rank = match earning.role {
+            Role::MoreSpecific => {
+                Rank { class: Class::MoreSpecific, weight: if is_open { latest.peak.bps } else { 0 } }
+            }
+            _ => Rank { class, weight: latest.peak.bps },
         };
+        let block = match earning.role {
+            Role::Plain => None,
+            // A hold announces nothing new, so only a host that is under attack is merged.
+            Role::Within(block) => Some(block)
+                .filter(|&block| block == target.prefix || matches!(standing, Standing::Asks { .. })),
+            Role::Merged | Role::MoreSpecific => Some(target.prefix),
+        };
+        let mut request = Request { block, ..Request::new(earning.output.clone(), route, rank, standing) };
 
         // A route serves any flood, but a rule serves only the kind that it was made for.
         let is_alike = latest.vectors.iter().all(|vector| attack.vectors.contains(vector))

@@ -9,14 +9,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_client::is_confirmed;
+use floodwatch_model::mitigation::Action;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{RegionStatus, Status};
+use floodwatch_model::time::UnixMs;
 use foldhash::HashMap;
 
-use super::earned::Case;
+use super::steps::Case;
 use crate::effects::Effects;
 use crate::rules::Rules;
-use crate::state::{Calm, Fact, Phase, Victim, VictimState};
+use crate::state::{AttackState, Calm, Fact, Phase, Victim, VictimState};
 
 /// Mitigation can hide a flood, so that it seems to end. Each return stretches the next hold by this factor.
 const STRETCH: u32 = 4;
@@ -35,6 +37,9 @@ pub type Clocks = Vec<(RegionName, Duration)>;
 pub struct Holds {
     regions: BTreeMap<RegionName, Region>,
     ends: HashMap<Victim, Duration>,
+    /// By the cluster's clock, when the first blackhole lapses that a victim has only from an earlier attack.
+    lapses: HashMap<Victim, UnixMs>,
+    lapses_by_time: BTreeSet<(UnixMs, Victim)>,
 }
 
 #[derive(Debug, Default)]
@@ -56,7 +61,7 @@ struct Proof {
 impl Holds {
     pub fn new(calms: BTreeMap<RegionName, Calm>) -> Self {
         let region = |(name, calm)| (name, Region { calm, saved: calm, ..Region::default() });
-        Self { regions: calms.into_iter().map(region).collect(), ends: HashMap::default() }
+        Self { regions: calms.into_iter().map(region).collect(), ..Self::default() }
     }
 
     pub fn clock(&self, region: &RegionName) -> Duration {
@@ -82,7 +87,18 @@ impl Holds {
         if let Some(end) = self.ends.remove(victim) {
             region.ends.remove(&(end, victim.clone()));
         }
+        if let Some(lapse) = self.lapses.remove(victim) {
+            self.lapses_by_time.remove(&(lapse, victim.clone()));
+        }
         let Some(state) = state else { return };
+        let has_blackhole = |own: &&AttackState| {
+            own.grants.iter().chain(&own.suspected).any(|grant| grant.action == Action::Blackhole)
+        };
+        if let Some(ended) = state.earlier.iter().filter(has_blackhole).filter_map(|own| own.ended).min() {
+            let lapse = ended.start() + longest_hold(victim, state, rules);
+            self.lapses.insert(victim.clone(), lapse);
+            self.lapses_by_time.insert((lapse, victim.clone()));
+        }
         let end = match state.phase {
             Phase::Open => return,
             Phase::Held(since) => since + stretched_hold(victim, state, rules),
@@ -93,6 +109,13 @@ impl Holds {
         };
         region.ends.insert((end, victim.clone()));
         self.ends.insert(victim.clone(), end);
+    }
+
+    /// Only in regions that are known, since an attack that earns the blackhole may be unseen in any other.
+    pub fn with_unearned_blackholes(&self, now: UnixMs) -> Vec<Victim> {
+        let lapsed =
+            self.lapses_by_time.iter().take_while(|(lapse, _)| *lapse <= now).map(|(_, victim)| victim);
+        lapsed.filter(|victim| self.is_running(&victim.region)).cloned().collect()
     }
 
     /// The regions with a phase that is over unless an attack has been recorded.
@@ -175,4 +198,8 @@ fn plain_hold(victim: &Victim, state: &VictimState, rules: &Rules) -> Duration {
 pub fn stretched_hold(victim: &Victim, state: &VictimState, rules: &Rules) -> Duration {
     let hold = plain_hold(victim, state, rules);
     hold.saturating_mul(STRETCH.saturating_pow(state.returns.into())).min(rules.max_hold).max(hold)
+}
+
+pub fn longest_hold(victim: &Victim, state: &VictimState, rules: &Rules) -> Duration {
+    plain_hold(victim, state, rules).max(rules.max_hold)
 }

@@ -1,10 +1,11 @@
 //! Decides what each output should hold. It never learns what an output has been sent.
 //!
-//! Policies say what an attack has `earned`. With the `orders`, and the `grants` that keep routes through their
+//! Policies ask for `steps`, whose routes an attack has `earned`. With the `orders`, and the `grants` that keep routes through their
 //! `holds`, that gives requests. `desired` settles their precedence and their budgets, in one `table` for each output.
 //! An input touches only the victims that it names, so a new attack costs the same among 100,000 as alone.
 
 mod attacks;
+mod blocks;
 mod confirmations;
 mod desired;
 mod earned;
@@ -13,6 +14,7 @@ mod holds;
 mod orders;
 mod request;
 mod slot;
+mod steps;
 mod table;
 mod victims;
 
@@ -28,12 +30,12 @@ use smol_str::SmolStr;
 
 pub use self::desired::Change;
 use self::desired::{Tables, desired};
-pub use self::earned::Case;
-use self::earned::Note;
 pub use self::grants::possible_routes;
 pub use self::holds::{Clocks, Holds, is_fully_watched, is_watched};
 pub use self::orders::{Orders, ordered_route, routes_of};
 pub use self::request::{Class, Desired, Ground, Rank, Reason, Source, Wanted};
+pub use self::steps::Case;
+use self::steps::Note;
 use self::table::Regrant;
 pub use self::victims::{Awaited, Victims, Wait};
 use crate::effects::Effects;
@@ -212,15 +214,17 @@ impl Planner {
     /// Brings the tables and the grants up to date with the inputs so far.
     pub fn settle(&mut self, effects: &mut Effects) -> Settled {
         loop {
+            let mut with_fallback = Vec::new();
             for (victim, reason) in mem::take(&mut self.undecided) {
-                self.decide(&victim, reason, effects);
+                if self.decide(&victim, reason, effects) {
+                    with_fallback.push(victim);
+                }
             }
             self.tables.admit();
-            for Regrant { victim, grant, is_granted } in self.tables.regrants() {
-                self.edit(
-                    &victim,
-                    |state| if is_granted { state.grant(grant) } else { state.revoke(&grant) },
-                );
+            self.regrant(self.tables.regrants(), None);
+            with_fallback.into_iter().for_each(|victim| self.note_unfiltered(victim));
+            if self.undecided.is_empty() {
+                self.regrant(self.tables.merges(), Some(Reason::own("it was merged into a wider route")));
             }
             if self.undecided.is_empty() {
                 break;
@@ -233,11 +237,40 @@ impl Planner {
         Settled { changes: self.tables.take_changes(), victims, unseen: mem::take(&mut self.unseen) }
     }
 
-    fn decide(&mut self, victim: &Victim, reason: Option<Reason>, effects: &mut Effects) {
+    /// `reason` explains any request that a victim drops for it.
+    fn regrant(&mut self, mut regrants: Vec<Regrant>, reason: Option<Reason>) {
+        regrants.sort_by(|a, b| a.victim.cmp(&b.victim));
+        for own in regrants.chunk_by(|a, b| a.victim == b.victim) {
+            self.edit(&own[0].victim, |state| {
+                for Regrant { grant, is_granted, .. } in own {
+                    if *is_granted { state.grant(grant.clone()) } else { state.revoke(grant) }
+                }
+            });
+            if let Some(known @ None) = self.undecided.get_mut(&own[0].victim) {
+                known.clone_from(&reason);
+            }
+        }
+    }
+
+    /// A policy's `otherwise` acts for as long as a budget has no room for the victim's rules.
+    fn note_unfiltered(&mut self, victim: Victim) {
+        let unfiltered = self.tables.unfiltered(&Source::Victim(victim.clone()));
+        if self.victims.get(&victim).is_some_and(|state| state.latest.unfiltered != unfiltered) {
+            self.edit(&victim, |state| state.latest.unfiltered = unfiltered);
+            self.undecided
+                .entry(victim)
+                .or_default()
+                .get_or_insert(Reason::own("its rules fit the budget now"));
+        }
+    }
+
+    /// Returns whether what the victim asks for depends on whether its rules fit.
+    fn decide(&mut self, victim: &Victim, reason: Option<Reason>, effects: &mut Effects) -> bool {
         let source = Source::Victim(victim.clone());
         let Some(mut state) = self.victims.get(victim).cloned() else {
             self.tables.set(source.clone(), Vec::new(), reason.as_ref());
-            return effects.listing.set_notes(source, Vec::new());
+            effects.listing.set_notes(source, Vec::new());
+            return false;
         };
         let is_acting = self.victims.is_acting(victim);
         let was_released = self.lapsed.take_grants(victim, &mut state);
@@ -267,6 +300,7 @@ impl Planner {
         let notes = decision.notes.into_iter().map(about_attack).collect();
         effects.listing.set_notes(source, notes);
         self.store(victim, Some(state));
+        decision.has_fallback
     }
 
     /// The one way in which a victim's state changes. Returns whether it has.

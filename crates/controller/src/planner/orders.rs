@@ -10,8 +10,8 @@ use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use smol_str::SmolStr;
 
-use super::earned::Note;
 use super::request::{Class, Rank, Request, Standing};
+use super::steps::Note;
 use crate::event::{Cause, Measure, Route, Target, exact};
 use crate::rules::{Lengths, PrefixMap, Rules, halves, overlaps};
 use crate::state::{AttackState, Grant, Victim, VictimState};
@@ -155,14 +155,7 @@ impl Orders {
                     && !releases.iter().any(|release| takes(release, exact(*target, *measure)))
             });
             let standing = Standing::Asks { is_granted: false };
-            let request = |(output, route)| Request {
-                output,
-                route,
-                rank,
-                standing,
-                unmatched: None,
-                held_until: None,
-            };
+            let request = |(output, route)| Request::new(output, route, rank, standing);
             decision.requests = routes.into_iter().map(request).collect();
             break;
         }

@@ -28,6 +28,10 @@ pub struct Request {
     pub unmatched: Option<AttackId>,
     /// Its victim's hold does not end before this.
     pub held_until: Option<UnixMs>,
+    /// The prefix whose diversion may take its place when the budget is full. It may be the route's own.
+    pub block: Option<IpNet>,
+    /// Whether it diverts a wide victim, and lacks the route of some block inside that.
+    pub is_partial: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,6 +46,19 @@ pub enum Standing {
 }
 
 impl Request {
+    pub fn new(output: SmolStr, route: Route, rank: Rank, standing: Standing) -> Self {
+        Self {
+            output,
+            route,
+            rank,
+            standing,
+            unmatched: None,
+            held_until: None,
+            block: None,
+            is_partial: false,
+        }
+    }
+
     pub fn action(&self) -> Action {
         self.route.measure.action
     }
@@ -76,6 +93,8 @@ pub struct Rank {
 pub enum Class {
     /// A liar can make such a flood up, so it displaces nothing.
     Unconfirmed,
+    /// A block inside a wider diversion, which would lose to a customer's own route of that block.
+    MoreSpecific,
     Extension,
     Held,
     Open,
@@ -109,6 +128,7 @@ pub struct Wanted {
     pub is_held: bool,
     /// Whether no attack asks for it or keeps it.
     pub is_only_ordered: bool,
+    pub is_partial: bool,
     pub unmatched: Vec<AttackId>,
     /// The hold of its newest cause does not end before this.
     pub held_until: Option<UnixMs>,

@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodwatch_model::mitigation::Action;
 use foldhash::HashMap;
+use ipnet::IpNet;
 
+use super::blocks::Membership;
 use super::request::{Class, Ground, Rank, Request, Source, Standing, Wanted};
 use crate::event::{Cause, MAX_ATTACKS_LISTED, Measure, Route};
 
@@ -20,6 +22,7 @@ pub struct Slot {
     /// As it is filed in the budget. None if the target is only tolerated.
     pub rank: Option<Rank>,
     pub is_placed: bool,
+    pub membership: Option<Membership>,
 }
 
 /// All that decides about a request, but for its weight and its age.
@@ -30,6 +33,8 @@ struct Kind {
     class: Class,
     has_customer: bool,
     is_unmatched: bool,
+    is_partial: bool,
+    block: Option<IpNet>,
 }
 
 /// The sources that have a request of one kind.
@@ -50,6 +55,8 @@ impl Kind {
             class: request.rank.class,
             has_customer: request.route.customer.is_some(),
             is_unmatched: request.unmatched.is_some(),
+            is_partial: request.is_partial,
+            block: request.block,
         }
     }
 }
@@ -137,6 +144,12 @@ impl<'a> Leaders<'a> {
         })
     }
 
+    /// The block into which every request lets the route be merged, or the route's own prefix if it is a block.
+    pub fn block(&self) -> Option<IpNet> {
+        let own = self.counted().find(|request| request.block == Some(request.route.target.prefix));
+        own.or_else(|| self.counted().min_by_key(|request| request.block))?.block
+    }
+
     /// The newest of each action.
     pub fn suspected(&self, is_earned: bool) -> Vec<Route> {
         let mut newest = BTreeMap::<Action, &Route>::new();
@@ -181,6 +194,7 @@ impl<'a> Leaders<'a> {
             rank: self.rank()?,
             ground: alike().map(ground).max()?,
             is_only_ordered: alike().all(Request::is_ordered),
+            is_partial: alike().any(|request| request.is_partial),
             held_until: newest.held_until,
             is_held: self.counted().all(is_held),
             unmatched: self.counted().filter_map(|request| request.unmatched.clone()).collect(),
@@ -221,14 +235,9 @@ mod tests {
             customer: random.random_bool(0.02).then(|| "acme".into()),
             by: Some(seq.to_string().into()),
         };
-        Request {
-            output: "out".into(),
-            route,
-            rank: Rank { class: Class::Open, weight: random.random_range(0..100) },
-            standing: *standings[..choices].choose(random).unwrap(),
-            unmatched: None,
-            held_until: Some(UnixMs(seq)),
-        }
+        let rank = Rank { class: Class::Open, weight: random.random_range(0..100) };
+        let request = Request::new("out".into(), route, rank, *standings[..choices].choose(random).unwrap());
+        Request { held_until: Some(UnixMs(seq)), ..request }
     }
 
     #[test]

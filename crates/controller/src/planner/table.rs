@@ -2,11 +2,13 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 
 use floodwatch_model::mitigation::Action;
 use foldhash::HashMap;
 use ipnet::IpNet;
 
+use super::blocks::{Blocks, Membership};
 use super::request::{Class, Desired, Rank, Reason, Request, Source};
 use super::slot::Slot;
 use crate::event::Target;
@@ -19,6 +21,7 @@ pub struct Table {
     /// The prefixes of the slots that are for routes.
     routes: BTreeSet<IpNet>,
     budgets: Budgets<Budget>,
+    blocks: Blocks,
     /// What a senior controller has at the same receiver. It only settles ties that the ranks leave open.
     senior: BTreeSet<Target>,
     /// The targets that may read differently now, each with the reason for any request that it lost.
@@ -49,7 +52,7 @@ impl Priority {
         match self.rank.class {
             class if class != placed.rank.class => class > placed.rank.class,
             // A withdrawal lets a flood through, so an attack yields only to one of twice its size.
-            Class::Open => self.rank.weight / 2 > placed.rank.weight,
+            Class::Open | Class::MoreSpecific => self.rank.weight / 2 > placed.rank.weight,
             Class::Ordered | Class::Extension => self > placed,
             Class::Held | Class::Unconfirmed => false,
         }
@@ -70,6 +73,7 @@ impl Table {
             slots: HashMap::default(),
             routes: BTreeSet::new(),
             budgets,
+            blocks: Blocks::default(),
             senior: BTreeSet::new(),
             changed: BTreeMap::new(),
         }
@@ -148,10 +152,14 @@ impl Table {
         if let Some(rank) = slot.rank {
             budget.list(slot.is_placed).remove(&Priority::new(rank, target));
         }
-        slot.rank = slot.leaders().rank();
+        let leaders = slot.leaders();
+        let block;
+        (slot.rank, block) = (leaders.rank(), leaders.block());
         // Only a grant makes an incumbent, so that a table which is built afresh has the same ones.
         let is_incumbent = slot.select(Request::is_granted).next().is_some();
         slot.is_placed = is_incumbent;
+        let membership = block.map(|block| Membership { block, is_placed: is_incumbent });
+        self.blocks.refile(target.prefix, mem::replace(&mut slot.membership, membership), membership);
         if let Some(rank) = slot.rank {
             budget.list(slot.is_placed).insert(Priority::new(rank, target));
         }
@@ -179,6 +187,38 @@ impl Table {
                     let (victim, is_granted) = (victim.clone(), is_admitted(request));
                     regrants.push(Regrant { victim, grant: request.grant(), is_granted });
                 }
+            }
+        }
+        regrants
+    }
+
+    /// Moves hosts' grants to their blocks, for as many blocks as it takes to fit the open attacks that are queued.
+    /// Call it only when there are no other regrants.
+    pub fn merges(&self) -> Vec<Regrant> {
+        let mut queue = self
+            .budgets
+            .routes
+            .queued
+            .iter()
+            .rev()
+            .take_while(|own| own.rank.class >= Class::Open)
+            .peekable();
+        let mut regrants = Vec::new();
+        for saving in self.blocks.best_first() {
+            if queue.peek().is_none() {
+                break;
+            }
+            let block = Target::route(saving.block);
+            if self.has_request(block, |own| own.counts() && own.action() == Action::Blackhole) {
+                continue;
+            }
+            queue.nth(saving.places - 1);
+            let hosts = self.blocks.hosts_of(saving.block).map(|host| &self.slots[&Target::route(host)]);
+            for (source, request) in hosts.flat_map(|slot| slot.select(Request::counts)) {
+                let (Source::Victim(victim), Some(own_block)) = (source, request.block) else { continue };
+                let merged = Grant { target: Target::route(own_block), ..request.grant() };
+                let regrant = |(grant, is_granted)| Regrant { victim: victim.clone(), grant, is_granted };
+                regrants.extend([(request.grant(), false), (merged, true)].map(regrant));
             }
         }
         regrants

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Result, bail, ensure};
 use floodwatch_config::{Address, Url};
 use floodwatch_model::mitigation::Action;
-use floodwatch_routes::{BLACKHOLE, Community, PeerSettings};
+use floodwatch_routes::{BLACKHOLE, Community, NO_EXPORT, PeerSettings};
 use ipnet::IpNet;
 use serde::Deserialize;
 
@@ -20,6 +20,10 @@ use super::profile::{
 const EXABGP_PACE: u32 = 200;
 /// So many large communities leave room for a rule in an UPDATE of 4,096 bytes.
 const MAX_COMMUNITIES: usize = 200;
+/// On iBGP. Networks give their customers' routes a local preference of a few hundred at most.
+const DIVERT_PREFERENCE: u32 = 1_000;
+/// A router may get both actions for one prefix from two controllers, and must then take the blackhole.
+const BLACKHOLE_PREFERENCE: u32 = 2_000;
 /// A flood of this size fills the commonest customer's port.
 pub const CRITICAL_BPS: f64 = 1e9;
 
@@ -114,8 +118,20 @@ impl ActionEntry {
         }
     }
 
-    fn lengths(&self, action: Action) -> Result<Lengths> {
-        let Lengths { v4, v6 } = default_lengths(action);
+    /// Inside its own network, a route must beat the customer's routes, and must not leak to other networks.
+    fn take_ibgp_defaults(&mut self, action: Action) {
+        match action {
+            Action::Divert => {
+                self.local_preference.get_or_insert(DIVERT_PREFERENCE);
+                self.communities.get_or_insert(vec![NO_EXPORT]);
+            }
+            Action::Blackhole => _ = self.local_preference.get_or_insert(BLACKHOLE_PREFERENCE),
+            Action::Flowspec => {}
+        }
+    }
+
+    fn lengths(&self, action: Action, is_ibgp: bool) -> Result<Lengths> {
+        let Lengths { v4, v6 } = if is_ibgp { Lengths::HOST } else { default_lengths(action) };
         let lengths = Lengths { v4: self.length_v4.unwrap_or(v4), v6: self.length_v6.unwrap_or(v6) };
         ensure!((16..=32).contains(&lengths.v4), "{action}.length_v4 must be from 16 to 32");
         ensure!((32..=128).contains(&lengths.v6), "{action}.length_v6 must be from 32 to 128");
@@ -149,13 +165,13 @@ impl OutputEntry {
         let mut profile = plain;
         let destination = match self.kind {
             Kind::Command => {
-                self.take_actions(&mut profile, bounds)?;
+                self.take_actions(&mut profile, bounds, false)?;
                 let args = self.args.take().unwrap_or_default();
                 Destination::Command { program: needed("program", &mut self.program)?, args }
             }
             Kind::Webhook => {
                 (profile.kind, profile.overlaps) = ("webhook", true);
-                self.take_actions(&mut profile, bounds)?;
+                self.take_actions(&mut profile, bounds, false)?;
                 Destination::Webhook(self.take_hook()?)
             }
             Kind::Alertmanager => {
@@ -204,7 +220,8 @@ impl OutputEntry {
         profile: &mut Profile,
         bounds: &Bounds,
     ) -> Result<Destination> {
-        let attributes = self.take_actions(profile, bounds)?;
+        let is_ibgp = settings.as_ref().is_some_and(|own| own.local_as == own.peer_as);
+        let attributes = self.take_actions(profile, bounds, is_ibgp)?;
         let is_external = settings.as_ref().is_some_and(|own| own.local_as != own.peer_as);
         ensure!(
             !is_external || attributes.values().all(|table| table.local_preference.is_none()),
@@ -261,6 +278,7 @@ impl OutputEntry {
         &mut self,
         profile: &mut Profile,
         bounds: &Bounds,
+        is_ibgp: bool,
     ) -> Result<BTreeMap<Action, ActionEntry>> {
         let is_bgp = self.kind.is_bgp();
         profile.max_routes = self.max_routes.take().unwrap_or(profile.max_routes);
@@ -306,9 +324,15 @@ impl OutputEntry {
             if action == Action::Blackhole && is_bgp {
                 table.communities.get_or_insert(BLACKHOLE.into());
             }
+            if is_ibgp {
+                table.take_ibgp_defaults(action);
+            }
+            if is_ibgp && action == Action::Divert {
+                profile.adapts_lengths = [table.length_v4.is_none(), table.length_v6.is_none()];
+            }
             let communities = table.communities.as_ref().map_or(0, Vec::len);
             ensure!(communities <= MAX_COMMUNITIES, "{action} has over {MAX_COMMUNITIES} communities");
-            profile.actions.insert(action, table.lengths(action)?);
+            profile.actions.insert(action, table.lengths(action, is_ibgp)?);
         }
         Ok(tables)
     }

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use floodwatch_config::{Address, Url};
 use floodwatch_model::mitigation::Action;
 use floodwatch_routes::Target;
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use smol_str::SmolStr;
@@ -99,6 +100,8 @@ pub struct Profile {
     pub kind: &'static str,
     /// The actions that it takes, and how far it widens a victim for each.
     pub actions: BTreeMap<Action, Lengths>,
+    /// Whether it diverts each victim's own prefix, and fits that to its budget, in IPv4 and in IPv6.
+    pub adapts_lengths: [bool; 2],
     /// Those that it would take but for `actions = []`.
     pub drained: Vec<Action>,
     /// Whether it blackholes what a policy diverts, as `blackhole = true` asks.
@@ -127,6 +130,7 @@ impl Profile {
         Self {
             kind: "command",
             actions: ACTIONS.map(|action| (action, default_lengths(action))).into(),
+            adapts_lengths: [false; 2],
             drained: Vec::new(),
             blackholes_diversions: false,
             max_routes,
@@ -193,6 +197,11 @@ impl Profile {
         self.endpoints(other).is_some_and(|(own, other)| {
             own.speaker == other.speaker && [other.peer, EVERY_NEIGHBOR].contains(&own.peer)
         })
+    }
+
+    /// If it adapts its diversions of `net`, the length of the blocks that hosts are merged into, and wider victims split into.
+    pub fn block_length(&self, net: IpNet) -> Option<u8> {
+        self.adapts_lengths[usize::from(net.addr().is_ipv6())].then(|| Lengths::ROUTABLE.of(net))
     }
 
     /// What it does when a policy asks for `action`.

@@ -65,6 +65,9 @@ pub struct AttackState {
     /// The epoch of the verdict that ended it.
     pub ended: Option<Epoch>,
     pub confirmation: Option<Confirmation>,
+    /// The prefixes for which a budget has no room for all of its Flowspec rules.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub unfiltered: BTreeSet<IpNet>,
     /// What a budget has admitted for it, and nothing has taken away since.
     pub grants: BTreeSet<Grant>,
     /// What may be in force for it besides.
@@ -149,6 +152,7 @@ impl AttackState {
             is_of_old_ledger: false,
             ended: None,
             confirmation: None,
+            unfiltered: BTreeSet::new(),
             grants: BTreeSet::new(),
             suspected: BTreeSet::new(),
         }

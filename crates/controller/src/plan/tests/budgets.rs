@@ -195,3 +195,45 @@ fn known_bug_two_controllers_can_each_give_the_last_place_to_another_attack() {
     senior.in_force.append(&mut junior.in_force);
     assert!(senior.in_force.len() <= 1, "the receiver has more than its budget");
 }
+
+/// The budget has room for the two rules of the first victim alone.
+fn with_two_reflections(otherwise: &str) -> Rig {
+    let mut rig =
+        Rig::new(&format!("max_rules = 2\n[[policy]]\naction = 'flowspec'\notherwise = '{otherwise}'"));
+    for host in ["10.0.1.7", "10.0.2.7"] {
+        rig.begin_with("r0", host, |began| began.vectors = vec![Vector::Ntp]);
+    }
+    rig
+}
+
+fn routes(rig: &Rig) -> Vec<String> {
+    rig.in_force.keys().filter(|own| own.filter.is_none()).map(|own| own.prefix.to_string()).collect()
+}
+
+#[test]
+fn a_victim_gets_its_policys_otherwise_while_its_rules_do_not_fit() {
+    let mut rig = with_two_reflections("divert");
+    for step in [Rig::settle, Rig::restart] {
+        step(&mut rig);
+        assert_eq!((routes(&rig), rig.count("divert 10.0.1.0")), (vec!["10.0.2.0/24".into()], 0));
+    }
+    rig.begin_with("r0", "10.0.3.7", |began| (began.vectors, began.bps) = (vec![Vector::Ntp], 1 << 40));
+    assert_eq!(routes(&rig), ["10.0.1.0/24", "10.0.2.0/24"]);
+    for attack in ["r0-2-1", "r0-3-1"] {
+        rig.end(&attack.parse().unwrap());
+    }
+    assert_eq!(routes(&rig), ["10.0.2.0/24"]);
+    rig.restart_empty();
+    assert_eq!(routes(&rig), ["10.0.2.0/24"]);
+    rig.wait(11);
+    assert!(routes(&rig).is_empty());
+}
+
+#[test]
+fn a_full_budget_only_proposes_a_blackhole() {
+    let mut rig = with_two_reflections("blackhole");
+    assert_eq!(rig.reasons(DiversionState::Proposed), ["its rules do not fit the budget"]);
+    assert!(routes(&rig).is_empty());
+    rig.order(OrderKind::Confirm, "r0-2-1");
+    assert_eq!(routes(&rig), ["10.0.2.7/32"]);
+}

@@ -369,3 +369,21 @@ fn a_new_output_gets_the_routes_that_are_held() {
         assert_eq!(speaker(&mut rig).most_routes, 1);
     }
 }
+
+#[test]
+fn small_attacks_keep_a_blackhole_no_longer_than_the_longest_hold() {
+    for step in [Rig::settle, Rig::restart, Rig::restart_empty] {
+        let mut rig = Rig::new("max_hold_s = 30\n[[policy]]\n[[policy]]\naction = 'blackhole'\nfrom_bps = 9");
+        // Each round takes 8 s. The second large attack earns it anew, and the last look is 31 s after its end.
+        for (bps, is_blackholed) in
+            [(9, true), (1, true), (9, true), (1, true), (1, true), (1, false)]
+        {
+            let attack = rig.begin_with("r0", "10.0.1.7", |began| began.bps = bps);
+            rig.wait(1);
+            rig.end(&attack);
+            step(&mut rig);
+            rig.wait(7);
+            rig.has(&[A, "10.0.1.7/32 blackhole"][..=is_blackholed.into()]);
+        }
+    }
+}

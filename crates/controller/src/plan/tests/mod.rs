@@ -5,6 +5,7 @@ mod budgets;
 mod deliveries;
 mod growth;
 mod holds;
+mod lengths;
 mod limits;
 mod model;
 mod policies;

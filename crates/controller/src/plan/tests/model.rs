@@ -6,6 +6,7 @@
 //!   An approved route stays while other policies propose a wider one in its place.
 //! - An ended attack keeps what it had, as far as it still earns that, until its victim's hold is over. An attack that
 //!   the controller missed shares in what others have.
+//! - Later attacks keep its blackhole no longer than the longest hold, while its region is known.
 //! - A start announces no held route again that a later run could have withdrawn, but leaves it where it is.
 //! - A release takes away what the attacks before it had earned inside it, even if the controller missed it.
 //! - Of a prefix's orders the newest that the rules accept, and accepted on its arrival, counts, and goes before any policy. An ordered
@@ -385,7 +386,15 @@ impl Model {
             let sum = beside.map(|own| own.bps).sum::<u64>();
             self.attacks[place].summed_bps = sum.max(self.attacks[place].summed_bps);
 
-            let earned = self.unreleased(&self.attacks[place]);
+            let mut earned = self.unreleased(&self.attacks[place]);
+            let Attack { id, ended_at, .. } = &self.attacks[place];
+            let is_outlived = self.attacks[place + 1..]
+                .iter()
+                .any(|own| (&own.id.region, own.victim) == (&id.region, victim));
+            let is_old = ended_at.is_some_and(|end| self.rig.now.wall.since(end).as_secs() >= HOLD_S.into());
+            if is_outlived && is_old && !self.rig.unknown.contains(id.region.as_str()) {
+                earned.retain(|own| own.1 != Blackhole);
+            }
             let Attack { keeps, leaves, .. } = &self.attacks[place];
             let common = |&(earned, action): &Route| {
                 let alike = keeps.iter().filter(move |kept| kept.1 == action);

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use floodwatch_model::attack::Vector;
 use floodwatch_model::mitigation::OrderKind;
 use proptest::prelude::*;
 
+use super::lengths::ibgp;
 use super::rig::{Rig, net};
 use crate::delivery::Failure;
 
@@ -45,14 +47,21 @@ fn step() -> impl Strategy<Value = Step> {
 fn play(rig: &mut Rig, step: Step) {
     match step {
         Step::Toggle(region, host, size) => {
-            let victim = format!("10.0.{}.{}", host / 2, host % 2);
+            let victim = match host {
+                0..10 => format!("10.0.{}.{}", host / 2, host % 2),
+                _ => format!("10.0.{}.0/23", 2 * (host - 10)),
+            };
             let open = rig
                 .open
                 .values()
                 .find(|own| own.region.as_str() == region && own.victim == Some(net(&victim)));
             match open.map(|attack| attack.id.clone()) {
                 Some(id) => rig.end(&id),
-                None => _ = rig.begin_with(region, &victim, |began| began.bps = 1 << size),
+                None => {
+                    _ = rig.begin_with(region, &victim, |began| {
+                        (began.bps, began.vectors) = (1 << size, vec![Vector::Ntp])
+                    })
+                }
             }
         }
         Step::Order(kind, prefix) => rig.order(kind, &format!("10.0.{prefix}.0/24")),
@@ -108,5 +117,37 @@ proptest! {
         prop_assert!(rig.in_force.is_empty() && rig.saved.routes.is_empty() && rig.saved.victims.is_empty());
         let reported = rig.saved.marks.iter().filter(|((reader, _), _)| reader.is_some()).map(|(_, mark)| mark.done);
         prop_assert_eq!(reported.sum::<u64>(), if is_bgp { 0 } else { rig.ledger.len() as u64 });
+    }
+
+    #[test]
+    fn at_an_ibgp_peer_no_victim_goes_without_while_one_route_for_each_block_would_fit(
+        steps in prop::collection::vec(prop_oneof![5 => step(), 1 => (10..13_u8, 1..9_u64).prop_map(|(v, s)| Step::Toggle("r0", v, s))], 0..60),
+        budget in 1..9_usize,
+        filters: bool,
+    ) {
+        let policy = if filters { "[[policy]]\naction = 'flowspec'\notherwise = 'divert'" } else { "" };
+        let mut rig = Rig::new(&ibgp(&format!("hold_s = 2\nmax_hold_s = 4\nmax_routes = {budget}\nmax_rules = 3\n{policy}")));
+        for step in steps {
+            play(&mut rig, step);
+            prop_assert!(rig.in_force.keys().filter(|own| own.filter.is_none()).count() <= budget);
+        }
+        (rig.unknown, rig.orders) = Default::default();
+        if !rig.is_up {
+            rig.restart();
+        }
+        rig.wait(8);
+        let victims = BTreeSet::from_iter(rig.open.values().map(|attack| attack.victim.unwrap()));
+        let blocks = victims.iter().map(|own| ipnet::IpNet::new_assert(own.addr(), own.prefix_len().min(24)).trunc());
+        if BTreeSet::from_iter(blocks).len() <= budget {
+            for victim in &victims {
+                let is_diverted = rig.in_force.keys().any(|own| own.filter.is_none() && own.prefix.contains(victim));
+                let rules = rig.in_force.keys().filter(|own| own.filter.is_some() && own.prefix == *victim);
+                prop_assert!(is_diverted || rules.count() == 2, "{victim} in {:?}", rig.in_force.keys());
+            }
+        }
+        prop_assert!(rig.in_force.keys().all(|own| victims.iter().any(|&victim| crate::rules::overlaps(victim, own.prefix))));
+        rig.open.clone().keys().for_each(|id| rig.end(id));
+        rig.wait(16);
+        prop_assert!(rig.in_force.is_empty() && rig.saved.routes.is_empty() && rig.saved.victims.is_empty());
     }
 }

@@ -20,7 +20,8 @@ use crate::rules::{Rules, Speaker};
 use crate::state::State;
 
 pub const SPEAKER: &str = "[output.out]\nkind = 'bgp'\nneighbor = '192.0.2.20'\nlocal_as = 1\npeer_as = 1
-    router_id = '192.0.2.21'\nnext_hop_v4 = '192.0.2.1'\nblackhole.next_hop_v4 = '192.0.2.2'\nflowspec = {}\n";
+    router_id = '192.0.2.21'\nnext_hop_v4 = '192.0.2.1'\nblackhole.next_hop_v4 = '192.0.2.2'\nflowspec = {}
+    divert.length_v4 = 24\n";
 
 pub fn speaker(rig: &mut Rig) -> &mut FakeSpeaker {
     rig.speakers.entry(Speaker::Own).or_default()
