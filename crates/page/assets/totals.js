@@ -41,6 +41,7 @@ const addUp = (one, other) =>
 
 /**
  * Each row stands where its first attack did. A row's attacks are of different regions, and were all on at some moment.
+ * An alarm on whole links has no row beside the attack that explains it.
  * @param {Attack[]} attacks
  */
 export function rowsOf(attacks) {
@@ -48,7 +49,8 @@ export function rowsOf(attacks) {
   const rows = [];
   /** @type {Map<string, Row[]>} */
   const byVictim = new Map();
-  for (const attack of attacks) {
+  const listed = new Set(attacks.map(({ id }) => id));
+  for (const attack of attacks.filter(({ explained_by }) => !listed.has(explained_by ?? ""))) {
     const own = byVictim.get(attack.victim ?? attack.id) ?? [];
     byVictim.set(attack.victim ?? attack.id, own);
     const shared = own.findLast((row) => row.every((other) => addUp(attack, other)));

@@ -219,6 +219,17 @@ test("a flood through two regions has one total in its view, also after its end"
   assert.match(await page.innerText("#view dl"), /Peak\s+up to 28 Gbit.*Peak in eu\s+14 Gbit.*Also attacked in\s+us\s+Id/s);
 });
 
+test("an alarm on whole links leads to the attack that explains it, and has no row of its own beside that", limit, async (t) => {
+  const alarm = { ...ATTACK, id: "eu-0-1", victim: null, basis: "links", ended_ms: SERVER_TIME, explained_by: ATTACK.id };
+  const { page, world, shows, go } = await start(t, { attacks: [ATTACK, alarm] });
+  world.answer = ({ pathname }) => (pathname === `/v1/attacks/${alarm.id}` ? alarm : undefined);
+  await go(`#/attack/${alarm.id}`);
+  await shows(`[data-key='Same flood as'] a[href='#/attack/${ATTACK.id}']`, "names its victim");
+  await go("#/search");
+  await shows("#view [role=status]", /^1 attack\./);
+  assert.doesNotMatch(await page.innerText("#view"), /whole links/);
+});
+
 test("a router's unconfirmed floods are listed under its name, and their tile fits a phone", limit, async (t) => {
   const flood = { victim: "203.0.113.9/32", region: "eu", began_ms: SERVER_TIME, ended_ms: null, entrances: [9], peak_reported_bps: 1, peak_reported_pps: 1 };
   const { page, say, shows, go } = await start(t, { unconfirmed: [flood], vantages: [{ vantage: 9, name: "edge9.ams" }] });
