@@ -93,6 +93,7 @@ pub(super) fn orders(orders: &[Order]) -> String {
     let row = |order: &Order| {
         let subject = order.attack.as_ref().map(ToString::to_string).or(order.prefix.map(|p| p.to_string()));
         let missed = (!order.missed.is_empty()).then(|| format!("NOT IN ZONE {}", list(&order.missed)));
+        let only = order.only.map(|only| format!("only {only}"));
         [
             order.id.to_string(),
             word(&order.kind),
@@ -100,7 +101,7 @@ pub(super) fn orders(orders: &[Order]) -> String {
             order.by.to_string(),
             time(Some(order.given_ms)),
             order.ended_by.map_or_else(|| time(order.expires_ms), |id| format!("order {id}")),
-            Vec::from_iter(missed.into_iter().chain(order.note.clone())).join("; "),
+            Vec::from_iter(missed.into_iter().chain(only).chain(order.note.clone())).join("; "),
         ]
     };
     columns(["ORDER", "KIND", "FOR", "BY", "GIVEN", "UNTIL", "NOTE"], orders.iter().map(row))
