@@ -13,7 +13,7 @@ With each `fsync` of the hubs held for 4.5 s, 0.7.0 showed just that at the firs
 | Let the hub drop the slots that no reader has seen | They may hold orders that the zone has acknowledged, and they are on the hub's disk a moment later |
 | **The backup waits for the disk** | Chosen. After 10 s it is refused, with the reason |
 
-With that, the same scene returns at both hubs, and so did 20 replays of the first. One gap is left: the command chooses between the hubs by their stored slots. So it can choose the shorter copy if one hub has missed the zone's last slots and the other has yet to store them.
+With that, the same scene returns at both hubs, and so did 20 replays of the first. The command chooses between the hubs by the slots that they have received. By stored slots it chose the shorter copy if one hub had missed the zone's last slots and the other had yet to store them.
 
 ## Routes that stayed `sending`
 

@@ -210,11 +210,20 @@ fn a_lost_zone_is_not_rebuilt_without_the_slots_that_wait_for_a_hubs_disk() {
     let mut fleet = with_a_small_disk_at_the_second_hub();
     fleet.until_reading(HUBS[1], "clear clear clear");
     fill_the_second_hubs_disk(&fleet);
+    // The first hub has stored more slots than the second, but misses the zone's last.
+    fleet.kill("h0");
+    let received = |fleet: &Fleet| fleet.get(HUBS[1], "/v1/cluster").1["zones"][1]["slots_received"].as_u64();
+    let before = received(&fleet);
+    fleet.insist("divert 198.51.100.0/24 --json --config us/admin.toml");
+    fleet.insist("divert 198.51.101.0/24 --json --config us/admin.toml");
+    wait_for("the second hub to receive those", || received(&fleet) > before.map(|slots| slots + 1));
     fleet.kill("us-s");
-    let backup = format!("backup --zone us --server {} us.backup", HUBS[1]);
-    assert!(fleet.run(&backup, 2).contains("disk has not taken all"));
+    fleet.start_hub(0);
+    fleet.until_reading(HUBS[0], "clear clear unknown");
+    let backup = "backup --zone us us.backup";
+    assert!(fleet.run(backup, 2).contains("disk has not taken all"));
     fs::remove_file(fleet.path("data/h1/filler")).unwrap();
-    fleet.insist(&backup);
+    assert!(fleet.insist(backup).contains(HUBS[1]));
     fs::remove_dir_all(fleet.path("us/data")).unwrap();
     fleet.run("ledger restore us.backup --config us/server-s0.toml", 0);
     fleet.start_servers("us");

@@ -107,6 +107,9 @@ pub struct ZoneView {
     pub ledger: Option<String>,
     /// How many of that ledger's slots this hub has on its disk.
     pub slots: u64,
+    /// With those that wait for its disk.
+    #[serde(default)]
+    pub slots_received: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

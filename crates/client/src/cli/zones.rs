@@ -86,7 +86,7 @@ impl ZoneArgs {
         if silent.len() == copies.len() {
             return Ok(client);
         }
-        let slots = |hub: usize| copies[hub].as_ref().map(|copy| copy.slots);
+        let slots = |hub: usize| copies[hub].as_ref().map(|copy| copy.slots_received);
         let longest = hubs_where(&|hub| slots(hub) == (0..copies.len()).map(slots).max().flatten());
         ensure!(
             silent.is_empty() || !current.is_empty(),

@@ -39,12 +39,13 @@ pub async fn cluster(State(hub): State<Arc<Hub>>) -> Json<ClusterView> {
         }
     });
     let view = hub.view();
-    let zones = view.zones.iter().map(|zone| ZoneView {
+    let zones = view.zones.iter().zip(&hub.zones).map(|(zone, own)| ZoneView {
         name: zone.name.clone(),
         regions: zone.feed.statuses().regions.iter().map(|status| status.region.clone()).collect(),
         trouble: zone.trouble.clone(),
         ledger: zone.feed.ledger().map(|ledger| ledger.to_string()),
         slots: zone.feed.last_slot(),
+        slots_received: own.received.borrow().0,
     });
     let (cluster, server) = (hub.file.cluster.clone(), hub.file.name.clone());
     Json(ClusterView { cluster, server, servers: servers.collect(), zones: zones.collect() })
