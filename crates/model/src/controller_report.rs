@@ -54,6 +54,9 @@ pub struct ControllerReport {
     #[serde(default)]
     #[schema(value_type = BTreeMap<String, String>)]
     pub incidents: Incidents,
+    /// Which of its servers or hubs it was sent to. The reports to each have their own revisions.
+    #[serde(default)]
+    pub sent_to: usize,
     /// Names the list as it is after this report.
     pub revision: u64,
     /// The whole list.

@@ -68,7 +68,7 @@ impl SharedList {
     pub fn next_for(&mut self, server: usize, after: Option<u64>) -> Option<ListChanges> {
         let backlog = self.backlogs.entry(server).or_default();
         if after.is_none() {
-            *backlog = Backlog { whole_from: Some(0), ..Backlog::default() };
+            (backlog.whole_from, backlog.changed) = (Some(0), backlog.unsent.keys().copied().collect());
         }
         let mut changes = ListChanges { after, ..ListChanges::default() };
         if let Some(from) = backlog.whole_from {
@@ -122,7 +122,9 @@ mod tests {
         (0..3 * MOST_PAST).for_each(|_| listing.add_past(withdrawn.clone()));
         list.apply(listing.take_changes());
         let (mut heard, mut listed) = (0, BTreeSet::new());
-        while let Some(changes) = list.next_for(0, Some(1)) {
+        // A server has restarted, and asks for the whole list.
+        let mut after = None;
+        while let Some(changes) = list.next_for(0, after.replace(1)) {
             heard += changes.rows.len();
             listed.extend(changes.rows.iter().map(|row| row.number));
             changes.removed.iter().for_each(|number| _ = listed.remove(number));

@@ -67,7 +67,8 @@ impl Reporter {
                 last_orders.clone_from(&report.last_orders);
             }
             let is_awaited = last_orders != report.last_orders;
-            let report = ControllerReport { last_orders: last_orders.clone(), ..report };
+            let report =
+                ControllerReport { last_orders: last_orders.clone(), sent_to: self.server, ..report };
             let began = *tried.insert(Instant::now());
             revision += u64::from(changes.is_some());
             let body = serde_json::to_vec(&ControllerReport { revision, changes, ..report });

@@ -36,6 +36,8 @@ const SAVE_EVERY: Duration = Duration::from_secs(1);
 const PAUSE_FOR_A_BYTE: Duration = Duration::from_micros(1);
 /// How far behind the saved time of the last report may be.
 const HEARD_WITHIN_MS: u64 = 60_000;
+/// A controller reports through each hub once a second, and counts as down after 5 s.
+const CHANGE_HUB_AFTER: Duration = Duration::from_secs(2);
 
 pub type ReportDates = BTreeMap<String, UnixMs>;
 
@@ -118,9 +120,20 @@ impl Heard {
         self.unrecorded.lock().add(self.list.rows().map(|row| &row.diversion));
     }
 
-    fn take(&mut self, mut report: ControllerReport) {
+    fn note_withdrawals_in(&self, report: &ControllerReport) {
         let changed = report.changes.iter().flat_map(|changes| &changes.rows).map(|row| &row.diversion);
         self.unrecorded.lock().add(changed.chain(report.diversions.iter().flatten()));
+    }
+
+    /// Every hub passes on reports of its own, whose changes do not follow the other hubs'. So the list keeps to one hub.
+    fn follows_another_hub(&self, report: &ControllerReport) -> bool {
+        self.report.sent_to != report.sent_to
+            && self.report.started_ms == report.started_ms
+            && self.at.is_some_and(|at| at.elapsed() < CHANGE_HUB_AFTER)
+    }
+
+    fn take(&mut self, mut report: ControllerReport) {
+        self.note_withdrawals_in(&report);
         if let Some(diversions) = report.diversions.take() {
             (self.list, self.draft, self.listed_at) = (RouteList::of(diversions).into(), None, self.at);
         } else if let Some(changes) = report.changes.take() {
@@ -158,11 +171,18 @@ impl Controllers {
         doubtful: Option<Bearer>,
     ) -> Result<(), &'static str> {
         let mut heard = self.heard.lock();
+        if heard.get(&name).is_some_and(|last| last.follows_another_hub(&report)) {
+            // The followed hub may fail before it has passed these on.
+            if doubtful.is_none() {
+                heard[&name].note_withdrawals_in(&report);
+            }
+            return Ok(());
+        }
         let after = report.changes.as_ref().map_or(Some(report.revision), |changes| changes.after);
         // A saved report may be from an earlier run of the controller, whose revisions had the same numbers.
         let is_followed = |last: &Heard| {
             last.at.is_some()
-                && Some(last.report.revision) == after
+                && (last.report.sent_to, Some(last.report.revision)) == (report.sent_to, after)
                 && (last.draft.is_some() || !last.list.wants_renewal())
         };
         if report.diversions.is_none() && after.is_some() && !heard.get(&name).is_some_and(is_followed) {
@@ -359,6 +379,29 @@ mod tests {
         assert_eq!(send(7, Some(6), &[8], &[], false), Ok(vec![7, 8]));
         controllers.save().unwrap();
         assert_eq!(Controllers::open(dir.path()).heard.lock()["one"].list.rows().count(), 2);
+    }
+
+    #[test]
+    fn a_list_keeps_to_one_hubs_reports_until_that_falls_silent() {
+        let dir = tempfile::tempdir().unwrap();
+        let controllers = Controllers::open(dir.path());
+        let send = |hub: usize, revision: u64, after: Option<u64>, number: u8| {
+            let row = json!({"number": number, "diversion": {"prefix": "10.0.0.0/24", "action": "divert",
+                "state": "held", "controller": "one", "attacks": []}});
+            let report = json!({"outputs": [], "sent_to": hub, "revision": revision,
+                "changes": {"after": after, "rows": [row], "removed": [], "incomplete": false}});
+            controllers.take("one".into(), serde_json::from_value(report).unwrap(), UnixMs(0), None)?;
+            Ok(Vec::from_iter(controllers.heard.lock()["one"].list.rows().map(|row| row.number)))
+        };
+        let hear_last_at = |at| controllers.heard.lock().get_mut("one").unwrap().at = Some(at);
+        assert_eq!(send(0, 1, None, 1), Ok(vec![1]));
+        hear_last_at(Instant::now() + Duration::from_secs(3_600));
+        assert_eq!(send(1, 1, None, 7), Ok(vec![1]));
+        assert_eq!(send(1, 2, Some(1), 8), Ok(vec![1]));
+        assert_eq!(send(0, 2, Some(1), 2), Ok(vec![1, 2]));
+        hear_last_at(Instant::now() - CHANGE_HUB_AFTER);
+        assert_eq!(send(1, 3, Some(2), 9), Err("send the whole list"));
+        assert_eq!(send(1, 4, None, 9), Ok(vec![9]));
     }
 
     #[test]
