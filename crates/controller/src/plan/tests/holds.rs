@@ -375,9 +375,7 @@ fn small_attacks_keep_a_blackhole_no_longer_than_the_longest_hold() {
     for step in [Rig::settle, Rig::restart, Rig::restart_empty] {
         let mut rig = Rig::new("max_hold_s = 30\n[[policy]]\n[[policy]]\naction = 'blackhole'\nfrom_bps = 9");
         // Each round takes 8 s. The second large attack earns it anew, and the last look is 31 s after its end.
-        for (bps, is_blackholed) in
-            [(9, true), (1, true), (9, true), (1, true), (1, true), (1, false)]
-        {
+        for (bps, is_blackholed) in [(9, true), (1, true), (9, true), (1, true), (1, true), (1, false)] {
             let attack = rig.begin_with("r0", "10.0.1.7", |began| began.bps = bps);
             rig.wait(1);
             rig.end(&attack);
