@@ -22,6 +22,8 @@ The others were not built. A backlog now also keeps its unsent withdrawals when 
 
 All 16 processes shared three busy cores, and the run before shared them with two other scenes at first. `resume` is still close to its limit. Its command asks for the whole list ten times a second, which is probably a good part of that.
 
+Each hub was then killed, paused, or cut off from one zone in turn. The controller never read down, and the slowest order took 2.3 s, when the followed hub hung.
+
 ## What a query costs
 
 `diversions --attack`, for an attack with four withdrawn routes, took 17 to 41 ms with no others in the ledger, and 48 to 63 ms with 122,902 later ones. For the attack that had those, it took 5 s or more at its zone, and a hub gave up on it.
@@ -30,4 +32,4 @@ After 4,320 more orders, a server's kill and a backup, 322 orders had left the s
 
 ## The upgrade from 0.7.0
 
-Two zones and two hubs ran 0.7.0 with a controller, its speaker, BIRD and a webhook. They had confirmed and automatic diversions, blackholes and rules, a proposal, a release, manual routes, holds and a withdrawn route. Two floods passed and one ended while all servers were down, so they lay in the outboxes of 0.7.0's collectors. By the changelog's steps, BIRD and the webhook saw no change at all, and those floods were dated within 1.5 s. The way back gave the same routes. Lone vantages and ExaBGP were not in that scene.
+Two zones and two hubs ran 0.7.0 with a controller, its speaker, BIRD and a webhook. They had confirmed and automatic diversions, blackholes and rules, a proposal, a release, manual routes, holds and a withdrawn route. Two floods passed and one ended while all servers were down, so they lay in the outboxes of 0.7.0's collectors. By the changelog's steps, BIRD and the webhook kept exactly their prefixes and rules, and those floods were dated within 1.5 s. But the diversions in force got the new default's NO_EXPORT at once, which would end one that goes to a provider, so the changelog says that. Orders differ only in the sequence of their approved rules, and in the digest of policies, which is gone. The way back gave the same routes. Lone vantages and ExaBGP were not in that scene.
