@@ -33,8 +33,14 @@ impl Header {
         if (has_ipv4 & has_ipv6) | (values[Field::InnerDestination4] != 0) | (values.inner_ipv6[1] != 0) {
             return outer.or_inner(template, values, tunnels);
         }
-        let is_own = tunnels.joins(outer.source, outer.destination, outer.protocol, outer.ports[1]);
-        Self { destination: if is_own { 0 } else { outer.destination }, ..outer }
+        outer.alone(tunnels)
+    }
+
+    /// With no inner header, an own tunnel does not show its victim.
+    #[inline(always)]
+    fn alone(self, tunnels: &TunnelEnds) -> Self {
+        let is_own = tunnels.joins(self.source, self.destination, self.protocol, self.ports[1]);
+        Self { destination: if is_own { 0 } else { self.destination }, ..self }
     }
 
     /// By the first element of each kind.
@@ -57,6 +63,10 @@ impl Header {
             0 => ([other.source, other.destination], other.is_ipv6),
             _ => (ipv4(values, [Field::InnerSource4, Field::InnerDestination4]), false),
         };
+        // The same header again, perhaps with its IPv4 addresses written as IPv6.
+        if destination == self.destination {
+            return Self { is_ipv6: self.is_ipv6 && is_ipv6, ..self }.alone(tunnels);
+        }
         let overhead = tunnel_overhead(self.is_ipv6, self.protocol, self.ports[1]);
         let (outer, protocol) = match overhead {
             _ if has(Field::InnerProtocol) => (self, Some(values[Field::InnerProtocol] as u8)),

@@ -72,7 +72,7 @@ pub struct Rates {
     pub has_lost: bool,
     #[serde(skip)]
     is_changed: bool,
-    /// Whether something that was said to take every packet has been said to sample, since this was last taken.
+    /// Whether a saved rate of 1, as 0.7.0 misread some, has been announced as higher since this was last taken.
     #[serde(skip)]
     pub has_begun_sampling: bool,
     #[serde(skip)]
@@ -85,6 +85,9 @@ struct Rate {
     rate: Option<u32>,
     #[serde(skip)]
     announced: Option<Time>,
+    /// False for one that was only restored.
+    #[serde(skip)]
+    is_heard: bool,
 }
 
 impl Rates {
@@ -123,9 +126,10 @@ impl Rates {
         }
         let announced = now.map(|micros| Time { micros, ..self.round });
         self.first_announced = self.first_announced.or(now);
-        let old = self.known.insert(scope, Rate { rate, announced });
+        let old = self.known.insert(scope, Rate { rate, announced, is_heard: now.is_some() });
         self.is_changed |= old.is_none_or(|old| old.rate != rate);
-        self.has_begun_sampling |= old.is_some_and(|old| old.rate == Some(1)) && rate > Some(1);
+        self.has_begun_sampling |=
+            old.is_some_and(|old| !old.is_heard && old.rate == Some(1)) && rate > Some(1);
         if let Some((now, then)) = announced.zip(old.and_then(|old| old.announced))
             && now.rounds > then.rounds
             && self.first_announced.is_some_and(|first| now.micros >= first + START)

@@ -93,6 +93,15 @@ fn a_strangers_tunnel_names_no_victim_inside_it() {
 }
 
 #[test]
+fn a_record_that_gives_its_addresses_twice_is_of_no_tunnel() {
+    let (plain, ntp) = (addresses("198.51.100.1", "10.7.1.9"), transport(17, [123, 80], 0));
+    let mapped = addresses("::ffff:198.51.100.1", "::ffff:10.7.1.9");
+    for [first, second] in [[&plain, &plain], [&plain, &mapped], [&mapped, &plain]] {
+        assert_eq!(read_beside_own_tunnels(&[first, &ntp, second]), (address("10.7.1.9"), 17, 123, 0, 558));
+    }
+}
+
+#[test]
 fn a_rate_of_netflow_5_keeps_the_bits_that_ran_over_into_its_mode() {
     for (field, listed_rate, one_in) in [
         (0x4000 | 1000, 0, 1000),
@@ -166,6 +175,8 @@ fn a_router_is_learned_anew_when_it_is_counted_in_another_way() {
     growths(&mut old, &announcing(1)[..100]);
     new.restore(&old.save().unwrap()).unwrap();
     assert_eq!(growths(&mut new, &announcing(1000)[100..]), 1);
+    // A router that backs off from taking every packet may be in a flood, which must not be learned.
+    assert_eq!(growths(&mut old, &announcing(1000)[100..]), 0);
 }
 
 #[test]
@@ -202,6 +213,36 @@ fn nor_does_one_that_a_samplers_own_counts_contradict() {
         };
         play((0..9000).step_by(10).map(export).collect()).assert_status(2000..8000, status);
     }
+}
+
+/// Its records go to another collector.
+#[test]
+#[should_panic(expected = "NoRate")]
+fn known_bug_the_counts_of_a_second_and_coarser_sampler_contradict_the_first() {
+    let mut exporter = Exporter::new(Ipfix);
+    let export = |ms: u64| {
+        let sampler = |(id, one_in)| {
+            vec![
+                number(302, 4, id),
+                number(34, 4, one_in),
+                number(318, 8, 1000 * ms),
+                number(319, 8, 1000 * ms / one_in),
+            ]
+        };
+        let options = exporter.options(400, &[(1, 1000), (2, 10_000)].map(sampler));
+        let record = flow(9, 1, &[number(302, 4, 1)]);
+        let sets = [options, exporter.template(300, &record), data(300, &[record])];
+        (ms * 1000, exporter.message(ms, 3, &[&sets.concat()]))
+    };
+    play((0..9000).step_by(10).map(export).collect()).assert_status(2000..8000, Ok(()));
+}
+
+/// A tenth of its packets are in the VLAN that is sampled.
+#[test]
+#[should_panic(expected = "NoRate")]
+fn known_bug_the_counters_of_a_port_that_is_sampled_in_part_contradict_its_rate() {
+    let counts = |ms| vec![two_way_sample(5, [4000 * ms, 4000 * ms])];
+    play(with_polls(Agent::default().run(0..70_000), counts)).assert_status(21_100..69_000, Ok(()));
 }
 
 #[test]
