@@ -358,11 +358,13 @@ impl Flood {
     }
 
     /// The most that it can have had in each window. A window that is longer than its last measurement may hold its peak.
+    /// One that lies in its calm holds nothing of it, though its end may be waiting for just the rise that is weighed.
     pub fn sizes_by_window(&self, now: Ms, routers: &Routers) -> [Size; WINDOWS_MS.len()] {
         let latest = (0..self.tracks.len()).map(|place| self.latest_pps(now, routers, place));
         let latest_pps = latest.fold(0.0, f32::max);
         WINDOWS_MS.map(|length_ms| {
-            let accounts = self.tracks.iter().filter_map(Track::account);
+            let recent = self.tracks.iter().filter(|it| it.lull_ms() < length_ms.max(LEAST_CALM_MS));
+            let accounts = recent.filter_map(Track::account);
             let sizes =
                 accounts.map(|it| if length_ms > STEADY_MS { it.peak() } else { it.last_size().size });
             let pps = sizes.map(|it| it.sure.pps as f32).fold(latest_pps, f32::max);

@@ -79,6 +79,11 @@ impl Track {
         matches!(self.state, State::Quiet)
     }
 
+    /// For how long the tests have found no flood.
+    pub fn lull_ms(&self) -> Ms {
+        self.tested_until - self.last_seen
+    }
+
     pub fn account(&self) -> Option<&Account> {
         match &self.state {
             State::Active(account) | State::Unheard { account, .. } => Some(account),

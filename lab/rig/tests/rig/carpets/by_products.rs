@@ -72,6 +72,15 @@ fn a_reflection_with_a_twentieth_of_a_udp_flood_is_named_beside_it() {
 }
 
 #[test]
+fn a_smaller_one_is_named_in_the_same_attack_once_that_flood_has_stopped() {
+    for scene in coarse(45.0) {
+        let outcome = run(&scene, [spray("10.1.2.3", 1e7), ntp("10.1.2.3", 5e4).during(35.0..45.0)]);
+        let vectors = &attack_on(outcome.assert_victims(["10.1.2.3"]), "10.1.2.3").vectors;
+        assert!(vectors.contains(&Vector::Ntp), "{outcome}");
+    }
+}
+
+#[test]
 fn a_thin_carpet_is_named_amid_a_campaign_that_is_hundreds_of_times_larger() {
     for (scene, length) in coarse(48.0).flat_map(|scene| [32, 26].map(|it| (scene.clone(), it))) {
         let campaign = from_low_ports("10.2.0.0/18", 4e7).scattered(16, length).during(WARM..48.0);
