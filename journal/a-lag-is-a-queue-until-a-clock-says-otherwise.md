@@ -24,4 +24,4 @@
 
 ## An end whose last exports are overtaken
 
-If a flood's last 2 s of exports are held up for 6 s, and newer ones pass them, its end is dated 2 s early. That stays open. When the calm has lasted long enough to end the attack, those exports have not come, and the datagrams so far are just those of a loss. Waiting for them would delay every end after a loss by the longest delay that we allow, which is two minutes. Dating the end at the start of the calm would date it late after every real loss. And a verdict that has been shown cannot change.
+If a flood's last 2 s of exports are held up for 6 s, and newer ones pass them, its end is dated 2 s early. That is a limit. When the calm has lasted long enough to end the attack, those exports have not come, and the datagrams so far are just those of a loss. Waiting for them would delay every end after a loss by the longest delay that we allow, which is two minutes. Dating the end at the start of the calm would date it late after every real loss. And a verdict that has been shown cannot change.

@@ -12,7 +12,7 @@ Each of RFC 5477's ways now has its own fields, and so do RFC 7014's. **The high
 
 NetFlow 5 has 14 bits. Mode 3 does not exist, so those bits belong to the rate. A rate of 16,384 to 49,151 gives a valid mode, and only the roster can tell: its rate counts if its low 14 bits are the header's.
 
-A collector of 0.7.0 has saved the wrong rate of 1, and baselines to match. When a sampler's rate rises from 1, its router is learned anew. Otherwise all its traffic would be a flood after the upgrade.
+A collector of 0.7.0 has saved the wrong rate of 1, and baselines to match. When a saved rate of 1 is first announced as higher, its router is learned anew. Otherwise all its traffic would be a flood after the upgrade.
 
 ## Counters
 

@@ -237,13 +237,13 @@ mod tests {
 
     #[test]
     #[should_panic = "too small"]
-    fn known_bug_a_flood_through_over_half_of_a_cell_has_under_two_thirds_of_its_size() {
+    fn limit_a_flood_through_over_half_of_a_cell_has_under_two_thirds_of_its_size() {
         assert!(pps(&[10.0; 24], 10, Sharing::Among(40)) >= 160.0, "it is too small");
     }
 
     #[test]
     #[should_panic = "too small"]
-    fn known_bug_an_uneven_flood_through_two_routers_has_half_of_its_size() {
+    fn limit_an_uneven_flood_through_two_routers_has_half_of_its_size() {
         assert!(pps(&[30.0, 10.0], 1, Sharing::Among(40)) >= 40.0, "it is too small");
     }
 

@@ -185,7 +185,7 @@ fn second(key: u16, listed: Option<&str>) -> Arc<Topology> {
 
 #[test]
 #[should_panic(expected = "the real flood is recorded")]
-fn known_bug_a_real_flood_that_only_a_server_with_a_withdrawn_key_saw_is_lost() {
+fn limit_a_real_flood_that_only_a_server_with_a_withdrawn_key_saw_is_lost() {
     let mut cluster = at_revision_1();
     let take = |cluster: &mut Cluster, host: usize| {
         let now = cluster.now(host);

@@ -147,7 +147,7 @@ fn a_cache_is_silent_for_its_timeout_after_a_restart_a_lost_disk_or_a_move() {
 
 #[test]
 #[should_panic = "the victims are not"]
-fn known_bug_pulses_of_the_same_long_flows_become_one_attack() {
+fn limit_pulses_of_the_same_long_flows_become_one_attack() {
     let pulses = long_flows(300, 2e5, 100.0..140.0).pulsed(10.0, 5.0);
     let scene = scene(200.0).checked_every(1999).exporting(0..8, Format::Ipfix, 60.0);
     scene.with(pulses).run().assert_victims([HOST; 3]);

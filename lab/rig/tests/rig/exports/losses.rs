@@ -116,7 +116,7 @@ fn overtaken_datagrams_of_a_flood_that_is_over_raise_no_attack_on_whole_links() 
 
 #[test]
 #[should_panic(expected = "and not")]
-fn known_bug_an_end_is_dated_early_if_its_last_exports_come_after_two_seconds_of_newer_calm() {
+fn limit_an_end_is_dated_early_if_its_last_exports_come_after_two_seconds_of_newer_calm() {
     let delay = Fault::Exports { routers: 0..8, loss: 0.0, delay_s: 6.0 };
     let outcome = scene(48.0).with(forged(2e6, WARM..38.0)).fault(36.0..38.5, delay).run();
     assert_true_to(outcome.attacks()[0], 2e6, WARM..38.0);
