@@ -26,7 +26,7 @@ no second set of types. Their runs have no weights, and are never compared.
 
 ## The rule
 
-`fold/informed.rs` has it. "Far better" is twice the samples, at more than f of the poorer run's entrances, and at all but f. The factor also bounds a wrong size
+`fold/informed.rs` has it. "Far better" is twice the samples, at more than f of the poorer run's entrances, and at all but f, with [none unheard](an-independent-record-under-faults.md#a-half-deaf-owner-ended-attacks). The factor also bounds a wrong size
 that the rule lets through, since a wrongly scaled size is off by at most the share. "A baseline from before the onset" is taken as: the better run is warm, and began within a second of the poorer one, or of the poorer one's return.
 An owner that learned the flood as normal has no run from that time.
 

@@ -1,10 +1,10 @@
 //! Rule 6: an owner is judged by what it heard. One that gets few of a flood's samples needs a long calm, so it runs
 //! pulses together, and it scales its sizes up by a share that it has had to estimate.
 //!
-//! Another owner of the group speaks for it if that one has its vectors, had a baseline when it saw the same onset, and is
-//! far better informed at more than f of its entrances, and at all but f. Liars can feed two owners differently, but so
-//! they can neither make that true nor, where 2f + 1 routers carry the flood, prevent it. Owners that heard about as much
-//! must still agree, since either may have the wrong baseline.
+//! Another owner of the group speaks for it if that one has its vectors, had a baseline when it saw the same onset, hears
+//! all of its entrances, and is far better informed at more than f of them, and at all but f. Liars can feed two owners
+//! differently, but so they cannot make that true. They can prevent it, and both owners must then agree. So must owners
+//! that heard about as much, since either may have the wrong baseline.
 //!
 //! Nothing is lost by it: the poorer run counts again as soon as it is sure to have outlasted the other's calm.
 
@@ -46,17 +46,18 @@ fn better_runs<'a>(
 }
 
 fn is_far_better(context: &Context, one: &Run, poorer: &Run, weight: fn(Weights) -> u64) -> bool {
-    // A router that a whole list lacks may be one that its owner does not hear.
-    let is_list_whole = one.routers as usize <= one.witnesses.len();
+    // A flood may go on through a router that the owner does not hear. Of a long list, only the count shows that.
+    let may_be_unlisted = one.routers as usize > one.witnesses.len();
     let (mut better, mut others) = (0, 0);
     for (vantage, theirs) in poorer.weights() {
         match one.weights().find(|&(own, _)| own == vantage) {
             Some((_, own)) if weight(own) <= weight(theirs) / Hearing::FAR_BETTER => better += 1,
-            None if !is_list_whole => {}
-            _ => others += 1,
+            Some(_) => others += 1,
+            None if may_be_unlisted => {}
+            None => return false,
         }
     }
-    better > others && (others..better).contains(&context.roster_of(poorer).liars(poorer))
+    one.routers >= poorer.routers && (others..better).contains(&context.roster_of(poorer).liars(poorer))
 }
 
 /// A calm that follows a silence does not say when the flood ended.

@@ -55,7 +55,7 @@ fn is_believed(calm: &[Option<u64>], flooded: &[Option<u64>], baseline: Baseline
 
 /// The first router lies, and may send each owner what it likes. The fold cannot know which one that is.
 #[test]
-fn no_liar_or_cold_twin_decides_whose_calm_ends_an_attack() {
+fn no_liar_cold_twin_or_half_deaf_owner_ends_an_attack() {
     let ways = [None, Some(WELL), Some(WELL * 3 / 2), Some(BADLY)];
     (0..ways.len().pow(8)).into_par_iter().for_each(|code| {
         let each = Vec::from_iter((0..8).map(|place| ways[code / ways.len().pow(7 - place) % ways.len()]));
@@ -66,15 +66,33 @@ fn no_liar_or_cold_twin_decides_whose_calm_ends_an_attack() {
         let entrances = (1..4).filter(|&router| flooded[router].is_some());
         let (better, others): (Vec<_>, Vec<_>) = entrances
             .partition(|&router| flooded[router] == Some(BADLY) && calm[router].is_some_and(|it| it < BADLY));
+        let misses_one = calm.iter().zip(&flooded).any(|(calm, flooded)| calm.is_none() && flooded.is_some());
         if is_believed(&calm, &flooded, Baseline::BeforeTheOnset) {
+            assert!(!misses_one, "the flood may go on where it is not heard: {calm:?} {flooded:?}");
             assert!(!better.is_empty() && others.len() <= 1, "a liar ended it: {calm:?} {flooded:?}");
             for baseline in [Baseline::AfterTheOnset, Baseline::None] {
                 assert!(!is_believed(&calm, &flooded, baseline), "{baseline:?}: {calm:?} {flooded:?}");
             }
         } else {
-            assert!(better.len() < 2 || !others.is_empty(), "a liar held it: {calm:?} {flooded:?}");
+            let is_doubtful = better.len() < 2 || !others.is_empty() || misses_one;
+            assert!(is_doubtful, "a liar held it: {calm:?} {flooded:?}");
         }
     });
+}
+
+#[test]
+fn an_owner_that_hears_fewer_of_a_floods_many_routers_does_not_end_it() {
+    for (routers, is_ended) in [(50, false), (100, true)] {
+        let mut bench = Bench::new();
+        let poor = Run { end_delay_ms: 15_000, ..bench.draft(1, 0, HOST, 1000) };
+        bench.put(Run { routers: 100, ..heard(poor, &[Some(BADLY); 3]) });
+        let run = heard(bench.draft(0, 0, HOST, 1000), &[Some(WELL); 3]);
+        let run = bench.put(Run { routers, ..run });
+        bench.until(6000);
+        bench.close(&run);
+        bench.until(6200);
+        assert_eq!(bench.dates(HOST)[0].1.is_some(), is_ended, "{routers} routers");
+    }
 }
 
 #[test]
