@@ -27,8 +27,8 @@ On four seeds of `calm-trusting.toml`, regions read unknown for 1.14, 0.00, 0.40
 
 - **History.** The patch lists the rise in neither the status's `unconfirmed` nor `/v1/unconfirmed`, so floods that 0.7.0 recorded would leave no trace. It must be listed, in a form that meets the table's last objection.
 - **Availability.** The means of the four seeds (71200 to 71203, `rig evaluate`) are 0.42% unknown before and 0.70% after. Nobody has traced the rise. Try first to leave a rise that is aimed at one protected block to the tracker: the table's objection to that is only argued.
-- **Tests.** The judge's and the node's tests and the rig's `links::` passed before a rebase, but the node's test of the status's reasons has never run. The rewritten tests have not been reviewed for strictness. The score, judge, node, sim, evaluate, `links::` and drill tests must all run on the result.
+- **Tests.** The judge's and the node's tests and the rig's `links::` passed before a rebase. The rewritten tests have not been reviewed for strictness. The score, judge, node, sim, evaluate, `links::` and drill tests must all run on the result.
 - **The patch was cut from a larger change, and has not been built since.** Its lines of the manual and the changelog, and the rig's tests, may still mention `explained_by` or the exports that a collector with an empty disk keeps. Their code is not in it.
 - **The promise.** This is less than promise 3 says, and the changelog and `docs/promises.md` must say so when it lands.
 
-The status's reasons depend on neither of the first two points, and can land alone.
+The status's reasons are in the product, and their node test passes, so leave them out when you apply the patch.

@@ -15,7 +15,7 @@ use floodwatch_model::names::{CellName, RegionName, VantageId};
 use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::unconfirmed::UnconfirmedSighting;
 use floodwatch_model::verdict::Ruling;
-use floodwatch_model::view::{CellView, VantageState, VantageView};
+use floodwatch_model::view::{CellView, Doubt, VantageState, VantageView};
 use floodwatch_model::wire::budget::Budget;
 use floodwatch_model::wire::note::{MAX_LEVELS, MAX_OUT, Maintenance, Note, Relearn};
 use floodwatch_model::wire::{self, DropReason, Kind};
@@ -313,7 +313,18 @@ impl RegionJudge {
         for judge in self.links.iter_mut() {
             judge.excuse(|vantage| self.entrances.may_contain(vantage));
         }
-        self.links.iter_mut().map(move |judge| judge.view(now))
+        let sources = self.assignment.sources.iter().zip(&self.sources);
+        self.links.iter_mut().enumerate().map(move |(cell, judge)| {
+            let view = judge.view(now);
+            let mut own = sources.clone().filter(|(source, _)| source.cell == cell);
+            // Its sender's links are late for as long as it vouches for no calm.
+            match own.find_map(|(_, state)| state.vouched.unnamed(now.wall)) {
+                Some(prefix) if view.calm < view.clear_quorum => {
+                    CellView { doubt: Some(Doubt::Block { prefix }), ..view }
+                }
+                _ => view,
+            }
+        })
     }
 
     pub fn unconfirmed_sightings(&self) -> Vec<UnconfirmedSighting> {

@@ -13,7 +13,7 @@ use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::{Cell, Seat};
 use floodwatch_model::verdict::{FloodKind, Ruling};
-use floodwatch_model::view::VantageState;
+use floodwatch_model::view::{Doubt, VantageState};
 use proptest::prelude::*;
 
 const QUARTER: Tolerance = Tolerance { share: 0.25, most: None };
@@ -182,6 +182,7 @@ fn old_late_and_early_reports_change_nothing() {
     let mut court = Court::of_100();
     assert_eq!(court.hear_copy(0, 0..100, START.wall - LEASE, CALM).ruling(), None);
     assert!(court.judge.states(court.now).all(|state| state == VantageState::Late));
+    assert!(matches!(court.judge.view(court.now).doubt, Some(Doubt::Late { .. })));
 }
 
 impl Court {

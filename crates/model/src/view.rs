@@ -1,5 +1,6 @@
 //! What operators are shown besides verdicts. Nothing here decides anything.
 
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -62,10 +63,29 @@ pub struct CellView {
     pub distance_threshold: Option<Deviations>,
     /// An advisory: a flood with too few witnesses to be told from a lie. Never scrub on it.
     pub unconfirmed: Option<Evidence>,
+    /// What keeps the cell from being calm, although its vantages report and it has no alarm.
+    #[serde(default)]
+    pub doubt: Option<Doubt>,
     /// How many vantages persistently contradict their cell.
     pub suspect_count: u32,
     /// The first 32 of them. `/v1/vantages` marks them all.
     pub suspects: Vec<VantageId>,
+}
+
+/// A flood and harmless traffic can give the same reports. The region then reads unknown.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Doubt {
+    /// A block of addresses passes the test for a flood, but its victim has no name yet.
+    Block {
+        #[schema(value_type = String)]
+        prefix: IpNet,
+    },
+    /// The clear quorum needs routers whose calm is over a second old. A queue of exports may hold a flood.
+    Late {
+        /// The first of them.
+        vantage: VantageId,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]

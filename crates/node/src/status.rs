@@ -24,6 +24,10 @@ pub(crate) enum Reason {
     TooFewCalm(CellName),
     /// Too few are heard because some abstain. With the commonest reason, and one that gives it.
     Abstaining(CellName, Abstention, String),
+    /// Too few are heard because some are late. With one of those.
+    Late(CellName, String),
+    /// With the block.
+    Unnamed(CellName, String),
 }
 
 impl fmt::Display for Reason {
@@ -57,6 +61,13 @@ impl fmt::Display for Reason {
                     Abstention::Slow => "whose records come too late to show calm",
                     Abstention::Vanished => "whose usual traffic is nearly all gone",
                 })
+            }
+            Self::Late(cell, router) => write!(
+                f,
+                "too few vantages heard in cell {cell}: some are late, such as {router}, and a backlog could hold a flood"
+            ),
+            Self::Unnamed(cell, block) => {
+                write!(f, "cell {cell} shows a flood within {block}, whose victim has no name yet")
             }
             Self::TooFewCalm(cell) => {
                 write!(f, "too few calm vantages in cell {cell}, and too few witnesses")

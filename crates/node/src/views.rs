@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use floodwatch_model::attack::Unconfirmed;
-use floodwatch_model::names::{CellName, RegionName, ServerName};
+use floodwatch_model::names::{CellName, RegionName, ServerName, VantageId};
 use floodwatch_model::time::Mono;
 use floodwatch_model::topology::Topology;
-use floodwatch_model::view::{CellView, VantageState, VantageView};
+use floodwatch_model::view::{CellView, Doubt, VantageState, VantageView};
 use serde::{Deserialize, Serialize};
 
 use crate::status::Reason;
@@ -168,8 +168,16 @@ impl Views {
 
     /// Why `cell` has no finding.
     pub(crate) fn explain(&self, now: Mono, topology: &Topology, cell: &CellName) -> Reason {
+        let router =
+            |vantage: VantageId| match topology.seat(vantage).and_then(|(_, seat)| seat.name.as_ref()) {
+                Some(name) => format!("{name} (vantage {vantage})"),
+                None => format!("vantage {vantage}"),
+            };
         match self.view(now, cell) {
             None => Reason::NoJudge(cell.clone()),
+            Some(CellView { doubt: Some(Doubt::Block { prefix }), .. }) => {
+                Reason::Unnamed(cell.clone(), prefix.to_string())
+            }
             Some(view) if heard(view) >= view.clear_quorum && view.calm < view.clear_quorum => {
                 Reason::TooFewCalm(cell.clone())
             }
@@ -177,11 +185,10 @@ impl Views {
             Some(view @ CellView { abstaining: Some(some), .. })
                 if some.count >= view.clear_quorum.saturating_sub(heard(view)) / 2 =>
             {
-                let name = topology.seat(some.vantage).and_then(|(_, seat)| seat.name.as_ref());
-                let router = name.map_or(format!("vantage {}", some.vantage), |name| {
-                    format!("{name} (vantage {})", some.vantage)
-                });
-                Reason::Abstaining(cell.clone(), some.why, router)
+                Reason::Abstaining(cell.clone(), some.why, router(some.vantage))
+            }
+            Some(CellView { doubt: Some(Doubt::Late { vantage }), .. }) => {
+                Reason::Late(cell.clone(), router(*vantage))
             }
             Some(_) => Reason::TooFewHeard(cell.clone()),
         }

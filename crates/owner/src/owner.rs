@@ -175,6 +175,11 @@ impl Owner {
         self.is_behind() || self.tracker.as_ref().is_some_and(Tracker::has_backlog)
     }
 
+    /// As [`Tracker::unnamed_block`].
+    pub fn unnamed_block(&self) -> Option<floodwatch_stream::prefix::Prefix> {
+        self.tracker.as_ref()?.unnamed_block()
+    }
+
     /// As [`Tracker::calm_until`].
     pub fn calm_until(&self) -> Option<Mono> {
         self.tracker.as_ref().filter(|_| !self.is_behind())?.calm_until()

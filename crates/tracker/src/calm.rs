@@ -46,6 +46,10 @@ impl Doubts {
         self.unnamed_until = self.unnamed_until.max(until);
     }
 
+    pub fn unnamed(&self, now: Ms) -> Option<Prefix> {
+        self.unnamed.iter().find(|&(_, &until)| now < until).map(|(&block, _)| block)
+    }
+
     /// A narrower block then says better where the flood is.
     pub fn has_unnamed_inside(&self, now: Ms, block: Prefix) -> bool {
         self.unnamed.range(block..=Prefix::host(block.last())).any(|(&it, &until)| it != block && now < until)

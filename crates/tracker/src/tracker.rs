@@ -369,6 +369,12 @@ impl Tracker {
         self.shards.all.iter().map(|shard| shard.calm_until(at)).min()?.map(mono)
     }
 
+    /// A block that passes the test for a flood, and has no name yet. There is no calm meanwhile.
+    pub fn unnamed_block(&self) -> Option<Prefix> {
+        let at = self.polled_at?;
+        self.shards.all.iter().find_map(|shard| shard.unnamed_block(at))
+    }
+
     /// Takes up a flood of an open attack that has no live owner, or only a cold one. Repeats change nothing.
     pub fn adopt(&mut self, now: Mono, handover: &Handover) {
         self.cell.set_time(now);

@@ -41,6 +41,8 @@ pub(super) struct Feeds {
     weighing_since: Option<Mono>,
     /// Until when the tracker has looked, and the batch with the last run that it found by then, if it decides.
     vouched: Option<(Mono, Option<BatchId>)>,
+    /// The block for which it vouches for none, if that is the reason.
+    unnamed: Option<ipnet::IpNet>,
     /// When the newest of the keys that are forwarded rose.
     risen_at: Option<Mono>,
     pub thinned: u64,
@@ -72,6 +74,7 @@ impl Feeds {
             notices: Vec::new(),
             weighing_since: None,
             vouched: None,
+            unnamed: None,
             risen_at: None,
             thinned: 0,
             next_tick: now,
@@ -161,6 +164,7 @@ impl Feeds {
         let needs = if weigher.decides { needs.map(Some) } else { Some(None) };
         self.risen_at = weigher.forwarder.risen_at();
         (self.weighing_since, self.vouched) = (None, weigher.owner.calm_until().zip(needs));
+        self.unnamed = weigher.owner.unnamed_block().map(Into::into);
         self.thinned += weigher.owner.take_thinned();
         for (router, packets) in weigher.flooded.drain(..) {
             self.links.vantages[router].link.on_flooded(|| packets);
@@ -205,7 +209,9 @@ impl Feeds {
     /// A datagram may have waited in its socket since before the tracker's last look, so calm also stops at the
     /// oldest sample that has not been weighed.
     fn calm(&self, now: Mono) -> Calm {
-        let Some((looked_until, needs)) = self.vouched else { return Calm::Unknown };
+        let Some((looked_until, needs)) = self.vouched else {
+            return self.unnamed.map_or(Calm::Unknown, Calm::Unnamed);
+        };
         let until = [self.stream.since, self.weighing_since]
             .into_iter()
             .flatten()

@@ -6,7 +6,7 @@ use floodwatch_model::link::Abstention;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{LEASE, Mono, Now};
 use floodwatch_model::verdict::{Evidence, Ruling};
-use floodwatch_model::view::{Abstaining, CellView, MAX_SUSPECTS, VantageState};
+use floodwatch_model::view::{Abstaining, CellView, Doubt, MAX_SUSPECTS, VantageState};
 
 use super::{Bounds, Judge};
 
@@ -79,8 +79,13 @@ impl Judge {
             bounds.witnesses_needed
         };
         let is_unconfirmed = witnesses > bounds.margin && self.ruling() != Some(Ruling::Attack);
-        let late = self.states(now).filter(|&state| state == VantageState::Late).count();
-        let late = late.min(bounds.roster - count.heard());
+        let is_late = |&(state, _): &_| state == VantageState::Late;
+        let late: Vec<_> = self.states(now).zip(&self.vantages).filter(is_late).collect();
+        let lacking = bounds.clear_quorum.saturating_sub(count.heard());
+        // Under half of the missing votes are not the cause.
+        let lag = late.first().filter(|_| lacking > 0 && 2 * late.len() >= lacking);
+        let doubt = lag.map(|&(_, &vantage)| Doubt::Late { vantage });
+        let late = late.len().min(bounds.roster - count.heard());
         let suspects =
             (0..self.vantages.len()).filter(|&seat| self.is_suspect(seat)).map(|seat| self.vantages[seat]);
         CellView {
@@ -99,6 +104,7 @@ impl Judge {
             distance: evidence.distance,
             distance_threshold: bounds.distance_threshold(count.heard()).map(|most| f64::from(most).into()),
             unconfirmed: is_unconfirmed.then(|| Evidence { kind: Some(class.kind()), ..evidence }),
+            doubt,
             suspect_count: suspects.clone().count() as u32,
             suspects: suspects.take(MAX_SUSPECTS).collect(),
         }

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use floodwatch_model::keys::Sender;
 use floodwatch_model::run::{BatchId, Incarnation, Owner};
-use floodwatch_model::time::{Now, UnixMs};
+use floodwatch_model::time::{LEASE, Now, UnixMs};
 use floodwatch_model::wire::calm::Calm;
 use floodwatch_model::wire::runs::{News, RunsPage};
 use floodwatch_model::wire::{DropReason, Kind};
+use ipnet::IpNet;
 
 use super::RegionJudge;
 use crate::Verified;
@@ -24,6 +25,8 @@ pub struct Vouched {
     pub(super) quiet_until: UnixMs,
     /// The stamp of its last word on that, and when the newest of the keys that it forwards rose.
     pub(super) last_rise: (UnixMs, Option<UnixMs>),
+    /// The block for which it last held its calm back, and that page's stamp.
+    unnamed: Option<(IpNet, UnixMs)>,
 }
 
 impl Vouched {
@@ -31,6 +34,9 @@ impl Vouched {
     pub fn on_page(&mut self, stamp: UnixMs, calm: Calm, is_held: impl Fn(BatchId) -> bool) -> UnixMs {
         if let Some((_, until)) = self.waiting.take_if(|(batch, _)| is_held(*batch)) {
             self.until = self.until.max(until);
+        }
+        if let Calm::Unnamed(block) = calm {
+            self.unnamed = Some((block, stamp));
         }
         if let Calm::Forwarded { age_ms, .. } = calm {
             self.until = self.until.max(stamp - Duration::from_millis(age_ms.into()));
@@ -45,6 +51,10 @@ impl Vouched {
             }
         }
         self.until
+    }
+
+    pub(super) fn unnamed(&self, now: UnixMs) -> Option<IpNet> {
+        self.unnamed.filter(|&(_, stamp)| now.since(stamp) < LEASE).map(|(block, _)| block)
     }
 
     /// When the newest of the keys that it forwards rose, if it has any.

@@ -3,6 +3,7 @@
 //! Calm links renew a clear, and a flood on one victim may not move them. So they count only as far as the sender has
 //! looked for victims, and the ledger holds all that it found.
 
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use super::DropReason;
@@ -20,6 +21,8 @@ pub enum Calm {
     Tracked { age_ms: u16, needs: BatchId, risen_ms: Option<u16> },
     /// The sender names no flood. It has looked for keys that rise until `age_ms` before the page's stamp.
     Forwarded { age_ms: u16, risen_ms: Option<u16> },
+    /// As `Unknown`, because this block passes the test for a flood and has no name yet.
+    Unnamed(IpNet),
 }
 
 impl Calm {
@@ -43,5 +46,7 @@ fn the_longest_head_fits_and_is_read_back() {
     let calm = Calm::Tracked { age_ms: u16::MAX, needs, risen_ms: Some(u16::MAX) };
     let body = [calm.write(&mut [0; MAX_HEAD_BYTES]), b"rest"].concat();
     assert_eq!(Calm::read(&body), Ok((calm, &b"rest"[..])));
+    let unnamed = Calm::Unnamed("2001:db8::/32".parse().unwrap());
+    assert_eq!(Calm::read(unnamed.write(&mut [0; MAX_HEAD_BYTES])), Ok((unnamed, &[][..])));
     assert_eq!(Calm::read(&body[..9]), Err(DropReason::Malformed));
 }

@@ -132,6 +132,7 @@ pub fn abstaining(cell: &str, why: Abstention, calm_or_cached: bool) -> CellView
         distance: Default::default(),
         distance_threshold: None,
         unconfirmed: None,
+        doubt: None,
         suspect_count: 0,
         suspects: Vec::new(),
     }
@@ -179,6 +180,27 @@ fn servers_that_return_in_a_flood_read_no_clear_while_they_record_it() {
         assert!((0..4).all(|host| cluster.east_on(host).status != Clear));
     }
     assert_eq!(cluster.east_on(0).status, Attack);
+}
+
+#[test]
+fn unknown_says_what_a_cell_is_in_doubt_about() {
+    use floodwatch_model::view::Doubt;
+
+    for (doubt, words) in [
+        (Doubt::Block { prefix: "10.1.0.0/16".parse().unwrap() }, "cell e1 shows a flood within 10.1.0.0/16"),
+        (Doubt::Late { vantage: VantageId(901) }, "some are late, such as vantage 901"),
+    ] {
+        let mut cluster = Cluster::calm();
+        cluster.find(0, "e1", None);
+        cluster.run(3000);
+        let view =
+            CellView { doubt: Some(doubt), abstaining: None, ..abstaining("e1", Abstention::Slow, false) };
+        let now = cluster.now(0);
+        cluster.hosts[0].node.on_view(now, view);
+        cluster.run(300);
+        let reason = cluster.east_on(2).reason.unwrap();
+        assert!(reason.contains(words), "{reason}");
+    }
 }
 
 #[test]

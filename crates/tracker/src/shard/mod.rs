@@ -136,6 +136,10 @@ impl Shard {
         self.to_weigh.waiting_since().is_some() || self.floods.has_due(now) || self.to_learn.has_due(now)
     }
 
+    pub fn unnamed_block(&self, now: Ms) -> Option<crate::prefix::Prefix> {
+        self.doubts.unnamed(now)
+    }
+
     /// Up to when every rise has been weighed, and none is in doubt.
     pub fn calm_until(&self, now: Ms) -> Option<Ms> {
         Some(self.doubts.calm_until(now)?.min(self.to_weigh.waiting_since().unwrap_or(now)))
