@@ -1,0 +1,28 @@
+# CI in two stages
+
+**The problem.** `.ci/run` took 33 minutes on 32 cores, mostly with few of them busy. Cargo runs its 83 test programs one after another, and the release build began only after the last.
+
+| part, at a39e51b2 | CPU minutes | its longest piece |
+|---|---|---|
+| The tests' build | 58, with the changes below | |
+| The rig | 48 | An ignored storm on 100,000 hosts, which is mostly one thread |
+| The links' evaluation | 20 | |
+| Runbooks and zones, on real processes | 21 | They mostly wait |
+| All other tests | 27 | The ledger's random runs: 3 minutes on one thread |
+
+These were taken once, on a machine that others shared.
+
+## Options
+
+| option | result |
+|---|---|
+| cargo-nextest | Not tried. It gives each test a process, and the tests of zones bound their fleets within one |
+| One `cargo test -p` for each lane | Each selection unifies features differently, and so builds the dependencies again |
+| A list of programs for each lane | A new program would be in none |
+| **The same `cargo test` in every step, with a runner that claims each program once** | Chosen. No test can be dropped |
+| No optimisation for cold crates | Kept for the hub, the client, the speaker, the page, `repair`, `trial` and the root's tests. Taken back for `setup`, where one test then took 57 CPU-seconds |
+| No debug information; `experiments/` in its own workspace | Kept. Neither was timed alone |
+
+## A wrong guess
+
+I took all ignored tests for ones that need root and mostly wait. Two are the rig's storms, and they held up the real processes' step for 512 s. They now run with the tests in virtual time.
