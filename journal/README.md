@@ -7,6 +7,37 @@ were at the time. [The manual](../docs/README.md) has the present ones.
 
 Where 0.4 replaced an entry's mechanism, the last column names its successor. The old entry stays for its measurements and mistakes.
 
+| the designs of 0.8 | decision |
+|---|---|
+| [a-block-with-no-name](a-block-with-no-name.md) | A block with no name |
+| [a-collector-with-an-empty-disk](a-collector-with-an-empty-disk.md) | A collector with an empty disk |
+| [a-lag-is-a-queue-until-a-clock-says-otherwise](a-lag-is-a-queue-until-a-clock-says-otherwise.md) | A lag is a queue until another clock says otherwise |
+| [a-rebuilt-zone-that-never-returned](a-rebuilt-zone-that-never-returned.md) | Two faults that were seen once, on a busy machine |
+| [alerts-and-hold-timers](alerts-and-hold-timers.md) | Two ends that were no ends |
+| [an-alarm-before-its-victims-name](an-alarm-before-its-victims-name.md) | An alarm before its victim's name |
+| [an-independent-record-under-faults](an-independent-record-under-faults.md) | An independent record under faults |
+| [an-overflow-is-a-gap-in-its-own-place](an-overflow-is-a-gap-in-its-own-place.md) | What a socket loses is a gap in its own place |
+| [by-products](by-products.md) | What a named flood brings along |
+| [ci-in-stages](ci-in-stages.md) | CI in two stages |
+| [copies-that-begin-in-a-pause](copies-that-begin-in-a-pause.md) | Copies that begin in a pause of their router |
+| [counting-sources](counting-sources.md) | Ten sources counted as seven |
+| [defaults-that-protect](defaults-that-protect.md) | Defaults that protect |
+| [doubt-on-few-links](doubt-on-few-links.md) | A third answer for a rise on a few links |
+| [faults-that-campaigns-showed-in-the-fold](faults-that-campaigns-showed-in-the-fold.md) | Faults that campaigns showed in the fold |
+| [judging-owners-by-what-they-heard](judging-owners-by-what-they-heard.md) | Judging an owner by what it heard |
+| [orders-are-confirmed-by-reports](orders-are-confirmed-by-reports.md) | An order is done when a controller's report says so |
+| [reports-through-two-hubs](reports-through-two-hubs.md) | A controller's reports through two hubs |
+| [the-cost-of-a-cold-tracker](the-cost-of-a-cold-tracker.md) | The cost of a cold tracker |
+| [the-relay](the-relay.md) | The relay |
+| [the-streams-clock](the-streams-clock.md) | The tracker runs on its stream's clock |
+| [the-switch-to-the-relay](the-switch-to-the-relay.md) | What is left of the switch to the relay |
+| [the-trackers-layout](the-trackers-layout.md) | The tracker's layout |
+| [what-a-restart-forgets](what-a-restart-forgets.md) | What a restart forgets |
+| [what-real-routers-export](what-real-routers-export.md) | What real routers export, where the standards leave room |
+| [what-syslog-and-messages-lacked](what-syslog-and-messages-lacked.md) | What syslog and the messages lacked |
+| [what-the-cures-for-exports-and-by-products-broke](what-the-cures-for-exports-and-by-products-broke.md) | What the cures for exports and by-products broke |
+| [what-was-done-in-the-ledger](what-was-done-in-the-ledger.md) | What was done about an attack is in the ledger |
+
 | the designs of 0.6 | decision |
 |---|---|
 | [a-full-tracker](a-full-tracker.md) | When a tracker's room is full |

@@ -50,6 +50,7 @@ The histories found four mistakes in my first rule, none of which the hand-writt
 - If the better owner fails just after its calm, a next pulse of the same size is opened only when the poorer one's heartbeats show that it has outlasted that calm. That takes its end delay, 15 s at most, and its lag.
 - A sweep of 20,000 fresh thinned histories (`sweep thinned 100000 20000 3`) still broke a promise in 20. Only one of each kind was read.
   Nine lost a part of a flood. In seed 104924 the better owner died after its calm and returned 6 s into the next pulse, whose start is then taken for a lull. A cure would be to allow a lull only where the better owner was listening.
+  Two cures failed on those 20,000. Allowing a lull only between two runs of one life of an owner changed nothing: by then the calm is known only from the ended attack, which does not say who heard it. Allowing no lull at all still lost 7, and joined 2,548. So a run must say since when its owner has been listening.
   Three joined two pulses (115309: the poorer owner was cut off until just after the first had ended), and eight had too large a peak (118948).
   Of 15,000 fresh histories with no thinning, one was split (114998) and one too large (102800). They were not played on 0.7.0.
 - A peak that is recorded before the better run arrives stays.
