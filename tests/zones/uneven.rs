@@ -232,8 +232,8 @@ fn a_change_that_its_hub_has_held_up_does_not_undo_a_later_one() {
     }
 }
 
-#[test]
-fn a_kept_flood_outlasts_the_removal_of_its_prefix_and_a_restart_of_the_servers() {
+/// The collector is frozen, with the flood's run still open.
+fn fleet_with_a_kept_flood_on_a_removed_prefix() -> Fleet {
     let mut fleet = Fleet::start();
     fleet.kill("us-s");
     fleet.flood("nyc", "203.0.113.1");
@@ -249,7 +249,24 @@ fn a_kept_flood_outlasts_the_removal_of_its_prefix_and_a_restart_of_the_servers(
             SavedVersions::peek(&data).is_some_and(|it| it.in_force().prefixes.len() == 1)
         });
     }
+    fleet
+}
+
+#[test]
+fn a_kept_flood_outlasts_the_removal_of_its_prefix_and_a_restart_of_the_servers() {
+    let mut fleet = fleet_with_a_kept_flood_on_a_removed_prefix();
     fleet.start_servers("us");
     fleet.signal("us-collector", Signal::SIGCONT);
+    wait_for("the attack", || column(&fleet.list(US, "/v1/attacks")["attacks"], "customer") == "acme");
+}
+
+#[test]
+fn also_if_the_collector_hears_of_the_removal_before_the_servers_have_a_quorum() {
+    let mut fleet = fleet_with_a_kept_flood_on_a_removed_prefix();
+    fleet.kill("us-s");
+    fleet.spawn("us-s0", "server --config us/server-s0.toml");
+    fleet.signal("us-collector", Signal::SIGCONT);
+    thread::sleep(Duration::from_secs(4));
+    fleet.start_servers("us");
     wait_for("the attack", || column(&fleet.list(US, "/v1/attacks")["attacks"], "customer") == "acme");
 }

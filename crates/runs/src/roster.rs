@@ -75,6 +75,10 @@ impl Roster {
         self.former.iter().find(was_in_force).map_or(self, |it| &it.roster)
     }
 
+    pub(crate) fn in_force_at(&self, at: UnixMs) -> &Self {
+        self.former.iter().find(|it| at < it.replaced_at).map_or(self, |it| &it.roster)
+    }
+
     /// Whether that version is older than any that this server has had.
     pub(crate) fn lacks(&self, version: u64) -> bool {
         version < self.former.first().map_or(self.version, |oldest| oldest.roster.version)

@@ -66,9 +66,15 @@ impl<'a> Context<'a> {
             || self.roster.lists(self.region, run)
     }
 
-    /// A flood that is reported late belongs to the groups and the customer of its own time.
+    /// A flood that is reported late belongs to the groups and the customer of its own time. Its owner may have heard of
+    /// a later version that no longer lists it, which does not undo the flood.
     pub(super) fn roster_of(&self, run: &Run) -> &'a Roster {
-        self.roster_at(run, run.confirmed_at)
+        let (known, then) =
+            (self.roster_at(run, run.confirmed_at), self.roster.in_force_at(run.confirmed_at));
+        let was_unlisted_since = then.version() < known.version()
+            && !known.lists(self.region, run)
+            && then.lists(self.region, run);
+        if was_unlisted_since { then } else { known }
     }
 
     /// Whether only its owner knows what was listed in this past flood's time. A collector is trusted to have gone by that.
