@@ -11,6 +11,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 |---|---|
 | [a-block-with-no-name](a-block-with-no-name.md) | A block with no name |
 | [a-collector-with-an-empty-disk](a-collector-with-an-empty-disk.md) | A collector with an empty disk |
+| [a-kept-flood-that-outlived-its-prefix](a-kept-flood-that-outlived-its-prefix.md) | A kept flood that outlived its prefix |
 | [a-lag-is-a-queue-until-a-clock-says-otherwise](a-lag-is-a-queue-until-a-clock-says-otherwise.md) | A lag is a queue until another clock says otherwise |
 | [a-rebuilt-zone-that-never-returned](a-rebuilt-zone-that-never-returned.md) | Two faults that were seen once, on a busy machine |
 | [alerts-and-hold-timers](alerts-and-hold-timers.md) | Two ends that were no ends |
@@ -36,6 +37,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [what-real-routers-export](what-real-routers-export.md) | What real routers export, where the standards leave room |
 | [what-syslog-and-messages-lacked](what-syslog-and-messages-lacked.md) | What syslog and the messages lacked |
 | [what-the-cures-for-exports-and-by-products-broke](what-the-cures-for-exports-and-by-products-broke.md) | What the cures for exports and by-products broke |
+| [what-the-first-fixes-of-0.8-cost](what-the-first-fixes-of-0.8-cost.md) | What the first fixes of 0.8 cost |
 | [what-was-done-in-the-ledger](what-was-done-in-the-ledger.md) | What was done about an attack is in the ledger |
 
 | the designs of 0.6 | decision |
