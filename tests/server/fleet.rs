@@ -84,7 +84,7 @@ impl Fleet {
                             let note = Note::read(answer.open(key).unwrap()).unwrap();
                             shared.told_to_relearn_by.extend(note.relearn.map(|_| judge));
                         }
-                        _ = vantage.on_answer(now, &buffer[..len]);
+                        _ = vantage.on_answer(now, 0, &buffer[..len]);
                     }
                     vantage
                         .poll(now, |_, page| judges.iter().for_each(|judge| _ = socket.send_to(page, judge)));

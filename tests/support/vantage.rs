@@ -77,6 +77,8 @@ pub fn collector(topology: &Topology, key: SenderKey, number: u32) -> Collector 
         tolerance: topology.tolerance(),
         prefixes: topology.prefixes().clone(),
         tunnel_ends: Arc::default(),
+        relays: false,
+        ring_bytes: None,
         threads: Default::default(),
         cells: vec![cell],
     };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use floodwatch_model::keys::SenderKey;
-use floodwatch_model::time::Now;
+use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::wire::{CellTag, DropReason, Envelope, Header, Kind};
 
 use crate::bucket::Bucket;
@@ -17,21 +17,33 @@ pub(crate) struct Channel {
     pub sequence: u32,
     /// What the rhythm of the link pages leaves of the budget.
     pub spare: Bucket,
+    /// How much of that has been spent since the relay last asked.
+    pub spent: u32,
+    /// Relayed and recalled pages count apart, since they are far more than the others.
+    pub relay_sequence: u32,
 }
 
 impl Channel {
     pub fn new(key: SenderKey, cell: CellTag, spare_per_s: f64) -> Self {
-        Self { key, cell, sequence: 0, spare: Bucket::of_datagrams(spare_per_s) }
+        Self { key, cell, sequence: 0, spare: Bucket::of_datagrams(spare_per_s), spent: 0, relay_sequence: 0 }
+    }
+
+    /// For a page that is no snapshot, and not the relay's.
+    pub fn spend(&mut self, now: Mono) {
+        self.spare.spend(now);
+        self.spent = self.spent.saturating_add(1);
     }
 
     /// The header of the next page.
     pub fn header(&mut self, kind: Kind, now: Now) -> Header {
-        self.sequence = self.sequence.wrapping_add(1);
+        let is_relays = matches!(kind, Kind::Relayed | Kind::Recalled);
+        let sequence = if is_relays { &mut self.relay_sequence } else { &mut self.sequence };
+        *sequence = sequence.wrapping_add(1);
         Header {
             kind,
             cell: self.cell,
             stamp: now.wall,
-            sequence: self.sequence,
+            sequence: *sequence,
             is_urgent: false,
             asks_for_note: false,
         }

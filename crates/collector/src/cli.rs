@@ -34,6 +34,8 @@ pub struct Collector {
     #[arg(long, value_name = "FILE", env = "FLOODWATCH_STATE")]
     state: Option<PathBuf>,
     #[command(flatten)]
+    ring: RingSize,
+    #[command(flatten)]
     forwarding: Forwarding,
 }
 
@@ -58,17 +60,36 @@ pub struct Vantage {
     /// Where to keep what is normal [default: the configuration's path, ending in .baseline]
     #[arg(long, value_name = "FILE", env = "FLOODWATCH_STATE")]
     state: Option<PathBuf>,
+    #[command(flatten)]
+    ring: RingSize,
+}
+
+#[derive(clap::Args)]
+struct RingSize {
+    /// The most disk for relayed samples, which outlast an outage of the judges [default: 128 for each router, up to 4096]
+    #[arg(long, value_name = "MIB", env = "FLOODWATCH_RING_MIB", value_parser = clap::value_parser!(u64).range(1..=65_536))]
+    ring_mib: Option<u64>,
+}
+
+impl RingSize {
+    fn bytes(&self) -> Option<u64> {
+        self.ring_mib.map(|mib| mib << 20)
+    }
 }
 
 pub fn run(command: Command) -> Result<ExitCode> {
     match command {
-        Command::Collector(Collector { config, listen, state, forwarding }) => {
+        Command::Collector(Collector { config, listen, state, ring, forwarding }) => {
             let state = state
                 .map_or_else(|| CollectorFile::load(&config).map(|file| file.state), Ok)
                 .map_err(bad_configuration)?;
-            daemon::run(&config, Local { role: Role::Collector { listen }, state, forwarding }, None)?;
+            daemon::run(
+                &config,
+                Local { role: Role::Collector { listen }, state, ring_bytes: ring.bytes(), forwarding },
+                None,
+            )?;
         }
-        Command::Vantage(Vantage { config, sflow, exporter, agent, interface, state }) => {
+        Command::Vantage(Vantage { config, sflow, exporter, agent, interface, state, ring }) => {
             let source = interface.map_or(Source::Port(sflow), Source::Interface);
             let state = state.unwrap_or_else(|| config.with_extension("baseline"));
             daemon::run(
@@ -76,6 +97,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
                 Local {
                     role: Role::Vantage { source, exporter, agent },
                     state,
+                    ring_bytes: ring.bytes(),
                     forwarding: Forwarding::default(),
                 },
                 None,

@@ -205,6 +205,7 @@ impl RegionJudge {
             levels: Vec::new(),
             median,
             settled,
+            owns_nothing: false,
         };
         if alarm == Some(Alarm::Volume) {
             let (vantages, from) =

@@ -72,6 +72,7 @@ fn the_fullest_note_fits() {
         relearn: Some(Relearn { at: UnixMs(u64::MAX), is_forced: true }),
         is_cut_off: true,
         hears_too_few: true,
+        owns_nothing: true,
         median: Some(floodwatch_model::link::Level(u8::MAX)),
         settled: vec![u32::MAX; wire::note::MAX_SETTLED],
         levels: vec![(VantageId(u32::MAX), floodwatch_model::link::Level(u8::MAX)); MAX_LEVELS],

@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 use floodwatch_model::keys::{CollectorId, FleetSecret, Sender as Key};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::{Coverage, Delivery, Sample};
-use floodwatch_model::time::UnixMs;
+use floodwatch_model::time::{Now, UnixMs};
 use floodwatch_model::wire::{self, CellTag, Envelope, Header, Kind};
-use floodwatch_relay::{Receiver, Ring, Sender, SenderSettings, Source};
+use floodwatch_relay::{Outgoing, Receiver, Ring, Sender, SenderSettings, Source};
+use floodwatch_runs::MachineBoot;
 use floodwatch_stream::time::{Ms, mono};
 use floodwatch_stream::{Event, Intake, Stream};
 use rand::rngs::SmallRng;
@@ -65,7 +66,8 @@ fn measure(case: Case) {
     let mut sender =
         Sender::new(mono(1000), SenderSettings { routers, owners: 1, pages_per_s, boot: 1, seed: 2 });
     let (mut intake, mut rng) = (Intake::new(Default::default(), 3), SmallRng::seed_from_u64(4));
-    let (mut stream, mut ring) = (Stream::default(), Ring::open(vec![1; 16 << 20]));
+    let (mut stream, mut ring) =
+        (Stream::default(), Ring::new(Now { wall: UnixMs(0), mono: mono(0) }, MachineBoot(1), 256 << 20));
     let ([mut sending, mut spooling, mut receiving], [mut offered, mut received, mut bytes]) =
         ([Duration::ZERO; 3], [0; 3]);
     let mut pages = Vec::<([u8; wire::MAX_LEN], usize)>::new();
@@ -75,10 +77,10 @@ fn measure(case: Case) {
         let (began, now, spooled_before) = (Instant::now(), mono(now), spooling);
         sender.take(now, &mut stream, |at, page| {
             let began = Instant::now();
-            ring.push(UnixMs(0) + at.0, page);
+            ring.push(Default::default(), at, page);
             spooling += began.elapsed();
         });
-        sender.poll(now, |_, body| {
+        sender.poll(now, |Outgoing { body, .. }| {
             let (kind, cell, stamp) = (Kind::Relayed, CellTag::default(), UnixMs(0));
             let header = Header { kind, cell, stamp, sequence: 0, is_urgent: false, asks_for_note: false };
             let mut buffer = [0; wire::MAX_LEN];
@@ -90,7 +92,7 @@ fn measure(case: Case) {
         for (buffer, len) in &pages {
             let body = Envelope::parse(&buffer[..*len]).and_then(|it| it.open(&key)).expect("it was sealed");
             receiver
-                .on_page(now, 0, now, body, |ack| sender.on_ack(0, ack).expect("a sound ack"))
+                .on_page(now, 0, now, body, |ack| sender.on_ack(0, ack, |_| {}).expect("a sound ack"))
                 .expect("a sound page");
         }
         let output = receiver.poll(now).expect("it hears");

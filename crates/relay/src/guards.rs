@@ -6,11 +6,13 @@ use floodwatch_model::groups::{Guard, PrefixList};
 use floodwatch_model::names::VantageId;
 use floodwatch_stream::listing::{Listed, ListingCache, Lookup};
 use floodwatch_stream::prefix::Prefix;
+use floodwatch_stream::{Event, Stream, Survivor, Told};
 
 /// Passes the prefixes that have a guard with routers both inside and outside of one cell.
 pub struct GuardFilter {
     prefixes: SpanningPrefixes,
     cache: ListingCache,
+    passed: Vec<Survivor>,
 }
 
 struct SpanningPrefixes {
@@ -20,14 +22,32 @@ struct SpanningPrefixes {
 }
 
 impl GuardFilter {
-    /// `cell` must be sorted, and `seed` secret.
-    pub fn new(list: Arc<PrefixList>, cell: Vec<VantageId>, seed: u64) -> Self {
-        Self { prefixes: SpanningPrefixes { list, cell }, cache: ListingCache::new(seed) }
+    /// None if no guard of the list spans this cell and another. `cell` must be sorted, and `seed` secret.
+    pub fn new(list: Arc<PrefixList>, cell: Vec<VantageId>, seed: u64) -> Option<Self> {
+        let prefixes = SpanningPrefixes { list, cell };
+        let is_needed = prefixes.list.values().flat_map(|terms| &terms.guards).any(|it| prefixes.spans(it));
+        is_needed.then(|| Self { prefixes, cache: ListingCache::new(seed), passed: Vec::new() })
     }
 
-    #[inline]
-    pub(crate) fn passes(&mut self, destination: u128) -> bool {
-        self.cache.get(&self.prefixes, destination).is_ok()
+    /// Adds the samples that pass to `copy`, with all watermarks and each router's whole load.
+    pub fn copy(&mut self, stream: &Stream, copy: &mut Stream) {
+        let Self { prefixes, cache, passed } = self;
+        for (Told { router, at, event }, samples) in stream.iter() {
+            let Event::Delivery { summary, .. } = event else {
+                copy.push(router, at, event);
+                continue;
+            };
+            passed.clear();
+            passed.extend(samples.iter().filter(|it| cache.get(prefixes, it.destination()).is_ok()));
+            copy.push_thinned(router, at, summary, passed);
+        }
+    }
+}
+
+impl SpanningPrefixes {
+    fn spans(&self, Guard { vantages }: &Guard) -> bool {
+        let inside = vantages.iter().filter(|it| self.cell.binary_search(it).is_ok()).count();
+        (1..vantages.len()).contains(&inside)
     }
 }
 
@@ -37,11 +57,7 @@ impl Lookup for SpanningPrefixes {
     }
 
     fn listed(&self, prefix: Prefix) -> Option<Listed> {
-        let spans = |Guard { vantages }: &Guard| {
-            let inside = vantages.iter().filter(|it| self.cell.binary_search(it).is_ok()).count();
-            (1..vantages.len()).contains(&inside)
-        };
         let (listed, guards) = Listed::in_list(&self.list, prefix)?;
-        guards.iter().any(spans).then_some(listed)
+        guards.iter().any(|guard| self.spans(guard)).then_some(listed)
     }
 }

@@ -20,6 +20,7 @@ pub mod bucket;
 mod guards;
 mod log;
 mod page;
+mod recall;
 mod receiver;
 mod record;
 mod replay;
@@ -31,8 +32,8 @@ use floodwatch_stream::time::Ms;
 pub use guards::GuardFilter;
 pub use receiver::{Receiver, Source};
 pub use replay::Replay;
-pub use ring::{Ring, Spooled};
-pub use sender::{Sender, SenderSettings, Statistics};
+pub use ring::{Chore, Ring};
+pub use sender::{Outgoing, Sender, SenderSettings, Statistics};
 
 /// A record is repeated until it is this old. What is older is only in the ring.
 const REPEAT_FOR_MS: Ms = 3000;

@@ -1,7 +1,8 @@
 //! The two bodies that cross the network: a page of records, and an owner's ack.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
+use floodwatch_model::names::VantageId;
 use floodwatch_model::wire::DropReason::{self, Malformed};
 use floodwatch_model::wire::MAX_BODY;
 use floodwatch_stream::time::Ms;
@@ -15,8 +16,9 @@ const MAX_HEAD_LEN: usize = 52;
 pub const ROOM: usize = MAX_BODY - MAX_HEAD_LEN;
 /// No sender gets this far, in milliseconds or in records. It keeps the receiver's sums from overflowing.
 const FARTHEST: u64 = 1 << 48;
-/// So many fit a datagram.
+/// So many ranges of records fit an ack, and so many runs of routers beside them.
 pub const MOST_RANGES: usize = 64;
+pub const MOST_FLOODED: usize = 16;
 
 /// Records with consecutive numbers follow it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +64,8 @@ pub struct Ack {
     pub below: u64,
     /// The newest of those that it has beyond, in order.
     pub ranges: Vec<Range<u64>>,
+    /// The routers whose cold links carry much to victims, so that they must learn no normal now.
+    pub flooded: Vec<RangeInclusive<VantageId>>,
 }
 
 impl Ack {

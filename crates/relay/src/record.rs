@@ -37,6 +37,7 @@ const SLOW: u8 = 4;
 const THINNED: u8 = 8;
 const HAS_TCP: u8 = 16;
 const LACKS_FLAGS: u8 = 32;
+const LINK_COLD: u8 = 64;
 
 /// A sample's first byte has its class here, and its second, if it is unusual, how often its weight was doubled.
 const NUMBER: u8 = 31;
@@ -130,10 +131,12 @@ pub fn write_delivery(
     at: Ms,
     router: VantageId,
     mut summary: Summary,
+    is_link_cold: bool,
     mut samples: &[Survivor],
     mut emit: impl FnMut(&[u8]),
 ) {
     let flags = flag(summary.is_slow, SLOW)
+        | flag(is_link_cold, LINK_COLD)
         | flag(summary.is_thinned, THINNED)
         | flag(summary.lacks_flags.is_some(), HAS_TCP)
         | flag(summary.lacks_flags == Some(true), LACKS_FLAGS);
@@ -226,6 +229,12 @@ pub fn split_off<'a>(records: &mut &'a [u8]) -> Option<&'a [u8]> {
 #[inline]
 pub fn age_ms(record: &[u8], sent_at: Ms) -> Ms {
     (sent_at as u16).wrapping_sub(u16::from_le_bytes([record[2], record[3]])).into()
+}
+
+/// Whether it is a delivery of a router whose link has no normal yet.
+#[inline]
+pub fn is_link_cold(record: &[u8]) -> bool {
+    record[1] & LINK_COLD != 0
 }
 
 /// All its times are by the clock that it was read with.

@@ -12,9 +12,9 @@ use floodwatch_model::wire::DropReason::{self, Malformed};
 use floodwatch_model::wire::MAX_BODY;
 use floodwatch_stream::Stream;
 use floodwatch_stream::time::{LONG_AGO, Ms, millis, mono};
-use serde::{Deserialize, Serialize};
 
-use crate::{Receiver, Ring, SPOOL_AFTER_MS};
+use crate::recall::{Recall, Recalled};
+use crate::{Receiver, SPOOL_AFTER_MS};
 
 /// It starts the tracker's longest window before a gap, and goes on into the time that the live owner has heard.
 const LEAD_IN_MS: Ms = 10_000;
@@ -29,48 +29,6 @@ const PATIENCE_MS: Ms = 1000;
 const MOST_WAITING: usize = 64;
 /// A sender is left out if more wait than that twice, and its budget of so many seconds. No honest ring is as dense.
 const MOST_WAITING_S: f64 = 4.0;
-
-/// An owner's question.
-#[derive(Serialize, Deserialize)]
-struct Recall {
-    time: Range<UnixMs>,
-    /// One more than the ring's serial number of the last page that the owner has, or zero.
-    cursor: u64,
-}
-
-/// The head of an answer. A page of the ring follows it, or nothing if that time has no more.
-#[derive(Serialize, Deserialize)]
-struct Recalled {
-    /// Tells one replay's answers from another's.
-    tag: u16,
-    cursor: u64,
-    step: u64,
-    date: UnixMs,
-}
-
-/// Answers a recall. `send` says whether the budget has room for more.
-pub(crate) fn answer(
-    ring: &Ring<impl AsRef<[u8]> + AsMut<[u8]>>,
-    recall: &[u8],
-    mut send: impl FnMut(&[u8]) -> bool,
-) -> Result<(), DropReason> {
-    let Recall { time, mut cursor } = postcard::from_bytes(recall).map_err(|_| Malformed)?;
-    let mut send = |cursor, step, date, page: &[u8]| {
-        let body = &mut [0; MAX_BODY];
-        let head = Recalled { tag: time.end.0 as u16, cursor, step, date };
-        let len = postcard::to_slice(&head, body).expect("a head fits").len();
-        body.get_mut(len..len + page.len()).map(|rest| rest.copy_from_slice(page)).is_some()
-            && send(&body[..len + page.len()])
-    };
-    for page in ring.read(time.clone(), cursor) {
-        if !send(cursor, page.serial + 1 - cursor, page.date, page.body) {
-            return Ok(());
-        }
-        cursor = page.serial + 1;
-    }
-    send(cursor, 0, time.end, &[]);
-    Ok(())
-}
 
 pub struct Replay {
     receiver: Receiver,

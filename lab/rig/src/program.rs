@@ -15,7 +15,8 @@ use floodwatch_model::keys::{FleetSecret, Sender, SenderKey};
 use floodwatch_model::names::{ServerName, VantageId};
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::topology::{Cell, Topology};
-use floodwatch_model::wire::{self, CellTag, Header, Kind, links};
+use floodwatch_model::wire::budget::Budget;
+use floodwatch_model::wire::{self, CellTag, Header, Kind};
 
 pub(crate) use self::collector::Collector;
 pub(crate) use self::server::Server;
@@ -80,11 +81,14 @@ impl Config {
         self.topology.servers().iter().position(|it| it.name == *name).expect("a known server")
     }
 
-    /// The budget of a sender with so many of a cell's routers. Link pages take a third of the fleet's.
+    /// The budget of a sender with so many of a cell's routers. Link pages take a third of a small one.
+    pub fn budget(&self, routers: usize) -> Budget {
+        let each = self.relay.and_then(|it| it.pages_per_router_s);
+        each.map_or(self.topology.budget(), |each| ((1.5 * each * routers as f64).round() as u32).into())
+    }
+
     pub fn relay_pages_per_s(&self, routers: &[VantageId]) -> f64 {
-        let own =
-            f64::from(self.topology.budget().per_second()) * links::pages(routers).len() as f64 * 2.0 / 3.0;
-        self.relay.and_then(|it| it.pages_per_router_s).map_or(own, |each| each * routers.len() as f64)
+        self.budget(routers.len()).spare_per_s(routers)
     }
 
     /// Whether a guard joins the cell to another.

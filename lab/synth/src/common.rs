@@ -31,6 +31,8 @@ impl<'a> Common<'a> {
             tolerance: self.topology.tolerance(),
             prefixes: self.topology.prefixes().clone(),
             tunnel_ends: Arc::default(),
+            relays: false,
+            ring_bytes: Some(0),
             threads: Default::default(),
             cells: vec![cell],
         }

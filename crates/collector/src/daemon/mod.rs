@@ -18,6 +18,7 @@ mod outboxes;
 mod plan;
 mod receive;
 mod revision;
+mod ring_files;
 mod shared;
 mod state;
 mod survey;
@@ -47,6 +48,7 @@ use self::outboxes::Outboxes;
 use self::plan::Plan;
 pub(crate) use self::plan::{Local, Role, Source};
 use self::revision::Revision;
+use self::ring_files::RingFiles;
 use self::shared::Shared;
 use self::state::State;
 pub use self::tap::{Heard, Tap, Templates};
@@ -61,7 +63,12 @@ const MOST_THREADS: usize = 8;
 pub fn run_with_tap(config: &Path, listen: SocketAddr, state: PathBuf, tap: Arc<dyn Tap>) -> Result<()> {
     run(
         config,
-        Local { role: Role::Collector { listen: Some(listen) }, state, forwarding: Forwarding::default() },
+        Local {
+            role: Role::Collector { listen: Some(listen) },
+            state,
+            ring_bytes: None,
+            forwarding: Forwarding::default(),
+        },
         Some(tap),
     )
 }
@@ -81,9 +88,10 @@ pub(crate) fn run(config: &Path, local: Local, tap: Option<Arc<dyn Tap>>) -> Res
     let threads = thread::available_parallelism()?.get().min(most);
     let lock = state::lock(&local.state);
     let state = State::load(&local.state, plan.key.sender, lock.as_ref())?;
-    let revision = Revision::first(plan, threads);
+    let revision = Revision::first(plan, threads, local.ring_bytes);
     let mut collector =
         Collector::on_machine(clock::machine_boot(), &revision.tracking, clock::now(), rand::random());
+    let ring_files = RingFiles::restore(&local.state, &collector);
     let outboxes = Outboxes::restore(&local.state, &mut collector)?;
     let shared = Arc::new(Shared::new(revision, collector, local.forwarding.start()?, tap));
     *shared.unrestored.lock() = state;
@@ -98,7 +106,7 @@ pub(crate) fn run(config: &Path, local: Local, tap: Option<Arc<dyn Tap>>) -> Res
         Err(error) if state::is_disk_fault(&error, &local.state) => warn!("{error:#}"),
         saved => _ = saved.context("the baseline needs a writable place: set one with --state")?,
     }
-    let stop = outboxes.start(shared.clone())?;
+    let (stop, stop_ring) = (outboxes.start(shared.clone())?, ring_files.start(shared.clone())?);
 
     dns::remember_in(local.state.with_added_extension("names"));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -158,7 +166,9 @@ pub(crate) fn run(config: &Path, local: Local, tap: Option<Arc<dyn Tap>>) -> Res
             }
         }
         saver.join_all().await;
-        save().and(stop())
+        let stopped = save().and(stop());
+        stop_ring();
+        stopped
     });
     // Dropping it would wait for a stuck resolver.
     runtime.shutdown_background();

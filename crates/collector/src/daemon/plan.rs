@@ -65,6 +65,7 @@ impl CellPlan {
 pub(crate) struct Local {
     pub(crate) role: Role,
     pub(crate) state: PathBuf,
+    pub(crate) ring_bytes: Option<u64>,
     pub(crate) forwarding: Forwarding,
 }
 

@@ -23,13 +23,14 @@ pub(super) struct Revision {
 #[derive(Default)]
 pub(super) struct Legacy {
     threads: Threads,
+    ring_bytes: Option<u64>,
     uplinks: Vec<Arc<Uplink>>,
 }
 
 impl Revision {
-    pub(super) fn first(plan: Plan, count: usize) -> Self {
+    pub(super) fn first(plan: Plan, count: usize, ring_bytes: Option<u64>) -> Self {
         let threads = Threads { count, spread: Some(super::crew::spread) };
-        Self::new(plan, Legacy { threads, ..Legacy::default() })
+        Self::new(plan, Legacy { threads, ring_bytes, ..Legacy::default() })
     }
 
     pub(super) fn new(plan: Plan, legacy: Legacy) -> Self {
@@ -58,8 +59,9 @@ impl Revision {
             tolerance: plan.tolerance,
             prefixes: plan.prefixes.clone(),
             tunnel_ends: TunnelEnds::new(plan.tunnel_ends.iter().copied()).into(),
-
             threads: legacy.threads,
+            relays: std::env::var_os("FLOODWATCH_RELAY").is_some(),
+            ring_bytes: legacy.ring_bytes,
             cells: plan.cells.iter().map(cell).collect(),
         };
         // Seeds give only the uplinks.
@@ -68,7 +70,8 @@ impl Revision {
     }
 
     pub(super) fn legacy(&self) -> Legacy {
-        Legacy { threads: self.tracking.threads, uplinks: self.uplinks.clone() }
+        let tracking::Plan { threads, ring_bytes, .. } = self.tracking;
+        Legacy { threads, ring_bytes, uplinks: self.uplinks.clone() }
     }
 
     /// `judges` are places among the uplinks.

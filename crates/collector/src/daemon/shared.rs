@@ -64,8 +64,9 @@ impl Cells<'_> {
     /// Takes the judges' answers. The readers call it every few milliseconds, so that no thread wakes for those.
     pub(super) fn step(&self) {
         let Self { revision, collector, .. } = self;
-        let take = |it: &[u8]| collector.on_answer(clock::now(), it).is_ok();
-        revision.uplinks.iter().for_each(|uplink| uplink.read_notes(take));
+        for (judge, uplink) in revision.uplinks.iter().enumerate() {
+            uplink.read_notes(|it| collector.on_answer(clock::now(), judge, it).is_ok());
+        }
     }
 
     /// The longest that a cell goes between asking for notes.

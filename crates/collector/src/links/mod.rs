@@ -26,10 +26,6 @@ use self::spells::Spells;
 pub(crate) use self::vantage::Vantage;
 use crate::channel::Channel;
 
-/// With two copies and 95% lost, a clear quorum needs this many snapshots. More would only cost.
-const SNAPSHOTS_PER_S: f64 = 40.0;
-/// The most of the budget that snapshots take.
-const SNAPSHOT_SHARE: f64 = 1.0 / 3.0;
 /// A page with a new witness goes this often, for this long, as far as the spare budget allows.
 const NEWS_EVERY: Duration = Duration::from_millis(8);
 const NEWS_LASTS: Duration = Duration::from_millis(200);
@@ -45,8 +41,6 @@ pub(crate) struct Links {
     pub vantages: Vec<Vantage>,
     /// The size of the whole cell.
     pub roster: usize,
-    /// The datagrams a second that the snapshots leave of the budget.
-    pub spare_per_s: f64,
     /// Among hundreds of liars, one is always a new witness. Then only a wave of them is news, and others wait for a snapshot.
     pub waits_for_waves: bool,
     pub spells: Spells,
@@ -93,14 +87,11 @@ impl Links {
         let page =
             |routers| Page { routers, news_until: Mono::default(), next_news: None, unsent: 0, wave: 0 };
         let pages: Vec<_> = links::pages_after(head_bytes, &routers).into_iter().map(page).collect();
-        let budget = f64::from(budget.per_second());
-        let snapshots = SNAPSHOTS_PER_S.min(budget * SNAPSHOT_SHARE);
-        let period = Duration::from_secs_f64(1.0 / snapshots / pages.len() as f64);
+        let period = Duration::from_secs_f64(1.0 / budget.snapshots_per_s() / pages.len() as f64);
         Self {
             vantages: routers.iter().map(|_| Vantage::new(roster)).collect(),
             routers,
             roster,
-            spare_per_s: (budget - snapshots) * pages.len() as f64,
             waits_for_waves: false,
             spells: Spells::new(clock),
             pages,
@@ -201,7 +192,7 @@ impl Links {
                 let is_repeat = std::mem::take(&mut page.unsent) == 0;
                 let asks_for_note = is_repeat && now.mono >= self.next_question;
                 self.next_question = if asks_for_note { now.mono + TICK / 2 } else { self.next_question };
-                channel.spare.spend(now.mono);
+                channel.spend(now.mono);
                 let header = Header { is_urgent: true, asks_for_note, ..channel.header(Kind::Links, now) };
                 send(
                     header.seal(&channel.key, &mut [0; wire::MAX_LEN], |body| {
@@ -232,6 +223,7 @@ impl Links {
         if channel.spare.has_more_than(channel.spare.size() / 2, now.mono)
             && let Some(page) = self.spells.next_page(now.mono)
         {
+            channel.spend(now.mono);
             let header = channel.header(Kind::Spells, now);
             send(header.seal(&channel.key, &mut [0; wire::MAX_LEN], |body| page.write(body)));
         }
@@ -258,6 +250,12 @@ impl Links {
     pub fn baselines(&self) -> Vec<(VantageId, Baseline)> {
         let baseline = |(&id, vantage): (_, &Vantage)| Some((id, vantage.link.baseline()?));
         self.routers.iter().zip(&self.vantages).filter_map(baseline).collect()
+    }
+
+    /// The routers whose links have no normal, and for which the servers may have one.
+    pub fn lacking(&self) -> impl Iterator<Item = VantageId> {
+        let all = self.routers.iter().zip(&self.vantages);
+        all.filter(|(_, it)| !it.link.is_warm() && !it.is_asked_for).map(|(&id, _)| id)
     }
 
     /// Those that are not of its routers are passed over.

@@ -17,6 +17,8 @@ pub(crate) struct Vantage {
     pub link: Link,
     /// Whether its newest traffic came from a cache. That never reaches the link, so it cannot end a doubt there.
     pub is_cached: bool,
+    /// Whether the servers have given all that they know of its normal.
+    pub is_asked_for: bool,
 }
 
 impl Vantage {
@@ -26,6 +28,7 @@ impl Vantage {
             proof: Proof::default(),
             link: Link::new(None, roster),
             is_cached: false,
+            is_asked_for: false,
         }
     }
 
@@ -37,7 +40,7 @@ impl Vantage {
         known: Result<Mono, Abstention>,
         calm_until: Mono,
     ) -> (Duration, LinkReport) {
-        let Self { latest, ref proof, ref link, is_cached } = *self;
+        let Self { latest, ref proof, ref link, is_cached, .. } = *self;
         let until = known.unwrap_or(latest);
         match (link.report(until), known) {
             // Whatever is wrong with a feed spoils only its calm.

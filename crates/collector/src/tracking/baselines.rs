@@ -11,7 +11,7 @@ use floodwatch_model::wire::spells::SpellsPage;
 use floodwatch_runs::MachineBoot;
 use floodwatch_score::Baseline;
 use floodwatch_tracker::Snapshot;
-use parking_lot::MutexGuard;
+use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 
 use super::Collector;
@@ -102,7 +102,7 @@ impl Collector {
     pub fn save(&self, now: Mono) -> Saved {
         let mut saved = Saved { at: self.clock.date(now), ..Saved::default() };
         for cell in &self.cells {
-            saved.baselines.push(cell.baselines(now));
+            saved.baselines.push(cell.baselines(now, self.clock.date(now)));
             let (machine, booted_at) = (self.machine, self.clock.date(Mono::default()));
             {
                 let spells = &mut cell.feeds.lock().links.spells;
@@ -153,13 +153,16 @@ impl Collector {
     /// What to leave with the servers, about once a minute. A cell that may have missed something leaves nothing, or it
     /// would replace what it has yet to fetch.
     pub fn deposits(&self, now: Mono) -> Vec<Baselines> {
-        let is_current = |cell: &&TrackedCell| cell.weigher.lock().owner.has_newest_baselines(now);
-        self.cells.iter().filter(is_current).map(|cell| cell.baselines(now)).collect()
+        let is_current = |cell: &&TrackedCell| match &cell.weigher {
+            Some(weigher) => weigher.lock().owner.has_newest_baselines(now),
+            None => cell.lacking().is_empty(),
+        };
+        self.cells.iter().filter(is_current).map(|cell| cell.baselines(now, self.clock.date(now))).collect()
     }
 
     /// The routers whose baselines the servers should be asked for, each with the date of those that it has.
     pub fn lacking(&self) -> Vec<(VantageId, UnixMs)> {
-        self.cells.iter().flat_map(|cell| cell.weigher.lock().owner.lacking_baselines()).collect()
+        self.cells.iter().flat_map(TrackedCell::lacking).collect()
     }
 
     /// The servers have answered with all that they hold of the routers that were `asked` for. Gives the number of
@@ -167,24 +170,39 @@ impl Collector {
     pub fn on_baselines(&self, now: Mono, asked: &[VantageId], held: &[Baselines]) -> usize {
         let taken = self.offer(now, held);
         for &vantage in asked {
-            let cell = self.place_of(vantage).map(|(cell, _)| &self.cells[cell]);
-            cell.into_iter().for_each(|cell| cell.weigher.lock().owner.on_asked_for(vantage));
+            let Some((cell, router)) = self.place_of(vantage) else { continue };
+            self.cells[cell].feeds.lock().links.vantages[router].is_asked_for = true;
+            self.cells[cell].weigher.iter().for_each(|weigher| weigher.lock().owner.on_asked_for(vantage));
         }
         taken.len()
     }
 
     fn offer(&self, now: Mono, offered: &[Baselines]) -> BTreeSet<VantageId> {
-        self.cells.iter().flat_map(|cell| offered.iter().flat_map(move |it| cell.offer(now, it))).collect()
+        self.cells
+            .iter()
+            .flat_map(|cell| offered.iter().flat_map(move |it| cell.offer(self.clock.date(now), it)))
+            .collect()
     }
 }
 
 impl TrackedCell {
-    pub fn baselines(&self, now: Mono) -> Baselines {
-        let mut weigher = self.weigher.lock();
-        let snapshot = take_snapshot(&mut weigher);
-        let routers = weigher.owner.baseline_dates(now);
-        drop(weigher);
+    /// With no weigher it has only its links to learn, and a link with a normal of its own needs no other.
+    fn lacking(&self) -> Vec<(VantageId, UnixMs)> {
+        match &self.weigher {
+            Some(weigher) => weigher.lock().owner.lacking_baselines(),
+            None => self.feeds.lock().links.lacking().map(|vantage| (vantage, UnixMs(0))).collect(),
+        }
+    }
+
+    /// `date` is that of `now`.
+    pub fn baselines(&self, now: Mono, date: UnixMs) -> Baselines {
+        let tracked = self.weigher.as_ref().map(Mutex::lock).map(|mut weigher| {
+            let snapshot = take_snapshot(&mut weigher);
+            (snapshot, weigher.owner.baseline_dates(now))
+        });
         let links = self.feeds.lock().links.baselines();
+        let (snapshot, routers) =
+            tracked.unwrap_or_else(|| (None, links.iter().map(|&(vantage, _)| (vantage, date)).collect()));
         let habits_of = |(place, &vantage)| Some((vantage, self.feeds.lock().habits(place)?));
         let habits = self.plan.routers.iter().enumerate().filter_map(habits_of).collect();
         let normals = Normals { links, habits, destinations: snapshot.as_ref().map(Snapshot::to_bytes) };
@@ -192,14 +210,25 @@ impl TrackedCell {
     }
 
     /// Gives the routers that take them.
-    pub fn offer(&self, now: Mono, offered: &Baselines) -> BTreeSet<VantageId> {
-        let owner = &mut self.weigher.lock().owner;
-        let taken = owner.offer(&offered.routers, || offered.normals.snapshot());
+    pub fn offer(&self, date: UnixMs, offered: &Baselines) -> BTreeSet<VantageId> {
+        let mut weigher = self.weigher.as_ref().map(Mutex::lock);
+        let taken = match &mut weigher {
+            Some(weigher) => weigher.owner.offer(&offered.routers, || offered.normals.snapshot()),
+            None => {
+                let lacking = BTreeSet::from_iter(self.feeds.lock().links.lacking());
+                offered
+                    .routers
+                    .iter()
+                    .map(|&(vantage, _)| vantage)
+                    .filter(|it| lacking.contains(it))
+                    .collect()
+            }
+        };
         let dates = offered.routers.iter().filter(|(vantage, _)| taken.contains(vantage));
         let Some(newest) = dates.map(|&(_, date)| date).max() else { return taken };
         let links = offered.normals.links.iter().filter(|(vantage, _)| taken.contains(vantage));
         let links: Vec<_> = links.copied().collect();
-        match owner.clock().date(now).since(newest) <= Baseline::SHELF_LIFE {
+        match date.since(newest) <= Baseline::SHELF_LIFE {
             true => {
                 let mut feeds = self.feeds.lock();
                 feeds.links.restore(&links);

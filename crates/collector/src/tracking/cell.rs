@@ -5,6 +5,7 @@ use std::sync::Arc;
 use floodwatch_model::groups::PrefixList;
 use floodwatch_model::time::Mono;
 use floodwatch_owner::Owner;
+use floodwatch_relay::GuardFilter;
 use floodwatch_runs::Outbox;
 use floodwatch_stream::Intake;
 use floodwatch_tracker::Haste;
@@ -14,14 +15,19 @@ use rand::RngCore;
 use super::decoding::Decoding;
 use super::feeds::Feeds;
 use super::region::{Region, carriers};
+use super::relay::Relay;
 use super::weigher::{Notice, Weigher};
 use super::{CellPlan, Collector, Plan};
 use crate::channel::Channel;
 
-/// Locks are taken in this order: the weigher, the decodings, then a region or the feeds, then a channel.
+/// Locks are taken in this order: the weigher, the decodings, the relay, then a region, the feeds or the ring, then a channel.
 pub(super) struct TrackedCell {
     pub plan: CellPlan,
-    pub weigher: Mutex<Weigher>,
+    /// None if the judges weigh all of its samples.
+    pub weigher: Option<Mutex<Weigher>>,
+    /// None until there is something to relay.
+    pub relay: Mutex<Option<Relay>>,
+    pub spare_per_s: f64,
     /// One for each thread.
     pub decodings: Vec<Mutex<Decoding>>,
     pub feeds: Mutex<Feeds>,
@@ -38,20 +44,40 @@ impl TrackedCell {
         self.decodings.iter().map(Mutex::lock).collect()
     }
 
+    pub fn tell_weigher(&self, notice: Notice) {
+        if self.weigher.is_some() {
+            self.feeds.lock().notices.push(notice);
+        }
+    }
+
     fn thin_by(&self, prefixes: &Arc<PrefixList>) {
         self.decodings.iter().for_each(|it| it.lock().harvest.intake.set_prefixes(prefixes.clone()));
     }
 }
 
 impl Collector {
+    fn filter_by(&self, cell: &TrackedCell, prefixes: &Arc<PrefixList>) {
+        let filter = || GuardFilter::new(prefixes.clone(), cell.plan.routers.clone(), self.draw_seed());
+        let guards = (self.relays && cell.weigher.is_some()).then(filter).flatten();
+        cell.feeds.lock().set_guards(guards);
+    }
+
+    pub(super) fn draw_seed(&self) -> u64 {
+        self.rng.lock().next_u64()
+    }
+
     /// Cells and routers that stay keep all that is known of them, also a router that changes its cell.
     pub fn revise(&mut self, now: Mono, plan: &Plan) {
         // A tracker forgets the routers that leave it, so their baselines are taken first.
         let is_kept = |cell: &TrackedCell| {
             plan.cells.iter().any(|next| next.holds_all_of(&cell.plan) && plan.decides(next))
         };
-        let leaving: Vec<_> =
-            self.cells.iter().filter(|it| !is_kept(it)).map(|it| it.baselines(now)).collect();
+        let leaving: Vec<_> = self
+            .cells
+            .iter()
+            .filter(|it| !is_kept(it))
+            .map(|it| it.baselines(now, self.clock.date(now)))
+            .collect();
         for cell in &self.cells {
             let goes_on = plan.cells.iter().any(|next| cell.plan.is_continued_by(next) && plan.decides(next));
             self.wind_up(now, cell, goes_on);
@@ -59,8 +85,12 @@ impl Collector {
         let mut former = std::mem::take(&mut self.cells);
         for next in &plan.cells {
             let cell = self.successor(now, plan, next, &mut former);
-            leaving.iter().for_each(|baselines| _ = cell.offer(now, baselines));
+            leaving.iter().for_each(|baselines| _ = cell.offer(self.clock.date(now), baselines));
+            self.filter_by(&cell, &plan.prefixes);
             self.cells.push(cell);
+        }
+        if !plan.cells.is_empty() {
+            self.ring().set_size(plan.ring_size());
         }
         for name in plan.cells.iter().flat_map(|cell| &cell.region) {
             let empty = || {
@@ -82,16 +112,18 @@ impl Collector {
     pub fn set_prefixes(&self, version: u64, prefixes: &Arc<PrefixList>) {
         for cell in &self.cells {
             cell.thin_by(prefixes);
-            cell.feeds.lock().notices.push(Notice::Prefixes(version, prefixes.clone()));
+            self.filter_by(cell, prefixes);
+            cell.tell_weigher(Notice::Prefixes(version, prefixes.clone()));
         }
     }
 
     /// As `set_prefixes`, but it does the work itself, and each cell's weighing waits for that.
     pub fn take_prefixes(&self, version: u64, prefixes: &Arc<PrefixList>) {
         for cell in &self.cells {
-            let mut weigher = cell.weigher.lock();
+            let weigher = cell.weigher.as_ref().map(Mutex::lock);
             cell.feeds.lock().notices.retain(|notice| !matches!(notice, Notice::Prefixes(..)));
             cell.thin_by(prefixes);
+            let Some(mut weigher) = weigher else { continue };
             weigher.notices.retain(|notice| !matches!(notice, Notice::Prefixes(..)));
             weigher.owner.set_prefixes(version, prefixes.clone());
         }
@@ -107,7 +139,9 @@ impl Collector {
 
     /// Weighs all that waits, since that names routers by places which are about to change.
     pub(super) fn wind_up(&self, now: Mono, cell: &TrackedCell, goes_on: bool) {
-        let weigher = &mut *cell.weigher.lock();
+        self.wind_up_relay(now, cell);
+        let Some(weigher) = &cell.weigher else { return self.take_receipts(now, cell) };
+        let weigher = &mut *weigher.lock();
         cell.feeds.lock().hand_over(now, weigher);
         let caught_up = std::iter::repeat_with(|| weigher.turn(now)).flatten().next();
         let outcomes = [caught_up, (!goes_on).then(|| weigher.abandon())];
@@ -122,19 +156,27 @@ impl Collector {
         next: &CellPlan,
         former: &mut [TrackedCell],
     ) -> TrackedCell {
-        let seed = self.rng.next_u64();
+        let (seed, spare_per_s) = (self.draw_seed(), plan.budget.spare_per_s(&next.routers));
         let mut feeds = Feeds::new(now, plan, next, self.clock, seed);
-        let mut weigher = Weigher::new(Owner::new(now, self.ids.clone(), self.clock), self.rng.next_u64());
-        let mut channel = Channel::new(plan.key.clone(), next.tag, feeds.links.spare_per_s);
+        let mut weigher = Weigher::new(Owner::new(now, self.ids.clone(), self.clock), self.draw_seed());
+        let (mut channel, mut relay) = (Channel::new(plan.key.clone(), next.tag, spare_per_s), None);
         if let Some(before) = former.iter_mut().find(|cell| cell.plan.tag == next.tag) {
             // A judge would take a lower sequence number for a replay.
-            channel.sequence = before.channel.get_mut().sequence;
+            let Channel { sequence, relay_sequence, .. } = *before.channel.get_mut();
+            (channel.sequence, channel.relay_sequence) = (sequence, relay_sequence);
+            let is_same = (&before.plan.routers, before.spare_per_s) == (&next.routers, spare_per_s);
+            relay = before.relay.get_mut().take_if(|_| is_same);
+            relay.iter_mut().for_each(|relay| relay.sender.set_owners(next.judges.len()));
         }
         if let Some(before) = former.iter_mut().find(|cell| cell.plan.is_continued_by(next)) {
             feeds.succeed(before.feeds.get_mut());
-            std::mem::swap(&mut weigher, before.weigher.get_mut());
+            before.weigher.iter_mut().for_each(|before| std::mem::swap(&mut weigher, before.get_mut()));
         }
-        weigher.revise(plan, next, self.rng.next_u64());
+        let weigher_seed = self.draw_seed();
+        let weigher = plan.weighs(next).then(|| {
+            weigher.revise(plan, next, weigher_seed);
+            weigher.into()
+        });
         for (place, vantage) in next.routers.iter().enumerate() {
             if let Some(&(home, from)) = self.places.get(vantage) {
                 feeds.take_router(place, former[home].feeds.get_mut(), from);
@@ -147,7 +189,9 @@ impl Collector {
         TrackedCell {
             plan: next.clone(),
             decodings: (0..plan.threads.count).map(decoding).collect(),
-            weigher: weigher.into(),
+            weigher,
+            relay: relay.into(),
+            spare_per_s,
             feeds: feeds.into(),
             channel: channel.into(),
         }

@@ -9,6 +9,7 @@ use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{BatchId, OwnerClock};
 use floodwatch_model::time::{Mono, Now, TICK};
 use floodwatch_model::wire::calm::{Calm, MAX_HEAD_BYTES};
+use floodwatch_relay::GuardFilter;
 use floodwatch_stream::{Event, Stream};
 use floodwatch_tracker::{Haste, MANY_LIARS};
 
@@ -35,6 +36,13 @@ pub(super) struct Feeds {
     /// When the oldest datagram arrived, of each batch that is being decoded.
     in_hand: Vec<Mono>,
     stream: Stream,
+    /// False if all of the stream is relayed.
+    is_weighed: bool,
+    /// Otherwise the samples of the guards that span cells are, if there are any.
+    guards: Option<GuardFilter>,
+    guarded: Stream,
+    /// The watermarks of a tick. It is empty between those.
+    ticked: Stream,
     /// What else the weigher is told in its next turn.
     pub notices: Vec<Notice>,
     /// When the oldest sample of the weigher's present turn arrived.
@@ -71,6 +79,10 @@ impl Feeds {
             tunnel_ends: plan.tunnel_ends.clone(),
             in_hand: Vec::new(),
             stream: Stream::default(),
+            is_weighed: plan.weighs(cell),
+            guards: None,
+            guarded: Stream::default(),
+            ticked: Stream::default(),
             notices: Vec::new(),
             weighing_since: None,
             vouched: None,
@@ -130,13 +142,25 @@ impl Feeds {
         self.links.on_news(news);
         news.clear();
         stream.mark_cold_links(|router| self.links.vantages[router].link.is_warm());
+        self.pass_on(stream);
+    }
+
+    fn pass_on(&mut self, stream: &mut Stream) {
+        self.guards.iter_mut().for_each(|guards| guards.copy(stream, &mut self.guarded));
         self.stream.append(stream);
+    }
+
+    pub fn set_guards(&mut self, guards: Option<GuardFilter>) {
+        self.guards = guards;
     }
 
     /// None while the weigher's next turn can wait.
     pub fn due_turn(&self, now: Mono) -> Option<Haste> {
         let has_gathered =
             now.since(self.handed_over_at) >= CALM_GATHER || self.stream.samples() >= CALM_SAMPLES;
+        if !self.is_weighed {
+            return (now.since(self.handed_over_at) >= TICK).then_some(Haste::Calm);
+        }
         (has_gathered || self.haste > Haste::Calm).then_some(self.haste)
     }
 
@@ -147,15 +171,28 @@ impl Feeds {
         weigher.notices.append(&mut self.notices);
     }
 
-    /// In place of a turn, for a cell whose stream is relayed.
-    pub fn relay(&mut self, now: Mono, relay: impl FnOnce(&mut Stream)) {
-        relay(&mut self.stream);
-        self.notices.clear();
-        self.vouched = Some((now, None));
+    /// In place of a turn, for a cell that has no weigher.
+    pub fn take_notices(&mut self, now: Mono) -> Vec<Notice> {
+        self.handed_over_at = now;
+        std::mem::take(&mut self.notices)
     }
 
-    pub fn copy_stream(&self) -> Stream {
-        self.stream.clone()
+    pub fn is_relayed(&self) -> bool {
+        !self.is_weighed || self.guards.is_some()
+    }
+
+    /// When the oldest sample arrived that waits for the relay.
+    pub fn relayed_since(&self) -> Option<Mono> {
+        if self.is_weighed { self.guarded.since } else { self.stream.since }
+    }
+
+    /// `stream` must be empty.
+    pub fn hand_to_relay(&mut self, now: Mono, stream: &mut Stream) {
+        if self.is_weighed {
+            return std::mem::swap(stream, &mut self.guarded);
+        }
+        std::mem::swap(stream, &mut self.stream);
+        self.vouched = Some((now, None));
     }
 
     /// Ends the weigher's turn. `needs` is the batch with the region's last new run.
@@ -181,13 +218,16 @@ impl Feeds {
             return;
         }
         let due = std::mem::replace(&mut self.next_tick, now + TICK);
+        let mut ticked = std::mem::take(&mut self.ticked);
         for (router, (meter, exporter)) in self.meters.iter_mut().zip(&*self.exporters).enumerate() {
-            let mut push = |at, coverage| self.stream.push(router, at, Event::Coverage(coverage));
+            let mut push = |at, coverage| ticked.push(router, at, Event::Coverage(coverage));
             match meter {
                 Some(meter) => meter.poll_coverage(now).into_iter().for_each(|it| push(now, it)),
                 None => exporter.lock().tick(due, now, push),
             }
         }
+        self.pass_on(&mut ticked);
+        self.ticked = ticked;
     }
 
     /// Sends the link pages that are due. Other threads may be decoding meanwhile.

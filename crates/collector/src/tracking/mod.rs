@@ -18,6 +18,7 @@ mod feeds;
 mod meter;
 mod plan;
 mod region;
+mod relay;
 mod stall;
 mod survey;
 mod tape_files;
@@ -28,15 +29,15 @@ use std::collections::BTreeMap;
 use floodwatch_flow::Scratch;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::names::{RegionName, VantageId};
-use floodwatch_model::run::{Incarnation, OwnerClock, RunIds};
+use floodwatch_model::run::{Incarnation, OwnerClock, Receipt, RunIds};
 use floodwatch_model::sample::Delivery;
 use floodwatch_model::time::{LEASE, Mono, Now};
 use floodwatch_model::wire::note::Note;
 use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_model::wire::{DropReason, Envelope, Kind};
+use floodwatch_relay::Ring;
 use floodwatch_runs::{MachineBoot, Write};
 use floodwatch_score::Counts;
-use floodwatch_stream::Stream;
 pub use floodwatch_tracker::Haste;
 use floodwatch_tracker::{Report, WeighedPage};
 use parking_lot::Mutex;
@@ -69,7 +70,9 @@ pub struct Collector {
     left_regions: Vec<RegionName>,
     places: BTreeMap<VantageId, (usize, usize)>,
     tape_writes: Mutex<BTreeMap<CellId, Write>>,
-    rng: StdRng,
+    ring: Mutex<Ring>,
+    relays: bool,
+    rng: Mutex<StdRng>,
 }
 
 impl Collector {
@@ -92,7 +95,9 @@ impl Collector {
             left_regions: Vec::new(),
             places: BTreeMap::new(),
             tape_writes: Mutex::default(),
-            rng,
+            ring: Ring::new(now, machine.unwrap_or(MachineBoot(me.boot.0)), u64::MAX).into(),
+            relays: plan.relays,
+            rng: rng.into(),
         };
         collector.revise(now.mono, plan);
         collector
@@ -140,8 +145,8 @@ impl Collector {
         self.cells[cell].feeds.lock().meters[router].iter_mut().for_each(|meter| meter.on_blind());
     }
 
-    /// Takes a judge's note, or a server's receipt. It waits for no weighing.
-    pub fn on_answer(&self, now: Now, datagram: &[u8]) -> Result<(), DropReason> {
+    /// Takes what a judge has sent: a note, a receipt, an ack or a recall. It waits for no weighing.
+    pub fn on_answer(&self, now: Now, judge: usize, datagram: &[u8]) -> Result<(), DropReason> {
         let answer = Envelope::parse(datagram)?;
         let cell = self.cells.iter().find(|cell| cell.plan.tag == answer.header.cell);
         let cell = cell.ok_or(DropReason::UnknownKey)?;
@@ -149,23 +154,40 @@ impl Collector {
         if answer.header.kind == Kind::Receipt {
             let ReceiptPage { region, receipt, handovers } = ReceiptPage::read(open(Kind::Receipt)?)?;
             for cell in self.cells.iter().filter(|cell| cell.plan.region.as_ref() == Some(&region)) {
-                cell.feeds.lock().notices.extend(handovers.iter().cloned().map(Notice::Handover));
+                handovers.iter().for_each(|handover| cell.tell_weigher(Notice::Handover(handover.clone())));
             }
-            cell.feeds.lock().notices.push(Notice::Receipt(region, receipt));
+            if self.regions.contains_key(&region) {
+                cell.feeds.lock().notices.push(Notice::Receipt(region, receipt));
+            }
+        } else if answer.header.kind == Kind::RelayAck {
+            let ack = open(Kind::RelayAck)?;
+            // No share of such a lesson is normal.
+            let spoil =
+                |router: usize| cell.feeds.lock().links.vantages[router].link.on_flooded(|| f32::INFINITY);
+            cell.with_sender(judge, |sender, owner| sender.on_ack(owner, ack, spoil))?;
+        } else if answer.header.kind == Kind::Recall {
+            let recall = open(Kind::Recall)?;
+            self.ring().on_true_time(now);
+            cell.with_sender(judge, |sender, owner| sender.on_recall(owner, recall))?;
         } else if answer.header.kind == Kind::Weighed {
             let page = WeighedPage::read(open(Kind::Weighed)?)?;
-            cell.feeds.lock().notices.push(Notice::Weighed(page));
+            cell.tell_weigher(Notice::Weighed(page));
         } else {
             let note = Note::read(open(Kind::Note)?)?;
             for mut decoding in cell.decodings.iter().map(Mutex::lock) {
                 decoding.checked_clock = Some(now);
             }
+            self.ring().on_true_time(now);
+            _ = cell.with_sender(judge, |sender, owner| {
+                sender.set_is_owner(owner, !note.owns_nothing);
+                Ok(())
+            });
             let mut feeds = cell.feeds.lock();
             feeds.links.spells.on_true_time(now);
             if feeds.links.is_forced_by(&note) {
                 feeds.exporters.iter().for_each(|exporter| exporter.lock().decoder.forgive_lag());
             }
-            if feeds.links.on_note(now.mono, &note) {
+            if feeds.links.on_note(now.mono, &note) && cell.weigher.is_some() {
                 feeds.notices.push(Notice::Maintenance(note.maintenance));
             }
         }
@@ -179,7 +201,7 @@ impl Collector {
         }
     }
 
-    /// The readers' timed work: it moves the watermarks on, and sends the link pages. Call it after each batch of
+    /// The readers' timed work: it moves the watermarks on, relays, and sends the link pages. Call it after each batch of
     /// datagrams, and at least every 10 ms. It gives the cell's haste if that is due to be [weighed](Self::weigh).
     pub fn report(&self, clock: impl Fn() -> Now, cell: usize, mut send: impl Uplinks) -> Option<Haste> {
         let cell = &self.cells[cell];
@@ -190,16 +212,29 @@ impl Collector {
             (feeds, now) = (cell.feeds.lock(), clock());
             feeds.tick(now.mono);
         }
+        if feeds.is_relayed() {
+            drop(feeds);
+            self.relay(&clock, cell, &mut send);
+            (feeds, now) = (cell.feeds.lock(), clock());
+        }
         if feeds.links.is_due(now.mono) {
             feeds.report(now, &mut cell.channel.lock(), |datagram| send(&cell.plan.judges, datagram));
         }
-        feeds.due_turn(now.mono)
+        feeds.due_turn(now.mono).filter(|_| cell.weigher.is_some() || !self.regions.is_empty())
     }
 
     /// Weighs what has been read of a cell, and sends its runs. Its work is bounded, and it says whether some is left
     /// for another call at once.
     pub fn weigh(&self, clock: impl Fn() -> Now, cell: usize, mut send: impl Uplinks) -> bool {
-        let TrackedCell { plan, weigher, feeds, channel, .. } = &self.cells[cell];
+        let cell @ TrackedCell { plan, weigher, feeds, channel, .. } = &self.cells[cell];
+        let Some(weigher) = weigher else {
+            self.take_receipts(clock().mono, cell);
+            plan.region
+                .iter()
+                .for_each(|name| self.regions[name].lock().poll(clock(), &self.cells, &mut send));
+            self.poll_left_regions(clock, &mut send);
+            return false;
+        };
         let weigher = &mut *weigher.lock();
         // The clock is read once, so that no stall passes unnoticed between the question and the turn.
         let began = clock().mono;
@@ -218,7 +253,7 @@ impl Collector {
             return true;
         };
         self.file(clock().mono, plan, weigher, outcome);
-        if let Some(now) = Some(clock()).filter(|now| now.mono.since(began) <= LEASE) {
+        if let Some(now) = Some(clock()).filter(|now| !self.relays && now.mono.since(began) <= LEASE) {
             weigher.forward(now, channel, |datagram| send(&plan.judges, datagram));
         }
         if let Some(unsaved) = weigher.forwarder.take_unsaved_tape() {
@@ -233,11 +268,7 @@ impl Collector {
             }
         }
         feeds.lock().take_back(weigher, needs, haste);
-        for mut region in self.left_regions.iter().map(|name| self.regions[name].lock()) {
-            if region.reporter.outbox.runs().len() > 0 {
-                region.poll(clock(), &self.cells, &mut send);
-            }
-        }
+        self.poll_left_regions(clock, &mut send);
         weigher.owner.has_backlog()
     }
 
@@ -254,33 +285,34 @@ impl Collector {
         (0..self.cells.len()).for_each(|cell| _ = self.report(|| now, cell, &mut send));
     }
 
-    /// As [`Self::poll`], for a shell that relays. `relay` must empty each cell's stream, which it is given with the cell's
-    /// place. Only the cells that are decided here are weighed too.
-    pub fn poll_relaying(&self, now: Now, mut send: impl Uplinks, mut relay: impl FnMut(usize, &mut Stream)) {
-        for (place, cell) in self.cells.iter().enumerate() {
-            let (decides, mut feeds) = (cell.weigher.lock().decides, cell.feeds.lock());
-            feeds.tick(now.mono);
-            if feeds.stall.is_catching_up(now.mono) {
-                continue;
-            } else if !decides {
-                feeds.relay(now.mono, |stream| relay(place, stream));
-            } else if feeds.due_turn(now.mono).is_some() {
-                relay(place, &mut feeds.copy_stream());
-                drop(feeds);
-                while self.weigh(|| now, place, &mut send) {}
+    /// The turn of a cell with no weigher.
+    fn take_receipts(&self, now: Mono, cell: &TrackedCell) {
+        let notices = cell.feeds.lock().take_notices(now);
+        for notice in notices {
+            if let Notice::Receipt(name, receipt) = notice {
+                self.on_receipt(now, &name, receipt);
             }
         }
-        (0..self.cells.len()).for_each(|cell| _ = self.report(|| now, cell, &mut send));
+    }
+
+    fn on_receipt(&self, now: Mono, region: &RegionName, receipt: Receipt) {
+        self.regions
+            .get(region)
+            .into_iter()
+            .for_each(|it| it.lock().reporter.outbox.on_receipt(now, receipt));
+    }
+
+    fn poll_left_regions(&self, clock: impl Fn() -> Now, send: &mut impl Uplinks) {
+        for mut region in self.left_regions.iter().map(|name| self.regions[name].lock()) {
+            if region.reporter.outbox.runs().len() > 0 {
+                region.poll(clock(), &self.cells, send);
+            }
+        }
     }
 
     /// Puts what a cell's turn has found into the outboxes.
     fn file(&self, now: Mono, cell: &CellPlan, weigher: &mut Weigher, mut outcome: Outcome) {
-        for (name, receipt) in outcome.receipts {
-            self.regions
-                .get(&name)
-                .into_iter()
-                .for_each(|it| it.lock().reporter.outbox.on_receipt(now, receipt));
-        }
+        outcome.receipts.into_iter().for_each(|(name, receipt)| self.on_receipt(now, &name, receipt));
         let Some(name) = &cell.region else {
             let run = |report| if let Report::Run(run) = report { Some((run.id, run)) } else { None };
             return weigher.unplaced.extend(outcome.findings.reports.into_iter().filter_map(run));
@@ -292,8 +324,8 @@ impl Collector {
 
     /// Panics if one is broken. It looks at everything, so it is for simulations.
     pub fn check_invariants(&self) {
-        for cell in &self.cells {
-            cell.weigher.lock().owner.tracker.iter().for_each(|tracker| tracker.check_invariants());
+        for weigher in self.cells.iter().flat_map(|cell| &cell.weigher) {
+            weigher.lock().owner.tracker.iter().for_each(|tracker| tracker.check_invariants());
         }
         self.regions.values().for_each(|region| region.lock().reporter.outbox.check_invariants());
     }

@@ -18,6 +18,9 @@ use floodwatch_tracker::Spread;
 const SAMPLES_PER_THREAD_S: usize = 1_000_000;
 /// More than a calm router sends, and enough to show a flood.
 const LEAST_SHARE_PER_S: usize = 7000;
+/// A day of a router with up to 60 samples a second. A larger sender has less for each, so that it fits a small disk.
+const RING_BYTES_EACH: u64 = 128 << 20;
+const MOST_RING_BYTES: u64 = 4 << 30;
 
 #[derive(Clone)]
 pub struct Plan {
@@ -29,6 +32,10 @@ pub struct Plan {
     pub prefixes: Arc<PrefixList>,
     pub tunnel_ends: Arc<TunnelEnds>,
     pub threads: Threads,
+    /// False while cells that are not decided here forward the keys that rise.
+    pub relays: bool,
+    /// The most that the ring holds. None is the default for its routers.
+    pub ring_bytes: Option<u64>,
     pub cells: Vec<CellPlan>,
 }
 
@@ -76,6 +83,15 @@ impl Plan {
     /// Whether all of the cell's samples meet here, at a sender that is trusted with them.
     pub fn decides(&self, cell: &CellPlan) -> bool {
         matches!(self.key.sender, Sender::Collector(_)) && cell.routers.len() == cell.roster
+    }
+
+    pub(super) fn weighs(&self, cell: &CellPlan) -> bool {
+        !self.relays || self.decides(cell)
+    }
+
+    pub(super) fn ring_size(&self) -> u64 {
+        let routers: usize = self.cells.iter().map(|cell| cell.routers.len()).sum();
+        self.ring_bytes.unwrap_or((RING_BYTES_EACH * routers as u64).min(MOST_RING_BYTES))
     }
 
     /// How many samples are each router's own while reading is behind.

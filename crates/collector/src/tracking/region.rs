@@ -52,7 +52,7 @@ fn send_page(
 ) {
     let is_urgent = matches!(&page.news, News::Batch(batch) if batch.id.lane == Lane::New);
     let (mut channel, buffer) = (channel.lock(), &mut [0; wire::MAX_LEN]);
-    channel.spare.spend(now.mono);
+    channel.spend(now.mono);
     let header = Header { is_urgent, ..channel.header(Kind::Runs, now) };
     let datagram = header.seal(&channel.key, buffer, |body| page.write(body));
     drop(channel);
@@ -77,7 +77,7 @@ impl Collector {
     pub fn restore_outbox(&mut self, now: Mono, name: &RegionName, file: &[u8]) -> Result<(), BadOutbox> {
         let outbox = Outbox::new(self.me, self.clock).on_machine(self.machine).with_file(now, file)?;
         for cell in self.cells.iter().filter(|cell| cell.plan.region.as_ref() == Some(name)) {
-            cell.feeds.lock().notices.extend(outbox.handovers().map(Notice::Handover));
+            outbox.handovers().for_each(|handover| cell.tell_weigher(Notice::Handover(handover)));
         }
         self.regions.insert(name.clone(), Region::new(name.clone(), self.me, self.clock, outbox).into());
         self.choose_carriers();

@@ -26,6 +26,11 @@ impl Stall {
         }
     }
 
+    /// The next question is answered with no, whatever waits.
+    pub fn give_up(&mut self) {
+        *self = Self::default();
+    }
+
     /// A collector that stays behind waits for a lease at most.
     pub fn is_catching_up(&mut self, now: Mono) -> bool {
         if let Some(before) = self.asked_at.replace(now) {

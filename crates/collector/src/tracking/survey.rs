@@ -45,7 +45,7 @@ impl Collector {
     pub fn statistics(&self) -> Vec<Statistics> {
         self.cells
             .iter()
-            .filter_map(|cell| Some(cell.weigher.lock().owner.tracker.as_ref()?.statistics()))
+            .filter_map(|cell| Some(cell.weigher.as_ref()?.lock().owner.tracker.as_ref()?.statistics()))
             .collect()
     }
 

@@ -46,9 +46,9 @@ impl Collector {
     /// Call it before any traffic.
     pub fn restore_tape(&self, now: Now, cell: CellId, file: &[u8]) -> Result<(), BadOutbox> {
         for (frame, _) in frames::read::<Frame>(file.strip_prefix(&MAGIC).ok_or(BadOutbox)?)? {
-            let Some(cell) = self.cell(cell) else { break };
+            let Some(weigher) = self.cell(cell).and_then(|cell| cell.weigher.as_ref()) else { break };
             let age = frame.age(now, self.machine);
-            cell.weigher.lock().forwarder.restore_tape(now.mono, Mono(frame.mono), age, &frame.pages);
+            weigher.lock().forwarder.restore_tape(now.mono, Mono(frame.mono), age, &frame.pages);
         }
         Ok(())
     }

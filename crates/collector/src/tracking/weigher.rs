@@ -121,7 +121,7 @@ impl Weigher {
             pages as usize,
             |Outgoing { body, is_urgent, asks_for_answer }| {
                 let (mut channel, buffer) = (channel.lock(), &mut [0; wire::MAX_LEN]);
-                channel.spare.spend(now.mono);
+                channel.spend(now.mono);
                 buffer[wire::HEADER_LEN..][..body.len()].copy_from_slice(body);
                 let header = Header {
                     is_urgent,

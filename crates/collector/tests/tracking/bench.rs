@@ -81,6 +81,8 @@ pub fn plan(routers: u32, budget: Budget) -> Plan {
         tolerance: TOLERANCE,
         prefixes: Arc::default(),
         tunnel_ends: Arc::default(),
+        relays: false,
+        ring_bytes: None,
         threads: Default::default(),
         cells: vec![cell],
     }
@@ -255,7 +257,7 @@ impl Bench {
             for judges in [&mut self.judges].into_iter().chain(&mut self.last_judges) {
                 for answer in self.ledger.take(judges, now, datagram).unwrap() {
                     assert!(
-                        self.rng.random_bool(self.loss) || self.collector.on_answer(now, &answer).is_ok()
+                        self.rng.random_bool(self.loss) || self.collector.on_answer(now, 0, &answer).is_ok()
                     );
                     self.answers.push(answer);
                 }

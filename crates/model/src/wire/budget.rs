@@ -2,12 +2,20 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::calm::MAX_HEAD_BYTES;
+use super::links;
+use crate::names::VantageId;
+
 /// What one server with four cores takes in with under 1% lost, less a fifth.
 pub const SERVER_DATAGRAMS_PER_S: u32 = 160_000;
 /// Enough to refresh 5,000 open attacks twice a second.
 const MOST_FOR_A_PAGE: u32 = 2048;
 /// Keeps a lease alive, with room for news.
 const LEAST_FOR_A_PAGE: u32 = 8;
+/// With two copies and 95% lost, a clear quorum needs this many snapshots of each page. More would only cost.
+const SNAPSHOTS_PER_S: f64 = 40.0;
+/// The most of the budget that snapshots take.
+const SNAPSHOT_SHARE: f64 = 1.0 / 3.0;
 
 /// The datagrams a second that a sender may send to each judge of a cell, for each of its pages of link reports.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +34,17 @@ impl Budget {
 
     pub fn per_second(self) -> u32 {
         self.0
+    }
+
+    /// How often each page of link reports leaves, whatever it says.
+    pub fn snapshots_per_s(self) -> f64 {
+        SNAPSHOTS_PER_S.min(f64::from(self.0) * SNAPSHOT_SHARE)
+    }
+
+    /// What the snapshots leave to a sender with these of a cell's routers, for its news, its runs and its relay.
+    pub fn spare_per_s(self, routers: &[VantageId]) -> f64 {
+        (f64::from(self.0) - self.snapshots_per_s())
+            * links::pages_after(MAX_HEAD_BYTES, routers).len() as f64
     }
 }
 

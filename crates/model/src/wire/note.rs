@@ -33,6 +33,8 @@ pub struct Note {
     pub median: Option<Level>,
     /// The sender's pages of spells whose floods the ledger holds.
     pub settled: Vec<u32>,
+    /// Whether the judge has no owner for the sender's samples, and so wants none relayed.
+    pub owns_nothing: bool,
 }
 
 /// The sender's vantages that are in maintenance, in turn. Judges confirm no flood that needs one of those.

@@ -94,6 +94,11 @@ impl Arrivals {
 
     pub fn ack(&self, boot: u64) -> Ack {
         let newest = self.runs.range(self.runs.len().saturating_sub(MOST_RANGES)..);
-        Ack { boot, below: self.below, ranges: newest.map(|run| run.numbers.clone()).collect() }
+        Ack {
+            boot,
+            below: self.below,
+            ranges: newest.map(|run| run.numbers.clone()).collect(),
+            flooded: Vec::new(),
+        }
     }
 }

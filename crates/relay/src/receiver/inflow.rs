@@ -8,9 +8,10 @@ use floodwatch_model::wire::{DropReason, MAX_BODY};
 use floodwatch_stream::time::{LONG_AGO, Ms};
 
 use super::arrivals::Arrivals;
+use super::cold_links::ColdLinks;
 use crate::bucket::Bucket;
 use crate::log::Log;
-use crate::page::Head;
+use crate::page::{Ack, Head};
 
 /// The two clocks are compared anew only if they seem to have moved this far apart, so that rounding moves no sample.
 const CLOCK_JITTER_MS: Ms = 5;
@@ -122,12 +123,12 @@ impl Inflow {
         LEAST_PATIENCE_MS + (4.0 * self.step_ms) as Ms
     }
 
-    pub fn acknowledge(&mut self, now: Ms, send: impl FnOnce(&[u8])) {
+    pub fn acknowledge(&mut self, now: Ms, cold_links: &ColdLinks, send: impl FnOnce(&[u8])) {
         let every_ms = if self.arrivals.has_holes() { HOLE_ACK_EVERY_MS } else { ACK_EVERY_MS };
         if let Some(boot) = self.boot.filter(|_| now >= self.acked_at + every_ms) {
             self.acked_at = now;
             let body = &mut [0; MAX_BODY];
-            let len = self.arrivals.ack(boot).write(body);
+            let len = Ack { flooded: cold_links.flooded(&self.feeds), ..self.arrivals.ack(boot) }.write(body);
             send(&body[..len]);
         }
     }

@@ -5,6 +5,7 @@
 //! cannot hold the owner up, since that waits only while it hears no more routers than may lie.
 
 mod arrivals;
+mod cold_links;
 mod gaps;
 mod inflow;
 mod losses;
@@ -19,6 +20,7 @@ use floodwatch_stream::chance::Dice;
 use floodwatch_stream::time::{LONG_AGO, Ms, millis, mono};
 use floodwatch_stream::{Event, Stream, Summary, Survivor};
 
+use self::cold_links::ColdLinks;
 use self::gaps::Gaps;
 use self::inflow::{Feed, Inflow};
 use self::router::Router;
@@ -48,6 +50,7 @@ pub struct Receiver {
     liars: usize,
     output: Output,
     gaps: Gaps,
+    cold_links: ColdLinks,
     hearing: Hearing,
     round_at: Ms,
 }
@@ -88,6 +91,7 @@ impl Receiver {
             liars,
             output: Output { stream: Stream::default(), samples: Vec::new(), dice: Dice { state: seed } },
             gaps: Gaps::new(sources.len(), Ms::MAX),
+            cold_links: ColdLinks::default(),
             hearing: Hearing::Deaf,
             round_at: LONG_AGO,
         }
@@ -105,7 +109,7 @@ impl Receiver {
     ) -> Result<(), DropReason> {
         self.inflows[source].charge(arrived)?;
         self.on_spooled(source, written.min(arrived), body)?;
-        self.inflows[source].acknowledge(millis(arrived), acknowledge);
+        self.inflows[source].acknowledge(millis(arrived), &self.cold_links, acknowledge);
         Ok(())
     }
 
@@ -143,7 +147,9 @@ impl Receiver {
                 feed.lag_ms = (!summary.is_slow).then_some(mean_ms + (lag_ms - mean_ms) / 8.0);
                 feed.delivered_at = feed.delivered_at.max(at);
                 let router = &mut self.routers[feed.router];
-                match router.reads((source, place)) {
+                let is_read = router.reads((source, place));
+                self.cold_links.on_delivery(feed.router, record::is_link_cold(bytes), is_read, &summary);
+                match is_read {
                     true => self.output.deliver(feed.router, router, at, summary, samples),
                     false => inflow.standby.push(at, bytes),
                 }
@@ -202,7 +208,13 @@ impl Receiver {
                 self.round(now, now - before);
             }
         }
+        self.cold_links.poll(now, &mut self.output.stream);
         (!matches!(self.hearing, Hearing::Waiting { .. })).then_some(&mut self.output.stream)
+    }
+
+    /// The cold link with that place has carried so many packets to victims, as the live owner counts them.
+    pub fn on_flooded(&mut self, router: usize, packets: f32) {
+        self.cold_links.on_flooded(router, packets);
     }
 
     /// In place of [`Self::poll`] in a replay, which waits for its senders itself.

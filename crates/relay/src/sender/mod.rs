@@ -3,11 +3,13 @@
 //! All owners get the same pages, so each is sealed once, and the budget is what any one of them can be sent.
 
 mod marks;
+mod recurrence;
 mod repeats;
 mod thinning;
 
-use std::ops::Range;
+use std::ops::{ControlFlow, Range, RangeInclusive};
 
+use floodwatch_model::ids::CellId;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::Mono;
 use floodwatch_model::wire::{DropReason, MAX_BODY};
@@ -15,17 +17,20 @@ use floodwatch_stream::time::{LONG_AGO, Ms, millis, mono};
 use floodwatch_stream::{Event, Playback, Stream, Summary, Survivor, Told};
 
 use self::marks::Marks;
+use self::recurrence::Recurrence;
 use self::repeats::Repeats;
 use self::thinning::Thinner;
 use crate::bucket::Bucket;
 use crate::log::Log;
 use crate::page::{self, Ack, Head};
-use crate::{GuardFilter, QUIET_SUMMARY_MS, REPEAT_FOR_MS, Ring, SPOOL_AFTER_MS, record, replay};
+use crate::recall::Recall;
+use crate::{QUIET_SUMMARY_MS, REPEAT_FOR_MS, Ring, SPOOL_AFTER_MS, record};
 
 /// The part of the budget that new records may take. The rest drains a burst, and fills holes.
 const NEW_SHARE: f64 = 0.75;
-/// A page that is not full leaves at most this often.
+/// A page that is not full leaves at most this often, or sooner if a destination recurs in it.
 const GATHER_MS: Ms = 20;
+const HURRIED_GATHER_MS: Ms = 4;
 
 pub struct SenderSettings {
     /// Sorted. The stream names a router by its place in here.
@@ -48,6 +53,16 @@ pub struct Statistics {
     pub record_bytes: u64,
     pub pages: u64,
     pub repeated_pages: u64,
+    pub recalled_pages: u64,
+}
+
+/// A page, which must be stamped with the time of the poll.
+pub struct Outgoing<'a> {
+    /// The places of those that it is for.
+    pub owners: &'a [usize],
+    pub body: &'a [u8],
+    /// A destination recurs in it, as in a flood.
+    pub is_urgent: bool,
 }
 
 pub struct Sender {
@@ -56,7 +71,8 @@ pub struct Sender {
     writer: Writer,
     budget: Bucket,
     repeats: Repeats,
-    owner_count: usize,
+    /// Each owner's last question, until it is answered.
+    recalls: Vec<Option<Recall>>,
     /// The first record that has never been sent, and the first that has not been spooled.
     unsent: u64,
     unspooled: u64,
@@ -70,7 +86,7 @@ struct Writer {
     routers: Vec<VantageId>,
     /// For each router, when its last delivery was written, and the packets of those that were left out since.
     untold: Vec<(Ms, f32)>,
-    filter: Option<GuardFilter>,
+    recurrence: Recurrence,
     thinner: Thinner,
     marks: Marks,
     log: Log,
@@ -86,7 +102,7 @@ impl Sender {
         let bytes_per_s = pages_per_s * page::ROOM as f64;
         let writer = Writer {
             untold: vec![(LONG_AGO, 0.0); routers.len()],
-            filter: None,
+            recurrence: Recurrence::new(seed),
             thinner: Thinner::new(NEW_SHARE * bytes_per_s, routers.len(), seed),
             marks: Marks::new(NEW_SHARE * bytes_per_s, routers.len()),
             log: Log::new(crate::log_bytes(pages_per_s)),
@@ -100,7 +116,7 @@ impl Sender {
             writer,
             budget: Bucket::of_datagrams(pages_per_s),
             repeats: Repeats::new(owners),
-            owner_count: owners,
+            recalls: vec![None; owners],
             unsent: 0,
             unspooled: 0,
             sent_at: LONG_AGO,
@@ -108,9 +124,21 @@ impl Sender {
         }
     }
 
-    /// With a filter it relays only the samples that pass, but all watermarks and each router's whole load.
-    pub fn set_filter(&mut self, filter: Option<GuardFilter>) {
-        self.writer.filter = filter;
+    /// Its owners are others, or have other places. They are taken to lack whatever they do not acknowledge next.
+    pub fn set_owners(&mut self, owners: usize) {
+        self.repeats = Repeats::new(owners);
+        self.recalls = vec![None; owners];
+    }
+
+    /// A judge that says that it owns nothing of this stream is sent none of it.
+    pub fn set_is_owner(&mut self, owner: usize, is_owner: bool) {
+        self.repeats.set_is_wanted(owner, is_owner);
+    }
+
+    /// So many other pages have gone to the owners within the same budget. Those go first, since they are few.
+    pub fn charge(&mut self, now: Mono, pages: u32) {
+        self.budget.spend_many(pages, now);
+        self.budget.forgive_debt(now);
     }
 
     /// Empties `stream` into records. `spool` is given each page for the ring, with the time of its last record.
@@ -154,43 +182,75 @@ impl Sender {
         }
     }
 
-    /// Takes the body of an ack from the owner with that place.
-    pub fn on_ack(&mut self, owner: usize, body: &[u8]) -> Result<(), DropReason> {
+    /// Spools the records that wait for their page to fill. Call it before the sender is dropped.
+    pub fn flush(&mut self, mut spool: impl FnMut(Mono, &[u8])) {
+        self.spool(Ms::MAX, &mut spool);
+    }
+
+    /// Takes the body of an ack from the owner with that place. `on_flooded` is given the places of the cold links that
+    /// carry much to victims.
+    pub fn on_ack(
+        &mut self,
+        owner: usize,
+        body: &[u8],
+        on_flooded: impl FnMut(usize),
+    ) -> Result<(), DropReason> {
         let ack = Ack::read(body)?;
         if ack.boot != self.boot {
             return Err(DropReason::Replayed);
         }
+        let place = |vantage| self.writer.routers.partition_point(|&it| it < vantage);
+        let places = |run: &RangeInclusive<VantageId>| {
+            place(*run.start())..self.writer.routers.partition_point(|it| it <= run.end())
+        };
+        ack.flooded.iter().flat_map(places).for_each(on_flooded);
         self.repeats.on_ack(owner, ack);
         Ok(())
     }
 
-    /// Answers an owner's recall from the ring, with the budget that new pages leave.
-    pub fn on_recall(
-        &mut self,
-        now: Mono,
-        ring: &Ring<impl AsRef<[u8]> + AsMut<[u8]>>,
-        body: &[u8],
-        mut send: impl FnMut(&[u8]),
-    ) -> Result<(), DropReason> {
-        replay::answer(ring, body, |answer| {
-            let has_room = self.budget.has_more_than(self.budget.size() / 2, now);
-            if has_room {
-                self.budget.spend(now);
-                send(answer);
-            }
-            has_room
-        })
+    /// Takes the body of a recall from the owner with that place, for [`Self::answer_recalls`].
+    pub fn on_recall(&mut self, owner: usize, body: &[u8]) -> Result<(), DropReason> {
+        self.recalls[owner] = Some(postcard::from_bytes(body).map_err(|_| DropReason::Malformed)?);
+        Ok(())
     }
 
-    /// Sends what is due, as far as the budget allows. Call it after each [`Self::take`]. `send` is given the places of
-    /// some owners, and a body that must be stamped with `now`.
-    pub fn poll(&mut self, now: Mono, mut send: impl FnMut(&[usize], &[u8])) {
+    pub fn is_recalled(&self) -> bool {
+        self.recalls.iter().any(Option::is_some)
+    }
+
+    /// Answers from the cell's part of the ring, with the budget that new pages leave. Call it before [`Self::poll`].
+    pub fn answer_recalls(
+        &mut self,
+        now: Mono,
+        ring: &mut Ring,
+        cell: CellId,
+        mut send: impl FnMut(usize, &[u8]),
+    ) {
+        // The budget is for each owner, so what one of them is sent costs the others nothing.
+        let room = self.budget.tokens(now).saturating_sub(self.budget.size() / 2);
+        let mut most_sent = 0;
+        for (owner, recall) in self.recalls.iter_mut().enumerate().filter(|_| room > 0) {
+            let (Some(recall), mut sent) = (recall.take(), 0) else { continue };
+            _ = recall.answer(now, ring, cell, |answer| {
+                send(owner, answer);
+                sent += 1;
+                if sent < room { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            });
+            most_sent = most_sent.max(sent);
+        }
+        self.budget.spend_many(most_sent, now);
+        self.writer.statistics.recalled_pages += u64::from(most_sent);
+    }
+
+    /// Sends what is due, as far as the budget allows. Call it after each [`Self::take`].
+    pub fn poll(&mut self, now: Mono, mut send: impl FnMut(Outgoing)) {
         self.writer.log.forget_before(millis(now) - REPEAT_FOR_MS);
         self.unsent = self.unsent.max(self.writer.log.numbers().start);
         while let Some(numbers) = self.next_new(now) {
-            self.recipients.extend(0..self.owner_count);
+            self.recipients.extend(self.repeats.wanted());
             (self.unsent, self.sent_at) = (numbers.end, millis(now));
-            self.transmit(now, numbers, &mut send);
+            let is_urgent = self.writer.recurrence.take();
+            self.transmit(now, numbers, is_urgent, &mut send);
         }
         self.repeats.begin_turn(millis(now), &self.writer.log, self.unsent);
         // What repeats leave is more than new pages wait for, so they delay none.
@@ -198,7 +258,7 @@ impl Sender {
             && let Some(numbers) = self.repeats.next(millis(now), &self.writer.log, &mut self.recipients)
         {
             self.writer.statistics.repeated_pages += 1;
-            self.transmit(now, numbers, &mut send);
+            self.transmit(now, numbers, false, &mut send);
         }
     }
 
@@ -209,7 +269,8 @@ impl Sender {
         let is_due = match end < log.numbers().end {
             true => self.budget.has_more_than(0, now),
             false => {
-                millis(now) >= self.sent_at + GATHER_MS
+                let gather_ms = if self.writer.recurrence.is_found() { HURRIED_GATHER_MS } else { GATHER_MS };
+                millis(now) >= self.sent_at + gather_ms
                     && self.budget.has_more_than(self.budget.size() / 2, now)
             }
         };
@@ -218,12 +279,12 @@ impl Sender {
         (is_due && self.unsent < end).then_some(start..end)
     }
 
-    fn transmit(&mut self, now: Mono, numbers: Range<u64>, send: &mut impl FnMut(&[usize], &[u8])) {
+    fn transmit(&mut self, now: Mono, numbers: Range<u64>, is_urgent: bool, send: &mut impl FnMut(Outgoing)) {
         let (log, first, body) = (&self.writer.log, numbers.start, &mut [0; MAX_BODY]);
         let held_before = (first - log.numbers().start) as u32;
         let head = Head { boot: self.boot, sent_at: millis(now) as u64, first, held_before };
         let len = head.write(log.bytes(numbers), body);
-        send(&self.recipients, &body[..len]);
+        send(Outgoing { owners: &self.recipients, body: &body[..len], is_urgent });
         self.recipients.clear();
         self.budget.spend(now);
         self.writer.statistics.pages += 1;
@@ -237,14 +298,13 @@ impl Sender {
 impl Writer {
     #[inline]
     fn write(&mut self, at: Ms, Told { router, event, .. }: Told, samples: &[Survivor]) {
-        let Self { log, thinner, statistics, kept, filter, .. } = self;
+        let Self { log, thinner, statistics, kept, recurrence, .. } = self;
         match event {
-            Event::Delivery { summary, .. } => {
+            Event::Delivery { summary, is_link_cold } => {
                 kept.clear();
-                kept.extend(
-                    samples.iter().filter(|it| filter.as_mut().is_none_or(|f| f.passes(it.destination()))),
-                );
+                kept.extend_from_slice(samples);
                 let (offered, factor) = (kept.len(), thinner.thin(router, kept));
+                recurrence.note(kept);
                 statistics.samples += kept.len() as u64;
                 statistics.thinned += (offered - kept.len()) as u64;
                 let (told_at, untold_packets) = &mut self.untold[router];
@@ -254,7 +314,7 @@ impl Writer {
                         Summary { packets: std::mem::take(untold_packets), ..summary.coarser(factor) };
                     *told_at = at;
                     let emit = |record: &[u8]| keep(at, record, log, thinner, statistics);
-                    record::write_delivery(at, self.routers[router], summary, kept, emit);
+                    record::write_delivery(at, self.routers[router], summary, is_link_cold, kept, emit);
                 }
             }
             Event::Coverage(coverage) => self.marks.on_coverage(router, coverage),

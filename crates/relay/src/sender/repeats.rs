@@ -30,12 +30,22 @@ struct Owner {
     ack: Ack,
     /// Until then, it is taken to lack all that it has not acknowledged.
     blind_until: Ms,
+    is_wanted: bool,
 }
 
 impl Repeats {
     pub fn new(owners: usize) -> Self {
-        let owners = vec![Owner { ack: Ack::default(), blind_until: LONG_AGO }; owners];
+        let owners = vec![Owner { ack: Ack::default(), blind_until: LONG_AGO, is_wanted: true }; owners];
         Self { owners, swept_from: 0, swept_at: LONG_AGO, has_news: false }
+    }
+
+    pub fn set_is_wanted(&mut self, owner: usize, is_wanted: bool) {
+        self.owners[owner].is_wanted = is_wanted;
+    }
+
+    /// The places of those that are sent anything.
+    pub fn wanted(&self) -> impl Iterator<Item = usize> {
+        (0..self.owners.len()).filter(|&place| self.owners[place].is_wanted)
     }
 
     pub fn on_ack(&mut self, owner: usize, ack: Ack) {
@@ -45,7 +55,7 @@ impl Repeats {
 
     /// `unsent` is the first record that has never been sent.
     pub fn begin_turn(&mut self, now: Ms, log: &Log, unsent: u64) {
-        for Owner { ack, blind_until } in &mut self.owners {
+        for Owner { ack, blind_until, .. } in &mut self.owners {
             let lacked = ack.below.max(log.numbers().start);
             if lacked < unsent && log.time_of(lacked).is_some_and(|at| at + OVERDUE_MS < now) {
                 *blind_until = now + REPEAT_FOR_MS;
@@ -58,15 +68,15 @@ impl Repeats {
     }
 
     pub fn is_blind(&self, now: Ms) -> bool {
-        self.owners.iter().any(|owner| now < owner.blind_until)
+        self.owners.iter().any(|owner| owner.is_wanted && now < owner.blind_until)
     }
 
     /// The records of the next page. `owners` is given the places of those that lack some of them.
     pub fn next(&mut self, now: Ms, log: &Log, owners: &mut Vec<usize>) -> Option<Range<u64>> {
         let swept_from = std::mem::take(&mut self.swept_from).min(log.numbers().end);
-        let lacked = self.owners.iter().map(|Owner { ack, blind_until }| {
+        let lacked = self.owners.iter().map(|Owner { ack, blind_until, is_wanted }| {
             let end = if now < *blind_until { swept_from } else { swept_from.min(ack.end()) };
-            ack.last_lacked(end).filter(|it| it.end > log.numbers().start)
+            ack.last_lacked(end).filter(|it| *is_wanted && it.end > log.numbers().start)
         });
         let end = lacked.clone().flatten().map(|it| it.end).max()?;
         let start = log.start_within(end, page::ROOM);

@@ -32,7 +32,7 @@ static PAGES: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
         (0..2).for_each(|router| stream.push(router, now, Event::Coverage(coverage)));
         stream.push(0, now, Event::Grown);
         sender.take(now, &mut stream, |_, _| {});
-        sender.poll(now, |_, page| pages.push(page.to_vec()));
+        sender.poll(now, |page| pages.push(page.body.to_vec()));
     }
     pages
 });
@@ -100,7 +100,7 @@ proptest! {
     fn no_ack_stops_a_sender(numbers in prop::collection::vec(prop_oneof![0..40_u8, any::<u8>()], 0..12)) {
         let mut path = Path::new(1, 1, 100.0);
         path.run(100, steady);
-        _ = path.ends[0].sender.on_ack(0, &[&1_u64.to_le_bytes(), &numbers[..]].concat());
+        _ = path.ends[0].sender.on_ack(0, &[&1_u64.to_le_bytes(), &numbers[..]].concat(), |_| {});
         path.run(100, steady);
         path.idle(50);
         prop_assert_eq!(path.samples.len(), 40);

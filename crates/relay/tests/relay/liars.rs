@@ -30,7 +30,7 @@ fn pages(router: u32, boot: u64) -> impl FnMut(Ms, usize) -> Vec<Vec<u8>> {
             &Delivery { from: mono(now), to: mono(now), samples, is_slow: false },
         );
         sender.take(mono(now), &mut stream, |_, _| {});
-        sender.poll(mono(now), |_, page| pages.push(page.to_vec()));
+        sender.poll(mono(now), |page| pages.push(page.body.to_vec()));
         pages
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use floodwatch_model::groups::PrefixList;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::{Coverage, Delivery, Sample};
-use floodwatch_relay::{Receiver, Sender, SenderSettings, Source};
+use floodwatch_relay::{GuardFilter, Outgoing, Receiver, Sender, SenderSettings, Source};
 use floodwatch_stream::time::{Ms, millis, mono};
 use floodwatch_stream::{Event, Intake, Stream, Survivor};
 use rand::rngs::SmallRng;
@@ -38,6 +38,7 @@ pub struct End {
     pub loss: f64,
     /// It hears only these routers.
     pub hears: Range<usize>,
+    pub filter: Option<GuardFilter>,
 }
 
 pub struct Path {
@@ -76,6 +77,7 @@ impl Path {
             intake: Intake::new(list.clone(), twin),
             loss: 0.0,
             hears: 0..routers,
+            filter: None,
         };
         let sources = Vec::from_iter((0..twins).map(|_| Source { routers: vantages(routers), pages_per_s }));
         Self {
@@ -116,7 +118,7 @@ impl Path {
     }
 
     fn step(&mut self, twin: usize, traffic: &[Vec<Sample>]) {
-        let (End { sender, intake, loss, hears }, own) = (&mut self.ends[twin], self.now + AHEAD);
+        let (End { sender, intake, loss, hears, filter }, own) = (&mut self.ends[twin], self.now + AHEAD);
         let (mut stream, mut acks) = (Stream::default(), Vec::new());
         for (router, samples) in traffic.iter().enumerate().filter(|(router, _)| hears.contains(router)) {
             let delivery = Delivery { from: mono(own - STEP), to: mono(own), samples, is_slow: false };
@@ -133,14 +135,17 @@ impl Path {
             }
         }
         self.offered.extend(stream.iter().flat_map(|(_, samples)| samples).filter(|_| twin == 0));
+        filter.iter_mut().for_each(|it| it.copy(&std::mem::take(&mut stream), &mut stream));
         sender.take(mono(own), &mut stream, |_, _| {});
-        sender.poll(mono(own), |_, page| {
+        sender.poll(mono(own), |Outgoing { body: page, .. }| {
             if !self.rng.random_bool(*loss) {
                 let now = mono(self.now);
                 self.receiver.on_page(now, twin, now, page, |ack| acks.push(ack.to_vec())).unwrap();
             }
         });
-        acks.iter().filter(|_| !self.rng.random_bool(*loss)).for_each(|ack| sender.on_ack(0, ack).unwrap());
+        acks.iter()
+            .filter(|_| !self.rng.random_bool(*loss))
+            .for_each(|ack| sender.on_ack(0, ack, |_| {}).unwrap());
     }
 
     /// The packets that the owner was told of, in these milliseconds from the start.

@@ -1,7 +1,5 @@
 //! A collector that reports runs: the real decoders, links, trackers and outboxes.
 
-mod relay;
-
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -13,9 +11,7 @@ use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::time::Mono;
-use floodwatch_model::wire::{Envelope, Kind};
 
-use self::relay::Relays;
 use super::{Config, Machine, Message, Program, SECRET, Share, Shell};
 
 const SAVE_EVERY: Duration = Duration::from_secs(5);
@@ -34,8 +30,6 @@ pub(super) enum Errand {
 pub(crate) struct Collector {
     sender: Sender,
     core: tracking::Collector,
-    /// None unless the layout is relayed.
-    relays: Option<Relays>,
     scratch: Scratch,
     saves: u32,
     save_due: Mono,
@@ -50,14 +44,15 @@ struct Files {
     saved: Saved,
     outboxes: BTreeMap<RegionName, Vec<u8>>,
     tapes: BTreeMap<CellId, Vec<u8>>,
-    rings: relay::Rings,
+    ring: BTreeMap<u64, Vec<u8>>,
 }
 
 impl Collector {
     pub fn start(sender: Sender, shell: &mut Shell, seed: u64) -> Self {
         let (mut core, now) =
             (tracking::Collector::new(&plan(sender, shell.config), shell.now, seed), shell.now.mono);
-        let Files { saved, outboxes, tapes, .. } = shell.disk.files();
+        let Files { saved, outboxes, tapes, ring } = shell.disk.files();
+        core.ring().restore_from(ring);
         core.restore(now, saved);
         for (region, file) in outboxes {
             core.restore_outbox(now, region, file).expect("its own file");
@@ -68,7 +63,6 @@ impl Collector {
         Self {
             sender,
             core,
-            relays: shell.config.relay.map(|_| Relays::new(&plan(sender, shell.config), shell, seed)),
             scratch: Scratch::default(),
             saves: 0,
             save_due: now + SAVE_EVERY,
@@ -113,7 +107,7 @@ impl Collector {
 }
 
 fn plan(sender: Sender, config: &Config) -> Plan {
-    let topology = &config.topology;
+    let (topology, shares) = (&config.topology, config.shares_of(sender));
     let cell = |Share { cell, tag, routers, exports, judges }| CellPlan {
         id: topology.cell_id(&cell.name),
         tag,
@@ -126,13 +120,14 @@ fn plan(sender: Sender, config: &Config) -> Plan {
     Plan {
         version: topology.revision(),
         key: SECRET.sender_key(sender, 0),
-        budget: topology.budget(),
+        budget: config.budget(shares.first().map_or(1, |share| share.routers.len())),
         tolerance: topology.tolerance(),
         prefixes: topology.prefixes().clone(),
         tunnel_ends: config.tunnel_ends.clone(),
-
         threads: Default::default(),
-        cells: config.shares_of(sender).into_iter().map(cell).collect(),
+        relays: config.relay.is_some(),
+        ring_bytes: None,
+        cells: shares.into_iter().map(cell).collect(),
     }
 }
 
@@ -145,9 +140,8 @@ impl Program for Collector {
                 self.core.on_datagrams(shell.now, cell, &[arrival], &mut self.scratch, |_| {});
             }
             Message::Datagram { from, bytes } => {
-                if self.relays.as_mut().and_then(|relays| relays.on_datagram(shell, from, &bytes)).is_none() {
-                    _ = self.core.on_answer(shell.now, &bytes);
-                }
+                let Machine::Server(judge) = from else { unreachable!("only servers send datagrams here") };
+                _ = self.core.on_answer(shell.now, judge, &bytes);
             }
             Message::Own { body, .. } => {
                 let Some(Errand::Answer { asked, held }) = body.downcast_ref() else {
@@ -159,20 +153,8 @@ impl Program for Collector {
     }
 
     fn poll(&mut self, shell: &mut Shell) {
-        match &mut self.relays {
-            None => self.core.poll(shell.now, |judges, datagram| shell.report(judges, datagram)),
-            Some(relays) => {
-                let mut pages = Vec::new();
-                let keep =
-                    |judges: &[usize], datagram: &[u8]| pages.push((judges.to_vec(), datagram.to_vec()));
-                self.core.poll_relaying(shell.now, keep, |cell, stream| relays.take(shell, cell, stream));
-                // A collector that owns its cell still forwards the guards that reach beyond it.
-                pages.retain(|(_, page)| {
-                    Envelope::parse(page).is_ok_and(|it| it.header.kind != Kind::Samples)
-                });
-                pages.iter().for_each(|(judges, datagram)| shell.report(judges, datagram));
-            }
-        }
+        self.core.poll(shell.now, |judges, datagram| shell.report(judges, datagram));
+        self.core.ring().do_chores_in(shell.now.mono, &mut shell.disk.files::<Files>().ring);
         for (region, write) in self.core.take_writes(shell.now.mono) {
             write.apply_to(shell.disk.files::<Files>().outboxes.entry(region).or_default());
         }
@@ -182,10 +164,9 @@ impl Program for Collector {
         self.keep_baselines(shell);
     }
 
-    fn revise(&mut self, shell: &mut Shell, seed: u64) {
+    fn revise(&mut self, shell: &mut Shell, _: u64) {
         let plan = plan(self.sender, shell.config);
         self.core.revise(shell.now.mono, &plan);
-        self.relays.iter_mut().for_each(|relays| relays.revise(&plan, shell, seed));
     }
 
     fn check_invariants(&self) {

@@ -59,7 +59,7 @@ impl Senders for Pair {
             }
             _ => Some(datagram),
         };
-        answer.into_iter().for_each(|answer| _ = self.first.on_answer(now, answer));
+        answer.into_iter().for_each(|answer| _ = self.first.on_answer(now, 0, answer));
     }
 
     fn poll(&mut self, now: Now, send: &mut dyn FnMut(Sender, &[u8])) {
