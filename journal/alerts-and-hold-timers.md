@@ -10,7 +10,7 @@ Alertmanager knows an alert by its labels, and `severity` is one. A flood that p
 | Every attack also fires the warning | It needs no memory, but a large flood pages twice |
 | **An attack stays in each alert that it has been in** | Chosen. Only a flood that grows has two |
 
-The controller does not save which alerts an attack has been in. After its restart the earlier warning is not renewed, and expires with its last description.
+At first the controller did not save which alerts an attack had been in. After a restart the earlier warning expired. The same cause also dealt out a campaign's 20 alerts of their own anew, by address, so some victims paged again and others read as resolved. Each attack's alerts are now a fact in the state, by receiver. Deriving the warning from the first verdict's size would need no fact, but cures only the first of those.
 
 ## An expired hold timer dropped every route
 

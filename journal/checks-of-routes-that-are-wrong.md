@@ -6,7 +6,7 @@ FRR marks the families that it keeps in a loop, `FOREACH_AFI_SAFI_NSF`, when a s
 
 ## A mistyped neighbor wedges the controller
 
-The check waits for `announced` at a passive neighbor to which no router ever connects. The controller takes the corrected rules, and rightly lists the route as `sending`, with "ExaBGP has no BGP session up". The control fails for the same reason. `a_mistyped_neighbor_is_corrected_at_once_or_after_a_drain` plays the correction against a real BIRD.
+The check waits for `announced` at a passive neighbor to which no router ever connects. The controller takes the corrected rules, and rightly lists the route as `sending`, with "ExaBGP has no BGP session up". The control fails for the same reason. A copy of the check that only adds a BIRD at the corrected address passes. `a_mistyped_neighbor_is_corrected_at_once_or_after_a_drain` plays the correction against a real BIRD.
 
 ## A small flood keeps a blackhole
 

@@ -21,6 +21,8 @@ The stream's orders carry `last_orders`, and the controller repeats them in its 
 
 `GET /v1/diversions?order=ID` makes the comparison on the server, so that it is written once. A hub asks each zone by that zone's own id. The answer has only the rows that overlap the order's prefix, so the command and the page can ask often in a campaign.
 
+That tied the acknowledgement to the number of rows, so a `release --all` of over 10,000 routes exited 3 on a busy machine. Each report of 2,000 rows also waited for the controller's next tick of 100 ms. Reports now follow each other at once, and name the order in `orders_taken` from the first. The command then waits for the rows, up to a minute. Exiting 0 on `orders_taken` alone would be quicker, but would hide a refusal.
+
 A `divert` at a hub took 1.24 to 1.27 s, most of it a fixed wait, and now takes 0.14 to 0.15 s (six each, on loopback).
 
 ## What a release takes

@@ -24,6 +24,8 @@ None of the losers was built.
 
 I took the reports for complete. But the controller dropped the 2,001st withdrawal from its list at once, and a row that is added and removed between two reports was never sent. A server's backlog now keeps such rows until it has sent them.
 
+That backlog was in memory, so a restart or a reload still lost it. The controller now forgets a withdrawal, in its list and its state, only once a server has acknowledged it, up to 100,000.
+
 ## What is left
 
-A withdrawal is lost if over 2,000 later ones follow it while no server hears the controller, or if all servers die before they have recorded it. Controllers release little while they hear no server.
+A server's acknowledgement is no record, so a withdrawal is lost if all who heard it die in the next seconds, and 2,000 have followed. A hub acknowledges for the zones that it reaches, so a zone that is cut off gets only the last 2,000 afterwards. Waiting for every zone would let one dead zone keep 100,000 rows in every list.

@@ -118,6 +118,30 @@ fn an_order_exits_3_just_after_its_only_controller_has_died() {
 }
 
 #[test]
+fn an_order_waits_for_a_controller_that_has_it_and_takes_over_5_s_to_report_its_routes() {
+    let cluster = Cluster::running();
+    let regions: Value = eventually("the ledger", || cluster.get(0, "/v1/regions").send().ok()?.json().ok());
+    let report = |field: &str| {
+        let body = json!({"revision": 1, "outputs": [], "diversions": [], field: {regions["ledger"].as_str().unwrap(): 1}});
+        for server in SERVERS {
+            let request = cluster.as_admin(reqwest::Method::PUT, server, "/v1/controllers/slow");
+            request.json(&body).send().unwrap().error_for_status().unwrap();
+        }
+    };
+    report("orders_taken");
+    let mut command = floodwatch(cluster.path(""), "resume --config admin.toml").spawn().unwrap();
+    for _ in 0..35 {
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        report("orders_taken");
+    }
+    let status = eventually("the command's end", || {
+        report("last_orders");
+        command.try_wait().unwrap()
+    });
+    assert_eq!(status.code(), Some(0));
+}
+
+#[test]
 fn syslog_has_each_order_and_who_withdrew_a_route_and_the_customer_after_a_restart() {
     let cluster = Cluster::write("http");
     let (net, customer) = (format!("{VICTIM}/32").parse().unwrap(), Some("acme".into()));

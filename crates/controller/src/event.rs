@@ -97,14 +97,15 @@ pub struct Sync {
 }
 
 /// What Alertmanager knows an alert about victims by.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct AlertKey {
     pub region: RegionName,
     pub scope: AlertScope,
     pub is_critical: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum AlertScope {
     Victim {
         victim: IpNet,

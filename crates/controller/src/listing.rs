@@ -15,7 +15,7 @@ use smol_str::SmolStr;
 
 use crate::event::{Cause, Measure, Route, Target, rule};
 use crate::planner::Source;
-use crate::state::MOST_PAST;
+use crate::state::{MOST_PAST, MOST_UNHEARD};
 
 /// What a row does not say of a route that an output may have. The servers keep it, so it outlasts the state folder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,11 +146,18 @@ impl Listing {
             let memo = memo.map(|memo| serde_json::to_string(&memo).expect("it is plain data").into());
             ListRow { number, diversion, memo }
         };
-        // Only now, so that the servers hear of every withdrawal, however many came at once.
-        let forgotten = self.past.drain(..self.past.len().saturating_sub(MOST_PAST));
-        let forgotten = Vec::from_iter(forgotten.map(|row| (row.number, None)));
-        let changed = std::mem::take(&mut self.changed).into_iter().chain(forgotten);
-        changed.map(move |(number, row)| (number, row.map(encode)))
+        std::mem::take(&mut self.changed).into_iter().map(move |(number, row)| (number, row.map(encode)))
+    }
+
+    /// Forgets surplus withdrawn routes whose numbers are before `heard`. If there were any, returns how many are left.
+    pub fn forget_oldest(&mut self, heard: u64) -> Option<usize> {
+        let beyond = |most| self.past.len().saturating_sub(most);
+        let count = self
+            .past
+            .partition_point(|row| row.number < heard)
+            .clamp(beyond(MOST_UNHEARD), beyond(MOST_PAST));
+        self.changed.extend(self.past.drain(..count).map(|row| (row.number, None)));
+        (count > 0).then_some(self.past.len())
     }
 
     #[cfg(test)]

@@ -46,6 +46,10 @@ pub struct ControllerReport {
     #[serde(default)]
     #[schema(value_type = BTreeMap<String, u64>)]
     pub last_orders: LastOrders,
+    /// The same, though rows that have come of those may still be on their way.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, u64>)]
+    pub orders_taken: LastOrders,
     #[serde(default)]
     pub refusals: Vec<RefusedOrder>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

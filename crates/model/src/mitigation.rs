@@ -300,6 +300,9 @@ pub struct ControllerStatus {
     /// Present if the request names an `order`: whether this report was made after the controller took that order in.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub has_order: Option<bool>,
+    /// Present and true if it has taken that order in, and is still reporting the routes that this changes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_reporting_order: bool,
     pub heard_ms: UnixMs,
     pub trouble: Option<String>,
     pub outputs: Vec<OutputStatus>,

@@ -15,6 +15,8 @@ use super::diversions;
 use crate::Client;
 
 const REPORTED_WITHIN: Duration = Duration::from_secs(5);
+/// For a controller that has taken the order in, and has very many routes to report.
+const LISTED_WITHIN: Duration = Duration::from_mins(1);
 /// Once one controller has the order, the command waits this long in all for the others and for the outputs, so that it
 /// prints the routes as they end up.
 const SETTLES_WITHIN: Duration = Duration::from_millis(1_200);
@@ -43,8 +45,9 @@ pub(super) async fn report(client: &Client, order: &Order) -> Result<ExitCode> {
 async fn awaited(client: &Client, order: &Order) -> Option<DiversionPage> {
     let (began, mut page) = (Instant::now(), None);
     loop {
-        let is_last = began.elapsed() >= REPORTED_WITHIN;
+        let waited = began.elapsed();
         page = client.outcome(order.id, SETTLES_WITHIN).await.or(page);
+        let is_last = waited >= page.as_ref().map_or(REPORTED_WITHIN, patience);
         let is_done =
             |page: &DiversionPage| is_taken(page) && (is_settled(page) || began.elapsed() >= SETTLES_WITHIN);
         if is_last || page.as_ref().is_some_and(is_done) {
@@ -52,6 +55,10 @@ async fn awaited(client: &Client, order: &Order) -> Option<DiversionPage> {
         }
         sleep(ASK_EVERY).await;
     }
+}
+
+fn patience(page: &DiversionPage) -> Duration {
+    if page.controllers.iter().any(|own| own.is_reporting_order) { LISTED_WITHIN } else { REPORTED_WITHIN }
 }
 
 fn has_order(controller: &ControllerStatus) -> bool {

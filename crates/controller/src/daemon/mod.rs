@@ -361,7 +361,8 @@ impl Controller {
         let mut list = self.list.lock();
         let is_list_current = !self.do_routes_go_first();
         if is_list_current {
-            list.apply(self.plan.take_list_changes());
+            let changes = self.plan.take_list_changes(list.heard);
+            list.apply(changes);
         }
         let counts = list.counts.clone();
         drop(list);
@@ -370,6 +371,7 @@ impl Controller {
             report.trouble =
                 self.intake.trouble().or(unsaved).or_else(misconfigured).or_else(|| self.plan.trouble());
             report.outputs = self.plan.outputs();
+            report.orders_taken.clone_from(&self.intake.last_orders);
             if is_list_current {
                 report.last_orders.clone_from(&self.intake.last_orders);
             }

@@ -12,6 +12,8 @@ const ROWS_IN_REPORT: usize = 2_000;
 pub struct SharedList {
     rows: BTreeMap<u64, ListRow>,
     pub counts: BTreeMap<DiversionState, usize>,
+    /// Some server has had every withdrawn route whose number is before this.
+    pub heard: u64,
     /// By the server's place among the client's.
     backlogs: BTreeMap<usize, Backlog>,
 }
@@ -56,7 +58,19 @@ impl SharedList {
     }
 
     pub fn for_new_reporters(&self) -> Self {
-        Self { rows: self.rows.clone(), counts: self.counts.clone(), backlogs: BTreeMap::new() }
+        Self {
+            rows: self.rows.clone(),
+            counts: self.counts.clone(),
+            heard: self.heard,
+            backlogs: BTreeMap::new(),
+        }
+    }
+
+    /// The number before which `next_for` has given the server every row.
+    pub fn given_to(&self, server: usize) -> u64 {
+        let Some(Backlog { whole_from, changed, .. }) = self.backlogs.get(&server) else { return 0 };
+        let end = self.rows.last_key_value().map_or(0, |(number, _)| number + 1);
+        whole_from.iter().chain(changed.first()).fold(end, |first, &number| first.min(number))
     }
 
     /// Whether the last `next_for` has left rows for another.
@@ -120,6 +134,12 @@ mod tests {
         let withdrawn =
             Arc::new(listing.blank_row(Default::default(), Action::Divert, DiversionState::Withdrawn));
         (0..3 * MOST_PAST).for_each(|_| listing.add_past(withdrawn.clone()));
+        list.apply(listing.take_changes());
+        assert_eq!(listing.forget_oldest(list.given_to(0)), None);
+        list.next_for(1, None).unwrap();
+        assert_eq!(listing.forget_oldest(list.given_to(1)), Some(3 * MOST_PAST - ROWS_IN_REPORT));
+        while list.next_for(1, Some(1)).is_some() {}
+        assert_eq!(listing.forget_oldest(list.given_to(1)), Some(MOST_PAST));
         list.apply(listing.take_changes());
         let (mut heard, mut listed) = (0, BTreeSet::new());
         // A server has restarted, and asks for the whole list.

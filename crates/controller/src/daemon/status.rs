@@ -46,19 +46,26 @@ pub struct Reporter {
 }
 
 impl Reporter {
-    /// Each report waits for a new status, so a controller whose loop is stuck is seen to be down.
+    /// Each report waits for a new status, so a controller whose loop is stuck is seen to be down. Only the rows
+    /// that have come of an order follow each other at once.
     pub async fn run(mut self) {
         // No report of an earlier run or reload, which may still be on its way, has one of these revisions.
         let mut revision = floodwatch_client::clock::now().wall.0 << 10;
         let (mut taken, mut tried) = (None, None::<Instant>);
         let mut last_orders = LastOrders::new();
-        while self.statuses.changed().await.is_ok() {
+        let (mut orders_taken, mut is_awaited) = (LastOrders::new(), false);
+        while is_awaited || self.statuses.changed().await.is_ok() {
             let report = self.statuses.borrow_and_update().report.clone();
-            let (changes, has_more) = {
+            let (changes, has_more, given) = {
                 let mut list = self.list.lock();
-                (list.next_for(self.server, taken), list.has_more_for(self.server))
+                (
+                    list.next_for(self.server, taken),
+                    list.has_more_for(self.server),
+                    list.given_to(self.server),
+                )
             };
-            let has_news = changes.is_some() || last_orders != report.last_orders;
+            let has_news =
+                changes.is_some() || last_orders != report.last_orders || orders_taken != report.orders_taken;
             if !has_news && tried.is_some_and(|tried| tried.elapsed() < REPORT_EVERY) {
                 continue;
             }
@@ -66,7 +73,8 @@ impl Reporter {
             if !has_more {
                 last_orders.clone_from(&report.last_orders);
             }
-            let is_awaited = last_orders != report.last_orders;
+            let is_listing = last_orders != report.last_orders;
+            orders_taken.clone_from(&report.orders_taken);
             let report =
                 ControllerReport { last_orders: last_orders.clone(), sent_to: self.server, ..report };
             let began = *tried.insert(Instant::now());
@@ -75,6 +83,11 @@ impl Reporter {
             let outcome =
                 self.client.report(self.server, &self.name, body.expect("it is plain data").into()).await;
             let followed = std::mem::replace(&mut taken, outcome.is_ok().then_some(revision));
+            is_awaited = is_listing && outcome.is_ok();
+            if outcome.is_ok() {
+                let mut list = self.list.lock();
+                list.heard = list.heard.max(given);
+            }
             match outcome {
                 Ok(()) if is_awaited => {}
                 Ok(()) => sleep((REST * began.elapsed()).min(REPORT_EVERY)).await,

@@ -13,7 +13,7 @@ use ipnet::IpNet;
 use smol_str::SmolStr;
 
 use crate::event::{Alert, AlertKey, AlertScope, Sighting};
-use crate::state::{AttackState, Victim};
+use crate::state::{Alerted, AttackState, Victim};
 
 /// So many recent victims have an alert each, and so many customers have one each for the others. More than that is one
 /// incident to whoever is on call.
@@ -63,8 +63,40 @@ impl<K: Ord> Quota<K> {
 }
 
 impl Alerts {
-    /// Takes the victim's open attack, or that it has none.
-    pub fn set(&mut self, victim: &Victim, attack: Option<&AttackState>, now: Mono) {
+    /// Puts an open attack back into the alerts that an earlier run gave it. Returns whether those were this attack's.
+    pub fn restore(&mut self, victim: &Victim, attack: &AttackState, saved: Alerted, now: Mono) -> bool {
+        let Some(sighting) = sighting(victim, attack).filter(|own| own.id == saved.attack) else {
+            return false;
+        };
+        for key in &saved.keys {
+            match &key.scope {
+                AlertScope::Victim { victim, .. } => {
+                    self.victims.admit(*victim, now);
+                    self.largest = self.largest.max((sighting.size.bps, now));
+                }
+                AlertScope::Customer(customer) => _ = self.customers.admit(customer.clone(), now),
+                AlertScope::Rest => {}
+            }
+        }
+        self.add(victim, saved.keys, sighting);
+        true
+    }
+
+    pub fn alerted(&self, victim: &Victim) -> Option<Alerted> {
+        let (keys, sighting) = self.attacks.get(victim)?;
+        Some(Alerted { attack: sighting.id.clone(), keys: keys.clone() })
+    }
+
+    fn add(&mut self, victim: &Victim, keys: Vec<AlertKey>, sighting: Sighting) {
+        for key in &keys {
+            self.revision += u64::from(!self.alerts.contains_key(key));
+            self.alerts.entry(key.clone()).or_default().insert((sighting.size.bps, victim.net));
+        }
+        self.attacks.insert(victim.clone(), (keys, sighting));
+    }
+
+    /// Takes the victim's open attack, or that it has none. Returns whether that changes [`Self::alerted`].
+    pub fn set(&mut self, victim: &Victim, attack: Option<&AttackState>, now: Mono) -> bool {
         let old = self.attacks.remove(victim);
         if let Some((keys, old)) = &old {
             for key in keys {
@@ -72,6 +104,7 @@ impl Alerts {
             }
         }
         let (old_keys, old_id) = old.map_or((Vec::new(), None), |(keys, old)| (keys, Some(old.id)));
+        let mut has_changed = old_id.is_some();
         if let Some(sighting) = attack.and_then(|attack| sighting(victim, attack)) {
             let scope = self.scope_for(&sighting, old_keys.last().map(|key| &key.scope), now);
             let is_critical = sighting.size.bps >= self.critical_bps;
@@ -79,11 +112,8 @@ impl Alerts {
             let is_same_attack = old_id.as_ref() == Some(&sighting.id);
             let earlier = old_keys.iter().filter(|earlier| is_same_attack && **earlier != key);
             let keys = Vec::from_iter(earlier.chain([&key]).cloned());
-            for key in &keys {
-                self.revision += u64::from(!self.alerts.contains_key(key));
-                self.alerts.entry(key.clone()).or_default().insert((sighting.size.bps, victim.net));
-            }
-            self.attacks.insert(victim.clone(), (keys, sighting));
+            has_changed = !is_same_attack || keys != old_keys;
+            self.add(victim, keys, sighting);
         }
         for key in old_keys {
             if self.alerts[&key].is_empty() {
@@ -91,6 +121,7 @@ impl Alerts {
                 self.revision += 1;
             }
         }
+        has_changed
     }
 
     fn scope_for(&mut self, sighting: &Sighting, known: Option<&AlertScope>, now: Mono) -> AlertScope {

@@ -157,10 +157,15 @@ impl Plan {
     }
 
     fn alert<'a>(&mut self, victims: impl IntoIterator<Item = &'a Victim> + Copy) {
-        for alerts in self.outlets.values_mut().filter_map(|outlet| outlet.alerts.as_mut()) {
+        for Outlet { alerts, profile, .. } in self.outlets.values_mut() {
+            let Some(alerts) = alerts else { continue };
             for victim in victims {
                 let open = self.planner.victims().get(victim).filter(|state| state.phase == Phase::Open);
-                alerts.set(victim, open.map(|state| &state.latest), self.effects.now.mono);
+                if alerts.set(victim, open.map(|state| &state.latest), self.effects.now.mono) {
+                    let fact =
+                        Fact::Alerted(profile.receiver.clone(), victim.clone(), alerts.alerted(victim));
+                    self.effects.facts.push(fact);
+                }
             }
         }
     }
@@ -249,8 +254,9 @@ impl Plan {
         (has_alerts || may_act) && self.planner.victims().attacked_count() > 0
     }
 
-    /// The rows of the list that have changed since the last call, by their numbers.
-    pub fn take_list_changes(&mut self) -> impl Iterator<Item = (u64, Option<ListRow>)> + use<> {
+    /// The rows of the list that have changed since the last call, by their numbers. A server has had those before `heard`.
+    pub fn take_list_changes(&mut self, heard: u64) -> impl Iterator<Item = (u64, Option<ListRow>)> + use<> {
+        self.effects.facts.extend(self.effects.listing.forget_oldest(heard).map(Fact::Remembered));
         self.effects.listing.take_changes()
     }
 

@@ -195,6 +195,15 @@ impl Plan {
         }
         self.add_strays_of_orders(&state.orders);
         self.expire_orders();
+        for ((receiver, victim), saved) in state.alerted {
+            let outlet = self.outlets.values_mut().find(|outlet| outlet.profile.receiver == receiver);
+            let open = self.planner.victims().get(&victim).filter(|state| state.phase == Phase::Open);
+            let found = outlet.and_then(|outlet| outlet.alerts.as_mut()).zip(open);
+            let now = self.effects.now.mono;
+            if !found.is_some_and(|(alerts, open)| alerts.restore(&victim, &open.latest, saved, now)) {
+                self.effects.facts.push(Fact::Alerted(receiver, victim, None));
+            }
+        }
         self.alert_all();
         for alerts in self.outlets.values_mut().filter_map(|outlet| outlet.alerts.as_mut()) {
             alerts.presume_posted(self.effects.now.wall);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_migrate::controller::Migrated;
+use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::{Diversion, Order};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Epoch, UnixMs};
@@ -15,12 +16,14 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use super::victim::{Grant, Victim, VictimState};
-use crate::event::{Cause, Ending, Route, Target, exact};
+use crate::event::{AlertKey, Cause, Ending, Route, Target, exact};
 use crate::planner::Orders;
 use crate::rules::{Customers, Destination, Rules};
 
 /// How many withdrawn routes are remembered, for post-mortems.
 pub const MOST_PAST: usize = 2_000;
+/// Older ones stay until a server has heard of them, since it records them in the ledger. This bounds those.
+pub const MOST_UNHEARD: usize = 100_000;
 
 /// A region's clock for holds. It runs only while the region is known.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +84,13 @@ pub struct Mark {
     pub waits: bool,
 }
 
+/// The alerts that an open attack is in at one Alertmanager, the latest last.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Alerted {
+    pub attack: AttackId,
+    pub keys: Vec<AlertKey>,
+}
+
 /// None takes the thing away.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -102,6 +112,10 @@ pub enum Fact {
     Withdrawn(Arc<Diversion>),
     /// A withdrawn route too, but it replaces any that differs only in its attacks.
     Past(Arc<Diversion>),
+    /// Only so many of the withdrawn routes, the latest, are still remembered.
+    Remembered(usize),
+    /// By the output's receiver, which a new name does not change.
+    Alerted(SmolStr, Victim, Option<Alerted>),
     Customers(Customers),
     /// By how many milliseconds the cluster's time is ahead of this machine's.
     Skew(i64),
@@ -120,6 +134,7 @@ pub struct State {
     pub strays: HashMap<(SmolStr, Target), Vec<Sent>>,
     pub receivers: BTreeMap<SmolStr, SmolStr>,
     pub marks: HashMap<(Option<SmolStr>, RegionName), Mark>,
+    pub alerted: HashMap<(SmolStr, Victim), Alerted>,
     pub orders: Vec<Order>,
     pub order_progress: OrderProgress,
     pub last_order: Option<u64>,
@@ -215,10 +230,9 @@ impl State {
                     None => self.apply(Fact::Withdrawn(diversion)),
                 }
             }
-            Fact::Withdrawn(diversion) => {
-                self.past.push_back(diversion);
-                self.past.drain(..self.past.len().saturating_sub(MOST_PAST));
-            }
+            Fact::Withdrawn(diversion) => self.past.push_back(diversion),
+            Fact::Remembered(count) => _ = self.past.drain(..self.past.len().saturating_sub(count)),
+            Fact::Alerted(receiver, victim, alerted) => set(&mut self.alerted, (receiver, victim), alerted),
         }
     }
 
@@ -244,7 +258,12 @@ impl State {
         facts.extend(self.skew_ms.map(Fact::Skew));
         facts.extend(self.rules.map(Fact::Rules));
         facts.extend(self.last_order.map(Fact::LastOrder));
-        facts.extend(self.past.into_iter().map(Fact::Past));
+        facts.extend(self.past.into_iter().map(Fact::Withdrawn));
+        facts.extend(
+            self.alerted
+                .into_iter()
+                .map(|((receiver, victim), own)| Fact::Alerted(receiver, victim, Some(own))),
+        );
         facts
     }
 }

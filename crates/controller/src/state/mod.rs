@@ -14,7 +14,7 @@ use floodwatch_migrate::controller as migrate;
 use floodwatch_model::mitigation::Action;
 
 pub use self::confirmation::Confirmation;
-pub use self::facts::{Calm, Fact, MOST_PAST, Mark, SavedRules, Sent, State};
+pub use self::facts::{Alerted, Calm, Fact, MOST_PAST, MOST_UNHEARD, Mark, SavedRules, Sent, State};
 pub use self::journal::{Journal, Progress};
 pub use self::victim::{AttackState, Grant, Phase, Victim, VictimState, larger};
 use crate::rules::Rules;

@@ -14,6 +14,7 @@ use floodwatch_config::Role;
 use floodwatch_model::controller_report::{ControllerReport, LastReport};
 use floodwatch_model::mitigation::{ControllerStatus, DOWN_AFTER, Order};
 use floodwatch_model::time::UnixMs;
+use floodwatch_model::update::LastOrders;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
@@ -97,6 +98,7 @@ impl Heard {
             up: self.is_up(),
             out_of_reach: false,
             has_order: None,
+            is_reporting_order: false,
             heard_ms: self.at_ms,
             trouble: trouble.or(cut),
             outputs,
@@ -104,8 +106,13 @@ impl Heard {
     }
 
     /// A report from before the order may count the orders of a ledger that has been restored since.
-    pub fn has_order(&self, ledger: &str, order: &Order) -> bool {
-        self.report.last_orders.get(ledger) >= Some(&order.id) && self.at_ms >= order.given_ms
+    pub fn mark_order(&self, status: &mut ControllerStatus, ledger: Option<&str>, order: &Order) {
+        let is_among = |last: &LastOrders| {
+            ledger.and_then(|ledger| last.get(ledger)) >= Some(&order.id) && self.at_ms >= order.given_ms
+        };
+        let has_order = is_among(&self.report.last_orders);
+        status.has_order = Some(has_order);
+        status.is_reporting_order = !has_order && self.is_up() && is_among(&self.report.orders_taken);
     }
 
     /// Before 0.6, the list was saved inside the report.

@@ -81,8 +81,7 @@ pub async fn list(
     api.compute(move || {
         if let Some(order) = order {
             for (status, heard) in page.controllers.iter_mut().zip(heard.values()) {
-                status.has_order =
-                    Some(ledger.as_ref().is_some_and(|ledger| heard.has_order(ledger, &order)));
+                heard.mark_order(status, ledger.as_deref(), &order);
             }
             page.narrow_to(order);
         }

@@ -46,6 +46,24 @@ fn each_victim_has_an_alert_whose_severity_rises_with_its_size_and_which_ends_wi
 }
 
 #[test]
+fn a_restart_renews_the_very_alerts_that_were_firing() {
+    let mut rig = Rig::new(PAGER);
+    let growing = rig.begin_with("r0", "10.9.1.7", |began| began.bps = 1);
+    (0..25).rev().for_each(|k| _ = rig.begin_with("r0", &format!("10.1.0.{k}"), |began| began.bps = 1));
+    rig.open.get_mut(&growing).unwrap().reported_bps = 100;
+    rig.read_growth();
+    rig.wait(2);
+    let before = firing(&rig);
+    assert!(before.contains(&(of("10.9.1.7"), false)) && before.contains(&(of("10.9.1.7"), true)));
+    rig.alerts.clear();
+    rig.restart();
+    rig.wait(40);
+    assert_eq!((firing(&rig), ever_fired(&rig).len()), (before.clone(), before.len()));
+    rig.end(&growing);
+    assert_eq!(rig.alerts.last().unwrap().iter().filter(|alert| alert.attacks == 0).count(), 2);
+}
+
+#[test]
 fn a_group_is_not_resolved_when_its_only_attack_comes_to_stand_out() {
     let mut rig = Rig::new(PAGER);
     (0..20).for_each(|k| _ = rig.begin_with("r0", &format!("10.1.0.{k}"), |began| began.bps = 1));

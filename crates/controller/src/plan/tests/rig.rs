@@ -37,6 +37,8 @@ pub struct Rig {
     unsaved: Vec<Fact>,
     /// Whether the plan hears of verdicts.
     pub is_up: bool,
+    /// Whether no server acknowledges its reports.
+    pub is_unheard: bool,
     /// How long verdicts wait for a quorum.
     pub lateness: Duration,
     pub ledger: Vec<Verdict>,
@@ -125,6 +127,7 @@ impl Rig {
             saved,
             is_disk_full,
             is_up: true,
+            is_unheard: false,
             lateness: Duration::ZERO,
             ledger,
             open,
@@ -446,7 +449,7 @@ impl Rig {
     fn send_report(&mut self) {
         self.plan.add_to(&mut self.report.1);
         self.reported_at = self.now.wall;
-        for (number, row) in self.plan.take_list_changes() {
+        for (number, row) in self.plan.take_list_changes(if self.is_unheard { 0 } else { u64::MAX }) {
             self.reported_changes += 1;
             self.report.0.remove(&number);
             self.report.0.extend(row.map(|row| (number, row)));

@@ -11,6 +11,7 @@ use floodwatch_model::time::UnixMs;
 use super::rig::{COMMAND, Rig, net, rules};
 use super::{A, B};
 use crate::plan::Plan;
+use crate::state::MOST_PAST;
 
 const SECONDS_5: Option<Duration> = Some(Duration::from_secs(5));
 const ELSEWHERE: &str = "[output.out]\nkind = 'command'\nprogram = 'y'";
@@ -819,4 +820,18 @@ fn a_pause_that_any_zone_has_ended_holds_nothing_back() {
     rig.begin("10.0.1.7");
     rig.wait(1);
     rig.has(&[A]);
+}
+
+#[test]
+fn withdrawals_that_no_server_has_heard_outlast_a_restart_however_many_follow() {
+    let (mut rig, count) = (Rig::new(&format!("{COMMAND}\nmax_routes = 5000")), MOST_PAST + 100);
+    (rig.checks_invariants, rig.is_unheard) = (false, true);
+    (0..count).for_each(|k| _ = rig.begin(&format!("10.{}.{}.7", k / 250, k % 250)));
+    rig.order(Pause, "");
+    rig.restart();
+    let remembered = |rig: &Rig| (rig.plan.effects.listing.past().count(), rig.saved.past.len());
+    assert_eq!(remembered(&rig), (count, count));
+    rig.is_unheard = false;
+    rig.wait(1);
+    assert_eq!(remembered(&rig), (MOST_PAST, MOST_PAST));
 }
