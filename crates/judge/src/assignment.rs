@@ -8,6 +8,7 @@ use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::{RegionName, ServerName, VantageId};
 use floodwatch_model::topology::{Cell, Topology};
+use floodwatch_model::wire::budget::Budget;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Assignment {
@@ -22,6 +23,9 @@ pub struct Assignment {
     pub(crate) sources: Vec<Source>,
     pub(crate) tolerance: Tolerance,
     pub(crate) prefixes: Arc<PrefixList>,
+    pub(crate) budget: Budget,
+    /// Whether its senders relay their samples, and do not forward them.
+    pub is_relayed: bool,
 }
 
 /// One sender's part of one cell.
@@ -70,6 +74,11 @@ impl Source {
 }
 
 impl Assignment {
+    /// What a sender with these routers may relay.
+    pub(crate) fn pages_per_s(&self, routers: &[VantageId]) -> f64 {
+        f64::from(self.budget.per_second()) * floodwatch_model::wire::links::pages(routers).len() as f64
+    }
+
     /// One for each region in which the server judges a cell.
     pub fn all(topology: &Topology, server: &ServerName) -> Vec<Self> {
         let mut collectors: HashMap<VantageId, Vec<usize>> = HashMap::new();
@@ -97,6 +106,8 @@ impl Assignment {
                 sources,
                 tolerance,
                 prefixes,
+                budget: topology.budget(),
+                is_relayed: false,
             })
         };
         topology.regions().iter().filter_map(assignment).collect()

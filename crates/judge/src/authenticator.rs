@@ -37,6 +37,11 @@ pub struct Reply {
 }
 
 impl Reply {
+    /// For an answer that bears its own time, in place of the page's.
+    pub(crate) fn stamped(&self, stamp: UnixMs) -> Self {
+        Self { key: self.key.clone(), header: Header { stamp, ..self.header } }
+    }
+
     pub fn seal<'a>(
         &self,
         kind: Kind,
@@ -68,6 +73,11 @@ impl Verified<'_> {
 
     pub fn has_samples(&self) -> bool {
         self.header.kind == Kind::Samples
+    }
+
+    /// Whether it is for the judge's owners.
+    pub fn is_relayed(&self) -> bool {
+        matches!(self.header.kind, Kind::Relayed | Kind::Recalled)
     }
 
     /// Whether the judge should be polled now, and not at its next step.
@@ -116,7 +126,7 @@ impl Authenticator {
         let holder = self.holders.get(&(sender, generation, header.cell)).ok_or(DropReason::UnknownKey)?;
         let body = envelope.open(&holder.key)?;
         // A note that is sent back to a judge has a right tag.
-        matches!(header.kind, Kind::Links | Kind::Runs | Kind::Samples | Kind::Spells)
+        matches!(header.kind, Kind::Links | Kind::Runs | Kind::Samples | Kind::Spells | Kind::Relayed | Kind::Recalled)
             .then_some(Verified { holder, header, body, judges_seed: self.judges_seed })
             .ok_or(DropReason::Malformed)
     }

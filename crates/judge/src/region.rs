@@ -1,6 +1,7 @@
 //! One server's judge of one region: verified pages in, findings and notes out.
 
 mod forwarded;
+mod relayed;
 mod spells;
 mod tracked;
 
@@ -21,9 +22,11 @@ use floodwatch_model::wire::note::{MAX_LEVELS, MAX_OUT, Maintenance, Note, Relea
 use floodwatch_model::wire::{self, DropReason, Kind};
 
 use self::forwarded::Tracking;
+use self::relayed::Owning;
 use self::spells::{Pages, Past};
 pub use self::tracked::Vouched;
 use crate::assignment::{Source, Span};
+use crate::owners::Order;
 use crate::reach::Arrivals;
 use crate::replays::Window;
 use crate::unconfirmed::Sightings;
@@ -53,6 +56,7 @@ pub struct RegionJudge {
     entrances: Entrances,
     unconfirmed: Sightings,
     tracking: Tracking,
+    owning: Owning,
     past: Past,
     maintenance: Arc<BTreeMap<VantageId, UnixMs>>,
     /// In the order of the assignment's sources.
@@ -69,6 +73,9 @@ struct SourceState {
     window: Window,
     /// Twice what any budget allows it, since a queue can bunch its pages.
     most_per_second: u32,
+    /// The same for its relayed pages, of which the owners take no more than its own budget.
+    relayed: Window,
+    most_relayed_per_second: u32,
     /// Its vantages that are in maintenance, and where the next note starts among them.
     out: BTreeSet<VantageId>,
     out_from: VantageId,
@@ -89,6 +96,8 @@ impl RegionJudge {
             most_per_second: 2
                 * Budget::MOST.per_second()
                 * wire::links::pages(&source.vantages).len() as u32,
+            relayed: Window::default(),
+            most_relayed_per_second: 3 * assignment.pages_per_s(&source.vantages) as u32,
             out: BTreeSet::new(),
             out_from: VantageId::default(),
             levels_from: 0,
@@ -103,6 +112,7 @@ impl RegionJudge {
             entrances: Entrances::default(),
             unconfirmed: Sightings::default(),
             tracking: Tracking::Unused,
+            owning: Owning::default(),
             past: Past::default(),
             sources: sources.iter().map(state).collect(),
             acquainted: None,
@@ -236,6 +246,7 @@ impl RegionJudge {
         let liars = self.assignment.tolerance.liars(self.assignment.cells[cell].roster.len());
         (self.acquainted <= Some(now) || own.map(|(_, state)| state.unvouched).sum::<usize>() <= liars)
             && !self.tracking.reach().is_some_and(|it| it.has_victims_to_come)
+            && !self.owning.progress.has_victims_to_come
     }
 
     /// When a finding about links is next due. A flood that is held back should not wait for a later call.
@@ -263,6 +274,7 @@ impl RegionJudge {
     pub fn set_maintenance(&mut self, out: &Arc<BTreeMap<VantageId, UnixMs>>) {
         self.maintenance = out.clone();
         self.links.iter_mut().for_each(|judge| judge.set_maintenance(|vantage| out.contains_key(&vantage)));
+        self.owners().into_iter().for_each(|owners| owners.post(Order::Maintenance(out.clone())));
         self.tracking.lock().into_iter().for_each(|mut trackers| trackers.set_maintenance(out));
         for (state, source) in self.sources.iter_mut().zip(&self.assignment.sources) {
             state.out = source.vantages.iter().filter(|vantage| out.contains_key(vantage)).copied().collect();
@@ -283,6 +295,7 @@ impl RegionJudge {
     pub fn succeed(&mut self, old: &mut Self) {
         self.acquainted = old.acquainted;
         self.take_trackers(old);
+        self.take_owners(old);
         self.links.iter_mut().for_each(|judge| old.links.iter().for_each(|old| judge.succeed(old)));
     }
 
@@ -299,6 +312,7 @@ impl RegionJudge {
         if can {
             (self.assignment.prefixes, self.assignment.version) = (next.prefixes.clone(), next.version);
             self.tracking.lock().into_iter().for_each(|mut it| it.set_prefixes(Mono::default(), next));
+            self.revise_owners();
         }
         can
     }
@@ -315,11 +329,13 @@ impl RegionJudge {
             judge.excuse(|vantage| self.entrances.may_contain(vantage));
         }
         let sources = self.assignment.sources.iter().zip(&self.sources);
+        let (cell_ids, unnamed) = (&self.assignment.cell_ids, &self.owning.progress.unnamed);
         self.links.iter_mut().enumerate().map(move |(cell, judge)| {
+            let owners = unnamed.iter().find(|(own, _)| *own == cell_ids[cell]).map(|&(_, block)| block.into());
             let view = judge.view(now);
             let mut own = sources.clone().filter(|(source, _)| source.cell == cell);
             // Its sender's links are late for as long as it vouches for no calm.
-            match own.find_map(|(_, state)| state.vouched.unnamed(now.wall)) {
+            match own.find_map(|(_, state)| state.vouched.unnamed(now.wall)).or(owners) {
                 Some(prefix) if view.calm < view.clear_quorum => {
                     CellView { doubt: Some(Doubt::Block { prefix }), ..view }
                 }

@@ -25,9 +25,7 @@ impl RunLease {
                 false => self.active.remove(&run.id.number),
             };
         }
-        let region = news.region.clone();
-        self.blank =
-            Some(TrackerNews { region, runs: Vec::new(), sizes: Vec::new(), played_at_ms: None, ..*news });
+        self.blank = Some(TrackerNews::blank(news.region.clone(), news.boot));
         self.waited = Duration::ZERO;
     }
 

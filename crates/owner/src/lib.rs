@@ -6,11 +6,19 @@
 //!
 //! An [`Owner`] runs one group's tracker on its stream's clock, and knows how new each router's baselines are. A
 //! [`Reporter`] holds the outbox that the owners of one region share, and sends from it within a budget.
+//!
+//! A collector drives those two itself. A server has [`Groups`], which puts the relay's receiver before each owner,
+//! replays what it has missed, and saves its baselines.
 
 mod baselines;
+mod group;
+mod groups;
 mod owner;
 mod reporter;
 mod telemetry;
 
+pub use group::saved::Saved;
+pub use group::{Setup, SourceName};
+pub use groups::{Groups, Outcome, Progress};
 pub use owner::{Charge, Findings, Owner};
 pub use reporter::{Reporter, Room};

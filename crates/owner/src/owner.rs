@@ -38,6 +38,13 @@ pub struct Findings {
     pub watched: Vec<Period>,
 }
 
+impl Findings {
+    pub fn append(&mut self, mut later: Self) {
+        self.reports.append(&mut later.reports);
+        self.watched.append(&mut later.watched);
+    }
+}
+
 pub struct Owner {
     /// None from when it is abandoned until the next revision.
     pub tracker: Option<Tracker>,
@@ -159,7 +166,14 @@ impl Owner {
 
     /// Drops its tracker, and reports that its floods are no longer heard here.
     pub fn abandon(&mut self) -> Findings {
-        if let Some(mut tracker) = self.tracker.take() {
+        let findings = self.lapse();
+        self.tracker = None;
+        findings
+    }
+
+    /// Reports its active runs as unheard. They go on if it sees their floods again.
+    pub fn lapse(&mut self) -> Findings {
+        if let Some(tracker) = &mut self.tracker {
             tracker.abandon(self.playback.clock(), &mut self.ids, |report| self.held.reports.push(report));
         }
         std::mem::take(&mut self.held)
@@ -183,6 +197,10 @@ impl Owner {
     /// As [`Tracker::calm_until`].
     pub fn calm_until(&self) -> Option<Mono> {
         self.tracker.as_ref().filter(|_| !self.is_behind())?.calm_until()
+    }
+
+    pub fn is_warm(&self) -> bool {
+        self.tracker.as_ref().is_some_and(Tracker::is_warm)
     }
 
     pub fn haste(&self) -> Haste {

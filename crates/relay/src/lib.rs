@@ -30,7 +30,7 @@ mod sender;
 use floodwatch_stream::time::Ms;
 
 pub use guards::GuardFilter;
-pub use receiver::{Receiver, Source};
+pub use receiver::{Gap, Receiver, Source};
 pub use replay::Replay;
 pub use ring::{Chore, Ring};
 pub use sender::{Outgoing, Sender, SenderSettings, Statistics};

@@ -1,8 +1,9 @@
 //! Plays time that an owner has missed from its senders' rings, to a second instance of that owner.
 //!
 //! The live tracker cannot take it, since its watermarks never go back. The owner asks each sender for the next pages of
-//! that time, and plays as far as all have answered. A sender keeps no state for that, and one that is silent or stops answering is left
-//! out. Its return makes a new gap.
+//! that time, and plays as far as all have answered. A sender keeps no state for that, and one that is silent or stops
+//! answering is left out. It stops where the senders that were missed have no more, or nothing for long. What is left of
+//! the gap goes back to the receiver, for a later turn.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -14,7 +15,7 @@ use floodwatch_stream::Stream;
 use floodwatch_stream::time::{LONG_AGO, Ms, millis, mono};
 
 use crate::recall::{Recall, Recalled};
-use crate::{Receiver, SPOOL_AFTER_MS};
+use crate::{Gap, Receiver, SPOOL_AFTER_MS};
 
 /// It starts the tracker's longest window before a gap, and goes on into the time that the live owner has heard.
 const LEAD_IN_MS: Ms = 10_000;
@@ -22,6 +23,8 @@ const LEAD_OUT_MS: Ms = 1500;
 /// It plays this much at a time.
 const STEP_MS: Ms = 1000;
 const ASK_EVERY_MS: Ms = 20;
+/// A sender is asked no more often than its budget lets it answer, but at least this often.
+const SLOWEST_ASKING_MS: Ms = 100;
 /// A sender is left out once it has held the others up for this long in all, beyond the time that it has answered for. So
 /// no liar can make a replay slower than the traffic was.
 const PATIENCE_MS: Ms = 1000;
@@ -33,6 +36,7 @@ const MOST_WAITING_S: f64 = 4.0;
 pub struct Replay {
     receiver: Receiver,
     fetches: Vec<Fetch>,
+    gap: Gap,
     /// What is left to play.
     time: Range<Ms>,
     dates: Range<UnixMs>,
@@ -49,26 +53,36 @@ struct Fetch {
     pages: VecDeque<(Ms, Box<[u8]>)>,
     /// The date of its newest page.
     reached: Option<Ms>,
+    /// That of the last page that has been played.
+    played: Option<Ms>,
+    /// Whether one of those was from within the gap.
+    has_news: bool,
     most_pages: usize,
+    asked_at: Ms,
+    ask_every_ms: Ms,
     is_done: bool,
+    /// Whether it has said that it has no more.
+    is_complete: bool,
     /// For how long it has been waited for, less the time that has been played.
     waited_ms: Ms,
 }
 
 impl Replay {
     /// `receiver` must be new, and have the sources of the `live` one. `now` is by a clock that agrees with theirs.
-    pub fn new(now: Now, gap: Range<Mono>, live: &Receiver, receiver: Receiver) -> Self {
-        let time = (millis(gap.start) - LEAD_IN_MS).max(0)..millis(gap.end) + LEAD_OUT_MS;
+    pub fn new(now: Now, gap: Gap, live: &Receiver, receiver: Receiver) -> Self {
+        let time = (gap.time.start - LEAD_IN_MS).max(0)..gap.time.end + LEAD_OUT_MS;
         let origin_ms = now.wall.0 as Ms - millis(now.mono);
         let fetch = |(is_heard, pages_per_s): (bool, f64)| {
             let most_pages = 2 * MOST_WAITING + (MOST_WAITING_S * pages_per_s) as usize;
-            Fetch { is_done: !is_heard, most_pages, ..Fetch::default() }
+            let ask_every_ms = ((1000.0 / pages_per_s) as Ms).min(SLOWEST_ASKING_MS);
+            Fetch { is_done: !is_heard, most_pages, ask_every_ms, ..Fetch::default() }
         };
         Self {
             receiver,
             fetches: live.sources(now.mono).map(fetch).collect(),
             dates: UnixMs((origin_ms + time.start) as u64)..UnixMs((origin_ms + time.end) as u64),
             time,
+            gap,
             origin_ms,
             ahead: Stream::default(),
             asked_at: LONG_AGO,
@@ -84,6 +98,43 @@ impl Replay {
         self.time.is_empty()
     }
 
+    pub fn is_urgent(&self) -> bool {
+        self.gap.is_urgent
+    }
+
+    /// The sources that were missed, each with the start of the gap.
+    pub fn missed(&self) -> impl Iterator<Item = (usize, Mono)> {
+        self.gap.senders.iter().map(|&source| (source, mono(self.gap.time.start)))
+    }
+
+    /// Whether it has played anything that the live owner had missed. A sender that was down has nothing.
+    pub fn has_news(&self) -> bool {
+        self.gap.senders.iter().any(|&source| self.fetches[source].has_news)
+    }
+
+    /// What it has not played of the gap, for each source that was missed.
+    pub(crate) fn rest(&self) -> impl Iterator<Item = (usize, Range<Ms>)> {
+        self.gap.senders.iter().filter_map(|&source| {
+            let (Fetch { played, pages, is_complete, .. }, gap) = (&self.fetches[source], &self.gap.time);
+            let from = match pages.front() {
+                _ if *played > Some(self.time.start) => self.time.start,
+                Some((next, _)) => next - SPOOL_AFTER_MS,
+                None if *is_complete => return None,
+                None => played.unwrap_or(gap.start),
+            };
+            Some((source, from.max(gap.start)..gap.end)).filter(|(_, it)| it.end - it.start > SPOOL_AFTER_MS / 2)
+        })
+    }
+
+    /// Whether the sources that were missed have nothing to play for longer than a new replay would lead in.
+    fn is_in_lull(&self) -> bool {
+        self.gap.senders.iter().map(|&source| &self.fetches[source]).all(|fetch| {
+            let last = fetch.played.unwrap_or(LONG_AGO).max(self.gap.time.start);
+            let is_far = |(next, _): &(Ms, _)| *next > self.time.start + 2 * LEAD_IN_MS;
+            self.time.start >= last + LEAD_OUT_MS && fetch.pages.front().map_or(fetch.is_done, is_far)
+        })
+    }
+
     /// Takes a source's answer.
     pub fn on_recalled(&mut self, source: usize, body: &[u8]) -> Result<(), DropReason> {
         let (Recalled { tag, cursor, step, date }, page) =
@@ -95,6 +146,7 @@ impl Replay {
         // The last page can be from much later, if its sender was down. Its time is not played.
         let at = date.0.clamp(self.dates.start.0, self.dates.end.0 + 60_000) as Ms - self.origin_ms;
         (fetch.cursor, fetch.reached) = (cursor.saturating_add(step), fetch.reached.max(Some(at)));
+        fetch.is_complete = page.is_empty();
         fetch.is_done = page.is_empty() || fetch.pages.len() >= fetch.most_pages;
         fetch.pages.extend((!page.is_empty()).then(|| (at, page.into())));
         Ok(())
@@ -110,7 +162,9 @@ impl Replay {
             let is_awaited = fetch.reached < Some(needed);
             fetch.waited_ms += if is_awaited { ASK_EVERY_MS } else { 0 };
             fetch.is_done = fetch.waited_ms > PATIENCE_MS + STEP_MS;
-            if is_awaited || fetch.pages.len() < MOST_WAITING {
+            let is_wanted = is_awaited || fetch.pages.len() < MOST_WAITING;
+            if is_wanted && millis(now) >= fetch.asked_at + fetch.ask_every_ms {
+                fetch.asked_at = millis(now);
                 let recall = Recall { time: self.dates.clone(), cursor: fetch.cursor };
                 ask(source, postcard::to_slice(&recall, body).expect("it is short"));
             }
@@ -129,11 +183,16 @@ impl Replay {
             while let Some((at, page)) = fetch.pages.pop_front_if(|(at, _)| *at <= needed) {
                 // What is malformed is a hole.
                 _ = self.receiver.on_spooled(source, mono(at), &page);
+                fetch.played = fetch.played.max(Some(at));
+                fetch.has_news |= (self.gap.time.start + 1..self.gap.time.end).contains(&at);
             }
             fetch.waited_ms = (fetch.waited_ms - STEP_MS).max(0);
         }
         self.ahead.append(self.receiver.take_spooled(mono(self.time.start)));
         self.ahead.move_until(mono(self.time.start), stream);
+        if self.is_in_lull() {
+            self.time.end = self.time.start;
+        }
         true
     }
 

@@ -58,7 +58,7 @@ use crate::disk::Disk;
 use crate::driver::{Driver, NodeHandle, QUEUE};
 use crate::host::Clock;
 pub use crate::host::{Host, SystemHost};
-use crate::ingest::Ingest;
+use crate::ingest::{Baselines, Ingest};
 use crate::metrics::Metrics;
 use crate::peers::Peers;
 use crate::revisions::{Follower, Revisions};
@@ -124,6 +124,7 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
     // Reports come first: the peers can do without their UDP port, if a configuration gives both one number.
     let ingest = Ingest::start(
         &config,
+        Arc::new(Baselines::open(&config.data_dir)),
         cluster_clock.over(clock.clone()),
         metrics.ingest.clone(),
         inputs.clone(),

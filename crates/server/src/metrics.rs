@@ -73,6 +73,7 @@ pub struct IngestMetrics {
     pub dropped: [Counter; DropReason::ALL.len()],
     pub overflowed: Counter,
     pub notes: Counter,
+    pub thinned: Counter,
     pub senders_behind: Gauge,
     all_dropped: Labelled<Counter>,
 }
@@ -368,6 +369,7 @@ impl IngestMetrics {
                 .map(|why| get(&all_dropped, &[("reason", why.label()), ("by", "server")])),
             overflowed: get(&all_dropped, &[("reason", "overflow"), ("by", "kernel")]),
             notes: add(r, "notes_sent", "Notes sent back to vantages"),
+            thinned: add(r, "samples_thinned", "Relayed samples that overload made an owner thin out"),
             senders_behind: add(
                 r,
                 "senders_behind",

@@ -43,7 +43,7 @@ pub struct Settings {
 }
 
 /// The routers of a cell.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Roster {
     /// Sorted. Deliveries name a router by its place in here.
     pub routers: Vec<VantageId>,
@@ -367,6 +367,11 @@ impl Tracker {
     pub fn calm_until(&self) -> Option<Mono> {
         let at = self.polled_at.filter(|&at| at >= 0)?;
         self.shards.all.iter().map(|shard| shard.calm_until(at)).min()?.map(mono)
+    }
+
+    /// Whether it has baselines.
+    pub fn is_warm(&self) -> bool {
+        self.cell.routers.is_warm()
     }
 
     /// A block that passes the test for a flood, and has no name yet. There is no calm meanwhile.

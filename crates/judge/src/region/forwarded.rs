@@ -198,6 +198,9 @@ impl RegionJudge {
         for handover in links {
             self.links.iter_mut().for_each(|judge| judge.recall_normals(&handover.witnesses));
         }
+        if let Some(owners) = self.owners().filter(|_| !victims.is_empty()) {
+            owners.post(crate::owners::Order::Handovers(victims.iter().copied().cloned().collect()));
+        }
         let Some(mut trackers) = self.tracking.lock() else { return };
         let recorded_until = trackers.on_receipt(page.receipt);
         if self.acquainted.is_some_and(|at| at <= now) {
@@ -214,5 +217,6 @@ impl RegionJudge {
     /// Panics if one is broken. It looks at everything, so it is for simulations.
     pub fn check_invariants(&self) {
         self.tracking.lock().into_iter().for_each(|trackers| trackers.check_invariants());
+        self.owners().into_iter().for_each(crate::Owners::check_invariants);
     }
 }

@@ -86,6 +86,9 @@ impl RegionJudge {
             let delivered = self.admit_samples(now, page)?.map(|samples| samples.deliver(now.mono, answer));
             return delivered.transpose().map(|_| None);
         }
+        if page.is_relayed() {
+            return self.admit_relayed(now, now.mono, page)?.deliver(now, answer).map(|()| None);
+        }
         if page.header.kind == Kind::Spells {
             return self.on_spells(now, page).map(|()| None);
         }
@@ -110,7 +113,7 @@ impl RegionJudge {
             return Err(DropReason::Malformed);
         }
         let (stamp, place) = (self.admit(now, page)?, page.holder.source as usize);
-        let weighed_until = self.weighed_until(now, place);
+        let weighed_until = self.weighed_until(now, place).min(self.looked_until(now, place));
         let vouched = &mut self.sources[place].vouched;
         let looked_until = vouched.on_page(stamp, calm, is_held).min(weighed_until);
         let risen_at = vouched.risen_at(stamp, calm);

@@ -148,12 +148,18 @@ pub struct TrackerNews {
     pub stamp: UnixMs,
     pub runs: Vec<Run>,
     pub sizes: Vec<SizeNow>,
+    pub watched: Vec<Watched>,
     /// When they last played tapes, by the monotonic clock, until they know that the ledger has those runs. A receipt
     /// to their `boot` says so, with this as its mark of new runs.
     pub played_at_ms: Option<u64>,
 }
 
 impl TrackerNews {
+    pub fn blank(region: crate::names::RegionName, boot: Boot) -> Self {
+        let (stamp, runs, sizes, watched, played_at_ms) = Default::default();
+        Self { region, boot, stamp, runs, sizes, watched, played_at_ms }
+    }
+
     /// The monotonic clock, with a day to spare: the first samples that a judge is sent may be from before its start.
     pub fn clock() -> OwnerClock {
         OwnerClock::new(Now { wall: UnixMs(86_400_000), ..Now::default() })

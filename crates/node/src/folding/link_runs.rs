@@ -9,7 +9,7 @@ use floodwatch_model::ids::{CellId, GroupId};
 use floodwatch_model::link::Level;
 use floodwatch_model::run::{
     Boot, Incarnation, OwnerClock, Period, Run, RunId, RunIds, RunState, Size, SizeNow, TrackerNews,
-    Versions, Witness,
+    Versions, Watched, Witness,
 };
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::verdict::{Evidence, FloodKind, Ruling};
@@ -130,7 +130,7 @@ impl LinkRuns {
         }
     }
 
-    pub(crate) fn on_tracked(&mut self, now: Mono, TrackerNews { boot, runs, sizes, .. }: TrackerNews) {
+    pub(crate) fn on_tracked(&mut self, now: Mono, TrackerNews { boot, runs, sizes, watched, .. }: TrackerNews) {
         // Each judge's numbers begin at a random place among 2^48, far from those of the links.
         let first = boot.0 >> 16 | 1 << 48;
         for mut run in runs {
@@ -140,6 +140,9 @@ impl LinkRuns {
         }
         for size in sizes {
             self.outbox.put_size(now, SizeNow { number: first + size.number, ..size });
+        }
+        for Watched { cell, period } in watched {
+            self.outbox.watch(cell, period.map(|date| self.clock.convert(date, TrackerNews::clock())));
         }
     }
 

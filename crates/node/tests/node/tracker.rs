@@ -37,6 +37,7 @@ impl Tracker {
             stamp,
             runs: Vec::new(),
             sizes: Vec::new(),
+            watched: Vec::new(),
             played_at_ms: None,
         };
         let (now, topology) = (reading(now), node.topology());

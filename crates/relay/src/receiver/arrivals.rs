@@ -43,6 +43,10 @@ impl Arrivals {
         self.below
     }
 
+    pub fn below_at(&self) -> Ms {
+        self.below_at
+    }
+
     pub fn has_holes(&self) -> bool {
         !self.runs.is_empty()
     }

@@ -1,8 +1,9 @@
-//! The time that an owner has missed, and when to replay it.
+//! The time that an owner has missed of each sender, and when to replay it.
 //!
 //! A sender that is back shows what the owner has missed of it. If that is of more routers than may lie, it is replayed at
-//! once. So it is otherwise, but only once a minute. A sender's holes never go back in time, so liars can make an owner
-//! weigh each moment about twice, and no more often.
+//! once. All else shares one turn a minute: the holes of few routers, the time before a sender's restart, and what an
+//! earlier replay has left. A sender's holes never go back in time, so liars can make an owner weigh each moment about
+//! twice, and no more often.
 
 use std::ops::Range;
 
@@ -12,65 +13,100 @@ use floodwatch_stream::time::{LONG_AGO, Ms};
 const SHORTEST_MS: Ms = 1000;
 /// Senders that return together are heard within this long.
 const GATHER_MS: Ms = 60;
-const LIARS_TURN_EVERY_MS: Ms = 60_000;
+const TURN_EVERY_MS: Ms = 60_000;
 
-pub struct Gaps {
-    /// For each sender, no time before this is wanted any more.
-    since: Vec<Ms>,
-    /// Whether each has a part in the gap.
-    has_missed: Vec<bool>,
-    gap: Option<Range<Ms>>,
-    found_at: Option<Ms>,
-    liars_turn_at: Ms,
+/// Time that an owner has missed, and that its senders' rings may hold.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Gap {
+    pub time: Range<Ms>,
+    /// The places of the senders that have a part in it, in order.
+    pub senders: Vec<usize>,
+    /// Whether it is of more routers than may lie, and they have just returned.
+    pub is_urgent: bool,
 }
 
-impl Gaps {
-    pub fn new(senders: usize, since: Ms) -> Self {
-        let (since, has_missed) = (vec![since; senders], vec![false; senders]);
-        Self { since, has_missed, gap: None, found_at: None, liars_turn_at: LONG_AGO }
+pub struct Gaps {
+    pub senders: Vec<Missed>,
+    found_at: Option<Ms>,
+    turn_at: Ms,
+}
+
+/// What an owner lacks of one sender.
+#[derive(Clone)]
+pub struct Missed {
+    /// No hole before this is wanted any more.
+    pub since: Ms,
+    pub time: Option<Range<Ms>>,
+    /// Whether some of that is a hole which no replay has tried to fill.
+    pub is_fresh: bool,
+}
+
+impl Missed {
+    pub fn since(since: Ms) -> Self {
+        Self { since, time: None, is_fresh: false }
     }
 
     /// The part of a hole that is worth a replay.
-    pub fn wanted(&self, sender: usize, hole: Range<Ms>) -> Option<Range<Ms>> {
-        Some(hole.start.max(self.since[sender])..hole.end)
-            .filter(|it| it.end.saturating_sub(it.start) >= SHORTEST_MS)
+    pub fn wanted(&self, hole: Range<Ms>) -> Option<Range<Ms>> {
+        Some(hole.start.max(self.since)..hole.end).filter(|it| it.end.saturating_sub(it.start) >= SHORTEST_MS)
     }
 
-    pub fn on_hole(&mut self, sender: usize, hole: Range<Ms>) {
-        if let Some(hole) = self.wanted(sender, hole) {
-            (self.since[sender], self.has_missed[sender]) = (hole.end, true);
-            let known = self.gap.get_or_insert(hole.clone());
-            *known = known.start.min(hole.start)..known.end.max(hole.end);
-        }
+    /// Records of that time were lost.
+    pub fn on_hole(&mut self, hole: Range<Ms>) {
+        self.is_fresh |= self.on_silence(hole);
     }
 
-    pub fn has_missed(&self, sender: usize) -> bool {
-        self.has_missed[sender]
+    /// The sender was down for that time, or was cut off before it went down. Says whether that is worth a replay.
+    pub fn on_silence(&mut self, silence: Range<Ms>) -> bool {
+        let Some(time) = self.wanted(silence) else { return false };
+        self.since = time.end;
+        self.put_back(time);
+        true
     }
 
-    /// `is_honest` says whether the senders that have missed time have more routers than may lie.
-    pub fn poll(&mut self, now: Ms, is_honest: impl FnOnce(&Self) -> bool) -> Option<Range<Ms>> {
-        if self.gap.is_none() || now < *self.found_at.get_or_insert(now) + GATHER_MS {
-            return None;
+    /// For time that waits for a turn.
+    pub fn put_back(&mut self, time: Range<Ms>) {
+        let known = self.time.get_or_insert(time.clone());
+        *known = known.start.min(time.start)..known.end.max(time.end);
+    }
+}
+
+impl Gaps {
+    /// It wants no hole yet.
+    pub fn new(senders: usize) -> Self {
+        Self { senders: vec![Missed::since(Ms::MAX); senders], found_at: None, turn_at: LONG_AGO }
+    }
+
+    /// `is_urgent` says whether the senders with fresh holes have more routers than may lie. Only those that are heard
+    /// can answer, so the others wait.
+    pub fn poll(&mut self, now: Ms, is_urgent: bool, is_heard: impl Fn(usize) -> bool) -> Option<Gap> {
+        let is_ready = |&place: &usize| self.senders[place].time.is_some() && is_heard(place);
+        let is_due = is_urgent || now >= self.turn_at;
+        let senders = Vec::from_iter((0..if is_due { self.senders.len() } else { 0 }).filter(is_ready));
+        self.found_at = (!senders.is_empty()).then(|| self.found_at.unwrap_or(now));
+        self.found_at.take_if(|found_at| now >= *found_at + GATHER_MS)?;
+        if !is_urgent {
+            self.turn_at = now + TURN_EVERY_MS;
         }
-        self.found_at = None;
-        match is_honest(self) {
-            true => {}
-            false if now < self.liars_turn_at => return None,
-            false => self.liars_turn_at = now + LIARS_TURN_EVERY_MS,
-        }
-        self.has_missed.fill(false);
-        self.gap.take()
+        let take = |&place: &usize| {
+            self.senders[place].is_fresh = false;
+            self.senders[place].time.take()
+        };
+        let time =
+            senders.iter().filter_map(take).reduce(|one, next| one.start.min(next.start)..one.end.max(next.end))?;
+        Some(Gap { time, senders, is_urgent })
     }
 }
 
 #[test]
 fn a_liar_gets_one_replay_a_minute_and_none_of_the_same_time() {
-    let (mut gaps, mut replays) = (Gaps::new(2, 0), Vec::new());
+    let (mut gaps, mut replays) = (Gaps::new(2), Vec::new());
+    gaps.senders.fill(Missed::since(0));
     for now in (0..150_000).step_by(20) {
-        gaps.on_hole(0, 0..now);
-        (now == 130_000).then(|| gaps.on_hole(1, 125_000..now));
-        replays.extend(gaps.poll(now, |it| it.has_missed(0) && it.has_missed(1)));
+        gaps.senders[0].on_hole(0..now);
+        (now == 130_000).then(|| gaps.senders[1].on_hole(125_000..now));
+        let is_urgent = gaps.senders.iter().all(|it| it.is_fresh);
+        replays.extend(gaps.poll(now, is_urgent, |_| true).map(|gap| gap.time));
     }
     assert_eq!(replays, [0..1000, 1000..61_000, 61_000..121_000, 121_000..130_000]);
 }

@@ -74,6 +74,21 @@ impl Inflow {
         }
     }
 
+    /// Takes all that `old` knows of the same sender, but keeps its own routers and budget.
+    pub fn succeed(&mut self, old: &mut Self) {
+        for feed in &mut self.feeds {
+            if let Some(former) = old.place_of(feed.vantage) {
+                *feed = Feed { router: feed.router, ..old.feeds[former] };
+            }
+        }
+        std::mem::swap(self, old);
+        std::mem::swap(&mut self.feeds, &mut old.feeds);
+        if self.pages_per_s != old.pages_per_s {
+            std::mem::swap(&mut self.standby, &mut old.standby);
+            (self.pages_per_s, self.allowance) = (old.pages_per_s, old.allowance.clone());
+        }
+    }
+
     #[inline]
     pub fn place_of(&self, vantage: VantageId) -> Option<usize> {
         // Routers are mostly numbered without gaps.

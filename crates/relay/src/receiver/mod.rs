@@ -10,8 +10,7 @@ mod gaps;
 mod inflow;
 mod losses;
 mod router;
-
-use std::ops::Range;
+mod succession;
 
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::Mono;
@@ -21,12 +20,13 @@ use floodwatch_stream::time::{LONG_AGO, Ms, millis, mono};
 use floodwatch_stream::{Event, Stream, Summary, Survivor};
 
 use self::cold_links::ColdLinks;
-use self::gaps::Gaps;
+pub use self::gaps::Gap;
+use self::gaps::{Gaps, Missed};
 use self::inflow::{Feed, Inflow};
 use self::router::Router;
 use crate::page::Head;
 use crate::record::{self, Record, Samples};
-use crate::{GIVE_UP_AFTER_MS, REPEAT_FOR_MS};
+use crate::{GIVE_UP_AFTER_MS, REPEAT_FOR_MS, Replay};
 
 /// How often it looks at its twins, holes and silent senders.
 const ROUND_MS: Ms = 20;
@@ -47,6 +47,8 @@ pub struct Source {
 pub struct Receiver {
     inflows: Vec<Inflow>,
     routers: Vec<Router>,
+    /// In the same order.
+    vantages: Vec<VantageId>,
     liars: usize,
     output: Output,
     gaps: Gaps,
@@ -88,9 +90,10 @@ impl Receiver {
         Self {
             inflows: sources.iter().enumerate().map(&mut inflow).collect(),
             routers: group,
+            vantages: routers.to_vec(),
             liars,
             output: Output { stream: Stream::default(), samples: Vec::new(), dice: Dice { state: seed } },
-            gaps: Gaps::new(sources.len(), Ms::MAX),
+            gaps: Gaps::new(sources.len()),
             cold_links: ColdLinks::default(),
             hearing: Hearing::Deaf,
             round_at: LONG_AGO,
@@ -124,7 +127,11 @@ impl Receiver {
             (self.inflows[source].date(head, written_at), LONG_AGO, Ok(()));
         for (number, record) in (head.first..).zip(std::iter::from_fn(|| record::split_off(&mut records))) {
             let at = sent_at - record::age_ms(record, head.sent_at());
+            let before = self.inflows[source].arrivals.below_at();
             if self.inflows[source].arrivals.add(number, at) {
+                if number == 0 {
+                    self.gaps.senders[source].on_silence(before..at);
+                }
                 newest = newest.max(at);
                 outcome = outcome.and(self.on_record(source, number, at, record));
             }
@@ -171,7 +178,7 @@ impl Receiver {
 
     /// Gives up holes as [`arrivals::Arrivals::give_up`] does, and takes the marks that no hole is before.
     fn settle(&mut self, source: usize, floor: u64, before: Ms) {
-        self.inflows[source].arrivals.give_up(floor, before, |hole| self.gaps.on_hole(source, hole));
+        self.inflows[source].arrivals.give_up(floor, before, |hole| self.gaps.senders[source].on_hole(hole));
         let below = self.inflows[source].arrivals.below();
         while let Some(first) = self.inflows[source].held_marks.first_entry().filter(|it| *it.key() < below) {
             let (at, bytes) = first.remove();
@@ -204,12 +211,17 @@ impl Receiver {
         if now >= before + ROUND_MS {
             self.round_at = now;
             self.listen(now);
-            if !matches!(self.hearing, Hearing::Waiting { .. }) {
+            if !self.is_waiting() {
                 self.round(now, now - before);
             }
         }
         self.cold_links.poll(now, &mut self.output.stream);
-        (!matches!(self.hearing, Hearing::Waiting { .. })).then_some(&mut self.output.stream)
+        (!self.is_waiting()).then_some(&mut self.output.stream)
+    }
+
+    /// Whether the last poll gave nothing.
+    pub fn is_waiting(&self) -> bool {
+        matches!(self.hearing, Hearing::Waiting { .. })
     }
 
     /// The cold link with that place has carried so many packets to victims, as the live owner counts them.
@@ -224,26 +236,54 @@ impl Receiver {
         &mut self.output.stream
     }
 
-    /// It looks for gaps from then on. That is where the owner's last start left off.
-    pub fn find_gaps_since(&mut self, time: Mono) {
-        self.gaps = Gaps::new(self.inflows.len(), millis(time));
+    /// It looks for each source's gaps from then on. That is where the owner's last start left off.
+    pub fn find_gaps_since(&mut self, time: impl Fn(usize) -> Mono) {
+        self.gaps.senders = (0..self.inflows.len()).map(|it| Missed::since(millis(time(it)))).collect();
     }
 
-    /// Time that the owner has missed, and that its senders' rings may hold. Call it with each poll.
-    pub fn take_gap(&mut self, now: Mono) -> Option<Range<Mono>> {
-        let Self { gaps, routers, liars, .. } = self;
-        let gap =
-            gaps.poll(millis(now), |gaps| are_over(*liars, routers, |sender| gaps.has_missed(sender)))?;
-        Some(mono(gap.start)..mono(gap.end))
-    }
-
-    /// Whether more routers than may lie have missed time that no repeat can fill, and that is yet to be given as a gap.
-    pub fn awaits_gap(&self) -> bool {
-        are_over(self.liars, &self.routers, |sender| {
-            let open =
-                self.inflows[sender].arrivals.first_hole().and_then(|hole| self.gaps.wanted(sender, hole));
-            self.gaps.has_missed(sender) || open.is_some_and(|it| it.end - it.start > REPEAT_FOR_MS)
+    /// For each source, the time before which it has missed nothing, apart from the gaps that it has given.
+    pub fn whole_until(&self) -> impl Iterator<Item = Mono> {
+        self.gaps.senders.iter().zip(&self.inflows).map(|(missed, inflow)| match &missed.time {
+            Some(time) => mono(time.start),
+            None => mono(missed.since.max(inflow.arrivals.below_at())),
         })
+    }
+
+    /// Call it with each poll while a replay could begin.
+    pub fn take_gap(&mut self, now: Mono) -> Option<Gap> {
+        let (now, is_urgent) = (millis(now), self.has_urgent_gap(now));
+        self.gaps.poll(now, is_urgent, |source| self.inflows[source].heard_until > now - DEAF_AFTER_MS)
+    }
+
+    /// Takes back what a replay has not played of its gap.
+    pub fn put_back(&mut self, replay: &Replay) {
+        replay.rest().for_each(|(source, time)| self.gaps.senders[source].put_back(time));
+    }
+
+    /// Whether the next gap will be urgent.
+    pub fn has_urgent_gap(&self, now: Mono) -> bool {
+        self.are_over_heard(now, |missed, _| missed.is_fresh)
+    }
+
+    /// The same, or it will be once the holes that no repeat can fill have been given up.
+    pub fn awaits_gap(&self, now: Mono) -> bool {
+        self.are_over_heard(now, |missed, inflow| {
+            let open = inflow.arrivals.first_hole().and_then(|hole| missed.wanted(hole));
+            missed.is_fresh || open.is_some_and(|it| it.end - it.start > REPEAT_FOR_MS)
+        })
+    }
+
+    fn are_over_heard(&self, now: Mono, holds: impl Fn(&Missed, &Inflow) -> bool) -> bool {
+        let holds = |source: usize| {
+            let inflow = &self.inflows[source];
+            holds(&self.gaps.senders[source], inflow) && inflow.heard_until > millis(now) - DEAF_AFTER_MS
+        };
+        (0..self.inflows.len()).any(holds) && are_over(self.liars, &self.routers, holds)
+    }
+
+    /// The time of each source's newest record.
+    pub fn sources_heard_until(&self) -> impl Iterator<Item = Mono> {
+        self.inflows.iter().map(|inflow| mono(inflow.heard_until.max(0)))
     }
 
     /// Whether each is heard, and its budget.

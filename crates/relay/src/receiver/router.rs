@@ -50,6 +50,14 @@ impl Default for Router {
 }
 
 impl Router {
+    /// Takes over from the same router before a revision. `reading` is the twin that was read, if it still is one.
+    pub fn succeed(&mut self, old: Self, reading: Option<Twin>) {
+        *self = Self { twins: std::mem::take(&mut self.twins), reading, ..old };
+        if reading.is_none() {
+            (self.since, self.share_before) = (self.read_until + TWINS_APART_MS, 0.0);
+        }
+    }
+
     /// Whether this twin is read. The first to be heard is.
     #[inline]
     pub fn reads(&mut self, twin: Twin) -> bool {

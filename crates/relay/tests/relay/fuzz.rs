@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use floodwatch_model::sample::{Coverage, Delivery, Sample};
 use floodwatch_model::time::{Now, UnixMs};
-use floodwatch_relay::Replay;
+use floodwatch_relay::{Gap, Replay};
 use floodwatch_stream::time::{Ms, millis, mono};
 use floodwatch_stream::{Event, Intake, Stream};
 use proptest::prelude::*;
@@ -84,7 +84,8 @@ proptest! {
         let (mut live, mut stream) = (receiver(), Stream::default());
         live.on_page(mono(START), 0, mono(START), &PAGES[0], |_| {}).unwrap();
         let now = Now { wall: UnixMs(START as u64), mono: mono(START) };
-        let mut replay = Replay::new(now, mono(START - 13_000)..mono(START - 3000), &live, receiver());
+        let gap = Gap { time: START - 13_000..START - 3000, senders: vec![0], is_urgent: true };
+        let mut replay = Replay::new(now, gap, &live, receiver());
         for (cursor, (page, date)) in (0_u64..).zip(answers) {
             let head = postcard::to_stdvec(&((START - 1500) as u16, cursor, 1_u64, date)).unwrap();
             prop_assert_eq!(replay.on_recalled(0, &[head, page].concat()), Ok(()));

@@ -43,10 +43,13 @@ pub async fn healthz(State(api): State<Arc<Api>>) -> Answer<&'static str> {
 /// Whether the server has caught up
 #[utoipa::path(get, path = "/readyz", security(()), responses(
     (status = 200, description = "It has caught up, and a majority of the ledger answers it", body = String),
-    (status = 503, description = "It is catching up, or has no quorum", body = Refusal),
+    (status = 503, description = "It is catching up, is learning baselines, or has no quorum", body = Refusal),
 ))]
 pub async fn readyz(State(api): State<Arc<Api>>) -> Answer<&'static str> {
     match api.call(|node, now| node.is_ready(now)).await? {
+        true if !api.ingest.are_owners_ready() => {
+            Err(Refusal::unavailable("learning the baselines of the cells that are relayed to it"))
+        }
         true => Ok("ready\n"),
         false => Err(Refusal::unavailable("catching up, or without a quorum: /v1/regions gives the reason")),
     }

@@ -16,6 +16,7 @@ use floodwatch_model::wire::DropReason;
 use floodwatch_model::wire::note::Relearn;
 use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_node::REVISION_GRACE;
+use floodwatch_owner::Saved;
 use parking_lot::{Mutex, MutexGuard};
 
 /// From the node. A reader carries it out at its next step, since the node must never wait for a judge.
@@ -80,11 +81,16 @@ impl Revision {
 }
 
 impl Judges {
-    pub fn new(config: &ServerConfig) -> Self {
+    /// `saved` is for the owners that no earlier judge hands on.
+    pub fn new(config: &ServerConfig, saved: Arc<[Saved]>) -> Self {
         let mut assignments = Assignment::all(&config.topology, &config.name);
         // The server's own file may never have been applied, so it judges only by a version of the ledger.
         assignments.retain(|_| config.configuration.is_some());
-        Self::of(&config.topology, assignments, &config.fleet_secret, config.former_secret.as_ref())
+        let is_relayed = std::env::var_os("FLOODWATCH_RELAY").is_some();
+        assignments.iter_mut().for_each(|it| it.is_relayed = is_relayed);
+        let judges = Self::of(&config.topology, assignments, &config.fleet_secret, config.former_secret.as_ref());
+        judges.all().for_each(|judge| judge.lock().set_saved(saved.clone()));
+        judges
     }
 
     fn of(

@@ -3,6 +3,8 @@
 //! It shares no thread, socket or queue with verdicts but the channel that carries its findings, whose
 //! rate the judges bound. However much arrives here, the most that can happen is that reports are lost.
 
+mod baselines;
+mod forwarded;
 mod judges;
 mod owners;
 mod parts;
@@ -15,6 +17,7 @@ mod weighers;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -34,6 +37,7 @@ use floodwatch_udp::Rhythm;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::mpsc;
 
+pub use self::baselines::Baselines;
 use self::judges::{Judges, Order};
 use self::owners::Owners;
 use self::parts::Parts;
@@ -58,6 +62,7 @@ pub struct Ingest(Arc<Shared>);
 impl Ingest {
     pub fn start(
         config: &ServerConfig,
+        baselines: Arc<Baselines>,
         clock: Clock,
         metrics: IngestMetrics,
         inputs: mpsc::Sender<Input>,
@@ -66,9 +71,10 @@ impl Ingest {
         let address = config.listen.reports;
         let port = sorter::bind(address, rand::random())
             .with_context(|| format!("cannot listen for reports on {address}"))?;
+        port.stamp_arrivals()?;
         let port = Arc::new(port);
         let parts = Parts::start(config, port.clone(), metrics.senders_behind.clone())?;
-        let judges = RwLock::new(Judges::new(config));
+        let judges = RwLock::new(Judges::new(config, baselines.all()));
         // Half the cores stay free for verdicts, and for the kernel's share of the work.
         let readers = (thread::available_parallelism()?.get() / 2).clamp(1, sorter::TURNS);
         let shared = Arc::new(Shared {
@@ -77,19 +83,29 @@ impl Ingest {
             judges,
             owners: Owners::default(),
             weighers: Weighers::default(),
+            forwarded: Default::default(),
+            baselines,
+            are_owners_ready: false.into(),
             orders: Mutex::default(),
             clock,
             inputs,
             unconfirmed,
             metrics,
         });
+        shared.baselines.start_writing()?;
         shared.start_weighers(readers)?;
+        shared.start_forwarded(readers)?;
         floodwatch_udp::start(
             &shared.port,
             RHYTHM,
             (0..readers).map(|_| Reader::new(shared.clone())).collect(),
         )?;
         Ok(Arc::new(Self(shared)))
+    }
+
+    /// Whether, at some time since its start, each of its owners was warm or heard no sender.
+    pub fn are_owners_ready(&self) -> bool {
+        self.0.are_owners_ready.load(Relaxed)
     }
 
     pub fn set_held(&self, held: &Arc<HeldBatches>) {
@@ -134,7 +150,8 @@ impl Ingest {
     /// that it adds may have been there for long.
     pub fn reconfigure(&self, config: &ServerConfig, age: Option<Duration>) {
         self.0.approach(config.topology.prefixes());
-        let next = Judges::new(config);
+        self.0.approach_forwarded(config.topology.prefixes());
+        let next = Judges::new(config, self.0.baselines.all());
         self.0.judges.write().revise(self.0.clock.now().mono, next, age);
         self.0.parts.reconfigure(config);
     }

@@ -2,7 +2,9 @@
 
 use std::mem;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant, SystemTime};
 
 use floodwatch_judge::{Output, RegionJudge, Verified};
 use floodwatch_model::keys::Sender;
@@ -13,11 +15,13 @@ use floodwatch_udp::{Datagram, Origin, Port};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::mpsc;
 
+use super::baselines::Baselines;
+use super::forwarded::Job;
 use super::judges::{Judges, Order};
 use super::owners::Owners;
 use super::parts::Parts;
 use super::sorter::SINKS;
-use super::weighers::{Job, Weighers};
+use super::weighers::Weighers;
 use crate::host::Clock;
 use crate::input::Input;
 use crate::metrics::IngestMetrics;
@@ -25,6 +29,8 @@ use crate::unconfirmed::Sightings;
 
 const VIEWS_EVERY: Duration = Duration::from_millis(250);
 const VIEWS_PER_STATES: u32 = 4;
+/// Every sender that runs is heard within so many.
+const LISTENING_VIEWS: u32 = 4;
 /// A collector's news comes in several pages, and any of them may complete an alarm. So for this long after one, pages
 /// gather only briefly. A lone vantage may lie, and cannot ask for that.
 const HASTE_LASTS: Duration = Duration::from_millis(2);
@@ -36,6 +42,9 @@ pub struct Shared {
     pub parts: Arc<Parts>,
     pub owners: Owners,
     pub weighers: Weighers,
+    pub forwarded: super::forwarded::Weighers,
+    pub baselines: Arc<Baselines>,
+    pub are_owners_ready: AtomicBool,
     /// Emptied at each step.
     pub orders: Mutex<Vec<Order>>,
     pub clock: Clock,
@@ -91,8 +100,15 @@ impl floodwatch_udp::Reader for Reader {
     fn take(&mut self, datagrams: &[Datagram]) {
         let shared = &*self.shared;
         let (judges, parts, now) = (shared.judges.read(), &shared.parts, shared.clock.now());
-        for Datagram { bytes, origin, .. } in datagrams {
+        let kernels_now = SystemTime::now();
+        for Datagram { bytes, origin, arrived } in datagrams {
             let mut taken = judges.current.open(bytes).and_then(|(page, judge)| {
+                if page.is_relayed() {
+                    let waited = arrived.and_then(|at| kernels_now.duration_since(at).ok()).unwrap_or_default();
+                    let admitted = judge.lock().admit_relayed(now, Mono(now.mono.0.saturating_sub(waited)), &page)?;
+                    shared.queue(now.mono, admitted, page.is_urgent(), *origin);
+                    return Ok(());
+                }
                 match shared.judge_page(now, &mut judge.lock(), &page, Some(*origin))? {
                     // Its owner repeats a batch until the ledger holds it, so no reader waits for room.
                     Some(runs) => {
@@ -105,12 +121,15 @@ impl floodwatch_udp::Reader for Reader {
                 }
                 Ok(())
             });
-            // These take no runs, since the key that sealed them may have been revoked.
+            // These take no runs and no samples, since the key that sealed them may have been revoked.
             for (_, former) in &judges.former {
                 let answer_to = taken.is_err().then_some(*origin);
                 let judged = former
                     .open(bytes)
-                    .and_then(|(page, judge)| shared.judge_page(now, &mut judge.lock(), &page, answer_to));
+                    .and_then(|(page, judge)| match page.is_relayed() {
+                        true => Err(DropReason::UnknownKey),
+                        false => shared.judge_page(now, &mut judge.lock(), &page, answer_to),
+                    });
                 taken = judged.map(drop).or(taken);
             }
             match taken {
@@ -152,12 +171,16 @@ impl floodwatch_udp::Reader for Reader {
         }
         let judges = shared.judges.read();
         self.due = judges.all().map(|judge| shared.poll(&mut judge.lock())).min();
-        shared.weighers.set_turns(judges.all().filter_map(|judge| judge.lock().turn()).collect());
+        shared.weighers.set_owners(judges.all().filter_map(|judge| judge.lock().owners().cloned()).collect());
+        shared.forwarded.set_turns(judges.all().filter_map(|judge| judge.lock().turn()).collect());
         if now.mono < self.views_due {
             return;
         }
         (self.views_due, self.views) = (now.mono + VIEWS_EVERY, self.views + 1);
         self.count_kernel_drops();
+        let has_listened = self.views > LISTENING_VIEWS;
+        let is_ready = |judge: &Mutex<RegionJudge>| judge.lock().are_owners_warm().unwrap_or(has_listened);
+        shared.are_owners_ready.fetch_or(judges.current.regions().all(is_ready), Relaxed);
         let tell = |input| _ = shared.inputs.try_send(input);
         for mut judge in judges.current.regions().map(Mutex::lock) {
             judge.views(now).map(Input::View).for_each(tell);
@@ -196,7 +219,7 @@ impl Shared {
         let region = judge.assignment().region.clone();
         if page.has_samples() {
             if let Some(samples) = judge.admit_samples(now, page)? {
-                self.queue(now.mono, Job { region, samples, is_urgent: page.is_urgent(), answer_to });
+                self.queue_forwarded(now.mono, Job { region, samples, is_urgent: page.is_urgent(), answer_to });
             }
             return Ok(None);
         }
@@ -223,7 +246,7 @@ impl Shared {
                 Output::Unconfirmed(region, list) => Input::Unconfirmed(region, list),
             });
         });
-        if let Some(news) = judge.poll_lease(now.mono) {
+        for news in [judge.poll_lease(now.mono), judge.poll_owners_lease(now.mono)].into_iter().flatten() {
             _ = self.inputs.blocking_send(Input::Tracked(news));
         }
         instant + judge.next_poll().since(now.mono)

@@ -1,15 +1,17 @@
-//! The threads that run the judges' own trackers. Weighing a large cell takes many milliseconds, and neither its links nor
-//! any collector's runs may wait for that.
+//! The threads that run the judges' owners. Weighing a large cell takes many milliseconds, and neither its links nor any
+//! collector's runs may wait for that.
 //!
 //! Each region has its own queue, and any free thread takes the region that has been due longest. One thread has a region
 //! at a time, so its runs reach the node in order.
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::{io, thread};
+use std::time::Duration;
+use std::{io, mem, thread};
 
-use floodwatch_judge::{SampleQueue, Samples, Turn};
+use floodwatch_judge::{Owners, PageQueue, RelayedPage};
 use floodwatch_model::groups::PrefixList;
+use floodwatch_model::keys::Sender;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::Mono;
 use floodwatch_model::wire::DropReason;
@@ -20,26 +22,21 @@ use super::RHYTHM;
 use super::reader::Shared;
 use crate::input::Input;
 
-type Pages = Mutex<SampleQueue<Option<Origin>>>;
-
-pub struct Job {
-    pub region: RegionName,
-    pub samples: Samples,
-    pub is_urgent: bool,
-    pub answer_to: Option<Origin>,
-}
-
 #[derive(Default)]
 pub struct Weighers {
     regions: Mutex<HashMap<RegionName, RegionWork>>,
     calls: Condvar,
 }
 
+/// Where each sender's last page came from.
+type Origins = HashMap<Sender, Origin>;
+
 #[derive(Default)]
 struct RegionWork {
-    pages: Arc<Pages>,
+    pages: PageQueue<Origin>,
     /// None until a reader's step has found its judge.
-    turn: Option<Turn>,
+    owners: Option<Owners>,
+    origins: Origins,
     due: Mono,
     /// A large cell's turn costs much the same for one page as for many, so pages gather for as long as the last took.
     rests_until: Mono,
@@ -48,20 +45,23 @@ struct RegionWork {
 
 impl RegionWork {
     fn next_turn(&self) -> Option<Mono> {
-        (self.turn.is_some() && !self.is_taken).then_some(self.due.max(self.rests_until))
+        (self.owners.is_some() && !self.is_taken).then_some(self.due.max(self.rests_until))
     }
 }
 
 impl Weighers {
-    /// From now on these are the trackers to be weighed. Of two for one region, the first counts.
-    pub fn set_turns(&self, turns: Vec<Turn>) {
+    /// From now on these are the owners to be run. Of two for one region, the first counts.
+    pub fn set_owners(&self, all: Vec<Owners>) {
         let mut regions = self.regions.lock();
-        regions.values_mut().for_each(|work| work.turn = None);
-        for turn in turns {
-            let work = regions.entry(turn.region().clone()).or_default();
-            work.turn.get_or_insert(turn);
+        regions.values_mut().for_each(|work| work.owners = None);
+        for owners in all {
+            regions.entry(owners.region().clone()).or_default().owners.get_or_insert(owners);
         }
-        regions.retain(|_, work| work.turn.is_some() || work.is_taken);
+        regions.retain(|_, work| work.owners.is_some() || work.is_taken);
+    }
+
+    pub fn owners(&self) -> Vec<Owners> {
+        self.regions.lock().values().filter_map(|work| work.owners.clone()).collect()
     }
 }
 
@@ -73,32 +73,27 @@ impl Shared {
         })
     }
 
-    pub fn queue(&self, now: Mono, Job { region, samples, is_urgent, answer_to }: Job) {
-        let pages = self.weighers.regions.lock().entry(region.clone()).or_default().pages.clone();
-        let dropped = pages.lock().push(now, samples, answer_to, |busy| self.answer(answer_to, busy));
-        self.metrics.dropped[DropReason::Excess as usize].inc_by(dropped as u64);
-        if is_urgent
-            && let Some(work) = self.weighers.regions.lock().get_mut(&region).filter(|it| it.due > now)
-        {
+    pub fn queue(&self, now: Mono, page: RelayedPage, is_urgent: bool, origin: Origin) {
+        let mut regions = self.weighers.regions.lock();
+        let work = regions.entry(page.region().clone()).or_default();
+        self.metrics.dropped[DropReason::Excess as usize].inc_by(work.pages.push(page, origin) as u64);
+        if is_urgent && work.due > now {
             work.due = now;
             work.next_turn().inspect(|_| _ = self.weighers.calls.notify_one());
         }
     }
 
-    /// A revision stops all judges while their trackers take its prefixes. So most of a long change is taken before, in
-    /// steps with as much time between them.
+    /// An owner weighs nothing while it takes a revision's prefixes. So most of a long change is taken before, in steps
+    /// with as much time between them.
     pub fn approach(&self, prefixes: &PrefixList) {
-        let running = self.judges.read().topology.prefixes().clone();
-        let mut turns =
-            Vec::from_iter(self.weighers.regions.lock().values().filter_map(|it| it.turn.clone()));
-        turns.retain(Turn::has_trackers);
-        if turns.is_empty() {
+        let (running, all) = (self.judges.read().topology.prefixes().clone(), self.weighers.owners());
+        if all.is_empty() {
             return;
         }
         for step in running.steps_towards(prefixes, PrefixList::ROWS_IN_A_STEP).map(Arc::new) {
-            let began = self.clock.now().mono;
-            turns.iter().for_each(|turn| turn.take_prefixes(&step));
-            thread::sleep(self.clock.now().mono.since(began));
+            let began = self.clock.now();
+            all.iter().for_each(|owners| owners.take_prefixes(began, &step));
+            thread::sleep(self.clock.now().mono.since(began.mono));
         }
     }
 
@@ -114,15 +109,15 @@ impl Shared {
                 continue;
             };
             (work.is_taken, work.due) = (true, next_step(now));
-            let (pages, turn) = (work.pages.clone(), work.turn.clone().expect("it is due"));
+            let (pages, mut origins) = (mem::take(&mut work.pages), mem::take(&mut work.origins));
+            let owners = work.owners.clone().expect("it is due");
             drop(regions);
-            let region = turn.region().clone();
-            self.deliver(&pages, now);
+            self.deliver(pages, &mut origins);
             let (began, has_backlog, ended) =
-                (self.clock.now().mono, self.weigh(turn, &pages), self.clock.now().mono);
+                (self.clock.now().mono, self.weigh(&owners, &origins), self.clock.now().mono);
             regions = self.weighers.regions.lock();
-            let work = regions.get_mut(&region).expect("a region is kept while it is taken");
-            work.is_taken = false;
+            let work = regions.get_mut(owners.region()).expect("a region is kept while it is taken");
+            (work.is_taken, work.origins) = (false, origins);
             match has_backlog {
                 true => work.due = ended,
                 false => work.rests_until = ended + ended.since(began).clamp(RHYTHM.gather / 4, RHYTHM.step),
@@ -130,25 +125,27 @@ impl Shared {
         }
     }
 
-    fn deliver(&self, pages: &Pages, came_by: Mono) {
-        loop {
-            let now = self.clock.now().mono;
-            let Some((samples, answer_to)) = pages.lock().pop(now, came_by) else { return };
-            if let Err(reason) = samples.deliver(now, |answer| self.answer(answer_to, answer)) {
-                self.metrics.dropped[reason as usize].inc();
+    fn deliver(&self, pages: PageQueue<Origin>, origins: &mut Origins) {
+        let now = self.clock.now();
+        for (page, origin) in pages {
+            let sender = page.sender();
+            match page.deliver(now, |ack| self.answer(Some(origin), ack)) {
+                Ok(()) => _ = origins.insert(sender, origin),
+                Err(reason) => _ = self.metrics.dropped[reason as usize].inc(),
             }
         }
     }
 
-    /// It holds no judge's lock while the trackers work. Says whether they have work left.
-    fn weigh(&self, turn: Turn, pages: &Pages) -> bool {
-        let now = self.clock.now().mono;
-        let taken_until = pages.lock().taken_until(now);
-        let (weighed, judges) = (turn.weigh(now, taken_until), self.judges.read());
-        let has_backlog = weighed.has_backlog;
-        let judge = judges.judges_of(weighed.region()).find(|judge| judge.awaits(&weighed));
+    /// It holds no judge's lock while the owners work. Says whether they have work left.
+    fn weigh(&self, owners: &Owners, origins: &Origins) -> bool {
+        let recall = |sender, datagram: &[u8]| self.answer(origins.get(&sender).copied(), datagram);
+        let mut turn = owners.weigh(self.clock.now(), recall);
+        self.baselines.keep(owners.region(), mem::take(&mut turn.outcome.saved));
+        self.metrics.thinned.inc_by(turn.outcome.thinned);
+        let (has_backlog, judges) = (turn.outcome.has_backlog, self.judges.read());
+        let judge = judges.judges_of(owners.region()).find(|judge| judge.awaits_turn(&turn));
         if let Some(mut judge) = judge
-            && let Some(news) = judge.on_weighed(self.clock.now(), weighed)
+            && let Some(news) = judge.on_turn(self.clock.now(), turn)
         {
             _ = self.inputs.blocking_send(Input::Tracked(news));
         }
@@ -158,5 +155,5 @@ impl Shared {
 
 /// All regions' steps fall together, so that they share a wake-up.
 fn next_step(now: Mono) -> Mono {
-    now + (RHYTHM.step - std::time::Duration::from_nanos((now.0.as_nanos() % RHYTHM.step.as_nanos()) as u64))
+    now + (RHYTHM.step - Duration::from_nanos((now.0.as_nanos() % RHYTHM.step.as_nanos()) as u64))
 }

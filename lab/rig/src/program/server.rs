@@ -1,7 +1,6 @@
 //! A server: the real judges, node and ledger.
 
 mod owners;
-mod relayed;
 mod weigher;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,11 +9,13 @@ use std::time::Duration;
 
 use floodwatch_judge::{Judges, Output, RegionJudge, Reply};
 use floodwatch_ledger::{LedgerId, MemoryStore};
+use floodwatch_model::ids::CellId;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::Owner;
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_node::{Action, Feed, Node, Start};
+use floodwatch_owner::Saved;
 use floodwatch_record::{Schedule, Window};
 
 use super::{Machine, Message, Program, SECRET, Shell};
@@ -25,8 +26,6 @@ pub(crate) struct Server {
     node: Node,
     judges: Judges,
     weigher: weigher::Weigher,
-    /// There are none unless the layout is relayed.
-    owners: relayed::Owners,
     /// When the monotonic clock read zero, by a majority's clocks. The judges go by it.
     origin: Option<UnixMs>,
     polled_at: Mono,
@@ -47,7 +46,7 @@ struct Files {
     store: MemoryStore,
     kept: Vec<u8>,
     shelf: owners::Shelf,
-    baselines: relayed::Saved,
+    baselines: BTreeMap<(RegionName, Option<CellId>), Saved>,
 }
 
 impl Server {
@@ -58,15 +57,12 @@ impl Server {
         let token = shell.reader.history.verdicts.is_empty().then_some(LedgerId([7; 16]));
         let start = Start { stored: store.stored(), kept: kept.clone(), token, nonce };
         let node = Node::new(topology.clone(), name.clone(), start, shell.now);
-        let (judges, mut owners) =
-            (Judges::new(topology, name, &SECRET), relayed::Owners::new(shell.now.mono, nonce));
-        if shell.config.relay.is_some() {
-            owners.revise(shell, nonce);
-        }
+        let mut judges = Judges::relayed(topology, name, &SECRET, shell.config.relay.is_some());
+        let saved = Arc::from_iter(shell.disk.files::<Files>().baselines.values().cloned());
+        judges.regions().iter_mut().for_each(|judge| judge.set_saved(saved.clone()));
         Self {
             node,
             judges,
-            owners,
             weigher: Default::default(),
             origin: None,
             polled_at: Mono::default(),
@@ -86,9 +82,7 @@ impl Server {
     fn poll_judges(&mut self, own: Now) {
         let now = self.judges_clock(own);
         self.judges.poll(now, |output| match output {
-            Output::Finding(finding) => {
-                self.owners.limit(now, finding).into_iter().for_each(|it| self.node.on_finding(own, it))
-            }
+            Output::Finding(finding) => self.node.on_finding(own, finding),
             Output::Unconfirmed(region, list) => self.node.on_unconfirmed(own, region, list),
         });
         if now.mono >= self.views_due {
@@ -111,7 +105,6 @@ impl Server {
         if out.iter().ne(self.maintenance.keys()) {
             self.maintenance = self.node.out_of_service(shell.now.mono, shell.now.wall).into();
             self.judges.regions().iter_mut().for_each(|judge| judge.set_maintenance(&self.maintenance));
-            self.owners.set_maintenance(&self.maintenance);
         }
     }
 
@@ -170,9 +163,6 @@ impl Program for Server {
     fn poll(&mut self, shell: &mut Shell) {
         if std::mem::replace(&mut self.polled_at, shell.now.mono) != shell.now.mono {
             self.weigh(shell);
-            for news in self.owners.weigh(shell, self.judges_clock(shell.now)) {
-                self.node.on_tracked(shell.now, news);
-            }
             self.poll_judges(shell.now);
             self.follow_maintenance(shell);
         }
@@ -187,14 +177,13 @@ impl Program for Server {
 
     fn check_invariants(&self) {
         self.judges.check_invariants();
-        self.owners.check_invariants();
     }
 
-    fn revise(&mut self, shell: &mut Shell, seed: u64) {
+    fn revise(&mut self, shell: &mut Shell, _seed: u64) {
         let topology = &shell.config.topology;
         let mut old = std::mem::replace(
             &mut self.judges,
-            Judges::new(topology, shell.config.name_of(shell.me), &SECRET),
+            Judges::relayed(topology, shell.config.name_of(shell.me), &SECRET, shell.config.relay.is_some()),
         );
         for judge in self.judges.regions() {
             let region = judge.assignment().region.clone();
@@ -209,9 +198,5 @@ impl Program for Server {
             old.region(&region).into_iter().for_each(|old| judge.succeed(old));
         }
         self.node.set_topology(shell.now, topology.clone());
-        if shell.config.relay.is_some() {
-            self.owners.revise(shell, seed);
-            self.owners.set_maintenance(&self.maintenance);
-        }
     }
 }

@@ -8,7 +8,7 @@ use floodwatch_model::keys::Sender;
 use floodwatch_model::run::Owner;
 use floodwatch_model::time::Mono;
 use floodwatch_model::wire::runs::ReceiptPage;
-use floodwatch_model::wire::{self, DropReason, Envelope, Kind};
+use floodwatch_model::wire::{self, DropReason, Kind};
 
 use super::{Files, Server};
 use crate::program::collector::Errand;
@@ -26,14 +26,13 @@ impl Server {
         bytes: &[u8],
     ) -> Result<(), DropReason> {
         let now = self.judges_clock(shell.now);
-        if let Some(page) =
-            Envelope::parse(bytes).ok().filter(|it| matches!(it.header.kind, Kind::Relayed | Kind::Recalled))
-        {
-            shell.work.sample_pages += 1;
-            return self.owners.on_page(shell, now, arrived, from, &page);
-        }
         let (page, judge) = self.judges.open(bytes)?;
         let region = judge.assignment().region.clone();
+        if page.is_relayed() {
+            let page = judge.admit_relayed(now, arrived, &page)?;
+            self.weigher.take_relayed(shell, now, from, page);
+            return Ok(());
+        }
         if page.has_samples() {
             if let Some(samples) = judge.admit_samples(now, &page)? {
                 self.weigher.take(shell, from, samples);
@@ -53,12 +52,7 @@ impl Server {
     /// It goes back the way that the owner's last page came.
     pub(super) fn send_receipt(&mut self, shell: &mut Shell, page: &ReceiptPage) {
         if let Owner::Judge(_) = page.receipt.to.owner {
-            let mut page = page.clone();
-            if shell.config.relay.is_some() {
-                let on_victims = Vec::from_iter(page.handovers.extract_if(.., |it| it.victim.is_some()));
-                self.owners.on_handovers(&page.region, &on_victims);
-            }
-            self.tell_judge(&page.region, |judge| judge.on_receipt(shell.now.mono, &page));
+            self.tell_judge(&page.region, |judge| judge.on_receipt(shell.now.mono, page));
         }
         if let Some((to, reply)) = self.replies.get(&(page.region.clone(), page.receipt.to.owner)) {
             shell.answer(*to, reply.seal(Kind::Receipt, &mut [0; wire::MAX_LEN], |body| page.write(body)));

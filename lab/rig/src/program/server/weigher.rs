@@ -1,16 +1,21 @@
 //! A server's thread for its trackers. It takes no time, unless the server is overloaded.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use floodwatch_judge::{SampleQueue, Samples};
-use floodwatch_model::time::{Mono, TICK};
+use floodwatch_judge::{PageQueue, RelayedPage, SampleQueue, Samples};
+use floodwatch_model::keys::Sender;
+use floodwatch_model::time::{Mono, Now, TICK};
 
-use super::Server;
+use super::{Files, Server};
 use crate::program::{Machine, Shell};
 
 #[derive(Default)]
 pub(super) struct Weigher {
     pages: SampleQueue<Machine>,
+    relayed: PageQueue<Machine>,
+    /// Where each sender's last page came from.
+    addresses: BTreeMap<Sender, Machine>,
     /// The pages so far have used its time until then.
     spent_until: Mono,
 }
@@ -25,6 +30,23 @@ impl Weigher {
         shell.work.sample_pages += 1;
         self.pages.push(shell.now.mono, samples, from, |busy| shell.answer(from, busy));
         self.deliver(shell);
+    }
+
+    pub fn take_relayed(&mut self, shell: &mut Shell, now: Now, from: Machine, page: RelayedPage) {
+        shell.work.sample_pages += 1;
+        self.addresses.insert(page.sender(), from);
+        self.relayed.push(page, from);
+        self.deliver_relayed(shell, now);
+    }
+
+    fn deliver_relayed(&mut self, shell: &mut Shell, now: Now) {
+        let Ok(cost) = Duration::try_from_secs_f64(pages_per_s(shell).recip()) else { return };
+        while self.spent_until <= now.mono
+            && let Some((page, from)) = self.relayed.next()
+        {
+            self.spent_until = self.spent_until.max(Mono(now.mono.0.saturating_sub(TICK))) + cost;
+            _ = page.deliver(now, |answer| shell.answer(from, answer));
+        }
     }
 
     fn deliver(&mut self, shell: &mut Shell) {
@@ -42,7 +64,23 @@ impl Weigher {
 }
 
 impl Server {
+    fn weigh_relayed(&mut self, shell: &mut Shell) {
+        let now = self.judges_clock(shell.now);
+        self.weigher.deliver_relayed(shell, now);
+        for judge in self.judges.regions() {
+            if let Some(owners) = judge.owners().filter(|_| pages_per_s(shell) > 0.0) {
+                let turn = owners.weigh(now, |sender, recall| shell.answer(self.weigher.addresses[&sender], recall));
+                for saved in turn.outcome.saved.iter().filter(|_| !shell.config.are_disks_stuck) {
+                    shell.disk.files::<Files>().baselines.insert((owners.region().clone(), saved.cell), saved.clone());
+                }
+                judge.on_turn(now, turn).into_iter().for_each(|news| self.node.on_tracked(shell.now, news));
+            }
+            judge.poll_owners_lease(now.mono).into_iter().for_each(|news| self.node.on_tracked(shell.now, news));
+        }
+    }
+
     pub(super) fn weigh(&mut self, shell: &mut Shell) {
+        self.weigh_relayed(shell);
         self.weigher.deliver(shell);
         let now = self.judges_clock(shell.now);
         let taken_until = self.weigher.pages.taken_until(now.mono);

@@ -1,0 +1,125 @@
+//! The judge's dealings with its owners: it admits their pages, and counts calm links only as far as they have looked.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use floodwatch_model::run::{Boot, TrackerNews};
+use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
+use floodwatch_model::wire::{DropReason, Kind};
+use floodwatch_owner::{Outcome, Progress, Saved};
+use rustc_hash::FxBuildHasher;
+
+use super::{MAX_CLOCK_SKEW, RegionJudge};
+use crate::Verified;
+use crate::owners::{Order, Owners, OwnersTurn, RelayedPage};
+use crate::run_lease::RunLease;
+
+#[derive(Default)]
+pub(super) struct Owning {
+    /// None until the first relayed page, whose stamp vouches for the clock, and once a later revision's judge has them.
+    owners: Option<Owners>,
+    is_handed_on: bool,
+    /// What the server had on disk at its start, until the owners have it.
+    saved: Arc<[Saved]>,
+    pub progress: Progress,
+    lease: RunLease,
+}
+
+impl RegionJudge {
+    /// Call it before the first page, with all that the server's owners had saved.
+    pub fn set_saved(&mut self, saved: Arc<[Saved]>) {
+        self.owning.saved = saved;
+    }
+
+    pub(super) fn take_owners(&mut self, old: &mut Self) {
+        let left = Owning { is_handed_on: true, progress: old.owning.progress.clone(), ..Owning::default() };
+        let saved = std::mem::take(&mut self.owning.saved);
+        self.owning = Owning { is_handed_on: false, saved, ..std::mem::replace(&mut old.owning, left) };
+        self.revise_owners();
+    }
+
+    pub(super) fn revise_owners(&mut self) {
+        let Owning { owners: Some(owners), saved, .. } = &mut self.owning else { return };
+        owners.post(Order::Revise(self.assignment.clone().into(), std::mem::take(saved)));
+        owners.post(Order::Maintenance(self.maintenance.clone()));
+    }
+
+    /// In place of [`Self::on_page`] for a page that [is relayed](Verified::is_relayed), if that is to be weighed on
+    /// another thread. It is judged by when it `arrived`, since a paused server's sockets hold a backlog.
+    pub fn admit_relayed(&mut self, now: Now, arrived: Mono, page: &Verified) -> Result<RelayedPage, DropReason> {
+        let (header, place) = (&page.header, page.holder.source as usize);
+        let (source, arrived_at) = (&self.assignment.sources[place], now.wall - now.mono.since(arrived));
+        if self.owning.is_handed_on || !(self.assignment.relays_cell(source) || self.assignment.relays_guards(source)) {
+            return Err(DropReason::UnknownKey);
+        }
+        if arrived_at.since(header.stamp) >= LEASE {
+            return Err(DropReason::Late);
+        }
+        if header.stamp.since(now.wall) > MAX_CLOCK_SKEW {
+            return Err(DropReason::Future);
+        }
+        // The kernel stamps arrivals by the machine's own clock, which may have been stepped.
+        let written = Mono(now.mono.0.saturating_sub(now.wall.since(header.stamp)));
+        let arrived = arrived.max(written);
+        let state = &mut self.sources[place];
+        state.relayed.charge(arrived, state.most_relayed_per_second)?;
+        let source = (self.assignment.cell_ids[source.cell], source.sender);
+        if self.owning.owners.is_none() {
+            let region = self.assignment.region.clone();
+            let boot = Boot(FxBuildHasher.hash_one((now.mono, now.wall, &region, self.assignment.version)));
+            self.owning.owners = Some(Owners::new(now, region, boot, page.judges_seed));
+            self.revise_owners();
+        }
+        Ok(RelayedPage {
+            owners: self.owning.owners.clone().expect("they have been started"),
+            source,
+            arrived,
+            written: (header.kind == Kind::Relayed).then_some(written),
+            body: page.body.into(),
+            reply: page.reply(),
+        })
+    }
+
+    /// How far the owners let a source's calm count.
+    pub(super) fn looked_until(&self, now: Now, source: usize) -> UnixMs {
+        let (source, progress) = (&self.assignment.sources[source], &self.owning.progress);
+        let name = (self.assignment.cell_ids[source.cell], source.sender);
+        let cell = self.assignment.relays_cell(source).then(|| progress.cell_until(name));
+        let guards = self.assignment.relays_guards(source).then(|| progress.guards_until(name));
+        match cell.into_iter().chain(guards).min() {
+            Some(until) if until == Mono::default() => UnixMs(0),
+            until => now.wall - now.mono.since(until.unwrap_or(now.mono)),
+        }
+    }
+
+    /// None until it has had a relayed page.
+    pub fn owners(&self) -> Option<&Owners> {
+        self.owning.owners.as_ref()
+    }
+
+    /// Whether each of its owners that hears its senders has baselines. None if it needs owners, and none hears them.
+    pub fn are_owners_warm(&self) -> Option<bool> {
+        self.owning.progress.are_warm.or((!self.assignment.has_owners()).then_some(true))
+    }
+
+    /// A revision may have given the owners to another judge during their turn.
+    pub fn awaits_turn(&self, turn: &OwnersTurn) -> bool {
+        self.owners().is_some_and(|own| own.is(&turn.owners))
+    }
+
+    /// Gives what the server's node must be told, before this judge's next finding.
+    pub fn on_turn(&mut self, now: Now, turn: OwnersTurn) -> Option<TrackerNews> {
+        let Outcome { news, unconfirmed, progress, .. } = turn.outcome;
+        self.owning.progress = progress;
+        self.unconfirmed.add(now, TrackerNews::clock().date(now.mono), unconfirmed);
+        self.owning.lease.renew(&news);
+        (!(news.runs.is_empty() && news.sizes.is_empty() && news.watched.is_empty())).then_some(news)
+    }
+
+    /// For a shell that weighs on another thread. Call it with each [`Self::poll`]. If the owners have had no turn for a
+    /// lease, it gives their active runs as unheard.
+    pub fn poll_owners_lease(&mut self, now: Mono) -> Option<TrackerNews> {
+        let Owning { owners: Some(owners), lease, .. } = &mut self.owning else { return None };
+        lease.poll(now).inspect(|_| owners.post(Order::Lapse))
+    }
+}

@@ -1,0 +1,236 @@
+//! One relayed group at a server: its receiver, its live owner, and a second instance while a gap is replayed.
+
+mod replay;
+pub(crate) mod saved;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use floodwatch_model::ids::CellId;
+use floodwatch_model::keys::Sender;
+use floodwatch_model::names::VantageId;
+use floodwatch_model::run::{Handover, OwnerClock, RunIds, SizeNow};
+use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
+use floodwatch_relay::{Receiver, Source};
+use floodwatch_tracker::{Duty, Report};
+
+use self::replay::SecondInstance;
+use self::saved::{Saved, Saver};
+use crate::{Charge, Findings, Owner};
+
+/// Each size renews the lease of the region's alarm, and a tracker gives only one in a lease.
+const SIZE_EVERY: Duration = Duration::from_millis(200);
+
+/// One sender's part of one cell.
+pub type SourceName = (CellId, Sender);
+
+/// One version of the configuration, as far as it concerns a group.
+pub struct Setup {
+    pub charge: Charge,
+    /// Sorted by name.
+    pub sources: Vec<(SourceName, Source)>,
+    /// It must be secret.
+    pub seed: u64,
+}
+
+impl Setup {
+    /// None stands for the guards that span a region's cells.
+    pub(crate) fn cell(&self) -> Option<CellId> {
+        (self.charge.duty == Duty::Decide).then_some(self.charge.cell)
+    }
+
+    pub(crate) fn place_of(&self, name: SourceName) -> Option<usize> {
+        self.sources.binary_search_by_key(&name, |(own, _)| *own).ok()
+    }
+
+    fn receiver(&self) -> Receiver {
+        let sources = Vec::from_iter(self.sources.iter().map(|(_, source)| source.clone()));
+        let roster = &self.charge.roster;
+        Receiver::new(&roster.routers, roster.tolerance.liars(roster.routers.len()), &sources, self.seed)
+    }
+
+    fn owner(&self, now: Mono, ids: RunIds, clock: OwnerClock) -> Owner {
+        let mut owner = Owner::new(now, ids, clock);
+        owner.revise(self.charge.clone(), self.seed);
+        owner
+    }
+}
+
+pub(crate) struct Group {
+    pub setup: Setup,
+    pub owner: Owner,
+    pub receiver: Receiver,
+    /// They wait while the owner plays a backlog.
+    pub handovers: Vec<Handover>,
+    ids: RunIds,
+    second: Option<SecondInstance>,
+    saver: Saver,
+    /// The live owner's runs wait for a replay until then, so that the fold sees both in their order.
+    held_until: Option<Mono>,
+    held: Findings,
+    /// The last size of a run that is still active, and when it was last given out.
+    last_size: Option<(SizeNow, Mono)>,
+}
+
+impl Group {
+    /// `saved` says from when on each source's time must be replayed.
+    pub fn start(now: Now, setup: Setup, ids: RunIds, clock: OwnerClock, saved: &[Saved]) -> Self {
+        let same_kind = saved.iter().filter(|it| it.cell.is_some() == setup.cell().is_some());
+        let whole_until = BTreeMap::from_iter(same_kind.flat_map(|it| it.whole_until.iter().copied()));
+        let missed = |name| whole_until.get(name).map_or(Duration::ZERO, |&until| now.wall.since(until));
+        let mut receiver = setup.receiver();
+        receiver.find_gaps_since(|source| Mono(now.mono.0.saturating_sub(missed(&setup.sources[source].0))));
+        Self {
+            owner: setup.owner(now.mono, ids.clone(), clock),
+            receiver,
+            setup,
+            handovers: Vec::new(),
+            ids,
+            second: None,
+            saver: Saver::default(),
+            held_until: None,
+            held: Findings::default(),
+            last_size: None,
+        }
+    }
+
+    pub fn revise(&mut self, now: Mono, setup: Setup) {
+        let (old, new) = (&self.setup, &setup);
+        if (&old.sources, &old.charge.roster, &old.charge.duty)
+            == (&new.sources, &new.charge.roster, &new.charge.duty)
+        {
+            self.owner.set_prefixes(setup.charge.version, setup.charge.prefixes.clone());
+            self.setup = setup;
+            return;
+        }
+        // The routers' places change, so nothing may wait in a stream.
+        self.end_replay();
+        self.owner.take(self.receiver.stream());
+        while self.turn(now) {}
+        let mut receiver = setup.receiver();
+        receiver.find_gaps_since(|_| now);
+        let old = std::mem::replace(&mut self.receiver, receiver);
+        self.receiver.succeed(old, |source| self.setup.place_of(setup.sources[source].0));
+        self.owner.revise(setup.charge.clone(), setup.seed);
+        self.setup = setup;
+    }
+
+    pub fn on_recalled(&mut self, source: usize, body: &[u8]) {
+        // An answer that comes twice or late is usual.
+        self.second.iter_mut().for_each(|second| _ = second.replay.on_recalled(source, body));
+    }
+
+    /// Gives all that it has not given out, with its active runs as unheard.
+    pub fn abandon(mut self) -> Findings {
+        self.end_replay();
+        self.held.append(self.owner.abandon());
+        self.held
+    }
+
+    /// Its active runs are unheard until it sees their floods again.
+    pub fn lapse(&mut self) {
+        self.last_size = None;
+        let lapsed = self.owner.lapse();
+        self.held.append(lapsed);
+    }
+
+    /// One turn, of bounded work. `out` has the routers in maintenance, each with the date at which it went out.
+    pub fn weigh(
+        &mut self,
+        at: Now,
+        out: &BTreeMap<VantageId, UnixMs>,
+        mut recall: impl FnMut(SourceName, &[u8]),
+    ) -> Findings {
+        let now = at.mono;
+        match self.receiver.poll(now) {
+            Some(stream) => {
+                self.owner.take(stream);
+                self.turn(now);
+            }
+            // The owner's clock stands still, so it could neither end its runs nor find them unheard.
+            None => self.lapse(),
+        }
+        let can_replay = self.saver.warm_baselines().is_some();
+        self.begin_replay(at);
+        let mut findings = Findings::default();
+        if let Some(second) = &mut self.second {
+            second.replay.poll(now, |source, body| recall(self.setup.sources[source].0, body));
+            second.play(out);
+            if let Some(second) = self.second.take_if(|it| it.is_done()) {
+                findings = second.finish(&mut self.receiver);
+            }
+        }
+        // Liars alone can cause a replay, but no wait for it.
+        let is_replaying = self.second.as_ref().is_some_and(|it| it.replay.is_urgent());
+        let must_wait = is_replaying || can_replay && self.receiver.awaits_gap(now);
+        self.held_until = must_wait.then(|| self.held_until.unwrap_or(now + LEASE));
+        if self.held_until.is_none_or(|until| until <= now) {
+            findings.append(std::mem::take(&mut self.held));
+        }
+        findings.reports.extend(self.held.reports.extract_if(.., |it| !matches!(it, Report::Run(_))));
+        if let Some((size, given_at)) = self.last_size.as_mut().filter(|(_, at)| now.since(*at) >= SIZE_EVERY) {
+            *given_at = now;
+            findings.reports.push(Report::Size(*size));
+        }
+        findings
+    }
+
+    /// One turn of the live owner. Says whether it is still behind.
+    fn turn(&mut self, now: Mono) -> bool {
+        let Self { owner, handovers, last_size, .. } = self;
+        owner.count(now, |_, _| {});
+        if !owner.is_behind() {
+            handovers.drain(..).for_each(|handover| owner.adopt(&handover));
+        }
+        let Some(findings) = owner.weigh() else { return true };
+        for report in &findings.reports {
+            match report {
+                Report::Run(run) if !run.is_active() => {
+                    _ = last_size.take_if(|(size, _)| size.number == run.id.number)
+                }
+                Report::Size(size) => *last_size = Some((*size, now)),
+                Report::Run(_) | Report::Unconfirmed(_) => {}
+            }
+        }
+        self.held.append(findings);
+        false
+    }
+
+    /// A cold second instance would learn the gap's floods as normal, so a gap waits for baselines. An urgent one takes
+    /// the place of any other.
+    fn begin_replay(&mut self, now: Now) {
+        if self.second.as_ref().is_some_and(|it| !it.replay.is_urgent()) && self.receiver.has_urgent_gap(now.mono) {
+            self.end_replay();
+        }
+        if let Some(baselines) = self.saver.warm_baselines().filter(|_| self.second.is_none())
+            && let Some(gap) = self.receiver.take_gap(now.mono)
+        {
+            let (ids, clock) = (self.ids.another_series(), self.owner.clock());
+            self.second = Some(SecondInstance::new(now, gap, &self.receiver, &self.setup, ids, clock, baselines));
+        }
+    }
+
+    fn end_replay(&mut self) {
+        if let Some(second) = self.second.take() {
+            self.held.append(second.finish(&mut self.receiver));
+        }
+    }
+
+    /// Whether work is left for another turn at once.
+    pub fn has_backlog(&self) -> bool {
+        self.owner.has_backlog() && !self.receiver.is_waiting()
+            || self.second.as_ref().is_some_and(SecondInstance::has_backlog)
+    }
+
+    /// Whether it may have found floods that it has not given out.
+    pub fn has_victims_to_come(&self) -> bool {
+        !self.held.reports.is_empty() || self.owner.is_behind()
+    }
+
+    /// For each source, until when all that it has relayed has been weighed, and every flood given out.
+    pub fn looked_until(&self) -> impl Iterator<Item = (SourceName, Mono)> {
+        let until = self.owner.calm_until().filter(|_| !self.has_victims_to_come()).unwrap_or_default();
+        let heard = self.setup.sources.iter().zip(self.receiver.sources_heard_until());
+        heard.map(move |((name, _), heard_until)| (*name, heard_until.min(until)))
+    }
+}

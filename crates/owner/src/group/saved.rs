@@ -1,0 +1,130 @@
+//! What a group keeps across a restart: its baselines, and how far it has weighed each source.
+//!
+//! All its dates are by the servers' common clock, so one owner's baselines can be offered to another.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwatch_model::ids::CellId;
+use floodwatch_model::names::VantageId;
+use floodwatch_model::time::{Mono, Now, UnixMs};
+use floodwatch_tracker::{Cursor, Snapshot, Tracker};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::{Group, SourceName};
+use crate::groups::redate;
+
+const SAVE_EVERY: Duration = Duration::from_secs(5);
+/// About a millisecond.
+const SLICES_IN_A_TURN: usize = 4;
+/// The first byte of the stored form.
+const VERSION: u8 = 1;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Saved {
+    /// None stands for the guards that span a region's cells.
+    pub cell: Option<CellId>,
+    /// Each of its routers, and how new the router's baselines are.
+    pub dates: Vec<(VantageId, UnixMs)>,
+    /// Whether its owner had learned enough to test against them.
+    pub is_warm: bool,
+    /// For each source, the time before which a restarted owner need replay nothing.
+    pub(super) whole_until: Vec<(SourceName, UnixMs)>,
+    #[serde(serialize_with = "write_snapshot", deserialize_with = "read_snapshot")]
+    snapshot: Arc<Snapshot>,
+}
+
+fn write_snapshot<S: Serializer>(snapshot: &Snapshot, to: S) -> Result<S::Ok, S::Error> {
+    to.serialize_bytes(&snapshot.to_bytes())
+}
+
+fn read_snapshot<'a, D: Deserializer<'a>>(from: D) -> Result<Arc<Snapshot>, D::Error> {
+    Snapshot::from_bytes(&serde_bytes::ByteBuf::deserialize(from)?).map(Arc::new).map_err(D::Error::custom)
+}
+
+impl Saved {
+    /// A version, the rest, and the hash of both.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = postcard::to_extend(self, vec![VERSION]).expect("all of it can be encoded");
+        bytes.extend(*blake3::hash(&bytes).as_bytes());
+        bytes
+    }
+
+    /// None if they are damaged, or of a later release.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (body, _) = bytes.split_last_chunk().filter(|(body, hash)| blake3::hash(body) == **hash)?;
+        postcard::from_bytes(body.strip_prefix(&[VERSION])?).ok()
+    }
+}
+
+/// Copies the baselines every few seconds, in slices, so that no alarm waits for a whole copy.
+#[derive(Default)]
+pub(super) struct Saver {
+    due: Mono,
+    /// With where it goes on, and whether the tracker was warm when it began.
+    copy: Option<(Snapshot, Option<Cursor>, bool)>,
+    latest: Option<Saved>,
+    /// As of the last save. The runs from before that have had time to reach the disk.
+    whole_until: Option<Vec<(SourceName, Mono)>>,
+}
+
+impl Saver {
+    pub fn warm_baselines(&self) -> Option<&Snapshot> {
+        self.latest.as_ref().filter(|saved| saved.is_warm).map(|saved| &*saved.snapshot)
+    }
+
+    fn copy(&mut self, now: Mono, tracker: &Tracker) -> Option<(Snapshot, bool)> {
+        if self.copy.is_none() && now >= self.due {
+            let (snapshot, first) = tracker.begin_snapshot();
+            self.copy = Some((snapshot, first, tracker.is_warm()));
+        }
+        let (snapshot, next, _) = self.copy.as_mut()?;
+        for _ in 0..SLICES_IN_A_TURN {
+            *next = next.and_then(|first| tracker.continue_snapshot(snapshot, first));
+        }
+        let (snapshot, _, is_warm) = self.copy.take_if(|(_, next, _)| next.is_none())?;
+        self.due = now + SAVE_EVERY;
+        Some((snapshot, is_warm))
+    }
+}
+
+impl Group {
+    /// Call it in each turn. It gives something every few seconds.
+    pub fn save(&mut self, now: Now) -> Option<Saved> {
+        let (snapshot, is_warm) = self.saver.copy(now.mono, self.owner.tracker.as_ref()?)?;
+        let mut until = Vec::from_iter(self.receiver.whole_until());
+        for (source, since) in self.second.iter().flat_map(|second| second.replay.missed()) {
+            until[source] = until[source].min(since);
+        }
+        let until = Vec::from_iter(self.setup.sources.iter().map(|(name, _)| *name).zip(until));
+        let before = self.saver.whole_until.replace(until.clone()).unwrap_or(until);
+        let own_now = self.owner.clock().date(now.mono);
+        let dates = self.owner.baseline_dates(now.mono).into_iter();
+        let saved = Saved {
+            cell: self.setup.cell(),
+            dates: dates.map(|(vantage, date)| (vantage, redate(date, own_now, now.wall))).collect(),
+            whole_until: before.into_iter().map(|(name, at)| (name, now.wall - now.mono.since(at))).collect(),
+            is_warm,
+            snapshot: snapshot.into(),
+        };
+        Some(self.saver.latest.insert(saved).clone())
+    }
+
+    pub fn last_saved(&self) -> Option<&Saved> {
+        self.saver.latest.as_ref()
+    }
+
+    /// The routers that it has not watched lately take the newest of these baselines. The guards' owner learns only
+    /// their prefixes, so it shares none with a cell's.
+    pub fn offer<'a>(&mut self, now: Now, offered: impl Iterator<Item = &'a Saved>) {
+        let own_now = self.owner.clock().date(now.mono);
+        for saved in offered.filter(|it| it.cell.is_some() == self.setup.cell().is_some()) {
+            let dates = saved.dates.iter().map(|&(vantage, date)| (vantage, redate(date, now.wall, own_now)));
+            let taken = self.owner.offer(&Vec::from_iter(dates), || Some(Snapshot::clone(&saved.snapshot)));
+            if !taken.is_empty() {
+                (self.saver.copy, self.saver.due) = (None, now.mono);
+            }
+        }
+    }
+}

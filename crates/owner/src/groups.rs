@@ -1,0 +1,273 @@
+//! The groups that one server owns in one region: each cell that is relayed to it, and the guards that span cells.
+//!
+//! A server's monotonic clock begins at its start, and a replay reaches further back. So the groups run on that clock
+//! with a day added, as [`TrackerNews::clock`] does, and all times are converted here.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwatch_model::groups::PrefixList;
+use floodwatch_model::ids::{CellId, GroupId};
+use floodwatch_model::names::{RegionName, VantageId};
+use floodwatch_model::run::{
+    self, Boot, Handover, Incarnation, JudgeId, OwnerClock, RunIds, TrackerNews, Watched,
+};
+use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
+use floodwatch_model::unconfirmed::UnconfirmedSighting;
+use floodwatch_model::wire::DropReason;
+use floodwatch_stream::prefix::Prefix;
+use floodwatch_tracker::Report;
+
+use crate::group::Group;
+use crate::{Findings, Saved, Setup, SourceName};
+
+/// Handovers are repeated, so a group that cannot take them yet keeps no more.
+const MOST_HANDOVERS: usize = 16_384;
+
+pub struct Groups {
+    region: RegionName,
+    boot: Boot,
+    ids: RunIds,
+    clock: OwnerClock,
+    /// None stands for the guards that span cells.
+    all: BTreeMap<Option<CellId>, Group>,
+    /// The routers in maintenance, each with the date at which it went out.
+    out: BTreeMap<VantageId, UnixMs>,
+    /// What the groups that were given up have left, for the next turn.
+    abandoned: Vec<(Option<CellId>, Findings)>,
+}
+
+/// What one turn has found.
+pub struct Outcome {
+    pub news: TrackerNews,
+    /// Dated by [`TrackerNews::clock`].
+    pub unconfirmed: Vec<UnconfirmedSighting>,
+    pub progress: Progress,
+    /// Keep these on disk, each in place of the last of its group.
+    pub saved: Vec<Saved>,
+    /// How many samples overload has thinned out.
+    pub thinned: u64,
+    /// Whether work is left for another turn at once.
+    pub has_backlog: bool,
+}
+
+/// How far the owners have come, which is as far as their senders' calm links may count.
+#[derive(Clone, Default)]
+pub struct Progress {
+    /// By the cells' owners, and by the guards' owner. Each is sorted by name.
+    looked_until: [Vec<(SourceName, Mono)>; 2],
+    /// Whether they may have found floods that they have not given out.
+    pub has_victims_to_come: bool,
+    /// For some cells, a block that passes the test for a flood and has no name yet.
+    pub unnamed: Vec<(CellId, Prefix)>,
+    /// Whether each owner that hears its senders has baselines. None if none hears them.
+    pub are_warm: Option<bool>,
+}
+
+impl Progress {
+    /// Until when the owner of the source's cell has weighed all that the source has relayed.
+    pub fn cell_until(&self, source: SourceName) -> Mono {
+        Self::find(&self.looked_until[0], source)
+    }
+
+    /// The same, for the owner of the guards that span cells.
+    pub fn guards_until(&self, source: SourceName) -> Mono {
+        Self::find(&self.looked_until[1], source)
+    }
+
+    fn find(list: &[(SourceName, Mono)], source: SourceName) -> Mono {
+        list.binary_search_by_key(&source, |(name, _)| *name).map_or(Mono::default(), |place| list[place].1)
+    }
+}
+
+impl Groups {
+    /// It has no group until it is revised. Here and below, `now` is by the servers' common clock.
+    pub fn new(now: Now, region: RegionName, boot: Boot) -> Self {
+        Self {
+            region,
+            boot,
+            ids: RunIds::new(Incarnation { owner: run::Owner::Judge(JudgeId::default()), boot }),
+            clock: OwnerClock::new(ahead(now)),
+            all: BTreeMap::new(),
+            out: BTreeMap::new(),
+            abandoned: Vec::new(),
+        }
+    }
+
+    /// A group that stays keeps its floods, and a router that moves takes its baselines along. `saved` is what this
+    /// server had on disk at its start.
+    pub fn revise(&mut self, now: Now, setups: Vec<Setup>, saved: &[Saved]) {
+        let (now, mut former) = (ahead(now), std::mem::take(&mut self.all));
+        let latest = Vec::from_iter(former.values().filter_map(Group::last_saved).cloned());
+        for setup in setups {
+            let cell = setup.cell();
+            let mut group = match former.remove(&cell) {
+                Some(mut group) => {
+                    group.revise(now.mono, setup);
+                    group
+                }
+                None => Group::start(now, setup, self.ids.clone(), self.clock, saved),
+            };
+            group.offer(now, saved.iter().chain(latest.iter().filter(|it| it.cell != cell)));
+            group.owner.update_maintenance(|own| *own = self.out.keys().copied().collect());
+            self.all.insert(cell, group);
+        }
+        self.abandoned.extend(former.into_iter().map(|(cell, group)| (cell, group.abandon())));
+    }
+
+    /// For a list on the way to the next revision's.
+    pub fn take_prefixes(&mut self, prefixes: &Arc<PrefixList>) {
+        for Group { owner, setup, .. } in self.all.values_mut() {
+            owner.set_prefixes(setup.charge.version, prefixes.clone());
+        }
+    }
+
+    /// Each router has been out since that date, by [`TrackerNews::clock`].
+    pub fn set_maintenance(&mut self, out: &BTreeMap<VantageId, UnixMs>) {
+        self.out = out.iter().map(|(&it, &since)| (it, self.clock.convert(since, news_clock()))).collect();
+        for group in self.all.values_mut() {
+            group.owner.update_maintenance(|own| *own = out.keys().copied().collect());
+        }
+    }
+
+    pub fn on_handover(&mut self, now: Now, mut handover: Handover) {
+        handover.first_seen_at = redate(handover.first_seen_at, now.wall, self.clock.date(ahead(now).mono));
+        for (cell, Group { handovers, .. }) in &mut self.all {
+            if (cell.is_some() || matches!(handover.group, GroupId::Guard(_))) && handovers.len() < MOST_HANDOVERS {
+                handovers.push(handover.clone());
+            }
+        }
+    }
+
+    /// Every active run is unheard, until its flood is seen again.
+    pub fn lapse(&mut self) {
+        self.all.values_mut().for_each(Group::lapse);
+    }
+
+    /// The routers that it has not watched all the time, each with the date of the baselines that it has of them.
+    pub fn lacking_baselines(&self, now: Now) -> Vec<(VantageId, UnixMs)> {
+        let (own_now, lacking) = (self.clock.date(ahead(now).mono), self.all.values());
+        let lacking = lacking.flat_map(|group| group.owner.lacking_baselines());
+        lacking.map(|(vantage, date)| (vantage, redate(date, own_now, now.wall))).collect()
+    }
+
+    /// Takes all that the other owners hold of the routers that were `asked` for.
+    pub fn on_baselines(&mut self, now: Now, asked: &[VantageId], held: &[Saved]) {
+        for group in self.all.values_mut() {
+            group.offer(ahead(now), held.iter());
+            asked.iter().for_each(|&vantage| group.owner.on_asked_for(vantage));
+        }
+    }
+
+    /// As [`floodwatch_relay::Receiver::on_page`]. Where a cell's owner and the guards' both take it, the cell's answers.
+    pub fn on_page(
+        &mut self,
+        arrived: Mono,
+        source: SourceName,
+        written: Mono,
+        body: &[u8],
+        acknowledge: impl FnOnce(&[u8]),
+    ) -> Result<(), DropReason> {
+        let (mut acknowledge, mut outcome) = (Some(acknowledge), Err(DropReason::UnknownKey));
+        self.for_source(source, |group, place| {
+            let answer = acknowledge.take();
+            let answer = |ack: &[u8]| answer.into_iter().for_each(|answer| answer(ack));
+            outcome = group.receiver.on_page(arrived + day(), place, written + day(), body, answer);
+        });
+        outcome
+    }
+
+    /// Takes a source's answer to a recall.
+    pub fn on_recalled(&mut self, source: SourceName, body: &[u8]) {
+        self.for_source(source, |group, place| group.on_recalled(place, body));
+    }
+
+    fn for_source(&mut self, source @ (cell, _): SourceName, mut take: impl FnMut(&mut Group, usize)) {
+        for key in [Some(cell), None] {
+            if let Some(group) = self.all.get_mut(&key)
+                && let Some(place) = group.setup.place_of(source)
+            {
+                take(group, place);
+            }
+        }
+    }
+
+    /// Gives each group a turn. Call it at least every 10 ms. `recall` is given the body of a question for a source.
+    pub fn weigh(&mut self, now: Now, mut recall: impl FnMut(SourceName, &[u8])) -> Outcome {
+        let now = ahead(now);
+        let mut outcome = Outcome {
+            news: TrackerNews::blank(self.region.clone(), self.boot),
+            unconfirmed: Vec::new(),
+            progress: Progress::default(),
+            saved: Vec::new(),
+            thinned: 0,
+            has_backlog: false,
+        };
+        self.abandoned.drain(..).for_each(|(cell, findings)| outcome.add(self.clock, cell, findings));
+        for (&cell, group) in &mut self.all {
+            let sizes_before = outcome.news.sizes.len();
+            outcome.add(self.clock, cell, group.weigh(now, &self.out, &mut recall));
+            let heard_until = group.receiver.heard_until();
+            if outcome.news.sizes.len() > sizes_before {
+                outcome.news.stamp = outcome.news.stamp.max(now.wall - now.mono.since(heard_until));
+            }
+            outcome.saved.extend(group.save(now));
+            outcome.thinned += group.owner.take_thinned();
+            outcome.has_backlog |= group.has_backlog();
+            let Progress { looked_until, has_victims_to_come, unnamed, are_warm } = &mut outcome.progress;
+            let looked = group.looked_until().map(|(name, until)| (name, Mono(until.0.saturating_sub(day()))));
+            looked_until[usize::from(cell.is_none())].extend(looked);
+            *has_victims_to_come |= group.has_victims_to_come();
+            unnamed.extend(cell.zip(group.owner.unnamed_block()));
+            if now.mono.since(heard_until) < LEASE {
+                *are_warm = Some(are_warm.unwrap_or(true) && group.owner.is_warm());
+            }
+        }
+        outcome
+    }
+
+    /// Panics if one is broken. It looks at everything, so it is for simulations.
+    pub fn check_invariants(&self) {
+        self.all.values().flat_map(|group| &group.owner.tracker).for_each(|it| it.check_invariants());
+    }
+}
+
+impl Outcome {
+    fn add(&mut self, clock: OwnerClock, cell: Option<CellId>, Findings { reports, watched }: Findings) {
+        let convert = |date| news_clock().convert(date, clock);
+        for report in reports {
+            match report {
+                Report::Run(mut run) => {
+                    run.redate(convert);
+                    self.news.runs.push(run);
+                }
+                Report::Size(size) => self.news.sizes.push(size),
+                Report::Unconfirmed(mut flood) => {
+                    (flood.since, flood.seen) = (convert(flood.since), convert(flood.seen));
+                    self.unconfirmed.push(flood.into());
+                }
+            }
+        }
+        let watched = watched.into_iter().filter_map(|period| Some(Watched { cell: cell?, period: period.map(convert) }));
+        self.news.watched.extend(watched);
+    }
+}
+
+fn day() -> Duration {
+    TrackerNews::clock().date(Mono::default()).since(UnixMs(0))
+}
+
+fn ahead(now: Now) -> Now {
+    Now { mono: now.mono + day(), ..now }
+}
+
+/// [`TrackerNews::clock`], for times that have the day added.
+fn news_clock() -> OwnerClock {
+    OwnerClock::new(Now::default())
+}
+
+/// The same moment by another clock, which reads `theirs` when its own reads `ours`. Zero means never, and stays.
+pub(crate) fn redate(date: UnixMs, ours: UnixMs, theirs: UnixMs) -> UnixMs {
+    if date == UnixMs(0) { date } else { theirs + date.since(ours) - ours.since(date) }
+}
