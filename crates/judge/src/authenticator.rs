@@ -126,8 +126,11 @@ impl Authenticator {
         let holder = self.holders.get(&(sender, generation, header.cell)).ok_or(DropReason::UnknownKey)?;
         let body = envelope.open(&holder.key)?;
         // A note that is sent back to a judge has a right tag.
-        matches!(header.kind, Kind::Links | Kind::Runs | Kind::Samples | Kind::Spells | Kind::Relayed | Kind::Recalled)
-            .then_some(Verified { holder, header, body, judges_seed: self.judges_seed })
-            .ok_or(DropReason::Malformed)
+        matches!(
+            header.kind,
+            Kind::Links | Kind::Runs | Kind::Samples | Kind::Spells | Kind::Relayed | Kind::Recalled
+        )
+        .then_some(Verified { holder, header, body, judges_seed: self.judges_seed })
+        .ok_or(DropReason::Malformed)
     }
 }

@@ -331,7 +331,8 @@ impl RegionJudge {
         let sources = self.assignment.sources.iter().zip(&self.sources);
         let (cell_ids, unnamed) = (&self.assignment.cell_ids, &self.owning.progress.unnamed);
         self.links.iter_mut().enumerate().map(move |(cell, judge)| {
-            let owners = unnamed.iter().find(|(own, _)| *own == cell_ids[cell]).map(|&(_, block)| block.into());
+            let owners =
+                unnamed.iter().find(|(own, _)| *own == cell_ids[cell]).map(|&(_, block)| block.into());
             let view = judge.view(now);
             let mut own = sources.clone().filter(|(source, _)| source.cell == cell);
             // Its sender's links are late for as long as it vouches for no calm.

@@ -229,7 +229,9 @@ impl Trackers {
 /// The trackers that an assignment needs, each with its routers.
 fn duties(assignment: &Assignment) -> Vec<(Option<CellId>, Vec<VantageId>, Duty)> {
     let (mut duties, mut joined, mut joined_senders) = (Vec::new(), BTreeMap::new(), 0);
-    for sources in assignment.sources.chunk_by(|one, next| one.cell == next.cell).filter(|_| !assignment.is_relayed) {
+    for sources in
+        assignment.sources.chunk_by(|one, next| one.cell == next.cell).filter(|_| !assignment.is_relayed)
+    {
         let (cell, id) = (&assignment.cells[sources[0].cell], assignment.cell_ids[sources[0].cell]);
         let routers = || cell.roster.iter().map(|seat| seat.vantage);
         let senders = BTreeSet::from_iter(sources.iter().map(|source| source.vantages[0])).len();

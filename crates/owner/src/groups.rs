@@ -134,7 +134,9 @@ impl Groups {
     pub fn on_handover(&mut self, now: Now, mut handover: Handover) {
         handover.first_seen_at = redate(handover.first_seen_at, now.wall, self.clock.date(ahead(now).mono));
         for (cell, Group { handovers, .. }) in &mut self.all {
-            if (cell.is_some() || matches!(handover.group, GroupId::Guard(_))) && handovers.len() < MOST_HANDOVERS {
+            if (cell.is_some() || matches!(handover.group, GroupId::Guard(_)))
+                && handovers.len() < MOST_HANDOVERS
+            {
                 handovers.push(handover.clone());
             }
         }
@@ -216,7 +218,8 @@ impl Groups {
             outcome.thinned += group.owner.take_thinned();
             outcome.has_backlog |= group.has_backlog();
             let Progress { looked_until, has_victims_to_come, unnamed, are_warm } = &mut outcome.progress;
-            let looked = group.looked_until().map(|(name, until)| (name, Mono(until.0.saturating_sub(day()))));
+            let looked =
+                group.looked_until().map(|(name, until)| (name, Mono(until.0.saturating_sub(day()))));
             looked_until[usize::from(cell.is_none())].extend(looked);
             *has_victims_to_come |= group.has_victims_to_come();
             unnamed.extend(cell.zip(group.owner.unnamed_block()));
@@ -249,7 +252,9 @@ impl Outcome {
                 }
             }
         }
-        let watched = watched.into_iter().filter_map(|period| Some(Watched { cell: cell?, period: period.map(convert) }));
+        let watched = watched
+            .into_iter()
+            .filter_map(|period| Some(Watched { cell: cell?, period: period.map(convert) }));
         self.news.watched.extend(watched);
     }
 }

@@ -122,7 +122,8 @@ impl Replay {
                 None if *is_complete => return None,
                 None => played.unwrap_or(gap.start),
             };
-            Some((source, from.max(gap.start)..gap.end)).filter(|(_, it)| it.end - it.start > SPOOL_AFTER_MS / 2)
+            Some((source, from.max(gap.start)..gap.end))
+                .filter(|(_, it)| it.end - it.start > SPOOL_AFTER_MS / 2)
         })
     }
 

@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use floodwatch_node::Feed;
+use floodwatch_owner::Saved;
 use floodwatch_tables::LoadError;
 use tokio::sync::watch;
 
 use crate::api::Controllers;
+use crate::ingest::Baselines;
 use crate::peers::{Desk, Errand, Outcome};
 use crate::revisions::Revisions;
 use crate::unconfirmed::SharedHistory;
@@ -19,6 +21,7 @@ pub fn desk(
     feeds: watch::Receiver<Option<Arc<Feed>>>,
     unconfirmed: SharedHistory,
     controllers: Arc<Controllers>,
+    baselines: Arc<Baselines>,
 ) -> impl Desk {
     move |errand| {
         Ok(match errand {
@@ -40,6 +43,9 @@ pub fn desk(
                 let is_ready = feeds.borrow().as_ref().is_some_and(|feed| feed.is_confirmed());
                 ensure!(is_ready, "it answers, but does not vote yet: its /v1/regions gives the reason");
                 Outcome::Ready
+            }
+            Errand::FetchBaselines(known) => {
+                Outcome::Baselines(baselines.newer_than(&known).iter().map(Saved::to_bytes).collect())
             }
             Errand::CheckDownloads => bail!("only the links know that"),
             Errand::NameHighestVersion => Outcome::HighestVersion(revisions.highest_version()),

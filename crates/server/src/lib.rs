@@ -109,6 +109,7 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
     let former = revisions.former();
     let (unconfirmed, sightings) = unconfirmed::Keeper::open(&revisions.config().data_dir);
     let controllers = Arc::new(api::Controllers::open(&revisions.config().data_dir));
+    let baselines = Arc::new(Baselines::open(&revisions.config().data_dir));
     let (config, desk) = (
         revisions.config(),
         desk::desk(
@@ -117,6 +118,7 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
             feeds.clone(),
             unconfirmed.history.clone(),
             controllers.clone(),
+            baselines.clone(),
         ),
     );
     let links = revisions.links();
@@ -124,7 +126,7 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
     // Reports come first: the peers can do without their UDP port, if a configuration gives both one number.
     let ingest = Ingest::start(
         &config,
-        Arc::new(Baselines::open(&config.data_dir)),
+        baselines,
         cluster_clock.over(clock.clone()),
         metrics.ingest.clone(),
         inputs.clone(),
@@ -149,6 +151,7 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
         metrics.clone(),
         (unconfirmed, controllers, routes),
     )?;
+    api.spawn(ingest::keep_borrowing(ingest.clone(), rota::Rota::new(handle.clone(), peers.clone())));
     let (name, listen) = (config.name.clone(), &config.listen);
     info!(reports = %listen.reports, peers = %listen.peer, api = %listen.api, "server {name} is listening");
 

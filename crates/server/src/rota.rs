@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use floodwatch_config::Address;
 use floodwatch_model::names::ServerName;
 use tokio::time::{sleep, timeout};
 
@@ -29,13 +30,22 @@ impl Rota {
         errand: impl FnOnce(&ServerName) -> Errand,
     ) -> Option<(ServerName, Outcome)> {
         sleep(ASK_EVERY).await;
+        let mut reachable = self.reachable().await?;
+        self.turn += 1;
+        let peer = reachable.swap_remove(self.turn.checked_rem(reachable.len())?);
+        let outcome = self.ask(&peer, &errand(&peer.0)).await?;
+        Some((peer.0, outcome))
+    }
+
+    pub async fn reachable(&self) -> Option<Vec<(ServerName, Address)>> {
         let view = self.node.call(|node, now| node.cluster_view(now, |_| String::new())).await?;
         let mut reachable = self.peers.addresses();
         reachable
             .retain(|(name, _)| view.servers.iter().any(|server| server.name == *name && server.reachable));
-        self.turn += 1;
-        let (peer, address) = reachable.swap_remove(self.turn.checked_rem(reachable.len())?);
-        let outcome = timeout(PATIENCE, self.peers.ask(&peer, &address, &errand(&peer))).await.ok()?.ok()?;
-        Some((peer, outcome))
+        Some(reachable)
+    }
+
+    pub async fn ask(&self, (peer, address): &(ServerName, Address), errand: &Errand) -> Option<Outcome> {
+        timeout(PATIENCE, self.peers.ask(peer, address, errand)).await.ok()?.ok()
     }
 }

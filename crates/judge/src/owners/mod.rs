@@ -71,7 +71,12 @@ pub struct OwnersTurn {
 impl Owners {
     pub(crate) fn new(now: Now, region: RegionName, boot: Boot, secret: u64) -> Self {
         let state = State { groups: Groups::new(now, region.clone(), boot), replies: FxHashMap::default() };
-        Self(Arc::new(Shared { region, seed: secret ^ boot.0, state: state.into(), orders: Mutex::default() }))
+        Self(Arc::new(Shared {
+            region,
+            seed: secret ^ boot.0,
+            state: state.into(),
+            orders: Mutex::default(),
+        }))
     }
 
     pub fn region(&self) -> &RegionName {
@@ -92,10 +97,13 @@ impl Owners {
     /// Waits for a turn, and carries out the orders.
     fn lock(&self, now: Now) -> MutexGuard<'_, State> {
         let mut state = self.0.state.lock().expect(NO_PANIC);
-        let (orders, groups) = (std::mem::take(&mut *self.0.orders.lock().expect(NO_PANIC)), &mut state.groups);
+        let (orders, groups) =
+            (std::mem::take(&mut *self.0.orders.lock().expect(NO_PANIC)), &mut state.groups);
         for order in orders {
             match order {
-                Order::Revise(assignment, saved) => groups.revise(now, assignment.setups(self.0.seed), &saved),
+                Order::Revise(assignment, saved) => {
+                    groups.revise(now, assignment.setups(self.0.seed), &saved)
+                }
                 Order::Maintenance(out) => groups.set_maintenance(&out),
                 Order::Handovers(all) => all.into_iter().for_each(|it| groups.on_handover(now, it)),
                 Order::Lapse => groups.lapse(),
@@ -109,7 +117,10 @@ impl Owners {
     pub fn weigh(&self, now: Now, mut send: impl FnMut(Sender, &[u8])) -> OwnersTurn {
         let State { groups, replies } = &mut *self.lock(now);
         let recall = |source @ (_, sender): SourceName, body: &[u8]| {
-            replies.get(&source).into_iter().for_each(|reply| seal(now, reply, Kind::Recall, body, |it| send(sender, it)))
+            replies
+                .get(&source)
+                .into_iter()
+                .for_each(|reply| seal(now, reply, Kind::Recall, body, |it| send(sender, it)))
         };
         OwnersTurn { owners: self.clone(), outcome: groups.weigh(now, recall) }
     }
@@ -151,7 +162,8 @@ impl RelayedPage {
             groups.on_recalled(source, &body);
             return Ok(());
         };
-        groups.on_page(arrived, source, written, &body, |ack| seal(now, &reply, Kind::RelayAck, ack, answer))?;
+        groups
+            .on_page(arrived, source, written, &body, |ack| seal(now, &reply, Kind::RelayAck, ack, answer))?;
         replies.insert(source, reply);
         Ok(())
     }

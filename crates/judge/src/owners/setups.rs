@@ -37,7 +37,8 @@ impl Assignment {
             setups.extend(self.setup(id, routers.clone().collect(), Duty::Decide, relaying, seed));
             joined.extend(routers.filter(|_| self.joined.contains(&id)).map(|vantage| (vantage, id)));
         }
-        let (routers, duty) = (joined.keys().copied().collect(), Duty::DecideGuards { cells: Arc::new(joined) });
+        let (routers, duty) =
+            (joined.keys().copied().collect(), Duty::DecideGuards { cells: Arc::new(joined) });
         let relaying = self.sources.iter().filter(|source| self.relays_guards(source));
         setups.extend(self.setup(CellId::default(), routers, duty, relaying, seed));
         setups
@@ -53,7 +54,10 @@ impl Assignment {
         seed: u64,
     ) -> Option<Setup> {
         let source = |Source { sender, cell, vantages, .. }: &Source| {
-            let source = floodwatch_relay::Source { routers: vantages.to_vec(), pages_per_s: self.pages_per_s(vantages) };
+            let source = floodwatch_relay::Source {
+                routers: vantages.to_vec(),
+                pages_per_s: self.pages_per_s(vantages),
+            };
             ((self.cell_ids[*cell], *sender), source)
         };
         let sources = Vec::from_iter(BTreeMap::from_iter(sources.map(source)));

@@ -46,10 +46,17 @@ impl RegionJudge {
 
     /// In place of [`Self::on_page`] for a page that [is relayed](Verified::is_relayed), if that is to be weighed on
     /// another thread. It is judged by when it `arrived`, since a paused server's sockets hold a backlog.
-    pub fn admit_relayed(&mut self, now: Now, arrived: Mono, page: &Verified) -> Result<RelayedPage, DropReason> {
+    pub fn admit_relayed(
+        &mut self,
+        now: Now,
+        arrived: Mono,
+        page: &Verified,
+    ) -> Result<RelayedPage, DropReason> {
         let (header, place) = (&page.header, page.holder.source as usize);
         let (source, arrived_at) = (&self.assignment.sources[place], now.wall - now.mono.since(arrived));
-        if self.owning.is_handed_on || !(self.assignment.relays_cell(source) || self.assignment.relays_guards(source)) {
+        if self.owning.is_handed_on
+            || !(self.assignment.relays_cell(source) || self.assignment.relays_guards(source))
+        {
             return Err(DropReason::UnknownKey);
         }
         if arrived_at.since(header.stamp) >= LEASE {

@@ -130,7 +130,11 @@ impl LinkRuns {
         }
     }
 
-    pub(crate) fn on_tracked(&mut self, now: Mono, TrackerNews { boot, runs, sizes, watched, .. }: TrackerNews) {
+    pub(crate) fn on_tracked(
+        &mut self,
+        now: Mono,
+        TrackerNews { boot, runs, sizes, watched, .. }: TrackerNews,
+    ) {
         // Each judge's numbers begin at a random place among 2^48, far from those of the links.
         let first = boot.0 >> 16 | 1 << 48;
         for mut run in runs {

@@ -168,7 +168,8 @@ impl Group {
             findings.append(std::mem::take(&mut self.held));
         }
         findings.reports.extend(self.held.reports.extract_if(.., |it| !matches!(it, Report::Run(_))));
-        if let Some((size, given_at)) = self.last_size.as_mut().filter(|(_, at)| now.since(*at) >= SIZE_EVERY) {
+        if let Some((size, given_at)) = self.last_size.as_mut().filter(|(_, at)| now.since(*at) >= SIZE_EVERY)
+        {
             *given_at = now;
             findings.reports.push(Report::Size(*size));
         }
@@ -199,14 +200,17 @@ impl Group {
     /// A cold second instance would learn the gap's floods as normal, so a gap waits for baselines. An urgent one takes
     /// the place of any other.
     fn begin_replay(&mut self, now: Now) {
-        if self.second.as_ref().is_some_and(|it| !it.replay.is_urgent()) && self.receiver.has_urgent_gap(now.mono) {
+        if self.second.as_ref().is_some_and(|it| !it.replay.is_urgent())
+            && self.receiver.has_urgent_gap(now.mono)
+        {
             self.end_replay();
         }
         if let Some(baselines) = self.saver.warm_baselines().filter(|_| self.second.is_none())
             && let Some(gap) = self.receiver.take_gap(now.mono)
         {
             let (ids, clock) = (self.ids.another_series(), self.owner.clock());
-            self.second = Some(SecondInstance::new(now, gap, &self.receiver, &self.setup, ids, clock, baselines));
+            self.second =
+                Some(SecondInstance::new(now, gap, &self.receiver, &self.setup, ids, clock, baselines));
         }
     }
 

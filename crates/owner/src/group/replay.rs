@@ -100,9 +100,11 @@ impl SecondInstance {
         let abandoned = self.owner.abandon();
         self.keep(abandoned);
         match self.replay.has_news() {
-            true => Findings { reports: self.runs.into_values().map(Report::Run).collect(), watched: self.watched },
+            true => Findings {
+                reports: self.runs.into_values().map(Report::Run).collect(),
+                watched: self.watched,
+            },
             false => Findings::default(),
         }
     }
 }
-

@@ -92,8 +92,10 @@ impl Gaps {
             self.senders[place].is_fresh = false;
             self.senders[place].time.take()
         };
-        let time =
-            senders.iter().filter_map(take).reduce(|one, next| one.start.min(next.start)..one.end.max(next.end))?;
+        let time = senders
+            .iter()
+            .filter_map(take)
+            .reduce(|one, next| one.start.min(next.start)..one.end.max(next.end))?;
         Some(Gap { time, senders, is_urgent })
     }
 }

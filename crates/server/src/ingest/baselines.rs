@@ -87,7 +87,8 @@ impl Baselines {
         let mut files = self.files.lock();
         self.changed.wait_while(&mut files, |files| files.values().all(|it| it.unwritten_since.is_none()));
         let unwritten = files.iter_mut().filter(|(_, file)| file.unwritten_since.is_some());
-        let (path, file) = unwritten.min_by_key(|(_, file)| file.unwritten_since).expect("it has waited for one");
+        let (path, file) =
+            unwritten.min_by_key(|(_, file)| file.unwritten_since).expect("it has waited for one");
         file.unwritten_since = None;
         let (path, saved) = (path.clone(), file.saved.clone());
         let gone = Vec::from_iter(files.extract_if(.., |_, file| file.renewed_at.elapsed() > KEPT_FOR));

@@ -88,7 +88,8 @@ impl Judges {
         assignments.retain(|_| config.configuration.is_some());
         let is_relayed = std::env::var_os("FLOODWATCH_RELAY").is_some();
         assignments.iter_mut().for_each(|it| it.is_relayed = is_relayed);
-        let judges = Self::of(&config.topology, assignments, &config.fleet_secret, config.former_secret.as_ref());
+        let judges =
+            Self::of(&config.topology, assignments, &config.fleet_secret, config.former_secret.as_ref());
         judges.all().for_each(|judge| judge.lock().set_saved(saved.clone()));
         judges
     }

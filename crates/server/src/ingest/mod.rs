@@ -4,6 +4,7 @@
 //! rate the judges bound. However much arrives here, the most that can happen is that reports are lost.
 
 mod baselines;
+mod borrowing;
 mod forwarded;
 mod judges;
 mod owners;
@@ -38,6 +39,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::mpsc;
 
 pub use self::baselines::Baselines;
+pub use self::borrowing::keep_borrowing;
 use self::judges::{Judges, Order};
 use self::owners::Owners;
 use self::parts::Parts;

@@ -104,8 +104,10 @@ impl floodwatch_udp::Reader for Reader {
         for Datagram { bytes, origin, arrived } in datagrams {
             let mut taken = judges.current.open(bytes).and_then(|(page, judge)| {
                 if page.is_relayed() {
-                    let waited = arrived.and_then(|at| kernels_now.duration_since(at).ok()).unwrap_or_default();
-                    let admitted = judge.lock().admit_relayed(now, Mono(now.mono.0.saturating_sub(waited)), &page)?;
+                    let waited =
+                        arrived.and_then(|at| kernels_now.duration_since(at).ok()).unwrap_or_default();
+                    let admitted =
+                        judge.lock().admit_relayed(now, Mono(now.mono.0.saturating_sub(waited)), &page)?;
                     shared.queue(now.mono, admitted, page.is_urgent(), *origin);
                     return Ok(());
                 }
@@ -124,12 +126,10 @@ impl floodwatch_udp::Reader for Reader {
             // These take no runs and no samples, since the key that sealed them may have been revoked.
             for (_, former) in &judges.former {
                 let answer_to = taken.is_err().then_some(*origin);
-                let judged = former
-                    .open(bytes)
-                    .and_then(|(page, judge)| match page.is_relayed() {
-                        true => Err(DropReason::UnknownKey),
-                        false => shared.judge_page(now, &mut judge.lock(), &page, answer_to),
-                    });
+                let judged = former.open(bytes).and_then(|(page, judge)| match page.is_relayed() {
+                    true => Err(DropReason::UnknownKey),
+                    false => shared.judge_page(now, &mut judge.lock(), &page, answer_to),
+                });
                 taken = judged.map(drop).or(taken);
             }
             match taken {
@@ -219,7 +219,10 @@ impl Shared {
         let region = judge.assignment().region.clone();
         if page.has_samples() {
             if let Some(samples) = judge.admit_samples(now, page)? {
-                self.queue_forwarded(now.mono, Job { region, samples, is_urgent: page.is_urgent(), answer_to });
+                self.queue_forwarded(
+                    now.mono,
+                    Job { region, samples, is_urgent: page.is_urgent(), answer_to },
+                );
             }
             return Ok(None);
         }

@@ -7,7 +7,7 @@ use anyhow::Result;
 use floodwatch_config::{Inventory, Parcel};
 use floodwatch_migrate::ledger::upgrade;
 use floodwatch_model::attack::AttackId;
-use floodwatch_model::names::ServerName;
+use floodwatch_model::names::{ServerName, VantageId};
 use floodwatch_model::time::UnixMs;
 use floodwatch_tables::Digest;
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,8 @@ pub enum Errand {
         known: Inventory,
     },
     Upgrade(upgrade::Question),
+    /// Your owners' baselines of these routers, if they are newer than these dates.
+    FetchBaselines(Vec<(VantageId, UnixMs)>),
     /// Say which revision you run.
     NameRevision,
     /// Refuse unless you are ready. A member is only once its vote counts.
@@ -48,6 +50,8 @@ pub enum Outcome {
     Held(bool),
     Version(Parcel),
     Upgrade(upgrade::Answer),
+    /// Each is a group's, in its stored form.
+    Baselines(Vec<Vec<u8>>),
     Running(u64),
     Ready,
     Unconfirmed(unconfirmed::Changes),

@@ -69,13 +69,21 @@ impl Server {
         self.weigher.deliver_relayed(shell, now);
         for judge in self.judges.regions() {
             if let Some(owners) = judge.owners().filter(|_| pages_per_s(shell) > 0.0) {
-                let turn = owners.weigh(now, |sender, recall| shell.answer(self.weigher.addresses[&sender], recall));
+                let turn =
+                    owners.weigh(now, |sender, recall| shell.answer(self.weigher.addresses[&sender], recall));
                 for saved in turn.outcome.saved.iter().filter(|_| !shell.config.are_disks_stuck) {
-                    shell.disk.files::<Files>().baselines.insert((owners.region().clone(), saved.cell), saved.clone());
+                    shell
+                        .disk
+                        .files::<Files>()
+                        .baselines
+                        .insert((owners.region().clone(), saved.cell), saved.clone());
                 }
                 judge.on_turn(now, turn).into_iter().for_each(|news| self.node.on_tracked(shell.now, news));
             }
-            judge.poll_owners_lease(now.mono).into_iter().for_each(|news| self.node.on_tracked(shell.now, news));
+            judge
+                .poll_owners_lease(now.mono)
+                .into_iter()
+                .for_each(|news| self.node.on_tracked(shell.now, news));
         }
     }
 
