@@ -74,11 +74,6 @@ impl Source {
 }
 
 impl Assignment {
-    /// What a sender with these routers may relay.
-    pub(crate) fn pages_per_s(&self, routers: &[VantageId]) -> f64 {
-        f64::from(self.budget.per_second()) * floodwatch_model::wire::links::pages(routers).len() as f64
-    }
-
     /// One for each region in which the server judges a cell.
     pub fn all(topology: &Topology, server: &ServerName) -> Vec<Self> {
         let mut collectors: HashMap<VantageId, Vec<usize>> = HashMap::new();

@@ -97,7 +97,7 @@ impl RegionJudge {
                 * Budget::MOST.per_second()
                 * wire::links::pages(&source.vantages).len() as u32,
             relayed: Window::default(),
-            most_relayed_per_second: 3 * assignment.pages_per_s(&source.vantages) as u32,
+            most_relayed_per_second: 3 * assignment.budget.spare_per_s(&source.vantages) as u32,
             out: BTreeSet::new(),
             out_from: VantageId::default(),
             levels_from: 0,

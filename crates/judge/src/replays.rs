@@ -38,10 +38,6 @@ impl Window {
             return Err(DropReason::Duplicate);
         }
         *block |= bit;
-        self.charge(now, per_second)
-    }
-
-    pub(crate) fn charge(&mut self, now: Mono, per_second: u32) -> Result<(), DropReason> {
         if now >= self.second_ends {
             (self.second_ends, self.this_second) = (now + Duration::from_secs(1), 0);
         }

@@ -10,13 +10,12 @@ use std::sync::Arc;
 
 use floodwatch_flow::TunnelEnds;
 use floodwatch_model::export::ExportSettings;
-use floodwatch_model::ids::CellId;
-use floodwatch_model::keys::{FleetSecret, Sender, SenderKey};
+use floodwatch_model::keys::{FleetSecret, Sender};
 use floodwatch_model::names::{ServerName, VantageId};
-use floodwatch_model::time::{Mono, Now, UnixMs};
+use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::topology::{Cell, Topology};
+use floodwatch_model::wire::CellTag;
 use floodwatch_model::wire::budget::Budget;
-use floodwatch_model::wire::{self, CellTag, Header, Kind};
 
 pub(crate) use self::collector::Collector;
 pub(crate) use self::server::Server;
@@ -85,17 +84,6 @@ impl Config {
     pub fn budget(&self, routers: usize) -> Budget {
         let each = self.relay.and_then(|it| it.pages_per_router_s);
         each.map_or(self.topology.budget(), |each| ((1.5 * each * routers as f64).round() as u32).into())
-    }
-
-    pub fn relay_pages_per_s(&self, routers: &[VantageId]) -> f64 {
-        self.budget(routers.len()).spare_per_s(routers)
-    }
-
-    /// Whether a guard joins the cell to another.
-    pub fn is_joined(&self, cell: CellId) -> bool {
-        let (topology, labels) = (&self.topology, self.topology.joined());
-        let own = topology.cells().iter().zip(labels).find(|(it, _)| topology.cell_id(&it.name) == cell);
-        own.is_some_and(|(_, own)| labels.iter().filter(|&label| label == own).count() > 1)
     }
 
     pub fn name_of(&self, machine: Machine) -> &ServerName {
@@ -172,14 +160,4 @@ impl Shell<'_> {
     pub fn tell(&mut self, to: Machine, body: impl Any) {
         self.sent.push((to, Message::Own { from: self.me, body: Box::new(body) }));
     }
-}
-
-/// A datagram of the relay's. Its records have numbers of their own, so it needs no sequence number.
-fn sealed(key: &SenderKey, kind: Kind, cell: CellTag, stamp: UnixMs, body: &[u8]) -> Vec<u8> {
-    let (header, buffer) = (
-        Header { kind, cell, stamp, sequence: 0, is_urgent: false, asks_for_note: false },
-        &mut [0; wire::MAX_LEN],
-    );
-    buffer[wire::HEADER_LEN..][..body.len()].copy_from_slice(body);
-    header.seal_in_place(key, buffer, body.len()).to_vec()
 }

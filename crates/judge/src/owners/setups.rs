@@ -56,7 +56,7 @@ impl Assignment {
         let source = |Source { sender, cell, vantages, .. }: &Source| {
             let source = floodwatch_relay::Source {
                 routers: vantages.to_vec(),
-                pages_per_s: self.pages_per_s(vantages),
+                pages_per_s: self.budget.spare_per_s(vantages),
             };
             ((self.cell_ids[*cell], *sender), source)
         };

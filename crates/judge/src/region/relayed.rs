@@ -69,7 +69,7 @@ impl RegionJudge {
         let written = Mono(now.mono.0.saturating_sub(now.wall.since(header.stamp)));
         let arrived = arrived.max(written);
         let state = &mut self.sources[place];
-        state.relayed.charge(arrived, state.most_relayed_per_second)?;
+        state.relayed.admit(arrived, header, state.most_relayed_per_second)?;
         let source = (self.assignment.cell_ids[source.cell], source.sender);
         if self.owning.owners.is_none() {
             let region = self.assignment.region.clone();

@@ -150,7 +150,6 @@ impl Group {
             // The owner's clock stands still, so it could neither end its runs nor find them unheard.
             None => self.lapse(),
         }
-        let can_replay = self.saver.warm_baselines().is_some();
         self.begin_replay(at);
         let mut findings = Findings::default();
         if let Some(second) = &mut self.second {
@@ -162,7 +161,7 @@ impl Group {
         }
         // Liars alone can cause a replay, but no wait for it.
         let is_replaying = self.second.as_ref().is_some_and(|it| it.replay.is_urgent());
-        let must_wait = is_replaying || can_replay && self.receiver.awaits_gap(now);
+        let must_wait = is_replaying || self.owner.is_warm() && self.receiver.awaits_gap(now);
         self.held_until = must_wait.then(|| self.held_until.unwrap_or(now + LEASE));
         if self.held_until.is_none_or(|until| until <= now) {
             findings.append(std::mem::take(&mut self.held));
@@ -178,8 +177,14 @@ impl Group {
 
     /// One turn of the live owner. Says whether it is still behind.
     fn turn(&mut self, now: Mono) -> bool {
-        let Self { owner, handovers, last_size, .. } = self;
-        owner.count(now, |_, _| {});
+        let Self { owner, receiver, setup, handovers, last_size, .. } = self;
+        // The guards' owner hears only some prefixes, so it cannot tell a cold link what it has carried to victims.
+        let is_cells = setup.cell().is_some();
+        owner.count(now, |router, packets| {
+            if is_cells {
+                receiver.on_flooded(router, packets);
+            }
+        });
         if !owner.is_behind() {
             handovers.drain(..).for_each(|handover| owner.adopt(&handover));
         }
