@@ -16,5 +16,5 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "An order stands in other zones, but not in {{ $labels.zone }}"
-          action: "Run `floodwatch diversions`, and give or release the order again"
+          action: "The hubs pass it on once one reaches both zones, so read their logs. An order that was ended at a zone itself stays ended only there"
           runbook_url: file:///usr/share/doc/floodwatch/docs/zones.md#orders-and-changes

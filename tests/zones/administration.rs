@@ -49,7 +49,7 @@ fn a_controller_goes_on_while_the_hubs_have_unequal_copies_of_a_zone_that_is_cut
 }
 
 #[test]
-fn an_order_that_misses_a_zone_says_so_and_never_arrives_late() {
+fn an_order_that_misses_a_zone_says_so_and_arrives_once() {
     let mut fleet = Fleet::start();
     start_controller_of(&mut fleet, ".");
     fleet.flood("nyc", "203.0.113.1");
@@ -89,7 +89,7 @@ fn an_order_that_misses_a_zone_says_so_and_never_arrives_late() {
     fleet.cut_us(false);
     fleet.until_reading(HUBS[0], "clear clear clear");
     wait_for("the release", || routes(&fleet) == "198.51.100.0/24");
-    assert_eq!(fleet.list(US, "/v1/orders?all=true")["orders"], json!([]));
+    wait_for("the order", || column(&fleet.list(US, "/v1/orders")["orders"], "prefix") == "198.51.100.0/24");
     [&key, "k1"]
         .into_iter()
         .for_each(|key| _ = fleet.insist(&format!("divert 198.51.100.0/24 --key {key} --json")));
@@ -266,8 +266,9 @@ fn a_zone_that_is_added_later_gets_the_orders_and_the_prefixes_of_the_api() {
     wait_for("word of its lack", || fleet.get(HUBS[0], "/v1/prefixes").1["missed"] == json!(["za"]));
     fleet.insist("prefixes remove 203.0.113.0/24 --config eu/admin.toml");
     fleet.insist("apply . --config admin.toml");
-    let orders = fleet.list("http://127.0.0.1:7601", "/v1/orders?all=true")["orders"].clone();
-    assert_eq!(column(&orders, "kind"), "pause divert release");
+    let in_new_zone = || fleet.list("http://127.0.0.1:7601", "/v1/orders?all=true")["orders"].clone();
+    wait_for("the orders", || column(&in_new_zone(), "kind") == "release divert pause");
+    let orders = in_new_zone();
     assert_eq!(orders[1]["released"], json!(["10.7.1.0/24"]));
     let orders = fleet.list(HUBS[0], "/v1/orders?all=true")["orders"].clone();
     assert_eq!(

@@ -129,6 +129,6 @@ fn the_steps_of_a_zones_rotation_name_the_hubs() {
     assert!(
         run(dir.path(), ROSTER, "rotate start site/us")
             .unwrap()
-            .contains("site --update`, and reload each hub")
+            .contains("site/admin.toml`, and reload each hub")
     );
 }

@@ -5,6 +5,7 @@ mod empty_collector;
 mod fleet;
 mod folders;
 mod following;
+mod forwarding;
 mod likeness;
 mod outcomes;
 mod reading;

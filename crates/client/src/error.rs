@@ -15,9 +15,9 @@ pub enum Error {
     /// No usable answer, this time.
     #[error("{server}: {why}")]
     Unavailable { server: String, why: String },
-    /// A hub has not reached every zone with an order. Any further try must have this key.
+    /// A hub has not reached every zone with an order.
     #[error("{server}: {why}")]
-    ZonesMissed { server: String, why: String, resend_key: String },
+    ZonesMissed { server: String, why: String },
     #[error("{}", summary(.0))]
     AllFailed(Vec<Error>),
     /// The history goes on after them.

@@ -448,9 +448,9 @@ impl Client {
         let body = bounded_body(response).await.unwrap_or_default();
         let (message, refusal) =
             (quoted(&body), serde_json::from_slice::<serde_json::Value>(&body).unwrap_or_default());
-        if let Some(key) = refusal["resend_key"].as_str().filter(|_| status.is_server_error()) {
+        if refusal["resend_key"].is_string() && status.is_server_error() {
             let why = format!("{status}: {message}");
-            return Err(Error::ZonesMissed { server: server.clone(), why, resend_key: key.into() });
+            return Err(Error::ZonesMissed { server: server.clone(), why });
         }
         if status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS {
             return Err(Error::unavailable(server, anyhow!("{status}: {message}")));

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::anyhow;
 use bytes::Bytes;
 use floodwatch_model::controller_report::ControllerRoutes;
-use floodwatch_model::mitigation::{ControllerStatus, DiversionPage, NewOrder, Order};
+use floodwatch_model::mitigation::{ControllerStatus, DiversionPage, NewOrder, Order, OrderKey};
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder, Response};
 use tokio::time::timeout;
@@ -33,6 +33,13 @@ impl Client {
         let mut page = pages.next()?;
         pages.for_each(|other| take_newer(&mut page, other));
         Some(page)
+    }
+
+    /// The `key` for every try of the order. Asking for it changes nothing.
+    pub async fn order_key(&self, server: usize, order: &NewOrder) -> Result<String, Error> {
+        let request = self.request(server, Method::POST, "/v1/admin/orders/key").json(order);
+        let answer = self.send_in_time(server, request.timeout(PATIENCE)).await?.json::<OrderKey>().await;
+        answer.map(|it| it.key).map_err(|error| Error::unavailable(&self.servers()[server], error))
     }
 
     /// Gives the order through one server. With a `key` it is safe to try the next after a failure.

@@ -11,7 +11,9 @@ use floodwatch_model::export::{Direction, ExportSettings, Vrfs};
 use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::CollectorId;
-use floodwatch_model::names::{CellName, ClusterName, RegionName, ServerName, VantageId, check_label};
+use floodwatch_model::names::{
+    CellName, ClusterName, RegionName, ServerName, VantageId, ZoneName, check_label,
+};
 use floodwatch_model::topology::{
     COLLECTORS_PER_ROUTER, Cell, Collector, DEFAULT_TOLERATED_LIARS, MAX_VANTAGES, Parts, Seat, Server,
     Topology,
@@ -21,7 +23,9 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use url::Url;
 
-use crate::{Address, ClusterVersion, Dscp, Revoked, SecretMark, TokenEntry, VantageIds, prefixes, tokens};
+use crate::{
+    Address, ClusterVersion, Dscp, Revoked, SecretMark, TokenEntry, VantageIds, ZoneKey, prefixes, tokens,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -50,6 +54,9 @@ pub struct ClusterFile {
     pub regions: Vec<RegionName>,
     #[serde(default, skip_serializing_if = "Revoked::is_empty")]
     pub revoked: Revoked,
+    /// The other zones, whose word this one takes when a hub forwards it. Each has two keys during its rotation.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub zone_keys: BTreeMap<ZoneName, Vec<ZoneKey>>,
     #[serde(rename = "server")]
     pub servers: Vec<ServerEntry>,
     #[serde(rename = "token", default, skip_serializing_if = "Vec::is_empty")]
@@ -269,6 +276,7 @@ impl ClusterFile {
             ca: None,
             regions: Vec::new(),
             revoked: Revoked::default(),
+            zone_keys: BTreeMap::new(),
             servers,
             tokens: Vec::new(),
             cells,
@@ -296,7 +304,7 @@ impl ClusterFile {
         {
             self.version = self.version.max(ClusterVersion::WithCellIds);
         }
-        if self.routers.iter().any(|it| it.overrule || !it.vrfs.is_empty()) {
+        if self.routers.iter().any(|it| it.overrule || !it.vrfs.is_empty()) || !self.zone_keys.is_empty() {
             self.version = self.version.max(ClusterVersion::WithVrfs);
         }
     }

@@ -1,5 +1,5 @@
 //! A hub's own file: the zones that it follows, and how readers reach it. It holds no fleet secret, and no token that
-//! can change anything.
+//! can change anything by itself.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -22,8 +22,6 @@ pub const MAX_ZONES: usize = 64;
 
 /// Followed by a zone's name, it takes [`OwedTokens`].
 pub const OWED_TOKENS_PATH: &str = "/v1/replica/tokens/";
-/// Where, after `/zones/NAME`, `apply` has a hub give a new zone the standing orders. The answer is their number.
-pub const OWED_ORDERS_PATH: &str = "/v1/replica/orders";
 /// Where, before a zone's name, `apply` has a hub bring along the maintenance of the routers that have moved there.
 pub const OWED_WINDOWS_PATH: &str = "/v1/replica/windows/";
 

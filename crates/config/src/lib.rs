@@ -26,6 +26,7 @@ mod server;
 mod tokens;
 mod vantage;
 mod voucher;
+mod zone_key;
 
 pub use address::Address;
 pub use certificates::{CertificateFiles, Identity, NextSecrets, PeerTls, peer_tls_name};
@@ -38,8 +39,7 @@ pub use dscp::Dscp;
 pub use durable::{Draft, folder_of, make_private_folder, replace, replace_durably, replace_with_reserve};
 pub use files::{ClusterVersion, MAX_FILE_MIB, Version, parse_toml, read_text, read_toml, write_toml};
 pub use hub::{
-    HubEntry, HubFile, MAX_ZONES, MISSED_HEADER, OWED_ORDERS_PATH, OWED_TOKENS_PATH, OWED_WINDOWS_PATH,
-    OwedTokens, ZoneEntry,
+    HubEntry, HubFile, MAX_ZONES, MISSED_HEADER, OWED_TOKENS_PATH, OWED_WINDOWS_PATH, OwedTokens, ZoneEntry,
 };
 pub use ids::VantageIds;
 pub use in_force::{Base, LEDGER_HEADER, Lineage, Submission, Undoes};
@@ -52,3 +52,4 @@ pub use tokens::{INITIAL_ADMIN, INITIAL_READER, InitialTokens, Role, TokenDigest
 pub use url::Url;
 pub use vantage::VantageFile;
 pub use voucher::Voucher;
+pub use zone_key::ZoneKey;

@@ -6,7 +6,8 @@
 //!                                        disk ------- pages ---------+--> the zones, for orders and live lists
 //! ```
 //!
-//! [`merge`] is the pure core. A hub decides nothing, and stores no order.
+//! [`merge`] is the pure core. A hub decides nothing, and stores only its copies. It forwards to each zone what those
+//! show it to lack.
 
 mod api;
 pub mod cli;

@@ -56,7 +56,8 @@ pub struct NewOrder {
     /// Who gives it.
     pub by: Option<String>,
     pub note: Option<String>,
-    /// Any text that is new for each order. A request that is sent again with the same key gives no second order.
+    /// From `/v1/admin/orders/key`, or any text that is new for each order. A request that is sent again with the same
+    /// key gives no second order.
     pub key: Option<String>,
     /// For a release: the `up_to` of its preview. An attack that has been recorded since then is not released.
     #[schema(value_type = Option<BTreeMap<String, u64>>)]
@@ -68,6 +69,12 @@ pub struct NewOrder {
     /// For a confirmation: the routes that it approves. By default, those that are proposed when it arrives.
     #[schema(value_type = Option<Vec<ListedRoute>>)]
     pub proposals: Option<BTreeSet<ExactRoute>>,
+}
+
+/// The answer to `POST /v1/admin/orders/key`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct OrderKey {
+    pub key: String,
 }
 
 fn typed_prefix<'de, D: Deserializer<'de>>(from: D) -> Result<Option<IpNet>, D::Error> {

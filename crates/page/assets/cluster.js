@@ -32,10 +32,9 @@ export class Refusal extends Error {
 
 /** A hub's word that an order has not reached every zone. Another hub may reach the rest. */
 export class ZonesMissed extends Error {
-  /** @param {{reached: string[], missed: string[], resend_key: string | null}} answer */
-  constructor({ reached, missed, resend_key }) {
-    super(`${reached.length ? `It is recorded in zone ${reached.join(", ")}, but has` : "It has"} not reached zone ${missed.join(", ")}.`);
-    this.resendKey = resend_key;
+  /** @param {{reached: string[], missed: string[]}} answer */
+  constructor({ reached, missed }) {
+    super(`${reached.length ? `It is recorded in zone ${reached.join(", ")}, but has` : "It has"} not reached zone ${missed.join(", ")}.${reached.length ? " The hubs will pass it on." : ""}`);
   }
 }
 
@@ -94,8 +93,6 @@ export class Cluster {
         return (second.missed?.length ?? 0) < answer.missed?.length ? second : answer;
       } catch (error) {
         if (!(failure instanceof Refusal || failure instanceof ZonesMissed)) failure = error;
-        // The next hub may not have copied any zone that took this try.
-        if (post && error instanceof ZonesMissed && error.resendKey) post = { ...post, body: JSON.stringify({ ...JSON.parse(post.body), key: error.resendKey }) };
         // A token may be changing, one server at a time.
         if (error instanceof Refusal && error.status !== 401) break;
       }

@@ -44,7 +44,7 @@ export function showCluster(view, followed) {
 /** @param {Order} order one that stands in only some zones */
 function unevenly(order) {
   const zones = order.missed?.join(", ");
-  return `${words.order(order)} ${order.ended_by ? `has ended only in zone ${zones}. End it again.` : `does not stand in zone ${zones}.`}`;
+  return `${words.order(order)} ${order.ended_by ? `has ended only in zone ${zones}.` : `does not stand in zone ${zones}.`}`;
 }
 
 /**

@@ -83,7 +83,7 @@ export function takeOrders(cluster, floor) {
   /**
    * Its `doubts` are the orders that it has sent with no answer. What is known of each is told if the dialog closes.
    * The ledger takes only one try at each, so `spans` has the times that they asked for. `warned` has the losses that it has shown.
-   * @type {{kind: OrderKind, attack: string | undefined, proposals: object[] | undefined, only: string | undefined, meant: string, warned: Set<string>, key: string, closed: AbortController, doubts: Map<string, string>, spans: Map<string, Set<number | undefined>>, resendKeys: Map<string, unknown>} | undefined}
+   * @type {{kind: OrderKind, attack: string | undefined, proposals: object[] | undefined, only: string | undefined, meant: string, warned: Set<string>, key: string, closed: AbortController, doubts: Map<string, string>, spans: Map<string, Set<number | undefined>>, issuedKeys: Map<string, string>} | undefined}
    */
   let draft;
 
@@ -96,7 +96,7 @@ export function takeOrders(cluster, floor) {
     const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
     draft?.closed.abort();
     const proposals = kind === "confirm" ? mitigation.proposals(attack).map(({ prefix, action, rule }) => ({ prefix, action, rule })) : undefined;
-    draft = { kind, key, proposals, only: only || undefined, meant, warned: new Set(), attack: needs === "attack" ? attack : undefined, closed: new AbortController(), doubts: new Map(), spans: new Map(), resendKeys: new Map() };
+    draft = { kind, key, proposals, only: only || undefined, meant, warned: new Set(), attack: needs === "attack" ? attack : undefined, closed: new AbortController(), doubts: new Map(), spans: new Map(), issuedKeys: new Map() };
     const { closed, doubts } = draft;
     closed.signal.onabort = () => doubts.forEach((known, id) => warn(id, known));
     show(byId("order-title"), needs === "attack" ? `${verb} ${attack} on ${words.victim({ victim: prefix || null })}` : only ? `${verb} only “${only}”` : verb);
@@ -134,7 +134,7 @@ export function takeOrders(cluster, floor) {
     if (!draft || field("give").ariaDisabled) return;
     /** @param {string} name */
     const given = (name) => (!field(name).disabled && field(name).value.trim()) || undefined;
-    const { kind, attack, proposals, only, meant, warned, key, closed, doubts, spans, resendKeys } = draft;
+    const { kind, attack, proposals, only, meant, warned, key, closed, doubts, spans, issuedKeys } = draft;
     const prefix = given("prefix");
     let up_to;
     if ((kind === "release" && prefix) || kind === "pause") {
@@ -153,7 +153,7 @@ export function takeOrders(cluster, floor) {
       }
     }
     const id = `${key} ${prefix}`;
-    const order = { kind, attack, key: resendKeys.get(id) ?? key, prefix, only, up_to, proposals, for_s: Number(given("for")) || undefined, by: given("by"), note: given("note") };
+    const order = { kind, attack, key, prefix, only, up_to, proposals, for_s: Number(given("for")) || undefined, by: given("by"), note: given("note") };
     const what = [KINDS[kind].verb, attack ?? prefix, only && `(${only})`].filter(Boolean).join(" ");
     // The tab keeps the token that it reads with, so anybody who sits down at it could order with that.
     const post = { token: given("token") ?? "", body: JSON.stringify(order), cancelled: closed.signal };
@@ -165,8 +165,10 @@ export function takeOrders(cluster, floor) {
     show(byId("order-error"));
     if (!wasInDoubt) doubts.set(id, `${what}: no server has confirmed the order, though it may have been given.`);
     try {
+      // A hub ranks the order as it issues the key, so every try counts as the first.
+      if (!issuedKeys.has(id)) issuedKeys.set(id, (await cluster.ask("/v1/admin/orders/key", post)).key);
       /** @type {Order} */
-      const recorded = await cluster.ask("/v1/admin/orders", post);
+      const recorded = await cluster.ask("/v1/admin/orders", { ...post, body: JSON.stringify({ ...order, key: issuedKeys.get(id) }) });
       doubts.delete(id);
       const late = closed.signal.aborted ? " It had left before it was cancelled." : "";
       const end = recorded.expires_ms ? `${words.date(recorded.expires_ms)} UTC` : "it is released";
@@ -176,7 +178,6 @@ export function takeOrders(cluster, floor) {
       if (!closed.signal.aborted) dialog.close();
     } catch (error) {
       if (error instanceof ZonesMissed) {
-        resendKeys.set(id, error.resendKey);
         doubts.set(id, `${what}: ${error.message}`);
         if (closed.signal.aborted) warn(id, `${what}: ${error.message}`);
       }
@@ -185,7 +186,7 @@ export function takeOrders(cluster, floor) {
       const known = error instanceof ZonesMissed ? error.message : "No server has confirmed the order, though it may have been given.";
       const refused = post.token ? "That token may not give orders." : "You may not give orders without an operator's token.";
       const doubt = `${known} Sending it again is safe.`;
-      if (error instanceof Refusal && !wasInDoubt) doubts.delete(id);
+      if (error instanceof Refusal && !wasInDoubt) [doubts, issuedKeys].forEach((kept) => kept.delete(id));
       show(byId("order-error"), isToken ? refused : error instanceof Refusal ? error.message : doubt);
       if (isToken) field("token").select();
       field("give").ariaDisabled = null;

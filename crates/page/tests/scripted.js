@@ -35,7 +35,7 @@ export async function open(t, { token, host = "127.0.0.1", browserTime = SERVER_
       if (typeof own === "number") return response.writeHead(own).end('{"error": "refused"}');
       if (own?.code) return response.writeHead(503).end(JSON.stringify(own));
       const views = servers.map((_, k) => ({ name: `s${k}`, api: base(k), member: true, reachable: true, ready: true }));
-      const answer = { cluster: "test", server: `s${index}`, servers: views, now_ms: serverTime, regions: [], verdicts: [], cells: [], ...world, ...own };
+      const answer = { cluster: "test", server: `s${index}`, servers: views, now_ms: serverTime, regions: [], verdicts: [], cells: [], key: "issued", ...world, ...own };
       response.end(JSON.stringify(answer));
     }).listen(0, "127.0.0.1"),
   );

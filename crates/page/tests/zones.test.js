@@ -20,7 +20,7 @@ test("a zone out of reach, and an order that has missed one, are named", limit, 
 
   const missed = { code: "zones-missed", error: "it has not reached us. Send it again with the key first", reached: ["eu"], missed: ["us"], resend_key: "first" };
   const keys = [];
-  page.on("request", (request) => request.method() === "POST" && keys.push(request.postDataJSON().key));
+  page.on("request", (request) => request.url().endsWith("/v1/admin/orders") && request.method() === "POST" && keys.push(request.postDataJSON().key));
   world.answer = (url, hub) => (url.pathname === "/v1/admin/orders" ? [missed, 503][hub] : undefined);
   await page.evaluate(() => (location.hash = "#/mitigation"));
   await until(() => page.locator('[data-order="divert"]').count());
@@ -30,7 +30,7 @@ test("a zone out of reach, and an order that has missed one, are named", limit, 
   await page.click("#order-give");
   await shows("#order-error", "It is recorded in zone eu, but has not reached zone us.");
   assert.doesNotMatch(await page.innerText("#order-error"), /key/);
-  assert.deepEqual(keys.slice(1), ["first"]);
+  assert.deepEqual(keys, ["issued", "issued"]);
   await page.click("#order-cancel");
   await shows("#notice", "198.51.100.0/24: It is recorded in zone eu, but has not reached zone us.");
 });

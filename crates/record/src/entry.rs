@@ -24,6 +24,7 @@ pub enum Entry {
     Verdict(Record),
     /// With no date, so it counts as old.
     Revision(Revision),
+    /// As 0.7.0 and earlier releases wrote an order.
     Order(Given),
     /// As format 2 holds a schedule, with no date.
     Maintenance(Schedule),
@@ -48,10 +49,12 @@ pub enum Entry {
     Folded(Box<Fold>),
     /// A version of the configuration, and when it came into force.
     Configured(ConfigVersion, UnixMs),
-    /// An order that came through a hub, with its stamp.
+    /// As 0.7.0 wrote an order that came through a hub, with its stamp.
     StampedOrder(Given, u64),
     /// Withdrawn routes and rules, and orders that the state no longer holds.
     Past(PastActions),
+    /// An order, with its stamp if it came through a hub. The state then keeps more of the hubs' old orders.
+    Ordered(Given, Option<u64>),
 }
 
 /// Holds the place of a tag that only 0.6.0's trial of runs has written, so that such data is refused and never misread.
@@ -73,13 +76,6 @@ pub struct Revision {
 pub struct BadBytes;
 
 impl Entry {
-    pub fn order(given: Given, stamp: Option<u64>) -> Self {
-        match stamp {
-            Some(stamp) => Self::StampedOrder(given, stamp),
-            None => Self::Order(given),
-        }
-    }
-
     pub fn encode(&self) -> Vec<u8> {
         encode(self)
     }

@@ -19,7 +19,7 @@ mod version;
 pub use entry::{BadBytes, Entry, Revision};
 pub use maintenance::{Absences, Schedule, Window};
 pub use net_index::NetIndex;
-pub use orders::{Given, MOST_ROUTES, MOST_STANDING, OrderRank, Orders};
+pub use orders::{Given, MOST_ROUTES, MOST_STANDING, OrderPick, OrderRank, Orders};
 pub use past::{PastAction, PastActions, PastOrder};
 pub use record::{Begin, Change, End, Key, Profile, Record, Summary, attack};
 pub use region::{Head, MAX_SPANS, RegionState, Span};

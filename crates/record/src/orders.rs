@@ -11,7 +11,7 @@ use floodwatch_model::mitigation::{Approval, Order, OrderKind, OrderPage};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::order_rule::{Effect, OrderTerms, add_released};
 use floodwatch_model::route::Treatment;
-use floodwatch_model::time::UnixMs;
+use floodwatch_model::time::{LEASE, UnixMs};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -89,6 +89,28 @@ pub struct OrderRank {
     pub nonce: [u8; 16],
 }
 
+/// An order that a hub wants for another zone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct OrderPick {
+    pub nonce: [u8; 16],
+    /// Other zones have the order under a lower stamp, so it goes as one of its own, which ranks just above it.
+    pub is_repeat: bool,
+}
+
+impl OrderPick {
+    pub fn forwarded_nonce(self) -> [u8; 16] {
+        u128::from_be_bytes(self.nonce).wrapping_add(self.is_repeat.into()).to_be_bytes()
+    }
+}
+
+/// Which of the hubs' old orders stay in the state, for the zones that have missed them. It goes by the kind of entry,
+/// so that a log means the same from any checkpoint.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Keeps {
+    EndedRoutes,
+    EndingsToo,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Marks {
     has_expired: bool,
@@ -104,7 +126,13 @@ pub(crate) struct Notes {
 }
 
 impl Orders {
-    pub(crate) fn apply(&mut self, given: &Given, stamp: Option<u64>, is_open: impl Fn(&AttackId) -> bool) {
+    pub(crate) fn apply(
+        &mut self,
+        given: &Given,
+        stamp: Option<u64>,
+        keeps: Keeps,
+        is_open: impl Fn(&AttackId) -> bool,
+    ) {
         if self.is_settled(given) {
             return;
         }
@@ -129,7 +157,7 @@ impl Orders {
             }
         }
         self.kept.push_back(Kept { stamped: stamp.map(|stamp| Stamped { stamp, arrived_after }), ..new });
-        self.make_room(is_open);
+        self.make_room(keeps, is_open);
     }
 
     /// Only the longest diversion need stay beneath a new order, unless a late release may yet end that one alone.
@@ -153,7 +181,7 @@ impl Orders {
 
     /// An order's own date may be wrong, so only the log says what has expired. Of the orders about one attack,
     /// only the newest of each kind is needed.
-    fn make_room(&mut self, is_open: impl Fn(&AttackId) -> bool) {
+    fn make_room(&mut self, keeps: Keeps, is_open: impl Fn(&AttackId) -> bool) {
         let Some(last_old) = self.count.checked_sub(MOST_KEPT as u64) else { return };
         let (mut newest, mut needed) = (BTreeSet::new(), BTreeSet::new());
         for kept in self.kept.iter().rev().filter(|kept| kept.is_unended() && kept.is_current(&is_open)) {
@@ -164,6 +192,9 @@ impl Orders {
         }
         let ended = self.kept.iter().rev().filter(|kept| kept.id <= last_old && kept.may_stand_elsewhere());
         needed.extend(ended.take(MOST_STANDING).map(|kept| kept.id));
+        if keeps == Keeps::EndingsToo {
+            needed.extend(self.old_endings().take(MOST_STANDING).map(|kept| kept.id));
+        }
         let stays = |kept: &Kept| kept.id > last_old || needed.contains(&kept.id);
         let given_at = |id| self.kept.iter().find(|kept| kept.id == id).map(|kept| kept.given.at);
         let past =
@@ -171,6 +202,35 @@ impl Orders {
         self.retired.extend(self.kept.iter().filter(|kept| !stays(kept)).map(past));
         self.retired.drain(..self.retired.len().saturating_sub(MOST_KEPT));
         self.kept.retain(stays);
+    }
+
+    /// Newest first: the hubs' orders before the last ones that are over, and may have ended others.
+    fn old_endings(&self) -> impl Iterator<Item = &Kept> {
+        let last_old = self.count.saturating_sub(MOST_KEPT as u64);
+        let is_over =
+            |kept: &Kept| kept.stamped.is_some() && !kept.is_unended() && !kept.may_stand_elsewhere();
+        self.kept.iter().rev().filter(move |kept| kept.id <= last_old && is_over(kept))
+    }
+
+    /// A hub's order with a lower stamp may have been ended by one that the state no longer holds.
+    pub fn forgotten_before(&self) -> u64 {
+        let oldest = self.old_endings().nth(MOST_STANDING - 1);
+        oldest.and_then(|kept| kept.stamped.as_ref()).map_or(0, |it| it.stamp)
+    }
+
+    /// Those of these orders that were meant for every zone, with their stamps. A route or pause that has ended here goes
+    /// as expired: it begins in no other zone, and still ends what it has ended here.
+    pub fn to_forward(&self, picks: &[OrderPick]) -> Vec<(Given, u64)> {
+        let by_nonce = BTreeMap::from_iter(self.kept.iter().map(|kept| (kept.given.nonce, kept)));
+        let forwarded = |pick: &OrderPick| {
+            let kept = by_nonce.get(&pick.nonce).filter(|kept| kept.given.attack.is_none())?;
+            let stamp = kept.stamped.as_ref()?.stamp;
+            let at = kept.given.at.min(UnixMs(stamp));
+            let expires = if kept.may_stand_elsewhere() { Some(at - LEASE) } else { kept.given.expires };
+            let (nonce, up_to) = (pick.forwarded_nonce(), BTreeMap::new());
+            Some((Given { nonce, at, expires, up_to, ..kept.given.clone() }, stamp))
+        };
+        picks.iter().filter_map(forwarded).collect()
     }
 
     /// The rules that entries before `Entry::Format3` were written under. They never change.

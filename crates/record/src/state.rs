@@ -12,7 +12,7 @@ use crate::entry::{self, BadBytes, Entry, Retired, Revision};
 use crate::folded::FoldState;
 use crate::folded::verdict::BeginExtras;
 use crate::maintenance::{Absences, Schedule};
-use crate::orders::{Notes, Orders, Stamped};
+use crate::orders::{Keeps, Notes, Orders, Stamped};
 use crate::past::PastActions;
 use crate::record::Key;
 use crate::region::{Core, Ends, RegionState};
@@ -79,10 +79,13 @@ impl State {
             }
             Entry::Folded(fold) => self.regions.entry(fold.region.clone()).or_default().apply_fold(fold),
             Entry::Order(given) if self.is_format_3 => {
-                self.orders.apply(given, None, |id| is_open(&self.regions, id))
+                self.orders.apply(given, None, Keeps::EndedRoutes, |id| is_open(&self.regions, id))
             }
             Entry::StampedOrder(given, stamp) => {
-                self.orders.apply(given, Some(*stamp), |id| is_open(&self.regions, id))
+                self.orders.apply(given, Some(*stamp), Keeps::EndedRoutes, |id| is_open(&self.regions, id))
+            }
+            Entry::Ordered(given, stamp) => {
+                self.orders.apply(given, *stamp, Keeps::EndingsToo, |id| is_open(&self.regions, id))
             }
             Entry::Order(given) => self.orders.apply_format_2(given),
             Entry::Maintenance(schedule) | Entry::Rescheduled(schedule, _)

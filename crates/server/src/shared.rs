@@ -8,6 +8,7 @@ pub use crate::api::computing::Computing;
 pub use crate::api::connection::Connection;
 pub use crate::api::error::{Answer, Refusal};
 pub use crate::api::events::EventWriter;
+pub use crate::api::forwarding;
 pub use crate::api::growth::{GrowthLog, Selection as GrowthSelection};
 pub use crate::api::maintenance::{MaintenanceChange, MaintenancePage, page as maintenance_page};
 pub use crate::api::order_key::{FirstTry, order_nonce};

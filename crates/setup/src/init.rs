@@ -1,13 +1,14 @@
 //! `floodwatch init`.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use floodwatch_config::{CellEntry, ClusterFile, read_text};
+use floodwatch_config::{CellEntry, ClusterFile, ZoneKey, read_text};
 use floodwatch_model::groups::PrefixList;
-use floodwatch_model::names::{ClusterName, VantageId, list};
+use floodwatch_model::names::{ClusterName, VantageId, ZoneName, list};
 use floodwatch_model::topology::{MAX_REGIONS, MAX_SERVERS, MAX_VANTAGES};
 
 use crate::bounds::Groups;
@@ -78,6 +79,8 @@ fn up_to(most: usize) -> clap::builder::RangedI64ValueParser<u32> {
 /// What the files that were given say about one cluster.
 #[derive(Default)]
 pub(crate) struct Inputs {
+    /// Of the other zones.
+    pub zone_keys: Option<BTreeMap<ZoneName, Vec<ZoneKey>>>,
     pub routers: Option<Vec<Router>>,
     /// Unless a zone has its share of the list here, `--prefixes` is read once the roster is known.
     pub prefixes: Option<PrefixList>,
@@ -234,6 +237,10 @@ impl Args {
         } else if let Some(path) = &self.prefixes {
             let is_router = |vantage| cluster.cells.iter().any(|cell| cell.vantages.contains(vantage));
             cluster.prefixes = Arc::new(import(path, |text| prefixes::import(text, is_router))?);
+        }
+        if let Some(keys) = inputs.zone_keys {
+            cluster.zone_keys = keys;
+            cluster.fit_version();
         }
         cluster.tolerated_liars = self.tolerated_liars.unwrap_or(cluster.tolerated_liars);
         cluster.max_liars = self.max_liars.or(cluster.max_liars);

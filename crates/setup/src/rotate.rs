@@ -60,8 +60,13 @@ pub fn run(command: Command) -> Result<()> {
         deployment.write_servers()?;
     }
     let zoned = std::path::absolute(dir)?.parent().map(ZonedFolder::open).transpose()?.flatten();
-    let hubs = zoned.map_or(String::new(), |folder| {
-        format!("\n   Run `{}`, and reload each hub with its new file.", folder.update_command())
+    let update =
+        zoned.map(|folder| format!("`{}` and `{}`", folder.update_command(), folder.apply_command()));
+    let (hubs, zones) = update.map_or(Default::default(), |update| {
+        (
+            format!("\n   Run {update}, and reload each hub with its new file."),
+            format!("\nThen have the other zones drop the old key, with {update}."),
+        )
     });
     let (apply, dir) = (deployment.apply_command(), dir.display());
     let steps = match is_start {
@@ -72,7 +77,7 @@ pub fn run(command: Command) -> Result<()> {
              3. Hand out reader.toml, ca.pem and the files in tokens/, which trust both authorities.{hubs}\n\
              4. Once every collector and vantage has run with this revision: floodwatch rotate finish {dir}"
         ),
-        false => format!("Retired the old secrets. Put that in force with:\n  {apply}"),
+        false => format!("Retired the old secrets. Put that in force with:\n  {apply}{zones}"),
     };
     Ok(writeln!(io::stdout(), "{steps}")?)
 }

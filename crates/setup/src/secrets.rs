@@ -1,7 +1,7 @@
 //! `secrets.toml`, from which every key, token and certificate is issued.
 
 use anyhow::{Context, Result};
-use floodwatch_config::{ClusterFile, Secret, SecretMark, Version};
+use floodwatch_config::{ClusterFile, Secret, SecretMark, Version, ZoneKey};
 use floodwatch_model::keys::FleetSecret;
 use serde::{Deserialize, Serialize};
 
@@ -64,6 +64,15 @@ impl Secrets {
         let found =
             found.map(|(fleet_secret, authority)| Generation { fleet_secret, authority: authority.as_ref() });
         found.with_context(|| format!("secret_generations names {number}, which secrets.toml does not hold"))
+    }
+
+    /// For the other zones: one for each generation that counts.
+    pub fn zone_keys(&self, cluster: &ClusterFile) -> Result<Vec<ZoneKey>> {
+        cluster
+            .secret_generations
+            .iter()
+            .map(|&it| Ok(ZoneKey::of(self.generation(it)?.fleet_secret)))
+            .collect()
     }
 
     /// Makes the generation after the cluster's newest, and forgets those before that. It takes the place of one

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use floodwatch_config::{
-    Base, ClusterFile, OWED_ORDERS_PATH, OWED_TOKENS_PATH, OWED_WINDOWS_PATH, Outline, OwedTokens, Undoes,
-    VantageIds, parse_toml, read_text,
+    Base, ClusterFile, OWED_TOKENS_PATH, OWED_WINDOWS_PATH, Outline, OwedTokens, Undoes, VantageIds,
+    parse_toml, read_text,
 };
 use floodwatch_model::listed::Edited;
 use floodwatch_model::names::{ZoneName, list};
@@ -103,18 +103,13 @@ pub async fn check_all(folder: &ZonedFolder, hubs: &Client, undoes: Undoes) -> R
     check_apart(names)
 }
 
-/// Gives each new zone the orders and prefixes that are in force in the others.
+/// Gives each new zone the prefixes that are in force in the others.
 pub async fn fill_new_zones(folder: &ZonedFolder, hubs: &Client) -> Result<()> {
     let (new, old): (Vec<_>, Vec<_>) = folder.zones().partition(|(zone, _)| folder.is_joining(zone));
     for (zone, (like, dir)) in new.into_iter().filter_map(|(zone, _)| Some((zone, old.first()?))) {
-        let lacks =
-            || format!("zone {zone} may lack orders, or prefixes that the API has added: run this again");
+        let lacks = || format!("zone {zone} may lack prefixes that the API has added: run this again");
         let ClusterFile { revision, .. } = parse_toml(&read_text(&dir.join("cluster.toml"))?)?;
         let [own, other] = [zone, like].map(|zone| hubs.clone().for_zone(zone));
-        let ask = async |hub| Ok(change(&own, hub, own.request(hub, Method::POST, OWED_ORDERS_PATH)).await?);
-        if let (_, count @ 1_usize..) = in_turn(&own, ask).await.with_context(lacks)? {
-            writeln!(io::stdout(), "zone {zone} takes the orders that stand: {count}")?;
-        }
         // An older revision lacks the folder's latest rows. The rest of the work waits until it has them.
         let is_behind = file_in_force(&other).await.with_context(lacks)?.revision < revision;
         fill(zone, &own, &other, is_behind).await.with_context(lacks)?;

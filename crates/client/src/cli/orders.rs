@@ -1,9 +1,8 @@
 //! The commands that give an order to the controllers.
 
+use std::cell::Cell;
 use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
-use std::sync::OnceLock;
-use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_model::attack::AttackId;
@@ -116,7 +115,7 @@ pub struct Giver {
     /// Why, in a line
     #[arg(long, value_name = "TEXT")]
     note: Option<String>,
-    /// To send an order again that has missed a zone: the key that its error gave
+    /// To send an order again whose outcome is in doubt: the key that its error gave
     #[arg(long, value_name = "TEXT")]
     key: Option<String>,
     /// Print the API's answer, and do not wait for the controllers
@@ -163,8 +162,7 @@ pub async fn run(command: Command) -> Result<ExitCode> {
         Command::Acknowledge { attack, giver } => (OrderKind::Acknowledge, None, Some(attack), None, giver),
     };
     let (client, by) = (giver.cluster.client()?, giver.by.filter(|by| !by.is_empty()));
-    let now_ns = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
-    let key = giver.key.or(Some(format!("{now_ns:x}-{}", std::process::id())));
+    let key = giver.key;
     let order = NewOrder { kind, prefix, attack, for_s, by, note: giver.note, key, up_to, only, proposals };
     let order = give(&client, order).await?;
     if giver.json {
@@ -178,25 +176,22 @@ pub async fn run(command: Command) -> Result<ExitCode> {
     outcome::report(&client, &order).await
 }
 
-/// The next hub may not have copied any zone that took the first try, so it gets that try's rank.
-async fn give(client: &Client, order: NewOrder) -> Result<Order> {
-    let (first_try, unanswered) = (OnceLock::new(), OnceLock::new());
+/// A hub ranks the order as it issues the key, so every try counts as the first.
+async fn give(client: &Client, mut order: NewOrder) -> Result<Order> {
+    let issue = async |server| Ok(client.order_key(server, &order).await?);
+    let (_, key) = in_turn(client, issue).await.context("nothing was ordered")?;
+    order.key = Some(key.clone());
+    let is_in_doubt = Cell::new(false);
     let ask = async |server| {
-        let key = first_try.get().or(order.key.as_ref()).cloned();
-        let outcome = client.give(server, &NewOrder { key, ..order.clone() }).await;
-        if let Err(crate::Error::ZonesMissed { resend_key, .. }) = &outcome {
-            first_try.get_or_init(|| resend_key.clone());
-        } else if let (Err(crate::Error::Unavailable { .. }), Some(key)) = (&outcome, &order.key) {
-            unanswered.get_or_init(|| key.clone());
-        }
+        let outcome = client.give(server, &order).await;
+        is_in_doubt.update(|was| was || matches!(outcome, Err(crate::Error::Unavailable { .. })));
         Ok(outcome?)
     };
-    let outcome = in_turn(client, ask).await.map(|(_, order)| order);
-    // A hub's own refusal names a better key.
-    match unanswered.get().filter(|_| first_try.get().is_none()) {
-        Some(key) => outcome
-            .map_err(|why| why.context(format!("the order may stand, so send it again with --key {key}"))),
-        None => outcome,
+    match in_turn(client, ask).await {
+        Err(why) if is_in_doubt.get() => {
+            Err(why.context(format!("the order may stand, so send it again with --key {key}")))
+        }
+        outcome => Ok(outcome?.1),
     }
 }
 

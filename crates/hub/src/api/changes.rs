@@ -77,8 +77,11 @@ impl Outcomes {
         };
         let (key, resend_key) = keys.unzip();
         let again = resend_key.map_or(String::new(), |key| format!(" with the key {key}"));
-        let error =
-            format!("{has}it has not reached {}. Send it again{again}: {}", list(&missed), whys.join("; "));
+        let next = match keys.is_some() && !reached.is_empty() && is_in_doubt {
+            true => "The hubs will pass it on, and it is safe to send again",
+            false => "Send it again",
+        };
+        let error = format!("{has}it has not reached {}. {next}{again}: {}", list(&missed), whys.join("; "));
         let body = json!({"code": "zones-missed", "error": error, "reached": reached, "missed": missed, "key": key, "resend_key": resend_key});
         Err((status, Json(body)).into_response())
     }
@@ -107,7 +110,12 @@ impl Hub {
         }
     }
 
-    async fn send(&self, index: usize, mut request: Request, sent_at: Instant) -> Result<Reply, String> {
+    pub(super) async fn send(
+        &self,
+        index: usize,
+        mut request: Request,
+        sent_at: Instant,
+    ) -> Result<Reply, String> {
         let (zone, view, began) = (&self.zones[index], self.view(), clock::now());
         if view.zones[index].trouble.is_some() && !zone.is_answering() {
             return Err(self.out_of_reach(index).to_string());
@@ -118,7 +126,7 @@ impl Hub {
         let age = sent_at.elapsed().saturating_sub(zone.round_trip().min(LONGEST_WAY));
         request.headers.insert(FIRST_SENT, (now - age).0.into());
         let is_configuration =
-            ["prefixes", "routers", "cluster"].iter().any(|end| request.path.contains(end));
+            ["prefixes", "routers", "cluster", "forward"].iter().any(|end| request.path.contains(end));
         let give_up = async {
             sleep(ARRIVES_WITHIN).await;
             let within = if is_configuration { LARGE_ANSWER_WITHIN } else { ANSWER_WITHIN };

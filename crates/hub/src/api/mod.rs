@@ -5,6 +5,7 @@ mod changes;
 mod controllers;
 mod diversions;
 mod edits;
+mod forwarding;
 mod lists;
 mod maintenance;
 mod one_zone;
@@ -26,9 +27,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post, put};
 use axum::{Json, Router};
 use floodwatch_client::clock;
-use floodwatch_config::{
-    HubFile, MISSED_HEADER, OWED_ORDERS_PATH, OWED_TOKENS_PATH, OWED_WINDOWS_PATH, Role,
-};
+use floodwatch_config::{HubFile, MISSED_HEADER, OWED_TOKENS_PATH, OWED_WINDOWS_PATH, Role};
 use floodwatch_model::names::{RegionName, ZoneName, list};
 use floodwatch_node::REVISION_GRACE;
 use floodwatch_server::shared::{
@@ -86,9 +85,10 @@ impl Hub {
             zones,
             views,
         });
-        hub.all_zones()
-            .into_iter()
-            .for_each(|zone| _ = tokio::spawn(diversions::keep_saving(hub.clone(), zone)));
+        for zone in hub.all_zones() {
+            tokio::spawn(diversions::keep_saving(hub.clone(), zone));
+            tokio::spawn(forwarding::keep_forwarding_orders(hub.clone(), zone));
+        }
         Ok(hub)
     }
 
@@ -127,6 +127,7 @@ impl Hub {
             .route_layer(only(Role::Controller));
         let operate = Router::new()
             .route("/v1/admin/orders", post(orders::give))
+            .route("/v1/admin/orders/key", post(orders::issue_key))
             .route("/v1/admin/maintenance", post(maintenance::change))
             .route("/v1/admin/controllers/{name}", delete(controllers::forget))
             .route_layer(map_request(no_parameters))
@@ -146,7 +147,6 @@ impl Hub {
             .route("/v1/admin/cluster", get(whole).put(whole).post(whole))
             .route("/v1/admin/changes", get(whole))
             .route(&format!("{OWED_TOKENS_PATH}{{zone}}"), post(tokens::owe))
-            .route(&format!("/zones/{{zone}}{OWED_ORDERS_PATH}"), post(orders::pass_to_new_zone))
             .route(&format!("{OWED_WINDOWS_PATH}{{zone}}"), post(maintenance::follow_apply))
             .route("/zones/{zone}/v1/admin/backup", post(one_zone::backup))
             .route("/zones/{zone}/v1/admin/cluster", get(zone).put(zone).post(zone))

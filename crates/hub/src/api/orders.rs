@@ -1,4 +1,4 @@
-//! Operators' orders. A hub stores none: a blackhole that waited for a zone could arrive after its release.
+//! Operators' orders. A hub stamps each, and sends it once. A zone that misses it gets it forwarded from another.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,9 +12,8 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use floodwatch_client::clock;
 use floodwatch_config::HubFile;
-use floodwatch_model::mitigation::{NewOrder, Order, OrderKind, OrderPage};
-use floodwatch_model::time::UnixMs;
-use floodwatch_record::OrderRank;
+use floodwatch_model::mitigation::{NewOrder, Order, OrderKey, OrderPage};
+use floodwatch_model::time::{Now, UnixMs};
 use floodwatch_server::shared::{
     Answer, FirstTry, ORDER_EXPIRES, ORDER_STAMP, Refusal, order_nonce, read_order, replica,
 };
@@ -24,9 +23,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::changes::Outcomes;
-use super::one_zone::Named;
 use super::{Hub, LIST_WITHIN, listed};
-use crate::merge::{Dates, Reading};
+use crate::merge::{Dates, Reading, View};
 use crate::zone::Request;
 
 /// An order waits longer for a slow zone than a list does.
@@ -56,8 +54,8 @@ pub async fn list(
 
 /// An order about an attack goes to its zone, and any other to every zone, under one key. It succeeds only if all have it.
 pub async fn give(State(hub): State<Arc<Hub>>, parts: Parts, body: Bytes) -> Answer<Response> {
-    let mut order: NewOrder = read_order(&body)?;
-    let key = order.key.get_or_insert_with(|| hex::encode(rand::random::<[u8; 8]>())).clone();
+    let order = with_key(read_order(&body)?);
+    let key = order.key.clone().expect("it has been given one");
     let zones = hub.zones_of(order.attack.as_ref().map(|attack| &attack.region)).await?;
     let (outcomes, resend_key) = match order.attack {
         Some(_) => (hub.change(&parts, vec![(zones[0], request_for(&parts, &order))]).await?, key.clone()),
@@ -73,36 +71,18 @@ pub async fn give(State(hub): State<Arc<Hub>>, parts: Parts, body: Bytes) -> Ans
     Ok(Json(Order { missed: Vec::new(), ..order.clone() }).into_response())
 }
 
-/// Gives a zone that was added later the orders that stand in the others, each as a further try.
-pub async fn pass_to_new_zone(State(hub): State<Arc<Hub>>, name: Named, parts: Parts) -> Answer<Response> {
-    let (name, all) = (name?.0, hub.all_zones());
-    let (zone, reading) = (hub.zone_named(&name)?, hub.read_within(&all, FRESH_WITHIN).await);
-    if let Some(stale) = reading.is_fresh.iter().position(|is_fresh| !is_fresh) {
-        return Err(hub.out_of_reach(stale));
-    }
-    let lacked = reading.view.orders.lacked_by(&name);
-    for (OrderRank { stamp, nonce, .. }, Order { kind, prefix, by, note, only, .. }) in lacked.clone() {
-        // A release is about no attack of a zone that came after it.
-        let (attack, for_s, key, up_to) =
-            (None, None, None, (kind == OrderKind::Release).then(Default::default));
-        let mut order = NewOrder {
-            kind,
-            prefix,
-            attack,
-            for_s,
-            by: Some(by.into()),
-            note,
-            key,
-            up_to,
-            only,
-            proposals: None,
-        };
-        order.key = Some(FirstTry { nonce, stamp, for_s }.key_for(&order));
-        if let Err(refusal) = hub.give_stamped(&parts, &order, &[zone]).await?.0.all_done::<Order>(None) {
-            return Ok(refusal);
-        }
-    }
-    Ok(Json(lacked.len()).into_response())
+/// The key holds the order's rank. So no try is stamped anew, though its hub knows nothing of the tries before it.
+pub async fn issue_key(State(hub): State<Arc<Hub>>, parts: Parts, body: Bytes) -> Answer<Json<OrderKey>> {
+    let order = with_key(read_order(&body)?);
+    let key = match order.attack {
+        Some(_) => order.key.expect("it has been given one"),
+        None => hub.rank(&parts, &order).await?.first_try.key_for(&order),
+    };
+    Ok(Json(OrderKey { key }))
+}
+
+fn with_key(order: NewOrder) -> NewOrder {
+    NewOrder { key: order.key.or_else(|| Some(hex::encode(rand::random::<[u8; 8]>()))), ..order }
 }
 
 /// What a hub tells another, which lacks a fresh copy, so that it can rank an order.
@@ -129,14 +109,19 @@ fn request_for(parts: &Parts, order: &NewOrder) -> Request {
     request
 }
 
+/// An order's place among the others.
+struct Ranked {
+    first_try: FirstTry,
+    /// None for a new order, which each zone dates by itself.
+    expires: Option<UnixMs>,
+    /// The zones' time at `now`, by this view.
+    time: UnixMs,
+    now: Now,
+    view: Arc<View>,
+}
+
 impl Hub {
-    /// It also gives the key for another try.
-    async fn give_stamped(
-        &self,
-        parts: &Parts,
-        order: &NewOrder,
-        zones: &[usize],
-    ) -> Answer<(Outcomes, String)> {
+    async fn rank(&self, parts: &Parts, order: &NewOrder) -> Answer<Ranked> {
         let Reading { view, is_fresh, .. } = self.read_within(&self.all_zones(), FRESH_WITHIN).await;
         let path = format!("{RANKING}{}", hex::encode(order_nonce(order)));
         let of_hubs = async {
@@ -156,7 +141,7 @@ impl Hub {
         let (now, told) = (clock::now(), Vec::from_iter(told.into_iter().flatten()));
         // No stamp rests on this machine's clock alone.
         let time = view.known_time(now).or(told.iter().find_map(|it| it.time));
-        let time = time.ok_or_else(|| self.out_of_reach(zones[0]))?;
+        let time = time.ok_or_else(|| self.out_of_reach(0))?;
         let first_try = view.first_try(order, time, told.iter().filter_map(|it| it.first_try));
         let least = told
             .iter()
@@ -169,16 +154,33 @@ impl Hub {
         let for_s = first_try.map_or(order.for_s, |first| {
             Some(first.expires?.since(first.given).as_secs().clamp(1, u32::MAX.into()) as u32)
         });
-        let order = &NewOrder { for_s, ..order.clone() };
+        Ok(Ranked {
+            first_try: FirstTry { nonce: order_nonce(order), stamp, for_s },
+            expires,
+            time,
+            now,
+            view,
+        })
+    }
+
+    /// It also gives the key for another try.
+    async fn give_stamped(
+        &self,
+        parts: &Parts,
+        order: &NewOrder,
+        zones: &[usize],
+    ) -> Answer<(Outcomes, String)> {
+        let Ranked { first_try, expires, time, now, view } = self.rank(parts, order).await?;
+        let order = &NewOrder { for_s: first_try.for_s, ..order.clone() };
         let stamped = |zone: usize| {
             let in_zone = expires.map(|end| (end.0 + view.zones[zone].time(now).0).saturating_sub(time.0));
             let mut request = request_for(parts, order);
-            request.headers.insert(ORDER_STAMP, stamp.into());
+            request.headers.insert(ORDER_STAMP, first_try.stamp.into());
             in_zone.into_iter().for_each(|end| _ = request.headers.insert(ORDER_EXPIRES, end.into()));
             (zone, request)
         };
         let outcomes = self.change(parts, zones.iter().copied().map(stamped).collect()).await?;
-        Ok((outcomes, FirstTry { nonce: order_nonce(order), stamp, for_s }.key_for(order)))
+        Ok((outcomes, first_try.key_for(order)))
     }
 }
 

@@ -13,6 +13,7 @@
 mod chain;
 mod copy;
 mod orders;
+mod owed_orders;
 mod replica;
 mod subscriber;
 mod view;

@@ -7,14 +7,13 @@
 //! Controllers tell which of two orders came later by their ids, and each zone counts for itself. So the id at a hub is
 //! made of the order's rank, by which the zones go too. Hubs with equal copies give equal ids.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use floodwatch_config::MAX_ZONES;
 use floodwatch_model::mitigation::OrderKind::{Blackhole, Divert, Pause, Release};
 use floodwatch_model::mitigation::{NewOrder, Order};
-use floodwatch_model::names::ZoneName;
-use floodwatch_model::order_rule::{Effect, add_released};
+use floodwatch_model::order_rule::add_released;
 use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_model::update::ZoneProgress;
 use floodwatch_node::StandingOrders;
@@ -29,20 +28,21 @@ type Nonce = [u8; 16];
 /// The orders that one zone keeps, oldest first.
 pub struct ZoneOrders {
     source: Orders,
-    kept: Vec<Kept>,
+    pub(super) kept: Vec<Kept>,
+    pub(super) forgotten_before: u64,
 }
 
-struct Kept {
-    rank: OrderRank,
-    order: Order,
-    stands: bool,
+pub(super) struct Kept {
+    pub rank: OrderRank,
+    pub order: Order,
+    pub stands: bool,
 }
 
 impl ZoneOrders {
     pub fn of(state: &State) -> Self {
         let kept = state.orders().ranked(|id| state.is_open(id));
         let kept = kept.map(|(rank, order, stands)| Kept { rank, order, stands }).collect();
-        Self { source: state.orders().clone(), kept }
+        Self { source: state.orders().clone(), kept, forgotten_before: state.orders().forgotten_before() }
     }
 
     pub fn are_those_of(&self, state: &State) -> bool {
@@ -124,24 +124,6 @@ impl OrderBook {
     pub fn standing_at(&self, now: UnixMs) -> Vec<Order> {
         let stands = |kept: &&Kept| kept.stands && kept.order.expires_ms.is_none_or(|end| now < end);
         self.all.values().filter(stands).map(|kept| kept.order.clone()).collect()
-    }
-
-    /// What a new zone needs, oldest first: the orders to all zones that stand, and the releases of their pieces.
-    pub fn lacked_by(&self, zone: &ZoneName) -> Vec<(OrderRank, Order)> {
-        let is_lacked = |Kept { rank, order, .. }: &&Kept| {
-            order.missed.contains(zone)
-                && order.ended_by.is_none()
-                && (rank.is_from_hub || order.zones.len() > 1)
-        };
-        let mut lacked = Vec::from_iter(self.all.values().filter(is_lacked));
-        let pieces = lacked.iter().flat_map(|&it| it.order.released.iter().map(move |&piece| (it, piece)));
-        let release = |(cut, piece): (&Kept, _)| {
-            self.all.values().rfind(|it| cut.order.effect_of(&it.order) == Some(Effect::Releases(piece)))
-        };
-        let releases = BTreeSet::from_iter(pieces.filter_map(release).map(|it| it.order.id));
-        lacked.extend(releases.iter().map(|id| &self.all[id]).filter(|it| !is_lacked(it)));
-        lacked.sort_by_key(|it| it.order.id);
-        lacked.into_iter().map(|it| (it.rank, it.order.clone())).collect()
     }
 
     pub fn get(&self, id: u64) -> Option<&Order> {

@@ -80,7 +80,9 @@ impl Node {
                 self.doubt(now.mono, &verdict.region);
             }
             match entry {
-                Entry::Order(_) | Entry::StampedOrder(..) | Entry::Expired(_) => has_orders = true,
+                Entry::Order(_) | Entry::StampedOrder(..) | Entry::Ordered(..) | Entry::Expired(_) => {
+                    has_orders = true
+                }
                 Entry::Past(_) => self.wanted_past.on_recorded(slot.number()),
                 _ => self.recording.offers_need_slot = slot.number(),
             }
@@ -135,7 +137,8 @@ impl Node {
     /// Proposes what operators have asked for, and the recorder's offer.
     pub(super) fn propose(&mut self, now: Now) {
         let time = self.time(now);
-        let orders = self.owed_orders(time.best).into_iter().map(|(given, stamp)| Entry::order(given, stamp));
+        let orders =
+            self.owed_orders(time.best).into_iter().map(|(given, stamp)| Entry::Ordered(given, stamp));
         let orders = orders.chain(self.owed_maintenance().map(|it| Entry::Rescheduled(it, time.best)));
         let expired = Some(time.earliest).filter(|&at| time.is_known() && self.state.has_expired(at));
         if !self.can_propose(time) {

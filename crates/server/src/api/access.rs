@@ -206,7 +206,7 @@ pub async fn small_bodies(request: Request) -> Answer<Request> {
     let path = request.uri().path();
     match request.body().size_hint().upper() {
         Some(..=MAX_BODY_BYTES) => Ok(request),
-        Some(..=MAX_ORDER_BYTES) if path == "/v1/admin/orders" => Ok(request),
+        Some(..=MAX_ORDER_BYTES) if path.starts_with("/v1/admin/orders") => Ok(request),
         // Its handler reads the body, within a limit of its own, only after the token is checked.
         _ if [apply::PATH, provision::PREFIXES, provision::ROUTERS].iter().any(|own| path.ends_with(own)) => {
             Ok(request)

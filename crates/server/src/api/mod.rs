@@ -15,6 +15,7 @@ mod distant;
 mod diversions;
 pub mod error;
 pub mod events;
+pub mod forwarding;
 pub mod growth;
 pub mod maintenance;
 mod metered;
@@ -181,6 +182,7 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route_layer(only(Role::Controller));
     let operate = Router::new()
         .route("/v1/admin/orders", post(orders::give))
+        .route("/v1/admin/orders/key", post(orders::issue_key))
         .route("/v1/admin/maintenance", post(maintenance::change))
         .route("/v1/admin/controllers/{name}", delete(reports::forget))
         .route_layer(map_request(no_parameters))
@@ -205,6 +207,8 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route(replica::LEAST_STAMP, get(replica::least_stamp))
         .route(replica::UNWATCHED, get(replica::unwatched))
         .route(replica::SIZES, get(replica::sizes))
+        .route(forwarding::ENDORSE, post(forwarding::endorse))
+        .route(forwarding::FORWARD, post(forwarding::take))
         .route_layer(only(Role::Hub));
     let routes = Router::new()
         .route("/healthz", get(state::healthz))

@@ -37,6 +37,7 @@ use super::{
         release::preview,
         orders::list,
         orders::give,
+        orders::issue_key,
         prefixes::list,
         state::cluster,
         state::metrics,

@@ -9,8 +9,8 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::{Extension, Json};
-use floodwatch_model::mitigation::{Approval, NewOrder, Order, OrderKind, OrderPage};
-use floodwatch_model::names::RegionName;
+use floodwatch_model::mitigation::{Approval, NewOrder, Order, OrderKey, OrderKind, OrderPage};
+use floodwatch_model::names::{RegionName, ZoneName};
 use floodwatch_model::time::{TICK, UnixMs};
 use floodwatch_node::OrderError;
 use floodwatch_record::Given;
@@ -36,6 +36,8 @@ const LATEST_MS: u64 = 1 << 46;
 const RESPITE_S: u32 = 3_600;
 const COMMIT_WAIT: Duration = Duration::from_secs(3);
 const COMMIT_POLL: Duration = Duration::from_millis(5);
+/// It leaves most of the room in a proposal to the orders that are given meanwhile.
+const FORWARDED_IN_A_SLOT: usize = 16;
 const MAX_NAME_CHARS: usize = 64;
 const MAX_NOTE_CHARS: usize = 200;
 
@@ -99,36 +101,15 @@ pub async fn give(
     }
     let caller = permit.caller_in(&*api.confirmed_read().await?).await?;
     let first_try_at = given.expires.zip(lasts).map(|(end, lasts)| end - lasts);
-    let in_view = match given.prefix.zip(first_try_at).filter(|_| given.kind == OrderKind::Release) {
-        Some((prefix, at)) => api.verdicts_in_view(prefix, at).await?,
-        None => BTreeMap::new(),
-    };
-    let refusal = |error| match error {
-        OrderError::NotOpen(_) => Refusal::new(StatusCode::NOT_FOUND, error).with_code("no-attack"),
-        OrderError::TooManyRoutes | OrderError::TooMany => Refusal::new(StatusCode::CONFLICT, error),
-    };
-    let given = api.call(move |node, now| {
-        if let Some(shown) = shown {
-            given
-                .up_to
-                .extend(node.topology().regions().iter().map(|region| (region.clone(), 0)).chain(shown));
-        }
-        for (region, seq) in in_view {
-            given.up_to.entry(region).and_modify(|shown| *shown = seq.min(*shown)).or_insert(seq);
-        }
-        node.give(now, given, lasts, stamp)
-    });
-    let given = given.await?.map_err(refusal)?;
-    let committed = timeout(COMMIT_WAIT, async {
-        loop {
-            let given = given.clone();
-            match api.call(move |node, _| node.outcome(&given)).await? {
-                Some(outcome) => return outcome.map_err(refusal),
-                None => sleep(COMMIT_POLL).await,
-            }
-        }
-    });
-    let order = committed.await.map_err(|_| Refusal::unavailable("the ledger has not taken it yet"))??;
+    if let Some(shown) = shown {
+        let regions = api.revisions.config().topology.regions().to_vec();
+        given.up_to.extend(regions.into_iter().map(|region| (region, 0)).chain(shown));
+    }
+    if let Some(at) = first_try_at {
+        api.narrow_release(&mut given, at).await?;
+    }
+    let given = api.call(move |node, now| node.give(now, given, lasts, stamp)).await?.map_err(refusal)?;
+    let order = api.until_logged(given).await?.map_err(refusal)?;
     let target = order.prefix.map(|prefix| format!(" {prefix}")).unwrap_or_default();
     tracing::info!(
         token = caller.name,
@@ -140,9 +121,80 @@ pub async fn give(
     Ok(Json(order))
 }
 
+/// The key for an order
+///
+/// Ask for it before the order's first try, and send it as `key` with every try. At a hub it holds the order's rank
+/// and length, so each try counts as given now, whichever hub and zones it reaches. It changes nothing.
+#[utoipa::path(post, path = "/v1/admin/orders/key", operation_id = "order_key", security(("operator" = [])),
+    request_body = NewOrder, responses(
+    (status = 200, description = "The key", body = OrderKey),
+    (status = 400, description = "It is not a valid order", body = Refusal),
+    (status = 503, description = "This hub has yet to hear the time of any zone", body = Refusal),
+))]
+pub async fn issue_key(body: Bytes) -> Answer<Json<OrderKey>> {
+    let key = read_order(&body)?.key.unwrap_or_else(|| hex::encode(rand::random::<[u8; 16]>()));
+    Ok(Json(OrderKey { key }))
+}
+
+/// Logs them in this order. One for which there is no room holds up no other.
+pub(super) async fn take_forwarded(api: &Api, zone: &ZoneName, orders: Vec<(Given, u64)>) -> Answer<()> {
+    let mut refused = None;
+    for orders in orders.chunks(FORWARDED_IN_A_SLOT) {
+        let mut orders = orders.to_vec();
+        for (given, _) in &mut orders {
+            api.narrow_release(given, given.at).await?;
+        }
+        let proposed = api.call(move |node, now| {
+            Vec::from_iter(orders.into_iter().map(|(given, stamp)| node.give(now, given, None, Some(stamp))))
+        });
+        for given in proposed.await? {
+            let outcome = match given {
+                Ok(given) => api.until_logged(given).await?,
+                Err(error) => Err(error),
+            };
+            match outcome {
+                Ok(Order { id, kind, prefix, by, .. }) => {
+                    let target = prefix.map(|prefix| format!(" {prefix}")).unwrap_or_default();
+                    tracing::info!("{by} has given order {id}, which zone {zone} had: {kind:?}{target}");
+                }
+                Err(error) => refused = Some(refusal(error)),
+            }
+        }
+    }
+    refused.map_or(Ok(()), Err)
+}
+
+fn refusal(error: OrderError) -> Refusal {
+    match error {
+        OrderError::NotOpen(_) => Refusal::new(StatusCode::NOT_FOUND, error).with_code("no-attack"),
+        OrderError::TooManyRoutes | OrderError::TooMany => Refusal::new(StatusCode::CONFLICT, error),
+    }
+}
+
 impl Api {
-    /// A release that is sent again is not about the attacks that were named after its first try. For each region that
-    /// has such an attack, it gives the verdict before the first.
+    async fn until_logged(&self, given: Given) -> Answer<Result<Order, OrderError>> {
+        let logged = timeout(COMMIT_WAIT, async {
+            loop {
+                let given = given.clone();
+                match self.call(move |node, _| node.outcome(&given)).await? {
+                    Some(outcome) => return Ok(outcome),
+                    None => sleep(COMMIT_POLL).await,
+                }
+            }
+        });
+        logged.await.map_err(|_| Refusal::unavailable("the ledger has not taken it yet"))?
+    }
+
+    /// A release that arrives late is not about the attacks that were named after its first try.
+    async fn narrow_release(&self, given: &mut Given, first_try_at: UnixMs) -> Answer<()> {
+        let Some(prefix) = given.prefix.filter(|_| given.kind == OrderKind::Release) else { return Ok(()) };
+        for (region, seq) in self.verdicts_in_view(prefix, first_try_at).await? {
+            given.up_to.entry(region).and_modify(|shown| *shown = seq.min(*shown)).or_insert(seq);
+        }
+        Ok(())
+    }
+
+    /// For each region with an attack on the prefix that was named after that time, the verdict before the first.
     async fn verdicts_in_view(
         &self,
         prefix: IpNet,

@@ -81,7 +81,17 @@ pub fn run(args: &Args, roster: Option<Roster>) -> Result<()> {
     }
     // Every zone is checked before the first is written, so that a mistake leaves no half of a folder.
     let added = new_clusters(args, &folder, &mut inputs, &existing)?;
+    let mut keys = BTreeMap::new();
+    for (zone, cluster) in &existing {
+        let secrets: Secrets = read_toml(&args.dir.join(zone.as_str()).join(SECRETS))?;
+        keys.insert(zone.clone(), secrets.zone_keys(cluster).with_context(|| format!("in zone {zone}"))?);
+    }
+    for (zone, cluster, secrets) in &added {
+        keys.insert(zone.clone(), secrets.zone_keys(cluster)?);
+    }
+    let keys_for = |own: &ZoneName| keys.clone().into_iter().filter(|(zone, _)| zone != own).collect();
     let revise = |(zone, inputs): (ZoneName, _)| {
+        let inputs = Inputs { zone_keys: Some(keys_for(&zone)), ..inputs };
         let revised = args.revise(&args.dir.join(zone.as_str()), inputs);
         Ok((revised.with_context(|| format!("in zone {zone}"))?, zone))
     };
@@ -91,9 +101,11 @@ pub fn run(args: &Args, roster: Option<Roster>) -> Result<()> {
         revised.issue(&mut said).with_context(|| format!("in zone {zone}"))?;
         writeln!(said)?;
     }
-    for (zone, cluster) in added {
+    for (zone, mut cluster, secrets) in added {
+        cluster.zone_keys = keys_for(&zone);
+        cluster.fit_version();
         writeln!(said, "Zone {zone}:")?;
-        folder.add_zone(zone, cluster, args.update)?.report(true, &mut said)?;
+        folder.add_zone(zone, cluster, secrets, args.update)?.report(true, &mut said)?;
         writeln!(said)?;
     }
     folder.issue()?;
@@ -179,7 +191,7 @@ fn inputs_by_zone(
     let inputs = |(zone, seats): (&ZoneName, &HashMap<_, _>)| {
         let routers = rosters.as_mut().and_then(|rosters| rosters.remove(zone));
         let prefixes = list.as_ref().map(|list| with_guards_among(list, |it| seats.contains_key(&it)));
-        Ok((zone.clone(), Inputs { routers, prefixes: prefixes.transpose()? }))
+        Ok((zone.clone(), Inputs { routers, prefixes: prefixes.transpose()?, zone_keys: None }))
     };
     regions.iter().map(inputs).collect()
 }
@@ -245,7 +257,7 @@ fn new_clusters(
     folder: &ZonedFolder,
     inputs: &mut BTreeMap<ZoneName, Inputs>,
     existing: &BTreeMap<ZoneName, ClusterFile>,
-) -> Result<Vec<(ZoneName, ClusterFile)>> {
+) -> Result<Vec<(ZoneName, ClusterFile, Secrets)>> {
     if let Some((zone, _)) = args.zones.zone_hosts.iter().find(|(zone, _)| !inputs.contains_key(zone)) {
         bail!("--zone-hosts names {zone}, but the roster has no such zone");
     }
@@ -281,7 +293,8 @@ fn new_clusters(
         let cluster = args.first_revision(bare, inputs).and_then(|it| it.topology().map(|_| it));
         let cluster = cluster.with_context(|| format!("in zone {zone}"))?;
         taken.extend(cluster.servers.iter().map(|server| server.reports.clone()));
-        added.push((zone, cluster));
+        let secrets = Secrets::new(&cluster)?;
+        added.push((zone, cluster, secrets));
     }
     Ok(added)
 }
@@ -299,8 +312,14 @@ fn follow_settings(like: &ClusterFile, bare: &mut ClusterFile, inputs: &mut Inpu
 
 impl ZonedFolder {
     /// The zone shares every token but the hubs' with the first zone.
-    fn add_zone(&mut self, zone: ZoneName, mut cluster: ClusterFile, is_later: bool) -> Result<Deployment> {
-        let (first, mut secrets) = (self.zones().next().map(|(_, dir)| dir), Secrets::new(&cluster)?);
+    fn add_zone(
+        &mut self,
+        zone: ZoneName,
+        mut cluster: ClusterFile,
+        mut secrets: Secrets,
+        is_later: bool,
+    ) -> Result<Deployment> {
+        let first = self.zones().next().map(|(_, dir)| dir);
         let mut tokens = Vec::new();
         if let Some(first) = &first {
             let shared: Secrets = read_toml(&first.join(SECRETS))?;

@@ -1,5 +1,6 @@
 //! The hub's pure core in virtual time: zones of three servers, two hubs with their disks, and readers who check every event.
 
+mod forwarded_orders;
 mod hub;
 mod order_model;
 mod orders;

@@ -17,10 +17,10 @@ use serde_json::json;
 
 use crate::world::World;
 
-const PREFIXES: [&str; 3] = ["10.0.0.0/23", "10.0.0.0/24", "10.0.1.0/24"];
+pub const PREFIXES: [&str; 3] = ["10.0.0.0/23", "10.0.0.0/24", "10.0.1.0/24"];
 
 /// Its giver's name tells it from the others.
-fn order(key: u8, kind: OrderKind, prefix: &str) -> Given {
+pub fn order(key: u8, kind: OrderKind, prefix: &str) -> Given {
     let prefix = prefix.parse().ok().filter(|_| ![Pause, Resume].contains(&kind));
     let (attack, note, at, expires, up_to) = Default::default();
     Given {
@@ -40,7 +40,7 @@ fn order(key: u8, kind: OrderKind, prefix: &str) -> Given {
 }
 
 /// The routes on top with their released pieces, and the pause.
-fn in_force(orders: &[Order], now: UnixMs) -> BTreeSet<(String, BTreeSet<String>)> {
+pub fn in_force(orders: &[Order], now: UnixMs) -> BTreeSet<(String, BTreeSet<String>)> {
     let acts = |it: &&Order| {
         it.ended_by.is_none() && it.expires_ms.is_none_or(|end| now < end) && it.kind != Release
     };
@@ -51,34 +51,41 @@ fn in_force(orders: &[Order], now: UnixMs) -> BTreeSet<(String, BTreeSet<String>
         .collect()
 }
 
-fn standing_after(entries: &[Entry]) -> Vec<Order> {
+pub fn standing_after(entries: &[Entry]) -> Vec<Order> {
     let mut state = State::default();
     for entry in [Entry::Format3].iter().chain(entries) {
         state.apply(entry);
         state = State::restore(&state.checkpoint()).unwrap();
     }
+    standing_in(&state)
+}
+
+pub fn standing_in(state: &State) -> Vec<Order> {
     state.orders().ranked(|_| true).filter_map(|(_, order, stands)| stands.then_some(order)).collect()
 }
 
-struct Scene {
-    world: World,
-    logs: [Vec<Entry>; 3],
+pub struct Scene {
+    pub world: World,
+    pub logs: [Vec<Entry>; 3],
+    pub states: [State; 3],
     reader: StandingOrders,
 }
 
 impl Scene {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let mut world = World::new(0, 0);
         world.zones.iter_mut().for_each(|zone| zone.record(&[Entry::Format3]));
-        Self { world, logs: Default::default(), reader: StandingOrders::default() }
+        let mut states = <[State; 3]>::default();
+        states.iter_mut().for_each(|state| state.apply(&Entry::Format3));
+        Self { world, logs: Default::default(), states, reader: StandingOrders::default() }
     }
 
-    fn stamp(&self, hub: usize, given: &Given) -> (u64, Entry) {
+    pub fn stamp(&self, hub: usize, given: &Given) -> (u64, Entry) {
         let (view, at) = (&self.world.hubs[hub].process.as_ref().unwrap().view, self.world.now.wall);
         let mut resent: NewOrder =
             serde_json::from_value(json!({"kind": given.kind, "prefix": given.prefix})).unwrap();
         let first = self.logs.iter().flatten().find_map(|entry| match entry {
-            &Entry::StampedOrder(Given { nonce, .. }, stamp) if nonce == given.nonce => {
+            &Entry::Ordered(Given { nonce, .. }, Some(stamp)) if nonce == given.nonce => {
                 Some(FirstTry { nonce, stamp, for_s: None })
             }
             _ => None,
@@ -86,21 +93,22 @@ impl Scene {
         resent.key = first.map(|first| first.key_for(&resent));
         let (stamp, end) =
             view.first_try(&resent, at, []).map_or((view.least_stamp(at), None), |it| (it.stamp, it.expires));
-        (stamp, Entry::StampedOrder(Given { at, expires: end.or(given.expires), ..given.clone() }, stamp))
+        (stamp, Entry::Ordered(Given { at, expires: end.or(given.expires), ..given.clone() }, Some(stamp)))
     }
 
-    fn deliver(&mut self, zone: usize, entry: Entry) {
+    pub fn deliver(&mut self, zone: usize, entry: Entry) {
         self.world.zones[zone].record(std::slice::from_ref(&entry));
+        self.states[zone].apply(&entry);
         self.logs[zone].push(entry);
     }
 
-    fn give(&mut self, hub: usize, given: &Given, zones: &[usize]) {
+    pub fn give(&mut self, hub: usize, given: &Given, zones: &[usize]) {
         let (_, entry) = self.stamp(hub, given);
         zones.iter().for_each(|&zone| self.deliver(zone, entry.clone()));
         self.world.run_for(300);
     }
 
-    fn list(&self, hub: usize) -> StandingOrders {
+    pub fn list(&self, hub: usize) -> StandingOrders {
         let mut told = StandingOrders::default();
         told.apply(
             self.world.hubs[hub].process.as_ref().unwrap().view.orders.standing.tell(&mut None).unwrap(),
@@ -109,7 +117,7 @@ impl Scene {
     }
 
     /// The keys of what is in force for the reader, once it has heard that hub.
-    fn hear(&mut self, hub: usize) -> Vec<String> {
+    pub fn hear(&mut self, hub: usize) -> Vec<String> {
         assert!(self.reader.join(&self.list(hub)));
         in_force(&self.reader.orders, self.world.now.wall).into_iter().map(|(key, _)| key).collect()
     }
@@ -133,7 +141,7 @@ fn every_three_orders_have_one_result_in_every_order_of_arrival() {
         let first = Entry::StampedOrder(order(9, Resume, ""), 0);
         let model = standing_after(&[&[first][..], &orders.clone().map(Entry::Order)].concat());
         for arrival in [[0, 1, 2, 0], [0, 2, 1, 0], [1, 0, 2, 1], [1, 2, 0, 1], [2, 0, 1, 2], [2, 1, 0, 2]] {
-            let zone = standing_after(&arrival.map(|k| Entry::StampedOrder(orders[k].clone(), k as u64)));
+            let zone = standing_after(&arrival.map(|k| Entry::Ordered(orders[k].clone(), Some(k as u64))));
             for now in [5, 15, 25].map(UnixMs) {
                 assert_eq!(in_force(&zone, now), in_force(&model, now), "{orders:?} as {arrival:?}");
             }
