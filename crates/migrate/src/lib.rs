@@ -6,6 +6,7 @@
 //! | [`revision`] | 0.4.0, 0.5.0 | the configuration in force |
 //! | [`kept`] | 0.4.0, 0.5.0 | the floods that a server held for the ledger |
 //! | [`baselines`] | to 0.5.0 | the state of a collector or lone vantage |
+//! | [`tapes`] | 0.7.0 | the samples that a sender held for its judges |
 //! | [`controller`] | to 0.5.0 | a controller's state |
 //!
 //! The types here are frozen. A crate that finds an old file passes its bytes here, and knows nothing of their layout.
@@ -17,3 +18,4 @@ pub mod controller;
 pub mod kept;
 pub mod ledger;
 pub mod revision;
+pub mod tapes;

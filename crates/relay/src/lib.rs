@@ -33,7 +33,7 @@ pub use guards::GuardFilter;
 pub use receiver::{Gap, Receiver, Source};
 pub use replay::Replay;
 pub use ring::{Chore, Ring};
-pub use sender::{Outgoing, Sender, SenderSettings, Statistics};
+pub use sender::{Outgoing, Sender, SenderSettings, Statistics, samples_per_s};
 
 /// A record is repeated until it is this old. What is older is only in the ring.
 const REPEAT_FOR_MS: Ms = 3000;
@@ -43,6 +43,8 @@ const GIVE_UP_AFTER_MS: Ms = REPEAT_FOR_MS + 500;
 const QUIET_SUMMARY_MS: Ms = 200;
 /// A page for the ring that is not full waits this long. A crash loses that.
 const SPOOL_AFTER_MS: Ms = 1000;
+/// A judge can date nothing more than a day before its start.
+const LONGEST_UNWEIGHED_MS: Ms = 23 * 3_600_000;
 
 /// What a sender with that budget can write in the time for which records are held.
 fn log_bytes(pages_per_s: f64) -> usize {

@@ -35,6 +35,7 @@ impl Recall {
         cell: CellId,
         mut send: impl FnMut(&[u8]) -> ControlFlow<()>,
     ) -> ControlFlow<()> {
+        ring.on_recall(now, cell, self.time.start);
         let mut cursor = self.cursor;
         let mut send = |next: Option<u64>, date, page: &[u8]| {
             let (body, step) = (&mut [0; MAX_BODY], next.map_or(0, |next| next - cursor));

@@ -9,6 +9,7 @@
 //! | delivery | Its router, age, sampling weight, packets and span, and then its samples |
 //! | mark | A [`Stretch`], and then each run of router numbers that has it |
 //! | grown | Its router |
+//! | unweighed | The age of the first page in the ring, if no owner has weighed that |
 //!
 //! A sample has a byte with its class and flags, its lead, its length, source digest and ports, and its destination. That
 //! is 14 bytes in IPv4. Weights and limits follow only where they are not the usual ones.
@@ -33,6 +34,7 @@ const KIND: u8 = 3;
 const DELIVERY: u8 = 0;
 const MARK: u8 = 1;
 const GROWN: u8 = 2;
+const UNWEIGHED: u8 = 3;
 const SLOW: u8 = 4;
 const THINNED: u8 = 8;
 const HAS_TCP: u8 = 16;
@@ -219,6 +221,12 @@ pub fn write_grown(at: Ms, router: VantageId, emit: impl FnOnce(&[u8])) {
     emit(writer.finish());
 }
 
+pub fn write_unweighed(at: Ms, age_ms: u32, emit: impl FnOnce(&[u8])) {
+    let mut writer = Writer::new(UNWEIGHED, at);
+    writer.number(age_ms);
+    emit(writer.finish());
+}
+
 /// Cuts the next record off a page.
 #[inline]
 pub fn split_off<'a>(records: &mut &'a [u8]) -> Option<&'a [u8]> {
@@ -243,6 +251,7 @@ pub enum Record<'a> {
     Delivery { router: VantageId, summary: Summary, samples: Samples<'a> },
     Mark { stretch: Stretch, routers: Runs<'a> },
     Grown(VantageId),
+    Unweighed { since: Ms },
 }
 
 impl<'a> Record<'a> {
@@ -281,7 +290,7 @@ impl<'a> Record<'a> {
                 Some(Self::Mark { stretch, routers: Runs { body, last: 0 } })
             }
             GROWN => Some(Self::Grown(VantageId(body.number()?))),
-            _ => None,
+            _ => Some(Self::Unweighed { since: at - Ms::from(body.number::<u32>()?) }),
         }
     }
 }

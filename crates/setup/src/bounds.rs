@@ -11,6 +11,7 @@ use ipnet::IpNet;
 use serde::Serialize;
 
 use crate::changes::{ranges, some_of};
+use crate::relayed::SpanningGuards;
 
 /// The text names this many sets of routers that are trusted alone. JSON has them all.
 const TRUSTED_SHOWN: usize = 40;
@@ -20,6 +21,7 @@ pub struct Groups<'a> {
     cells: Vec<CellBounds<'a>>,
     /// By size.
     guards: Vec<GuardBounds>,
+    spanning_guards: Vec<SpanningGuards<'a>>,
     prefixes: usize,
     exempt_prefixes: usize,
     /// Those that are not exempt either.
@@ -86,6 +88,7 @@ impl<'a> Groups<'a> {
         Self {
             cells: cells.collect(),
             guards: guards.collect(),
+            spanning_guards: SpanningGuards::of(topology),
             prefixes: list.len(),
             exempt_prefixes: list.len() - protected().count(),
             unguarded_prefixes: protected().filter(|prefix| prefix.guards.is_empty()).count(),
@@ -146,6 +149,7 @@ impl<'a> Groups<'a> {
         }
         writeln!(out)?;
         self.print_prefixes(out)?;
+        self.spanning_guards.iter().try_for_each(|region| region.print(out))?;
         self.print_cost(out)?;
         for Trusted { vantages, prefixes } in self.trusted_alone.iter().take(TRUSTED_SHOWN) {
             let reach = prefixes.as_deref().map_or("any protected address".into(), some_of);

@@ -21,6 +21,7 @@ pub mod layout;
 mod merge;
 mod prefixes;
 mod provisioned;
+mod relayed;
 mod roster;
 mod rotate;
 mod secrets;

@@ -91,8 +91,8 @@ pub(crate) fn run(config: &Path, local: Local, tap: Option<Arc<dyn Tap>>) -> Res
     let revision = Revision::first(plan, threads, local.ring_bytes);
     let mut collector =
         Collector::on_machine(clock::machine_boot(), &revision.tracking, clock::now(), rand::random());
-    let ring_files = RingFiles::restore(&local.state, &collector);
-    let outboxes = Outboxes::restore(&local.state, &mut collector)?;
+    let mut ring_files = RingFiles::restore(&local.state, &collector);
+    let outboxes = Outboxes::restore(&local.state, &mut collector, &mut ring_files, revision.plan.budget)?;
     let shared = Arc::new(Shared::new(revision, collector, local.forwarding.start()?, tap));
     *shared.unrestored.lock() = state;
     shared.restore_into(&shared.cells().collector, clock::now().mono, &shared.revision.read());

@@ -12,10 +12,12 @@ use anyhow::{Context, Result};
 use floodwatch_config::replace_durably;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::time::TICK;
+use floodwatch_model::wire::budget::Budget;
 use floodwatch_runs::{Write, frames};
 use tracing::{error, info, warn};
 
 use super::clock;
+use super::ring_files::RingFiles;
 use super::shared::Shared;
 use crate::tracking::Collector;
 
@@ -28,7 +30,12 @@ pub(super) struct Outboxes {
 
 impl Outboxes {
     /// Gives the collector the runs that it held when it last stopped.
-    pub(super) fn restore(state: &Path, collector: &mut Collector) -> Result<Self> {
+    pub(super) fn restore(
+        state: &Path,
+        collector: &mut Collector,
+        ring: &mut RingFiles,
+        budget: Budget,
+    ) -> Result<Self> {
         let folder = state.with_added_extension("outbox");
         for entry in folder.is_dir().then(|| fs::read_dir(&folder)).transpose()?.into_iter().flatten() {
             let path = entry?.path();
@@ -41,9 +48,18 @@ impl Outboxes {
                 anyhow::Ok(file)
             };
             let restored = if let Some(region) = stem(RUNS).and_then(|name| name.parse().ok()) {
-                collector.restore_outbox(clock::now().mono, &region, &read()?)
+                collector.restore_outbox(clock::now().mono, &region, &read()?).map_err(anyhow::Error::from)
             } else if let Some(cell) = stem(TAPE).and_then(|id| u64::from_str_radix(id, 16).ok()) {
-                collector.restore_tape(clock::now(), CellId(cell.to_be_bytes()), &read()?)
+                let (cell, file) = (CellId(cell.to_be_bytes()), read()?);
+                if std::env::var_os("FLOODWATCH_RELAY").is_none() {
+                    _ = collector.restore_tape(clock::now(), cell, &file);
+                    continue;
+                }
+                ring.take_tape(collector, budget, (cell, &file)).map(|is_on_disk| {
+                    if is_on_disk && fs::remove_file(&path).is_ok() {
+                        info!("moved {} into the ring", path.display());
+                    }
+                })
             } else {
                 continue;
             };

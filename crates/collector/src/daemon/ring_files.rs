@@ -12,7 +12,9 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
+use floodwatch_model::ids::CellId;
 use floodwatch_model::time::TICK;
+use floodwatch_model::wire::budget::Budget;
 use floodwatch_relay::{Chore, Ring};
 use tracing::{info, warn};
 
@@ -45,6 +47,24 @@ impl RingFiles {
         let files = Self { folder, unsynced: BTreeSet::new(), is_failing: false };
         collector.ring().restore(&lengths, |number, most| files.read(number, most));
         files
+    }
+
+    /// Moves a tape of 0.7.0 into the ring. True once that is on the disk.
+    pub(super) fn take_tape(
+        &mut self,
+        collector: &Collector,
+        budget: Budget,
+        tape: (CellId, &[u8]),
+    ) -> Result<bool> {
+        let mut outcome = Ok(());
+        collector.take_tape(clock::now(), budget, tape, |ring| {
+            while outcome.is_ok()
+                && let Some(chore) = ring.next_chore(clock::now().mono)
+            {
+                outcome = self.do_chore(chore, |tell| tell(ring));
+            }
+        })?;
+        Ok(outcome.and_then(|()| self.sync()).is_ok())
     }
 
     /// Keeps the files up to date. What it returns waits for the last writes.
@@ -83,35 +103,41 @@ impl RingFiles {
     fn do_chores(&mut self, shared: &Shared) -> io::Result<()> {
         // Pages keep coming, so a turn ends when a segment's turn comes again.
         let mut written = BTreeSet::new();
-        while let Some(chore) = with_ring(shared, |ring| ring.next_chore(clock::now().mono)) {
-            match chore {
-                Chore::Delete(number) => {
-                    self.unsynced.remove(&number);
-                    _ = fs::remove_file(self.path(number));
+        let is_new = |chore: &Chore, written: &mut BTreeSet<_>| match chore {
+            Chore::Write { number, .. } => written.insert(*number),
+            _ => true,
+        };
+        // No lock is held during a call to the disk.
+        let next = || shared.cells().collector.ring().next_chore(clock::now().mono);
+        while let Some(chore) = next().filter(|chore| is_new(chore, &mut written)) {
+            self.do_chore(chore, |tell| tell(&mut shared.cells().collector.ring()))?;
+        }
+        Ok(())
+    }
+
+    /// `with_ring` calls its argument with the ring.
+    fn do_chore(&mut self, chore: Chore, mut with_ring: impl FnMut(&dyn Fn(&mut Ring))) -> io::Result<()> {
+        match chore {
+            Chore::Delete(number) => {
+                self.unsynced.remove(&number);
+                _ = fs::remove_file(self.path(number));
+            }
+            Chore::Read(number) => {
+                let bytes = self.read(number, u64::MAX);
+                with_ring(&|ring| ring.on_read(number, &bytes));
+            }
+            Chore::Write { number, offset, bytes, done } => {
+                if offset == 0 {
+                    // They hold addresses.
+                    fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.folder)?;
+                    let disk = nix::sys::statvfs::statvfs(&self.folder)?;
+                    with_ring(&|ring| ring.set_free_bytes(disk.blocks_available() * disk.fragment_size()));
                 }
-                Chore::Read(number) => {
-                    let bytes = self.read(number, u64::MAX);
-                    with_ring(shared, |ring| ring.on_read(number, &bytes));
-                }
-                Chore::Write { number, offset, bytes, done } if written.insert(number) => {
-                    if offset == 0 {
-                        // They hold addresses.
-                        fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.folder)?;
-                        let disk = nix::sys::statvfs::statvfs(&self.folder)?;
-                        with_ring(shared, |it| {
-                            it.set_free_bytes(disk.blocks_available() * disk.fragment_size())
-                        });
-                    }
-                    let file = File::options()
-                        .write(true)
-                        .create(true)
-                        .truncate(offset == 0)
-                        .open(self.path(number))?;
-                    file.write_all_at(&bytes, offset)?;
-                    self.unsynced.insert(number);
-                    with_ring(shared, |ring| ring.on_written(number, done));
-                }
-                Chore::Write { .. } => break,
+                let file =
+                    File::options().write(true).create(true).truncate(offset == 0).open(self.path(number))?;
+                file.write_all_at(&bytes, offset)?;
+                self.unsynced.insert(number);
+                with_ring(&|ring| ring.on_written(number, done));
             }
         }
         Ok(())
@@ -139,9 +165,4 @@ impl RingFiles {
     fn path(&self, number: u64) -> PathBuf {
         self.folder.join(format!("{number:010}.{EXTENSION}"))
     }
-}
-
-/// No lock is held during a call to the disk.
-fn with_ring<T>(shared: &Shared, work: impl FnOnce(&mut Ring) -> T) -> T {
-    work(&mut shared.cells().collector.ring())
 }

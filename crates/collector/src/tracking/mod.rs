@@ -22,6 +22,7 @@ mod relay;
 mod stall;
 mod survey;
 mod tape_files;
+mod tapes;
 mod weigher;
 
 use std::collections::BTreeMap;
@@ -165,6 +166,7 @@ impl Collector {
             let spoil =
                 |router: usize| cell.feeds.lock().links.vantages[router].link.on_flooded(|| f32::INFINITY);
             cell.with_sender(judge, |sender, owner| sender.on_ack(owner, ack, spoil))?;
+            self.ring().on_ack(now.mono, cell.plan.id);
         } else if answer.header.kind == Kind::Recall {
             let recall = open(Kind::Recall)?;
             self.ring().on_true_time(now);

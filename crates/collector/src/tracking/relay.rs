@@ -2,7 +2,7 @@
 //!
 //! The readers do this work, since it is small and constant for each sample.
 
-use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::time::{LEASE, Mono, Now};
 use floodwatch_model::wire::{self, DropReason, Header, Kind};
 use floodwatch_relay::{Outgoing, Ring, Sender, SenderSettings};
 use floodwatch_stream::Stream;
@@ -16,6 +16,7 @@ pub(super) struct Relay {
     pub sender: Sender,
     /// It is empty between turns, and keeps its memory.
     stream: Stream,
+    next_reminder: Mono,
 }
 
 impl Relay {
@@ -28,7 +29,7 @@ impl Relay {
             boot: mix(seed, !seed),
             seed,
         };
-        Self { sender: Sender::new(now, settings), stream: Stream::default() }
+        Self { sender: Sender::new(now, settings), stream: Stream::default(), next_reminder: now }
     }
 }
 
@@ -69,13 +70,20 @@ impl Collector {
         if !feeds.is_relayed() || feeds.stall.is_catching_up(now) {
             return None;
         }
-        let Relay { sender, stream } = relay.get_or_insert_with(|| {
+        let Relay { sender, stream, next_reminder } = relay.get_or_insert_with(|| {
             let seed = self.draw_seed();
             Relay::new(feeds.relayed_since().unwrap_or(now), cell, seed)
         });
         feeds.hand_to_relay(now, stream);
         drop(feeds);
         sender.take(now, stream, |at, page| self.ring().push(cell.plan.id, at, page));
+        if now >= *next_reminder {
+            *next_reminder = now + LEASE;
+            self.ring()
+                .unweighed_age(now, cell.plan.id)
+                .into_iter()
+                .for_each(|age| sender.tell_of_unweighed(age));
+        }
         Some(sender)
     }
 

@@ -1,11 +1,14 @@
 //! The files that collectors wrote in an outage of their servers.
 
 use floodwatch_collector::tracking::Collector;
+use floodwatch_migrate::tapes::Tape;
 use floodwatch_model::attack::Vector;
 use floodwatch_model::run::{Boot, Incarnation, Owner, OwnerClock, Run};
 use floodwatch_model::time::{Now, UnixMs};
 use floodwatch_model::wire::budget::Budget;
 use floodwatch_runs::{MachineBoot, Outbox};
+use floodwatch_stream::Event;
+use floodwatch_stream::prefix::Prefix;
 
 use crate::bench::{Bench, START, STEP, judges_of_a_part};
 
@@ -21,6 +24,35 @@ fn an_outbox_of_format_2_opens_whole() {
     for (victim, vector) in [("10.1.0.7/32", Vector::Ntp), ("10.1.1.7/32", Vector::Syn)] {
         assert!(outbox.runs().any(|run| is_on(run, victim, vector) && run.routers == 5), "{victim}");
     }
+}
+
+/// A collector of 0.7.0 wrote it for three routers that sample one packet in 2,048. Each had 50 samples a second of SYNs
+/// to a host from 9 to 15 s, and as many of NTP to a /24 from 11 to 16 s. Their blocks had risen too.
+#[test]
+fn a_tape_of_0_7_0_gives_each_packet_once_under_its_own_date() {
+    let zero_ms = 1_799_551_937_084;
+    let now = Now { wall: UnixMs(zero_ms + 60_000), ..START };
+    let tape = Tape::read(include_bytes!("../fixtures/v2-of-0.7.0.tape"), now, None).unwrap();
+    let (mut samples, mut heard_s) = (Vec::new(), 0.0);
+    tape.play(|_, stream| {
+        for (told, own) in stream.iter() {
+            samples.extend_from_slice(own);
+            if let Event::Coverage(it) = told.event {
+                heard_s += it.complete_until.since(it.from).as_secs_f32() * it.share / 3.0;
+            }
+        }
+        stream.clear();
+    });
+    for (victim, start_s, end_s) in [("10.2.2.2/32", 9.0, 15.0), ("10.3.3.0/24", 11.0, 16.0)] {
+        let victim = Prefix::from(victim.parse::<ipnet::IpNet>().unwrap());
+        let own = samples.iter().filter(|it| (victim.first()..=victim.last()).contains(&it.destination()));
+        let dates = own.clone().map(|it| (it.entry.at - zero_ms as i64) as f32 / 1000.0);
+        let (first, last) = (dates.clone().fold(f32::MAX, f32::min), dates.fold(0.0, f32::max));
+        assert!((first - start_s).abs() < 0.3 && (last - end_s).abs() < 0.3, "{first} to {last}");
+        let share = own.map(|it| it.packets()).sum::<f32>() / (3.0 * 50.0 * 2048.0 * (end_s - start_s));
+        assert!((0.9..1.1).contains(&share), "{share}");
+    }
+    assert!((15.0..20.0).contains(&heard_s), "{heard_s}");
 }
 
 /// It starts at that step, and hears seven of its cell's eight routers.

@@ -36,6 +36,8 @@ pub struct Gaps {
 pub struct Missed {
     /// No hole before this is wanted any more.
     pub since: Ms,
+    /// No hole before this has ever been.
+    first: Ms,
     pub time: Option<Range<Ms>>,
     /// Whether some of that is a hole which no replay has tried to fill.
     pub is_fresh: bool,
@@ -43,7 +45,7 @@ pub struct Missed {
 
 impl Missed {
     pub fn since(since: Ms) -> Self {
-        Self { since, time: None, is_fresh: false }
+        Self { since, first: since, time: None, is_fresh: false }
     }
 
     /// The part of a hole that is worth a replay.
@@ -62,6 +64,14 @@ impl Missed {
         self.since = time.end;
         self.put_back(time);
         true
+    }
+
+    /// The sender's ring has time from then on that no owner has weighed. No time is wanted twice for that.
+    pub fn look_back_to(&mut self, time: Ms) {
+        if self.first.saturating_sub(time) >= SHORTEST_MS {
+            let until = std::mem::replace(&mut self.first, time);
+            self.put_back(time..until);
+        }
     }
 
     /// For time that waits for a turn.

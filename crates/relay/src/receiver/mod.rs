@@ -26,7 +26,7 @@ use self::inflow::{Feed, Inflow};
 use self::router::Router;
 use crate::page::Head;
 use crate::record::{self, Record, Samples};
-use crate::{GIVE_UP_AFTER_MS, REPEAT_FOR_MS, Replay};
+use crate::{GIVE_UP_AFTER_MS, LONGEST_UNWEIGHED_MS, REPEAT_FOR_MS, Replay};
 
 /// How often it looks at its twins, holes and silent senders.
 const ROUND_MS: Ms = 20;
@@ -171,6 +171,9 @@ impl Receiver {
                 self.on_mark(source, at, bytes)
             }
             Record::Mark { .. } => _ = inflow.held_marks.insert(number, (at, bytes.into())),
+            Record::Unweighed { since } => {
+                self.gaps.senders[source].look_back_to(since.max(at - LONGEST_UNWEIGHED_MS))
+            }
             Record::Delivery { .. } | Record::Grown(_) => {}
         }
         Ok(())

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use floodwatch_model::ids::CellId;
-use floodwatch_model::time::{Now, UnixMs};
+use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_runs::MachineBoot;
 use floodwatch_stream::time::{Ms, millis};
 
@@ -43,11 +43,9 @@ impl Dates {
         }
     }
 
-    /// Says whether the next headings differ from the last.
-    pub fn on_true_time(&mut self, now: Now) -> bool {
+    pub fn on_true_time(&mut self, now: Now) {
         let present = &mut self.0[0];
-        let is_news = !present.is_true || (origin_ms(now) - present.origin_ms).abs() > LEAST_STEP_MS;
-        if is_news {
+        if !present.is_true || (origin_ms(now) - present.origin_ms).abs() > LEAST_STEP_MS {
             (present.origin_ms, present.is_true) = (origin_ms(now), true);
         }
         // A clock that nobody bore out may have been fast, and no boot ends after the next begins.
@@ -58,12 +56,16 @@ impl Dates {
             }
             next_start = boot.origin_ms + boot.time.start;
         }
-        is_news
     }
 
+    /// For a page of the present boot.
     pub fn heading(&self, cell: CellId, from: Ms) -> Heading {
         let Boot { id: boot, origin_ms, is_true, .. } = self.0[0];
-        Heading { cell, boot, origin_ms, is_true, from }
+        Heading { cell, boot, origin_ms, is_true, is_known: false, from }
+    }
+
+    pub fn present(&self, now: Mono) -> UnixMs {
+        UnixMs((self.0[0].origin_ms + millis(now)).max(0) as u64)
     }
 
     pub fn date(&self, heading: Heading, at: Ms) -> UnixMs {

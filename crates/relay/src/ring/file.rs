@@ -13,7 +13,7 @@ pub const MAX_HEADING_BYTES: u64 = 64;
 /// About what a frame adds to a page.
 pub const PAGE_OVERHEAD_BYTES: usize = 21;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Heading {
     pub cell: CellId,
     /// Names the monotonic clock by which its times are.
@@ -21,6 +21,8 @@ pub struct Heading {
     /// The date at which that clock read zero, and whether a judge has borne that out.
     pub origin_ms: Ms,
     pub is_true: bool,
+    /// Whether any owner had heard of all the cell's pages before it.
+    pub is_known: bool,
     /// The time of its first page.
     pub from: Ms,
 }
@@ -61,6 +63,6 @@ pub fn read(file: &[u8]) -> (Option<Heading>, Vec<Page>) {
 #[test]
 fn the_longest_heading_fits() {
     let (cell, boot) = (CellId([255; 8]), MachineBoot(u64::MAX));
-    let heading = Heading { cell, boot, origin_ms: Ms::MIN, is_true: true, from: Ms::MIN };
+    let heading = Heading { cell, boot, origin_ms: Ms::MIN, is_true: true, is_known: true, from: Ms::MIN };
     assert!(write(Some(heading), &[]).len() as u64 <= MAX_HEADING_BYTES);
 }

@@ -9,8 +9,10 @@
 
 mod dates;
 mod file;
+#[cfg(test)]
+mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
@@ -21,6 +23,7 @@ use floodwatch_stream::time::{Ms, millis};
 
 use self::dates::Dates;
 use self::file::{Heading, Page};
+use crate::{LONGEST_UNWEIGHED_MS, REPEAT_FOR_MS};
 
 /// Its segments are this part of its size, within these bounds. One is read in a few milliseconds.
 const SEGMENTS: u64 = 128;
@@ -32,6 +35,8 @@ const CACHED_FOR: Duration = Duration::from_secs(5);
 const MOST_CACHED: usize = 256;
 /// A cursor has its segment's number above these bits, and the place of the next page in them.
 const PLACE_BITS: u32 = 16;
+/// Stands for a clock that gives dates.
+const DATED: MachineBoot = MachineBoot(0);
 
 pub struct Ring {
     size: u64,
@@ -41,6 +46,8 @@ pub struct Ring {
     /// The segment that each cell's pages are added to.
     open: BTreeMap<CellId, u64>,
     next_number: u64,
+    /// The cells with no time that is [unweighed](Self::unweighed_age).
+    known: BTreeSet<CellId>,
     dates: Dates,
     deleted: VecDeque<u64>,
 }
@@ -87,6 +94,7 @@ impl Ring {
             segments: BTreeMap::new(),
             open: BTreeMap::new(),
             next_number: 1,
+            known: BTreeSet::new(),
             dates: Dates::new(now, boot),
             deleted: VecDeque::new(),
         }
@@ -104,6 +112,9 @@ impl Ring {
             self.segments.insert(number, segment);
             self.next_number = self.next_number.max(number + 1);
         }
+        let newest = self.segments.values().filter_map(|it| it.heading).map(|it| (it.cell, it.is_known));
+        self.known =
+            BTreeMap::from_iter(newest).into_iter().filter(|it| it.1).map(|(cell, _)| cell).collect();
     }
 
     pub fn set_size(&mut self, size: u64) {
@@ -117,34 +128,79 @@ impl Ring {
 
     /// A judge has answered, which it does only if the wall clock agrees with its own.
     pub fn on_true_time(&mut self, now: Now) {
-        if self.dates.on_true_time(now) {
-            self.open.clear();
-        }
+        self.dates.on_true_time(now);
     }
 
     /// Takes what a [`crate::Sender`] has spooled, with the time of its last record.
     pub fn push(&mut self, cell: CellId, at: Mono, body: &[u8]) {
+        self.add(self.dates.heading(cell, millis(at)), body);
+    }
+
+    /// For a page from before the present ones, whose sender's clock gave dates.
+    pub fn push_dated(&mut self, cell: CellId, date: Mono, body: &[u8]) {
+        self.known.remove(&cell);
+        self.add(
+            Heading { boot: DATED, origin_ms: 0, is_true: false, ..self.dates.heading(cell, millis(date)) },
+            body,
+        );
+    }
+
+    /// `heading` is for a segment that begins with this page.
+    fn add(&mut self, heading: Heading, body: &[u8]) {
         if self.size == 0 {
             return;
         }
+        let heading = Heading { is_known: self.known.contains(&heading.cell), ..heading };
         let most_bytes = (self.size / SEGMENTS).clamp(SEGMENT_BYTES.start, SEGMENT_BYTES.end);
-        let has_room = |number: &u64| self.segments.get(number).is_some_and(|it| it.bytes < most_bytes);
-        let number = self.open.get(&cell).copied().filter(has_room);
-        let number = number.unwrap_or_else(|| self.begin_segment(cell, millis(at)));
+        let takes_it = |it: &Segment| {
+            it.bytes < most_bytes
+                && it.heading.is_some_and(|own| heading == Heading { from: heading.from, ..own })
+        };
+        let number =
+            self.open.get(&heading.cell).copied().filter(|it| self.segments.get(it).is_some_and(takes_it));
+        let number = number.unwrap_or_else(|| self.begin_segment(heading));
         let segment = self.segments.get_mut(&number).expect("it is open");
         segment.bytes += (file::PAGE_OVERHEAD_BYTES + body.len()) as u64;
-        segment.pages.get_or_insert_default().push(Page { at: millis(at), body: body.into() });
+        segment.pages.get_or_insert_default().push(Page { at: heading.from, body: body.into() });
     }
 
-    fn begin_segment(&mut self, cell: CellId, from: Ms) -> u64 {
+    fn begin_segment(&mut self, heading: Heading) -> u64 {
         self.make_way();
-        let (number, heading) = (self.next_number, Some(self.dates.heading(cell, from)));
+        let (number, bytes) = (self.next_number, file::MAX_HEADING_BYTES);
         let (pages, written) = (Some(Vec::new()), Some(Written::default()));
-        let bytes = file::MAX_HEADING_BYTES;
-        self.segments.insert(number, Segment { heading, bytes, pages, written, recalled_at: None });
-        self.open.insert(cell, number);
+        self.segments
+            .insert(number, Segment { heading: Some(heading), bytes, pages, written, recalled_at: None });
+        self.open.insert(heading.cell, number);
         self.next_number += 1;
         number
+    }
+
+    /// The age of a cell's first page, until an owner has heard or recalled that. A new owner looks back no further than
+    /// its own start, so it must be told of the pages from before any owner ran. None while repeats still reach them.
+    pub fn unweighed_age(&self, now: Mono, cell: CellId) -> Option<Duration> {
+        let age = self.dates.present(now).since(self.unweighed_since(cell)?);
+        (age.as_millis() as Ms > REPEAT_FOR_MS).then_some(age)
+    }
+
+    fn unweighed_since(&self, cell: CellId) -> Option<UnixMs> {
+        let segments = self.segments.values().take_while(|_| !self.known.contains(&cell));
+        let first = segments.filter_map(|it| it.heading).find(|heading| heading.cell == cell)?;
+        Some(self.dates.date(first, first.from))
+    }
+
+    /// An owner hears the cell's new pages.
+    pub fn on_ack(&mut self, now: Mono, cell: CellId) {
+        if self.unweighed_age(now, cell).is_none() {
+            self.known.insert(cell);
+        }
+    }
+
+    /// An owner recalls the cell's pages from that date on.
+    pub(crate) fn on_recall(&mut self, now: Mono, cell: CellId, from: UnixMs) {
+        let longest = self.dates.present(now) - Duration::from_millis(LONGEST_UNWEIGHED_MS as u64);
+        if self.unweighed_since(cell).is_some_and(|since| from <= since.max(longest)) {
+            self.known.insert(cell);
+        }
     }
 
     fn make_way(&mut self) {

@@ -8,6 +8,7 @@ mod repeats;
 mod thinning;
 
 use std::ops::{ControlFlow, Range, RangeInclusive};
+use std::time::Duration;
 
 use floodwatch_model::ids::CellId;
 use floodwatch_model::names::VantageId;
@@ -31,6 +32,13 @@ const NEW_SHARE: f64 = 0.75;
 /// A page that is not full leaves at most this often, or sooner if a destination recurs in it.
 const GATHER_MS: Ms = 20;
 const HURRIED_GATHER_MS: Ms = 4;
+/// With its part of a delivery's head and of the marks, in calm traffic (journal/the-relay.md).
+const USUAL_SAMPLE_BYTES: f64 = 24.0;
+
+/// About how many samples a budget carries without thinning.
+pub fn samples_per_s(pages_per_s: f64) -> f64 {
+    NEW_SHARE * pages_per_s * page::ROOM as f64 / USUAL_SAMPLE_BYTES
+}
 
 pub struct SenderSettings {
     /// Sorted. The stream names a router by its place in here.
@@ -180,6 +188,13 @@ impl Sender {
             spool(mono(newest), &body[..len]);
             self.unspooled = end;
         }
+    }
+
+    /// Tells the owners that the ring has pages of that age which none of them has weighed.
+    pub fn tell_of_unweighed(&mut self, age: Duration) {
+        let (at, Writer { log, thinner, statistics, .. }) = (millis(self.playback.clock()), &mut self.writer);
+        let age_ms = age.as_millis().try_into().unwrap_or(u32::MAX);
+        record::write_unweighed(at, age_ms, |record| keep(at, record, log, thinner, statistics));
     }
 
     /// Spools the records that wait for their page to fill. Call it before the sender is dropped.
