@@ -40,6 +40,7 @@ class Change:
     sent: float
     answered: float
     version: int
+    base: str
 
 
 @dataclass
@@ -130,13 +131,12 @@ def change(site: Deployment, token: str, number: int, earlier: list[Future[Chang
     """Each adds a prefix, and every other one also removes an earlier one. The servers take turns."""
     net = "100.{}.{}.0/24".format
     removed = [net(*divmod(number - 50, 256))] if number >= 50 and number % 2 else []
-    if removed:
-        earlier[number - 50].result()
+    query = f"?base={earlier[number - 50].result().base}" if removed else ""
     body = json.dumps({"add": [{"prefix": net(*divmod(number, 256)), "customer": "new"}], "remove": removed})
-    url, sent = site.api(number % SERVERS) + "/v1/admin/prefixes", time.time()
+    url, sent = site.api(number % SERVERS) + "/v1/admin/prefixes" + query, time.time()
     request = urllib.request.Request(url, body.encode(), {"Authorization": f"Bearer {token}"})
-    version = json.load(OPENER.open(request, timeout=60))["version"]
-    return Change(sent, time.time(), version)
+    answer = json.load(OPENER.open(request, timeout=60))
+    return Change(sent, time.time(), answer["version"], answer["base"])
 
 
 def make_changes(site: Deployment, count: int, per_second: float) -> list[Change]:

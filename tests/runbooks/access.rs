@@ -12,7 +12,7 @@ use reqwest::Method;
 use reqwest::blocking::RequestBuilder;
 
 use crate::site::{Site, TRIO};
-use crate::support::{eventually, wait_for};
+use crate::support::{eventually, send_with_base, wait_for};
 
 const ORDER: &str = r#"{"kind": "divert", "prefix": "203.0.113.0/24", "by": "mallory"}"#;
 
@@ -32,7 +32,7 @@ fn request(site: &Site, token: &str, method: Method, path: &str) -> RequestBuild
 }
 
 fn status(request: RequestBuilder) -> u16 {
-    request.send().unwrap().status().as_u16()
+    send_with_base(request).unwrap().status().as_u16()
 }
 
 /// Whether it may read, report, give orders and take a backup.

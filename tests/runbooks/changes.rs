@@ -17,7 +17,7 @@ use rand::prelude::*;
 use serde_json::{Value, json};
 
 use crate::site::{Site, TRIO, server};
-use crate::support::{eventually, floodwatch, wait_for};
+use crate::support::{eventually, floodwatch, send_with_base, wait_for};
 
 /// Few for each client, so that rows keep being taken back.
 const ROWS: u8 = 4;
@@ -43,7 +43,9 @@ fn toggle(client: usize, listed: &mut BTreeSet<String>, rng: &mut SmallRng) -> V
 
 fn insist(site: &Site, k: usize, body: &Value) {
     let request = || site.http().post(format!("{}v1/admin/prefixes", site.api(k))).bearer_auth(&site.token);
-    wait_for("an acknowledgement", || request().json(body).send().is_ok_and(|it| it.status() == 200));
+    wait_for("an acknowledgement", || {
+        send_with_base(request().json(body)).is_ok_and(|it| it.status() == 200)
+    });
 }
 
 impl Story {
@@ -73,13 +75,14 @@ impl Story {
         let (site, [stalled, other, _]) = (&self.site, self.members);
         let (address, body) =
             (site.api(stalled).split('/').nth(2).unwrap(), json!({"remove": ["10.0.0.0/24"]}));
+        let page: Value = eventually("the base", || site.get(other, "/v1/base")?.json().ok());
+        let path = format!("/v1/admin/prefixes?base={}", page["base"].as_str().unwrap());
         site.signal(&[stalled], Signal::SIGSTOP);
         let (mut first_try, length) = (TcpStream::connect(address).unwrap(), body.to_string().len());
         let head =
             format!("Host: {address}\r\nAuthorization: Bearer {}\r\nContent-Length: {length}", site.token);
-        write!(first_try, "POST /v1/admin/prefixes HTTP/1.1\r\n{head}\r\nConnection: close\r\n\r\n{body}")
-            .unwrap();
-        sleep(Duration::from_millis(self.rng.random_range(600..1_500)));
+        write!(first_try, "POST {path} HTTP/1.1\r\n{head}\r\nConnection: close\r\n\r\n{body}").unwrap();
+        sleep(Duration::from_millis(self.rng.random_range(0..1_500)));
         insist(site, other, &body);
         insist(site, other, &json!({"add": [{"prefix": "10.0.0.0/24"}]}));
         self.listed[0].insert("10.0.0.0/24".into());

@@ -280,7 +280,7 @@ fn a_restore_names_the_orders_and_the_maintenance_that_stand_again() {
     ];
     for (path, body) in asked {
         let request = site.http().post(format!("{}v1/admin/{path}", site.api(0))).bearer_auth(&site.token);
-        request.body(body).send().unwrap().error_for_status().unwrap();
+        crate::support::send_with_base(request.body(body)).unwrap().error_for_status().unwrap();
     }
     site.run("backup --config admin.toml b", 0);
     site.wipe(&TRIO);

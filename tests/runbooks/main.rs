@@ -2,6 +2,7 @@
 
 mod access;
 mod alerts;
+mod bases;
 mod changes;
 mod damage;
 mod example;

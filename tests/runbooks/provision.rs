@@ -1,38 +1,30 @@
 //! Prefixes and routers that are changed by the API, beside a deployment's folder.
 
 use std::fs;
-use std::io::{Read, Write};
-use std::net::{Shutdown, TcpStream};
-use std::os::fd::AsRawFd;
+use std::io::Write;
+use std::net::TcpStream;
 use std::thread::{scope, sleep};
 use std::time::Duration;
 
-use floodwatch_config::Configuration;
 use floodwatch_config::{ClientFile, ServerEntry};
 use floodwatch_model::status::Status;
-use floodwatch_store::{Folder, SavedVersions, Store};
 use nix::sys::signal::Signal;
-use nix::sys::socket::{AddressFamily, SockFlag, SockType, SockaddrIn, connect, setsockopt, socket, sockopt};
-use nix::sys::wait::{WaitPidFlag, waitpid};
-use nix::unistd::Pid;
 use serde_json::{Value, json};
 
 use crate::network::{Network, SETTLE};
 use crate::site::{Site, TRIO, server};
-use crate::support::{eventually, wait_for};
+use crate::support::{eventually, send_with_base, wait_for};
 
 fn post(site: &Site, k: usize, path: &str, body: Value) -> (u16, Value) {
     let request = site.http().post(format!("{}v1/admin/{path}", site.api(k))).bearer_auth(&site.token);
-    let answer = request.json(&body).send().unwrap();
+    let answer = send_with_base(request.json(&body)).unwrap();
     (answer.status().as_u16(), answer.json().unwrap())
 }
 
 #[track_caller]
 fn add(site: &Site, k: usize, prefix: &str, customer: &str) {
-    let ask = || post(site, k, "prefixes", json!({"add": [{"prefix": prefix, "customer": customer}]}));
-    // A busy machine can stall any server.
     let (status, answer) =
-        eventually("a prompt server", || Some(ask()).filter(|it| !it.1.to_string().contains("held up")));
+        post(site, k, "prefixes", json!({"add": [{"prefix": prefix, "customer": customer}]}));
     assert_eq!(status, 200, "{answer}");
 }
 
@@ -40,7 +32,7 @@ fn list_page(site: &Site, k: usize, query: &str) -> Value {
     eventually("the list", || site.get(k, &format!("/v1/prefixes{query}"))?.json().ok())
 }
 
-fn listed(site: &Site, k: usize) -> Vec<String> {
+pub fn listed(site: &Site, k: usize) -> Vec<String> {
     let page = list_page(site, k, "");
     page["prefixes"].as_array().unwrap().iter().map(|row| row["prefix"].as_str().unwrap().into()).collect()
 }
@@ -57,7 +49,7 @@ fn edit_text(site: &Site, edit: impl FnOnce(String) -> String) {
 }
 
 /// Its folder lists 10.0.0.0/24, in a revision that the servers were founded with and that was never applied.
-fn with_a_prefix() -> Site {
+pub fn with_a_prefix() -> Site {
     let mut site = Site::write("http");
     fs::write(site.path("prefixes.csv"), "prefix,customer\n10.0.0.0/24,first\n").unwrap();
     site.run("init . --update --prefixes prefixes.csv", 0);
@@ -114,107 +106,20 @@ fn a_reader_that_has_the_list_is_sent_only_what_has_changed() {
 }
 
 #[test]
-fn a_try_that_was_given_up_at_a_paused_server_undoes_no_later_change() {
-    let site = with_a_prefix();
-    add(&site, 1, "10.1.0.0/24", "old");
-    site.signal(&[0], Signal::SIGSTOP);
-    let (removal, address) = (json!({"remove": ["10.1.0.0/24"]}), site.api(0).split('/').nth(2).unwrap());
-    let (mut first_try, length) = (TcpStream::connect(address).unwrap(), removal.to_string().len());
-    let head = format!("Host: {address}\r\nAuthorization: Bearer {}\r\nContent-Length: {length}", site.token);
-    write!(first_try, "POST /v1/admin/prefixes HTTP/1.1\r\n{head}\r\n\r\n{removal}").unwrap();
-    first_try.shutdown(Shutdown::Write).unwrap();
-
-    let (_, removed) = post(&site, 1, "prefixes", removal.clone());
-    let conditional = format!("prefixes?if_version={}", removed["version"]);
+fn a_change_may_ask_for_a_version() {
+    let (site, removal) = (with_a_prefix(), json!({"remove": ["10.0.0.0/24"]}));
+    let conditional = format!("prefixes?if_version={}", list_page(&site, 0, "")["revision"]);
     assert_eq!(post(&site, 1, &conditional, json!({"add": [{"prefix": "10.1.0.0/24"}]})).0, 200);
     assert_eq!(post(&site, 2, &conditional, removal).0, 409);
-    site.signal(&[0], Signal::SIGCONT);
-    let mut answer = String::new();
-    first_try.read_to_string(&mut answer).unwrap();
-    assert!(answer.starts_with("HTTP/1.1 503"), "{answer}");
-    assert_eq!(listed(&site, 1), ["10.0.0.0/24", "10.1.0.0/24"]);
-}
-
-fn address_of_the_first(site: &Site) -> &str {
-    site.api(0).split('/').nth(2).unwrap()
-}
-
-fn request_text(site: &Site, line: &str, body: &str) -> String {
-    let (address, token, length) = (address_of_the_first(site), &site.token, body.len());
-    let head = format!("Host: {address}\r\nAuthorization: Bearer {token}\r\nContent-Length: {length}");
-    format!("{line} HTTP/1.1\r\n{head}\r\nConnection: close\r\n\r\n{body}")
 }
 
 /// As behind a proxy, the connection stays open.
 fn send_to_the_first(site: &Site, line: &str, body: &str) -> TcpStream {
-    let mut stream = TcpStream::connect(address_of_the_first(site)).unwrap();
-    stream.write_all(request_text(site, line, body).as_bytes()).unwrap();
+    let (address, token, length) = (site.api(0).split('/').nth(2).unwrap(), &site.token, body.len());
+    let head = format!("Host: {address}\r\nAuthorization: Bearer {token}\r\nContent-Length: {length}");
+    let mut stream = TcpStream::connect(address).unwrap();
+    write!(stream, "{line} HTTP/1.1\r\n{head}\r\nConnection: close\r\n\r\n{body}").unwrap();
     stream
-}
-
-/// Returns once all its threads have stopped.
-fn stop_the_first(site: &Site) {
-    site.signal(&[0], Signal::SIGSTOP);
-    waitpid(Pid::from_raw(site.pid(0) as i32), Some(WaitPidFlag::WUNTRACED)).unwrap();
-}
-
-/// With loopback's large segments, a server's first read makes no room for another.
-fn connect_as_over_ethernet(address: &str) -> TcpStream {
-    let own = socket(AddressFamily::Inet, SockType::Stream, SockFlag::SOCK_CLOEXEC, None).unwrap();
-    setsockopt(&own, sockopt::TcpMaxSeg, &1_400).unwrap();
-    connect(own.as_raw_fd(), &address.parse::<SockaddrIn>().unwrap()).unwrap();
-    own.into()
-}
-
-#[test]
-fn a_removal_that_lay_at_a_stalled_server_undoes_no_later_request_that_changed_nothing() {
-    let site = with_a_prefix();
-    // The end of a large body reaches the kernel only once the server reads again.
-    for padding in [0, 7 << 20] {
-        add(&site, 1, "10.1.0.0/24", "acme");
-        assert_eq!(listed(&site, 0).len(), 2);
-        stop_the_first(&site);
-        let body = r#"{"remove": ["10.1.0.0/24"]}"#.to_owned() + &" ".repeat(padding);
-        let removal = connect_as_over_ethernet(address_of_the_first(&site));
-        let request = request_text(&site, "POST /v1/admin/prefixes", &body);
-        let (start, rest) = request.as_bytes().split_at(request.len().min(1_000));
-        (&removal).write_all(start).unwrap();
-        scope(|scope| {
-            scope.spawn(|| (&removal).write_all(rest).unwrap());
-            sleep(Duration::from_millis(1_500));
-            add(&site, 1, "10.1.0.0/24", "acme");
-            site.signal(&[0], Signal::SIGCONT);
-        });
-        let answer = std::io::read_to_string(removal).unwrap();
-        assert!(answer.starts_with("HTTP/1.1 503") && answer.contains("held up"), "{padding}: {answer}");
-        assert_eq!(listed(&site, 1).len(), 2);
-    }
-}
-
-#[test]
-fn a_body_that_lay_at_a_stalled_server_after_its_head_was_read_is_refused_too() {
-    let site = with_a_prefix();
-    let removal = r#"{"remove": ["10.0.0.0/24"]}"#;
-    let head = request_text(&site, "POST /v1/admin/prefixes", removal).replace(removal, "");
-    let mut stream = TcpStream::connect(address_of_the_first(&site)).unwrap();
-    stream.write_all(head.replace("Host:", "Expect: 100-continue\r\nHost:").as_bytes()).unwrap();
-    stream.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).unwrap();
-    stop_the_first(&site);
-    stream.write_all(removal.as_bytes()).unwrap();
-    sleep(Duration::from_millis(600));
-    site.signal(&[0], Signal::SIGCONT);
-    let answer = std::io::read_to_string(stream).unwrap();
-    assert!(answer.starts_with("HTTP/1.1 503"), "{answer}");
-}
-
-#[test]
-#[should_panic(expected = "the row is gone")]
-fn known_bug_a_removal_with_no_stamp_that_a_proxy_has_held_up_undoes_a_later_change() {
-    let site = with_a_prefix();
-    add(&site, 1, "10.1.0.0/24", "acme");
-    // It was sent before that change, but nothing in it says so.
-    wait_for("the removal", || post(&site, 0, "prefixes", json!({"remove": ["10.1.0.0/24"]})).0 != 503);
-    assert_eq!(listed(&site, 1).len(), 2, "the row is gone");
 }
 
 #[test]
@@ -245,14 +150,14 @@ fn no_request_that_has_waited_at_a_stalled_server_undoes_what_was_done_meanwhile
     let site = with_a_prefix();
     site.apply(0);
     let (removal, start) = (json!({"remove": ["10.0.0.0/24"]}), json!({"vantages": "1", "for_s": 9000}));
+    let base = list_page(&site, 1, "")["base"].as_str().unwrap().to_owned();
     site.signal(&[0], Signal::SIGSTOP);
     let first_tries = [
         ("POST /v1/admin/prefixes", removal.to_string()),
         ("POST /v1/admin/maintenance", start.to_string()),
         ("PUT /v1/admin/cluster", fs::read_to_string(site.path("cluster.toml")).unwrap()),
     ]
-    .map(|(line, body)| send_to_the_first(&site, line, &body));
-    sleep(Duration::from_millis(1_200));
+    .map(|(line, body)| send_to_the_first(&site, &format!("{line}?base={base}"), &body));
     for (path, body) in
         [("prefixes", removal), ("maintenance", start), ("maintenance", json!({"vantages": "1", "for_s": 0}))]
     {
@@ -263,24 +168,10 @@ fn no_request_that_has_waited_at_a_stalled_server_undoes_what_was_done_meanwhile
     site.signal(&[0], Signal::SIGCONT);
     for stream in first_tries {
         let answer = std::io::read_to_string(stream).unwrap();
-        assert!(answer.starts_with("HTTP/1.1 503"), "{answer}");
+        assert!(["HTTP/1.1 409", "HTTP/1.1 503"].iter().any(|it| answer.starts_with(it)), "{answer}");
     }
     assert_eq!(listed(&site, 1), ["10.0.0.0/24", "10.1.0.0/24"]);
     assert!(admin(&site, "maintenance list", 0).contains("no vantage"));
-}
-
-#[test]
-fn a_stamped_request_that_was_held_up_on_its_way_changes_only_rows_that_have_not_changed_since() {
-    let site = with_a_prefix();
-    assert_eq!(listed(&site, 0).len(), 1);
-    let stamp = site.get(0, "/healthz").unwrap().headers()["floodwatch-stamp"].clone();
-    add(&site, 0, "10.1.0.0/24", "acme");
-    sleep(Duration::from_secs(1));
-    for (prefix, status) in [("10.1.0.0/24", 503), ("10.0.0.0/24", 200)] {
-        let request = site.http().post(format!("{}v1/admin/prefixes", site.api(0))).bearer_auth(&site.token);
-        let request = request.header("floodwatch-stamp", &stamp).json(&json!({"remove": [prefix]}));
-        assert_eq!(request.send().unwrap().status(), status);
-    }
 }
 
 #[test]
@@ -634,23 +525,12 @@ fn a_list_may_lack_an_exported_row_once_the_api_has_removed_it() {
 }
 
 #[test]
-fn a_request_that_changes_nothing_takes_the_number_of_a_version_that_is_under_way() {
-    let mut site = with_a_prefix();
+fn a_request_that_alters_nothing_takes_a_version_so_that_no_draft_under_way_can() {
+    let site = with_a_prefix();
     add(&site, 0, "10.1.0.0/24", "acme");
-    let again = |site: &Site| admin(site, "prefixes add 10.1.0.0/24 customer=acme", 0);
-    assert!(again(&site).contains("says so already"));
-    let saved = |k| SavedVersions::peek(&site.data(k)).filter(|it| it.in_force().prefixes.len() == 2);
-    let [last, ..] = TRIO.map(|k| eventually("the saved version", || saved(k)));
-    site.kill(&TRIO);
-    let under_way = Configuration::of_file(last.version() + 1, last.applied().to_file()).unwrap();
-    for k in [1, 2] {
-        let folder = Folder::writable(&site.data(k)).unwrap();
-        let (store, _) = Store::open(folder, &"floodwatch".parse().unwrap()).unwrap();
-        SavedVersions::open(&store).hold(&under_way).unwrap();
-    }
-    site.start(&TRIO);
-    site.wait_until_reading(Status::Clear);
-    assert!(again(&site).contains(&format!("version {} ", under_way.version())));
+    let next = list_page(&site, 0, "")["revision"].as_u64().unwrap() + 1;
+    let again = admin(&site, "prefixes add 10.1.0.0/24 customer=acme", 0);
+    assert!(again.contains(&format!("version {next} says so already")), "{again}");
 }
 
 #[test]

@@ -92,7 +92,7 @@ fn bad_requests_get_a_reason() {
             "bad-parameter",
             "no query",
         ),
-        (cluster.admin(0, "/v1/admin/maintenance?dry_run=true"), 400, "bad-parameter", "no query"),
+        (cluster.admin(0, "/v1/admin/maintenance?dry_run=true"), 400, "bad-parameter", "dry_run"),
         (cluster.admin(0, "/v1/admin/backup?after=1"), 400, "bad-parameter", "no query"),
         (
             cluster.http.put(cluster.url(0, "/v1/controllers/c")).body(vec![b' '; (8 << 20) + 1]),

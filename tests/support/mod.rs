@@ -2,6 +2,7 @@
 
 #![allow(dead_code, reason = "each test program uses its own part")]
 
+pub mod proxy;
 pub mod vantage;
 
 use std::net::{Ipv4Addr, SocketAddr};
@@ -11,6 +12,7 @@ use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 use nix::sched::{CloneFlags, unshare};
+use reqwest::blocking::{RequestBuilder, Response};
 
 pub const FLOODWATCH: &str = env!("CARGO_BIN_EXE_floodwatch");
 /// Only a test that fails waits this long, so it is generous enough for two busy cores.
@@ -38,6 +40,18 @@ pub fn ip(arguments: &str) {
 pub fn enter_private_network() {
     unshare(CloneFlags::CLONE_NEWNET).expect("a network namespace needs root");
     ip("link set lo up");
+}
+
+/// As a script sends a change: if the answer asks for a base, it sends the request again with that.
+pub fn send_with_base(request: RequestBuilder) -> reqwest::Result<Response> {
+    let (client, again) = request.try_clone().unwrap().build_split();
+    let (answer, mut again) = (request.send()?, again?);
+    if answer.status() != 428 {
+        return Ok(answer);
+    }
+    let refusal: serde_json::Value = answer.json()?;
+    again.url_mut().query_pairs_mut().append_pair("base", refusal["base"].as_str().unwrap());
+    client.execute(again)
 }
 
 /// Killed with SIGKILL when dropped.

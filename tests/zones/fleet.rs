@@ -19,7 +19,7 @@ use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::relay;
-use crate::support::{Process, enter_private_network, eventually, floodwatch, wait_for};
+use crate::support::{Process, enter_private_network, eventually, floodwatch, send_with_base, wait_for};
 
 /// As `init` lays them out.
 pub const HUBS: [&str; 2] = ["http://127.0.0.1:7451", "http://127.0.0.1:7461"];
@@ -157,7 +157,7 @@ impl Fleet {
     /// As an admin. The status is 0 if nothing listens yet.
     pub fn post(&self, base: &str, what: &str, body: Value) -> (u16, Value) {
         let request = self.http.post(format!("{base}/v1/admin/{what}")).bearer_auth(&self.token);
-        let answer = match request.json(&body).timeout(crate::support::PATIENCE).send() {
+        let answer = match send_with_base(request.json(&body).timeout(crate::support::PATIENCE)) {
             Err(error) if error.is_connect() => return (0, Value::Null),
             answer => answer.unwrap(),
         };

@@ -1,6 +1,7 @@
 //! `docs/zones.md`, step by step, on real servers, collectors and hubs.
 
 mod administration;
+mod bases;
 mod empty_collector;
 mod fleet;
 mod folders;

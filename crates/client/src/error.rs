@@ -12,6 +12,9 @@ pub enum Error {
     /// The server understood and said no, so asking again will not help.
     #[error("{server} answered {status}: {message}")]
     Refused { server: String, status: StatusCode, message: String },
+    /// Something that a change touches has been written since its base.
+    #[error("{server} answered 409 Conflict: {message}")]
+    StaleBase { server: String, message: String },
     /// No usable answer, this time.
     #[error("{server}: {why}")]
     Unavailable { server: String, why: String },
@@ -55,6 +58,7 @@ impl Error {
     pub fn is_refused_with(&self, statuses: &[u16]) -> bool {
         match self {
             Self::Refused { status, .. } => statuses.contains(&status.as_u16()),
+            Self::StaleBase { .. } => statuses.contains(&StatusCode::CONFLICT.as_u16()),
             Self::AllFailed(errors) => errors.iter().any(|error| error.is_refused_with(statuses)),
             Self::Settings(_) | Self::Unavailable { .. } | Self::ZonesMissed { .. } | Self::Lost { .. } => {
                 false
@@ -65,7 +69,7 @@ impl Error {
     /// Whether the same request may succeed later.
     pub fn is_transient(&self) -> bool {
         match self {
-            Self::Settings(_) | Self::Refused { .. } | Self::Lost { .. } => false,
+            Self::Settings(_) | Self::Refused { .. } | Self::StaleBase { .. } | Self::Lost { .. } => false,
             Self::Unavailable { .. } | Self::ZonesMissed { .. } => true,
             Self::AllFailed(errors) => errors.iter().all(Self::is_transient),
         }

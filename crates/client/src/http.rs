@@ -425,7 +425,7 @@ impl Client {
         if self.is_controller { request.header("Floodwatch-Role", "controller") } else { request }
     }
 
-    async fn get<T: DeserializeOwned>(&self, server: usize, path: &str) -> Result<T, Error> {
+    pub(crate) async fn get<T: DeserializeOwned>(&self, server: usize, path: &str) -> Result<T, Error> {
         parsed(self.ask(server, path).await?)
             .await
             .map_err(|why| Error::unavailable(&self.servers[server], why))
@@ -454,6 +454,9 @@ impl Client {
         }
         if status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS {
             return Err(Error::unavailable(server, anyhow!("{status}: {message}")));
+        }
+        if status == StatusCode::CONFLICT && refusal["base"].is_string() {
+            return Err(Error::StaleBase { server: server.clone(), message });
         }
         Err(Error::Refused { server: server.clone(), status, message })
     }

@@ -7,6 +7,7 @@
 mod arrival;
 mod attack_feed;
 mod board;
+mod change;
 pub mod cli;
 pub mod clock;
 mod connector;

@@ -8,9 +8,6 @@ use url::Url;
 
 use crate::{Secret, Version, read_toml};
 
-/// A server gives it with `/healthz`, and a client sends it back to say how old its change is.
-pub const STAMP_HEADER: &str = "floodwatch-stamp";
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClientFile {

@@ -11,6 +11,8 @@ use crate::{ClusterFile, Outline, TableDigests, Tables, read_text, replace_durab
 
 /// Names the ledger from which an export comes.
 pub const LEDGER_HEADER: &str = "floodwatch-ledger";
+/// On an export: the `base` for a request that sends the file back.
+pub const BASE_HEADER: &str = "floodwatch-base";
 
 const IN_FORCE: &str = ".in-force";
 const LINEAGE: &str = ".lineage";

@@ -30,10 +30,10 @@ mod zone_key;
 
 pub use address::Address;
 pub use certificates::{CertificateFiles, Identity, NextSecrets, PeerTls, peer_tls_name};
-pub use client::{ClientFile, STAMP_HEADER};
+pub use client::ClientFile;
 pub use cluster::{CellEntry, CellIdEntry, ClusterFile, CollectorEntry, KeyEntry, RouterEntry, ServerEntry};
 pub use collector::{CollectorCell, CollectorFile};
-pub use configuration::{Configuration, Inventory, Parcel, TableDigests, Tables, TakenBack};
+pub use configuration::{Configuration, Inventory, Parcel, TableDigests, Tables, TakenBack, Writes};
 pub use credentials::SecretMark;
 pub use dscp::Dscp;
 pub use durable::{Draft, folder_of, make_private_folder, replace, replace_durably, replace_with_reserve};
@@ -42,7 +42,7 @@ pub use hub::{
     HubEntry, HubFile, MAX_ZONES, MISSED_HEADER, OWED_TOKENS_PATH, OWED_WINDOWS_PATH, OwedTokens, ZoneEntry,
 };
 pub use ids::VantageIds;
-pub use in_force::{Base, LEDGER_HEADER, Lineage, Submission, Undoes};
+pub use in_force::{BASE_HEADER, Base, LEDGER_HEADER, Lineage, Submission, Undoes};
 pub use outline::Outline;
 pub use revoked::Revoked;
 pub use rows::Rows;

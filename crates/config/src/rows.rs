@@ -6,6 +6,8 @@ use floodwatch_model::names::VantageId;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
+use crate::ClusterFile;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rows {
     pub prefixes: BTreeSet<IpNet>,
@@ -22,11 +24,13 @@ impl Rows {
         self.routers.extend(other.routers);
     }
 
-    pub fn also_in(&self, other: &Self) -> Self {
-        Self { prefixes: &self.prefixes & &other.prefixes, routers: &self.routers & &other.routers }
-    }
-
     pub fn without(&self, other: &Self) -> Self {
         Self { prefixes: &self.prefixes - &other.prefixes, routers: &self.routers - &other.routers }
+    }
+}
+
+impl ClusterFile {
+    pub(crate) fn vantages(&self) -> BTreeSet<VantageId> {
+        self.cells.iter().flat_map(|cell| cell.vantages.iter()).collect()
     }
 }

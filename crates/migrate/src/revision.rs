@@ -16,8 +16,8 @@ pub struct RevisionFile {
 }
 
 impl RevisionFile {
-    /// A manifest begins with the byte 0 or 1, and this with the length of its text.
+    /// A manifest begins with the byte 0, 1 or 2, and this with the length of its text.
     pub fn is_one(bytes: &[u8]) -> bool {
-        !matches!(bytes.first(), Some(0 | 1))
+        !matches!(bytes.first(), Some(0..=2))
     }
 }

@@ -1,6 +1,7 @@
 //! The words and formats that every part shares. Nothing here does I/O or reads a clock.
 
 pub mod attack;
+pub mod base;
 mod calendar;
 pub mod controller_report;
 pub mod export;

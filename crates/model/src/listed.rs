@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use utoipa::ToSchema;
 
+use crate::base::Base;
 use crate::time::UnixMs;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -44,6 +45,8 @@ pub struct PrefixPage {
 pub struct Edited {
     /// The version of the configuration that has the change.
     pub version: u64,
+    /// For the next change.
+    pub base: Base,
     /// What the request has changed, for people. It is empty if all was so already.
     pub changes: Vec<String>,
     /// The columns of a CSV body that mean nothing here.

@@ -5,6 +5,7 @@ use smol_str::SmolStr;
 use utoipa::ToSchema;
 
 use crate::attack::Unconfirmed;
+use crate::base::Base;
 use crate::names::{CellName, RegionName, VantageId};
 use crate::time::{Epoch, UnixMs};
 use crate::topology::{Cell, Seat};
@@ -146,6 +147,9 @@ impl VantageStatus {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct VantagePage {
     pub vantages: Vec<VantageStatus>,
+    /// For a change of routers or of maintenance.
+    #[serde(default)]
+    pub base: Base,
     /// Present and true if the roster and its maintenance may be old, as at a server with no quorum.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub incomplete: bool,

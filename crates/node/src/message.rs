@@ -82,7 +82,7 @@ pub(crate) enum Item {
     /// An operator's order to the controllers, for the members to propose.
     Given(Given, Option<u64>),
     /// Likewise, a new schedule.
-    Maintenance(floodwatch_record::Schedule),
+    Maintenance(floodwatch_record::Rescheduling),
     /// An owner's page with its stamp, for the servers that may not hear that owner.
     Runs(UnixMs, RunsPage),
 }

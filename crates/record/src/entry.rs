@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::folded::Fold;
-use crate::maintenance::Schedule;
+use crate::maintenance::{Rescheduling, Schedule};
 use crate::orders::Given;
 use crate::past::PastActions;
 use crate::record::Record;
@@ -31,7 +31,7 @@ pub enum Entry {
     /// The entries after this are applied by the rules of format 3. Those before it keep the rules that they were
     /// written under, so that a log means the same from whichever checkpoint it is read.
     Format3,
-    /// A schedule, and when it came into force.
+    /// As formats before 7 hold a schedule, and when it came into force.
     Rescheduled(Schedule, UnixMs),
     /// A majority's clocks have passed this. What has expired by then stays so, whatever they say later.
     Expired(UnixMs),
@@ -55,6 +55,8 @@ pub enum Entry {
     Past(PastActions),
     /// An order, with its stamp if it came through a hub. The state then keeps more of the hubs' old orders.
     Ordered(Given, Option<u64>),
+    /// A change of maintenance, and when it came into force.
+    MaintenanceSet(Rescheduling, UnixMs),
 }
 
 /// Holds the place of a tag that only 0.6.0's trial of runs has written, so that such data is refused and never misread.

@@ -17,7 +17,7 @@ mod targets;
 mod version;
 
 pub use entry::{BadBytes, Entry, Revision};
-pub use maintenance::{Absences, Schedule, Window};
+pub use maintenance::{Absences, Rescheduling, Schedule, Window};
 pub use net_index::NetIndex;
 pub use orders::{Given, MOST_ROUTES, MOST_STANDING, OrderPick, OrderRank, Orders};
 pub use past::{PastAction, PastActions, PastOrder};

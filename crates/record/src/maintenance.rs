@@ -27,6 +27,21 @@ pub struct Window {
     pub note: Option<String>,
 }
 
+/// The next schedule, and the vantages that its request has named, whether or not it alters their windows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rescheduling {
+    pub schedule: Schedule,
+    pub vantages: BTreeSet<VantageId>,
+    /// As in a [`Write`](floodwatch_model::base::Write).
+    pub stamp: u64,
+}
+
+impl From<Schedule> for Rescheduling {
+    fn from(schedule: Schedule) -> Self {
+        Self { schedule, ..Self::default() }
+    }
+}
+
 impl Schedule {
     pub fn open(&self, now: UnixMs) -> impl Iterator<Item = &Window> {
         self.windows.iter().filter(move |window| now < window.until)
@@ -85,10 +100,6 @@ impl Absences {
         Some(self.0.get(&vantage)?.last()?.from)
     }
 
-    pub fn only(&self, vantages: &BTreeSet<VantageId>) -> Self {
-        Self(vantages.iter().filter_map(|it| Some((*it, self.0.get(it)?.clone()))).collect())
-    }
-
     pub fn has(&self, vantage: VantageId) -> bool {
         self.0.contains_key(&vantage)
     }
@@ -116,5 +127,22 @@ mod tests {
         let state = State::restore(&state.checkpoint()).unwrap();
         let out = |now| state.maintenance().out(UnixMs(now)).collect::<Vec<_>>();
         assert_eq!([out(8), out(9)], [vec![VantageId(2)], vec![]]);
+    }
+
+    #[test]
+    fn a_request_that_alters_nothing_is_a_write_unless_another_has_taken_its_number() {
+        let ending = |number, vantage| {
+            let schedule = Schedule { number, windows: Vec::new() };
+            Entry::MaintenanceSet(
+                Rescheduling { schedule, vantages: [VantageId(vantage)].into(), stamp: 7 },
+                UnixMs(9),
+            )
+        };
+        assert_eq!(ending(1, 3).encode(), b"\x0f\x01\x00\x01\x03\x07\x09");
+        let mut state = State::default();
+        [ending(1, 3), ending(1, 4), ending(2, 5)].iter().for_each(|entry| state.apply(entry));
+        let state = State::restore(&state.checkpoint()).unwrap();
+        let written = [3, 4, 5].map(|it| state.maintenance_write(VantageId(it)).map(|write| write.version));
+        assert_eq!(written, [Some(1), None, Some(2)]);
     }
 }

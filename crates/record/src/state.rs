@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use floodwatch_model::attack::AttackId;
-use floodwatch_model::names::RegionName;
+use floodwatch_model::base::Write;
+use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::time::UnixMs;
 use serde::{Deserialize, Serialize};
 
 use crate::entry::{self, BadBytes, Entry, Retired, Revision};
 use crate::folded::FoldState;
 use crate::folded::verdict::BeginExtras;
-use crate::maintenance::{Absences, Schedule};
+use crate::maintenance::{Absences, Rescheduling, Schedule};
 use crate::orders::{Keeps, Notes, Orders, Stamped};
 use crate::past::PastActions;
 use crate::record::Key;
@@ -34,6 +35,7 @@ pub struct State {
     regions: BTreeMap<RegionName, RegionState>,
     orders: Orders,
     maintenance: Schedule,
+    maintenance_writes: BTreeMap<VantageId, Write>,
     absences: Absences,
     is_format_3: bool,
 }
@@ -69,6 +71,7 @@ enum Part<C, F> {
     Stamps(Vec<Option<Stamped>>),
     RevisionIsRecovered,
     RetiredOrders(PastActions),
+    MaintenanceWrites(BTreeMap<VantageId, Write>),
 }
 
 impl State {
@@ -88,12 +91,16 @@ impl State {
                 self.orders.apply(given, *stamp, Keeps::EndingsToo, |id| is_open(&self.regions, id))
             }
             Entry::Order(given) => self.orders.apply_format_2(given),
-            Entry::Maintenance(schedule) | Entry::Rescheduled(schedule, _)
+            Entry::Maintenance(schedule)
+            | Entry::Rescheduled(schedule, _)
+            | Entry::MaintenanceSet(Rescheduling { schedule, .. }, _)
                 if schedule.number <= self.maintenance.number => {}
             Entry::Maintenance(schedule) => self.maintenance = schedule.clone(),
-            Entry::Rescheduled(schedule, at) => {
-                self.absences.follow(schedule, *at);
-                self.maintenance = schedule.clone();
+            Entry::Rescheduled(schedule, at) => self.reschedule(schedule, *at),
+            Entry::MaintenanceSet(Rescheduling { schedule, vantages, stamp }, at) => {
+                let write = Write { version: schedule.number, stamp: *stamp };
+                self.maintenance_writes.extend(vantages.iter().map(|&vantage| (vantage, write)));
+                self.reschedule(schedule, *at);
             }
             Entry::Expired(at) => {
                 self.orders.expire(*at);
@@ -108,6 +115,11 @@ impl State {
             }
             Entry::FoldedFormat5(retired) => match *retired {},
         }
+    }
+
+    fn reschedule(&mut self, schedule: &Schedule, at: UnixMs) {
+        self.absences.follow(schedule, at);
+        self.maintenance = schedule.clone();
     }
 
     fn revise(&mut self, next: &ConfigVersion, at: Option<UnixMs>) {
@@ -154,6 +166,11 @@ impl State {
         &self.maintenance
     }
 
+    /// The last request that began or ended the vantage's maintenance.
+    pub fn maintenance_write(&self, vantage: VantageId) -> Option<Write> {
+        self.maintenance_writes.get(&vantage).copied()
+    }
+
     pub fn absences(&self) -> &Absences {
         &self.absences
     }
@@ -197,6 +214,8 @@ impl State {
         let regions = self.regions.iter().map(|(name, region)| Part::Region(name.clone(), &region.core));
         let orders = (!self.orders.is_empty()).then(|| Part::Orders(self.orders.clone()));
         let maintenance = (self.maintenance.number > 0).then(|| Part::Maintenance(self.maintenance.clone()));
+        let writes = (!self.maintenance_writes.is_empty())
+            .then(|| Part::MaintenanceWrites(self.maintenance_writes.clone()));
         let format_3 = self.is_format_3.then(|| Part::Format3 {
             ends: self.regions.iter().map(|(name, region)| (name.clone(), region.to_ends())).collect(),
             orders: self.orders.to_notes(),
@@ -220,6 +239,7 @@ impl State {
                 .chain(self.orders.to_stamps().map(Part::Stamps))
                 .chain(self.is_revision_recovered.then_some(Part::RevisionIsRecovered))
                 .chain(self.orders.to_retired().map(Part::RetiredOrders))
+                .chain(writes)
                 .collect::<Vec<_>>(),
         )
     }
@@ -241,6 +261,7 @@ impl State {
                 Part::RetiredOrders(retired) => state.orders.take_retired(&retired)?,
                 Part::Orders(orders) => state.orders = orders,
                 Part::Maintenance(schedule) => state.maintenance = schedule,
+                Part::MaintenanceWrites(writes) => state.maintenance_writes = writes,
                 Part::Revision(revision) => {
                     (state.version, state.revision) = (revision.number, Some(revision))
                 }

@@ -2,7 +2,8 @@
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_config::{ClusterFile, Configuration, ServerConfig, Tables};
-use floodwatch_setup::{Sides, differing_among, name_all};
+use floodwatch_model::base::Write;
+use floodwatch_setup::{Sides, differing, differing_among, name_all};
 use floodwatch_store::{Founding, SavedVersions, Store};
 
 /// The versions that a disk or a backup has.
@@ -63,6 +64,7 @@ impl Known {
                 in_force,
                 applied,
                 last.taken_back().clone(),
+                last.writes(),
                 last.leaving().clone(),
             );
             return Ok(if last.version() < logged_version { renumbered } else { last });
@@ -84,7 +86,10 @@ impl Known {
             .inherit_revocations(last.in_force())
             .with_context(|| format!("in {}", config.file.cluster.display()))?;
         let (in_force, applied) = (Tables::new(merged)?, Tables::new(file.clone())?);
-        Ok(Configuration::new(next, in_force, applied, Default::default(), Default::default()))
+        let write = Write { version: next, stamp: 0 };
+        let writes =
+            last.writes().with(&differing(last.in_force(), &in_force), write).with_file(write, false);
+        Ok(Configuration::new(next, in_force, applied, Default::default(), writes, Default::default()))
     }
 }
 

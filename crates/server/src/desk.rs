@@ -48,7 +48,6 @@ pub fn desk(
                 Outcome::Baselines(baselines.newer_than(&known).iter().map(Saved::to_bytes).collect())
             }
             Errand::CheckDownloads => bail!("only the links know that"),
-            Errand::NameHighestVersion => Outcome::HighestVersion(revisions.highest_version()),
             Errand::NameRevision => Outcome::Running(revisions.config().cluster.revision),
             Errand::FetchUnconfirmed(mark) => Outcome::Unconfirmed(unconfirmed.lock().changes_for_peer(mark)),
             Errand::FetchLastReport(known) => Outcome::LastReport(controllers.later_than(&known)),

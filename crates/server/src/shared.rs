@@ -1,6 +1,6 @@
 //! The parts that a hub shares with a server: the listener, access, refusals, the stream's text, and the disk.
 
-pub use crate::api::access::{Admission, FIRST_SENT, NOT_AFTER, Permit, cors_for, guard, large_body};
+pub use crate::api::access::{Admission, NOT_AFTER, Permit, cors_for, guard, large_body};
 pub use crate::api::apply::MAX_SUBMISSION_BYTES;
 pub use crate::api::attacks::{DatedAttack, Selection as AttackSelection, as_of, newest_gaps, search_open};
 pub use crate::api::callers::Callers;
@@ -10,7 +10,9 @@ pub use crate::api::error::{Answer, Refusal};
 pub use crate::api::events::EventWriter;
 pub use crate::api::forwarding;
 pub use crate::api::growth::{GrowthLog, Selection as GrowthSelection};
-pub use crate::api::maintenance::{MaintenanceChange, MaintenancePage, page as maintenance_page};
+pub use crate::api::maintenance::{
+    MaintenanceChange, MaintenanceOptions, MaintenancePage, page as maintenance_page,
+};
 pub use crate::api::order_key::{FirstTry, order_nonce};
 pub use crate::api::orders::{ORDER_EXPIRES, ORDER_STAMP, order_lasts, read_order};
 pub use crate::api::prefixes::Selection as PrefixSelection;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
 use anyhow::{Context, Result, bail, ensure};
-use floodwatch_config::Tables;
+use floodwatch_config::{Rows, Tables, Writes};
 use floodwatch_model::groups::{ListingError, PrefixList, Terms};
 use floodwatch_model::names::{VantageId, list};
 use floodwatch_model::topology::Topology;
@@ -67,6 +67,25 @@ impl Edit {
                 roster::vantage(&field(&row["vantage"])?)
             }),
         ))
+    }
+
+    /// Those that it names, whether or not it alters them.
+    pub fn rows(&self) -> Rows {
+        match self {
+            Self::Prefixes(patch, _) => {
+                Rows { prefixes: patch.edits().iter().map(|(net, _)| *net).collect(), ..Rows::default() }
+            }
+            Self::Routers(edits, _) => Rows { routers: edits.keys().copied().collect(), ..Rows::default() },
+        }
+    }
+
+    /// Such an edit can undo nothing, however late it comes.
+    pub fn only_adds_new_rows(&self, writes: &Writes, in_force: &Tables) -> bool {
+        let only_adds = match self {
+            Self::Prefixes(patch, _) => patch.edits().iter().all(|(_, row)| row.is_some()),
+            Self::Routers(edits, _) => edits.values().all(Option::is_some),
+        };
+        only_adds && writes.are_new(&self.rows(), in_force)
     }
 
     pub fn removed_prefixes(&self) -> BTreeSet<IpNet> {

@@ -78,7 +78,7 @@ impl<V> Table<V> {
     }
 
     /// Sorted by address, and then by length. IPv4 comes first.
-    pub fn iter(&self) -> impl Iterator<Item = &Row<V>> {
+    pub fn iter(&self) -> impl Iterator<Item = &Row<V>> + Clone {
         self.0.chunks.iter().flat_map(|chunk| &chunk.rows)
     }
 

@@ -10,6 +10,7 @@ use floodwatch_client::{Client, Error};
 use floodwatch_collector::now;
 use floodwatch_config::Undoes;
 use floodwatch_config::replace;
+use floodwatch_model::listed::Edited;
 use floodwatch_model::names::VantageId;
 use futures_util::future::join_all;
 use serde_json::json;
@@ -51,9 +52,11 @@ pub fn run(
 }
 
 async fn keep_adding(folder: &Folder, exporters: &Exporters, client: &Client) -> ! {
+    // Requests that all removed the placeholder would refuse each other, so only the first does.
+    let mut removed = vec![PLACEHOLDER];
     loop {
         sleep(ROUND).await;
-        let newcomers = exporters.0.lock().newcomers(AT_ONCE);
+        let newcomers = exporters.0.lock().newcomers(if removed.is_empty() { AT_ONCE } else { 1 });
         if newcomers.is_empty() {
             continue;
         }
@@ -66,29 +69,46 @@ async fn keep_adding(folder: &Folder, exporters: &Exporters, client: &Client) ->
         };
         let numbered =
             newcomers.into_iter().filter_map(|(source, own)| Some((source, own.or_else(|| numbers.next())?)));
-        join_all(numbered.map(|(source, vantage)| add(folder, exporters, client, source, vantage))).await;
+        let added =
+            numbered.map(|(source, vantage)| add(folder, exporters, client, (source, vantage), &removed));
+        if join_all(added).await.contains(&true) {
+            removed.clear();
+        }
     }
 }
 
-async fn add(folder: &Folder, exporters: &Exporters, client: &Client, source: Source, vantage: VantageId) {
+/// Returns whether the request was carried out.
+async fn add(
+    folder: &Folder,
+    exporters: &Exporters,
+    client: &Client,
+    (source, vantage): (Source, VantageId),
+    removed: &[VantageId],
+) -> bool {
     let (exporter, agent) = source;
     let name = agent.filter(|agent| !agent.is_unspecified()).unwrap_or(exporter);
     let row = json!({
         "vantage": vantage, "region": NAME, "name": name, "exporter": exporter, "agent": agent, "collectors": folder.collector(),
     });
-    let standing =
-        match client.post("/v1/admin/routers", &json!({"add": [row], "remove": [PLACEHOLDER]})).await {
-            Ok(()) => {
-                info!("{name} is now router {vantage}");
-                Standing::Added
-            }
-            Err(Error::Refused { message, .. }) => Standing::Refused(message),
-            Err(why) => return warn!("cannot add {name} yet: {why:#}"),
-        };
+    let body = json!({"add": [row], "remove": removed});
+    let outcome = client.change::<Edited>(0, "/v1/admin/routers", |request| request.json(&body)).await;
+    let is_added = outcome.is_ok();
+    let standing = match outcome {
+        Ok(_) => {
+            info!("{name} is now router {vantage}");
+            Standing::Added
+        }
+        Err(Error::Refused { message, .. }) => Standing::Refused(message),
+        Err(why) => {
+            warn!("cannot add {name} yet: {why:#}");
+            return false;
+        }
+    };
     // The collector may have been told already.
     if let Some(waiting) = exporters.0.lock().by_source.get_mut(&source).filter(|it| it.entry().is_none()) {
         waiting.standing = standing;
     }
+    is_added
 }
 
 /// Measures the routers each second, logs each new problem of theirs, and writes the roster when it changes.

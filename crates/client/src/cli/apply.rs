@@ -3,21 +3,17 @@
 use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use floodwatch_config::{
-    Base, Inventory, Lineage, MISSED_HEADER, Outline, Rows, STAMP_HEADER, ServerFile, Submission, Tables,
-    Undoes, VantageIds, read_text,
+    Base, Inventory, Lineage, Outline, Rows, ServerFile, Submission, Tables, Undoes, VantageIds, read_text,
 };
 use floodwatch_model::names::{ServerName, list};
 use floodwatch_model::topology::Topology;
 use floodwatch_setup::{Provisioned, ZonedFolder, differing_among, name_some, names_in, take_turn};
 use floodwatch_tables::{Blob, Digest};
-use reqwest::{Method, RequestBuilder, StatusCode};
+use reqwest::{Method, StatusCode};
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
-use tokio::time::sleep;
 
 use super::admin::in_turn;
 use super::configuration::file_in_force;
@@ -25,9 +21,7 @@ use super::zones::ZoneArgs;
 use crate::words::printable;
 use crate::{Client, Error};
 
-/// For a sign of life. The request itself takes as long as its file and the links need.
-const PATIENCE: Duration = Duration::from_secs(10);
-const PROBE_EVERY: Duration = Duration::from_secs(1);
+const PATH: &str = "/v1/admin/cluster";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -224,9 +218,18 @@ impl Folder {
         dry_run: bool,
     ) -> Result<Applied> {
         let send = async |contents: &Contents, known: Inventory| {
-            let request =
-                client.request(server, Method::POST, &format!("/v1/admin/cluster?dry_run={dry_run}"));
-            change(client, server, request.body(self.submission(contents, &known).bytes().clone())).await
+            let body = self.submission(contents, &known).bytes().clone();
+            match dry_run {
+                true => {
+                    client
+                        .patiently(
+                            server,
+                            client.request(server, Method::POST, &format!("{PATH}?dry_run=true")).body(body),
+                        )
+                        .await
+                }
+                false => client.change(server, PATH, |request| request.body(body.clone())).await,
+            }
         };
         match send(contents, Inventory::of(contents.base.iter().flat_map(Tables::blobs))).await {
             Err(Error::Refused { status: StatusCode::PRECONDITION_FAILED, .. }) => {
@@ -257,50 +260,6 @@ impl Folder {
             Provisioned::on_replaced(dir, &self.overwritten)?;
         }
         if base.as_ref() == Some(file) { Ok(()) } else { Base::note(dir, &self.text, None) }
-    }
-}
-
-/// Sends a change with the server's stamp, so that it undoes nothing later, wherever it is held up.
-pub(super) async fn change<T: DeserializeOwned>(
-    client: &Client,
-    server: usize,
-    request: RequestBuilder,
-) -> Result<T, Error> {
-    let probe = client.request(server, Method::GET, "/healthz").timeout(PATIENCE).send().await;
-    let probe = probe.map_err(|error| Error::unavailable(&client.servers()[server], error))?;
-    let stamp = probe.headers().get(STAMP_HEADER).cloned();
-    // That frees its connection for the request.
-    _ = probe.bytes().await;
-    patiently(client, server, stamp.into_iter().fold(request, |request, it| request.header(STAMP_HEADER, it)))
-        .await
-}
-
-/// Waits for the answer for as long as the server shows signs of life.
-async fn patiently<T: DeserializeOwned>(
-    client: &Client,
-    server: usize,
-    request: RequestBuilder,
-) -> Result<T, Error> {
-    let answer = async {
-        let answer = client.send(server, request).await?;
-        answer.headers().get(MISSED_HEADER).into_iter().for_each(|zones| client.on_missed(zones));
-        let answer = answer.json().await;
-        answer.map_err(|error| Error::unavailable(&client.servers()[server], error))
-    };
-    tokio::select! {
-        answer = answer => answer,
-        error = until_dead(client, server) => Err(error),
-    }
-}
-
-pub(super) async fn until_dead(client: &Client, server: usize) -> Error {
-    loop {
-        sleep(PROBE_EVERY).await;
-        match client.request(server, Method::GET, "/healthz").timeout(PATIENCE).send().await {
-            Err(error) if error.is_timeout() => return Error::unavailable(&client.servers()[server], error),
-            // A server that has stopped ends the request too, perhaps with its answer.
-            _ => {}
-        }
     }
 }
 

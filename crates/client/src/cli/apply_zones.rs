@@ -18,7 +18,7 @@ use reqwest::{Method, StatusCode};
 use tokio::time::timeout;
 
 use super::admin::in_turn;
-use super::apply::{added_vantages, apply, change, changed_names, check, lineage_of};
+use super::apply::{added_vantages, apply, changed_names, check, lineage_of};
 use super::configuration::file_in_force;
 use super::zones::each;
 use crate::words::printable;
@@ -68,7 +68,7 @@ async fn bring_windows(added: &VantageIds, zone: &ZoneName, hubs: &Client) -> Re
     let (mut missed, mut errors) = (None::<Vec<ZoneName>>, Vec::new());
     for hub in hubs.awake_first().await.with_context(|| advice("another"))? {
         let post = hubs.request(hub, Method::POST, &format!("{OWED_WINDOWS_PATH}{zone}")).json(added);
-        match change::<Vec<ZoneName>>(hubs, hub, post).await {
+        match hubs.patiently::<Vec<ZoneName>>(hub, post).await {
             Ok(own) => missed.get_or_insert_with(|| own.clone()).retain(|zone| own.contains(zone)),
             Err(error) => errors.push(error),
         }
@@ -135,9 +135,8 @@ async fn fill(zone: &ZoneName, own: &Client, other: &Client, only_adds: bool) ->
             return Ok(());
         }
         for request in requests {
-            let post = |hub| own.request(hub, Method::POST, "/v1/admin/prefixes").json(&request);
-            let (_, Edited { changes, .. }) =
-                in_turn(own, async |hub| Ok(change(own, hub, post(hub)).await?)).await?;
+            let post = async |hub| Ok(own.change(hub, "/v1/admin/prefixes", |it| it.json(&request)).await?);
+            let (_, Edited { changes, .. }) = in_turn(own, post).await?;
             changes.iter().try_for_each(|line| writeln!(io::stdout(), "zone {zone} {}", printable(line)))?;
         }
         unsettled = Some(nets);

@@ -11,7 +11,6 @@ use floodwatch_setup::{Exported, ZonedFolder};
 use reqwest::Method;
 
 use super::admin::in_turn;
-use super::apply::until_dead;
 use super::write_json_line;
 use super::zones::ZoneArgs;
 use crate::words::printable;
@@ -63,7 +62,7 @@ async fn in_force(client: &Client) -> Result<(&str, (String, String))> {
     in_turn(client, async |server| {
         tokio::select! {
             fetched = fetch(client, server) => fetched,
-            error = until_dead(client, server) => Err(error.into()),
+            error = client.until_dead(server) => Err(error.into()),
         }
     })
     .await

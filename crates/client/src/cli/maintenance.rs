@@ -6,13 +6,12 @@ use std::time::Duration;
 use anyhow::Result;
 use floodwatch_config::VantageIds;
 use floodwatch_model::time::UnixMs;
-use reqwest::Method;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::admin::in_turn;
 use super::orders::seconds;
-use super::{ClusterArgs, apply, write_json_line};
+use super::{ClusterArgs, write_json_line};
 use crate::{table, words};
 
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -75,9 +74,7 @@ pub async fn run(command: Command) -> Result<()> {
     };
     let client = common.cluster.client()?;
     let send = async |server| {
-        let request =
-            client.request(server, Method::POST, "/v1/admin/maintenance").json(&change).timeout(PATIENCE);
-        Ok(apply::change(&client, server, request).await?)
+        Ok(client.change(server, "/v1/admin/maintenance", |it| it.json(&change).timeout(PATIENCE)).await?)
     };
     let answer: Value = match change {
         Some(_) => in_turn(&client, send).await?.1,

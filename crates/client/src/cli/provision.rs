@@ -9,13 +9,12 @@ use floodwatch_model::listed::Edited;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::status::VantagePage;
 use floodwatch_setup::{EditRequest, import};
-use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
+use reqwest::{Method, RequestBuilder};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
 use super::admin::in_turn;
-use super::apply::change;
 use super::{ClusterArgs, write_json_line};
 use crate::words::printable;
 
@@ -138,10 +137,12 @@ pub async fn edit(table: &Table, command: EditCommand) -> Result<()> {
     let (client, mut out) = (cluster.client()?, io::stdout());
     let send = async |body: &String, dry_run: bool| {
         let path = format!("{}?dry_run={dry_run}&replace={replace}", table.path);
-        let post = |server| {
-            client.request(server, Method::POST, &path).header(CONTENT_TYPE, kind).body(body.clone())
+        let fill = |request: RequestBuilder| request.header(CONTENT_TYPE, kind).body(body.clone());
+        let post = async |server| match dry_run {
+            true => Ok(client.patiently(server, fill(client.request(server, Method::POST, &path))).await?),
+            false => Ok(client.change(server, &path, fill).await?),
         };
-        in_turn::<Edited>(&client, async |server| Ok(change(&client, server, post(server)).await?)).await
+        in_turn::<Edited>(&client, post).await
     };
     // If the check fails, as it does while a zone is cut off, the request itself says why.
     if removes_several && let Ok((_, plan)) = send(&bodies[0], true).await {

@@ -5,11 +5,13 @@
 
 mod tables;
 mod taken_back;
+mod writes;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use anyhow::{Error, Result, ensure};
 use floodwatch_migrate::revision::RevisionFile;
+use floodwatch_model::base::Write;
 use floodwatch_model::names::{ServerName, VantageId};
 use floodwatch_model::topology::Topology;
 use floodwatch_tables::{Blob, Blobs, Digest, LoadError};
@@ -17,7 +19,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::tables::{TableDigests, Tables};
 pub use self::taken_back::TakenBack;
-use crate::{Address, ClusterFile, parse_toml};
+use self::writes::StoredWrites;
+pub use self::writes::Writes;
+use crate::{Address, ClusterFile, Rows, parse_toml};
 
 /// One version. A clone shares the tables.
 #[derive(Clone, Debug)]
@@ -26,15 +30,28 @@ pub struct Configuration {
     in_force: Tables,
     applied: Tables,
     taken_back: TakenBack,
+    /// With the blob of the routers' entries. None if the manifest has no writes.
+    writes: Option<(Writes, Blob)>,
     leaving: BTreeMap<ServerName, Address>,
     manifest: Blob,
 }
 
-/// Its tag is 0 or 1. A revision of an earlier release begins with the length of its text, which is never so short.
+/// Its tag is 0, 1 or 2. A revision of an earlier release begins with the length of its text, which is never so short.
 #[derive(Serialize, Deserialize)]
 enum Manifest {
     Chunked(Contents),
-    WithTakenBack { contents: Contents, prefixes: Digest, routers: BTreeSet<VantageId> },
+    WithTakenBack {
+        contents: Contents,
+        prefixes: Digest,
+        routers: BTreeSet<VantageId>,
+    },
+    /// `prefixes` and `routers` are those that were taken back, as above.
+    WithWrites {
+        contents: Contents,
+        prefixes: Digest,
+        routers: BTreeSet<VantageId>,
+        writes: StoredWrites,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -66,6 +83,7 @@ impl Configuration {
         in_force: Tables,
         applied: Tables,
         taken_back: TakenBack,
+        writes: Writes,
         leaving: BTreeMap<ServerName, Address>,
     ) -> Self {
         let contents = Contents {
@@ -75,17 +93,27 @@ impl Configuration {
             leaving: leaving.clone(),
         };
         let (prefixes, routers) = (taken_back.prefixes.digest(), taken_back.routers.clone());
-        let manifest = Blob::encode(&match taken_back.is_empty() {
-            true => Manifest::Chunked(contents),
-            false => Manifest::WithTakenBack { contents, prefixes, routers },
-        });
-        Self { version, in_force, applied, taken_back, leaving, manifest }
+        // While no row has been written, the version can be made again from its `cluster.toml` alone.
+        let (manifest, writes) = if writes == Writes::of_file(version) && taken_back.is_empty() {
+            (Manifest::Chunked(contents), None)
+        } else {
+            let (stored, blob) = writes.store();
+            (Manifest::WithWrites { contents, prefixes, routers, writes: stored }, Some((writes, blob)))
+        };
+        Self { version, in_force, applied, taken_back, writes, leaving, manifest: Blob::encode(&manifest) }
     }
 
     /// A version that is exactly this file.
     pub fn of_file(version: u64, file: ClusterFile) -> Result<Self> {
         let tables = Tables::new(file)?;
-        Ok(Self::new(version, tables.clone(), tables, TakenBack::default(), BTreeMap::new()))
+        Ok(Self::new(
+            version,
+            tables.clone(),
+            tables,
+            TakenBack::default(),
+            Writes::of_file(version),
+            BTreeMap::new(),
+        ))
     }
 
     /// The version that an earlier release would have recorded for this file, if it dropped no member.
@@ -108,22 +136,31 @@ impl Configuration {
                 in_force: tables.clone(),
                 applied: tables,
                 taken_back: TakenBack::default(),
+                writes: None,
                 leaving,
                 manifest,
             });
         }
-        let (Contents { version: named, in_force, applied, leaving }, taken_back) = match manifest.decode()? {
-            Manifest::Chunked(contents) => (contents, TakenBack::default()),
+        let taken_back = |prefixes, routers| {
+            let known = like.map(|like| like.taken_back.prefixes.clone()).unwrap_or_default();
+            known.load(&prefixes, blobs).map(|prefixes| TakenBack { prefixes, routers })
+        };
+        let (contents, taken_back, writes) = match manifest.decode()? {
+            Manifest::Chunked(contents) => (contents, TakenBack::default(), None),
             Manifest::WithTakenBack { contents, prefixes, routers } => {
-                let known = like.map(|like| like.taken_back.prefixes.clone()).unwrap_or_default();
-                (contents, TakenBack { prefixes: known.load(&prefixes, blobs)?, routers })
+                (contents, taken_back(prefixes, routers)?, None)
+            }
+            Manifest::WithWrites { contents, prefixes, routers, writes } => {
+                let known = like.and_then(|like| like.writes.as_ref()).map(|(writes, _)| writes);
+                (contents, taken_back(prefixes, routers)?, Some(Writes::load(writes, blobs, known)?))
             }
         };
+        let Contents { version: named, in_force, applied, leaving } = contents;
         ensure!(named == version, LoadError::Malformed);
         let in_force = Tables::load(in_force, blobs, like.map(Self::in_force))?;
         let like = like.map(Self::applied).filter(|like| like.digests() == applied).unwrap_or(&in_force);
         let applied = Tables::load(applied, blobs, Some(like))?;
-        Ok(Self { version, in_force, applied, taken_back, leaving, manifest })
+        Ok(Self { version, in_force, applied, taken_back, writes, leaving, manifest })
     }
 
     pub fn version(&self) -> u64 {
@@ -154,6 +191,21 @@ impl Configuration {
         &self.taken_back
     }
 
+    /// Releases before 0.8.0 kept none, and gave out no base. So it is enough to know the rows that they have removed,
+    /// as far as the tables show those.
+    pub fn writes(&self) -> Writes {
+        if let Some((writes, _)) = &self.writes {
+            return writes.clone();
+        }
+        let differences = self.applied.prefixes.diff(&self.in_force.prefixes).into_iter();
+        let mut removed = Rows {
+            prefixes: differences.filter(|it| it.new.is_none()).map(|it| it.net).collect(),
+            routers: &self.applied.vantages() - &self.in_force.vantages(),
+        };
+        removed.extend(self.taken_back.rows());
+        Writes::of_file(self.version).with(&removed, Write { version: self.version, stamp: 0 })
+    }
+
     /// The peer address of each member that is no longer listed. Such members vote until the log has removed them, so
     /// they must stay in reach, also of a server that starts meanwhile.
     pub fn leaving(&self) -> &BTreeMap<ServerName, Address> {
@@ -171,11 +223,15 @@ impl Configuration {
     /// All but the manifest, each once.
     pub fn blobs(&self) -> impl Iterator<Item = &Blob> {
         let mut seen = HashSet::new();
-        let taken_back = self.taken_back.prefixes.blobs().filter(|_| !self.taken_back.is_empty());
+        let taken_back =
+            self.taken_back.prefixes.blobs().filter(|_| self.writes.is_some() || !self.taken_back.is_empty());
+        let writes =
+            self.writes.iter().flat_map(|(writes, routers)| writes.blobs_of_prefixes().chain([routers]));
         self.in_force
             .blobs()
             .chain(self.applied.blobs())
             .chain(taken_back)
+            .chain(writes)
             .filter(move |blob| seen.insert(blob.digest()))
     }
 
@@ -221,4 +277,30 @@ impl Inventory {
 
 fn short_digest(blob: &Blob) -> [u8; 8] {
     *blob.digest().first_chunk().expect("a digest is longer")
+}
+
+#[test]
+fn a_peer_with_any_earlier_version_or_none_gets_the_same_writes() {
+    let tables = Tables::new(ClusterFile::new("a".parse().unwrap(), Vec::new(), Vec::new())).unwrap();
+    let rows = Rows { prefixes: ["192.0.2.0/24".parse().unwrap()].into(), routers: [VantageId(7)].into() };
+    let version = |version, taken_back: &Rows, written: &Rows| {
+        let writes = Writes::of_file(1).with(written, Write { version, stamp: 0 });
+        Configuration::new(
+            version,
+            tables.clone(),
+            tables.clone(),
+            TakenBack::default().with(taken_back),
+            writes,
+            BTreeMap::new(),
+        )
+    };
+    let none = Rows::default();
+    let versions = [version(1, &none, &none), version(2, &rows, &rows), version(3, &none, &rows)];
+    assert_eq!(versions[0].digest(), Configuration::of_file(1, tables.to_file()).unwrap().digest());
+    for (place, next) in versions.iter().enumerate() {
+        for known in [&[][..], &versions[..place]] {
+            let parcel = next.parcel().without(&Inventory::of(known.iter().flat_map(Configuration::blobs)));
+            assert_eq!(parcel.open(known).unwrap().writes(), next.writes());
+        }
+    }
 }

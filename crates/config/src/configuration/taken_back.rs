@@ -24,12 +24,6 @@ impl TakenBack {
         Self { prefixes: self.prefixes.patched(&patch), routers: &self.routers | &rows.routers }
     }
 
-    pub fn among(&self, mut rows: Rows) -> Rows {
-        rows.prefixes.retain(|&net| self.prefixes.get(net).is_some());
-        rows.routers.retain(|router| self.routers.contains(router));
-        rows
-    }
-
     pub fn rows(&self) -> Rows {
         Rows { prefixes: self.prefixes.iter().map(|row| row.net).collect(), routers: self.routers.clone() }
     }

@@ -1,7 +1,7 @@
 //! Changes that go to several zones. Each zone takes its part or fails by itself, and the answer names those that were missed.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::Json;
 use axum::body::Bytes;
@@ -12,7 +12,7 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use floodwatch_client::clock;
 use floodwatch_model::names::{CellName, ZoneName, list};
-use floodwatch_server::shared::{Answer, Connection, FIRST_SENT, NOT_AFTER, Permit, Refusal};
+use floodwatch_server::shared::{Answer, Connection, NOT_AFTER, Permit, Refusal};
 use futures_util::future::join_all;
 use serde::de::DeserializeOwned;
 use serde_json::json;
@@ -24,8 +24,6 @@ use crate::zone::{Known, Reply, Request};
 
 /// A zone refuses a change that arrives later than this. The hub waits at least as long before it calls the zone missed.
 const ARRIVES_WITHIN: Duration = Duration::from_secs(2);
-/// From a zone to a hub, anywhere on Earth. A round trip may also have been measured across a stall.
-const LONGEST_WAY: Duration = Duration::from_millis(300);
 /// For the zone's answer. The page waits 4.5 s for an order, and a long list of prefixes takes longer.
 const ANSWER_WITHIN: Duration = Duration::from_secs(4);
 const LARGE_ANSWER_WITHIN: Duration = Duration::from_secs(600);
@@ -63,6 +61,7 @@ impl Outcomes {
                 _ => is_in_doubt = true,
             }
         }
+        let base = refusal.as_ref().and_then(Reply::base);
         let status = match refusal {
             _ if missed.is_empty() => return Ok(done),
             Some(refusal) if reached.is_empty() => return Err(refusal.into_response()),
@@ -82,7 +81,7 @@ impl Outcomes {
             false => "Send it again",
         };
         let error = format!("{has}it has not reached {}. {next}{again}: {}", list(&missed), whys.join("; "));
-        let body = json!({"code": "zones-missed", "error": error, "reached": reached, "missed": missed, "key": key, "resend_key": resend_key});
+        let body = json!({"code": "zones-missed", "error": error, "reached": reached, "missed": missed, "key": key, "resend_key": resend_key, "base": base});
         Err((status, Json(body)).into_response())
     }
 }
@@ -98,10 +97,8 @@ impl Hub {
             }
         };
         permit.caller()?;
-        // A zone would take it for new.
-        connection.ensure_fresh()?;
         let send = async |(zone, request): (usize, Request)| {
-            (zone, self.zones[zone].name.clone(), self.send(zone, request, connection.sent_at).await)
+            (zone, self.zones[zone].name.clone(), self.send(zone, request).await)
         };
         tokio::select! {
             biased;
@@ -110,21 +107,13 @@ impl Hub {
         }
     }
 
-    pub(super) async fn send(
-        &self,
-        index: usize,
-        mut request: Request,
-        sent_at: Instant,
-    ) -> Result<Reply, String> {
+    pub(super) async fn send(&self, index: usize, mut request: Request) -> Result<Reply, String> {
         let (zone, view, began) = (&self.zones[index], self.view(), clock::now());
         if view.zones[index].trouble.is_some() && !zone.is_answering() {
             return Err(self.out_of_reach(index).to_string());
         }
         let now = view.zones[index].time(began);
         request.headers.insert(NOT_AFTER, (now + ARRIVES_WITHIN).0.into());
-        // The zone's time has come a long way, so it reads early.
-        let age = sent_at.elapsed().saturating_sub(zone.round_trip().min(LONGEST_WAY));
-        request.headers.insert(FIRST_SENT, (now - age).0.into());
         let is_configuration =
             ["prefixes", "routers", "cluster", "forward"].iter().any(|end| request.path.contains(end));
         let give_up = async {

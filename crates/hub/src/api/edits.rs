@@ -1,13 +1,10 @@
 //! Changes of prefixes and routers.
 //!
-//! Two changes of one row can reach the zones in different orders. So a change succeeds only if the zones agree on its
-//! rows after its last write. If they go on differing, it is made again. Whoever wrote last has then seen the zones agree.
-//!
-//! Two moves that cross can leave a guard or a router in no zone. Each has then removed the other's, so a change that has
-//! removed none takes that for the work of a later one.
+//! Each zone checks the request's base. So of two changes of one row that both succeed, the later knew of the earlier
+//! in every zone, and all zones have them in one order. One zone takes each change before the others get it, so of two
+//! with the same base the loser is made nowhere.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use axum::body::Body;
@@ -17,23 +14,16 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use floodwatch_config::Role;
+use floodwatch_model::base::Base;
 use floodwatch_model::listed::Edited;
-use floodwatch_server::shared::{
-    Answer, Connection, EditOptions, MaintenanceChange, Refusal, edit_request, read_edit,
-};
+use floodwatch_server::shared::{Answer, EditOptions, MaintenanceChange, Refusal, edit_request, read_edit};
 use floodwatch_setup::{EditRequest, Home, Homes, Shares};
-use tokio::time::sleep;
 
 use super::changes::Outcomes;
 use super::other_hubs::Currency;
 use super::{Hub, listed, maintenance};
 use crate::merge::View;
-use crate::zone::{Reply, Request};
-
-/// How often the zones are compared while other changes of the same rows cross one.
-const MOST_CHECKS: u32 = 12;
-/// Beyond the round trips, for a change that one zone has to reach the others.
-const SETTLES_WITHIN: Duration = Duration::from_millis(500);
+use crate::zone::{Known, Reply, Request};
 
 type Options = Result<Query<EditOptions>, QueryRejection>;
 /// It also gives the columns that it has not read.
@@ -74,6 +64,7 @@ async fn edit(hub: &Hub, options: EditOptions, parts: Parts, body: Body, split: 
         ));
     }
     let reading = hub.read_configurations().await;
+    let present = hub.base(&reading.view);
     let homes = Arc::new(hub.homes(&reading.view)?);
     let currency = async || hub.currency(&parts, &reading, &homes).await;
     let (own, headers) = (homes.clone(), parts.headers.clone());
@@ -85,6 +76,10 @@ async fn edit(hub: &Hub, options: EditOptions, parts: Parts, body: Body, split: 
         }
         read => read?,
     };
+    let is_allowed = options.base.is_some() || options.dry_run;
+    let copies = Vec::from_iter(hub.all_zones().into_iter().filter_map(|zone| hub.known(zone)));
+    let shares = hub.compute(move || (is_allowed || only_adds_new_rows(&shares, &copies)).then_some(shares));
+    let shares = shares.await?.ok_or_else(|| Refusal::no_base(present.clone()))?;
     let currency = if shares.routers.is_empty() { Vec::new() } else { currency().await };
     hub.check_names(&shares, &currency)?;
     let windows =
@@ -92,19 +87,17 @@ async fn edit(hub: &Hub, options: EditOptions, parts: Parts, body: Body, split: 
     hub.check_may_move(&parts, &windows)?;
 
     // One bad row refuses the whole request, so every zone that answers checks its part before any makes it.
-    let mut edit = Edit {
-        hub,
-        parts,
-        shares,
-        replace: options.replace.unwrap_or(true),
-        missed: Vec::new(),
-        has_removed: false,
-    };
-    let mut checks = edit.send(true, edit.replace).await?;
+    // Rows that are new to the copies may be added until a zone has written them.
+    let base = options.base.clone().or_else(|| (!options.dry_run).then(|| present.clone()));
+    let mut edit =
+        Edit { hub, parts, shares, base, replace: options.replace.unwrap_or(true), missed: Vec::new() };
+    let mut checks = edit.send(&edit.zones(), true).await?;
+    let latest = hub.join_bases(&mut checks);
     let is_refusal =
         |outcome: &Result<Reply, _>| outcome.as_ref().is_ok_and(|reply| reply.status.is_client_error());
     if let Some((.., Ok(refusal))) = checks.0.extract_if(.., |(.., outcome)| is_refusal(outcome)).next() {
-        return Ok(refusal.into_response());
+        let lacks_base = options.base.is_none() && refusal.is_for_its_base();
+        return if lacks_base { Err(Refusal::no_base(latest)) } else { Ok(refusal.into_response()) };
     }
     edit.missed = checks.failed();
     let may_be_spared = |zone: &usize| currency.get(*zone).is_some_and(|it| *it != Currency::Outdated);
@@ -117,28 +110,33 @@ async fn edit(hub: &Hub, options: EditOptions, parts: Parts, body: Body, split: 
     let mut outcomes = checks;
     if !options.dry_run {
         outcomes.0.retain(|(zone, ..)| edit.missed.contains(zone));
-        outcomes.0.extend(edit.make_until_even().await?.0);
+        outcomes.0.extend(edit.make().await?.0);
         outcomes.0.sort_by_key(|&(zone, ..)| zone);
         if outcomes.failed().is_empty() {
-            maintenance::carry_out(hub, &edit.parts, windows).await?;
+            maintenance::carry_out(hub, &edit.parts, &present, windows).await?;
         }
     } else if let Some(&zone) = outcomes.failed().first() {
         return Err(hub.out_of_reach(zone));
     }
     let spared = Vec::from_iter(spared.into_iter().map(|zone| hub.zones[zone].name.clone()));
-    let answer = outcomes.all_done(None).map(|done| listed(hub.joined(done, unread_columns), &spared));
+    let base = hub.join_bases(&mut outcomes);
+    let answer = outcomes.all_done(None).map(|done| listed(hub.joined(done, base, unread_columns), &spared));
     Ok(answer.into_response())
+}
+
+fn only_adds_new_rows(shares: &Shares, copies: &[Arc<Known>]) -> bool {
+    let mut versions = copies.iter().map(|known| &known.configuration);
+    versions.all(|version| shares.whole.only_adds_new_rows(&version.writes(), version.in_force()))
 }
 
 struct Edit<'a> {
     hub: &'a Hub,
     parts: Parts,
     shares: Shares,
+    base: Option<Base>,
     replace: bool,
     /// The zones that have not checked their parts, and so get none.
     missed: Vec<usize>,
-    /// Whether it has taken a router or a guard from some zone.
-    has_removed: bool,
 }
 
 impl Edit<'_> {
@@ -147,95 +145,34 @@ impl Edit<'_> {
         !add.is_empty() || !remove.is_empty()
     }
 
-    async fn send(&self, is_dry_run: bool, replace: bool) -> Answer<Outcomes> {
+    fn zones(&self) -> Vec<usize> {
+        let mut zones = self.hub.all_zones();
+        zones.retain(|zone| self.concerns(*zone) && !self.missed.contains(zone));
+        zones
+    }
+
+    async fn make(&self) -> Answer<Outcomes> {
+        let zones = self.zones();
+        let (first, others) = zones.split_at(zones.len().min(1));
+        let mut outcomes = self.send(first, false).await?;
+        if !outcomes.0.iter().any(|(.., outcome)| outcome.as_ref().is_ok_and(Reply::is_for_its_base)) {
+            outcomes.0.extend(self.send(others, false).await?.0);
+        }
+        Ok(outcomes)
+    }
+
+    async fn send(&self, zones: &[usize], is_dry_run: bool) -> Answer<Outcomes> {
+        let base = self.base.as_ref().map_or(String::new(), |base| format!("&base={base}"));
+        let path = format!("{}?dry_run={is_dry_run}&replace={}{base}", self.parts.uri.path(), self.replace);
         let request = |zone: usize| {
             let body = serde_json::to_vec(&self.shares.requests[zone]).expect("it came as JSON");
             let mut request = Request::of_caller(&self.parts, body.into());
-            request.path = format!("{}?dry_run={is_dry_run}&replace={replace}", self.parts.uri.path());
+            request.path.clone_from(&path);
             request.headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
             (zone, request)
         };
-        let mut zones = self.hub.all_zones();
-        zones.retain(|zone| self.concerns(*zone) && !self.missed.contains(zone));
-        self.hub.change(&self.parts, zones.into_iter().map(request).collect()).await
+        self.hub.change(&self.parts, zones.iter().copied().map(request).collect()).await
     }
-
-    async fn make(&mut self) -> Answer<Outcomes> {
-        let outcomes = self.send(false, self.replace).await?;
-        self.has_removed |=
-            changes_in(&outcomes).iter().flatten().flatten().any(|line| says("removes", line));
-        Ok(outcomes)
-    }
-
-    async fn make_until_even(&mut self) -> Answer<Outcomes> {
-        let (mut outcomes, mut last) = (self.make().await?, None);
-        for round in 1..=MOST_CHECKS {
-            if !outcomes.failed().is_empty() {
-                break;
-            }
-            // From here on it acts on what this check shows, and no longer on what its client knew.
-            let began = Instant::now();
-            self.parts.extensions.get_mut::<Connection>().expect("every request has one").sent_at = began;
-            let mut check = self.send(true, true).await?;
-            let uneven = self.fail_uneven(&mut check).await;
-            if uneven.is_none() || round == MOST_CHECKS {
-                return Ok(if check.failed().is_empty() { outcomes } else { check });
-            }
-            if last.take() == uneven {
-                outcomes = self.make().await?;
-            } else {
-                // A later change may be on its way to the other zones, and must not be undone.
-                last = uneven;
-                sleep((SETTLES_WITHIN + 2 * began.elapsed()).mul_f64(1.0 + rand::random::<f64>())).await;
-            }
-        }
-        Ok(outcomes)
-    }
-
-    /// For a dry run after every zone has made it. It fails the zones in which other changes have undone it, unless
-    /// those have left the zones in agreement, and gives what it would change in each.
-    async fn fail_uneven(&self, check: &mut Outcomes) -> Option<Vec<Vec<String>>> {
-        let (changes, check) = (changes_in(check)?, &mut check.0);
-        let would = |verb| changes.iter().flatten().any(|line| says(verb, line));
-        let is_at_home = check
-            .iter()
-            .zip(&changes)
-            .any(|((zone, ..), own)| self.shares.homes.contains(zone) && own.is_empty());
-        let is_twice = is_at_home && would("removes");
-        let is_lost =
-            self.has_removed && would("adds") && (!would("removes") || self.has_a_row_in_no_zone().await);
-        let in_common =
-            |own: &[String]| Vec::from_iter(own.iter().filter(|it| !it.contains(" a guard of: ")).cloned());
-        let is_uneven = is_twice
-            || is_lost
-            || self.shares.routers.is_empty()
-                && changes.iter().any(|own| in_common(own) != in_common(&changes[0]));
-        for ((_, zone, outcome), own) in check.iter_mut().zip(&changes) {
-            if is_uneven && !own.is_empty() {
-                *outcome = Err(format!("zone {zone}: other changes of these rows keep coming"));
-            }
-        }
-        is_uneven.then_some(changes)
-    }
-
-    /// A dry run only sums up, so one row that a later change has moved would hide another that is lost.
-    async fn has_a_row_in_no_zone(&self) -> bool {
-        let reading = self.hub.read_configurations().await;
-        let is_known = |zone: usize| reading.is_fresh[zone] || self.missed.contains(&zone);
-        self.hub.all_zones().into_iter().all(is_known)
-            && self.hub.homes(&reading.view).is_ok_and(|homes| homes.lack_any_of(&self.shares))
-    }
-}
-
-/// None unless every zone has answered.
-fn changes_in(Outcomes(outcomes): &Outcomes) -> Option<Vec<Vec<String>>> {
-    outcomes.iter().map(|(.., it)| Some(it.as_ref().ok()?.json::<Edited>()?.changes)).collect()
-}
-
-/// Whether that line of changes does so to a router or a guard.
-fn says(verb: &str, line: &str) -> bool {
-    line.strip_prefix(verb)
-        .is_some_and(|rest| [" vantages: ", " a guard of: "].iter().any(|it| rest.starts_with(it)))
 }
 
 impl Hub {
@@ -280,7 +217,7 @@ impl Hub {
         }
     }
 
-    fn joined(&self, done: Vec<(usize, Edited)>, unread_columns: Vec<String>) -> Edited {
+    fn joined(&self, done: Vec<(usize, Edited)>, base: Base, unread_columns: Vec<String>) -> Edited {
         let held = |zone| self.known(zone).map_or(0, |known| known.configuration.version());
         let version =
             |zone| done.iter().find(|(own, _)| *own == zone).map_or(held(zone), |(_, it)| it.version);
@@ -293,6 +230,7 @@ impl Hub {
         not_removed.retain(|line| done.iter().all(|(_, it)| it.not_removed.contains(line)));
         Edited {
             version: self.file.version_base + self.all_zones().into_iter().map(version).sum::<u64>(),
+            base,
             changes,
             unread_columns,
             not_removed,

@@ -90,7 +90,7 @@ impl Hub {
         let endorsed = source.ask_any(&request, ENDORSED_WITHIN).await.context("no server endorses them")?;
         ensure!(endorsed.status.is_success(), "{}", endorsed.complaint());
         let request = self.zones[to].own_request(Method::POST, FORWARD, endorsed.body);
-        let reply = self.send(to, request, std::time::Instant::now()).await.map_err(|why| anyhow!(why))?;
+        let reply = self.send(to, request).await.map_err(|why| anyhow!(why))?;
         ensure!(!reply.status.is_server_error(), "{}", reply.complaint());
         Ok(reply.status.is_client_error().then(|| reply.complaint()))
     }

@@ -11,6 +11,7 @@ use axum::extract::{Query, State};
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use floodwatch_client::clock;
+use floodwatch_model::base::Base;
 use floodwatch_model::names::{RegionName, ZoneName};
 use floodwatch_model::status::{VantagePage, VantageStatus};
 use floodwatch_model::unconfirmed::{UnconfirmedFlood, UnconfirmedPage};
@@ -105,8 +106,10 @@ pub async fn vantages(
             Some(page) => page.vantages,
             None => hub.unheard_vantages(zone).into_iter().filter(is_asked).collect(),
         };
+        let answered = answers.iter().filter_map(|(_, page)| Some(page.as_ref()?.base.clone()));
+        let base = answered.chain([hub.base(&view)]).collect();
         let vantages = answers.into_iter().flat_map(of_zone).collect();
-        listed(VantagePage { vantages, incomplete: false }, &missed)
+        listed(VantagePage { vantages, base, incomplete: false }, &missed)
     }))
 }
 
@@ -154,10 +157,10 @@ pub async fn unconfirmed(
 
 pub async fn maintenance(State(hub): State<Arc<Hub>>) -> Response {
     let reading = hub.read(&hub.all_zones()).await;
-    listed(windows(&reading.view), &reading.missed(hub.all_zones()))
+    listed(windows(&reading.view, hub.base(&reading.view)), &reading.missed(hub.all_zones()))
 }
 
-pub fn windows(view: &View) -> MaintenancePage {
+pub fn windows(view: &View, base: Base) -> MaintenancePage {
     let windows = view.zones.iter().flat_map(|zone| zone.maintenance.windows.iter().cloned()).collect();
-    maintenance_page(view.time(clock::now()), &Schedule { windows, ..Schedule::default() }).0
+    maintenance_page(view.time(clock::now()), &Schedule { windows, ..Schedule::default() }, base).0
 }

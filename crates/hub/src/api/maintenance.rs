@@ -5,14 +5,16 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::body::Bytes;
-use axum::extract::State;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use floodwatch_client::clock;
 use floodwatch_config::VantageIds;
+use floodwatch_model::base::Base;
 use floodwatch_model::names::{VantageId, ZoneName};
-use floodwatch_server::shared::{Answer, MaintenanceChange, Refusal};
+use floodwatch_server::shared::{Answer, MaintenanceChange, MaintenanceOptions, Refusal};
 use serde_json::{Value, json};
 
 use super::one_zone::Named;
@@ -20,9 +22,15 @@ use super::{Hub, lists};
 use crate::merge::View;
 use crate::zone::Request;
 
-pub async fn change(State(hub): State<Arc<Hub>>, parts: Parts, body: Bytes) -> Answer<Response> {
-    let change = MaintenanceChange::read(&body)?;
+pub async fn change(
+    State(hub): State<Arc<Hub>>,
+    options: Result<Query<MaintenanceOptions>, QueryRejection>,
+    parts: Parts,
+    body: Bytes,
+) -> Answer<Response> {
+    let (Query(MaintenanceOptions { base }), change) = (options?, MaintenanceChange::read(&body)?);
     let reading = hub.read_configurations().await;
+    let base = base.ok_or_else(|| Refusal::no_base(hub.base(&reading.view)))?;
     let (mut shares, view) = (BTreeMap::<usize, Vec<VantageId>>::new(), &reading.view);
     let now = view.time(clock::now());
     for vantage in change.vantages.iter() {
@@ -42,11 +50,12 @@ pub async fn change(State(hub): State<Arc<Hub>>, parts: Parts, body: Bytes) -> A
     let zones: Vec<_> = shares.keys().copied().collect();
     let request = |(zone, vantages): (usize, Vec<_>)| {
         let own = MaintenanceChange { vantages: vantages.into_iter().collect(), ..change.clone() };
-        (zone, request_for(&parts, &own))
+        (zone, request_for(&parts, &base, &own))
     };
-    let outcomes = hub.change(&parts, shares.into_iter().map(request).collect()).await?;
+    let mut outcomes = hub.change(&parts, shares.into_iter().map(request).collect()).await?;
+    let base = hub.join_bases(&mut outcomes);
     Ok(match outcomes.all_done::<Value>(None) {
-        Ok(_) => Json(lists::windows(&hub.read(&zones).await.view)).into_response(),
+        Ok(_) => Json(lists::windows(&hub.read(&zones).await.view, base)).into_response(),
         Err(refusal) => refusal,
     })
 }
@@ -76,9 +85,15 @@ pub fn moves(
     steps
 }
 
-pub async fn carry_out(hub: &Hub, parts: &Parts, steps: Vec<(usize, MaintenanceChange)>) -> Answer<()> {
+/// `base` is that of the view from which the steps were made.
+pub async fn carry_out(
+    hub: &Hub,
+    parts: &Parts,
+    base: &Base,
+    steps: Vec<(usize, MaintenanceChange)>,
+) -> Answer<()> {
     for (zone, change) in steps {
-        let request = request_for(parts, &change);
+        let request = request_for(parts, base, &change);
         let (status, why) = match hub.change_one(parts, zone, request).await {
             Ok(reply) if reply.status.is_success() => continue,
             Ok(reply) => (reply.status, reply.complaint()),
@@ -108,13 +123,13 @@ pub async fn follow_apply(
     let mut steps = moves(&reading.view, &fresh, |vantage| added.contains(vantage).then_some(zone));
     // A zone that has missed the revision still needs its windows.
     steps.retain(|(own, change)| *own == zone || !change.vantages.iter().any(|vantage| has(*own, vantage)));
-    carry_out(&hub, &parts, steps).await?;
+    carry_out(&hub, &parts, &hub.base(&reading.view), steps).await?;
     Ok(Json(reading.missed(old)))
 }
 
-fn request_for(parts: &Parts, change: &MaintenanceChange) -> Request {
+fn request_for(parts: &Parts, base: &Base, change: &MaintenanceChange) -> Request {
     Request {
-        path: "/v1/admin/maintenance".into(),
+        path: format!("/v1/admin/maintenance?base={base}"),
         ..Request::of_caller(parts, json!(change).to_string().into())
     }
 }

@@ -1,6 +1,7 @@
 //! The HTTP API at a hub. What the ledgers hold comes from the copies, and all else from the zones themselves.
 
 mod attacks;
+mod base;
 mod changes;
 mod controllers;
 mod diversions;
@@ -107,6 +108,8 @@ impl Hub {
             .route("/v1/coverage", get(lists::coverage))
             .route("/v1/cluster", get(state::cluster))
             .route("/v1/maintenance", get(lists::maintenance))
+            .route("/v1/base", get(base::present))
+            .route("/zones/{zone}/v1/base", get(one_zone::pass_on))
             .route_layer(map_request(no_parameters))
             .route("/v1/attacks/{id}/sizes", get(attacks::sizes))
             .route("/v1/regions/{region}/verdicts", get(regions::verdicts))
@@ -128,9 +131,9 @@ impl Hub {
         let operate = Router::new()
             .route("/v1/admin/orders", post(orders::give))
             .route("/v1/admin/orders/key", post(orders::issue_key))
-            .route("/v1/admin/maintenance", post(maintenance::change))
             .route("/v1/admin/controllers/{name}", delete(controllers::forget))
             .route_layer(map_request(no_parameters))
+            .route("/v1/admin/maintenance", post(maintenance::change))
             .route("/v1/admin/cells/{cell}/relearn", post(changes::relearn))
             .route(&format!("{}{{nonce}}", orders::RANKING), get(orders::ranking))
             .route_layer(only(Role::Operator));

@@ -53,15 +53,16 @@ pub async fn list(
     let Query(mut selection) = query?;
     selection.check()?;
     let reading = hub.read_configurations().await;
+    let base = hub.base(&reading.view);
     let (names, known): (Vec<_>, Vec<_>) =
         hub.zones.iter().filter_map(|zone| Some((zone.name.clone(), hub.known(zone.index)?))).unzip();
     if known.is_empty() {
         return Err(Refusal::unavailable("this hub has yet to fetch a configuration: ask another"));
     }
     let (joined, mut missed) = (hub.prefixes.clone(), reading.missed(hub.all_zones()));
-    let (computing, base) = (hub.computing.clone(), hub.file.version_base);
+    let (computing, version_base) = (hub.computing.clone(), hub.file.version_base);
     hub.compute(move || {
-        let version = base + known.iter().map(|known| known.configuration.version()).sum::<u64>();
+        let version = version_base + known.iter().map(|known| known.configuration.version()).sum::<u64>();
         let lists: Vec<_> = known.iter().map(|known| &**known.topology.prefixes()).collect();
         let mut last = joined.last.lock();
         if last.digests != Vec::from_iter(lists.iter().map(|list| list.digest())) {
@@ -76,7 +77,8 @@ pub async fn list(
         missed.sort();
         missed.dedup();
         let header = missed_header(&missed);
-        (header, selection.answer(version, &last.list, &joined.lists, missed, &computing)).into_response()
+        (header, selection.answer(version, base, &last.list, &joined.lists, missed, &computing))
+            .into_response()
     })
     .await
 }

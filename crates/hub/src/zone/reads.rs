@@ -59,10 +59,6 @@ impl Contact {
 }
 
 impl Zone {
-    pub fn round_trip(&self) -> Duration {
-        self.route().contact.lock().round_trip(clock::now().mono)
-    }
-
     /// Returns once the newest view has all that the zone had shown at `began`. It may never.
     pub async fn until_fresh(&self, began: Mono) {
         self.is_read_wanted.notify_one();

@@ -139,7 +139,7 @@ impl Node {
         let time = self.time(now);
         let orders =
             self.owed_orders(time.best).into_iter().map(|(given, stamp)| Entry::Ordered(given, stamp));
-        let orders = orders.chain(self.owed_maintenance().map(|it| Entry::Rescheduled(it, time.best)));
+        let orders = orders.chain(self.owed_maintenance().map(|it| Entry::MaintenanceSet(it, time.best)));
         let expired = Some(time.earliest).filter(|&at| time.is_known() && self.state.has_expired(at));
         if !self.can_propose(time) {
             self.recording.offer = None;

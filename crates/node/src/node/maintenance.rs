@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use floodwatch_model::base::Write;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::TrackerNews;
 use floodwatch_model::time::{Mono, Now, UnixMs};
-use floodwatch_record::{Absences, Schedule};
+use floodwatch_record::{Absences, Rescheduling, Schedule};
 
 use super::Node;
 
@@ -29,20 +30,19 @@ impl Node {
         self.state.absences()
     }
 
-    /// How long ago this server took the schedule in force.
-    pub fn rescheduled_ago(&self, now: Mono) -> Duration {
-        now.since(self.last_schedule.1)
+    pub fn maintenance_write(&self, vantage: VantageId) -> Option<Write> {
+        self.state.maintenance_write(vantage)
     }
 
-    /// Has the members propose it, until the log holds one with its number.
-    pub fn propose_maintenance(&mut self, now: Now, schedule: Schedule) {
-        self.want_maintenance(schedule);
+    /// Has the members propose it, until the log holds a schedule with its number.
+    pub fn propose_maintenance(&mut self, now: Now, change: impl Into<Rescheduling>) {
+        self.want_maintenance(change.into());
         self.proposal_due = Some(now.mono);
     }
 
-    pub(super) fn want_maintenance(&mut self, schedule: Schedule) {
-        if self.wanted_maintenance.number < schedule.number {
-            self.wanted_maintenance = schedule;
+    pub(super) fn want_maintenance(&mut self, change: Rescheduling) {
+        if self.wanted_maintenance.schedule.number < change.schedule.number {
+            self.wanted_maintenance = change;
         }
     }
 
@@ -59,7 +59,8 @@ impl Node {
         if now.since(changed) < JUDGES_LAG { before } else { self.maintenance().number }
     }
 
-    pub(super) fn owed_maintenance(&self) -> Option<Schedule> {
-        (self.wanted_maintenance.number > self.maintenance().number).then(|| self.wanted_maintenance.clone())
+    pub(super) fn owed_maintenance(&self) -> Option<Rescheduling> {
+        (self.wanted_maintenance.schedule.number > self.maintenance().number)
+            .then(|| self.wanted_maintenance.clone())
     }
 }

@@ -83,7 +83,7 @@ pub struct Node {
     /// Each with its hub's stamp.
     wanted_orders: Vec<(Given, Option<u64>)>,
     wanted_past: WantedPast,
-    wanted_maintenance: floodwatch_record::Schedule,
+    wanted_maintenance: floodwatch_record::Rescheduling,
     /// The number of the schedule before the one in force, and when that changed here.
     last_schedule: (u64, Mono),
     clock: Clock,

@@ -11,6 +11,7 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header}
 use axum::middleware::Next;
 use axum::response::Response;
 use floodwatch_config::{Role, ServerConfig};
+use floodwatch_model::base;
 use floodwatch_model::time::UnixMs;
 use floodwatch_node::{Feed, REVISION_GRACE};
 use futures_util::StreamExt;
@@ -30,8 +31,6 @@ pub const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
 /// Unix milliseconds after which a hub no longer waits for a change. TCP may deliver the request when a cut has healed,
 /// and a blackhole must not arrive after its release.
 pub const NOT_AFTER: HeaderName = HeaderName::from_static("floodwatch-not-after");
-/// Unix milliseconds at which a hub got the change from its own client, who may have given it up since.
-pub const FIRST_SENT: HeaderName = HeaderName::from_static("floodwatch-first-sent");
 const MAX_BODY_BYTES: u64 = 1024;
 /// A release may name every region.
 const MAX_ORDER_BYTES: u64 = 64 << 10;
@@ -83,22 +82,13 @@ impl Permit {
     }
 
     /// Fails once the time in [`NOT_AFTER`] has passed.
-    pub fn check_is_awaited(&self, feed: &Feed) -> Answer<()> {
-        match self.time_in(NOT_AFTER) {
+    fn check_is_awaited(&self, feed: &Feed) -> Answer<()> {
+        match self.headers.get(NOT_AFTER).and_then(|it| it.to_str().ok()?.parse().ok()).map(UnixMs) {
             Some(end) if feed.statuses().now_ms > end => {
                 Err(Refusal::unavailable("the request has come too late"))
             }
             _ => Ok(()),
         }
-    }
-
-    /// How long ago a hub got the request, if it came through one.
-    pub fn age(&self, feed: &Feed) -> Option<Duration> {
-        Some(feed.statuses().now_ms.since(self.time_in(FIRST_SENT)?))
-    }
-
-    fn time_in(&self, header: HeaderName) -> Option<UnixMs> {
-        self.headers.get(header)?.to_str().ok()?.parse().ok().map(UnixMs)
     }
 
     async fn until_revoked(mut self) {
@@ -139,9 +129,9 @@ pub async fn guard(
 ) -> Answer<Response> {
     let (method, uri) = (request.method().clone(), request.uri().clone());
     let from = request.extensions().get::<Source>().expect("every connection has one").0;
-    // A provisioner reads nothing but the list that it keeps.
-    let is_provisioner =
-        uri.path() == prefixes::PATH && callers.borrow().admit(request.headers(), Role::Provisioner).is_ok();
+    // A provisioner reads nothing but the list that it keeps, and the base for its changes.
+    let is_provisioner = (uri.path() == prefixes::PATH || uri.path().ends_with(base::PATH))
+        && callers.borrow().admit(request.headers(), Role::Provisioner).is_ok();
     let is_logged = matches!(needed, Role::Operator | Role::Provisioner | Role::Admin);
     let needed = if is_provisioner { Role::Provisioner } else { needed };
     let caller = callers.borrow().admit(request.headers(), needed).inspect_err(|refusal| {

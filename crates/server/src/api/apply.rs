@@ -11,8 +11,9 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use floodwatch_config::{
-    ClusterFile, Configuration, LEDGER_HEADER, Lineage, Submission, Tables, Undoes, parse_toml,
+    BASE_HEADER, ClusterFile, Configuration, LEDGER_HEADER, Lineage, Submission, Tables, Undoes, parse_toml,
 };
+use floodwatch_model::base::Base;
 use floodwatch_model::names::{ServerName, list};
 use floodwatch_tables::{Blob, Blobs, LoadError};
 use futures_util::future::join_all;
@@ -23,8 +24,7 @@ use utoipa::ToSchema;
 
 use super::Api;
 use super::access::{Permit, large_body};
-use super::configure::{Done, Export, Options, Origin, PATIENCE, Request, WholeFile, Wish, submit};
-use super::connection::Connection;
+use super::configure::{Done, Export, Options, PATIENCE, Request, WholeFile, Wish, submit};
 use super::error::{Answer, Refusal};
 use crate::peers::{Errand, Outcome};
 
@@ -37,6 +37,8 @@ pub struct Applied {
     revision: u64,
     /// The number that the ledger gave to the configuration. It also rises with each change by the API.
     version: u64,
+    /// For the next change.
+    base: Base,
     members: BTreeSet<ServerName>,
     /// What differs from the version before, for people.
     changes: Vec<String>,
@@ -50,17 +52,17 @@ pub struct Applied {
     request_body(content = String, content_type = "application/toml"), responses(
         (status = 200, description = "It is in force", body = Applied),
         (status = 400, description = "The file is not valid", body = Refusal),
-        (status = 409, description = "It cannot follow the revision in force, or a server that it needs does not answer", body = Refusal),
+        (status = 409, description = "Something was written after `base`, the file cannot follow the revision in force, or a server that it needs does not answer", body = Refusal),
+        (status = 428, description = "It needs a base, and the answer has the present one", body = Refusal),
         (status = 503, description = "This server is no member, or has no quorum", body = Refusal),
     ))]
 pub async fn apply(
     State(api): State<Arc<Api>>,
     options: Result<Query<Options>, QueryRejection>,
     Extension(permit): Extension<Permit>,
-    Extension(connection): Extension<Connection>,
     body: Body,
 ) -> Answer<Json<Applied>> {
-    let (Query(options), origin) = (options?, Origin::of(&api, permit.clone(), connection).await);
+    let Query(options) = options?;
     let text = large_body(body, ClusterFile::MAX_BYTES).await?;
     permit.caller()?;
     let read = move || {
@@ -69,7 +71,7 @@ pub async fn apply(
     };
     let file = spawn_blocking(read).await.expect("a panic aborts").map_err(invalid)?;
     let file = WholeFile { file, export: None, lineage: Lineage::default(), undoes: Undoes::Everything };
-    put_in_force(&api, origin?, file, options).await
+    put_in_force(&api, permit, file, options).await
 }
 
 /// What `floodwatch apply` calls. Its body is a [`Submission`], which may change with any release.
@@ -77,20 +79,19 @@ pub async fn apply_folder(
     State(api): State<Arc<Api>>,
     options: Result<Query<Options>, QueryRejection>,
     Extension(permit): Extension<Permit>,
-    Extension(connection): Extension<Connection>,
     body: Body,
 ) -> Answer<Json<Applied>> {
-    let (Query(options), origin) = (options?, Origin::of(&api, permit.clone(), connection).await);
+    let Query(options) = options?;
     let bytes = large_body(body, MAX_SUBMISSION_BYTES).await?;
     permit.caller()?;
-    let (ledger, own) = (ledger_of(&api).await?, api.config_in_force().await?);
+    let (ledger, own) = (api.present().await?.ledger.to_string(), api.config_in_force().await?);
     let read = move || unpack(Blob::from(bytes).decode()?, own.configuration.as_ref(), &ledger);
     let file =
         spawn_blocking(read).await.expect("a panic aborts").map_err(|why| match why.downcast_ref() {
             Some(LoadError::Missing) => Refusal::new(StatusCode::PRECONDITION_FAILED, why),
             _ => invalid(why),
         })?;
-    put_in_force(&api, origin?, file, options).await
+    put_in_force(&api, permit, file, options).await
 }
 
 fn unpack(submission: Submission, running: Option<&Configuration>, ledger: &str) -> Result<WholeFile> {
@@ -109,7 +110,7 @@ fn unpack(submission: Submission, running: Option<&Configuration>, ledger: &str)
 
 async fn put_in_force(
     api: &Arc<Api>,
-    origin: Origin,
+    permit: Permit,
     file: WholeFile,
     options: Options,
 ) -> Answer<Json<Applied>> {
@@ -118,10 +119,11 @@ async fn put_in_force(
         return Err(Refusal::unavailable("this server is not a ledger member: ask another"));
     }
     let is_dry_run = options.dry_run;
-    let request = Request { origin, wish: Wish::File(file), if_version: options.if_version };
-    let Done { revision, version, members, changes } = submit(api, request, is_dry_run).await?;
+    let request =
+        Request { permit, wish: Wish::File(file), base: options.base, if_version: options.if_version };
+    let Done { revision, version, base, members, changes } = submit(api, request, is_dry_run).await?;
     if is_dry_run {
-        return Ok(Json(Applied { revision, version, members, changes }));
+        return Ok(Json(Applied { revision, version, base, members, changes }));
     }
     let in_force = async {
         _ = logged.wait_for(|now| now.members == members).await;
@@ -138,7 +140,7 @@ async fn put_in_force(
             list(&logged.borrow().members)
         )));
     }
-    Ok(Json(Applied { revision, version, members, changes }))
+    Ok(Json(Applied { revision, version, base, members, changes }))
 }
 
 /// A new member on a slow link gets all the time that it uses. One that is stuck, as on a full disk, does not.
@@ -160,7 +162,8 @@ async fn until_none_downloads(api: &Api) {
 ///
 /// It has every change that any server had confirmed when the request began.
 #[utoipa::path(get, path = "/v1/admin/cluster", security(("admin" = [])), responses(
-    (status = 200, description = "The file", content_type = "application/toml", body = String),
+    (status = 200, description = "The file", content_type = "application/toml", body = String,
+        headers(("floodwatch-base" = String, description = "The base for a request that sends the file back"))),
     (status = 503, description = "This server has no quorum", body = Refusal),
 ))]
 pub async fn export(
@@ -169,15 +172,16 @@ pub async fn export(
 ) -> Answer<impl IntoResponse> {
     let feed = api.confirmed_read().await?;
     permit.caller_in(&feed).await?;
-    let (ledger, config) = (ledger_of(&api).await?, api.config_from(feed.config_version().max(1)).await?);
+    let config = api.config_from(feed.config_version().max(1)).await?;
+    let present = api.present().await?.in_version(config.topology.version());
     let text =
         spawn_blocking(move || config.cluster.to_toml()).await.expect("a panic aborts").map_err(invalid)?;
-    Ok(([(header::CONTENT_TYPE.as_str(), "application/toml".to_owned()), (LEDGER_HEADER, ledger)], text))
-}
-
-async fn ledger_of(api: &Api) -> Answer<String> {
-    let ledger = api.call(|node, _| node.members().map(|members| members.ledger.to_string())).await?;
-    ledger.ok_or_else(|| Refusal::unavailable("this server has no quorum, or is catching up: ask another"))
+    let headers = [
+        (header::CONTENT_TYPE.as_str(), "application/toml".to_owned()),
+        (LEDGER_HEADER, present.ledger.to_string()),
+        (BASE_HEADER, present.base().to_string()),
+    ];
+    Ok((headers, text))
 }
 
 fn invalid(error: anyhow::Error) -> Refusal {

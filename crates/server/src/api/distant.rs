@@ -15,13 +15,16 @@ use floodwatch_daemon::bind;
 use futures_util::{StreamExt, stream};
 use http_body_util::BodyExt;
 use nix::sys::socket::getsockopt;
+use nix::{getsockopt_impl, libc, sockopt_impl};
 use socket2::SockRef;
 use tokio::net::{TcpStream, UdpSocket};
 use tokio::time::timeout;
 use tracing::warn;
 
-use super::connection::TcpInfo;
 use super::events::starts_with_a_verdict;
+
+// The start of `struct tcp_info`, which every kernel fills. Its last field here is `tcpi_rtt`.
+sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, [u32; 18]);
 
 /// A nearer reader is at the server's own site. TCP repairs a loss there in 50 ms, and copies would more than double
 /// what the reader costs.

@@ -4,6 +4,7 @@ use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use floodwatch_model::base::Base;
 use floodwatch_model::names::RegionName;
 use floodwatch_node::CursorError;
 use serde::Serialize;
@@ -17,6 +18,9 @@ pub struct Refusal {
     code: &'static str,
     /// What went wrong, for people.
     error: String,
+    /// The present base, if the request has none or too old a one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    base: Option<Base>,
 }
 
 pub type Answer<T> = Result<T, Refusal>;
@@ -33,7 +37,7 @@ impl Refusal {
             StatusCode::SERVICE_UNAVAILABLE => "unavailable",
             _ => "bad-request",
         };
-        Self { status, code, error: error.to_string() }
+        Self { status, code, error: error.to_string(), base: None }
     }
 
     /// For a refusal that a client must tell from others with its status.
@@ -50,11 +54,24 @@ impl Refusal {
         Self::unavailable("this server is sending all that it can hold: ask another, or again in a second")
     }
 
-    /// A client that still wants its change sends it again, and one that has given up never learns of this.
-    pub fn overtaken(what: &str) -> Self {
-        Self::unavailable(format!(
-            "{what} may have changed since this request came, so it was not carried out"
-        ))
+    pub fn no_quorum() -> Self {
+        Self::unavailable("this server has no quorum, or is catching up: ask another")
+    }
+
+    pub fn no_base(present: Base) -> Self {
+        let why = "this change could undo a later one, so it needs the parameter `base`: send it again with the one below";
+        Self { base: Some(present), ..Self::new(StatusCode::PRECONDITION_REQUIRED, why).with_code("no-base") }
+    }
+
+    pub fn stale_base(why: impl ToString, present: Base) -> Self {
+        Self { base: Some(present), ..Self::new(StatusCode::CONFLICT, why).with_code("stale-base") }
+    }
+
+    pub fn written_since(what: &str, present: Base) -> Self {
+        Self::stale_base(
+            format!("another request, or an earlier try of this one, has written {what} since its base"),
+            present,
+        )
     }
 
     pub fn no_region(region: &RegionName) -> Self {

@@ -5,21 +5,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Bytes;
-use axum::extract::State;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use floodwatch_config::VantageIds;
+use floodwatch_model::base::Base;
 use floodwatch_model::names::{CellName, VantageId, check_label};
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::topology::Topology;
-use floodwatch_record::{Absences, Schedule, Window};
+use floodwatch_record::{Rescheduling, Schedule, Window};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use super::Api;
 use super::access::Permit;
-use super::connection::Connection;
+use super::base::Present;
 use super::error::{Answer, Refusal};
 
 /// So that a forgotten window leaves no router unwatched for good.
@@ -29,6 +31,15 @@ const MOST_OUT: usize = 10_000;
 const MOST_WINDOWS: usize = 100;
 const COMMIT_WAIT: Duration = Duration::from_secs(3);
 const COMMIT_POLL: Duration = Duration::from_millis(5);
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct MaintenanceOptions {
+    /// The `base` of a list or of an earlier answer. Without it, the answer is 428.
+    #[param(value_type = Option<String>)]
+    pub base: Option<Base>,
+}
 
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -55,6 +66,8 @@ impl MaintenanceChange {
 #[derive(Serialize, ToSchema)]
 pub struct MaintenancePage {
     windows: Vec<MaintenanceWindow>,
+    /// For a change.
+    base: Base,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -73,43 +86,39 @@ struct MaintenanceWindow {
 ))]
 pub async fn list(State(api): State<Arc<Api>>) -> Answer<Json<MaintenancePage>> {
     api.confirmed_read().await?;
-    let (now, schedule) = current(&api).await?;
-    Ok(page(now, &schedule))
+    Ok(standing(&api, &BTreeSet::new()).await?.page())
 }
 
 /// Take vantages out of service, or bring them back
 ///
-/// It answers once that is durable, and is safe to repeat.
+/// It answers once that is durable. It writes the maintenance of each vantage that it names, even if that stays as it is.
 #[utoipa::path(post, path = "/v1/admin/maintenance", operation_id = "change_maintenance", security(("operator" = [])),
-    request_body = MaintenanceChange, responses(
+    params(MaintenanceOptions), request_body = MaintenanceChange, responses(
     (status = 200, description = "The windows that are now open", body = MaintenancePage),
     (status = 400, description = "It is not a valid change", body = Refusal),
     (status = 404, description = "No such vantage", body = Refusal),
-    (status = 409, description = "A cell would have too few routers left to read clear", body = Refusal),
+    (status = 409, description = "Their maintenance was written after `base`, or a cell would have too few routers left to read clear", body = Refusal),
+    (status = 428, description = "It needs a base, and the answer has the present one", body = Refusal),
     (status = 503, description = "This server has no quorum", body = Refusal),
 ))]
 pub async fn change(
     State(api): State<Arc<Api>>,
+    options: Result<Query<MaintenanceOptions>, QueryRejection>,
     Extension(permit): Extension<Permit>,
-    Extension(mut connection): Extension<Connection>,
     body: Bytes,
 ) -> Answer<Json<MaintenancePage>> {
+    let Query(MaintenanceOptions { base }) = options?;
     let MaintenanceChange { vantages, for_s, note } = MaintenanceChange::read(&body)?;
     let feed = api.confirmed_read().await?;
-    connection.backdate(permit.age(&feed));
     let caller = permit.caller_in(&feed).await?;
     let (config, named): (_, BTreeSet<_>) = (api.revisions.config(), vantages.iter().collect());
     let committed = async {
-        let mut basis = None;
         loop {
-            let Standing { now, schedule: before, absences, changed_ago } = standing(&api, &named).await?;
-            connection.ensure_open()?;
-            // As with the configuration, it undoes nothing that was done since it came.
-            let is_known = || connection.was_just_sent() || changed_ago > connection.sent_at.elapsed();
-            if !basis.as_ref().map_or_else(is_known, |basis| *basis == absences) {
-                return Err(Refusal::overtaken("the maintenance of these vantages"));
+            let Standing { now, present, schedule: before, written } = standing(&api, &named).await?;
+            let known = present.known_by(base.as_ref())?.schedule;
+            if written.values().any(|&number| number > known) {
+                return Err(Refusal::written_since("the maintenance of these vantages", present.base()));
             }
-            basis = Some(absences);
             let is_known = |it: &&VantageId| {
                 config.topology.seat(**it).is_some() || before.out(now).any(|out| out == **it)
             };
@@ -127,9 +136,11 @@ pub async fn change(
                 check_service((&config.topology, &was_out), (&config.topology, &out), advice)?;
             }
             // Another operator's may take its number, or follow it at once.
-            let after = commit(&api, next.clone()).await?;
-            if named.iter().all(|&it| end_of(&after, it) == end_of(&next, it)) {
-                return Ok(page(now, &after));
+            let after =
+                commit(&api, Rescheduling { schedule: next.clone(), vantages: named.clone(), stamp: 0 })
+                    .await?;
+            if after.has_taken(&next) {
+                return Ok(after.page());
             }
         }
     };
@@ -142,38 +153,52 @@ pub async fn change(
 /// The schedule in force, and the past of some vantages.
 struct Standing {
     now: UnixMs,
+    present: Present,
     schedule: Schedule,
-    absences: Absences,
-    changed_ago: Duration,
+    /// For each of them, the number of the schedule that last named it, or 0.
+    written: BTreeMap<VantageId, u64>,
+}
+
+impl Standing {
+    /// Whether their last write is that schedule, or one with its number that says the same of them.
+    fn has_taken(&self, wanted: &Schedule) -> bool {
+        let is_as_wanted = |it| terms_of(&self.schedule, it) == terms_of(wanted, it);
+        self.written.iter().all(|(&vantage, &number)| number == wanted.number && is_as_wanted(vantage))
+    }
+
+    fn page(&self) -> Json<MaintenancePage> {
+        page(self.now, &self.schedule, self.present.base())
+    }
 }
 
 async fn standing(api: &Api, vantages: &BTreeSet<VantageId>) -> Answer<Standing> {
     let vantages = vantages.clone();
-    api.call(move |node, now| Standing {
-        now: node.time(now).best,
-        schedule: node.maintenance().clone(),
-        absences: node.absences().only(&vantages),
-        changed_ago: node.rescheduled_ago(now.mono),
+    api.call(move |node, now| {
+        let now = node.time(now).best;
+        let written =
+            vantages.into_iter().map(|it| (it, node.maintenance_write(it).unwrap_or_default().version));
+        Ok(Standing {
+            now,
+            present: Present::of(node)?,
+            schedule: node.maintenance().clone(),
+            written: written.collect(),
+        })
     })
-    .await
+    .await?
 }
 
-fn end_of(schedule: &Schedule, vantage: VantageId) -> Option<UnixMs> {
-    schedule.windows.iter().find(|it| it.vantages.contains(&vantage)).map(|it| it.until)
+fn terms_of(schedule: &Schedule, vantage: VantageId) -> Option<(UnixMs, &Option<String>)> {
+    schedule.windows.iter().find(|it| it.vantages.contains(&vantage)).map(|it| (it.until, &it.note))
 }
 
-async fn current(api: &Api) -> Answer<(UnixMs, Schedule)> {
-    api.call(|node, now| (node.time(now).best, node.maintenance().clone())).await
-}
-
-/// Returns the schedule in force, once one has that number.
-async fn commit(api: &Api, schedule: Schedule) -> Answer<Schedule> {
-    let number = schedule.number;
-    api.call(|node, now| node.propose_maintenance(now, schedule)).await?;
+/// Returns once a schedule has its number.
+async fn commit(api: &Api, change: Rescheduling) -> Answer<Standing> {
+    let (number, vantages) = (change.schedule.number, change.vantages.clone());
+    api.call(|node, now| node.propose_maintenance(now, change)).await?;
     while api.call(move |node, _| node.maintenance().number < number).await? {
         sleep(COMMIT_POLL).await;
     }
-    Ok(current(api).await?.1)
+    standing(api, &vantages).await
 }
 
 fn check_size(now: UnixMs, next: &Schedule) -> Answer<()> {
@@ -212,14 +237,14 @@ fn short_cells<'a>((topology, out): Service<'a>) -> BTreeMap<&'a CellName, (usiz
     counts.filter(|(_, (left, needed))| left < needed).collect()
 }
 
-pub fn page(now: UnixMs, schedule: &Schedule) -> Json<MaintenancePage> {
+pub fn page(now: UnixMs, schedule: &Schedule, base: Base) -> Json<MaintenancePage> {
     let window = |Window { vantages, until, by, note }: &Window| MaintenanceWindow {
         vantages: vantages.iter().copied().collect(),
         until_ms: *until,
         by: by.to_string(),
         note: note.clone(),
     };
-    Json(MaintenancePage { windows: schedule.open(now).map(window).collect() })
+    Json(MaintenancePage { windows: schedule.open(now).map(window).collect(), base })
 }
 
 fn invalid(why: impl ToString) -> Refusal {

@@ -60,11 +60,8 @@ pub fn charged(body: Body, place: Arc<Place>) -> Body {
 
 impl AsyncRead for Metered {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        if self.received == 0 {
-            ready!(self.socket.lock().poll_start(cx))?;
-        }
         let before = buffer.filled().len();
-        ready!(Pin::new(&mut self.socket.lock().tcp).poll_read(cx, buffer))?;
+        ready!(Pin::new(&mut *self.socket.lock()).poll_read(cx, buffer))?;
         // A body passes through the buffer of a head. Its handler has a limit of its own.
         self.received = MAX_HEAD_BYTES.min(self.received + buffer.filled().len() - before);
         if BUFFER_OVERHEAD * self.received > self.buffer.bytes() {
@@ -76,7 +73,7 @@ impl AsyncRead for Metered {
 
 impl AsyncWrite for Metered {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        let written = Pin::new(&mut self.socket.lock().tcp).poll_write(cx, bytes);
+        let written = Pin::new(&mut *self.socket.lock()).poll_write(cx, bytes);
         self.on_written(written)
     }
 
@@ -85,7 +82,7 @@ impl AsyncWrite for Metered {
         cx: &mut Context,
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        let written = Pin::new(&mut self.socket.lock().tcp).poll_write_vectored(cx, parts);
+        let written = Pin::new(&mut *self.socket.lock()).poll_write_vectored(cx, parts);
         self.on_written(written)
     }
 
@@ -95,10 +92,10 @@ impl AsyncWrite for Metered {
     }
 
     fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket.lock().tcp).poll_flush(cx)
+        Pin::new(&mut *self.socket.lock()).poll_flush(cx)
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket.lock().tcp).poll_shutdown(cx)
+        Pin::new(&mut *self.socket.lock()).poll_shutdown(cx)
     }
 }

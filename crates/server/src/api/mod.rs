@@ -5,6 +5,7 @@ mod admin;
 pub mod apply;
 pub mod approval;
 pub mod attacks;
+mod base;
 pub mod callers;
 mod changes;
 pub mod computing;
@@ -160,6 +161,7 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route("/v1/coverage", get(vantages::coverage))
         .route("/v1/cluster", get(state::cluster))
         .route("/v1/maintenance", get(maintenance::list))
+        .route(floodwatch_model::base::PATH, get(base::present))
         .merge(more_routes.with_state(()))
         .route_layer(map_request(no_parameters))
         .route("/v1/regions/{region}/verdicts", get(regions::verdicts))
@@ -183,9 +185,9 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
     let operate = Router::new()
         .route("/v1/admin/orders", post(orders::give))
         .route("/v1/admin/orders/key", post(orders::issue_key))
-        .route("/v1/admin/maintenance", post(maintenance::change))
         .route("/v1/admin/controllers/{name}", delete(reports::forget))
         .route_layer(map_request(no_parameters))
+        .route("/v1/admin/maintenance", post(maintenance::change))
         .route("/v1/admin/cells/{cell}/relearn", post(admin::relearn))
         .route_layer(only(Role::Operator));
     let provision = Router::new()
@@ -274,7 +276,7 @@ impl Api {
 
     async fn confirmed_read(&self) -> Answer<Arc<Feed>> {
         let feed = Some(self.read().await?).filter(|feed| feed.is_confirmed());
-        feed.ok_or_else(|| Refusal::unavailable("this server has no quorum, or is catching up: ask another"))
+        feed.ok_or_else(Refusal::no_quorum)
     }
 
     fn searched_region(&self, asked: Option<RegionName>) -> Option<RegionName> {

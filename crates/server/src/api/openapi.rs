@@ -6,8 +6,8 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
 use super::{
-    admin, apply, attacks, changes, diversions, growth, maintenance, orders, prefixes, provision, regions,
-    release, reports, sizes, state, stream, unconfirmed, vantages,
+    admin, apply, attacks, base, changes, diversions, growth, maintenance, orders, prefixes, provision,
+    regions, release, reports, sizes, state, stream, unconfirmed, vantages,
 };
 
 #[derive(OpenApi)]
@@ -39,6 +39,7 @@ use super::{
         orders::give,
         orders::issue_key,
         prefixes::list,
+        base::present,
         state::cluster,
         state::metrics,
         state::healthz,

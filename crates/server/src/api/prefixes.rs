@@ -8,6 +8,7 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
+use floodwatch_model::base::Base;
 use floodwatch_model::groups::{Limits, Prefix, PrefixList};
 use floodwatch_model::listed::{ListDigest, Listed};
 use floodwatch_model::names::{VantageId, ZoneName};
@@ -49,6 +50,8 @@ pub struct Selection {
 pub struct Page {
     /// The version of the configuration that this page is of.
     revision: u64,
+    /// For a change. Of a list that was read in pages, use that of the first.
+    base: Base,
     /// Of the whole list in that version.
     #[schema(value_type = String)]
     digest: ListDigest,
@@ -103,10 +106,17 @@ pub async fn list(
     let Query(selection) = query?;
     selection.check()?;
     let config = api.config_from(api.confirmed_read().await?.config_version().max(1)).await?;
-    let shared = api.clone();
+    let (shared, present) = (api.clone(), api.present().await?);
     api.compute(move || {
         let (version, list) = (config.topology.version(), config.topology.prefixes());
-        selection.answer(version, list, shared.ingest.lists(), Vec::new(), &shared.computing)
+        selection.answer(
+            version,
+            present.in_version(version).base(),
+            list,
+            shared.ingest.lists(),
+            Vec::new(),
+            &shared.computing,
+        )
     })
     .await
 }
@@ -131,6 +141,7 @@ impl Selection {
     pub fn answer(
         self,
         version: u64,
+        base: Base,
         list: &PrefixList,
         lists: &Mutex<Lists>,
         missed: Vec<ZoneName>,
@@ -139,6 +150,7 @@ impl Selection {
         let digest = ListDigest(list.digest());
         let blank = Page {
             revision: version,
+            base,
             digest,
             prefixes: None,
             removed: None,
@@ -252,7 +264,8 @@ async fn a_long_list_comes_in_short_pieces_that_make_up_one_page() {
         (json!({"customer": "nobody"}), (0..0).step_by(1), None),
     ] {
         let (selection, lists) = (Selection::deserialize(query).unwrap(), Lists::new(list.clone()).into());
-        let body = selection.answer(3, &list, &lists, Vec::new(), &Computing::new(1)).into_body();
+        let body =
+            selection.answer(3, Base::default(), &list, &lists, Vec::new(), &Computing::new(1)).into_body();
         let pieces: Vec<_> = body.into_data_stream().try_collect().await.unwrap();
         assert!(pieces.iter().all(|piece| piece.len() < 64 << 10));
         let page: Value = serde_json::from_slice(&pieces.concat()).unwrap();

@@ -8,6 +8,7 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, header};
 use axum::{Extension, Json};
+use floodwatch_model::base::Base;
 use floodwatch_model::listed::Edited;
 use floodwatch_setup::{Edit, EditRequest};
 use serde::Deserialize;
@@ -16,8 +17,7 @@ use utoipa::IntoParams;
 
 use super::Api;
 use super::access::{Permit, large_body};
-use super::configure::{Done, Origin, Request, Wish, submit};
-use super::connection::Connection;
+use super::configure::{Done, Request, Wish, submit};
 use super::error::{Answer, Refusal};
 
 pub const PREFIXES: &str = "/v1/admin/prefixes";
@@ -29,6 +29,9 @@ pub const MAX_BODY_BYTES: usize = 8 << 20;
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct EditOptions {
+    /// The `base` of a list or of an earlier answer. It may be left out of a dry run, and where all rows are added for the first time.
+    #[param(value_type = Option<String>)]
+    pub base: Option<Base>,
     /// Only check the request, and say what would change.
     #[serde(default)]
     pub dry_run: bool,
@@ -40,19 +43,20 @@ pub struct EditOptions {
 
 /// Add, replace and remove prefixes
 ///
-/// It answers once the change is durable. One bad row refuses the whole request. It is safe to repeat.
+/// It answers once the change is durable. One bad row refuses the whole request. It writes each row that it names, even if that
+/// stays as it is.
 #[utoipa::path(post, path = "/v1/admin/prefixes", operation_id = "edit_prefixes", params(EditOptions),
     security(("provisioner" = [])), request_body = EditRequest, responses(
         (status = 200, description = "The ledger holds it", body = Edited),
         (status = 400, description = "A row is not valid", body = Refusal),
-        (status = 409, description = "The list would be too long, or `if_version` is not in force", body = Refusal),
+        (status = 409, description = "A row was written after `base`, the list would be too long, or `if_version` is not in force", body = Refusal),
+        (status = 428, description = "It needs a base, and the answer has the present one", body = Refusal),
         (status = 503, description = "This server has no quorum. The change may still be made", body = Refusal),
     ))]
 pub async fn prefixes(
     State(api): State<Arc<Api>>,
     options: Result<Query<EditOptions>, QueryRejection>,
     Extension(permit): Extension<Permit>,
-    Extension(connection): Extension<Connection>,
     headers: HeaderMap,
     body: Body,
 ) -> Answer<Json<Edited>> {
@@ -62,24 +66,25 @@ pub async fn prefixes(
         let (request, unread) = request(&headers, text, of_csv)?;
         Ok((Edit::of_prefixes(&request)?, unread))
     };
-    edit(&api, options?.0, permit, connection, body, read).await
+    edit(&api, options?.0, permit, body, read).await
 }
 
 /// Add, replace and remove routers
 ///
-/// It answers once the change is durable. One bad row refuses the whole request. It is safe to repeat.
+/// It answers once the change is durable. One bad row refuses the whole request. It writes each row that it names, even if that
+/// stays as it is.
 #[utoipa::path(post, path = "/v1/admin/routers", operation_id = "edit_routers", params(EditOptions),
     security(("provisioner" = [])), request_body = EditRequest, responses(
         (status = 200, description = "The ledger holds it", body = Edited),
         (status = 400, description = "A row is not valid", body = Refusal),
-        (status = 409, description = "`if_version` is not in force", body = Refusal),
+        (status = 409, description = "A row was written after `base`, or `if_version` is not in force", body = Refusal),
+        (status = 428, description = "It needs a base, and the answer has the present one", body = Refusal),
         (status = 503, description = "This server has no quorum. The change may still be made", body = Refusal),
     ))]
 pub async fn routers(
     State(api): State<Arc<Api>>,
     options: Result<Query<EditOptions>, QueryRejection>,
     Extension(permit): Extension<Permit>,
-    Extension(connection): Extension<Connection>,
     headers: HeaderMap,
     body: Body,
 ) -> Answer<Json<Edited>> {
@@ -87,7 +92,7 @@ pub async fn routers(
         let (request, unread) = request(&headers, text, EditRequest::of_roster_file)?;
         Ok((Edit::of_routers(&request)?, unread))
     };
-    edit(&api, options?.0, permit, connection, body, read).await
+    edit(&api, options?.0, permit, body, read).await
 }
 
 /// The body is JSON, unless its type says that it is a CSV file of rows to add. It also gives the unread columns.
@@ -118,18 +123,20 @@ async fn edit(
     api: &Arc<Api>,
     options: EditOptions,
     permit: Permit,
-    connection: Connection,
     body: Body,
     read: impl FnOnce(&str) -> Result<(Edit, Vec<String>)> + Send + 'static,
 ) -> Answer<Json<Edited>> {
-    let origin = Origin::of(api, permit.clone(), connection).await;
     let (edit, unread_columns) = read_body(body, read).await?;
     permit.caller()?;
     let (removed, may_blank) = (edit.removed_prefixes(), options.replace.unwrap_or(true));
-    let request =
-        Request { origin: origin?, wish: Wish::Edit { edit, may_blank }, if_version: options.if_version };
+    let request = Request {
+        permit,
+        wish: Wish::Edit { edit, may_blank },
+        base: options.base,
+        if_version: options.if_version,
+    };
     let before = api.revisions.config();
-    let Done { version, changes, .. } = submit(api, request, options.dry_run).await?;
+    let Done { version, base, changes, .. } = submit(api, request, options.dry_run).await?;
     let not_removed = Edit::parts_of_rows(&removed, &before.cluster.prefixes);
-    Ok(Json(Edited { version, changes, unread_columns, not_removed }))
+    Ok(Json(Edited { version, base, changes, unread_columns, not_removed }))
 }

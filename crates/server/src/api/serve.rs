@@ -11,7 +11,6 @@ use axum::Router;
 use axum::body::HttpBody;
 use axum::http::{HeaderValue, Method, Request, header};
 use axum::response::{IntoResponse, Response};
-use floodwatch_config::STAMP_HEADER;
 use floodwatch_copies::Port;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -28,7 +27,7 @@ use tokio_rustls::TlsAcceptor;
 use tracing::warn;
 
 use super::access::Source;
-use super::connection::{Connection, Socket, stamp};
+use super::connection::Connection;
 use super::distant::{Path, port_for_copies};
 use super::error::Refusal;
 use super::metered::{Metered, charged};
@@ -117,9 +116,7 @@ async fn answer(
     let is_hub = request.uri().path().starts_with(replica::PREFIX);
     let may_wait = request.method() == Method::GET && !is_hub;
     let wants_copies = request.headers().contains_key(floodwatch_copies::HEADER);
-    let stamp = request.uri().path().ends_with("/healthz").then(stamp);
     let mut response = TowerToHyperService::new(router).call(request).await?;
-    stamp.map(|stamp| response.headers_mut().insert(STAMP_HEADER, stamp));
     let is_stream =
         response.headers().get(header::CONTENT_TYPE).is_some_and(|kind| kind == "text/event-stream");
     if is_stream && !place.begin_stream(is_controller || is_hub) {
@@ -150,8 +147,8 @@ async fn converse(
     SockRef::from(&tcp).set_tcp_thin_linear_timeouts(true)?;
     // Kernels before 6.15 refuse this, and keep their 200 ms.
     _ = setsockopt(&tcp, LeastTimeoutUs, &LEAST_TIMEOUT_US);
-    let tcp = Socket::shared(tcp);
-    let (socket, tcp) = (Arc::downgrade(&tcp), Metered::new(tcp, place.clone()));
+    let tcp = Arc::new(tcp.into());
+    let (connection, tcp) = (Connection::of(&tcp), Metered::new(tcp, place.clone()));
     let stream: Stream = match tls {
         Some(tls) => {
             let accept = tls.accept_with(tcp, |session| session.set_buffer_limit(Some(MAX_ENCRYPTED_BYTES)));
@@ -168,8 +165,7 @@ async fn converse(
         .serve_connection(
             TokioIo::new(stream),
             service_fn(|mut request: Request<Incoming>| {
-                let connection = Connection::of(&socket, request.headers());
-                request.extensions_mut().insert(connection);
+                request.extensions_mut().insert(connection.clone());
                 answer(router.clone(), place.clone(), from, path.clone(), request)
             }),
         )

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
+use floodwatch_model::base::Base;
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::status::{VantagePage, VantageStatus};
 use floodwatch_model::time::UnixMs;
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Api;
+use super::base::Present;
 use super::error::{Answer, Refusal};
 
 #[derive(Deserialize, IntoParams)]
@@ -66,7 +68,7 @@ pub async fn list(
     query: Result<Query<Selection>, QueryRejection>,
 ) -> Answer<Json<VantagePage>> {
     let Query(Selection { region, trouble, unconfirmed }) = query?;
-    let Views { topology, cells, until, now, incomplete } = api.vantage_views(region.clone()).await?;
+    let Views { topology, cells, until, now, base, incomplete } = api.vantage_views(region.clone()).await?;
     if let Some(region) = region.filter(|_| cells.is_empty()) {
         return Err(Refusal::no_region(&region));
     }
@@ -87,7 +89,7 @@ pub async fn list(
             ..VantageStatus::of(cell, seat, view)
         })
     });
-    Ok(Json(VantagePage { vantages: vantages.collect(), incomplete }))
+    Ok(Json(VantagePage { vantages: vantages.collect(), base, incomplete }))
 }
 
 /// How many of each region's vantages are not heard
@@ -128,6 +130,7 @@ struct Views {
     /// When each one's maintenance ends.
     until: HashMap<VantageId, UnixMs>,
     now: UnixMs,
+    base: Base,
     incomplete: bool,
 }
 
@@ -141,7 +144,9 @@ impl Api {
             let windows = node.maintenance().open(time);
             let until = windows.flat_map(|window| window.vantages.iter().map(|&it| (it, window.until)));
             let (topology, incomplete) = (node.topology().clone(), !node.is_ready(now));
-            Views { topology, cells, until: until.collect(), now: time, incomplete }
+            let base =
+                Present::of(node).map(|it| it.in_version(topology.version()).base()).unwrap_or_default();
+            Views { topology, cells, until: until.collect(), now: time, base, incomplete }
         });
         let mut views = views.await?;
         for (place, own) in &mut views.cells {

@@ -38,8 +38,6 @@ pub enum Errand {
     FetchLastReport(BTreeMap<String, UnixMs>),
     /// Say whether a large part of the ledger or the configuration is on its way to you.
     CheckDownloads,
-    /// Say which is the highest version that you hold, whether or not the log has named it.
-    NameHighestVersion,
     /// What each controller last proposed for this attack.
     FetchProposals(AttackId),
 }
@@ -60,7 +58,6 @@ pub enum Outcome {
     /// As JSON, like a verdict.
     LastReport(Option<String>),
     Downloading(bool),
-    HighestVersion(u64),
     Proposals(Vec<Proposed>),
 }
 

@@ -1,8 +1,8 @@
 //! Keeps a server on the version of the configuration that the log names.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, LazyLock};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use floodwatch_config::{Configuration, ServerConfig};
@@ -10,12 +10,11 @@ use floodwatch_model::names::{ServerName, list};
 use floodwatch_model::time::UnixMs;
 use floodwatch_node::Node;
 use floodwatch_record::Revision;
-use floodwatch_setup::differing;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::{error, info, warn};
 
-use super::{Fate, Revisions, is_newcomer, on_sockets_of};
+use super::{Revisions, is_newcomer, on_sockets_of};
 use crate::driver::NodeHandle;
 use crate::ingest::Ingest;
 use crate::metrics::Metrics;
@@ -147,9 +146,6 @@ impl Follower {
         let last = old.configuration.as_ref();
         let is_running = last.map(Configuration::digest) == Some(configuration.digest());
         let since = if is_running { None } else { self.hand_over(&old, config).await }.unwrap_or_default();
-        // That frees the tables of the versions before.
-        let changed = self.revisions.trail.lock().after(old.topology.version());
-        spawn_blocking(move || changed.iter().for_each(|rows| _ = LazyLock::force(rows)));
         if last.map(Configuration::revision) != Some(number) {
             info!("revision {number} is in force");
         }
@@ -218,27 +214,7 @@ impl Revisions {
             self.links.send_replace(config.clone());
         }
         self.keep_at_hand(next);
-        self.extend_trail(next);
         self.config.send_replace(config.clone());
         Ok((config, place))
-    }
-
-    /// A busy server does not run each version, but it holds most of those that it skips.
-    fn extend_trail(&self, next: &Configuration) {
-        let mut last = self.config().configuration.clone();
-        let mut steps = self.present_versions();
-        steps.retain(|it| {
-            last.as_ref().is_some_and(|last| last.version() < it.version())
-                && it.version() < next.version()
-                && self.named.lock().fate_of(it.version(), &it.digest()) == Fate::Won
-        });
-        steps.sort_by_key(Configuration::version);
-        for step in steps.iter().chain([next]) {
-            let changed = last.replace(step.clone()).map(|last| {
-                let (last, next) = (last.in_force().clone(), step.in_force().clone());
-                Arc::new(LazyLock::new(Box::new(move || differing(&last, &next)) as _))
-            });
-            self.trail.lock().push(Instant::now(), step.version(), step.revision(), changed);
-        }
     }
 }

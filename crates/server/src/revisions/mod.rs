@@ -8,7 +8,6 @@ mod fetch;
 mod first;
 mod follow;
 mod named;
-mod trail;
 mod yields;
 
 use std::collections::BTreeSet;
@@ -31,7 +30,6 @@ use tracing::{info, warn};
 pub use self::first::{PATIENCE, may_propose};
 pub use self::follow::{Follower, RETRY};
 pub use self::named::{Fate, Named};
-pub use self::trail::{Basis, PROMPT, Trail};
 use self::yields::Yields;
 use crate::peers::{Applied, Logged};
 use crate::tls;
@@ -84,7 +82,6 @@ pub struct Revisions {
     logged: watch::Sender<Logged>,
     /// `logged` shows only the newest version, and may skip some.
     pub named: Mutex<Named>,
-    pub trail: Mutex<Trail>,
     applied: Arc<Applied>,
 }
 
@@ -125,7 +122,6 @@ impl Revisions {
             yields: Yields::default(),
             logged: Default::default(),
             named: Mutex::default(),
-            trail: Mutex::default(),
             applied: note,
         })
     }
@@ -280,10 +276,6 @@ impl Revisions {
         let (config, at_hand) = (self.config(), self.at_hand.lock());
         let later = at_hand.iter().filter(|held| held.version() > config.topology.version());
         config.configuration.iter().chain(later).cloned().collect()
-    }
-
-    pub fn highest_version(&self) -> u64 {
-        self.present_versions().iter().map(Configuration::version).max().unwrap_or(0)
     }
 
     /// What a parcel for this server may leave out.

@@ -7,7 +7,6 @@ use anyhow::{Context, Result, bail, ensure};
 use floodwatch_config::VantageIds;
 use floodwatch_model::names::{CellName, RegionName, VantageId, ZoneName, list};
 use floodwatch_model::topology::Topology;
-use ipnet::IpNet;
 
 use crate::edits::{field, rows};
 use crate::table::{Row, whole};
@@ -24,16 +23,14 @@ pub struct Home {
 pub struct Homes(pub Vec<Home>);
 
 /// A change as the zones get it. A zone is named by its place among the [`Homes`].
-#[derive(Default)]
 pub struct Shares {
+    pub whole: Edit,
     /// One for each zone.
     pub requests: Vec<EditRequest>,
     /// The zones that get a guard or a router, which all others lose.
     pub homes: BTreeSet<usize>,
     /// The zone of each router that is named. None if it is removed.
     pub routers: BTreeMap<VantageId, Option<usize>>,
-    /// The prefixes that get a guard.
-    pub guarded: Vec<IpNet>,
     pub has_new_cell: bool,
     pub has_new_region: bool,
 }
@@ -43,25 +40,10 @@ impl Homes {
         self.0.iter().position(|home| home.topology.seat(vantage).is_some())
     }
 
-    /// Whether no zone has one of the routers that the change adds, or any guard of a listed prefix that it guards.
-    pub fn lack_any_of(&self, shares: &Shares) -> bool {
-        let is_unguarded = |&net: &IpNet| {
-            let rows = self.0.iter().filter_map(|home| home.topology.prefixes().get(net));
-            rows.map(|row| row.guards.len()).max() == Some(0)
-        };
-        shares.routers.iter().any(|(&vantage, home)| home.is_some() && self.of_vantage(vantage).is_none())
-            || shares.guarded.iter().any(is_unguarded)
-    }
-
     /// Every zone gets every row. Only the zone of a row's guard gets that guard.
     pub fn split_prefixes(&self, request: &EditRequest) -> Result<Shares> {
-        let Edit::Prefixes(patch, _) = Edit::of_prefixes(request)? else {
-            unreachable!("these are prefixes")
-        };
-        let whole_share = |_| EditRequest { add: Vec::new(), remove: request.remove.clone() };
-        let mut shares = Shares { requests: self.0.iter().map(whole_share).collect(), ..Shares::default() };
-        let guarded = patch.edits().iter().filter(|(_, row)| row.iter().any(|row| !row.guards.is_empty()));
-        shares.guarded = guarded.map(|&(net, _)| net).collect();
+        let mut shares = self.no_shares(Edit::of_prefixes(request)?);
+        shares.requests.iter_mut().for_each(|share| share.remove.clone_from(&request.remove));
         for (line, row) in (1..).zip(&request.add) {
             let guard = whole(&field(&row["vantages"])?).parse::<VantageIds>().ok();
             let home = guard.and_then(|guard| guard.iter().next()).map(|first| {
@@ -84,12 +66,7 @@ impl Homes {
     /// A row goes to the zone of its region. Its router is removed in all others, whose rosters may have changed since
     /// they were read.
     pub fn split_routers(&self, request: &EditRequest) -> Result<Shares> {
-        let Edit::Routers(edits, _) = Edit::of_routers(request)? else { unreachable!("these are routers") };
-        let mut shares = Shares {
-            requests: self.0.iter().map(|_| EditRequest::default()).collect(),
-            routers: edits.into_keys().map(|vantage| (vantage, None)).collect(),
-            ..Shares::default()
-        };
+        let mut shares = self.no_shares(Edit::of_routers(request)?);
         let rows = rows(&request.add, &roster::COLUMNS)?;
         let routers = roster::of_rows("added row", &rows)?;
         let named = roster::named_zones("added row", &rows, &routers)?;
@@ -120,6 +97,17 @@ impl Homes {
             };
             share.remove =
                 shares.routers.iter().filter(is_removed).map(|(vantage, _)| vantage.0.into()).collect();
+        }
+    }
+
+    fn no_shares(&self, whole: Edit) -> Shares {
+        Shares {
+            requests: self.0.iter().map(|_| EditRequest::default()).collect(),
+            homes: BTreeSet::new(),
+            routers: whole.rows().routers.into_iter().map(|vantage| (vantage, None)).collect(),
+            has_new_cell: false,
+            has_new_region: false,
+            whole,
         }
     }
 

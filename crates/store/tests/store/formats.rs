@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use floodwatch_config::Rows;
 use floodwatch_migrate::ledger::{self as format1, Ballot, Ruling, Summary, Unsettled, Vote};
+use floodwatch_model::names::VantageId;
 use floodwatch_model::verdict::Verdict;
 use floodwatch_store::{Backup, Folder, Store, StoreError};
 use floodwatch_store::{back_up_old_ledger, open_old_ledger};
@@ -240,4 +242,18 @@ fn an_old_backup_mends_a_history_that_0_4_converted_region_by_region() {
     fs::write(dir.path().join("log/slots"), slots).unwrap();
     assert_eq!(Backup::open(&old).unwrap().mend(&store).unwrap(), (1, 1));
     assert_eq!(history(&store, "r1").unwrap(), whole);
+}
+
+/// It was founded with 10.0.0.0/24, 10.1.0.0/24 and the routers 1 to 12. The API then removed 10.1.0.0/24 and router 12,
+/// added 10.2.0.0/24, and added and removed 10.3.0.0/24 and router 13.
+#[test]
+fn a_row_that_the_api_of_format_6_has_removed_is_not_taken_for_new() {
+    let last = Backup::open(&fixture("backup-v6-provisioned.jsonl")).unwrap().versions().unwrap().remove(0);
+    let is_new = |prefixes, routers| last.writes().are_new(&Rows { prefixes, routers }, last.in_force());
+    let prefix = |k| is_new([format!("10.{k}.0.0/24").parse().unwrap()].into(), [].into());
+    assert_eq!([0, 1, 2, 3, 4].map(prefix), [false, false, false, false, true]);
+    assert_eq!(
+        [11, 12, 13, 14].map(|k| is_new([].into(), [VantageId(k)].into())),
+        [false, false, false, true]
+    );
 }

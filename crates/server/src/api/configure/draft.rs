@@ -3,20 +3,20 @@
 use std::collections::BTreeSet;
 
 use axum::http::StatusCode;
-use floodwatch_config::{Configuration, ServerConfig, Tables, TakenBack};
+use floodwatch_config::{Configuration, ServerConfig, Tables, TakenBack, Undoes, Writes};
+use floodwatch_model::base::{Base, Write};
 use floodwatch_model::names::{RegionName, ServerName, VantageId};
 use floodwatch_model::topology::Topology;
 use floodwatch_record::{ConfigChange, ConfigVersion, Revision};
 use floodwatch_setup::{Edit, differing, differing_among};
-use parking_lot::Mutex;
 
 use super::hand_out::Handout;
 use super::request::{Request, Wish};
 use super::succession::{conflict, describe};
+use crate::api::base::Present;
 use crate::api::callers::Callers;
 use crate::api::error::{Answer, Refusal};
 use crate::api::maintenance::check_service;
-use crate::revisions::Trail;
 
 /// The API adds none beyond this, so that an export is still a file that `apply` takes.
 const MOST_PREFIXES: usize = 2_000_000;
@@ -28,9 +28,9 @@ pub struct Surroundings<'a> {
     pub members: &'a BTreeSet<ServerName>,
     /// The revision by which this server meets its peers.
     pub linked_by: u64,
-    pub trail: &'a Mutex<Trail>,
-    /// Whether a request that changes nothing takes the next number too, so that no earlier draft can.
-    pub must_take_number: bool,
+    /// Its version is the one in force.
+    pub present: Present,
+    pub is_dry_run: bool,
     pub is_revision_recovered: bool,
     pub in_maintenance: BTreeSet<VantageId>,
 }
@@ -40,6 +40,7 @@ pub struct Surroundings<'a> {
 pub struct Done {
     pub revision: u64,
     pub version: u64,
+    pub base: Base,
     pub members: BTreeSet<ServerName>,
     /// For people.
     pub changes: Vec<String>,
@@ -48,7 +49,7 @@ pub struct Done {
 pub struct Draft {
     /// For each request.
     pub outcomes: Vec<Answer<Done>>,
-    /// None if they change nothing.
+    /// None if all were refused, or a dry run changes nothing.
     pub proposal: Option<Proposal>,
 }
 
@@ -62,6 +63,7 @@ pub struct State {
     pub in_force: Tables,
     pub applied: Tables,
     pub taken_back: TakenBack,
+    pub writes: Writes,
     pub topology: Topology,
 }
 
@@ -76,26 +78,25 @@ impl Draft {
             in_force,
             applied,
             taken_back: last.taken_back().clone(),
+            writes: last.writes(),
             topology: own.topology.clone(),
         };
-        let take = |request: &Request| {
-            request.ensure_wanted(last.version())?;
-            state.take(own, around, request)
-        };
-        let changes: Vec<_> = requests.iter().map(take).collect();
+        let changes: Vec<_> = requests.iter().map(|request| state.take(own, around, request)).collect();
 
         let is_same = (&state.in_force, &state.applied) == (last.in_force(), last.applied());
         let (revision, wanted) =
             (state.in_force.revision, BTreeSet::from_iter(state.topology.members().cloned()));
-        let version = if last.version() == 0 {
-            revision
-        } else {
-            last.version()
-                + u64::from(!is_same || around.must_take_number && changes.iter().any(Result::is_ok))
+        // A request that alters nothing takes a version too, so that no older one can undo what it has confirmed.
+        let version = match last.version() {
+            _ if changes.iter().all(Result::is_err) => last.version(),
+            0 => revision,
+            last => last + u64::from(!is_same || !around.is_dry_run),
         };
+        let base = if around.is_dry_run { around.present } else { around.present.in_version(version) }.base();
         let done = |change: ConfigChange| Done {
             revision,
             version,
+            base: base.clone(),
             members: wanted.clone(),
             changes: change.summary,
         };
@@ -120,13 +121,32 @@ impl Draft {
 impl State {
     /// The token is checked against the very version that the change follows, so none outlives its revocation.
     fn take(&mut self, own: &ServerConfig, around: &Surroundings, request: &Request) -> Answer<ConfigChange> {
-        let permit = &request.origin.permit;
+        let permit = &request.permit;
         let caller = permit.caller_among(&Callers::new(&own.file, &self.in_force))?;
-        let (next, mut summary) = match &request.wish {
-            Wish::File(file) => file.follow(self, around.is_revision_recovered)?,
-            Wish::Edit { edit, may_blank } => (self.edited(edit, *may_blank)?, Vec::new()),
+        let known = request.known_version(self, around)?;
+        let check_base =
+            |rows: &_| known.map_or(Ok(()), |known| request.check_base(known, rows, self, around));
+        let (mut next, rows, mut summary) = match &request.wish {
+            Wish::File(file) => {
+                let (next, rows, summary) = file.follow(self, around.is_revision_recovered)?;
+                check_base(&rows)?;
+                (next, rows, summary)
+            }
+            Wish::Edit { edit, may_blank } => {
+                let rows = edit.rows();
+                check_base(&rows)?;
+                (self.edited(edit, *may_blank)?, rows, Vec::new())
+            }
         };
-        request.ensure_unmoved(around.trail, self, || differing(&self.in_force, &next.in_force))?;
+        let write = Write { version: around.present.position.version + 1, stamp: 0 };
+        next.writes = match &request.wish {
+            // The first version is the same whether the members start with its file, or are given that.
+            _ if around.present.position.version == 0 => Writes::of_file(next.in_force.revision),
+            Wish::File(file) => {
+                self.writes.with(&rows, write).with_file(write, file.undoes == Undoes::Everything)
+            }
+            Wish::Edit { .. } => self.writes.with(&rows, write),
+        };
         let out = &around.in_maintenance;
         check_service(
             (&self.topology, out),
@@ -162,7 +182,7 @@ impl State {
         let changed = differing(&self.in_force, &in_force);
         let taken_back =
             self.taken_back.with(&changed.without(&differing_among(&changed, &self.applied, &in_force)));
-        Self { in_force, applied: self.applied.clone(), taken_back, topology }
+        Self { in_force, applied: self.applied.clone(), taken_back, writes: self.writes.clone(), topology }
     }
 
     fn into_version(
@@ -174,7 +194,8 @@ impl State {
         let address = |name| own.cluster.server(name).map(|server| &server.peer).ok().or(own.peers.get(name));
         let leaving = members.iter().filter(|member| self.in_force.server(member).is_err());
         let leaving = leaving.filter_map(|name| Some((name.clone(), address(name)?.clone()))).collect();
-        let next = Configuration::new(version, self.in_force, self.applied, self.taken_back, leaving);
+        let writes = self.writes.bounded(&self.in_force);
+        let next = Configuration::new(version, self.in_force, self.applied, self.taken_back, writes, leaving);
         if next.blobs().map(|blob| blob.bytes().len()).sum::<usize>() > Configuration::MAX_BYTES {
             let why = format!(
                 "the configuration would take over {} MiB: shorten the customers' names",

@@ -161,29 +161,6 @@ impl Handout {
     }
 }
 
-/// Whether a stalled server may still have the log name a version with this number. A majority would hold that.
-pub(super) async fn may_be_under_way(api: &Api, version: u64) -> bool {
-    let (members, me) =
-        (api.revisions.logged().borrow().members.clone(), api.revisions.config().name.clone());
-    let ask = async |(peer, address)| {
-        let answer = timeout(PATIENCE, api.peers.ask(&peer, &address, &Errand::NameHighestVersion)).await;
-        if let Ok(Ok(Outcome::HighestVersion(highest))) = answer { Some(highest) } else { None }
-    };
-    let peers = api.peers.addresses().into_iter().filter(|(peer, _)| members.contains(peer));
-    let mut asked: FuturesUnordered<_> = peers.map(ask).collect();
-    if api.revisions.highest_version() >= version {
-        return true;
-    }
-    let mut lacking = usize::from(members.contains(&me));
-    while 2 * lacking <= members.len() {
-        match asked.next().await {
-            Some(highest) if highest < Some(version) => lacking += usize::from(highest.is_some()),
-            _ => return true,
-        }
-    }
-    false
-}
-
 /// Senders learn of a revision from the judges that they have. Where all of those `have_gone` already, a refusal
 /// would save nothing.
 fn guides(

@@ -4,6 +4,9 @@
 //! The log takes one version for each number. So of two servers that draft at once, one loses, and drafts again from
 //! the winner's version: no change undoes another. Nothing changes until the log names the version, and from then on
 //! the servers finish by themselves, so a request that is cut off at any point can be sent again, to any server.
+//!
+//! A request's base is checked against the very version that its draft follows, and each version says which rows it has
+//! written. So a request that comes late, however it was held up, undoes nothing that its client did not know of.
 
 mod draft;
 mod hand_out;
@@ -15,6 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_config::ServerConfig;
+use floodwatch_model::base::Base;
 use floodwatch_node::REVISION_GRACE;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
@@ -26,10 +30,10 @@ use utoipa::IntoParams;
 
 pub use self::draft::Done;
 use self::draft::{Draft, Proposal, Surroundings};
-use self::hand_out::may_be_under_way;
-pub use self::request::{Origin, Request, Wish};
+pub use self::request::{Request, Wish};
 pub use self::succession::{Export, WholeFile};
 use super::Api;
+use super::base::Present;
 use super::error::{Answer, Refusal};
 use crate::peers::Errand;
 use crate::revisions::Fate;
@@ -46,6 +50,9 @@ const YIELD_WAIT: Duration = Duration::from_millis(250);
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct Options {
+    /// The `base` of a list or of an earlier answer. It may be left out of a dry run.
+    #[param(value_type = Option<String>)]
+    pub base: Option<Base>,
     /// Only check the request, and say what would change.
     #[serde(default)]
     pub dry_run: bool,
@@ -80,9 +87,8 @@ impl Queue {
 
 /// Unless it is a dry run, it succeeds once the change is durable.
 pub async fn submit(api: &Arc<Api>, request: Request, dry_run: bool) -> Answer<Done> {
-    request.ensure_fresh()?;
     if dry_run {
-        return draft(api, [request].into(), false).await?.outcomes.remove(0);
+        return draft(api, [request].into(), true).await?.outcomes.remove(0);
     }
     let ((reply, outcome), own) = (oneshot::channel(), api.clone());
     api.changes.waiting.lock().push_back(Waiting { request, reply });
@@ -129,23 +135,13 @@ async fn ask_to_yield(api: &Api, time: Duration) {
     _ = timeout(YIELD_WAIT, join_all(asked)).await;
 }
 
-/// None if another server's version took the number, or a client has given up.
+/// None if another server's version took the number.
 async fn attempt(api: &Api, requests: Arc<[Request]>) -> Answer<Option<Vec<Answer<Done>>>> {
-    let mut drafted = draft(api, requests.clone(), false).await?;
-    if let (None, Some(done)) = (&drafted.proposal, drafted.outcomes.iter().flatten().next())
-        && may_be_under_way(api, done.version + 1).await
-    {
-        drafted = draft(api, requests.clone(), true).await?;
-    }
-    let Draft { outcomes, proposal } = drafted;
+    let Draft { outcomes, proposal } = draft(api, requests, false).await?;
     let Some(Proposal { entry, handout }) = proposal else { return Ok(Some(outcomes)) };
     let (number, digest, mut logged) = (entry.number, entry.revision.digest, api.revisions.logged());
     let propose = async {
         handout.carry_out(api).await?;
-        // Whatever a client does after it has hung up from now on finds this version at a majority.
-        if requests.iter().zip(&outcomes).any(|(request, done)| done.is_ok() && request.is_given_up()) {
-            return Ok(None);
-        }
         api.call(move |node, _| node.propose_version(entry)).await?;
         tokio::time::sleep(PATIENCE).await;
         Err(Refusal::unavailable("the ledger has not yet recorded the change, and still may"))
@@ -162,7 +158,7 @@ async fn attempt(api: &Api, requests: Arc<[Request]>) -> Answer<Option<Vec<Answe
     }
 }
 
-async fn draft(api: &Api, requests: Arc<[Request]>, must_take_number: bool) -> Answer<Draft> {
+async fn draft(api: &Api, requests: Arc<[Request]>, is_dry_run: bool) -> Answer<Draft> {
     let has_edits = requests.iter().any(|request| matches!(request.wish, Wish::Edit { .. }));
     if has_edits {
         api.config_from(1).await?;
@@ -173,21 +169,21 @@ async fn draft(api: &Api, requests: Arc<[Request]>, must_take_number: bool) -> A
     if has_edits && api.call(|node, _| node.undated_revision().is_some()).await? {
         return Err(Refusal::unavailable("the members have yet to agree on their first cluster.toml"));
     }
-    let (in_maintenance, is_revision_recovered) = api
+    let (present, in_maintenance, is_revision_recovered) = api
         .call(|node, now| {
             let now = node.time(now).best;
-            (node.maintenance().out(now).collect(), node.is_revision_recovered())
+            (Present::of(node), node.maintenance().out(now).collect(), node.is_revision_recovered())
         })
         .await?;
-    let revisions = api.revisions.clone();
+    let present = present?.in_version(own.topology.version());
     let draft = move || {
         let around = Surroundings {
             members: &logged.members,
             linked_by,
-            trail: &revisions.trail,
+            present,
             in_maintenance,
             is_revision_recovered,
-            must_take_number,
+            is_dry_run,
         };
         Draft::new(&own, &around, &requests)
     };

@@ -2,8 +2,8 @@
 
 use anyhow::{Result, ensure};
 use axum::http::StatusCode;
-use floodwatch_config::{ClusterFile, Lineage, ServerEntry, Tables, TakenBack, Undoes};
-use floodwatch_setup::{Sides, differing_among, name_all, name_some};
+use floodwatch_config::{ClusterFile, Lineage, Rows, ServerEntry, Tables, TakenBack, Undoes};
+use floodwatch_setup::{Sides, differing, differing_among, name_all, name_some};
 
 use super::draft::State;
 use crate::api::error::{Answer, Refusal};
@@ -24,8 +24,8 @@ pub struct Export {
 }
 
 impl WholeFile {
-    /// With a line for the changes by the API that it undoes.
-    pub(super) fn follow(&self, last: &State, is_recovered: bool) -> Answer<(State, Vec<String>)> {
+    /// With the rows that it writes, and a line for the changes by the API that it undoes.
+    pub(super) fn follow(&self, last: &State, is_recovered: bool) -> Answer<(State, Rows, Vec<String>)> {
         let number = last.in_force.revision;
         check_succession(&last.in_force, &self.file).map_err(conflict)?;
         let is_first = last.applied.is_seeds() && last.applied.stands_for(&self.file);
@@ -71,15 +71,23 @@ impl WholeFile {
         }
         let topology = file.topology().map_err(with_api)?;
         let in_force = Tables::new(file).map_err(with_api)?;
+        // The folder may have changed a row as the API has.
+        let mut written = differing(base, &self.file).without(&kept);
+        written.extend(differing(&last.in_force, &in_force));
         let next = match is_new_revision {
-            true => {
-                State { in_force, applied: self.file.clone(), taken_back: TakenBack::default(), topology }
-            }
+            true => State {
+                in_force,
+                applied: self.file.clone(),
+                taken_back: TakenBack::default(),
+                writes: last.writes.clone(),
+                topology,
+            },
             // An export has the API's rows. If it became the base, the next file of any other folder would remove them.
             false => last.with_rows(in_force, topology),
         };
         Ok((
             next,
+            written,
             Vec::from_iter(name_all(&undone).map(|rows| format!("undoes what the API has set for {rows}"))),
         ))
     }
