@@ -18,6 +18,7 @@ pub fn timestamp(time: UnixMs) -> jiff::Timestamp {
 pub fn size(pps: u64, bps: u64) -> String {
     match (pps, bps) {
         (0, 0) => "size unknown".into(),
+        (_, 0) => format!("{}pps", scaled(pps)),
         _ => format!("{}pps, {}bit/s", scaled(pps), scaled(bps)),
     }
 }

@@ -345,8 +345,9 @@ impl RegionJudge {
         })
     }
 
-    pub fn unconfirmed_sightings(&self) -> Vec<UnconfirmedSighting> {
-        self.unconfirmed.iter().cloned().collect()
+    pub fn unconfirmed_sightings(&self, now: Now) -> Vec<UnconfirmedSighting> {
+        let on_links = self.links.iter().filter_map(|judge| judge.sighting(now.wall));
+        self.unconfirmed.iter().cloned().chain(on_links).collect()
     }
 
     /// For each cell, its vantages' states in the order of its roster.

@@ -362,7 +362,7 @@ fn a_flood_of_one_class_is_never_called_volume() {
 #[test]
 fn in_a_small_cell_a_service_on_two_links_and_a_liar_raise_no_alarm() {
     for (links, pps, is_aimed, is_flood) in
-        [(2, 1e5, true, false), (2, 1e5, false, true), (3, 6e4, true, true)]
+        [(2, 1e5, true, false), (2, 1e7, true, false), (2, 1e5, false, true), (3, 6e4, true, true)]
     {
         let mut court = Court::of(7, QUARTER);
         court.hear(0..7, CALM).hear(0..1, risen(Axis::SmallUdp, Rise::GREATEST));
@@ -406,53 +406,98 @@ impl Court {
 }
 
 #[test]
-fn a_flood_with_no_victim_needs_no_quarter_of_the_links_where_fewer_may_lie_and_is_flagged_in_time() {
+fn a_rise_on_few_links_is_an_attack_in_time_if_it_is_hostile_and_otherwise_never_clear() {
     for axis in Axis::ALL {
-        let enough = if axis == Axis::Packets { 1.5e6 } else { 5e4 };
+        let alarm = axis.is_hostile().then_some((1, Ruling::Attack));
         for (witnesses, pps, first) in [
-            ([9, 9], enough, (1, Ruling::Attack)),
-            ([9, 0], enough, (1, Ruling::Attack)),
-            ([9, 9], 0.8 * enough, (0, Ruling::Clear)),
-            ([8, 8], 1e9, (0, Ruling::Clear)),
+            ([9, 9], 5e4, alarm),
+            ([32, 32], 1e9, alarm),
+            ([9, 0], 5e4, alarm.or(Some((2, Ruling::Clear)))),
+            ([9, 9], 4e4, Some((0, Ruling::Clear))),
+            ([8, 8], 1e9, Some((0, Ruling::Clear))),
         ] {
             let found = Court::with_one_liar().first(witnesses, risen(axis, Rise::new(pps, false)));
-            assert_eq!(found, Some(first), "{witnesses:?} of {axis:?} at {pps}");
+            assert_eq!(found, first, "{witnesses:?} of {axis:?} at {pps}");
         }
     }
 }
 
 #[test]
-fn on_few_links_an_aimed_flood_waits_for_its_name_and_a_service_is_none() {
+fn on_few_links_an_aimed_flood_waits_for_its_name_and_what_may_be_a_service_is_in_doubt() {
     for (axis, witnesses, first) in [
-        (Axis::Syn, [9, 9], (10, Ruling::Attack)),
-        (Axis::Syn, [9, 0], (10, Ruling::Attack)),
-        (Axis::Syn, [9, 33], (3, Ruling::Attack)),
-        (Axis::SmallUdp, [32, 32], (0, Ruling::Clear)),
-        (Axis::Packets, [32, 32], (0, Ruling::Clear)),
+        (Axis::Syn, [9, 9], Some((10, Ruling::Attack))),
+        (Axis::Syn, [9, 0], Some((10, Ruling::Attack))),
+        (Axis::Syn, [9, 33], Some((3, Ruling::Attack))),
+        (Axis::SmallUdp, [32, 32], None),
+        (Axis::SmallUdp, [32, 33], Some((3, Ruling::Attack))),
+        (Axis::Packets, [32, 32], None),
     ] {
-        assert_eq!(Court::with_one_liar().first(witnesses, risen(axis, Rise::new(1e7, true))), Some(first));
+        assert_eq!(Court::with_one_liar().first(witnesses, risen(axis, Rise::new(1e7, true))), first);
     }
 }
 
 #[test]
-fn a_liar_that_claims_a_huge_normal_hides_no_flood_of_the_usual_mix() {
+fn a_doubt_names_its_links_and_holds_while_its_rise_wavers() {
     let mut court = Court::with_one_liar();
-    court.judge.on_level(VantageId(99), Level(u8::MAX));
-    let flood = risen(Axis::Packets, Rise::new(2e6, false));
-    // If it falls silent, those may have taken its traffic.
-    let mut without = Court { judge: court.judge.clone(), now: court.now };
-    assert_eq!(without.hear(0..9, flood).hear(9..99, CALM).ruling(), None);
-    assert_eq!(without.hear(0..1, CALM).ruling(), None);
-    assert_eq!(court.first([9, 9], flood), Some((1, Ruling::Attack)));
+    let rise = |pps| risen(Axis::SmallUdp, Rise::new(pps, false));
+    for pps in [5e4, 4e4].repeat(60) {
+        court.hear(0..100, CALM).hear(20..29, rise(pps)).hear(25..26, rise(1e6));
+        assert_eq!(court.ruling(), None);
+    }
+    let view = court.judge.view(court.now);
+    let Some(Doubt::Links(links)) = view.doubt else { panic!("{view:?}") };
+    assert_eq!((links.kind, links.count, links.vantages[0]), (FloodKind::Udp, 9, VantageId(25)));
+    assert_eq!((view.unconfirmed.unwrap().kind, view.suspect_count), (Some(FloodKind::Udp), 0));
+    assert_eq!(court.hear(20..29, rise(2e4)).ruling(), Some(Ruling::Clear));
+    assert_eq!(court.judge.view(court.now).doubt, None);
 }
 
 #[test]
-fn a_rise_that_triples_the_cell_through_its_largest_links_is_never_clear() {
-    for (pps, ruling) in [(1e6, Some(Ruling::Clear)), (3.2e6, None), (5e6, Some(Ruling::Attack))] {
+fn the_view_names_a_late_router_only_if_the_late_ones_deny_the_quorum() {
+    for (calm, late, doubt) in [(50, 50, true), (70, 30, false), (10, 5, false)] {
+        let mut court = Court::of_100();
+        court.hear(0..calm, CALM).hear_copy(0, calm..calm + late, START.wall - LEASE, CALM).ruling();
+        let expected = doubt.then_some(Doubt::Late { vantage: VantageId(calm as u32) });
+        assert_eq!(court.judge.view(court.now).doubt, expected, "{calm} and {late}");
+    }
+}
+
+#[test]
+fn no_claim_of_a_normal_makes_a_flood_or_a_calm_of_the_usual_mix_on_few_links() {
+    for (level, heard) in [(Level(64), 100), (Level::of(4e7), 100), (Level(u8::MAX), 99)] {
+        let mut court = Court::with_one_liar();
+        court.judge.on_level(VantageId(99), level);
+        court.hear(0..9, risen(Axis::Packets, Rise::new(2e6, false))).hear(9..heard, CALM);
+        assert_eq!(court.ruling(), None, "{level:?}");
+    }
+}
+
+#[test]
+fn a_failover_is_clear_if_more_links_than_may_lie_have_lost_its_traffic() {
+    let fallen =
+        |pps| LinkReport::Voting { anomalous: 0, scores: 0, rises: [Rise::new(pps, false), Rise::NONE] };
+    let vanished = LinkReport::Abstaining(Abstention::Vanished);
+    for (axis, losers, report, is_clear) in [
+        (Axis::Packets, 9, fallen(2e5), true),
+        (Axis::Packets, 9, vanished, true),
+        (Axis::Packets, 9, LinkReport::Abstaining(Abstention::NoSamples), false),
+        (Axis::Packets, 9, fallen(5e4), false),
+        (Axis::Packets, 1, fallen(1e9), false),
+        (Axis::SmallUdp, 9, fallen(2e5), false),
+    ] {
+        let mut court = Court::with_one_liar();
+        (9..18).for_each(|it| court.judge.on_level(VantageId(it), Level::of(2e5)));
+        court.hear(0..100, CALM).hear(0..9, risen(axis, Rise::new(2e5, false))).hear(9..9 + losers, report);
+        assert_eq!(court.ruling(), is_clear.then_some(Ruling::Clear), "{axis:?} {losers} {report:?}");
+    }
+}
+
+#[test]
+fn a_rise_through_a_cells_largest_links_is_never_clear_even_before_their_normals_are_known() {
+    for pps in [1e6, 5e6] {
         let mut court = Court::of(12, Tolerance { most: Some(1), ..QUARTER });
-        (0..12).for_each(|it| court.judge.on_level(VantageId(it), Level::of(if it < 3 { 4e5 } else { 4e4 })));
         court.hear(0..3, risen(Axis::Packets, Rise::new(pps, false))).hear(3..12, CALM);
-        assert_eq!(court.ruling(), ruling, "{pps}");
+        assert_eq!(court.ruling(), None, "{pps}");
     }
 }
 
@@ -472,37 +517,4 @@ fn liars_make_no_flood_of_a_crowd_on_a_few_links() {
 fn known_bug_an_aimed_flood_on_few_links_that_gets_no_name_misses_the_deadline() {
     let found = Court::with_one_liar().first([9, 9], risen(Axis::Fragment, Rise::new(1e6, true)));
     assert!(matches!(found, Some((..=2, Ruling::Attack))), "it is flagged late");
-}
-
-#[test]
-#[should_panic(expected = "is missed")]
-fn known_bug_the_usual_mix_on_few_links_must_about_triple_the_cell() {
-    let found = Court::with_one_liar().first([20, 20], risen(Axis::Packets, Rise::new(3e5, false)));
-    assert!(matches!(found, Some((_, Ruling::Attack))), "it is missed");
-}
-
-#[test]
-#[should_panic(expected = "a service and a liar")]
-fn known_bug_in_a_small_cell_a_large_service_on_two_links_and_a_liar_raise_an_alarm() {
-    let mut court = Court::of(7, QUARTER);
-    let ruling = court.hear(0..3, risen(Axis::SmallUdp, Rise::new(2e5, true))).hear(3..7, CALM).ruling();
-    assert_ne!(ruling, Some(Ruling::Attack), "a service and a liar raised an alarm");
-}
-
-#[test]
-#[should_panic(expected = "a failover")]
-fn known_bug_a_failover_from_one_huge_link_raises_an_alarm() {
-    let mut court = Court::with_one_liar();
-    court.judge.on_level(VantageId(99), Level::of(4e7));
-    let ruling = court.hear(0..9, risen(Axis::Packets, Rise::new(2e6, false))).hear(9..100, CALM).ruling();
-    assert_ne!(ruling, Some(Ruling::Attack), "a failover raised an alarm");
-}
-
-#[test]
-#[should_panic(expected = "withheld the alarm")]
-fn known_bug_a_liar_that_claims_a_huge_normal_and_falls_silent_makes_a_flood_unknown() {
-    let mut court = Court::with_one_liar();
-    court.judge.on_level(VantageId(99), Level(u8::MAX));
-    let ruling = court.hear(0..9, risen(Axis::Packets, Rise::new(2e6, false))).hear(9..99, CALM).ruling();
-    assert_eq!(ruling, Some(Ruling::Attack), "the liar withheld the alarm");
 }

@@ -49,9 +49,9 @@ impl Axis {
         !matches!(self, Self::Packets | Self::SmallUdp)
     }
 
-    /// The first is that of all packets, without what is plainly a service's. The classes share the second.
+    /// The first is that of all traffic, and the second that of the hostile classes together.
     pub fn rise_in(self, rises: [Rise; 2]) -> Rise {
-        rises[usize::from(self != Self::Packets)]
+        rises[usize::from(self.is_hostile())]
     }
 
     pub fn kind(self) -> FloodKind {
@@ -125,8 +125,7 @@ impl Rise {
         Level(self.0 & !Self::AIMED).pps()
     }
 
-    /// Whether much of it goes to one protected block, so that it should have a victim. Traffic that a service could
-    /// send is also aimed if much of it comes from one block.
+    /// Whether much of it goes to one protected block, so that it should have a victim.
     pub fn is_aimed(self) -> bool {
         self.0 & Self::AIMED != 0
     }
@@ -185,7 +184,8 @@ pub enum LinkReport {
         anomalous: u8,
         /// How far above normal each axis is: four bits each, from the lowest.
         scores: u32,
-        /// Only a witness has any. [`Axis::rise_in`] says which is which.
+        /// For a witness, [`Axis::rise_in`] says which is which. A calm link's first is its fall, if it has lost most
+        /// of its traffic.
         rises: [Rise; 2],
     },
 }

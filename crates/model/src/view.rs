@@ -6,7 +6,8 @@ use utoipa::ToSchema;
 
 use crate::link::Abstention;
 use crate::names::{CellName, ClusterName, RegionName, ServerName, VantageId, ZoneName};
-use crate::verdict::{Deviations, Evidence};
+use crate::time::UnixMs;
+use crate::verdict::{Deviations, Evidence, FloodKind};
 
 /// The most suspects that one view lists.
 pub const MAX_SUSPECTS: usize = 32;
@@ -76,6 +77,7 @@ pub struct CellView {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Doubt {
+    Links(LinkRise),
     /// A block of addresses passes the test for a flood, but its victim has no name yet.
     Block {
         #[schema(value_type = String)]
@@ -86,6 +88,20 @@ pub enum Doubt {
         /// The first of them.
         vantage: VantageId,
     },
+}
+
+/// Traffic of a kind that services have too, on more links than liars and chance explain, and on too few for an alarm.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+pub struct LinkRise {
+    /// `udp` for short UDP, or `volume` for the usual mix.
+    pub kind: FloodKind,
+    pub since_ms: UnixMs,
+    /// How many links show it.
+    pub count: u32,
+    /// The loudest first, and 32 at most.
+    pub vantages: Vec<VantageId>,
+    /// The plain sum of their rises. One router can inflate it.
+    pub reported_pps: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]

@@ -6,6 +6,7 @@ use floodwatch_model::link::Abstention;
 use floodwatch_model::names::{CellName, RegionName};
 use floodwatch_model::status::{RegionStatus, Status};
 use floodwatch_model::time::UnixMs;
+use floodwatch_model::verdict::FloodKind;
 use floodwatch_record::RegionState;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,6 +27,8 @@ pub(crate) enum Reason {
     Abstaining(CellName, Abstention, String),
     /// Too few are heard because some are late. With one of those.
     Late(CellName, String),
+    /// With the number of links, and the loudest few.
+    LinksInDoubt(CellName, FloodKind, u32, Vec<String>),
     /// With the block.
     Unnamed(CellName, String),
 }
@@ -66,6 +69,15 @@ impl fmt::Display for Reason {
                 f,
                 "too few vantages heard in cell {cell}: some are late, such as {router}, and a backlog could hold a flood"
             ),
+            Self::LinksInDoubt(cell, kind, count, routers) => {
+                let (traffic, harmless) = match kind {
+                    FloodKind::Udp => ("short UDP", "a service"),
+                    _ => ("traffic", "a failover or a crowd"),
+                };
+                let routers = routers.join(", ");
+                write!(f, "{traffic} has risen on {count} links of cell {cell}, most at {routers}: ")?;
+                write!(f, "a flood with no victim, or {harmless}")
+            }
             Self::Unnamed(cell, block) => {
                 write!(f, "cell {cell} shows a flood within {block}, whose victim has no name yet")
             }

@@ -21,6 +21,8 @@ const STATES_LIFE: Duration = Duration::from_secs(3);
 pub(crate) const STATES_PER_PART: usize = 900;
 /// The most unconfirmed floods that a status lists.
 pub(crate) const MAX_UNCONFIRMED: usize = 16;
+/// The most links that a reason names.
+const NAMED_LINKS: usize = 3;
 
 /// Some vantages' states. Every judge tells every server of all of them, and few kinds occur at once. So each
 /// is only its place among `kinds`, in as few bits as divide a byte.
@@ -175,6 +177,10 @@ impl Views {
             };
         match self.view(now, cell) {
             None => Reason::NoJudge(cell.clone()),
+            Some(CellView { doubt: Some(Doubt::Links(rise)), .. }) => {
+                let loudest = rise.vantages.iter().take(NAMED_LINKS).copied().map(router).collect();
+                Reason::LinksInDoubt(cell.clone(), rise.kind, rise.count, loudest)
+            }
             Some(CellView { doubt: Some(Doubt::Block { prefix }), .. }) => {
                 Reason::Unnamed(cell.clone(), prefix.to_string())
             }

@@ -80,7 +80,7 @@ interface Unconfirmed {
 }
 
 interface UnconfirmedFlood {
-  victim: string;
+  victim: string | null;
   region: string;
   customer: string | null;
   began_ms: number;

@@ -22,6 +22,7 @@ export class UnconfirmedList {
   constructor(floor, query) {
     this.#floor = floor;
     this.#query = new URLSearchParams(query);
+    this.#query.set("links", "true");
   }
 
   get title() {
@@ -40,7 +41,7 @@ export class UnconfirmedList {
   draw() {
     if (!this.#page) return [el("p", { class: "quiet" }, "Not known.")];
     const { unconfirmed, next, missed } = this.#page;
-    const found = `${next ? "The newest " : ""}${words.count(unconfirmed.length, "flood")} that too few routers showed to rule out a lie.`;
+    const found = `${next ? "The newest " : ""}${words.count(unconfirmed.length, "flood")} that too few routers showed to rule out a lie or a harmless cause.`;
     return [
       el("p", { class: "quiet" }, unconfirmed.length ? found : "None matches. They are kept for 30 days."),
       el("div", {}, missed && el("p", { class: "advisory" }, `${words.outOfReach(missed)}, so some may be missing.`)),
@@ -55,7 +56,7 @@ export class UnconfirmedList {
     return [
       words.victim(flood),
       flood.customer,
-      words.size(flood.peak_reported_bps, flood.peak_reported_pps),
+      flood.victim ? words.size(flood.peak_reported_bps, flood.peak_reported_pps) : words.rate(flood.peak_reported_pps, "pps"),
       el("time", {}, words.date(flood.began_ms)),
       flood.ended_ms === null ? `${lasted} so far` : lasted,
       flood.region,

@@ -22,39 +22,33 @@ pub struct Counts {
     pub aims: [Aim; AXES],
 }
 
-/// How often a sample has the same block of addresses as the one before it.
+/// How often a sample goes to the same protected block as the one before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Aim {
     pub(crate) samples: u16,
     pub(crate) repeats: u16,
-    pub(crate) last: Blocks,
-    /// What the last of those repeats had in common with the sample before it.
-    pub(crate) repeated: Blocks,
+    pub(crate) last: Block,
 }
 
-/// Digests of the blocks that a sample goes to and comes from, or zero for one that says nothing of its aim.
+/// A digest of the /16, or in IPv6 the /32, that a sample goes to. Those are the widest in which a carpet is found.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(crate) struct Blocks(pub [u16; 2]);
+pub(crate) struct Block(u16);
 
-impl Blocks {
+impl Block {
+    const UNPROTECTED: Self = Self(0);
+
     #[inline]
-    fn of(sample: &Sample, axis: Axis, protection: Protection) -> Self {
-        // The widest that a carpet is found in: a /16, or in IPv6 a /32.
-        let block = |address: u128| match address >> 32 {
-            0xffff => (address >> 16) as u16,
-            _ => (((address >> 96) as u32).wrapping_mul(0x9e37_79b1) >> 16) as u16,
-        };
-        Self([
-            block(sample.destination) * u16::from(protection == Protection::Protected),
-            block(sample.source) * u16::from(!axis.is_hostile()),
-        ])
+    fn of(address: u128, protection: Protection) -> Self {
+        match address >> 32 {
+            _ if protection != Protection::Protected => Self::UNPROTECTED,
+            0xffff => Self((address >> 16) as u16),
+            _ => Self((((address >> 96) as u32).wrapping_mul(0x9e37_79b1) >> 16) as u16),
+        }
     }
 
-    /// The blocks that both have, if any.
     #[inline]
-    pub fn shared(self, other: Self) -> Option<Self> {
-        let shared = [0, 1].map(|end| self.0[end] * u16::from(self.0[end] == other.0[end]));
-        (shared != [0; 2]).then_some(Self(shared))
+    pub fn repeats(self, before: Self) -> bool {
+        self == before && self != Self::UNPROTECTED
     }
 }
 
@@ -74,10 +68,8 @@ impl Counts {
             if protection == Protection::Exempt {
                 exempt[axis as usize] += u64::from(sample.weight);
             } else if let Some(samples) = aim.samples.checked_add(1) {
-                let last = Blocks::of(sample, axis, protection);
-                let shared = last.shared(aim.last);
-                let repeats = aim.repeats + u16::from(shared.is_some());
-                *aim = Aim { samples, repeats, last, repeated: shared.unwrap_or(aim.repeated) };
+                let last = Block::of(sample.destination, protection);
+                *aim = Aim { samples, repeats: aim.repeats + u16::from(last.repeats(aim.last)), last };
             }
         }
         let [packets, exempt] = [packets, exempt].map(|mut packets| {

@@ -13,10 +13,10 @@ mod confirm;
 mod counts;
 mod excess;
 mod exempt;
+mod fall;
 mod learn;
 mod link;
 mod peaks;
-mod visits;
 
 pub use self::baseline::Baseline;
 pub use self::counts::Counts;

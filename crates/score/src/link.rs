@@ -14,6 +14,7 @@ use crate::confirm::{Confirmation, Evidence, LONGEST_HOLD, lanes};
 use crate::counts::Counts;
 use crate::excess::Excess;
 use crate::exempt::Exempt;
+use crate::fall::Fall;
 use crate::learn::{Learner, Sum};
 
 /// Scores and lessons are made of blocks of at least this many seconds. A burst touches at most two.
@@ -54,6 +55,7 @@ pub struct Link {
     confirmation: Confirmation,
     exempt: Exempt,
     average: Average,
+    fall: Fall,
     /// What it has scored since it began to, until that is enough.
     watched: Sum,
     learner: Learner,
@@ -121,8 +123,7 @@ impl Link {
             let were_rising = self.confirmation.rising();
             self.confirm(Evidence { from, to, seconds, seen, limit }, borrowed);
             if self.confirmation.rising() != 0 {
-                let (axes, normal_pps) = ([were_rising, self.confirmation.confirmed], self.limits.normal_pps);
-                self.excess.add(axes, seconds + borrowed, scored, self.weight, counts, normal_pps);
+                self.excess.add(were_rising, seconds + borrowed, scored, self.weight, &counts.aims);
             }
             // A plain flood's scores end with it, and not half a second later.
             if was_confirmed != 0 && self.confirmation.confirmed == 0 && self.average.is_off_scale() {
@@ -176,7 +177,7 @@ impl Link {
 
     fn begin_to_watch(&mut self) {
         (self.confirmation, self.block, self.unscored, self.average, self.scores) = Default::default();
-        (self.surge, self.watched, self.has_watched) = Default::default();
+        (self.surge, self.watched, self.has_watched, self.fall) = Default::default();
     }
 
     fn end_block(&mut self) {
@@ -193,6 +194,7 @@ impl Link {
         self.scores =
             self.average.add(self.limits.rise(seconds, block.packets - std::mem::take(&mut self.unscored)));
         if self.is_warm {
+            self.fall.add(block.seconds, all, normal_pps);
             self.exempt.end_block(&block, self.limits.normal_pps);
         }
         // A stall must not interrupt a flood that is known.
@@ -232,7 +234,11 @@ impl Link {
             LinkReport::Voting { anomalous: 0, scores: 0, rises: [Rise::NONE; 2] }
         } else {
             let (anomalous, full) = (self.confirmation.confirmed, self.full_axes());
-            let rises = if full == 0 { [Rise::NONE; 2] } else { self.rises() };
+            let rises = match self.fall.pps(all_of(self.limits.normal_pps), self.weight) {
+                _ if full != 0 => self.rises(),
+                Some(pps) if anomalous == 0 => [Rise::new(pps, false), Rise::NONE],
+                _ => [Rise::NONE; 2],
+            };
             let full = std::array::from_fn(|axis| (full >> axis & 1) * FULL_SCORE);
             LinkReport::Voting { anomalous, scores: self.scores | pack_scores(full), rises }
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use floodwatch_model::link::{
-    Abstention, Alarm, Axis, FULL_SCORE, LinkReport, SCORE_AT_LIMIT, unpack_scores,
+    Abstention, Alarm, Axis, FULL_SCORE, LinkReport, Rise, SCORE_AT_LIMIT, unpack_scores,
 };
 use floodwatch_model::sample::Sample;
 use floodwatch_model::time::Mono;
@@ -526,39 +526,30 @@ fn known_bug_a_quiet_link_of_a_small_cell_needs_the_floor_of_a_host() {
     assert!(player.play(2000, (0.01, 0.05)).contains(&true), "it is no witness");
 }
 
-/// Plays 3 s of the usual mix at ten times normal. For each 10 ms, whether that counts as a rise.
-fn is_scattered(block_at: impl Fn(u64) -> u64) -> Vec<bool> {
-    let mut player = Player::warm(1000.0, 10);
-    let span = |ms| {
-        let destination = u128::from(0xffff_0a00_0000 + (block_at(ms) << 16));
-        let ack = Sample {
-            destination,
-            weight: 1000,
-            protocol: Sample::TCP,
-            flags: Sample::ACK,
-            ..Sample::default()
-        };
-        let (from, to) = (at(player.ms), at(player.ms + 10));
-        player.ms += 10;
-        player.link.on_counts(from, to, &Counts::of(&[ack; 20]));
-        if ms % 100 == 0 {
-            // A datagram that comes together with the last gives its class a huge rate.
-            player.link.on_counts(to, to, &Counts::of(&[Sample { flags: Sample::SYN, ..ack }]));
-        }
-        player.link.rises()[0].pps() > 1e6
+#[test]
+fn a_witness_of_the_usual_mix_that_no_alarm_follows_learns_its_traffic() {
+    for (times, hours) in [(4.0, 3), (10.0, 10)] {
+        let mut player = Player::warm(1000.0, 1000);
+        let minutes = (0..60 * hours).find(|_| !player.play(60_000, (times, 0.0)).contains(&true));
+        assert!(minutes > Some(60), "{times} times: {minutes:?}");
+    }
+}
+
+#[test]
+fn a_link_reports_a_fall_only_when_it_has_lost_most_of_its_traffic() {
+    let fall = |player: &Player| match player.report() {
+        LinkReport::Voting { anomalous: 0, rises, .. } => (rises[0] != Rise::NONE).then(|| rises[0].pps()),
+        other => panic!("{other:?}"),
     };
-    (0..3000).step_by(10).map(span).collect()
-}
-
-#[test]
-fn a_walk_through_blocks_is_a_rise_throughout_and_one_crowd_after_another_is_none() {
-    assert!(!is_scattered(|ms| ms / 60)[30..].contains(&false));
-    assert!(!is_scattered(|ms| (ms / 1000).min(1)).contains(&true));
-}
-
-#[test]
-#[should_panic(expected = "passes for a service")]
-fn known_bug_a_flood_that_takes_two_blocks_in_turn_is_no_rise() {
-    let rises = is_scattered(|ms| ms / 60 % 2);
-    assert!(rises.contains(&true), "it passes for a service");
+    for sampling in [100.0, 2000.0] {
+        let mut player = Player::warm(sampling, 25);
+        for _ in 0..600 {
+            player.play(100, (0.9, 0.0));
+            assert_eq!(fall(&player), None, "1 in {sampling}");
+        }
+        player.play(1000, (0.1, 0.0));
+        assert!((0.6..1.1).contains(&(fall(&player).unwrap() / PPS as f32)), "1 in {sampling}");
+        player.play(700, CALM);
+        assert_eq!(fall(&player), None);
+    }
 }

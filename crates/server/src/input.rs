@@ -13,10 +13,6 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::disk::DiskEvent;
 
 /// From the judges, the peers, the disk and the recorder.
-#[expect(
-    clippy::large_enum_variant,
-    reason = "most inputs are messages, so a box would only add an allocation"
-)]
 pub enum Input {
     Finding(Finding),
     Unconfirmed(RegionName, Vec<Unconfirmed>),

@@ -26,6 +26,8 @@ pub struct History {
     /// When each region read clear, and when it read attack. At other times it read unknown.
     pub clear: BTreeMap<RegionName, Vec<Span>>,
     pub alarmed: BTreeMap<RegionName, Vec<Span>>,
+    /// Each reason that a server gave for unknown, with the first and the last time.
+    pub reasons: BTreeMap<String, Span>,
     /// Each promise to readers that was broken, with the first case.
     pub broken: BTreeMap<&'static str, String>,
     pub until_s: f64,
@@ -188,7 +190,10 @@ impl Reader {
         let ruling = match status.status {
             Status::Attack => Ruling::Attack,
             Status::Clear => Ruling::Clear,
-            Status::Unknown => return,
+            Status::Unknown => {
+                let (reason, now_s) = (status.reason.clone().unwrap_or_default(), self.history.until_s);
+                return self.history.reasons.entry(reason).or_insert(now_s..now_s).end = now_s;
+            }
         };
         let until_s = self.seconds(status.valid_until_ms.unwrap_or(UnixMs(u64::MAX)));
         if until_s > self.history.until_s + (LEASE + TICK).as_secs_f64() {

@@ -24,6 +24,9 @@ pub struct Args {
     /// Print the API's answer
     #[arg(long)]
     json: bool,
+    /// With --json, also list the rises on a few links, whose victim is null
+    #[arg(long)]
+    links: bool,
     #[command(flatten)]
     cluster: ClusterArgs,
 }
@@ -38,7 +41,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let row = |flood: &UnconfirmedFlood| {
         let lasted = words::age(flood.ended_ms.unwrap_or(clock::now().wall).since(flood.began_ms));
         [
-            flood.victim.to_string(),
+            words::victim(flood.victim),
             flood.customer.as_deref().unwrap_or("-").into(),
             flood.region.to_string(),
             words::size(flood.peak_reported_pps, flood.peak_reported_bps),
@@ -64,6 +67,7 @@ impl Args {
                 .extend_pairs(self.search.parameters())
                 .extend_pairs(self.vantage.map(|number| ("vantage", number.to_string())))
                 .extend_pairs(all.next.as_ref().map(|next| ("before", next)))
+                .extend_pairs((self.links || !self.json).then_some(("links", "true")))
                 .append_pair("limit", &(self.limit.get() - all.unconfirmed.len()).to_string())
                 .finish();
             let page: UnconfirmedPage = client.fetch(&format!("/v1/unconfirmed?{query}")).await?;

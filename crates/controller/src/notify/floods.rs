@@ -198,7 +198,9 @@ impl Floods {
             let Some(UnixMs(since)) = time.map(|time| time - UNCONFIRMED_SINCE) else {
                 return Read::Unconfirmed(None);
             };
-            Read::Unconfirmed(client.fetch(&format!("/v1/unconfirmed?since={since}&limit=1000")).await.ok())
+            Read::Unconfirmed(
+                client.fetch(&format!("/v1/unconfirmed?links=true&since={since}&limit=1000")).await.ok(),
+            )
         });
     }
 
@@ -330,7 +332,7 @@ fn unconfirmed_flood(flood: UnconfirmedFlood) -> Flood {
         also_in: BTreeSet::new(),
         id: None,
         region: flood.region,
-        victim: Some(flood.victim),
+        victim: flood.victim,
         customer: flood.customer,
         vectors: Vec::new(),
         began_ms: flood.began_ms,

@@ -261,6 +261,7 @@ impl Plan {
 
     pub fn on_past_unconfirmed(&mut self, floods: &[UnconfirmedFlood]) {
         for UnconfirmedFlood { victim, region, began_ms, peak_reported_bps, entrances, .. } in floods {
+            let Some(victim) = victim else { continue };
             let victim = Victim { region: region.clone(), net: victim.trunc(), is_confirmed: false };
             // A withdrawal must be as new as any announcement, and the flood may have been announced until now.
             let epoch = self.cluster_now().unwrap_or(self.effects.now.wall).epoch();

@@ -14,7 +14,7 @@ use floodwatch_client::clock;
 use floodwatch_model::base::Base;
 use floodwatch_model::names::{RegionName, ZoneName};
 use floodwatch_model::status::{VantagePage, VantageStatus};
-use floodwatch_model::unconfirmed::{UnconfirmedFlood, UnconfirmedPage};
+use floodwatch_model::unconfirmed::{NO_VICTIM, UnconfirmedFlood, UnconfirmedPage};
 use floodwatch_model::view::VantageState;
 use floodwatch_record::Schedule;
 use floodwatch_server::shared::{
@@ -146,11 +146,11 @@ pub async fn unconfirmed(
         let pages: Vec<UnconfirmedPage> = answers.into_iter().filter_map(|(_, page)| page).collect();
         let (has_more, limit) = (pages.iter().any(|page| page.next.is_some()), unconfirmed_page_len(limit));
         let mut floods: Vec<_> = pages.into_iter().flat_map(|page| page.unconfirmed).collect();
-        floods.sort_by_key(|flood| Reverse((flood.began_ms, flood.region.clone(), flood.victim)));
+        let rank = |it: &UnconfirmedFlood| (it.began_ms, it.region.clone(), it.victim.unwrap_or(NO_VICTIM));
+        floods.sort_by_key(|flood| Reverse(rank(flood)));
         let has_more = has_more || floods.len() > limit;
         floods.truncate(limit);
-        let rank = |it: &UnconfirmedFlood| rank_text(&(it.began_ms, it.region.clone(), it.victim));
-        let next = floods.last().filter(|_| has_more).map(rank);
+        let next = floods.last().filter(|_| has_more).map(|flood| rank_text(&rank(flood)));
         listed(UnconfirmedPage { unconfirmed: floods, next }, &missed)
     }))
 }

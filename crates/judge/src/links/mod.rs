@@ -4,7 +4,8 @@
 //! - The witness test needs more than f + e reports on one class of packets, so more than e honest
 //!   ones. Liars cannot take an honest report away, so that many honest witnesses always pass it.
 //! - The distance test passes only if as many reports lie far from normal, and they move the geometric
-//!   median. Traffic with the normal mix needs that, or to triple the cell's sum, since a failover triples some links too.
+//!   median. Traffic with the normal mix needs that, since a failover triples some links too.
+//! - A rise that is in doubt denies the clear, and needs more than f + e witnesses as well.
 //! - A clear quorum is larger than f and no larger than the honest part of the roster.
 
 mod count;
@@ -86,11 +87,9 @@ pub struct Judge {
     joining: Vec<(usize, Mono)>,
     /// The words that counted at the last count.
     words: Vec<Word>,
-    /// The seats that had none, while enough others have tripled to have taken their traffic.
-    unheard: Vec<usize>,
     count: Count,
-    /// A flood that may be a failover denies calm for as long as an alarm would.
-    doubted_until: Mono,
+    /// The axis of a rise that was neither a flood nor calm at the last count, and since when there has been one.
+    doubted: Option<(Axis, UnixMs)>,
     /// As the last distance test found it.
     median: [f32; AXES],
     /// Reports since the last count that may have added a witness.
@@ -121,9 +120,8 @@ impl Judge {
             is_serving: vec![true; roster],
             joining: Vec::new(),
             words: Vec::with_capacity(roster),
-            unheard: Vec::new(),
             count: Count::default(),
-            doubted_until: Mono::default(),
+            doubted: None,
             median: [0.0; AXES],
             news: 0,
             next_tick: Mono::default(),
@@ -219,10 +217,7 @@ impl Judge {
     /// For how long a new flood's victim is awaited.
     fn wait(&self, now: Now) -> Duration {
         let is_narrow = self.count.most_witnesses().max(self.count.outlying) < self.bounds.witnesses_needed;
-        let is_scattered = |word: &&Word| {
-            let [packets, classes] = word.rises;
-            packets.pps() > classes.pps() || classes != Rise::NONE && !classes.is_aimed()
-        };
+        let is_scattered = |word: &&Word| matches!(word.rises, [_, it] if it != Rise::NONE && !it.is_aimed());
         let scattered = self.words.iter().filter(is_scattered);
         match self.alarm(now) {
             _ if is_narrow && scattered.count() < self.bounds.fewest_witnesses() => NARROW_WAIT,
@@ -316,11 +311,6 @@ impl Judge {
             serving += 1;
         }
         self.count.serving = serving;
-        self.unheard.clear();
-        if self.count.witnesses[Axis::Packets as usize] >= self.bounds.fewest_witnesses() {
-            let is_unheard = |&seat: &usize| !self.is_serving[seat] || self.seats[seat].word(now).is_none();
-            self.unheard.extend((0..self.seats.len()).filter(is_unheard));
-        }
         // A sparse router cannot show calm, but a flood would make it a witness. It may well be sparse because
         // its traffic has moved to the others, so it leaves only the quorum.
         let bounds = |serving| Bounds::in_service(self.seats.len(), serving, self.tolerance);
@@ -334,13 +324,11 @@ impl Judge {
             self.peak_distance = 0.0;
         }
         let witnesses = |axis: Axis| count.witnesses[axis as usize];
-        let showing = |judge: &Self, axis| {
-            judge.showing(
-                axis,
-                witnesses(axis),
-                judge.rises_on(now.wall, axis),
-                if is_closed { 1.0 } else { FALL },
-            )
+        let doubted_since = self.doubted.take().map(|(_, since)| since);
+        let showing = |judge: &Self, axis: Axis| {
+            let is_held = !is_closed || doubted_since.is_some() && !axis.is_hostile();
+            let rises = judge.rises_on(now.wall, axis).map(|(_, rise)| rise);
+            judge.showing(axis, witnesses(axis), rises, if is_held { FALL } else { 1.0 })
         };
         let flooded = Axis::ALL.into_iter().skip(1).filter(|&class| showing(self, class) == Showing::Flood);
         if let Some(class) = flooded.rev().max_by_key(|&class| witnesses(class)) {
@@ -350,15 +338,13 @@ impl Judge {
             self.peak_distance = self.peak_distance.max(distance);
             Some(Ground::Distance)
         } else {
-            match showing(self, Axis::Packets) {
-                Showing::Flood => Some(Ground::Witnesses(Axis::Packets)),
-                Showing::Doubt => {
-                    self.doubted_until = now.mono + CALM_BEFORE_CLEAR;
-                    None
-                }
-                Showing::Nothing if now.mono < self.doubted_until => None,
-                Showing::Nothing => (count.calm >= bounds.clear_quorum).then_some(Ground::Quorum),
-            }
+            let is_doubted = |&axis: &Axis| {
+                showing(self, axis) == Showing::Doubt
+                    && !(axis == Axis::Packets && self.has_failed_over(now.wall))
+            };
+            let axis = [Axis::SmallUdp, Axis::Packets].into_iter().find(is_doubted);
+            self.doubted = axis.map(|axis| (axis, doubted_since.unwrap_or(now.wall)));
+            (self.doubted.is_none() && count.calm >= bounds.clear_quorum).then_some(Ground::Quorum)
         }
     }
 
@@ -428,10 +414,7 @@ impl Judge {
             seen: seen.max(since),
             valid_until: oldest + LEASE,
             evidence: Evidence { kind, ..self.head_count(now, run.is_none()) },
-            normals: match ground {
-                Ground::Distance | Ground::Witnesses(Axis::Packets) => self.flooded_normals(now),
-                _ => Vec::new(),
-            },
+            normals: if ground == Ground::Distance { self.flooded_normals(now) } else { Vec::new() },
         }
     }
 

@@ -35,12 +35,6 @@ impl Judge {
         self.normals.levels[self.seat_of(vantage)?]
     }
 
-    /// The packets a second that each link usually has. One that has not said counts as the median.
-    pub(super) fn normal_rates(&self) -> Option<Vec<f32>> {
-        let Normals { levels, median, .. } = &self.normals;
-        levels.iter().map(|level| Some(level.or(*median)?.pps())).collect()
-    }
-
     /// None while liars could choose it.
     pub fn median_level(&mut self, now: Mono) -> Option<Level> {
         let Normals { levels, median, next_median, .. } = &mut self.normals;

@@ -43,8 +43,7 @@ impl Judge {
                 _ => {}
             }
             let is_flooded = axis == Axis::Packets && seats.len() >= most_links
-                || self.showing(axis, seats.len(), seats.iter().map(|(&seat, it)| (seat, it.1)), 1.0)
-                    == Showing::Flood;
+                || self.showing(axis, seats.len(), seats.values().map(|it| it.1), 1.0) == Showing::Flood;
             let was_flooded = axes != 0;
             axes = axes & !axis.bit() | (axis.bit() * u8::from(is_flooded));
             let most = witnesses.iter().map(BTreeMap::len).max().unwrap_or_default();

@@ -1,25 +1,29 @@
-//! Whether the witnesses of one axis are a flood, where their number alone does not say.
+//! What the witnesses of one axis show, where their number alone does not say.
 //!
 //! - One tunnel or scanner can make witnesses of a few quiet links. So those must pass the cell's floor together.
-//! - A game or a time service is short UDP, but it is aimed. That is left to the test for victims.
-//! - A failover has the usual mix, but it adds nothing to the cell's sum. So that sum must about triple, as must the average link.
+//! - A game is short UDP, and a crowd has the usual mix. On a few links they give the same reports as a flood, so
+//!   such a rise is neither an attack nor calm.
+//! - So does a failover, unless the links that have lost the traffic say so.
 
-use floodwatch_model::link::{Axis, CELL_FLOOR_PPS, Rise};
+use std::cmp::Reverse;
+
+use floodwatch_model::attack::{MAX_ENTRANCES, Rate};
+use floodwatch_model::link::{Abstention, Axis, CELL_FLOOR_PPS, Level, Rise};
 use floodwatch_model::time::UnixMs;
+use floodwatch_model::unconfirmed::{NO_VICTIM, UnconfirmedSighting};
+use floodwatch_model::view::LinkRise;
+
 use floodwatch_rule::trim::trimmed;
 
 use super::Judge;
+use super::seat::Seat;
 
-/// What a flood of the usual mix adds to its cell, in normals. The distance test asks as much of most links.
-const VOLUME_RISE: f32 = 1.7;
 /// A service often has two links, so it takes one more to be a flood beside the liars. Only a small cell has less margin.
 const BEYOND_A_SERVICE: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Showing {
     Nothing,
-    /// It is a flood, unless it is a crowd on the largest links, or the traffic of up to f very large ones that have
-    /// fallen silent.
     Doubt,
     Flood,
 }
@@ -34,51 +38,74 @@ impl Judge {
             .map(move |(seat, word)| (seat, axis.rise_in(word.rises)))
     }
 
-    /// There are so many `witnesses`, with these `rises`. They need only this `part` of each threshold.
+    /// There are so many `witnesses`, with these `rises`. They need only this `part` of the floor.
     pub(super) fn showing(
         &self,
         axis: Axis,
         witnesses: usize,
-        rises: impl Iterator<Item = (usize, Rise)> + Clone,
+        rises: impl Iterator<Item = Rise> + Clone,
         part: f32,
     ) -> Showing {
-        let (liars, needed, fewest) =
-            (self.bounds.liars, self.bounds.witnesses_needed, self.bounds.fewest_witnesses());
-        if witnesses < fewest {
+        let (liars, needed) = (self.bounds.liars, self.bounds.witnesses_needed);
+        if witnesses < self.bounds.fewest_witnesses() {
             return Showing::Nothing;
         }
-        let pps = |(_, rise): (usize, Rise)| rise.pps() / part;
-        let passes_floor = || levelled(rises.clone().map(pps).collect(), liars) >= CELL_FLOOR_PPS;
-        let scattered = || rises.clone().filter(|(_, rise)| *rise != Rise::NONE && !rise.is_aimed());
-        let is_scattered = || scattered().count() >= fewest;
-        let is_flood = match axis {
-            Axis::Packets => {
-                let Some(normals) = self.normal_rates() else { return Showing::Nothing };
-                // A crowd on a few links is harmless, also on the largest, and the liars must add nothing to it.
-                let times = trimmed(
-                    scattered().filter_map(|it| Some(pps(it) / self.normals.levels[it.0]?.pps())),
-                    liars,
-                );
-                let may_be_crowd = times < VOLUME_RISE * normals.len() as f32;
-                let honest = trimmed(scattered().map(pps), liars);
-                let dwarfs =
-                    |normal: f32| is_scattered() && honest >= CELL_FLOOR_PPS.max(VOLUME_RISE * normal);
-                let lost = self.unheard.iter().map(|&seat| normals[seat]).sum();
-                let is_flood = dwarfs(levelled(normals, liars));
-                if is_flood && (may_be_crowd || !dwarfs(lost)) {
-                    return Showing::Doubt;
-                }
-                is_flood
-            }
-            Axis::SmallUdp if witnesses < needed => {
-                is_scattered() && levelled(scattered().map(pps).collect(), liars) >= CELL_FLOOR_PPS
-            }
-            Axis::SmallUdp => {
-                witnesses >= liars + BEYOND_A_SERVICE || scattered().count() >= needed || passes_floor()
-            }
-            _ => witnesses >= needed || passes_floor(),
+        let scattered = || rises.clone().filter(|rise| *rise != Rise::NONE && !rise.is_aimed()).count();
+        let is_broad = match axis {
+            // A failover can triple nearly half of the links, so only the median makes a flood of the usual mix.
+            Axis::Packets => false,
+            Axis::SmallUdp => witnesses >= needed.max(liars + BEYOND_A_SERVICE) || scattered() >= needed,
+            _ => witnesses >= needed,
         };
-        if is_flood { Showing::Flood } else { Showing::Nothing }
+        if is_broad {
+            Showing::Flood
+        } else if levelled(rises.map(Rise::pps).collect(), liars) < part * CELL_FLOOR_PPS {
+            Showing::Nothing
+        } else if axis.is_hostile() {
+            Showing::Flood
+        } else {
+            Showing::Doubt
+        }
+    }
+
+    /// Whether other links have lost at least half of what the witnesses of all packets have gained. Neither sum has
+    /// its f largest parts, so liars cannot claim more than honest links have lost.
+    pub(super) fn has_failed_over(&self, now: UnixMs) -> bool {
+        let fall = |(place, seat): (usize, &Seat)| match seat.word(now) {
+            Some(word) => (word.anomalous == 0 && word.rises[0] != Rise::NONE).then(|| word.rises[0].pps()),
+            None if seat.abstention(now) == Some(Abstention::Vanished) => {
+                Some(self.normals.levels[place]?.pps())
+            }
+            None => None,
+        };
+        let lost = trimmed(self.seats.iter().enumerate().filter_map(fall), self.bounds.liars);
+        2.0 * lost > trimmed(self.rises_on(now, Axis::Packets).map(|(_, rise)| rise.pps()), self.bounds.liars)
+    }
+
+    /// The rise that denied the cell its calm at the last count, if one did.
+    pub fn doubted_rise(&self, now: UnixMs) -> Option<LinkRise> {
+        let (axis, since_ms) = self.doubted?;
+        let mut links = Vec::from_iter(self.rises_on(now, axis));
+        links.sort_by_key(|(_, rise)| Reverse(Level::of(rise.pps())));
+        Some(LinkRise {
+            kind: axis.kind(),
+            since_ms,
+            count: links.len() as u32,
+            vantages: links.iter().take(MAX_ENTRANCES).map(|&(seat, _)| self.vantages[seat]).collect(),
+            reported_pps: links.iter().map(|(_, rise)| rise.pps() as u64).sum(),
+        })
+        .filter(|rise| rise.count > 0)
+    }
+
+    /// That rise, for the history of unconfirmed floods.
+    pub fn sighting(&self, now: UnixMs) -> Option<UnconfirmedSighting> {
+        self.doubted_rise(now).map(|rise| UnconfirmedSighting {
+            victim: NO_VICTIM,
+            entrances: rise.vantages,
+            reported: Rate { pps: rise.reported_pps, bps: 0 },
+            first_seen_at: rise.since_ms,
+            last_seen_at: now,
+        })
     }
 }
 

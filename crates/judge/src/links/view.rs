@@ -78,13 +78,18 @@ impl Judge {
         } else {
             bounds.witnesses_needed
         };
-        let is_unconfirmed = witnesses > bounds.margin && self.ruling() != Some(Ruling::Attack);
+        let rise = self.doubted_rise(now.wall);
+        let unconfirmed = match &rise {
+            Some(rise) => Some(Evidence { kind: Some(rise.kind), ..evidence.clone() }),
+            None => (witnesses > bounds.margin && self.ruling() != Some(Ruling::Attack))
+                .then(|| Evidence { kind: Some(class.kind()), ..evidence.clone() }),
+        };
         let is_late = |&(state, _): &_| state == VantageState::Late;
         let late: Vec<_> = self.states(now).zip(&self.vantages).filter(is_late).collect();
         let lacking = bounds.clear_quorum.saturating_sub(count.heard());
         // Under half of the missing votes are not the cause.
         let lag = late.first().filter(|_| lacking > 0 && 2 * late.len() >= lacking);
-        let doubt = lag.map(|&(_, &vantage)| Doubt::Late { vantage });
+        let doubt = rise.map(Doubt::Links).or(lag.map(|&(_, &vantage)| Doubt::Late { vantage }));
         let late = late.len().min(bounds.roster - count.heard());
         let suspects =
             (0..self.vantages.len()).filter(|&seat| self.is_suspect(seat)).map(|seat| self.vantages[seat]);
@@ -103,7 +108,7 @@ impl Judge {
             calm_or_cached: self.is_calm_or_cached(now),
             distance: evidence.distance,
             distance_threshold: bounds.distance_threshold(count.heard()).map(|most| f64::from(most).into()),
-            unconfirmed: is_unconfirmed.then(|| Evidence { kind: Some(class.kind()), ..evidence }),
+            unconfirmed,
             doubt,
             suspect_count: suspects.clone().count() as u32,
             suspects: suspects.take(MAX_SUSPECTS).collect(),
@@ -145,7 +150,10 @@ impl Judge {
 
     /// A vantage off a flood's path is honestly calm, so only an anomaly against a calm quorum is dissent.
     pub(super) fn mark_dissent(&mut self, now: Now) {
-        if now.mono < self.gauges.next_mark || self.count.calm < self.bounds.clear_quorum {
+        if now.mono < self.gauges.next_mark
+            || self.count.calm < self.bounds.clear_quorum
+            || self.doubted.is_some()
+        {
             return;
         }
         self.gauges.next_mark = now.mono + SHOWN_FOR;

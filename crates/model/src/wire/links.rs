@@ -10,9 +10,8 @@ use crate::names::VantageId;
 
 /// A run begins with its first vantage's number, and how many it holds.
 const RUN_HEAD: usize = 5;
-/// A witness has its rises behind that.
-const SCORED_ENTRY: usize = 6;
-const LONGEST_ENTRY: usize = SCORED_ENTRY + 2;
+/// An age, the anomalous axes, the scores and the rises.
+const LONGEST_ENTRY: usize = 8;
 const AGE_STEP_MS: u64 = 9;
 /// An entry's first byte is an age, an age plus this if scores follow, or an abstention plus twice this.
 /// The highest age is past the lease, so it stands for all later ones.
@@ -71,7 +70,7 @@ pub fn write(
                 LinkReport::Voting { anomalous, scores, rises } => {
                     put(&[AGES + age, anomalous]);
                     put(&scores.to_le_bytes());
-                    put(&rises.map(|rise| rise.0)[..2 * usize::from(anomalous != 0)]);
+                    put(&rises.map(|rise| rise.0));
                 }
                 LinkReport::Abstaining(why) => put(&[2 * AGES + why as u8]),
             }
@@ -111,10 +110,9 @@ pub fn read(
             let (len, age, report) = if code < 2 * AGES {
                 let (is_quiet, scored) = (code < AGES, entry >> 8);
                 let rest = select_unpredictable(is_quiet, 0, scored);
-                let is_witness = rest as u8 != 0;
-                let rises = select_unpredictable(is_witness, (rest >> 40) as u16, 0).to_le_bytes().map(Rise);
+                let rises = ((rest >> 40) as u16).to_le_bytes().map(Rise);
                 (
-                    select_unpredictable(is_quiet, 1, SCORED_ENTRY + 2 * usize::from(is_witness)),
+                    select_unpredictable(is_quiet, 1, LONGEST_ENTRY),
                     select_unpredictable(is_quiet, code, code.wrapping_sub(AGES)),
                     LinkReport::Voting { anomalous: rest as u8, scores: (rest >> 8) as u32, rises },
                 )

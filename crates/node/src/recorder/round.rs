@@ -44,7 +44,7 @@ pub(crate) enum Input {
     PeerIsBack(ServerName),
     Finding(Time, Source, Finding),
     Tracked(Time, TrackerNews),
-    /// This server's judge hears the cell. It makes no finding if most routers export only cached flows.
+    /// This server's judge hears the cell. It makes no finding in a doubt, or if most routers export only cached flows.
     Watching(Mono, CellName),
     /// With the stamp in its header.
     Runs(Time, UnixMs, RunsPage),

@@ -184,9 +184,13 @@ fn servers_that_return_in_a_flood_read_no_clear_while_they_record_it() {
 
 #[test]
 fn unknown_says_what_a_cell_is_in_doubt_about() {
-    use floodwatch_model::view::Doubt;
+    use floodwatch_model::view::{Doubt, LinkRise};
 
+    let kind = floodwatch_model::verdict::FloodKind::Udp;
+    let vantages = vec![VantageId(901), VantageId(902)];
+    let rise = LinkRise { kind, since_ms: Default::default(), count: 9, vantages, reported_pps: 1 };
     for (doubt, words) in [
+        (Doubt::Links(rise), "short UDP has risen on 9 links of cell e1, most at vantage 901, vantage 902"),
         (Doubt::Block { prefix: "10.1.0.0/16".parse().unwrap() }, "cell e1 shows a flood within 10.1.0.0/16"),
         (Doubt::Late { vantage: VantageId(901) }, "some are late, such as vantage 901"),
     ] {

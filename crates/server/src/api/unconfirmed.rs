@@ -10,7 +10,7 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::time::{LEASE, UnixMs};
-use floodwatch_model::unconfirmed::{UnconfirmedFlood, UnconfirmedPage};
+use floodwatch_model::unconfirmed::{NO_VICTIM, UnconfirmedFlood, UnconfirmedPage};
 use ipnet::IpNet;
 use serde::Deserialize;
 use tokio::task::spawn_blocking;
@@ -41,6 +41,9 @@ pub struct Selection {
     /// Only those that the router with this number has shown.
     #[param(value_type = Option<u32>)]
     vantage: Option<VantageId>,
+    /// Also the rises on a few links, whose `victim` is null. No `prefix` or `customer` matches those.
+    #[serde(default)]
+    links: bool,
     /// Only those that had not ended before this: Unix milliseconds, or RFC 3339.
     since: Option<String>,
     /// Only those that had begun by this.
@@ -64,7 +67,7 @@ pub async fn list(
     State(api): State<Arc<Api>>,
     query: Result<Query<Selection>, QueryRejection>,
 ) -> Answer<Json<UnconfirmedPage>> {
-    let Query(Selection { region, prefix, customer, vantage, since, until, before, limit }) = query?;
+    let Query(Selection { region, prefix, customer, vantage, links, since, until, before, limit }) = query?;
     let (since, until) = parameters::period(since.as_deref(), until.as_deref())?;
     let prefix = prefix.as_deref().map(parameters::prefix).transpose()?;
     let before = before.as_deref().map(parse_rank).transpose()?;
@@ -77,7 +80,7 @@ pub async fn list(
         let overlaps = |prefix: IpNet| prefix.contains(&row.victim) || row.victim.contains(&prefix);
         let is_named = |name: &str| row.customer.as_ref().is_some_and(|own| own.eq_ignore_ascii_case(name));
         region.as_ref().is_none_or(|region| *region == row.region)
-            && prefix.is_none_or(overlaps)
+            && if row.victim == NO_VICTIM { links && prefix.is_none() } else { prefix.is_none_or(overlaps) }
             && customer.as_deref().is_none_or(is_named)
             && vantage.is_none_or(|vantage| row.entrances.contains(&vantage))
             && since.is_none_or(|since| row.last_seen_at >= since)
@@ -94,7 +97,7 @@ pub async fn list(
 /// The victims of the floods that are not over. The statuses have the newest, which another server's history gets later.
 pub(super) async fn open_victims(api: &Api) -> Answer<BTreeSet<IpNet>> {
     let (now, history) = (api.call(|node, now| node.time(now).best).await?, api.unconfirmed.clone());
-    let is_open = move |row: &Row| now.since(row.last_seen_at) < OVER_AFTER;
+    let is_open = move |row: &Row| row.victim != NO_VICTIM && now.since(row.last_seen_at) < OVER_AFTER;
     let rows = api.compute(move || history.lock().search(None, usize::MAX, is_open)).await?;
     let feed = api.node.feeds.borrow().clone();
     let statuses = feed.iter().flat_map(|feed| &feed.statuses().regions);
@@ -159,7 +162,7 @@ fn parse_rank(text: &str) -> Answer<Rank> {
 
 fn shown(row: Row, now: UnixMs) -> UnconfirmedFlood {
     UnconfirmedFlood {
-        victim: row.victim,
+        victim: (row.victim != NO_VICTIM).then_some(row.victim),
         region: row.region,
         customer: row.customer,
         began_ms: row.first_seen_at,

@@ -186,7 +186,7 @@ impl floodwatch_udp::Reader for Reader {
             judge.views(now).map(Input::View).for_each(tell);
             if self.views.is_multiple_of(VIEWS_PER_STATES) {
                 judge.states(now).for_each(|(cell, states)| tell(Input::States(cell, states)));
-                let sightings = judge.unconfirmed_sightings();
+                let sightings = judge.unconfirmed_sightings(now);
                 if !sightings.is_empty() {
                     _ = shared.unconfirmed.try_send((judge.assignment().region.clone(), sightings));
                 }

@@ -8,7 +8,7 @@ use floodwatch_model::attack::Attack;
 use floodwatch_model::groups::PrefixList;
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::time::UnixMs;
-use floodwatch_model::unconfirmed::UnconfirmedSighting;
+use floodwatch_model::unconfirmed::{NO_VICTIM, UnconfirmedSighting};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -69,10 +69,11 @@ impl History {
     ) {
         for UnconfirmedSighting { victim, entrances, reported, first_seen_at, last_seen_at } in sightings {
             let last_seen_at = last_seen_at.min(now);
+            let listed = prefixes.longest(victim).filter(|_| victim != NO_VICTIM);
             let row = Row {
                 region: region.clone(),
                 victim,
-                customer: prefixes.longest(victim).and_then(|prefix| prefix.customer.clone()),
+                customer: listed.and_then(|prefix| prefix.customer.clone()),
                 first_seen_at: first_seen_at.min(last_seen_at),
                 last_seen_at,
                 entrances,
@@ -110,7 +111,9 @@ impl History {
             // A prefix comes just before what it contains.
             let next = victims.range((region, *victim)..).next();
             let has_one_inside = next.is_some_and(|(own, net)| *own == region && victim.contains(net));
-            !has_one_inside && !around.any(|net| victims.contains(&(region, net)))
+            let has_any = || victims.iter().any(|(own, _)| *own == region);
+            let is_explained = if *victim == NO_VICTIM { has_any() } else { has_one_inside };
+            !is_explained && !around.any(|net| victims.contains(&(region, net)))
         });
     }
 

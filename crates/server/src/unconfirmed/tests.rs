@@ -172,3 +172,20 @@ proptest! {
         prop_assert!(one.changes_for_peer(mark).rows.is_empty());
     }
 }
+
+#[test]
+fn a_rise_on_links_is_kept_unless_an_attack_that_began_with_it_explains_it() {
+    let victim = floodwatch_model::unconfirmed::NO_VICTIM;
+    for (attacked, region, began_s, is_kept) in [
+        ("10.0.0.1/32", "r0", 61, false),
+        ("2001:db8::1/128", "r0", 61, false),
+        ("10.0.0.1/32", "r1", 61, true),
+        ("10.0.0.1/32", "r0", 0, true),
+    ] {
+        let mut history = History::new(1);
+        sight(&mut history, Row { victim, ..row(1, &[3, 4, 5], 60, 61) });
+        history.on_attacks(&[attack(attacked, region, began_s)]);
+        history.end_trials(at(100));
+        assert_eq!(listed(&history).len(), usize::from(is_kept), "{attacked} {region} {began_s}");
+    }
+}

@@ -28,6 +28,16 @@ fn assert_floods(outcome: &Outcome, spans: &[[f64; 2]]) {
     assert!(attacks.len() == spans.len() && is_dated && outcome.victims().is_empty(), "{outcome}");
 }
 
+/// The region reads unknown from a lease after the rise began, and clear within a second of its end.
+#[track_caller]
+fn assert_in_doubt(outcome: &Outcome, until_s: f64) {
+    let clear_s = [WARM + 1.3..until_s, until_s + 1.0..until_s + 3.0].map(|span| outcome.clear_s(span));
+    assert!(
+        outcome.history.attacks.is_empty() && clear_s == [0.0, 2.0],
+        "clear for {clear_s:?} s: {outcome}"
+    );
+}
+
 #[test]
 fn traffic_to_an_exempt_address_is_no_attack_and_leaves_the_region_clear() {
     for (vector, address) in [(Vector::Ntp, EXEMPT), (Vector::Syn, EXEMPT), (Vector::Volume, EXEMPT)] {
@@ -53,7 +63,11 @@ fn a_flood_that_fills_links_on_its_way_to_an_unlisted_address_is_an_attack() {
         [Vector::Ntp, Vector::Syn, Vector::Volume].into_iter().flat_map(|it| [(it, 8), (it, 3)])
     {
         let passing = flood(vector, OUTSIDE, 4e6).through(0..entrances).during(WARM..34.0);
-        assert_floods(&scene(38.0).with(passing).run(), &[[WARM, 34.0]]);
+        let outcome = scene(38.0).with(passing).run();
+        match (vector, entrances) {
+            (Vector::Volume, 3) => assert_in_doubt(&outcome, 34.0),
+            _ => assert_floods(&outcome, &[[WARM, 34.0]]),
+        }
     }
 }
 
@@ -72,46 +86,56 @@ fn a_hostile_class_needs_only_the_margin_beyond_the_liars() {
 }
 
 #[test]
-fn a_flood_with_no_victim_on_a_few_links_is_flagged_in_time() {
-    for ((vector, pps), layout) in [(Vector::Syn, 6e5), (Vector::Udp, 6e5), (Vector::Volume, 1.2e7)]
-        .into_iter()
-        .flat_map(|it| LAYOUTS.map(|layout| (it, layout)))
-    {
-        let few = flood(vector, EVERYWHERE, pps).through(0..5).during(WARM..32.0);
-        let few = if vector == Vector::Udp { few.bytes(60..=120) } else { few };
+fn a_hostile_flood_with_no_victim_on_a_few_links_is_flagged_in_time() {
+    for layout in LAYOUTS {
+        let few = flood(Vector::Syn, EVERYWHERE, 6e5).through(0..5).during(WARM..32.0);
         let outcome = scene(35.0).routers(40).sampling(0..5, 100).layout(layout).with(few).run();
         assert_floods(&outcome, &[[WARM, 32.0]]);
-        assert_eq!(outcome.clear_s(WARM + 0.16..32.0), 0.0, "{vector:?}: {outcome}");
+        assert_eq!(outcome.clear_s(WARM + 0.16..32.0), 0.0, "{outcome}");
     }
 }
 
 #[test]
-fn on_a_few_links_each_kind_of_traffic_has_its_own_size_and_aim() {
+fn short_udp_or_the_usual_mix_on_a_few_links_reads_unknown_wherever_it_comes_from() {
+    let game = || flood(Vector::Udp, EVERYWHERE, 6e5).bytes(60..=120);
+    for few in [game(), game().sources(1), flood(Vector::Volume, EVERYWHERE, 1.2e7)] {
+        for layout in LAYOUTS {
+            let few = few.clone().through(0..5).during(WARM..34.0);
+            assert_in_doubt(
+                &scene(37.0).routers(40).sampling(0..5, 100).layout(layout).with(few).run(),
+                34.0,
+            );
+        }
+    }
+}
+
+#[test]
+fn a_named_flood_of_short_udp_on_a_few_links_leaves_no_unknown_at_its_end() {
+    let few = flood(Vector::Udp, "10.5.5.5", 2e6).bytes(60..=120).through(0..6).during(WARM..34.0);
+    let outcome = scene(40.0).routers(40).sampling(0..6, 100).with(few).run();
+    let region = outcome.assert_victims(["10.5.5.5"]).history.clear.keys().next().unwrap();
+    assert!(outcome.history.unknown_s(region, &(WARM..40.0)) < 0.1, "{outcome}");
+}
+
+#[test]
+fn on_a_few_links_ordinary_traffic_lends_no_size_to_a_hostile_class() {
     let few = |vector, address, pps| flood(vector, address, pps).through(0..6).during(WARM..34.0);
     let scan = || few(Vector::Syn, EVERYWHERE, 3e5).during(28.0..34.0);
-    let game = few(Vector::Udp, OUTSIDE, 6e5).bytes(60..=120).sources(1);
-    for (traffic, floods) in [
-        (vec![scan(), few(Vector::Volume, EVERYWHERE, 9e5)], 1),
-        (vec![scan(), game], 0),
-        (vec![few(Vector::Volume, "10.16.0.0/14", 3e6)], 1),
-        (vec![few(Vector::Volume, "10.16.0.0/24", 3e6)], 0),
-        (vec![scan(), few(Vector::Udp, "10.16.0.0/15", 2e5).bytes(60..=120)], 1),
+    for traffic in [
+        few(Vector::Volume, EVERYWHERE, 9e5),
+        few(Vector::Udp, OUTSIDE, 6e5).bytes(60..=120).sources(1),
+        few(Vector::Udp, "10.16.0.0/15", 2e5).bytes(60..=120),
     ] {
         let scene = scene(38.0).routers(40).sampling(0..40, 128).carrier(|it| it.median_gbps = 0.035);
-        assert_floods(&scene.with_all(traffic).run(), &[[WARM, 34.0]][..floods]);
+        assert_in_doubt(&scene.with(scan()).with(traffic).run(), 34.0);
     }
 }
 
 #[test]
-fn a_flood_that_walks_from_block_to_block_is_no_service() {
-    // The number of steps in a round, the prefix of each, the seconds that each lasts, and whether that is a flood.
-    let walks = [
-        (32, "33.N.0.0/16", 0.0625, true),
-        (4, "33.N.0.0/16", 0.125, true),
-        (2, "33.N.0.0/16", 2.0, false),
-        (32, "33.1.N.0/24", 0.0625, false),
-    ];
-    for (steps, prefix, stay_s, is_flood) in walks {
+fn no_walk_from_block_to_block_reads_clear() {
+    // The number of steps in a round, the prefix of each, and the seconds that each lasts.
+    let walks = [(32, "33.N.0.0/16", 0.0625), (2, "33.N.0.0/16", 2.0), (32, "33.1.N.0/24", 0.0625)];
+    for (steps, prefix, stay_s) in walks {
         for (vector, pps) in [(Vector::Udp, 6e5), (Vector::Volume, 4e6)] {
             let step = |step: u8| {
                 let visit = flood(vector, &prefix.replace('N', &step.to_string()), pps).through(0..6);
@@ -121,18 +145,9 @@ fn a_flood_that_walks_from_block_to_block_is_no_service() {
                     .pulsed(stay_s, f64::from(steps - 1) * stay_s)
             };
             let scene = scene(38.0).routers(40).sampling(0..40, 128).carrier(|it| it.median_gbps = 0.035);
-            let outcome = scene.with_all((0..steps).map(step)).run();
-            assert_floods(&outcome, &[[WARM, 34.0]][..usize::from(is_flood)]);
+            assert_in_doubt(&scene.with_all((0..steps).map(step)).run(), 34.0);
         }
     }
-}
-
-#[test]
-#[should_panic(expected = "passes for a service")]
-fn known_bug_a_flood_on_few_links_is_missed_if_it_comes_from_one_block() {
-    let few = flood(Vector::Udp, EVERYWHERE, 1e6).bytes(60..=120).sources(1).through(0..5);
-    let outcome = scene(34.0).routers(40).with(few.during(WARM..33.0)).run();
-    assert!(!outcome.history.attacks.is_empty(), "it passes for a service");
 }
 
 #[test]

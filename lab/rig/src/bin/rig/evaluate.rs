@@ -25,7 +25,7 @@ pub struct Options {
     /// The share of the datagrams between senders and servers that is lost, each way, after the warm-up
     #[arg(long, value_name = "SHARE")]
     report_loss: Option<f64>,
-    /// List this many wrong answers of each run, and as many missed floods that gave 15 samples
+    /// List this many wrong answers of each run, and as many missed floods that gave 15 samples and reasons for unknown
     #[arg(long, value_name = "N", default_value_t = 0)]
     list: usize,
     /// Also give the figures by the floods' size and samples, and count the harmless events
@@ -63,5 +63,9 @@ fn listed(name: &str, outcome: &Outcome, options: &Options) -> Row {
     row.score.wrong.iter().take(most).for_each(|wrong| println!("{name}, {title}: {wrong}"));
     let misses = row.score.floods.iter().filter(|it| it.took_s.is_none() && it.samples >= ENOUGH_SAMPLES);
     misses.take(most).for_each(|flood| println!("{name}, {title}: not caught: {}", flood.what));
+    let reasons = outcome.history.reasons.iter().filter(|(_, span)| span.end > 0.0);
+    reasons
+        .take(most)
+        .for_each(|(reason, span)| println!("{name}, {title}: unknown in {span:.1?}: {reason}"));
     row
 }
