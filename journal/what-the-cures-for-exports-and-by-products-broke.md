@@ -19,6 +19,11 @@ An independent test, run by a model, played the scenes next to those that 0.8.0'
 - **A crowd on many hosts.** 24 or 40 UDP servers of 150,000 to 300,000 packets a second, which start together in one /16, read unknown for 10 to 21 s. Up to 16 do not.
 - **Exports lost in bursts** of 0.2 to 1 s. A flood that begins in one is now dated from the burst's end, where 0.7.0 was within 0.12 s, and its end is shown about a second later. In return its peak is within 2%, where it was up to 69% too high. Behind caches nothing has changed: a peak can be half of the truth, and an attack can stay open while the bursts go on.
 
+## Two of those, mended later
+
+- **The port that is sampled in part.** A true pool can be told from a reckoned one after all, and with no threshold: each step of a reckoned pool is a multiple of the rate. If most steps are not, and the pool agrees with the samples, a second count bears the rate out. What else the port counts then never reached the sampler. A port whose samples have once matched its counter is still held to it, which shows hidden drops. The test's agent had a pool that grew by multiples, so it now plays both kinds, and the reckoned one still abstains. It costs one division for each sampler in a datagram.
+- **The second IPFIX sampler.** Counts are held against the records only if some record has named their sampler, or either names none. A wrong rate in the records or the roster still shows.
+
 ## The first peak
 
 | flood, in packets a second | first size in 0.7.0 | now |

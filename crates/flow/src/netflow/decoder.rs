@@ -10,6 +10,7 @@ use super::flow::{Counting, Flow, TRAFFIC_FIELDS};
 use super::message::{Message, is_padding, next_set, take_u16};
 use super::numbering::Step;
 use super::rates::{self, Origin, RATE_FIELDS};
+use super::sampler_counts::SamplerSet;
 use super::sessions::{Admitted, Sessions};
 use super::template::{FIRST_ID, Template, V5};
 use super::templates::Templates;
@@ -29,7 +30,9 @@ pub struct Decoder {
     pub(crate) roster: ExportSettings,
     /// How long the datagram in hand has been on its way. Its flows' ages count from its export.
     pub(super) transit: Micros,
-    /// The highest sampling rate that any sampler's own counts show, or zero.
+    /// The samplers that its records have named.
+    samplers_in_use: SamplerSet,
+    /// The highest sampling rate that their own counts show, or zero.
     pub(super) counted_rate: f32,
     /// Changes with anything that a record's rate depends on.
     revision: u64,
@@ -227,12 +230,15 @@ impl Decoder {
                     && is_zero(Field::Sampler)
                     && RATE_FIELDS.into_iter().all(is_zero);
             }
+            self.samplers_in_use.add(flow.origin.sampler);
             each(Part::Flow(flow));
         }
         if template.is_options && fields.has(Field::PacketsObserved) {
             sessions[place].sampler_counts.forget_removed(now);
-            self.counted_rate =
-                sessions.iter().map(|it| it.sampler_counts.coarsest_rate()).fold(0.0, f32::max);
+            self.counted_rate = sessions
+                .iter()
+                .map(|it| it.sampler_counts.coarsest_rate(self.samplers_in_use))
+                .fold(0.0, f32::max);
         }
         Ok(())
     }

@@ -11,6 +11,22 @@ const MAX_SAMPLERS: usize = 2048;
 /// A sampler whose counts no longer come has been removed. Routers repeat their options every half hour by default.
 const MEMORY: Micros = 3600 * SECOND;
 
+/// Samplers, by the last six bits of their numbers.
+#[derive(Clone, Copy, Default)]
+pub struct SamplerSet(u64);
+
+impl SamplerSet {
+    /// What names no sampler may be of any.
+    #[inline]
+    pub fn add(&mut self, sampler: Option<u64>) {
+        self.0 |= sampler.map_or(u64::MAX, |number| 1 << (number % 64));
+    }
+
+    pub fn meets(self, other: Self) -> bool {
+        self.0 & other.0 != 0
+    }
+}
+
 /// One exporting process's.
 #[derive(Default)]
 pub struct SamplerCounts {
@@ -24,6 +40,7 @@ struct Counted {
     observed: u64,
     selected: u64,
     rate: f32,
+    sampler: SamplerSet,
 }
 
 impl SamplerCounts {
@@ -45,6 +62,7 @@ impl SamplerCounts {
         let counted =
             self.samplers.entry(key).or_insert(Counted { observed, selected, ..Counted::default() });
         counted.heard = now;
+        counted.sampler.add(fields.has(Field::Sampler).then(|| values[Field::Sampler]));
         match observed.checked_sub(counted.observed).zip(selected.checked_sub(counted.selected)) {
             Some((_, taken)) if (taken as f32) < COUNTED_SAMPLES => return,
             Some((seen, taken)) => counted.rate = seen as f32 / taken as f32,
@@ -57,7 +75,8 @@ impl SamplerCounts {
         self.samplers.retain(|_, it| now <= it.heard + MEMORY);
     }
 
-    pub fn coarsest_rate(&self) -> f32 {
-        self.samplers.values().map(|it| it.rate).fold(0.0, f32::max)
+    /// A sampler whose records go to another collector says nothing about those `in_use`.
+    pub fn coarsest_rate(&self, in_use: SamplerSet) -> f32 {
+        self.samplers.values().filter(|it| it.sampler.meets(in_use)).map(|it| it.rate).fold(0.0, f32::max)
     }
 }

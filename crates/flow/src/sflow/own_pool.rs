@@ -17,11 +17,23 @@ pub struct OwnPool {
     from: Micros,
     chosen: f32,
     due: f32,
+    /// The pool's steps that were no multiple of the rate, less those that were.
+    uneven_steps: i32,
+    /// Whether the last trial matched by a count of packets. Many agents only add their rate for each sample.
+    pub bears_rate_out: bool,
     /// The latest run of trials that matched.
     matched: Range<Micros>,
 }
 
 impl OwnPool {
+    /// Takes the pool's growth in one datagram.
+    #[inline]
+    pub fn on_step(&mut self, packets: u32, stated_rate: u32) {
+        if packets > 0 {
+            self.uneven_steps += if packets.is_multiple_of(stated_rate) { -1 } else { 1 };
+        }
+    }
+
     /// Takes one datagram's samples, and the time since the sampler's datagram before.
     #[inline]
     pub fn add(&mut self, span: Range<Micros>, chosen: f32, due: f32) {
@@ -30,7 +42,9 @@ impl OwnPool {
         }
         (self.chosen, self.due) = (self.chosen + chosen, self.due + due);
         if self.chosen >= TRIAL_SAMPLES && span.end >= self.from + TRIAL {
-            if MATCHING.contains(&(self.due / self.chosen)) {
+            let matches = MATCHING.contains(&(self.due / self.chosen));
+            self.bears_rate_out = std::mem::take(&mut self.uneven_steps) > 0 && matches;
+            if matches {
                 let start = if self.matched.end == self.from { self.matched.start } else { self.from };
                 self.matched = start..span.end;
             }

@@ -29,6 +29,8 @@ pub struct Sampled {
     pub packets: u32,
     /// Whether the port surely samples what comes in. Otherwise it may sample only what leaves.
     pub is_incoming: bool,
+    /// Whether the sampler's own count of packets agrees. What else the port counts never reaches the sampler.
+    pub is_borne_out: bool,
 }
 
 struct Poll {
@@ -47,6 +49,7 @@ struct Poll {
 impl Ports {
     #[inline(never)]
     pub fn on_count(&mut self, now: Micros, count: PortCount, sampled: Option<Sampled>, sampling_rate: f32) {
+        let is_borne_out = sampled.is_some_and(|it| it.is_borne_out);
         let (is_incoming, sampled) = (sampled.is_some_and(|it| it.is_incoming), sampled.map(|it| it.packets));
         let mut poll = Poll { at: now, count, sampled, per_second: None, has_matched: false, short_until: 0 };
         match self.polls.get(&count.port) {
@@ -64,7 +67,9 @@ impl Ports {
                     poll.has_matched |= came > enough && came < 2.0 * sampled;
                     let left =
                         since(count.sent, earlier.count.sent).filter(|_| !is_incoming && !poll.has_matched);
-                    if left.map_or(came, |left| left.min(came)) > enough.max(COUNTER_SHORTFALL * sampled) {
+                    let is_sampled_in_part = is_borne_out && !poll.has_matched;
+                    let counted = left.map_or(came, |left| left.min(came));
+                    if !is_sampled_in_part && counted > enough.max(COUNTER_SHORTFALL * sampled) {
                         poll.short_until = now + 2 * interval;
                     }
                 }

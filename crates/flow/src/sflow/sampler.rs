@@ -38,7 +38,7 @@ pub struct Sampler {
     drops_grew: Micros,
     pool: Pool,
     pub shortfall: Shortfall,
-    own_pool: OwnPool,
+    pub own_pool: OwnPool,
     /// The packets that its samples have stood for. It wraps, as a port's own count does.
     pub packets: u32,
 }
@@ -133,6 +133,7 @@ impl Sampler {
         if is_pool_fresh && numbered as f32 <= part.made && self.shortfall.is_plain(&part) {
             counted = counted.max(due * share(self.heard));
         }
+        self.own_pool.on_step(packets, self.stated);
         self.own_pool.add(self.heard..now, part.made + part.declared, due);
         counted = counted.max(self.shortfall.add(part, now - self.heard, is_pool_fresh));
         (self.settled, self.heard) = (self.newest, now);

@@ -132,7 +132,11 @@ impl Samplers {
         if let Some((came, left)) = count.packets.zip(count.sent) {
             sampler.ways.sides.on_poll(now, [came, left, sampler.packets]);
         }
-        Some(Sampled { packets: sampler.packets, is_incoming: sampler.ways.has_sampled_incoming() })
+        Some(Sampled {
+            packets: sampler.packets,
+            is_incoming: sampler.ways.has_sampled_incoming(),
+            is_borne_out: sampler.own_pool.bears_rate_out,
+        })
     }
 
     /// Turns the stated rates of the datagram's samples into weights, of zero where there is no credible rate.

@@ -217,8 +217,7 @@ fn nor_does_one_that_a_samplers_own_counts_contradict() {
 
 /// Its records go to another collector.
 #[test]
-#[should_panic(expected = "NoRate")]
-fn known_bug_the_counts_of_a_second_and_coarser_sampler_contradict_the_first() {
+fn the_counts_of_a_second_and_coarser_sampler_do_not_contradict_the_first() {
     let mut exporter = Exporter::new(Ipfix);
     let export = |ms: u64| {
         let sampler = |(id, one_in)| {
@@ -239,10 +238,14 @@ fn known_bug_the_counts_of_a_second_and_coarser_sampler_contradict_the_first() {
 
 /// A tenth of its packets are in the VLAN that is sampled.
 #[test]
-#[should_panic(expected = "NoRate")]
-fn known_bug_the_counters_of_a_port_that_is_sampled_in_part_contradict_its_rate() {
+fn a_port_that_is_sampled_in_part_supports_clear_if_a_true_pool_bears_its_rate_out() {
     let counts = |ms| vec![two_way_sample(5, [4000 * ms, 4000 * ms])];
-    play(with_polls(Agent::default().run(0..70_000), counts)).assert_status(21_100..69_000, Ok(()));
+    let counting: Telling = |_, head| vec![Head { pool: head.pool + head.sequence * 7919 % 997, ..head }];
+    let reckoning: Telling = |_, head| vec![head];
+    for (tell, status) in [(counting, Ok(())), (reckoning, Err(NoRate))] {
+        let agent = Agent { tell, ..Agent::default() };
+        play(with_polls(agent.run(0..70_000), counts)).assert_status(21_100..69_000, status);
+    }
 }
 
 #[test]
