@@ -79,6 +79,7 @@ pub fn collector(topology: &Topology, key: SenderKey, number: u32) -> Collector 
         tunnel_ends: Arc::default(),
         relays: false,
         ring_bytes: None,
+        lockstep_seed: None,
         threads: Default::default(),
         cells: vec![cell],
     };

@@ -10,7 +10,7 @@ use floodwatch_model::sample::{Delivery, Protection, Sample};
 use floodwatch_model::shape::{Class, FULL_SEGMENT};
 use floodwatch_rule::survey::Header;
 
-use crate::chance::Dice;
+use crate::chance::{Dice, mix};
 use crate::listing::{Listed, ListingCache};
 use crate::sampling::{Breadth, SamplingPolicy};
 use crate::time::{Ms, millis};
@@ -221,13 +221,22 @@ pub struct Intake {
     list: Arc<PrefixList>,
     listings: ListingCache,
     dice: Dice,
+    /// Whether each delivery sets the dice by its own times. Any intake with the same clock then keeps the same of its
+    /// samples, whatever else it hears. It is for comparing two layouts' records, and off so that the dice are secret.
+    pub is_in_lockstep: bool,
     protections: Vec<Protection>,
 }
 
 impl Intake {
     /// `seed` must be secret.
     pub fn new(list: Arc<PrefixList>, seed: u64) -> Self {
-        Self { list, listings: ListingCache::new(seed), dice: Dice { state: seed }, protections: Vec::new() }
+        Self {
+            list,
+            listings: ListingCache::new(seed),
+            dice: Dice { state: seed },
+            is_in_lockstep: false,
+            protections: Vec::new(),
+        }
     }
 
     /// Call it before the tracker is given them, so that a new prefix misses none of the samples that it learns from.
@@ -245,6 +254,9 @@ impl Intake {
     #[inline]
     pub fn thin(&mut self, delivery: &Delivery, out: &mut Vec<Survivor>) {
         self.protections.clear();
+        if self.is_in_lockstep {
+            self.dice.state = mix(delivery.from.0.as_nanos() as u64, !delivery.to.0.as_nanos() as u64);
+        }
         let until = millis(delivery.to);
         let span_ms = (until - millis(delivery.from)).max(0);
         let is_spread = delivery.is_slow || span_ms > LONGEST_DATAGRAM_MS;

@@ -140,6 +140,9 @@ impl Cluster {
     /// Then it chooses t0, and announces it.
     pub async fn warm_up(&mut self, mut progress: impl FnMut(usize)) -> Result<UnixUs> {
         self.await_clear(&mut progress).await?;
+        // By now every vantage is heard.
+        self.warm = self.warm.max(clock::now() + NOTICE + self.stage.world.learning_time());
+        self.await_clear(&mut progress).await?;
         if self.stage.scenario().has_fault(&[Action::Rollback]) {
             self.servers.iter_mut().try_for_each(Daemon::snapshot)?;
             self.await_clear(&mut progress).await?;

@@ -86,7 +86,11 @@ pub fn start(
 pub fn run(shared: &Shared, stage: Stage, share: Range<usize>, linger: Duration) -> Result<()> {
     if let Some(t0) = shared.t0() {
         let lead_s = t0.seconds_from(clock::now());
-        ensure!(lead_s > WARM_UP.as_secs_f64(), "t0 is {lead_s:.1} s away, too soon to learn what is normal");
+        let least_s = (WARM_UP + stage.world.learning_time()).as_secs_f64();
+        ensure!(
+            lead_s > least_s,
+            "t0 is {lead_s:.1} s away, too soon to learn what is normal: that takes {least_s} s"
+        );
     }
     let mut player = Player::new(&stage, share.clone())?;
     let t0 = loop {
@@ -149,7 +153,7 @@ struct Network {
     /// Whether the next arrival is sooner than the sending thread knows.
     has_new_first: bool,
     /// Those that have arrived, and are yet to be heeded.
-    notes: Vec<Vec<u8>>,
+    notes: Vec<(usize, Vec<u8>)>,
     delay: Duration,
     plan: Plan,
     tally: Generated,
@@ -207,7 +211,7 @@ impl Player {
                 }
                 lock().take_notes(now);
                 let notes = std::mem::take(&mut lock().notes);
-                notes.iter().for_each(|note| self.fleet.on_note(note));
+                notes.iter().for_each(|(server, note)| self.fleet.on_note(*server, note));
                 self.fleet.step(self.fleet.next_due(), |page| lock().post(page));
                 if std::mem::take(&mut lock().has_new_first) {
                     courier.thread().unpark();
@@ -258,7 +262,7 @@ impl Network {
                 Travelling::Page { server, page } if is_free(server, DEAFENS) => pages.push(page),
                 Travelling::Note { server, bytes } if is_free(server, &[Action::Isolate]) => {
                     self.tally.notes += 1;
-                    self.notes.push(bytes);
+                    self.notes.push((server, bytes));
                 }
                 _ => {}
             }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use floodwatch_judge::{Judges, Output};
+use floodwatch_judge::{Judges, Output, RegionJudge};
 use floodwatch_model::finding::Finding;
 use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::link::{Alarm, LinkReport};
@@ -79,8 +79,9 @@ impl Rig {
     pub fn new(scenario: &Scenario, tests: Tests) -> Self {
         let world = World::new(scenario);
         let topology = world.topology(1).expect("a checked scenario has a valid topology");
-        let start = Self::start(scenario.seed);
-        let t0 = start + Self::LEAD;
+        let t0 = Self::start(scenario.seed) + Self::LEAD;
+        let start =
+            t0 - Self::LEAD - if tests == Tests::Both { world.learning_time() } else { Duration::ZERO };
         let new = if tests == Tests::Both { Fleet::with_a_past } else { Fleet::new };
         let mut fleet = new(&world, &topology, &SECRET, 0..scenario.fleet.vantages, start);
         fleet.set_t0(t0);
@@ -96,7 +97,7 @@ impl Rig {
             }
         });
         let mut servers: Vec<_> =
-            topology.servers().iter().map(|it| Judges::new(&topology, &it.name, &SECRET)).collect();
+            topology.servers().iter().map(|it| Judges::relayed(&topology, &it.name, &SECRET, true)).collect();
         servers.iter_mut().flat_map(Judges::regions).for_each(|judge| judge.set_alarm(Alarm::Closed));
         Self {
             courts: courts.collect(),
@@ -150,7 +151,7 @@ impl Rig {
         let (mut notes, mut is_urgent) = (Vec::new(), false);
         let mut hear = |server: usize, page: &[u8]| {
             let header = Envelope::parse(page).expect("even liars send whole pages").header;
-            let (judges, answer) = (&mut servers[server], |note: &[u8]| notes.push(note.to_vec()));
+            let (judges, answer) = (&mut servers[server], |note: &[u8]| notes.push((server, note.to_vec())));
             let taken = ledger.on_datagram(judges, true_clocks(*time), page, answer);
             is_urgent |= header.is_urgent;
             if server == 0 && header.kind == Kind::Links && taken.is_ok() {
@@ -162,7 +163,7 @@ impl Rig {
             arrives => in_flight.entry(arrives).or_default().push((datagram.server, datagram.bytes.to_vec())),
         });
         in_flight.remove(time).into_iter().flatten().for_each(|(server, page)| hear(server, &page));
-        notes.iter().for_each(|note| fleet.on_note(note));
+        notes.iter().for_each(|(server, note)| fleet.on_note(*server, note));
         is_urgent
     }
 
@@ -170,8 +171,13 @@ impl Rig {
         let mut outputs = Vec::new();
         let mut runs: Vec<_> = self.ledger.runs.drain(..).map(|(region, run)| (None, region, run)).collect();
         for (server, judges) in self.servers.iter_mut().enumerate() {
-            for news in judges.regions().iter_mut().filter_map(|it| it.poll_trackers(true_clocks(self.time)))
-            {
+            let weigh = |judge: &mut RegionJudge| {
+                let turn = judge
+                    .owners()?
+                    .weigh(true_clocks(self.time), |_, recall| self.fleet.on_note(server, recall));
+                judge.on_turn(true_clocks(self.time), turn)
+            };
+            for news in judges.regions().iter_mut().filter_map(weigh) {
                 let now = TrackerNews::clock().date(true_clocks(self.time).mono);
                 let dated = |run: Run| Run { last_seen_at: self.time - now.since(run.last_seen_at), ..run };
                 runs.extend(news.runs.into_iter().map(|run| (Some(server), news.region.clone(), dated(run))));

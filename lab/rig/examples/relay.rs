@@ -1,4 +1,4 @@
-//! Prints the tables of journal/the-relay.md: forwarding and the relay, on the same traffic.
+//! Prints the tables of journal/the-relay.md: twins and relayed layouts, on the same traffic.
 
 use floodwatch_rig::Machines;
 use floodwatch_rig::prelude::*;
@@ -30,7 +30,7 @@ fn main() {
     };
     let scene = Scene::new(36.0).servers(1).checked_every(999);
     carpets("twins", scene.clone());
-    layouts(&scene).for_each(|(name, scene)| carpets(&name, scene));
+    layouts(&scene).for_each(|(name, scene)| carpets(name, scene));
 
     for (loss, calm_gbps) in [(0.0, 0.7), (0.95, 0.7), (0.95, 2.8)] {
         println!(
@@ -40,7 +40,7 @@ fn main() {
         let scene = scene
             .carrier(|it| it.median_gbps = 4.0 * calm_gbps)
             .fault(20.0..99.0, Fault::Lossy(SERVERS, loss));
-        for (name, scene) in [("twins".into(), scene.clone())].into_iter().chain(layouts(&scene)) {
+        for (name, scene) in [("twins", scene.clone())].into_iter().chain(layouts(&scene)) {
             let cell = |samples_per_s: f64| {
                 let syn = |to: &str| flood(Vector::Syn, to, samples_per_s * 4096.0).during(WARM..99.0);
                 let mut delays = delays(&scene, "2.3/32", syn);
@@ -56,14 +56,9 @@ fn main() {
     }
 }
 
-/// Forwarding can only have this small fleet's own budget.
-fn layouts(scene: &Scene) -> impl Iterator<Item = (String, Scene)> {
-    FLEETS.into_iter().flat_map(move |(name, layout, pages_per_router_s)| {
-        let scene = scene.clone().layout(layout);
-        let forwarded = pages_per_router_s.is_none().then(|| (format!("{name}, forwarded"), scene.clone()));
-        forwarded
-            .into_iter()
-            .chain([(format!("{name}, relayed"), scene.relayed(Relay { pages_per_router_s }))])
+fn layouts(scene: &Scene) -> impl Iterator<Item = (&'static str, Scene)> {
+    FLEETS.into_iter().map(|(name, layout, pages_per_router_s)| {
+        (name, scene.clone().layout(layout).relayed(Relay { pages_per_router_s }))
     })
 }
 

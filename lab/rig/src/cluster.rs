@@ -17,8 +17,8 @@ use rand::{RngCore, SeedableRng};
 use self::network::{Letter, Network};
 pub(crate) use self::tape::Tape;
 use crate::history::Reader;
-use crate::program::{Collector, Config, Disk, Machine, Program, Server, Shell};
-use crate::{Change, Deployment, Fault, History, Plot};
+use crate::program::{Collector, Config, Disk, Machine, Message, Program, Server, Shell};
+use crate::{Change, Deployment, Fault, History, Lockstep, Plot};
 
 /// The true time at the start of the warm-up. The generator's routers keep the same time.
 const START: UnixMs = UnixMs(1_800_000_000_000);
@@ -40,6 +40,7 @@ pub struct Cluster {
     /// For what the daemons draw at each start.
     rng: SmallRng,
     warm_up_s: f64,
+    step: Duration,
     elapsed: Duration,
     work: Vec<Work>,
     checked_every: u32,
@@ -87,7 +88,7 @@ struct Host {
     revision: u64,
     is_paused: bool,
     clock_error_ms: i64,
-    /// Its monotonic clock read this at the start. No two agree, so a program cannot rely on that.
+    /// Its monotonic clock read this at the start. As a rule no two agree, so a program cannot rely on that.
     uptime: Duration,
 }
 
@@ -107,9 +108,10 @@ impl Cluster {
         Self {
             config: config(&deployment, 1),
             plot,
-            hosts: machines.map(|machine| Host::new(machine, &mut rng)).collect(),
+            hosts: machines.map(|machine| Host::new(machine, deployment.lockstep, &mut rng)).collect(),
             network: Network::new(deployment.rtt_ms, rng.next_u64()),
             reader: Reader::new(START + Duration::from_secs_f64(warm_up_s)),
+            step: deployment.lockstep.map_or(STEP, |_| Lockstep::STEP),
             deployment,
             rng,
             warm_up_s,
@@ -133,8 +135,8 @@ impl Cluster {
 
     /// Runs until `elapsed_s` after the start of the warm-up.
     pub fn advance(&mut self, elapsed_s: f64) {
-        while (self.elapsed + STEP).as_secs_f64() <= elapsed_s {
-            self.elapsed += STEP;
+        while (self.elapsed + self.step).as_secs_f64() <= elapsed_s {
+            self.elapsed += self.step;
             self.step();
         }
     }
@@ -161,7 +163,7 @@ impl Cluster {
         let work = self.work.last_mut().expect("each step has its tick");
         work.collectors += between - began;
         work.servers += cpu_time() - between;
-        if self.elapsed.as_millis().is_multiple_of((STEP * self.checked_every).as_millis()) {
+        if self.elapsed.as_millis().is_multiple_of((self.step * self.checked_every).as_millis()) {
             self.hosts.iter().flat_map(|host| &host.program).for_each(|program| program.check_invariants());
         }
     }
@@ -187,7 +189,7 @@ impl Cluster {
     }
 
     fn follow_plot(&mut self, at_s: f64) {
-        let mut is_news = self.elapsed == STEP;
+        let mut is_news = self.elapsed == self.step;
         while let Some((_, change)) = self.plot.changes.pop_if(|(due_s, _)| *due_s <= at_s) {
             change.apply(&mut self.deployment);
             self.config = config(&self.deployment, self.config.topology.revision() + 1);
@@ -254,6 +256,12 @@ impl Cluster {
         let Some(mut program) = host.program.take_if(|_| !host.is_paused) else { return };
         let (mut inbox, uptime) = (std::mem::take(&mut host.inbox), host.uptime);
         let seed = (std::mem::replace(&mut host.revision, revision) != revision).then(|| self.rng.next_u64());
+        if let Some(lockstep) = self.deployment.lockstep {
+            inbox.make_contiguous().sort_by_key(|letter| match letter.message {
+                Message::Export { vantage, .. } => lockstep.rank(vantage),
+                _ => 0,
+            });
+        }
         self.in_shell(place, |shell| {
             seed.into_iter().for_each(|seed| program.revise(shell, seed));
             for (place, Letter { due, message, .. }) in inbox.drain(..).enumerate() {
@@ -300,11 +308,12 @@ fn config(deployment: &Deployment, revision: u64) -> Config {
         are_disks_stuck: false,
         overloads: Vec::new(),
         relay: deployment.relay,
+        lockstep_seed: deployment.lockstep.map(|it| it.seed),
     }
 }
 
 impl Host {
-    fn new(machine: Machine, rng: &mut SmallRng) -> Self {
+    fn new(machine: Machine, lockstep: Option<Lockstep>, rng: &mut SmallRng) -> Self {
         Self {
             machine,
             program: None,
@@ -313,7 +322,7 @@ impl Host {
             revision: 0,
             is_paused: false,
             clock_error_ms: 0,
-            uptime: Duration::from_millis(rng.next_u32().into()),
+            uptime: lockstep.map_or(Duration::from_millis(rng.next_u32().into()), |it| it.uptime),
         }
     }
 

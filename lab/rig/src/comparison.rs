@@ -1,9 +1,7 @@
 //! Whether two clusters made the same record of the same traffic.
 //!
-//! Each tracker thins its samples by its own dice, and takes its turns at its own times. So dates and sizes are held
+//! As a rule each tracker has its own dice, and takes its turns at its own times. So dates and sizes are held
 //! only to what that can change.
-
-use ipnet::IpNet;
 
 use crate::{Attack, Outcome};
 
@@ -16,9 +14,20 @@ impl Outcome {
     /// The attacks on victims that only one of the two has, with those vectors, entrances, dates and sizes. When each was
     /// shown does not count.
     pub fn differences(&self, other: &Self) -> Vec<String> {
+        self.unmatched(other, are_alike)
+    }
+
+    /// The same with no tolerance, for two clusters in lockstep.
+    pub(crate) fn inequalities(&self, other: &Self) -> Vec<String> {
+        let record =
+            |it: &Attack| (it.victim, it.vectors.clone(), it.basis, it.routers, it.dated.clone(), it.peak);
+        self.unmatched(other, |one, other| record(one) == record(other))
+    }
+
+    fn unmatched(&self, other: &Self, matches: impl Fn(&Attack, &Attack) -> bool) -> Vec<String> {
         let (mut unmatched, mut differences) = (other.attacks(), Vec::new());
         for attack in self.attacks() {
-            match unmatched.iter().position(|it| are_alike(attack, it)) {
+            match unmatched.iter().position(|it| matches(attack, it)) {
                 Some(place) => _ = unmatched.remove(place),
                 None => differences.push(describe(self, attack)),
             }
@@ -26,29 +35,13 @@ impl Outcome {
         differences.extend(unmatched.into_iter().map(|attack| describe(other, attack)));
         differences
     }
-
-    /// For several plays of each of two clusters: the victims of which no play of the one has the record that some play of
-    /// the other has.
-    pub fn lasting_differences(plays: &[Self], others: &[Self]) -> Vec<String> {
-        let agree_on = |victim| {
-            let are_same = |one: &Self, other: &Self| {
-                let [one, other] = [one, other].map(|it| it.attacks_on(victim));
-                one.len() == other.len() && one.iter().zip(other).all(|(one, other)| are_alike(one, other))
-            };
-            plays.iter().any(|one| others.iter().any(|other| are_same(one, other)))
-        };
-        let firsts = [&plays[0], &others[0]].into_iter();
-        let attacks = firsts.flat_map(|outcome| outcome.attacks().into_iter().map(move |it| (outcome, it)));
-        attacks.filter(|(_, it)| !agree_on(it.victim)).map(|(outcome, it)| describe(outcome, it)).collect()
-    }
-
-    fn attacks_on(&self, victim: Option<IpNet>) -> Vec<&Attack> {
-        self.history.attacks.iter().filter(|attack| attack.victim == victim).collect()
-    }
 }
 
 fn describe(outcome: &Outcome, attack: &Attack) -> String {
-    format!("{}: {attack}, {:?} through {} routers", outcome.title, attack.basis, attack.routers)
+    format!(
+        "{}: {attack}, {} bps, {:.3?}, {:?} through {} routers",
+        outcome.title, attack.peak.bps, attack.dated, attack.basis, attack.routers
+    )
 }
 
 fn are_alike(one: &Attack, other: &Attack) -> bool {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use floodwatch_model::export::ExportSettings;
 use floodwatch_model::groups::{Listing, PrefixList, Tolerance};
@@ -27,6 +28,7 @@ pub struct Deployment {
     pub tunnel_ends: Vec<IpNet>,
     /// The round trip between any two collectors or servers.
     pub rtt_ms: f64,
+    pub lockstep: Option<Lockstep>,
     /// None if senders forward the keys that rise, as the daemons do.
     pub relay: Option<Relay>,
 }
@@ -36,6 +38,28 @@ pub struct Deployment {
 pub struct Relay {
     /// The pages a second that each router adds to its sender's budget, as in a larger fleet. None is this fleet's own.
     pub pages_per_router_s: Option<f64>,
+}
+
+/// Takes away the chance by which two layouts' owners would differ. Each then gets the same samples and watermarks, in
+/// the same order and the same turns, and throws the same dice.
+#[derive(Clone, Copy, Debug)]
+pub struct Lockstep {
+    /// What every machine's monotonic clock reads at the start.
+    pub uptime: Duration,
+    /// That of every tracker.
+    pub seed: u64,
+    /// A collector reads each step's exports in the order in which this layout's senders would relay them.
+    pub order: Layout,
+}
+
+impl Lockstep {
+    /// As long as a sender gathers a page, so that every step has its pages and its turn.
+    pub(crate) const STEP: Duration = Duration::from_millis(20);
+
+    pub(crate) fn rank(&self, vantage: VantageId) -> usize {
+        let router = vantage.0 as usize - 1;
+        self.order.collectors_of(router).first().copied().unwrap_or(router)
+    }
 }
 
 /// A router's row of the roster.
@@ -108,7 +132,8 @@ impl Deployment {
             prefixes: carrier.prefix_list().into(),
             tunnel_ends: Vec::new(),
             rtt_ms: scenario.network.rtt_ms,
-            relay: None,
+            lockstep: None,
+            relay: Some(Relay::default()),
         }
     }
 

@@ -31,7 +31,7 @@ pub mod score;
 pub mod spans;
 
 pub use cluster::{Cluster, Work};
-pub use deployment::{Deployment, Layout, Placement, Relay};
+pub use deployment::{Deployment, Layout, Lockstep, Placement, Relay};
 pub use fault::{Change, Fault, Machines, Plot};
 pub use history::{Attack, History};
 pub use outcome::Outcome;

@@ -62,6 +62,7 @@ pub(crate) struct Config {
     /// As in [`crate::Fault::Overloaded`].
     pub overloads: Vec<(Machines, f64)>,
     pub relay: Option<Relay>,
+    pub lockstep_seed: Option<u64>,
 }
 
 /// One sender's part of one cell.

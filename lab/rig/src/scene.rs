@@ -12,7 +12,7 @@ use floodwatch_synth::scenario::{Format, Routers};
 
 use crate::cluster::Tape;
 use crate::spans::Span;
-use crate::{Change, Cluster, Deployment, Fault, Layout, Outcome, Plot, Relay};
+use crate::{Change, Cluster, Deployment, Fault, Layout, Lockstep, Outcome, Plot, Relay};
 
 /// By this second of a [`Scene::new`], every baseline is warm.
 pub const WARM: f64 = 30.0;
@@ -45,8 +45,7 @@ pub struct Scene {
     layout: Option<Layout>,
     listings: Option<Vec<Listing>>,
     relay: Option<Relay>,
-    /// Added to the seed for what the daemons and the network draw.
-    luck: u64,
+    lockstep: Option<Lockstep>,
     plot: Plot,
     checked_every: u32,
 }
@@ -86,8 +85,8 @@ impl Scene {
             settings: Vec::new(),
             layout: None,
             listings: None,
-            relay: None,
-            luck: 0,
+            relay: Some(Relay::default()),
+            lockstep: None,
             plot: Plot::default(),
             checked_every: 1,
         })
@@ -165,9 +164,10 @@ impl Scene {
         Self { relay: Some(relay), ..self }
     }
 
-    /// The routers make the same datagrams, and the daemons and the network throw other dice.
-    pub fn luck(self, luck: u64) -> Self {
-        Self { luck, ..self }
+    /// It also takes the delay out of the network, and the limit off the senders' budget.
+    pub(crate) fn in_lockstep(self, lockstep: Lockstep) -> Self {
+        let relay = self.relay.map(|_| Relay { pages_per_router_s: Some(400.0) });
+        Self { lockstep: Some(lockstep), relay, ..self }.scenario(|it| it.network.rtt_ms = 0.0)
     }
 
     pub fn listing(self, listings: impl IntoIterator<Item = Listing>) -> Self {
@@ -217,8 +217,7 @@ impl Scene {
 
     fn play(&self, variants: Vec<Plot>, is_taped: bool) -> Vec<(Outcome, Option<Tape>)> {
         let script = Arc::new(self.script());
-        let (deployment, seed) =
-            (self.deployment(&script.carrier), self.scenario.seed.wrapping_add(self.luck << 40));
+        let (deployment, seed) = (self.deployment(&script.carrier), self.scenario.seed);
         let warm_up_s = script.carrier.table.warm_up_s;
         let cluster =
             |plot| Cluster::new(deployment.clone(), plot, warm_up_s, seed).checked_every(self.checked_every);
@@ -234,8 +233,7 @@ impl Scene {
         let outcome = |(mut cluster, plot): (Cluster, _)| {
             let (tape, (history, work)) = (cluster.tape.take(), cluster.finish());
             let layout = self.layout.map_or(String::new(), |layout| format!("{layout:?}, "));
-            let title =
-                format!("{layout}{}seed {}", self.relay.map_or("", |_| "relayed, "), self.scenario.seed);
+            let title = format!("{layout}seed {}", self.scenario.seed);
             (Outcome { title, script: script.clone(), plot, history, work }, tape)
         };
         clusters.into_iter().zip(variants).map(outcome).collect()
@@ -265,7 +263,11 @@ impl Scene {
     }
 
     fn deployment(&self, carrier: &Carrier) -> Deployment {
-        let mut deployment = Deployment { relay: self.relay, ..Deployment::of(&self.scenario, carrier) };
+        let mut deployment = Deployment {
+            relay: self.relay,
+            lockstep: self.lockstep,
+            ..Deployment::of(&self.scenario, carrier)
+        };
         if let Some(layout) = self.layout {
             deployment.lay_out(layout);
         }

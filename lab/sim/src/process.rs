@@ -50,7 +50,7 @@ impl Process {
             judges.configure(node.topology(), me);
             Detection::Scripted(judges)
         } else {
-            Detection::Real(Judges::new(node.topology(), me, &SECRET))
+            Detection::Real(Judges::relayed(node.topology(), me, &SECRET, true))
         };
         let (feed, sights, replies, origin, views_due, poll_due) = Default::default();
         Self { node, feed, detection, sights, replies, origin, views_due, poll_due }

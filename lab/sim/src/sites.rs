@@ -56,9 +56,9 @@ impl Sites {
         }
     }
 
-    pub fn on_note(&mut self, note: &[u8]) {
+    pub fn on_note(&mut self, server: usize, note: &[u8]) {
         if let Self::Real(fleet) = self {
-            fleet.on_note(note);
+            fleet.on_note(server, note);
         }
     }
 }
@@ -84,16 +84,17 @@ fn warm_fleet(plan: &Plan, boot: UnixUs) -> Fleet {
         Fleet::new(&plan.world, topology, &SECRET, 0..plan.world.scenario().fleet.vantages, start);
     fleet.set_t0(unix_ms(T0));
     let mut judges: Vec<_> =
-        topology.servers().iter().map(|it| Judges::new(topology, &it.name, &SECRET)).collect();
+        topology.servers().iter().map(|it| Judges::relayed(topology, &it.name, &SECRET, true)).collect();
     judges.iter_mut().flat_map(Judges::regions).for_each(|judge| judge.set_alarm(Alarm::Closed));
     while fleet.next_due() < unix_ms(boot) {
         let mut notes = Vec::new();
         fleet.step((fleet.next_due() + STEP).min(unix_ms(boot)), |it| {
-            let (judges, now, answer) =
-                (&mut judges[it.server], true_clocks(it.sent), |note: &[u8]| notes.push(note.to_vec()));
+            let (judges, now, answer) = (&mut judges[it.server], true_clocks(it.sent), |note: &[u8]| {
+                notes.push((it.server, note.to_vec()))
+            });
             _ = judges.open(it.bytes).map(|(page, judge)| judge.on_page(now, &page, |_| true, answer));
         });
-        notes.iter().for_each(|note| fleet.on_note(note));
+        notes.iter().for_each(|(server, note)| fleet.on_note(*server, note));
     }
     fleet
 }

@@ -11,6 +11,12 @@ use floodwatch_model::wire::budget::Budget;
 
 use crate::world::World;
 
+/// The calm that a tracker must have seen before it can tell every kind of flood from a service.
+pub(crate) const PAST: Duration = Duration::from_secs(20);
+
+/// With no disk, a ring holds a sixteenth of its size. That is some minutes of a router's samples.
+const RING_BYTES_EACH: u64 = 4 << 20;
+
 pub(crate) struct Common<'a> {
     pub world: &'a World,
     pub topology: &'a Topology,
@@ -31,10 +37,11 @@ impl<'a> Common<'a> {
             tolerance: self.topology.tolerance(),
             prefixes: self.topology.prefixes().clone(),
             tunnel_ends: Arc::default(),
-            relays: false,
-            ring_bytes: Some(0),
+            relays: true,
+            ring_bytes: Some(RING_BYTES_EACH * cell.routers.len() as u64),
             threads: Default::default(),
             cells: vec![cell],
+            lockstep_seed: None,
         }
     }
 }

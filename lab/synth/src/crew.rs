@@ -2,15 +2,15 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::{ServerName, VantageId};
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::topology::Cell;
-use floodwatch_model::wire::Envelope;
 use floodwatch_model::wire::budget::Budget;
 
-use crate::common::{Common, Datagram};
+use crate::common::{Common, Datagram, PAST};
 use crate::draw::{Purpose, stream};
 use crate::feed::Slot;
 use crate::layout::{self, Seats};
@@ -36,6 +36,7 @@ pub(crate) struct Crew {
     forgery: Forgery,
     slot: Slot,
     coalition: Option<Box<Coalition>>,
+    is_relayed: bool,
     pub describes_packets: bool,
 }
 
@@ -74,6 +75,7 @@ impl Crew {
             forgery: Forgery::new(&mut stream(seed, Purpose::Forgery, [site.vantages.start, 0])),
             slot: Slot::default(),
             coalition: script.has_search().then(coalition),
+            is_relayed: layout::is_relayed(site, &script),
             script,
             describes_packets: true,
         })
@@ -95,8 +97,14 @@ impl Crew {
         self.stations.iter_mut().for_each(|station| station.set_budget(time, budget));
     }
 
-    /// Plays the slots that end at `time`.
-    pub fn step(&mut self, time: UnixMs, t0: Option<UnixMs>, send: &mut impl FnMut(Datagram<'_>)) {
+    /// Plays the slots that end at `time`. The servers have had the cell's pages for as long as it was `heard`.
+    pub fn step(
+        &mut self,
+        time: UnixMs,
+        t0: Option<UnixMs>,
+        heard: Duration,
+        send: &mut impl FnMut(Datagram<'_>),
+    ) {
         let phase = (time.0 % SLOT_MS) as usize;
         let is_plotting = phase == 0 && self.coalition.is_some();
         if self.due[phase].is_empty() && !is_plotting {
@@ -105,6 +113,7 @@ impl Crew {
         self.script.cue(t0.map_or(WARMING_UP_S, |t0| (time.0 as i64 - t0.0 as i64) as f64 / 1000.0));
         self.weather.move_to(time);
         let describes_packets = self.describes_packets;
+        let are_owners_learning = self.is_relayed && describes_packets && heard < PAST;
         let Self { stations, script, weather, forgery, judges, slot, coalition, .. } = self;
         let goal = script.goal().filter(|_| !script.down);
         let aim = coalition.as_ref().zip(goal).map(|(coalition, goal)| coalition.aim(goal, time));
@@ -114,6 +123,7 @@ impl Crew {
             forgery,
             judges,
             describes_packets,
+            are_owners_learning,
         };
         for &station in &self.due[phase] {
             stations[station].play(&scene, slot, &mut |datagram| {
@@ -135,15 +145,11 @@ impl Crew {
         }
     }
 
-    pub fn reassure(&mut self, time: UnixMs, page: &Envelope) {
-        if let Some(&station) = self.places.get(&page.sender) {
-            self.stations[station].reassure(time, page);
-        }
-    }
-
-    pub fn on_note(&mut self, time: UnixMs, sender: Sender, bytes: &[u8]) {
-        if let Some(&station) = self.places.get(&sender) {
-            self.stations[station].on_note(time, sender, bytes);
+    pub fn on_note(&mut self, time: UnixMs, server: usize, sender: Sender, bytes: &[u8]) {
+        if let Some(&station) = self.places.get(&sender)
+            && let Some(judge) = self.judges.iter().position(|&it| it == server)
+        {
+            self.stations[station].on_note(time, judge, bytes);
         }
     }
 }

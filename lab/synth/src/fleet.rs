@@ -1,21 +1,17 @@
 //! A range of vantages, stepped through time.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::topology::Topology;
+use floodwatch_model::wire::Envelope;
 use floodwatch_model::wire::budget::Budget;
-use floodwatch_model::wire::{Envelope, Kind};
 
-use crate::common::{Common, Datagram};
+use crate::common::{Common, Datagram, PAST};
 use crate::crew::Crew;
 use crate::world::World;
-
-/// The calm that a sender must have seen before it can tell every kind of flood from a service.
-const PAST: Duration = Duration::from_secs(20);
 
 /// What each sender sends follows from the seed, `start`, t0 and the notes that it gets, however the
 /// world is split into fleets.
@@ -23,6 +19,8 @@ pub struct Fleet {
     crews: Vec<Crew>,
     /// The first millisecond not yet played.
     next: UnixMs,
+    /// From when its pages are sent.
+    heard_from: UnixMs,
     t0: Option<UnixMs>,
 }
 
@@ -47,7 +45,7 @@ impl Fleet {
         let crews = (world.sites.iter().zip(topology.cells()))
             .filter(|(site, _)| site.vantages.start < vantages.end && vantages.start < site.vantages.end)
             .filter_map(|(site, cell)| Crew::new(common, site, cell, &vantages, start));
-        Self { crews: crews.collect(), next: start, t0: None }
+        Self { crews: crews.collect(), next: start, heard_from: start, t0: None }
     }
 
     /// Like [`Self::new`], but the senders have already seen enough calm by `now`, so that they need only a note.
@@ -73,23 +71,11 @@ impl Fleet {
         let common = Common { budget: Budget::from(0), ..Common::new(world, topology, secret) };
         let mut fleet = Self::of(&common, vantages, clock() - PAST);
         while fleet.next <= clock() {
-            fleet.step_unheard();
+            fleet.heard_from = fleet.next;
+            fleet.step(fleet.next, |_| {});
         }
         fleet.crews.iter_mut().for_each(|crew| crew.set_budget(fleet.next, topology.budget()));
         fleet
-    }
-
-    /// Plays a millisecond of the past. Samples are answered, or their senders would take the past for an outage.
-    fn step_unheard(&mut self) {
-        let (time, mut questions) = (self.next, Vec::new());
-        let asks = |page: Envelope| page.header.kind == Kind::Samples && page.header.asks_for_note;
-        self.step(time, |page| {
-            questions.extend(Envelope::parse(page.bytes).is_ok_and(asks).then(|| page.bytes.to_vec()))
-        });
-        questions.dedup();
-        for page in questions.iter().flat_map(|bytes| Envelope::parse(bytes)) {
-            self.crews.iter_mut().for_each(|crew| crew.reassure(time, &page));
-        }
     }
 
     /// For a fleet that is played in real time. Large collectors weigh on a thread of their own, as the daemon does, so
@@ -118,7 +104,7 @@ impl Fleet {
     pub fn step(&mut self, now: UnixMs, mut send: impl FnMut(Datagram<'_>)) {
         while self.next <= now {
             for crew in &mut self.crews {
-                crew.step(self.next, self.t0, &mut send);
+                crew.step(self.next, self.t0, self.next.since(self.heard_from), &mut send);
             }
             self.next.0 += 1;
         }
@@ -134,10 +120,10 @@ impl Fleet {
         self.next
     }
 
-    /// Delivers a judge's note or receipt. One that is forged, or for another fleet's sender, is dropped.
-    pub fn on_note(&mut self, bytes: &[u8]) {
+    /// Delivers what a server has answered: a note, a receipt, an ack or a recall. One that is forged, or for another fleet's sender, is dropped.
+    pub fn on_note(&mut self, server: usize, bytes: &[u8]) {
         if let Ok(Envelope { sender, .. }) = Envelope::parse(bytes) {
-            self.crews.iter_mut().for_each(|crew| crew.on_note(self.next, sender, bytes));
+            self.crews.iter_mut().for_each(|crew| crew.on_note(self.next, server, sender, bytes));
         }
     }
 }

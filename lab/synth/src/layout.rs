@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
 
 use floodwatch_config::{ClusterFile, CollectorEntry, RouterEntry};
 use floodwatch_model::keys::CollectorId;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::topology::Collector;
 
+use crate::common::PAST;
 use crate::script::Script;
 use crate::site::Site;
 use crate::world::World;
@@ -21,7 +23,7 @@ const HALVED_ABOVE: usize = 2000;
 const HALVED_ABOVE_IF_HUGE: usize = 1250;
 /// What a vantage costs to play, as `--per-process` counts: behind a collector that hears its whole cell,
 const WHOLE_COST: usize = 2;
-/// behind one that must forward its samples,
+/// behind one that relays its samples,
 const SPLIT_COST: usize = 6;
 /// and alone.
 const LONE_COST: usize = 24;
@@ -49,7 +51,7 @@ pub(crate) fn senders(site: &Site, script: &Script) -> Vec<Seats> {
     let (lone, packed): (Vec<_>, Vec<_>) =
         (0..site.vantages.len()).partition(|&it| script.sends_for_itself(it));
     let most_whole = if script.is_huge { HALVED_ABOVE_IF_HUGE } else { HALVED_ABOVE };
-    let least_packs = 1 + usize::from(packed.len() > most_whole);
+    let least_packs = script.least_pairs.max(1 + usize::from(packed.len() > most_whole));
     let size = packed.len().div_ceil(packed.len().div_ceil(PACK).max(least_packs)).max(1);
     let pack = |seats: &[usize]| {
         let first = (site.vantages.start + seats[0]) as u32;
@@ -58,7 +60,19 @@ pub(crate) fn senders(site: &Site, script: &Script) -> Vec<Seats> {
     packed.chunks(size).map(pack).chain(lone.into_iter().map(Seats::Lone)).collect()
 }
 
+/// Whether no collector hears the whole cell, so that its owners are in the servers.
+pub(crate) fn is_relayed(site: &Site, script: &Script) -> bool {
+    !matches!(senders(site, script)[..], [Seats::Pack { .. }])
+}
+
 impl World {
+    /// For how long the servers must hear a fleet before t0. Its collectors can be given a past, but owners in the servers
+    /// learn as the time passes.
+    pub fn learning_time(&self) -> Duration {
+        let has_relay = self.sites.iter().any(|site| is_relayed(site, &self.script(site)));
+        if has_relay && self.scenario().routers.is_none() { PAST } else { Duration::ZERO }
+    }
+
     /// Nothing listens at their addresses, since a fleet hands them their traffic.
     pub fn collectors(&self) -> Vec<Collector> {
         let mut all = Vec::new();

@@ -120,12 +120,13 @@ impl Mouth {
         &mut self,
         strategy: Option<Strategy>,
         plot: &Plot,
+        judges: &[usize],
         page: &[u8],
         send: &mut impl FnMut(usize, &[u8]),
     ) {
         let header = Envelope::parse(page).expect("a reporter's page").header;
         let body = &page[wire::HEADER_LEN..][..page.len() - wire::MIN_LEN];
-        let all = 0..plot.judges;
+        let all = judges.iter().copied();
         if header.kind == Page::Links {
             parts_of_link_page(page).0.clone_into(&mut self.head);
         }

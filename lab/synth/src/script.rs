@@ -28,6 +28,7 @@ pub(crate) struct Script {
     /// on or a slot away.
     pub is_restful: bool,
     pub is_huge: bool,
+    pub least_pairs: usize,
     pub down: bool,
     pub at_s: f64,
     /// The table of the flood that was on last.
@@ -205,6 +206,7 @@ impl Script {
             flooded: false,
             is_restful: false,
             is_huge: scenario.fleet.vantages >= HUGE_FLEET,
+            least_pairs: scenario.fleet.pairs_per_cell,
             down: false,
             at_s: 0.0,
             last_flood: None,

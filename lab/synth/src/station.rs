@@ -9,9 +9,8 @@ use floodwatch_model::link::{Abstention, LinkReport};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{Now, UnixMs};
 use floodwatch_model::topology::Cell;
+use floodwatch_model::wire::CellTag;
 use floodwatch_model::wire::budget::Budget;
-use floodwatch_model::wire::{CellTag, Envelope, Header, Kind, MAX_LEN};
-use floodwatch_tracker::{SamplesPage, WeighedPage};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -40,6 +39,7 @@ pub(crate) struct Scene<'a> {
     pub forgery: &'a Forgery,
     pub judges: &'a [usize],
     pub describes_packets: bool,
+    pub are_owners_learning: bool,
 }
 
 struct Router {
@@ -97,7 +97,7 @@ impl Station {
             roster: cell.roster.len(),
             routers: seats.iter().copied().map(id).collect(),
             exports: vec![Default::default(); seats.len()],
-            judges: Vec::new(),
+            judges: (0..cell.judges.len()).collect(),
         };
         let (plan, most_skew_ms) = (common.plan(key, cell), scenario.traffic.clock_skew_ms as i64);
         let clocks = Clocks::draw(&mut draw(Purpose::Clock), most_skew_ms);
@@ -198,8 +198,9 @@ impl Station {
                 Some(lie) => {
                     // A forgery that is there from the start would only be learned as normal.
                     let is_warm = script.at_s >= 0.0
-                        || self.senders.link_report(now, *place)
-                            != LinkReport::Abstaining(Abstention::Learning);
+                        || !scene.are_owners_learning
+                            && self.senders.link_report(now, *place)
+                                != LinkReport::Abstaining(Abstention::Learning);
                     if is_warm { scene.forgery.load(lie, &scene.plot, *seat, &mut attacks) } else { 0.0 }
                 }
                 None => {
@@ -227,11 +228,12 @@ impl Station {
         if let Some((seat, mouth)) = lone {
             let strategy = scene.plot.script.lie(*seat).map(|(strategy, _)| strategy);
             let mut send = to_judge(plan.key.sender, scene, send);
-            senders.poll(now, &mut |_, page| mouth.pass(strategy, &scene.plot, page, &mut send));
+            senders
+                .poll(now, &mut |_, judges, page| mouth.pass(strategy, &scene.plot, judges, page, &mut send));
             return mouth.end_slot(strategy, &scene.plot, now.wall, &mut send);
         }
-        senders.poll(now, &mut |from, bytes| {
-            for &server in scene.judges {
+        senders.poll(now, &mut |from, judges, bytes| {
+            for server in judges.iter().map(|&judge| scene.judges[judge]) {
                 if let Some(delay) = feed::delay(scene.plot.script.drowning_all(), luck) {
                     send(Datagram { from, server, bytes, sent: scene.plot.time, delay });
                 }
@@ -252,21 +254,9 @@ impl Station {
         }
     }
 
-    /// Answers one of its own pages as a judge does in a calm.
-    pub fn reassure(&mut self, time: UnixMs, page: &Envelope) {
-        let Plan { key, cells, .. } = &self.plan;
-        let Ok(samples) = page.open(key).and_then(|body| SamplesPage::read(body, &cells[0].routers)) else {
-            return;
-        };
-        let (header, buffer) =
-            (Header { kind: Kind::Weighed, asks_for_note: false, ..page.header }, &mut [0; MAX_LEN]);
-        let answer = header.seal(key, buffer, |body| WeighedPage::harmless(&samples).write(body));
-        self.on_note(time, page.sender, answer);
-    }
-
-    pub fn on_note(&mut self, time: UnixMs, to: Sender, bytes: &[u8]) {
+    pub fn on_note(&mut self, time: UnixMs, judge: usize, bytes: &[u8]) {
         if !self.is_down {
-            self.senders.on_answer(self.clocks.at(time), to, bytes);
+            self.senders.on_answer(self.clocks.at(time), judge, bytes);
         }
     }
 }

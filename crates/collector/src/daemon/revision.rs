@@ -62,6 +62,7 @@ impl Revision {
             threads: legacy.threads,
             relays: std::env::var_os("FLOODWATCH_RELAY").is_some(),
             ring_bytes: legacy.ring_bytes,
+            lockstep_seed: None,
             cells: plan.cells.iter().map(cell).collect(),
         };
         // Seeds give only the uplinks.

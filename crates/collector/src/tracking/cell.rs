@@ -28,6 +28,7 @@ pub(super) struct TrackedCell {
     /// None until there is something to relay.
     pub relay: Mutex<Option<Relay>>,
     pub spare_per_s: f64,
+    pub is_in_lockstep: bool,
     /// One for each thread.
     pub decodings: Vec<Mutex<Decoding>>,
     pub feeds: Mutex<Feeds>,
@@ -172,7 +173,7 @@ impl Collector {
             feeds.succeed(before.feeds.get_mut());
             before.weigher.iter_mut().for_each(|before| std::mem::swap(&mut weigher, before.get_mut()));
         }
-        let weigher_seed = self.draw_seed();
+        let weigher_seed = plan.lockstep_seed.unwrap_or_else(|| self.draw_seed());
         let weigher = plan.weighs(next).then(|| {
             weigher.revise(plan, next, weigher_seed);
             weigher.into()
@@ -183,7 +184,8 @@ impl Collector {
             }
         }
         let decoding = |rank: usize| {
-            let intake = Intake::new(plan.prefixes.clone(), seed.rotate_left(rank as u32));
+            let mut intake = Intake::new(plan.prefixes.clone(), seed.rotate_left(rank as u32));
+            intake.is_in_lockstep = plan.lockstep_seed.is_some();
             Decoding::new(feeds.exporters.clone(), intake).into()
         };
         TrackedCell {
@@ -192,6 +194,7 @@ impl Collector {
             weigher,
             relay: relay.into(),
             spare_per_s,
+            is_in_lockstep: plan.lockstep_seed.is_some(),
             feeds: feeds.into(),
             channel: channel.into(),
         }

@@ -37,6 +37,9 @@ pub struct Plan {
     /// The most that the ring holds. None is the default for its routers.
     pub ring_bytes: Option<u64>,
     pub cells: Vec<CellPlan>,
+    /// The trackers' seed, for comparing two layouts' records exactly. Intakes then thin alike, and watermarks are relayed
+    /// unrounded. The daemons give none: a seed must be secret, and such marks take more room than calm samples.
+    pub lockstep_seed: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug)]

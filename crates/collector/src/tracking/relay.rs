@@ -29,7 +29,11 @@ impl Relay {
             boot: mix(seed, !seed),
             seed,
         };
-        Self { sender: Sender::new(now, settings), stream: Stream::default(), next_reminder: now }
+        let mut sender = Sender::new(now, settings);
+        if cell.is_in_lockstep {
+            sender.stop_rounding();
+        }
+        Self { sender, stream: Stream::default(), next_reminder: now }
     }
 }
 

@@ -83,6 +83,7 @@ pub fn plan(routers: u32, budget: Budget) -> Plan {
         tunnel_ends: Arc::default(),
         relays: false,
         ring_bytes: None,
+        lockstep_seed: None,
         threads: Default::default(),
         cells: vec![cell],
     }

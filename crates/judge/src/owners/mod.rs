@@ -69,14 +69,9 @@ pub struct OwnersTurn {
 }
 
 impl Owners {
-    pub(crate) fn new(now: Now, region: RegionName, boot: Boot, secret: u64) -> Self {
+    pub(crate) fn new(now: Now, region: RegionName, boot: Boot, seed: u64) -> Self {
         let state = State { groups: Groups::new(now, region.clone(), boot), replies: FxHashMap::default() };
-        Self(Arc::new(Shared {
-            region,
-            seed: secret ^ boot.0,
-            state: state.into(),
-            orders: Mutex::default(),
-        }))
+        Self(Arc::new(Shared { region, seed, state: state.into(), orders: Mutex::default() }))
     }
 
     pub fn region(&self) -> &RegionName {

@@ -140,6 +140,9 @@ impl RegionJudge {
 
     /// For a shell with one thread. Call it just before each [`Self::poll`].
     pub fn poll_trackers(&mut self, now: Now) -> Option<TrackerNews> {
+        if let Some(owners) = self.owners() {
+            return self.on_turn(now, owners.weigh(now, |_, _| {}));
+        }
         self.on_weighed(now, self.turn()?.weigh(now.mono, Some(now.mono)))
     }
 

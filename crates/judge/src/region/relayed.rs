@@ -23,12 +23,18 @@ pub(super) struct Owning {
     saved: Arc<[Saved]>,
     pub progress: Progress,
     lease: RunLease,
+    lockstep_seed: Option<u64>,
 }
 
 impl RegionJudge {
     /// Call it before the first page, with all that the server's owners had saved.
     pub fn set_saved(&mut self, saved: Arc<[Saved]>) {
         self.owning.saved = saved;
+    }
+
+    /// Gives its trackers that seed in place of a secret one, for comparing two layouts' records exactly.
+    pub fn set_lockstep_seed(&mut self, seed: Option<u64>) {
+        self.owning.lockstep_seed = seed;
     }
 
     pub(super) fn take_owners(&mut self, old: &mut Self) {
@@ -74,7 +80,8 @@ impl RegionJudge {
         if self.owning.owners.is_none() {
             let region = self.assignment.region.clone();
             let boot = Boot(FxBuildHasher.hash_one((now.mono, now.wall, &region, self.assignment.version)));
-            self.owning.owners = Some(Owners::new(now, region, boot, page.judges_seed));
+            let seed = self.owning.lockstep_seed.unwrap_or(page.judges_seed ^ boot.0);
+            self.owning.owners = Some(Owners::new(now, region, boot, seed));
             self.revise_owners();
         }
         Ok(RelayedPage {

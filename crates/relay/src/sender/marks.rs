@@ -47,6 +47,10 @@ impl Marks {
         }
     }
 
+    pub fn stop_rounding(&mut self) {
+        self.period_ms = 1;
+    }
+
     pub fn on_coverage(&mut self, router: usize, coverage: Coverage) {
         let [longest_hole_ms, inactive_timeout_ms] =
             [coverage.longest_hole, coverage.inactive_timeout].map(|it| it.as_millis() as u32);

@@ -84,7 +84,8 @@ pub struct Sender {
     /// The first record that has never been sent, and the first that has not been spooled.
     unsent: u64,
     unspooled: u64,
-    sent_at: Ms,
+    /// When it last sent all that it had.
+    emptied_at: Ms,
     /// The owners of the page in hand.
     recipients: Vec<usize>,
 }
@@ -127,7 +128,7 @@ impl Sender {
             recalls: vec![None; owners],
             unsent: 0,
             unspooled: 0,
-            sent_at: LONG_AGO,
+            emptied_at: LONG_AGO,
             recipients: Vec::new(),
         }
     }
@@ -147,6 +148,11 @@ impl Sender {
     pub fn charge(&mut self, now: Mono, pages: u32) {
         self.budget.spend_many(pages, now);
         self.budget.forgive_debt(now);
+    }
+
+    /// From now on it tells each watermark at once, and to the millisecond. Routers then seldom share a record.
+    pub fn stop_rounding(&mut self) {
+        self.writer.marks.stop_rounding();
     }
 
     /// Empties `stream` into records. `spool` is given each page for the ring, with the time of its last record.
@@ -263,7 +269,10 @@ impl Sender {
         self.unsent = self.unsent.max(self.writer.log.numbers().start);
         while let Some(numbers) = self.next_new(now) {
             self.recipients.extend(self.repeats.wanted());
-            (self.unsent, self.sent_at) = (numbers.end, millis(now));
+            self.unsent = numbers.end;
+            if self.unsent == self.writer.log.numbers().end {
+                self.emptied_at = millis(now);
+            }
             let is_urgent = self.writer.recurrence.take();
             self.transmit(now, numbers, is_urgent, &mut send);
         }
@@ -285,7 +294,7 @@ impl Sender {
             true => self.budget.has_more_than(0, now),
             false => {
                 let gather_ms = if self.writer.recurrence.is_found() { HURRIED_GATHER_MS } else { GATHER_MS };
-                millis(now) >= self.sent_at + gather_ms
+                millis(now) >= self.emptied_at + gather_ms
                     && self.budget.has_more_than(self.budget.size() / 2, now)
             }
         };

@@ -127,6 +127,7 @@ fn plan(sender: Sender, config: &Config) -> Plan {
         threads: Default::default(),
         relays: config.relay.is_some(),
         ring_bytes: None,
+        lockstep_seed: config.lockstep_seed,
         cells: shares.into_iter().map(cell).collect(),
     }
 }

@@ -58,6 +58,7 @@ impl Server {
         let start = Start { stored: store.stored(), kept: kept.clone(), token, nonce };
         let node = Node::new(topology.clone(), name.clone(), start, shell.now);
         let mut judges = Judges::relayed(topology, name, &SECRET, shell.config.relay.is_some());
+        judges.regions().iter_mut().for_each(|judge| judge.set_lockstep_seed(shell.config.lockstep_seed));
         let saved = Arc::from_iter(shell.disk.files::<Files>().baselines.values().cloned());
         judges.regions().iter_mut().for_each(|judge| judge.set_saved(saved.clone()));
         Self {

@@ -144,7 +144,7 @@ impl Cluster {
             if let Some(process) = &mut self.machines[server].process {
                 process.on_receipt(now, &page, |bytes| {
                     if !is_deaf {
-                        self.sites.on_note(bytes)
+                        self.sites.on_note(server, bytes)
                     }
                 });
             }

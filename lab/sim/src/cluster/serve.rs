@@ -62,7 +62,7 @@ impl Cluster {
         let process = machine.process.as_mut()?;
         match input {
             Input::Report(report) => {
-                process.on_report(now, &report, |note| self.sites.on_note(note));
+                process.on_report(now, &report, |note| self.sites.on_note(server, note));
                 self.poll_judges(server, now);
             }
             Input::Message { message, .. } => {

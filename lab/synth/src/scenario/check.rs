@@ -169,6 +169,7 @@ fn check_fleet(fleet: &Layout) -> Checked {
     at.within("vantages", fleet.vantages, 1..=MAX_VANTAGES)?;
     at.within("region_skew", fleet.region_skew, 0.0..=10.0)?;
     at.within("cells_per_region", fleet.cells_per_region, 1..=MAX_CELLS / fleet.regions)?;
+    at.within("pairs_per_cell", fleet.pairs_per_cell, 1..=MAX_VANTAGES)?;
     at.within("servers", fleet.servers, 1..=MAX_SERVERS)?;
     let (members, servers) = (fleet.members(), fleet.servers);
     at.require(MEMBERS.contains(&members), "members", format_args!("is {members}: use 1, 2, 3 or 5"))?;

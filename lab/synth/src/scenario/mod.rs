@@ -103,6 +103,8 @@ pub struct Layout {
     /// Region k gets vantages in proportion to 1/(k+1)^skew.
     pub region_skew: f64,
     pub cells_per_region: usize,
+    /// Each cell is split among at least so many pairs of collectors, if it has as many vantages.
+    pub pairs_per_cell: usize,
     pub servers: usize,
     /// Read it with [`Self::members`].
     members: Option<usize>,
@@ -121,6 +123,7 @@ impl Default for Layout {
             vantages: 10_000,
             region_skew: 0.0,
             cells_per_region: 1,
+            pairs_per_cell: 1,
             servers: 3,
             members: None,
             readers: 41,

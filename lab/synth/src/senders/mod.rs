@@ -14,12 +14,15 @@ use floodwatch_model::wire;
 use floodwatch_model::wire::calm::Calm;
 use floodwatch_score::Counts;
 
+/// It is given each page with its sender and its judges.
+pub(crate) type Uplink<'a> = dyn FnMut(Sender, &[usize], &[u8]) + 'a;
+
 /// A router is named by its place in the plan's one cell.
 pub(crate) trait Senders: Send {
     fn on_counts(&mut self, router: usize, delivery: &Delivery, counts: &Counts);
-    fn on_answer(&mut self, now: Now, to: Sender, datagram: &[u8]);
-    /// Each page goes to every judge.
-    fn poll(&mut self, now: Now, send: &mut dyn FnMut(Sender, &[u8]));
+    /// A judge is named by its rank in the cell.
+    fn on_answer(&mut self, now: Now, judge: usize, datagram: &[u8]);
+    fn poll(&mut self, now: Now, send: &mut Uplink);
     /// From now on they weigh on a thread of their own, and must be polled in every millisecond.
     fn weigh_apart(&mut self);
     fn link_report(&mut self, now: Mono, router: usize) -> LinkReport;

@@ -1,5 +1,6 @@
-//! Senders that report runs: one real collector, and the twin that repeats it.
+//! One real collector, and the twin that repeats it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,10 +14,10 @@ use floodwatch_score::Counts;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use super::Senders;
 use super::batch::Batch;
 use super::twin::Twin;
 use super::weigher::Weigher;
+use super::{Senders, Uplink};
 
 pub(super) struct Pair {
     first: Arc<Collector>,
@@ -26,6 +27,8 @@ pub(super) struct Pair {
     weigher: Option<Weigher>,
     sender: Sender,
     twin: Option<Twin>,
+    /// What its ring had at each stop.
+    ring_files: BTreeMap<u64, Vec<u8>>,
     seeds: SmallRng,
 }
 
@@ -41,6 +44,7 @@ impl Pair {
             weigher: None,
             sender: plan.key.sender,
             twin,
+            ring_files: BTreeMap::new(),
             seeds,
         }
     }
@@ -51,7 +55,7 @@ impl Senders for Pair {
         self.batch.push(router, delivery, counts);
     }
 
-    fn on_answer(&mut self, now: Now, _: Sender, datagram: &[u8]) {
+    fn on_answer(&mut self, now: Now, judge: usize, datagram: &[u8]) {
         let buffer = &mut [0; MAX_LEN];
         let answer = match (&mut self.twin, Envelope::parse(datagram)) {
             (Some(twin), Ok(answer)) if answer.header.kind == Kind::Receipt => {
@@ -59,20 +63,20 @@ impl Senders for Pair {
             }
             _ => Some(datagram),
         };
-        answer.into_iter().for_each(|answer| _ = self.first.on_answer(now, 0, answer));
+        answer.into_iter().for_each(|answer| _ = self.first.on_answer(now, judge, answer));
     }
 
-    fn poll(&mut self, now: Now, send: &mut dyn FnMut(Sender, &[u8])) {
+    fn poll(&mut self, now: Now, send: &mut Uplink) {
         self.batch.empty_into(&self.first);
-        let mut send = |_: &[usize], page: &[u8]| {
-            send(self.sender, page);
-            self.twin.iter().for_each(|twin| send(twin.sender(), twin.copy(page, &mut [0; MAX_LEN])));
+        let mut send = |judges: &[usize], page: &[u8]| {
+            send(self.sender, judges, page);
+            self.twin.iter().for_each(|twin| send(twin.sender(), judges, twin.copy(page, &mut [0; MAX_LEN])));
         };
         if !self.weighs_apart {
             return self.first.poll(now, send);
         }
         let weigher = self.weigher.get_or_insert_with(|| Weigher::start(self.first.clone(), now));
-        weigher.pages.try_iter().for_each(|page| send(&[], &page));
+        weigher.pages.try_iter().for_each(|(judges, page)| send(&judges, &page));
         let due = self.first.report(|| now, 0, send);
         weigher.set_clock(now + Duration::from_millis(1));
         due.inspect(|_| weigher.wake());
@@ -91,6 +95,8 @@ impl Senders for Pair {
         self.weigher.take().into_iter().for_each(Weigher::stop);
         let (saved, outboxes) = (self.first.save(now.mono), self.first.stop(now, |_, _| {}));
         let mut first = Collector::new(plan, now, self.seeds.random());
+        self.first.ring().do_chores_in(now.mono, &mut self.ring_files);
+        first.ring().restore_from(&self.ring_files);
         first.restore(now.mono, &saved);
         for (region, file) in outboxes {
             first.restore_outbox(now.mono, &region, &file).expect("it has just written that");

@@ -2,6 +2,9 @@
 //! own, and needs no tracker. To the servers it is another owner, with its own key, runs and marks.
 //!
 //! The first one's outbox serves both. It is told of a batch only once the ledger holds both copies.
+//!
+//! Of a relay's acks and recalls, only the first one's are heeded. So the twin's own losses are not repaired, which errs
+//! against the servers.
 
 use floodwatch_model::keys::{CollectorId, Sender, SenderKey};
 use floodwatch_model::run::{Marks, Owner, Receipt};

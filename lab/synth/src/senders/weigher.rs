@@ -17,7 +17,8 @@ const NO_PANIC: &str = "a collector does not panic";
 pub(super) struct Weigher {
     clock: Arc<Mutex<Now>>,
     wakes: SyncSender<()>,
-    pub pages: Receiver<Vec<u8>>,
+    /// Each with its judges.
+    pub pages: Receiver<(Vec<usize>, Vec<u8>)>,
     thread: JoinHandle<()>,
 }
 
@@ -29,7 +30,9 @@ impl Weigher {
         let thread = thread::spawn(move || {
             let now = || *own_clock.lock().expect(NO_PANIC);
             for () in woken {
-                while collector.weigh(now, 0, |_, page| _ = sent.send(page.to_vec())) {}
+                while collector.weigh(now, 0, |judges, page| _ = sent.send((judges.to_vec(), page.to_vec())))
+                {
+                }
                 thread::sleep(GATHER);
             }
         });

@@ -134,7 +134,8 @@ fn deployment(options: &Options) -> Result<Deployment> {
         prefixes: PrefixList::new(listings)?.into(),
         tunnel_ends: Vec::new(),
         rtt_ms: 0.0,
-        relay: None,
+        lockstep: None,
+        relay: Some(Default::default()),
     };
     deployment.topology(1)?;
     Ok(deployment)

@@ -237,8 +237,7 @@ fn a_carpet_of_bare_acks_is_not_thinned_away() {
 }
 
 #[test]
-#[should_panic = "the victims are not"]
-fn known_bug_lone_vantages_thin_a_carpet_of_bare_acks_away() {
+fn lone_vantages_name_a_carpet_of_bare_acks() {
     among_web_servers(Layout::Lone, "10.1.2.0/24", 1e5).assert_victims(["10.1.2.0/24"]);
 }
 
@@ -254,7 +253,6 @@ fn a_thin_carpet_of_a_second_is_not_thinned_away() {
 }
 
 #[test]
-#[should_panic = "the victims are not"]
-fn known_bug_a_split_cell_loses_a_thin_carpet_of_a_second() {
+fn nor_is_it_lost_in_a_split_cell() {
     assert_carpets_of_a_second_are_named(Layout::Split);
 }

@@ -165,8 +165,7 @@ fn many_short_carpets_at_once_do_not_make_their_block_one() {
 }
 
 #[test]
-#[should_panic = "a block is named"]
-fn known_bug_lone_vantages_name_the_block_of_many_short_carpets() {
+fn nor_do_they_behind_lone_vantages() {
     assert_many_short_carpets_name_no_block(Layout::Lone);
 }
 

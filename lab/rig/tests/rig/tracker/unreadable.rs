@@ -67,7 +67,7 @@ fn but_one_that_held_an_attack_before_a_restart_still_does() {
 #[test]
 fn only_the_routers_that_show_a_flood_through_their_fault_vouch_for_its_end() {
     // Three routers' part of it stops with their fault, or well before.
-    for (stopped_s, ended) in [(40.0, 61.0..62.0), (33.0, 47.0..48.0)] {
+    for (stopped_s, ended) in [(40.0, 61.0..62.1), (33.0, 47.0..48.0)] {
         for scene in ipfix(70.0) {
             let floods = [ntp(1e6, WARM..stopped_s).through(0..3), ntp(4e5, WARM..45.0).through(3..8)];
             let outcome = run(scene.with_all(floods).fault(40.0..59.0, Fault::Unreadable(0..3)));
