@@ -29,4 +29,4 @@ I took all ignored tests for ones that need root and mostly wait. Two are the ri
 
 ## Result
 
-On 32 cores and from a clean clone, the first stage took 355 s, of which the last 164 were the release build alone. In the second, the tests of real processes ended after 261 s, the page's after 421 and the rig's after 430. The ignored storm ends last, after about nine minutes. Next would be to start that storm and the page's tests as soon as the tests are built.
+On 32 cores and from a clean clone, the first stage took 355 s, of which the last 164 were the release build alone. In the second, the tests of real processes ended after 261 s, the page's after 421 and the rig's after 430. The ignored storm took 8.5 to 12 minutes and ended last, so it now starts as soon as the tests are built.
