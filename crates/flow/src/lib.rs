@@ -11,6 +11,7 @@ mod evenness;
 mod habits;
 pub mod headers;
 mod health;
+mod interfaces;
 pub mod netflow;
 mod prefetch;
 mod quality;

@@ -330,6 +330,17 @@ impl Router {
         self.has_no_backlog
     }
 
+    /// As its sFlow counters or its options records give it.
+    pub fn interface_name(&self, ifindex: u32) -> Option<String> {
+        self.sflow.names.get(ifindex).or_else(|| self.netflow.as_ref()?.decoder.names.get(ifindex))
+    }
+
+    /// Whether its export can say that a packet was dropped. sFlow always can.
+    pub fn marks_discards(&self) -> bool {
+        self.sflow.paces().next().is_some()
+            || self.netflow.as_ref().is_some_and(|it| it.decoder.marks_discards)
+    }
+
     pub fn counters(&self) -> &Counters {
         &self.counters
     }

@@ -16,6 +16,7 @@ use super::template::{FIRST_ID, Template, V5};
 use super::templates::Templates;
 use crate::headers::TunnelEnds;
 use crate::health::{Format, Refused};
+use crate::interfaces::InterfaceNames;
 use crate::timing::Micros;
 
 /// A jumbo datagram of the smallest useful records holds fewer.
@@ -36,6 +37,9 @@ pub struct Decoder {
     pub(super) counted_rate: f32,
     /// Changes with anything that a record's rate depends on.
     revision: u64,
+    pub(crate) names: InterfaceNames,
+    /// Whether any record has had a forwarding status.
+    pub(crate) marks_discards: bool,
 }
 
 /// A part of a datagram.
@@ -158,6 +162,7 @@ impl Decoder {
         let fixed_rate = roster.imposed_rate().or(message.rate(roster.sampling_rate));
         let is_direction_imposed = roster.imposed_direction().is_some();
         let (mut values, mut last_packets) = (Values::default(), 0);
+        self.marks_discards |= fields.has(Field::Forwarding);
         while set.len() >= min_length && (set.len() > ALIGNMENT || !is_padding(set)) {
             reading.records += 1;
             let digests = move || template.digests(set);
@@ -166,6 +171,8 @@ impl Decoder {
             }
             let session = &mut sessions[place];
             if template.is_options {
+                self.names
+                    .learn(values[Field::Input].max(values[Field::Output]) as u32, values.interface_name);
                 session.rates.on_options(now, fields, &values);
                 session.sampler_counts.on_options(now, fields, &values, digests);
                 continue;

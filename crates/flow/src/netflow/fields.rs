@@ -73,6 +73,7 @@ pub enum Field {
     InnerDestination6,
     FrameSection,
     IpSection,
+    InterfaceName,
     /// Any other that a cache tells flows apart by.
     Key,
     /// One that some caches do that by, and others only take from a flow's latest packet.
@@ -125,6 +126,7 @@ impl Field {
             36 => Self::ActiveTimeout,
             48 | 302 => Self::Sampler,
             61 => Self::Direction,
+            82 => Self::InterfaceName,
             88 => Self::FragmentOffset,
             89 => Self::Forwarding,
             103 | 410 => Self::SectionLength,
@@ -160,7 +162,9 @@ impl Field {
             _ => Self::Unused,
         };
         let fits = match field {
-            Self::FrameSection | Self::IpSection | Self::Key | Self::Detail => length != Some(0),
+            Self::FrameSection | Self::IpSection | Self::InterfaceName | Self::Key | Self::Detail => {
+                length != Some(0)
+            }
             Self::Source6 | Self::Destination6 => length == Some(16),
             Self::Source4 | Self::Destination4 => length == Some(4),
             _ => matches!(length, Some(1..=8)),
@@ -238,11 +242,12 @@ pub struct Values<'a> {
     pub ipv6: [u128; 2],
     pub inner_ipv6: [u128; 2],
     pub section: &'a [u8],
+    pub interface_name: &'a [u8],
 }
 
 impl Default for Values<'_> {
     fn default() -> Self {
-        Self { numbers: [0; _], ipv6: [0; 2], inner_ipv6: [0; 2], section: &[] }
+        Self { numbers: [0; _], ipv6: [0; 2], inner_ipv6: [0; 2], section: &[], interface_name: &[] }
     }
 }
 

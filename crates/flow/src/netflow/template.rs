@@ -164,6 +164,7 @@ fn put<'a>(values: &mut Values<'a>, field: Field, bytes: &'a [u8]) {
         Field::InnerSource6 => values.inner_ipv6[0] = address(),
         Field::InnerDestination6 => values.inner_ipv6[1] = address(),
         Field::FrameSection | Field::IpSection => values.section = bytes,
+        Field::InterfaceName => values.interface_name = bytes,
         _ => {}
     }
 }

@@ -13,6 +13,7 @@ use crate::batch::Batch;
 use crate::entrances::Entrances;
 use crate::habits::{SenderName, Timing};
 use crate::health::{Counters, Format, Refused};
+use crate::interfaces::InterfaceNames;
 use crate::scratch::Scratch;
 use crate::settings::Settings;
 use crate::timing::{Arrival, Came, ClockMark, MAX_GAP, Micros, Pace};
@@ -26,6 +27,7 @@ pub struct Feed {
     /// Only by samples that were surely taken on the way in.
     sure_entrances: Entrances,
     ports: Option<Box<Ports>>,
+    pub(crate) names: InterfaceNames,
 }
 
 impl Feed {
@@ -79,7 +81,8 @@ impl Feed {
         };
         let rate = stream.pace.weight().max(1.0);
         let roster = &settings.roster;
-        let decoded = read_samples(&datagram, settings, scratch, batch, &mut |count| {
+        let decoded = read_samples(&datagram, settings, scratch, batch, &mut |count, name| {
+            self.names.learn(count.port, name);
             let sampled = self.samplers.on_count(now, stream.id, count);
             self.ports.get_or_insert_default().on_count(now, count, sampled, rate);
         });
@@ -177,7 +180,7 @@ fn read_samples(
     Settings { tunnels, roster }: &Settings,
     scratch: &mut Scratch,
     batch: &mut Batch,
-    on_count: &mut dyn FnMut(PortCount),
+    on_count: &mut dyn FnMut(PortCount, &[u8]),
 ) -> Result<(), Refused> {
     scratch.runs.clear();
     let (listed_rate, imposed_rate) = (roster.sampling_rate.map_or(0, u32::from), roster.imposed_rate());
@@ -196,7 +199,7 @@ fn read_samples(
                 scratch.samples.push(Sample { weight: flow.origin.rate, ..flow.reading.sample });
                 run::extend(&mut scratch.runs, flow.origin, flow.counts);
             }
-            Record::Counters(count) => on_count(count),
+            Record::Counters(count, name) => on_count(count, name),
         },
     )
 }

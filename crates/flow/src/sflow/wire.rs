@@ -15,6 +15,7 @@ const EXPANDED_FLOW_SAMPLE: u32 = 3;
 const EXPANDED_COUNTER_SAMPLE: u32 = 4;
 const INTERFACE_COUNTERS: u32 = 1;
 const LAG_COUNTERS: u32 = 7;
+const PORT_NAME: u32 = 1005;
 const RAW_HEADER: u32 = 1;
 const DECODED_ETHERNET: u32 = 2;
 const DECODED_IPV4: u32 = 3;
@@ -66,9 +67,10 @@ pub struct PortCount {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub enum Record {
+pub enum Record<'a> {
     Flow(FlowSample),
-    Counters(PortCount),
+    /// With the port's name, which is empty unless the agent gives it.
+    Counters(PortCount, &'a [u8]),
 }
 
 /// A datagram whose header has been read.
@@ -115,7 +117,7 @@ impl<'a> Datagram<'a> {
 
     /// A bad sample is the error, but spoils no other.
     #[inline(always)]
-    pub fn records(&self, tunnels: &TunnelEnds, mut each: impl FnMut(Record)) -> Result<(), Refused> {
+    pub fn records(&self, tunnels: &TunnelEnds, mut each: impl FnMut(Record<'a>)) -> Result<(), Refused> {
         let (mut samples, mut is_sound) = (Xdr(self.samples), true);
         for _ in 0..self.count {
             let (format, sample) = samples.tagged().ok_or(Refused::Malformed)?;
@@ -130,7 +132,7 @@ impl<'a> Datagram<'a> {
                 }
                 COUNTER_SAMPLE | EXPANDED_COUNTER_SAMPLE => {
                     match counter_sample(sample, format == EXPANDED_COUNTER_SAMPLE) {
-                        Some(Some(count)) => each(Record::Counters(count)),
+                        Some(Some((count, name))) => each(Record::Counters(count, name)),
                         Some(None) => {}
                         None => is_sound = false,
                     }
@@ -233,9 +235,9 @@ fn decoded_packet(format: u32, mut record: Xdr, tunnels: &TunnelEnds) -> Option<
 }
 
 #[inline(never)]
-fn counter_sample(mut xdr: Xdr, is_expanded: bool) -> Option<Option<PortCount>> {
+fn counter_sample(mut xdr: Xdr<'_>, is_expanded: bool) -> Option<Option<(PortCount, &[u8])>> {
     let records = if is_expanded { xdr.words::<4>()?[3] } else { xdr.words::<3>()?[2] };
-    let (mut count, mut lag) = (None, 0);
+    let (mut count, mut lag, mut name) = (None, 0, None);
     for _ in 0..records {
         match xdr.tagged() {
             Some((INTERFACE_COUNTERS, mut record)) => {
@@ -249,12 +251,17 @@ fn counter_sample(mut xdr: Xdr, is_expanded: bool) -> Option<Option<PortCount>> 
             }
             // Two padded MAC addresses come before it (sflow.org/sflow_lag.txt).
             Some((LAG_COUNTERS, mut record)) => lag = record.words::<5>().map_or(0, |[.., lag]| lag),
+            Some((PORT_NAME, mut record)) => {
+                name = record.words().and_then(|[len]| record.0.get(..len as usize))
+            }
             None if count.is_none() => return None,
             None => break,
             Some(_) => {}
         }
     }
-    Some(count.map(|(port, packets, sent)| PortCount { port, packets, sent, lag }))
+    Some(
+        count.map(|(port, packets, sent)| (PortCount { port, packets, sent, lag }, name.unwrap_or_default())),
+    )
 }
 
 #[inline]
