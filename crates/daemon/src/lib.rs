@@ -7,6 +7,7 @@ pub mod health;
 pub mod log;
 pub mod parts;
 pub mod probes;
+pub mod sealed;
 pub mod shelf;
 pub mod signals;
 pub mod systemd;

@@ -5,11 +5,11 @@
 //! its answer, so nobody can replay one to aim a larger stream at a third party.
 
 use floodwatch_model::keys::SenderKey;
-use floodwatch_model::wire::{self, Envelope, Header, Kind};
+use floodwatch_model::wire::{self, Envelope, Kind};
 use floodwatch_tables::{Blob, Digest};
-use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 
+use crate::sealed;
 use crate::shelf::Label;
 
 pub const PIECE_LEN: usize = 1280;
@@ -101,7 +101,7 @@ impl Question {
     pub fn seal(&self, key: &SenderKey, sequence: u32) -> Vec<u8> {
         let mut body = postcard::to_stdvec(self).expect("it can be encoded");
         body.resize(self.padded_len(), 0);
-        seal(Kind::Fetch, key, sequence, &body)
+        sealed::seal_plain(sealed::header(Kind::Fetch, Default::default(), sequence), key, &body)
     }
 
     pub fn open(envelope: &Envelope, key: &SenderKey) -> Option<Self> {
@@ -119,37 +119,14 @@ impl Question {
 
 impl Answer {
     pub fn seal(&self, key: &SenderKey, sequence: u32) -> Vec<u8> {
-        let nonce: [u8; NONCE_LEN] = rand::random();
-        let mut body = postcard::to_stdvec(self).expect("it can be encoded");
-        cipher(key)
-            .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut body)
-            .expect("it is short");
-        seal(Kind::Part, key, sequence, &[&nonce[..], &body].concat())
+        sealed::seal(sealed::header(Kind::Part, Default::default(), sequence), key, self)
     }
 
     /// With the sequence number of its question.
     pub fn open(datagram: &[u8], key: &SenderKey) -> Option<(u32, Self)> {
-        let envelope = Envelope::parse(datagram).ok().filter(|it| it.header.kind == Kind::Part)?;
-        let (nonce, sealed) = envelope.open(key).ok()?.split_first_chunk()?;
-        let mut sealed = sealed.to_vec();
-        let body = cipher(key).open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::empty(), &mut sealed);
-        Some((envelope.header.sequence, postcard::from_bytes(body.ok()?).ok()?))
+        let envelope = Envelope::parse(datagram).ok()?;
+        Some((envelope.header.sequence, sealed::open(&envelope, Kind::Part, key)?))
     }
-}
-
-fn cipher(key: &SenderKey) -> LessSafeKey {
-    let key = UnboundKey::new(&CHACHA20_POLY1305, &key.derive("floodwatch part cipher v1"));
-    LessSafeKey::new(key.expect("the length is right"))
-}
-
-fn seal(kind: Kind, key: &SenderKey, sequence: u32, body: &[u8]) -> Vec<u8> {
-    let (cell, stamp) = Default::default();
-    let header = Header { kind, cell, stamp, sequence, is_urgent: false, asks_for_note: false };
-    let write = |room: &mut [u8]| {
-        room[..body.len()].copy_from_slice(body);
-        body.len()
-    };
-    header.seal(key, &mut [0; wire::MAX_LEN], write).to_vec()
 }
 
 #[cfg(test)]

@@ -18,6 +18,7 @@ pub mod listed;
 pub mod mitigation;
 pub mod names;
 pub mod order_rule;
+pub mod profile;
 pub mod route;
 pub mod run;
 pub mod sample;

@@ -35,6 +35,7 @@ pub use changes::{changes, changes_of_credentials};
 pub use deployment::{Deployment, Revised, Scope};
 pub use edits::{Edit, EditRequest};
 pub use export::{Exported, export};
+pub use guards::mrt::read_origins;
 pub use init::{import, import_prefixes};
 pub use issuer::Issuer;
 pub use merge::{Sides, differing, differing_among, name_all, name_some};

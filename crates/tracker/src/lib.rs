@@ -42,6 +42,7 @@ mod thresholds;
 mod time;
 mod tracker;
 
+pub use claim::FloodTest;
 pub use duty::Duty;
 use floodwatch_stream::{chance, intake, prefix, sampling};
 pub use forward::{Assembler, Forwarder, Outgoing, SamplesPage, Unsaved, WeighedPage};

@@ -62,6 +62,10 @@ pub enum Kind {
     Recall,
     /// One of those.
     Recalled,
+    /// A sender's greeting, or sampled headers for a server that has asked.
+    Evidence,
+    /// A server asks for those.
+    EvidenceRequests,
 }
 
 /// Stands for a cell's name. A lone vantage is in one cell only, and sends the default.
@@ -162,6 +166,8 @@ impl<'a> Envelope<'a> {
                     Kind::RelayAck,
                     Kind::Recall,
                     Kind::Recalled,
+                    Kind::Evidence,
+                    Kind::EvidenceRequests,
                 ]
                 .get(usize::from(kind))
                 .ok_or(DropReason::Malformed)?,

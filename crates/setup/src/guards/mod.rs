@@ -3,7 +3,7 @@
 //! It only prints. A guard is trusted for its addresses, so a route must never make one without a person's review.
 
 mod addresses;
-mod mrt;
+pub mod mrt;
 mod proposal;
 
 use std::io::{self, BufWriter, Write};

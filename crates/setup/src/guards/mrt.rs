@@ -119,8 +119,24 @@ fn paths_in(mut body: Bytes, has_path_ids: bool) -> Option<usize> {
     body.is_empty().then_some(count.into())
 }
 
-/// Any damage is an error, since a part of a table would read as drift.
 pub fn read(path: &Path, selection: &Selection, routes: &mut Routes) -> Result<()> {
+    read_each(path, |paths| selection.take(paths, routes))
+}
+
+/// Each prefix but the default route, with the AS that its first path begins in. Sorted.
+pub fn read_origins(path: &Path) -> Result<Vec<(IpNet, u32)>> {
+    let mut origins = Vec::new();
+    let origin =
+        |path: &BgpElem| Some((path.prefix.prefix.trunc(), path.origin_asns.as_ref()?.first()?.to_u32()));
+    read_each(path, |paths| {
+        origins.extend(paths.iter().find_map(origin).filter(|it| it.0.prefix_len() > 0))
+    })?;
+    origins.sort_unstable();
+    Ok(origins)
+}
+
+/// Gives each prefix's paths. Any damage is an error, since a part of a table would read as drift.
+fn read_each(path: &Path, mut take: impl FnMut(&[BgpElem])) -> Result<()> {
     let name = path.display();
     let mut file = BufReader::new(File::open(path).with_context(|| format!("cannot read {name}"))?);
     let (mut elementor, mut paths, mut number) = (Elementor::new(), 0, 0);
@@ -149,7 +165,7 @@ pub fn read(path: &Path, selection: &Selection, routes: &mut Routes) -> Result<(
         let of_one_prefix = elementor.record_to_elems(record);
         ensure!(stated.is_none_or(|stated| stated == of_one_prefix.len()), damaged());
         paths += of_one_prefix.len();
-        selection.take(&of_one_prefix, routes);
+        take(&of_one_prefix);
     }
     ensure!(paths > 0, "{name} holds no route");
     Ok(())

@@ -1,9 +1,11 @@
 //! Which samples a flood takes from a key. Keys, the rule and the floods all speak of that.
 
+mod flood_test;
 mod selector;
 
 pub use floodwatch_model::run::{Mark, Role};
 
+pub use self::flood_test::FloodTest;
 pub use self::selector::Selector;
 use crate::intake::Entry;
 use crate::time::Ms;

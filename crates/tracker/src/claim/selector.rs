@@ -61,15 +61,20 @@ impl Selector {
 
     #[inline]
     pub fn selects(&self, entry: &Entry) -> bool {
-        self.classes.has(entry.class)
-            && self.victim.has(entry.destination)
+        self.selects_packet(entry.class, entry.destination, entry.length, entry.source_port)
+    }
+
+    #[inline]
+    pub fn selects_packet(&self, class: Class, destination: u128, length: u16, source_port: u16) -> bool {
+        self.classes.has(class)
+            && self.victim.has(destination)
             && match self.mark {
                 Mark::Any => true,
-                Mark::Length(length) => entry.length == length,
-                Mark::SourcePort(port) => entry.source_port == port,
+                Mark::Length(own) => length == own,
+                Mark::SourcePort(port) => source_port == port,
                 Mark::Reflectors(bits) => {
-                    entry.class == Class::Tail
-                        || Class::reflector(entry.source_port).is_some_and(|place| bits >> place & 1 == 1)
+                    class == Class::Tail
+                        || Class::reflector(source_port).is_some_and(|place| bits >> place & 1 == 1)
                 }
             }
     }
