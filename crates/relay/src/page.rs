@@ -64,6 +64,8 @@ pub struct Ack {
     pub below: u64,
     /// The newest of those that it has beyond, in order.
     pub ranges: Vec<Range<u64>>,
+    /// Whether it is short of time, so that repeats would only harm it.
+    pub is_busy: bool,
     /// The routers whose cold links carry much to victims, so that they must learn no normal now.
     pub flooded: Vec<RangeInclusive<VantageId>>,
 }

@@ -102,7 +102,7 @@ impl Arrivals {
             boot,
             below: self.below,
             ranges: newest.map(|run| run.numbers.clone()).collect(),
-            flooded: Vec::new(),
+            ..Ack::default()
         }
     }
 }

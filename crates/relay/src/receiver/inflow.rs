@@ -138,12 +138,12 @@ impl Inflow {
         LEAST_PATIENCE_MS + (4.0 * self.step_ms) as Ms
     }
 
-    pub fn acknowledge(&mut self, now: Ms, cold_links: &ColdLinks, send: impl FnOnce(&[u8])) {
+    pub fn acknowledge(&mut self, now: Ms, is_busy: bool, cold_links: &ColdLinks, send: impl FnOnce(&[u8])) {
         let every_ms = if self.arrivals.has_holes() { HOLE_ACK_EVERY_MS } else { ACK_EVERY_MS };
         if let Some(boot) = self.boot.filter(|_| now >= self.acked_at + every_ms) {
             self.acked_at = now;
             let body = &mut [0; MAX_BODY];
-            let len = Ack { flooded: cold_links.flooded(&self.feeds), ..self.arrivals.ack(boot) }.write(body);
+            let len = Ack { is_busy, flooded: cold_links.flooded(&self.feeds), ..self.arrivals.ack(boot) }.write(body);
             send(&body[..len]);
         }
     }

@@ -34,6 +34,8 @@ const ROUND_MS: Ms = 20;
 const DEAF_AFTER_MS: Ms = 1000;
 /// Once it hears again, it waits this long at most for the repeats of what it has missed.
 const REPAIR_MS: Ms = 400;
+/// An owner whose pages wait this long after their arrival is short of time, and asks for no repeats.
+const BUSY_AFTER_MS: Ms = 200;
 
 /// One sender of the group.
 #[derive(Clone, Debug, PartialEq)]
@@ -112,7 +114,8 @@ impl Receiver {
     ) -> Result<(), DropReason> {
         self.inflows[source].charge(arrived)?;
         self.on_spooled(source, written.min(arrived), body)?;
-        self.inflows[source].acknowledge(millis(arrived), &self.cold_links, acknowledge);
+        let is_busy = self.round_at > millis(arrived) + BUSY_AFTER_MS;
+        self.inflows[source].acknowledge(millis(arrived), is_busy, &self.cold_links, acknowledge);
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use floodwatch_stream::time::Ms;
 use serde::{Deserialize, Serialize};
 
 /// The last byte is the format's version.
-const MAGIC: [u8; 4] = *b"FWR\x01";
+const MAGIC: [u8; 4] = *b"FWG\x01";
 pub const MAX_HEADING_BYTES: u64 = 64;
 /// About what a frame adds to a page.
 pub const PAGE_OVERHEAD_BYTES: usize = 21;

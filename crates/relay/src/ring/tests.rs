@@ -91,7 +91,7 @@ fn damage_costs_only_its_own_page_and_a_strange_file_makes_way() {
     machine.run(20);
     machine.files.get_mut(&1).unwrap()[2500] ^= 1;
     machine.files.get_mut(&5).unwrap().pop();
-    machine.files.insert(2, b"FWR\x02 of a later release".to_vec());
+    machine.files.insert(2, b"FWG\x02 of a later release".to_vec());
     machine.restart(1);
     assert_eq!(machine.recall(0..99), Vec::from_iter((1..20).filter(|&page| page != 3)));
     machine.run(600);

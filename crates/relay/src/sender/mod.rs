@@ -279,7 +279,7 @@ impl Sender {
         self.repeats.begin_turn(millis(now), &self.writer.log, self.unsent);
         // What repeats leave is more than new pages wait for, so they delay none.
         while self.budget.has_more_than(self.budget.size() * 5 / 8, now)
-            && let Some(numbers) = self.repeats.next(millis(now), &self.writer.log, &mut self.recipients)
+            && let Some(numbers) = self.repeats.next(&self.writer.log, &mut self.recipients)
         {
             self.writer.statistics.repeated_pages += 1;
             self.transmit(now, numbers, false, &mut send);

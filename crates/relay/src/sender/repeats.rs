@@ -1,8 +1,12 @@
 //! Which records the spare budget sends again.
 //!
 //! While acks come, only the holes that they show are filled, so a clean path carries each record once. An owner that has
-//! lacked a record for longer than any round trip is deaf or behind heavy loss, and so are its acks. Then all that it has
-//! not acknowledged is repeated. Either way the newest go first, since those name a flood.
+//! lacked a record for longer than any round trip is *behind*: it is deaf or under heavy loss, and so are its acks. If all
+//! owners are behind, everything that they have not acknowledged is repeated. Either way the newest go first, since those
+//! name a flood.
+//!
+//! Repeats must not feed an overload. So an owner that is behind gets few if another keeps up or if it has long been
+//! silent, and one that says that it is busy gets none.
 
 use std::ops::Range;
 
@@ -14,29 +18,52 @@ use crate::page::{self, Ack};
 
 /// An intercontinental round trip, and the time that an owner waits before its ack.
 const OVERDUE_MS: Ms = 700;
-/// A sweep that has not reached the oldest record by then starts again from the newest.
+/// A sweep that has not reached the oldest record by then starts again from the newest. An owner that gets few repeats has
+/// one sweep in this long.
 const LONGEST_SWEEP_MS: Ms = 250;
+/// With 95% lost each way, a budget that has room for more than those few gets an ack far more often.
+const LONG_SILENCE_MS: Ms = 10_000;
 
 pub struct Repeats {
     owners: Vec<Owner>,
     /// The sweep has dealt with the records from this one on.
     swept_from: u64,
     swept_at: Ms,
-    has_news: bool,
 }
 
 #[derive(Clone)]
 struct Owner {
     ack: Ack,
-    /// Until then, it is taken to lack all that it has not acknowledged.
-    blind_until: Ms,
+    /// Whether an ack has come since its last sweep.
+    has_news: bool,
+    /// The first turn after its last ack, or with none, its first turn.
+    heard_at: Option<Ms>,
+    behind_until: Ms,
     is_wanted: bool,
+    /// What it gets of the present sweep, and when it last had a part in one.
+    part: Part,
+    swept_at: Ms,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Part {
+    Nothing,
+    Holes,
+    Unacknowledged,
 }
 
 impl Repeats {
     pub fn new(owners: usize) -> Self {
-        let owners = vec![Owner { ack: Ack::default(), blind_until: LONG_AGO, is_wanted: true }; owners];
-        Self { owners, swept_from: 0, swept_at: LONG_AGO, has_news: false }
+        let owner = Owner {
+            ack: Ack::default(),
+            has_news: false,
+            heard_at: None,
+            behind_until: LONG_AGO,
+            is_wanted: true,
+            part: Part::Nothing,
+            swept_at: LONG_AGO,
+        };
+        Self { owners: vec![owner; owners], swept_from: 0, swept_at: LONG_AGO }
     }
 
     pub fn set_is_wanted(&mut self, owner: usize, is_wanted: bool) {
@@ -49,34 +76,53 @@ impl Repeats {
     }
 
     pub fn on_ack(&mut self, owner: usize, ack: Ack) {
-        self.has_news |= !ack.ranges.is_empty();
-        self.owners[owner].ack = ack;
+        let owner = &mut self.owners[owner];
+        (owner.ack, owner.has_news, owner.heard_at) = (ack, true, None);
     }
 
     /// `unsent` is the first record that has never been sent.
     pub fn begin_turn(&mut self, now: Ms, log: &Log, unsent: u64) {
-        for Owner { ack, blind_until, .. } in &mut self.owners {
+        for Owner { ack, behind_until, heard_at, .. } in &mut self.owners {
+            heard_at.get_or_insert(now);
             let lacked = ack.below.max(log.numbers().start);
             if lacked < unsent && log.time_of(lacked).is_some_and(|at| at + OVERDUE_MS < now) {
-                *blind_until = now + REPEAT_FOR_MS;
+                *behind_until = now + REPEAT_FOR_MS;
             }
         }
-        let is_over = self.swept_from == 0 || now >= self.swept_at + LONGEST_SWEEP_MS;
-        if is_over && (self.has_news || self.is_blind(now)) {
-            (self.swept_from, self.swept_at, self.has_news) = (unsent, now, false);
+        if self.swept_from > 0 && now < self.swept_at + LONGEST_SWEEP_MS {
+            return;
+        }
+        let are_all_behind = self.are_all_behind(now);
+        if self.owners.iter().any(|owner| owner.next_part(now, are_all_behind) != Part::Nothing) {
+            (self.swept_from, self.swept_at) = (unsent, now);
+            for owner in &mut self.owners {
+                owner.part = owner.next_part(now, are_all_behind);
+                if owner.part != Part::Nothing {
+                    (owner.has_news, owner.swept_at) = (false, now);
+                }
+            }
         }
     }
 
+    fn are_all_behind(&self, now: Ms) -> bool {
+        self.owners.iter().all(|owner| !owner.is_wanted || now < owner.behind_until)
+    }
+
+    /// Whether a new page should be filled up with the records before it.
     pub fn is_blind(&self, now: Ms) -> bool {
-        self.owners.iter().any(|owner| owner.is_wanted && now < owner.blind_until)
+        self.are_all_behind(now) && !self.owners.iter().all(|owner| !owner.is_wanted || owner.ack.is_busy)
     }
 
     /// The records of the next page. `owners` is given the places of those that lack some of them.
-    pub fn next(&mut self, now: Ms, log: &Log, owners: &mut Vec<usize>) -> Option<Range<u64>> {
+    pub fn next(&mut self, log: &Log, owners: &mut Vec<usize>) -> Option<Range<u64>> {
         let swept_from = std::mem::take(&mut self.swept_from).min(log.numbers().end);
-        let lacked = self.owners.iter().map(|Owner { ack, blind_until, is_wanted }| {
-            let end = if now < *blind_until { swept_from } else { swept_from.min(ack.end()) };
-            ack.last_lacked(end).filter(|it| *is_wanted && it.end > log.numbers().start)
+        let lacked = self.owners.iter().map(|Owner { ack, part, .. }| {
+            let end = match part {
+                Part::Nothing => return None,
+                Part::Holes => swept_from.min(ack.end()),
+                Part::Unacknowledged => swept_from,
+            };
+            ack.last_lacked(end).filter(|it| it.end > log.numbers().start)
         });
         let end = lacked.clone().flatten().map(|it| it.end).max()?;
         let start = log.start_within(end, page::ROOM);
@@ -85,5 +131,22 @@ impl Repeats {
         );
         self.swept_from = start;
         Some(start..end)
+    }
+}
+
+impl Owner {
+    fn next_part(&self, now: Ms, are_all_behind: bool) -> Part {
+        let has_rested = now >= self.swept_at + LONGEST_SWEEP_MS;
+        let is_silent = self.heard_at.is_some_and(|at| now >= at + LONG_SILENCE_MS);
+        let has_new_holes = self.has_news && !self.ack.ranges.is_empty();
+        if !self.is_wanted || self.ack.is_busy && !is_silent {
+            Part::Nothing
+        } else if are_all_behind && (has_rested || !is_silent) {
+            Part::Unacknowledged
+        } else if has_new_holes && (has_rested || now >= self.behind_until) {
+            Part::Holes
+        } else {
+            Part::Nothing
+        }
     }
 }

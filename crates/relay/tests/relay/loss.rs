@@ -92,6 +92,27 @@ fn spare_budget_makes_up_for_any_loss_that_it_can() {
 }
 
 #[test]
+fn repeats_feed_no_overload() {
+    let repeats_in_10_s = |prepare: fn(&mut Path)| {
+        let mut path = Path::new(1, 1, 2000.0);
+        prepare(&mut path);
+        path.run(11_000, steady);
+        let before = path.ends[0].sender.statistics().repeated_pages;
+        path.run(10_000, steady);
+        path.ends[0].sender.statistics().repeated_pages - before
+    };
+    // The second owner never answers.
+    assert_eq!(repeats_in_10_s(|path| path.ends[0].sender.set_owners(2)), 0);
+    let when_busy = |path: &mut Path| {
+        path.ends[0].loss = 0.5;
+        path.queue_ms = 300;
+    };
+    assert_eq!(repeats_in_10_s(when_busy), 0);
+    let in_an_outage = repeats_in_10_s(|path| path.ends[0].loss = 1.0);
+    assert!((40..600).contains(&in_an_outage), "{in_an_outage}");
+}
+
+#[test]
 fn what_is_given_up_is_not_heard_so_rates_stay_true() {
     for loss in [0.6, 0.9, 0.97] {
         let mut path = Path::new(8, 1, 60.0);

@@ -54,6 +54,8 @@ pub struct Path {
     pub offered: Vec<Survivor>,
     /// For how long the owner was told to wait.
     pub waited_ms: Ms,
+    /// For how long each page seems to have waited in the owner's socket.
+    pub queue_ms: Ms,
 }
 
 pub fn vantages(routers: usize) -> Vec<VantageId> {
@@ -90,6 +92,7 @@ impl Path {
             coverage: Vec::new(),
             offered: Vec::new(),
             waited_ms: 0,
+            queue_ms: 0,
         }
     }
 
@@ -137,9 +140,9 @@ impl Path {
         self.offered.extend(stream.iter().flat_map(|(_, samples)| samples).filter(|_| twin == 0));
         filter.iter_mut().for_each(|it| it.copy(&std::mem::take(&mut stream), &mut stream));
         sender.take(mono(own), &mut stream, |_, _| {});
-        sender.poll(mono(own), |Outgoing { body: page, .. }| {
-            if !self.rng.random_bool(*loss) {
-                let now = mono(self.now);
+        sender.poll(mono(own), |Outgoing { body: page, owners, .. }| {
+            if owners.contains(&0) && !self.rng.random_bool(*loss) {
+                let now = mono(self.now - self.queue_ms);
                 self.receiver.on_page(now, twin, now, page, |ack| acks.push(ack.to_vec())).unwrap();
             }
         });
