@@ -72,6 +72,14 @@ impl Shards {
 
     /// As [`Shard::poll`].
     pub fn poll(&mut self, context: Context, reporter: &mut Reporter) -> usize {
+        let work = self.poll_each(context, reporter);
+        for notice in Vec::from_iter(self.all.iter_mut().flat_map(|shard| shard.edges.sent.drain(..))) {
+            self.of_mut(Prefix::host(notice.address)).edges.receive(context.now, notice);
+        }
+        work
+    }
+
+    fn poll_each(&mut self, context: Context, reporter: &mut Reporter) -> usize {
         if self.all.len() > 1 {
             MemoryQuota::compare_notes(&mut Vec::from_iter(self.all.iter_mut().map(|shard| &mut shard.room)));
         }

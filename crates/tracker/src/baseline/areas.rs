@@ -32,6 +32,11 @@ impl Grid {
         (0..carpet_bits.div_ceil(AREA_BITS).max(1)).map(move |depth| Self { class, depth })
     }
 
+    /// Whether the block names carpets that lie in one of these areas. Others are for a narrower block to name.
+    pub fn has_carpets_in_one_area(self, block: Prefix) -> bool {
+        self.depth == 0 && block.narrower_block_length().is_none_or(|it| it > block.length() + AREA_BITS)
+    }
+
     #[inline]
     pub fn area_of(self, block: Prefix, address: u128) -> u8 {
         let shift = (128 - block.length()).saturating_sub(AREA_BITS * (self.depth + 1));
@@ -104,34 +109,49 @@ impl Areas {
         bounds.min_by(|one, other| one.0.total_cmp(&other.0)).expect("each block has a grid")
     }
 
-    /// For each grid, the areas that have far less than the others, and the packets a second of those together.
+    pub fn grids(&self, class: Class) -> impl Iterator<Item = Grid> {
+        self.0.iter().map(|&(grid, _)| grid).filter(move |grid| grid.class == class)
+    }
+
+    /// As [`AreaSet::quiet`], for each grid that has such areas.
     pub fn quiet(&self, class: Class) -> impl Iterator<Item = (AreaSet, f32)> {
-        self.0
-            .iter()
-            .filter(move |(grid, _)| grid.class == class)
-            .filter_map(|&(grid, _)| self.quiet_in(grid))
+        self.grids(class).filter_map(|grid| self.quiet_in(grid))
     }
 
     pub fn quiet_in(&self, grid: Grid) -> Option<(AreaSet, f32)> {
-        let each = self.usual_pps(grid);
-        let most_pps = QUIET_SHARE * each.iter().sum::<f32>() / AREAS as f32;
-        let quiet = (0..).zip(each).filter(|&(_, pps)| pps < most_pps).map(|(area, pps)| (1 << area, pps));
-        let (bits, pps) = quiet.reduce(|one, other| (one.0 | other.0, one.1 + other.1))?;
-        Some((AreaSet { grid, bits }, pps))
+        Some(AreaSet::quiet(grid, &self.usual_pps(grid))).filter(|(areas, _)| areas.count() > 0)
     }
 }
 
 impl AreaSet {
+    pub fn of(grid: Grid, has_area: impl Fn(usize) -> bool) -> Self {
+        Self { grid, bits: (0..AREAS).fold(0, |bits, area| bits | u32::from(has_area(area)) << area) }
+    }
+
+    /// The areas that have far less than the others, and the packets a second of those together.
+    pub fn quiet(grid: Grid, usual_pps: &[f32; AREAS]) -> (Self, f32) {
+        let most_pps = QUIET_SHARE * usual_pps.iter().sum::<f32>() / AREAS as f32;
+        (
+            Self::of(grid, |area| usual_pps[area] < most_pps),
+            usual_pps.iter().filter(|&&it| it < most_pps).sum(),
+        )
+    }
+
+    #[inline]
+    pub fn has_area(self, area: usize) -> bool {
+        self.bits >> area & 1 == 1
+    }
+
     #[inline]
     pub fn has(self, block: Prefix, address: u128) -> bool {
-        self.bits >> self.grid.area_of(block, address) & 1 == 1
+        self.has_area(self.grid.area_of(block, address).into())
     }
 
     /// The largest sum of the areas' figures in any prefix that lies wholly in the set.
     pub fn most_in_one_prefix(self, each: [f32; AREAS]) -> f32 {
         let parts = (0..=AREA_BITS)
             .flat_map(|bits| (0..AREAS).step_by(1 << bits).map(move |it| it..it + (1 << bits)));
-        let quiet = parts.filter(|part| part.clone().all(|area| self.bits >> area & 1 == 1));
+        let quiet = parts.filter(|part| part.clone().all(|area| self.has_area(area)));
         quiet.map(|part| each[part].iter().sum()).fold(0.0, f32::max)
     }
 

@@ -33,6 +33,7 @@ impl Level {
 
     /// What a rise is measured against. A flood must be three times this, so a service that pauses can return
     /// with half as much again as it ever had.
+    #[inline]
     pub fn usual(self) -> f32 {
         self.recent.max(highest(&self.peaks) / 2.0)
     }

@@ -38,11 +38,9 @@ pub struct OpenCarpet {
     reviewed_per_s: f32,
     pace: Pace,
     pub opened_at: Ms,
-    /// Whether it was named by another owner, which may have seen it move.
-    is_adopted: bool,
+    /// Its sure peak, if it was named by another owner. That one may have seen it move, or found it in a range.
+    pub adopted_pps: Option<f32>,
     pub share: Share,
-    /// Its share of the limit of the range in which it was named. Infinite if it is in none.
-    pub range_limit_pps: f32,
     /// When it was last seen to walk through its addresses, and its hits while it does.
     pub moved_at: Ms,
     swept: Reviewed,
@@ -53,6 +51,8 @@ pub struct OpenCarpet {
     /// Whether those came after the rate had halved. They may all be for a part, so they are reviewed each time.
     has_fallen: bool,
     pub leftover: Leftover,
+    /// By their indices, whether routers have had a sample counted.
+    entrances: Vec<bool>,
     released: Releases,
     /// Those that have ended. Their keys keep the samples, since a part that is close to its name is soon released again.
     lapsed: Releases,
@@ -147,22 +147,22 @@ impl OpenCarpet {
             reviewed_per_s: 0.0,
             pace: Pace::Steady { samples_per_s, excess: 0.0, at: now },
             opened_at: now,
-            is_adopted: false,
+            adopted_pps: None,
             share: Share::default(),
-            range_limit_pps: f32::INFINITY,
             moved_at: LONG_AGO,
             swept: Reviewed::default(),
             wake: TimedHits::default(),
             earlier: Reviewed::default(),
             has_fallen: false,
             leftover: Leftover::default(),
+            entrances: Vec::new(),
             released: Releases::default(),
             lapsed: Releases::default(),
         }
     }
 
-    pub fn adopted(now: Ms) -> Self {
-        Self { is_adopted: true, ..Self::new(now, 0.0) }
+    pub fn adopted(now: Ms, peak_pps: f32) -> Self {
+        Self { adopted_pps: Some(peak_pps), ..Self::new(now, 0.0) }
     }
 
     #[inline]
@@ -220,7 +220,7 @@ impl OpenCarpet {
         }
         self.keep_moving_parts(review, &mut latest.hits, &mut apart);
         // A new owner's first samples of a carpet that walks all lie in one part, and are too few to show that it moves.
-        let is_new = self.is_adopted && review.now < self.opened_at + LONGEST_WINDOW_MS;
+        let is_new = self.adopted_pps.is_some() && review.now < self.opened_at + LONGEST_WINDOW_MS;
         if is_new && period_ms < MOVING_MS && apart.iter().any(|it| !it.is_host()) {
             (apart, self.pace) = (hosts_among(&apart), Pace::Surging { since: review.now, samples: 0 });
         }
@@ -263,13 +263,20 @@ impl OpenCarpet {
         self.share.set(review.now, self.pps_of_each_host(review, period_ms));
         self.reviewed_at = review.now;
         let mut next = Vec::with_capacity(self.held.len());
-        if let Some(host) = self.undecided_host(review, period_ms) {
+        self.entrances.resize(review.routers.len(), false);
+        for host in [self.undecided_host(review, period_ms), self.host_of_new_routers(review.now)]
+            .into_iter()
+            .flatten()
+        {
             let is_young = |entry: &Entry| entry.destination == host && entry.at > review.now - SURGE_MS;
             next.extend(self.held.extract_if(.., |it| is_young(&it.entry)));
         }
         let held = std::mem::replace(&mut self.held, next);
-        for Observation { entry, .. } in held.iter().take_while(|_| is_thin) {
-            if !self.has_released(review.now, entry.destination) {
+        for Observation { entry, .. } in
+            held.iter().filter(|it| !self.released.has(review.now, it.entry.destination))
+        {
+            self.entrances[usize::from(entry.router)] = true;
+            if is_thin {
                 self.leftover.add(entry);
             }
         }
@@ -349,6 +356,19 @@ impl OpenCarpet {
         let has_most = 2 * weights.clone().count() > self.held.len();
         (has_most && weights.sum::<f32>() > RISE * calm_packets && !self.has_released(review.now, host))
             .then_some(host)
+    }
+
+    /// A host with most of the samples of the routers that are new to the carpet. Those too may be the first of its own
+    /// flood, and one would list its router as an entrance of the carpet for good.
+    fn host_of_new_routers(&self, now: Ms) -> Option<u128> {
+        let is_new =
+            |it: &&Entry| !self.entrances[usize::from(it.router)] && !self.has_released(now, it.destination);
+        let mut addresses =
+            Vec::from_iter(self.held.iter().map(|it| &it.entry).filter(is_new).map(|it| it.destination));
+        addresses.sort_unstable();
+        let host = *addresses.get(addresses.len() / 2)?;
+        let own = addresses.iter().filter(|&&it| it == host).count();
+        (2 * own > addresses.len() && 2 * own < self.held.len()).then_some(host)
     }
 
     fn pps_of_each_host(&self, review: &Review, period_ms: Ms) -> f32 {

@@ -84,6 +84,15 @@ impl Facts {
         };
     }
 
+    pub fn whole_limit_pps(&self) -> f32 {
+        in_pps(self.limits.named.size, self.packet_bits)
+    }
+
+    /// It needs no more than this in its range. It keeps that as a share, which follows the operator's edits.
+    pub fn share_limit(&mut self, pps: f32) {
+        self.range_share = self.range_share.min(pps / self.whole_limit_pps());
+    }
+
     /// A router carries the flood if it has this many times its baseline. A slight rise can pass a ceiling.
     pub(super) fn carrying_baselines(&self) -> f32 {
         match self.limits.is_slight {
@@ -128,7 +137,7 @@ impl Facts {
 
     pub(super) fn thresholds_of(&self, limit: Limit, packet_bits: f32) -> Thresholds {
         let FloodLimits { baseline_pps, paused_pps, .. } = self.limits;
-        let limit_pps = in_pps(limit.size, packet_bits).min(self.fringe_limit_pps);
+        let limit_pps = (self.range_share * in_pps(limit.size, packet_bits)).min(self.fringe_limit_pps);
         let lasts_pps =
             limit_pps * if limit.keeps_services_out { LASTING_SHARE } else { LASTING_SHARE_OF_FLOOR };
         let risen_pps = LASTING_SHARE * RISE * (baseline_pps + paused_pps) - baseline_pps;

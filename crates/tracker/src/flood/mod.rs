@@ -67,6 +67,8 @@ pub struct Facts {
     limits: FloodLimits,
     /// No limit is higher while it is the [fringe](crate::key::naming::Fringe) of a carpet.
     pub fringe_limit_pps: f32,
+    /// The share of its limits that it needs, since it is one of the prefixes of a flooded range.
+    range_share: f32,
     /// All that the rule counted of it, if this tracker named it.
     named_pps: f32,
     /// A flood of unknown shape takes more than its own kind of packet, whose baseline was at most this.
@@ -203,6 +205,7 @@ impl Flood {
             gappy_until: LONG_AGO,
             limits: FloodLimits::default(),
             fringe_limit_pps: f32::INFINITY,
+            range_share: 1.0,
             named_pps: f32::INFINITY,
             most_baseline_pps: f32::INFINITY,
             successor_named_by: LONG_AGO,
@@ -359,7 +362,7 @@ impl Flood {
 
     /// The most that it can have had in each window. A window that is longer than its last measurement may hold its peak.
     /// One that lies in its calm holds nothing of it, though its end may be waiting for just the rise that is weighed.
-    pub fn sizes_by_window(&self, now: Ms, routers: &Routers) -> [Size; WINDOWS_MS.len()] {
+    pub fn pps_by_window(&self, now: Ms, routers: &Routers) -> [f32; WINDOWS_MS.len()] {
         let latest = (0..self.tracks.len()).map(|place| self.latest_pps(now, routers, place));
         let latest_pps = latest.fold(0.0, f32::max);
         WINDOWS_MS.map(|length_ms| {
@@ -367,8 +370,7 @@ impl Flood {
             let accounts = recent.filter_map(Track::account);
             let sizes =
                 accounts.map(|it| if length_ms > STEADY_MS { it.peak() } else { it.last_size().size });
-            let pps = sizes.map(|it| it.sure.pps as f32).fold(latest_pps, f32::max);
-            Size { pps, bps: pps * self.facts.packet_bits }
+            sizes.map(|it| it.sure.pps as f32).fold(latest_pps, f32::max)
         })
     }
 

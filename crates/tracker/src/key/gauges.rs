@@ -8,7 +8,7 @@ use floodwatch_model::shape::{CLASSES, Class, Size};
 
 use super::router_table::RouterTable;
 use crate::baseline::Baselines;
-use crate::baseline::areas::AreaSet;
+use crate::baseline::areas::{AREAS, AreaSet};
 use crate::baseline::surplus::Surpluses;
 use crate::intake::Entry;
 use crate::prefix::Prefix;
@@ -49,7 +49,7 @@ struct ClassGauges {
     /// The class's baseline in samples a second, but for the loud routers'.
     baseline_per_s: f32,
     has_loud_routers: bool,
-    has_quiet_areas: bool,
+    has_area_gauges: bool,
     prompt: Bucket,
     late: Bucket,
     /// In seconds at the floor.
@@ -63,20 +63,35 @@ struct LoudRouter {
     bucket: Bucket,
 }
 
-/// The areas of a block in which a carpet would be lost in the baseline of the others.
+/// Some areas of a block, in which a carpet would be lost in the baseline of the others.
 #[derive(Clone, Copy)]
-struct QuietAreas {
-    areas: AreaSet,
+struct AreaGauge {
     baseline_pps: f32,
     bucket: Bucket,
     risen_at: Ms,
+}
+
+impl AreaGauge {
+    const EMPTY: Self = Self { baseline_pps: 0.0, bucket: Bucket { level: 0.0, at: 0 }, risen_at: LONG_AGO };
+
+    fn has_risen(&self, now: Ms) -> bool {
+        now < self.risen_at + WINDOWS_MS[2]
+    }
+}
+
+/// The quiet areas of a grid share a gauge, so that a thin carpet adds up.
+struct GridGauges {
+    quiet: AreaSet,
+    of_quiet: AreaGauge,
+    /// One for each of the others, if the grid [has carpets in one area](Grid::has_carpets_in_one_area).
+    of_each: Option<Box<[AreaGauge; AREAS]>>,
 }
 
 #[derive(Default)]
 #[repr(C)]
 pub struct Gauges {
     loud: RouterTable<LoudRouter>,
-    quiet: Vec<QuietAreas>,
+    grids: Vec<GridGauges>,
     /// All classes, in seconds at a ceiling that the operator has set.
     ceiling: Bucket,
     classes: [ClassGauges; CLASSES],
@@ -152,7 +167,7 @@ impl Gauges {
         bucket.add(now, 1.0, leak)
     }
 
-    /// Whether the sample's class has risen in the quiet areas of its block.
+    /// Whether the sample's class has risen in its area of its block.
     #[inline]
     pub fn add_to_areas(
         &mut self,
@@ -160,43 +175,68 @@ impl Gauges {
         block: Prefix,
         surpluses: &Surpluses,
     ) -> bool {
-        let is_inside = |QuietAreas { areas, .. }: &&mut QuietAreas| {
-            areas.grid.class == entry.class
-                && areas.has(block, entry.destination)
-                && !surpluses.has_area_of(areas.grid, block, entry)
-        };
-        let fills = |quiet: &mut QuietAreas| {
-            let per_s = DRAIN_BASELINES * (quiet.baseline_pps / entry.weight + doubt_per_s)
+        let fills = |GridGauges { quiet, of_quiet, of_each }: &mut GridGauges| {
+            let gauge = match quiet.has(block, entry.destination) {
+                true => of_quiet,
+                false => &mut of_each.as_mut()?[usize::from(quiet.grid.area_of(block, entry.destination))],
+            };
+            let per_s = DRAIN_BASELINES * (gauge.baseline_pps / entry.weight + doubt_per_s)
                 + BUSY_MARK_SAMPLES / 32.0;
             let leak = Leak { per_s, mark: BUSY_MARK_SAMPLES, credit_s: if is_late { LUMP_S } else { 0.0 } };
-            quiet.bucket.add(now, 1.0, leak).then(|| quiet.risen_at = now)
+            let mut bucket = gauge.bucket;
+            let is_full = bucket.add(now, 1.0, leak);
+            // A surplus is costly to look up, and matters only to a gauge that is filling.
+            if bucket.level > leak.mark / 3.0 && surpluses.has_area_of(quiet.grid, block, entry) {
+                return None;
+            }
+            gauge.bucket = bucket;
+            is_full.then(|| gauge.risen_at = now)
         };
-        self.classes[entry.class as usize].has_quiet_areas
-            && self.quiet.iter_mut().filter(is_inside).filter_map(fills).count() > 0
+        let grids = self.grids.iter_mut().filter(|it| it.quiet.grid.class == entry.class);
+        self.classes[entry.class as usize].has_area_gauges && grids.filter_map(fills).count() > 0
     }
 
-    /// A block's quiet areas in each grid, if the class has lately risen there.
+    /// The areas of each of a block's grids in which the class has lately risen.
     pub fn risen_areas(&self, now: Ms, class: Class) -> impl Iterator<Item = AreaSet> {
-        let risen = self.quiet.iter().filter(move |quiet| now < quiet.risen_at + WINDOWS_MS[2]);
-        risen.map(|quiet| quiet.areas).filter(move |areas| areas.grid.class == class)
+        let risen = move |GridGauges { quiet, of_quiet, of_each }: &GridGauges| {
+            let has_risen = |area: usize| match quiet.has_area(area) {
+                true => of_quiet.has_risen(now),
+                false => of_each.as_ref().is_some_and(|each| each[area].has_risen(now)),
+            };
+            (of_quiet.has_risen(now) || of_each.is_some()).then(|| AreaSet::of(quiet.grid, has_risen))
+        };
+        let grids = self.grids.iter().filter(move |it| it.quiet.grid.class == class);
+        grids.filter_map(risen).filter(|areas| areas.count() > 0)
     }
 
-    fn find_quiet_areas(&mut self, baselines: &Baselines, routers: &Routers, policy: SamplingPolicy) {
-        let before = std::mem::take(&mut self.quiet);
+    fn set_areas(&mut self, block: Prefix, baselines: &Baselines, routers: &Routers, policy: SamplingPolicy) {
+        let mut before = std::mem::take(&mut self.grids);
         for (class, gauges) in Class::ALL.into_iter().zip(&mut self.classes) {
             // A smaller baseline hides nothing that has the floor.
             let each_s =
                 floor_seconds(policy.thinned(class, routers.typical_weight), policy.usual_length(class));
             let can_hide =
                 gauges.baseline_per_s * each_s >= policy.least_floor_s(class) || gauges.has_loud_routers;
-            let quiet = can_hide.then(|| baselines.areas.quiet(class));
-            gauges.has_quiet_areas = false;
-            for (areas, baseline_pps) in quiet.into_iter().flatten() {
-                let before = before.iter().find(|it| it.areas.grid == areas.grid);
-                let (bucket, risen_at) =
-                    before.map_or((Bucket::default(), LONG_AGO), |it| (it.bucket, it.risen_at));
-                self.quiet.push(QuietAreas { areas, baseline_pps, bucket, risen_at });
-                gauges.has_quiet_areas = true;
+            gauges.has_area_gauges = false;
+            for grid in can_hide.then(|| baselines.areas.grids(class)).into_iter().flatten() {
+                let usual_pps = baselines.areas.usual_pps(grid);
+                let (quiet, baseline_pps) = AreaSet::quiet(grid, &usual_pps);
+                let before = before.iter_mut().find(|it| it.quiet.grid == grid);
+                let (of_quiet, of_each) =
+                    before.map_or((AreaGauge::EMPTY, None), |it| (it.of_quiet, it.of_each.take()));
+                let of_each = grid.has_carpets_in_one_area(block).then(|| {
+                    let mut each = of_each.unwrap_or_else(|| Box::new([AreaGauge::EMPTY; _]));
+                    each.iter_mut().zip(usual_pps).for_each(|(it, pps)| it.baseline_pps = pps);
+                    each
+                });
+                if quiet.count() > 0 || of_each.is_some() {
+                    self.grids.push(GridGauges {
+                        quiet,
+                        of_quiet: AreaGauge { baseline_pps, ..of_quiet },
+                        of_each,
+                    });
+                    gauges.has_area_gauges = true;
+                }
             }
         }
     }
@@ -208,7 +248,13 @@ impl Gauges {
         self.ceiling.add(now, seconds, Leak { per_s: 0.5, mark: 1.0 / 16.0, credit_s: 0.0 })
     }
 
-    pub fn set_drains(&mut self, baselines: &Baselines, routers: &Routers, policy: SamplingPolicy) {
+    pub fn set_drains(
+        &mut self,
+        key: Prefix,
+        baselines: &Baselines,
+        routers: &Routers,
+        policy: SamplingPolicy,
+    ) {
         for (gauges, shared) in self.classes.iter_mut().zip(&baselines.shared) {
             gauges.baseline_per_s = shared.prior + shared.pool_baseline;
             gauges.has_loud_routers = false;
@@ -236,6 +282,6 @@ impl Gauges {
             }));
         }
         self.loud = RouterTable::new(all_loud);
-        self.find_quiet_areas(baselines, routers, policy);
+        self.set_areas(key, baselines, routers, policy);
     }
 }

@@ -3,6 +3,7 @@
 mod absent;
 pub mod annexes;
 pub mod claimed;
+pub mod edges;
 pub mod gauges;
 pub mod learning;
 pub mod log;
@@ -271,6 +272,6 @@ impl Key {
     pub fn settle(&mut self, routers: &Routers, terms: &Terms) {
         self.listed = terms.listed;
         self.cap_ramps(routers, &terms.limits);
-        self.gauges.set_drains(&self.baselines, routers, self.policy());
+        self.gauges.set_drains(self.prefix, &self.baselines, routers, self.policy());
     }
 }

@@ -3,10 +3,10 @@
 //! A flood that draws its source ports at random now and then hits an amplifier's, and one that draws its protocol hits
 //! ICMP. The flood explains those samples until it is named. It then takes its own samples out of the logs, and the
 //! rest would pass for a new flood: another vector on its victim, or a carpet on the block around a campaign's victims.
+//! Such strays are as long as the flood's other packets, so a packet of another length is none.
 
-use floodwatch_model::shape::{Class, Size};
+use floodwatch_model::shape::Class;
 use floodwatch_rule::poisson::by_chance;
-use floodwatch_rule::tiers;
 use floodwatch_rule::trim::trimmed;
 use rustc_hash::FxHashMap;
 
@@ -26,8 +26,17 @@ pub trait NamedFloods {
     /// The claims on an address, the narrowest victim's first.
     fn claims_on(&self, address: u128) -> impl Iterator<Item = &Claim>;
 
+    /// Whether the flood has lately had packets of about that length. It is known only of those that [`can_stray`].
+    fn has_length(&self, flood: FloodId, length: u16) -> bool;
+
     /// The most that the flood can have had in each of the windows, without the loudest routers.
-    fn sizes(&self, flood: FloodId) -> [Size; WINDOWS_MS.len()];
+    fn pps_by_window(&self, flood: FloodId) -> [f32; WINDOWS_MS.len()];
+}
+
+/// Whether a flood of the class can give packets of another.
+#[inline]
+pub fn can_stray(class: Class) -> bool {
+    matches!(class, Class::Udp | Class::Head | Class::Other)
 }
 
 /// Whether a flood of the one class gives packets of the other, if it draws their ports or their protocol at random.
@@ -55,7 +64,11 @@ impl Weighing<'_> {
         for (place, entry) in
             gathered.iter().enumerate().filter(|(_, it)| self.key.rise.classes.has(it.class))
         {
-            let is_its_source = |claim: &&Claim| self.is_host_in_block(claim) || may_give(claim, entry.class);
+            let is_its_source = |claim: &&Claim| {
+                self.is_host_in_block(claim)
+                    || may_give(claim, entry.class)
+                        && claim.flood().is_none_or(|it| named.has_length(it, entry.length))
+            };
             let mut claims = named.claims_on(entry.destination).filter(|claim| claim.reaches(entry.at));
             match claims.find(is_its_source) {
                 Some(claim) if self.is_host_in_block(claim) => leave_out(place),
@@ -69,9 +82,8 @@ impl Weighing<'_> {
         }
         for ((victim, class, _), places) in strays {
             let own = Vec::from_iter(places.iter().map(|&place| &gathered[place]));
-            let sizes = self.sizes_within(victim, class, named);
-            if !sizes
-                .is_some_and(|sizes| self.terms.groups.iter().any(|it| self.exceed_chance(&own, sizes, it)))
+            let rates = self.pps_within(victim, class, named);
+            if !rates.is_some_and(|pps| self.terms.groups.iter().any(|it| self.exceed_chance(&own, pps, it)))
             {
                 places.into_iter().for_each(&mut leave_out);
             }
@@ -89,25 +101,25 @@ impl Weighing<'_> {
     }
 
     /// What the key has of the victim's floods that may give the class. None if those are over.
-    fn sizes_within(
+    fn pps_within(
         &self,
         victim: Prefix,
         class: Class,
         named: &impl NamedFloods,
-    ) -> Option<[Size; WINDOWS_MS.len()]> {
+    ) -> Option<[f32; WINDOWS_MS.len()]> {
         let share = (self.key.prefix.addresses() / victim.addresses()).min(1.0) as f32;
         let claims = named.claims_on(victim.first()).filter(|it| it.selector.victim == victim);
-        let each = claims.filter(|it| may_give(it, class)).filter_map(|it| Some(named.sizes(it.flood()?)));
-        let add = |one: Size, other: Size| Size { pps: one.pps + other.pps, bps: one.bps + other.bps };
-        let sums = each.reduce(|one, other| std::array::from_fn(|window| add(one[window], other[window])))?;
-        Some(sums.map(|size| tiers::times(size, share)))
+        let each =
+            claims.filter(|it| may_give(it, class)).filter_map(|it| Some(named.pps_by_window(it.flood()?)));
+        let sums = each.reduce(|one, other| std::array::from_fn(|window| one[window] + other[window]))?;
+        Some(sums.map(|pps| pps * share))
     }
 
-    /// Whether some window has more of the `strays` than floods of those `sizes` give by chance, in packets or in bits.
-    fn exceed_chance(&self, strays: &[&Entry], sizes: [Size; WINDOWS_MS.len()], group: &Group) -> bool {
+    /// Whether some window has more of the `strays` than floods with so many packets a second give by chance.
+    fn exceed_chance(&self, strays: &[&Entry], pps: [f32; WINDOWS_MS.len()], group: &Group) -> bool {
         let routers = strays.chunk_by(|one, next| one.router == next.router);
         let routers = routers.filter(|own| group.counts(&self.routers[own[0].router]));
-        WINDOWS_MS.into_iter().zip(sizes).any(|(length_ms, size)| {
+        WINDOWS_MS.into_iter().zip(pps).any(|(length_ms, pps)| {
             let sum = |figure: &dyn Fn(&Entry) -> f32| {
                 let recent = |own: &[&Entry]| {
                     own.iter().take_while(|it| it.at >= self.now - length_ms).map(|it| figure(it)).sum()
@@ -115,7 +127,7 @@ impl Weighing<'_> {
                 trimmed(routers.clone().map(recent), group.liars(self.routers))
             };
             let samples = sum(&|_| 1.0);
-            let flood_s = sum(&|it| f32::max(it.weight / size.pps.max(1.0), it.bits() / size.bps.max(1.0)));
+            let flood_s = sum(&|it| it.weight / pps.max(1.0));
             let expected = samples * CHANCE_SHARE * seconds(length_ms) / flood_s;
             samples >= FEWEST_NAMING_SAMPLES + by_chance(RISE * expected).floor()
         })

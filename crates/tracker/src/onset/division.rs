@@ -7,8 +7,10 @@ use floodwatch_rule::trim::honest_most;
 
 use super::evidence::{Evidence, Trust};
 use super::timing::Timing;
-use super::{Outcome, company};
+use super::window::Window;
+use super::{Outcome, Weighing, company};
 use crate::baseline::areas::AreaSet;
+use crate::key::edges::{Side, beyond_edges};
 use crate::key::naming::{Fringe, Undecided};
 use crate::names::motion::{TimedHits, hit};
 use crate::names::{self, Age, Hit, Names, Scope};
@@ -165,6 +167,41 @@ fn with_scope<T>(block: &Evidence, loudest: usize, timing: Timing, then: impl Fn
     })
 }
 
+/// The hosts that fit the block's samples better than any prefix around them, and may each have their floor.
+pub fn hosts_in(block: &Evidence) -> Vec<Prefix> {
+    let liars = block.window.liars;
+    let Some(timing) = Timing::of(block, liars) else { return Vec::new() };
+    let choose = |scope: Scope| names::choose(&Scope { calm: &|_| 0.0, ..scope }, &hits(block));
+    let names = with_scope(block, liars, timing, choose);
+    names.victims.into_iter().filter(|it| it.is_host()).collect()
+}
+
+/// The widest carpets in the block if each needs only half of its floor, as the larger side of a range does. Sorted.
+fn sides(scope: &Scope, hits: &[Hit]) -> Vec<Prefix> {
+    let scope = Scope { floors_per_sample: 2.0 * scope.floors_per_sample, ..*scope };
+    outermost(names::choose(&scope, hits).victims.into_iter().filter(|it| !it.is_host()))
+}
+
+/// The carpets at the edge of the block's /16 or /32 that have half of their limit. The rest may lie beyond it.
+pub fn sides_at_edges(block: &Evidence, demand: &Demand) -> Vec<Side> {
+    let Window { of: Weighing { key, terms, .. }, liars, .. } = *block.window;
+    let is_at_edge = |prefix: Prefix| beyond_edges(prefix, key.listed.length).next().is_some();
+    let stands = |it: &Evidence| it.could_stand(demand) && it.stands(Trust { loudest: liars, liars }, demand);
+    let has_sides = is_at_edge(block.victim) && key.is_warm(block.window.of.routers) && stands(block);
+    let Some(timing) = has_sides.then(|| Timing::of(block, liars)).flatten() else { return Vec::new() };
+    let as_side = |victim: Prefix| {
+        let part = part_of(block, victim);
+        let timing = Timing::of(&part, liars).filter(|it| stands(&part) && !it.is_one_burst())?;
+        let (shape, rate) = (part.shape(), timing.rate(&part, liars));
+        let side = Side { victim, shape, packet_bits: rate.bps / rate.pps };
+        let margin = demand.margin(shape, &terms.limits, timing.noise(&part, liars));
+        (rate.pps * timing.counted_share() >= margin * side.half_limit_pps(victim, &terms.limits))
+            .then_some(side)
+    };
+    let carpets = with_scope(block, liars, timing, |scope| sides(&scope, &hits(block)));
+    carpets.into_iter().filter(|&it| is_at_edge(it)).filter_map(as_side).collect()
+}
+
 /// The touching prefixes that make up a flooded range, each with its share of one limit. The range need not fill the
 /// prefix around it, and each of its prefixes may be under its own limit. The block must pass the rule in those
 /// sorted `parts` together, and no prefix reaches beyond one of them.
@@ -172,9 +209,7 @@ pub fn ranges_in(block: &Evidence, parts: &[Prefix], timing: Timing) -> Vec<Frin
     let (liars, shape, hits) = (block.window.liars, block.shape(), hits(block));
     let packet_bits = block.sum(liars, |it| it.bits) / block.sum(liars, |it| it.packets);
     with_scope(block, liars, timing, |scope| {
-        // The larger side of a range has half of it at least.
-        let scope = Scope { floors_per_sample: 2.0 * scope.floors_per_sample, ..scope };
-        let carpets = outermost(names::choose(&scope, &hits).victims.into_iter().filter(|it| !it.is_host()));
+        let carpets = sides(&scope, &hits);
         let share_out = |range: &[Prefix]| {
             let addresses: f64 = range.iter().map(|it| it.addresses()).sum();
             let alike = Prefix::new(range[0].first(), 128 - addresses.log2().ceil() as u8);

@@ -41,6 +41,7 @@ use crate::baseline::doubt_per_s;
 use crate::claim::Role;
 use crate::classes::ClassSet;
 use crate::key::Key;
+use crate::key::edges::Side;
 use crate::key::naming::Undecided;
 use crate::listings::Terms;
 use crate::routers::{RouterIndex, Routers};
@@ -73,6 +74,8 @@ pub struct Outcome {
     pub unconfirmed: Option<Finding>,
     /// A block that passes as a whole, while no prefix in it does. It is sought together with unconfirmed floods.
     pub unnamed: Option<UnnamedBlock>,
+    /// The carpets that may go on beyond the edge of their /16 or /32. They are sought then too.
+    pub sides: Vec<Side>,
     /// The routers whose samples are an unconfirmed flood all by themselves.
     pub flooded_routers: Vec<RouterIndex>,
     /// How much longer a flood must last, if that may be all that it lacks.
@@ -230,6 +233,7 @@ fn weigh_window(window: &Window, risen: ClassSet, outcome: &mut Outcome) {
         let seeks_unnamed = window.of.seeks_unconfirmed && !evidence.victim.is_host();
         if seeks_unnamed && outcome.unnamed.is_none() {
             outcome.unnamed = evidence.as_unnamed_block(&demand);
+            outcome.sides.extend(division::sides_at_edges(&evidence, &demand));
         }
     }
     outcome.confirmed.extend(window.of.attacks.iter().find_map(|attack| window.find_part(attack, risen)));

@@ -3,6 +3,7 @@
 //! The first seconds of a carpet that hops give the same samples as a few short carpets, and a range of addresses may
 //! fill no prefix. A wide name would divert innocent addresses, and calm would be false. So the tracker says neither.
 
+use floodwatch_rule::poisson::by_chance;
 use floodwatch_rule::sieve;
 use floodwatch_rule::tiers::{self, Demand};
 use floodwatch_rule::trim::trimmed;
@@ -18,7 +19,7 @@ use crate::baseline::areas::AreaSet;
 use crate::intake::Entry;
 use crate::key::naming::Fringe;
 use crate::prefix::Prefix;
-use crate::thresholds::FEWEST_ADDRESSES;
+use crate::thresholds::{FEWEST_ADDRESSES, RISE};
 
 pub struct UnnamedBlock {
     pub flood: Finding,
@@ -59,13 +60,18 @@ impl Evidence<'_> {
     /// The flood in the sorted `parts`, if it passes without the loudest routers and without its busiest hosts. Those
     /// are too few for a carpet, and their own keys hold them against their own limits.
     fn flood_beyond_its_hosts(&self, parts: &[Prefix], demand: &Demand) -> Option<UnnamedBlock> {
-        let (window, busiest) = (self.window, self.busiest_hosts());
+        let (window, mut busiest) = (self.window, self.busiest_hosts());
+        // Any number of servers may each stay under their ceiling.
+        if tiers::is_service(self.shape()) {
+            busiest.extend(division::hosts_in(self).iter().map(|host| host.first()));
+        }
+        busiest.sort_unstable();
         let rest_of = |router| {
             // A host that enters through one router has no trimmed count.
-            let own = most_hit(self.hits_by_host(router).filter(|&(_, samples)| samples > 1.0));
+            let own = self.most_hit(self.hits_by_host(router), 1.0);
             let is_of_a_host = |it: &Entry| {
                 self.sieve.passes(&it.header())
-                    && (busiest.contains(&it.destination) || own.contains(&it.destination))
+                    && (busiest.binary_search(&it.destination).is_ok() || own.contains(&it.destination))
             };
             let is_kept =
                 |it: &&Entry| parts.iter().any(|part| part.has(it.destination)) && !is_of_a_host(it);
@@ -104,7 +110,7 @@ impl Evidence<'_> {
             each.entry(host).or_default().push(samples);
         }
         let counts = each.into_iter().map(|(host, own)| (host, trimmed(own.into_iter(), self.window.liars)));
-        most_hit(counts.filter(|&(_, samples)| samples > 0.0))
+        self.most_hit(counts, 0.0)
     }
 
     fn hits_by_host(&self, router: &RouterSamples) -> impl Iterator<Item = (u128, f32)> + use<> {
@@ -114,11 +120,13 @@ impl Evidence<'_> {
         }
         counts.into_iter()
     }
-}
 
-/// The most hosts that are no carpet.
-fn most_hit(counts: impl Iterator<Item = (u128, f32)>) -> Vec<u128> {
-    let mut counts = Vec::from_iter(counts);
-    counts.sort_unstable_by(|one, other| other.1.total_cmp(&one.1).then(one.0.cmp(&other.0)));
-    counts.into_iter().take(FEWEST_ADDRESSES as usize - 1).map(|(host, _)| host).collect()
+    /// The most hosts that are no carpet, of those that have over `least` samples and stand out of an even spread.
+    fn most_hit(&self, counts: impl Iterator<Item = (u128, f32)>, least: f32) -> Vec<u128> {
+        let mut counts = Vec::from_iter(counts);
+        let even = counts.iter().map(|&(_, samples)| samples).sum::<f32>() / self.victim.addresses() as f32;
+        counts.retain(|&(_, samples)| samples > least + by_chance(RISE * even));
+        counts.sort_unstable_by(|one, other| other.1.total_cmp(&one.1).then(one.0.cmp(&other.0)));
+        counts.into_iter().take(FEWEST_ADDRESSES as usize - 1).map(|(host, _)| host).collect()
+    }
 }

@@ -4,6 +4,7 @@ use floodwatch_model::attack::Vector;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::run::Handover;
 
+use super::lengths::Lengths;
 use super::reviews::open_carpet;
 use super::table::KeyId;
 use super::{Context, Shard};
@@ -12,6 +13,7 @@ use crate::claim::{Claim, FloodId, Holder, Mark, Role, Selector};
 use crate::classes::ClassSet;
 use crate::flood::Flood;
 use crate::intake::Entry;
+use crate::key::naming::Fringe;
 use crate::listings::Terms;
 use crate::onset::Weighing;
 use crate::onset::beside::OtherTraffic;
@@ -69,6 +71,8 @@ impl Shard {
         };
         let backlog = key.log.late().iter().filter(|it| selector.selects(it) && is_news(it));
         let backlog_from = backlog.map(|it| it.at).min().filter(|_| !finding.is_earliest);
+        let ranges = key.rise.naming.fringes.iter().filter(|it| it.lasts);
+        flood.facts.share_limit(Fringe::limit_pps(ranges, finding.shape, victim));
         let mut carpet = open_carpet(context, key, terms, &flood, &finding);
         carpet.moved_at = swept.map_or(LONG_AGO, |_| context.now);
         // How much more the log holds depends on when the key last learned, which must not date a ramp.
@@ -79,8 +83,12 @@ impl Shard {
             (None, None) => context.now - LONGEST_WINDOW_MS + (PROMPT_MS - finding.age_ms).max(0),
             (None, Some(at)) => Ms::min(context.now - LONGEST_WINDOW_MS, at - RECENT_MS),
         } - key.rise.waited_ms(context.now);
+        let mut lengths = Lengths::default();
         key.log.take(&mut self.room, |entry| {
             let is_own = selector.selects(entry);
+            if is_own {
+                lengths.add(context.now, entry.length);
+            }
             if is_own
                 && !are_counted
                 && entry.at >= from
@@ -95,9 +103,9 @@ impl Shard {
             flood.facts.gappy_until = self.room.overflowed_at;
         }
         flood.set_carriers(self.carriers(context, id, terms));
-        flood.facts.fringe_limit_pps = self.fringe_limit_pps(&flood, &carpet);
+        flood.facts.fringe_limit_pps = self.fringe_limit_pps(context.now, &flood);
         flood.begin(context.now, finding, backlog_from.is_some(), &terms.limits, context.routers, reporter);
-        self.install(context, id, flood, carpet);
+        self.install(context, id, flood, carpet, lengths);
         // Once a part is released, its block's copies of the carpet's first samples would pass for a flood of that time.
         if !selector.victim.is_host() {
             for block in Vec::from_iter(self.keys.blocks_within(selector.victim).filter(|&block| block != id))
@@ -157,13 +165,19 @@ impl Shard {
             let mut flood = Flood::like(&missing, victim, &self.keys[id], &terms, context.routers);
             flood.adopt(context.now, group, &missing, &terms.limits, context.routers);
             self.keys[id].stale_classes |= flood.facts.kind.selector.classes;
-            self.install(context, id, flood, OpenCarpet::adopted(context.now));
+            self.install(
+                context,
+                id,
+                flood,
+                OpenCarpet::adopted(context.now, missing.peak.sure.pps as f32),
+                Lengths::default(),
+            );
         }
     }
 
-    fn install(&mut self, context: Context, id: KeyId, flood: Flood, carpet: OpenCarpet) {
+    fn install(&mut self, context: Context, id: KeyId, flood: Flood, carpet: OpenCarpet, lengths: Lengths) {
         let Kind { selector, role, .. } = flood.facts.kind;
-        let flood = self.floods.insert(context.now, flood, carpet);
+        let flood = self.floods.insert(context.now, flood, carpet, lengths);
         self.add_claim(context, id, Claim { selector, role, holder: Holder::Flood(flood) });
     }
 
@@ -256,8 +270,10 @@ impl Shard {
         // Half of an excuse counts against a flood that is open, so a part goes on with twice its share.
         let carpets_pps = 2.0 * (RISE - 1.0) * self.share_of_carpets_pps(id);
         let parts_named_by = self.parts_named_by(context, id);
-        if let Some(carpet) = self.floods.carpet(id) {
-            self.floods[id].facts.fringe_limit_pps = self.fringe_limit_pps(&self.floods[id], carpet);
+        if self.floods.carpet(id).is_some() {
+            self.floods[id].facts.fringe_limit_pps = self.fringe_limit_pps(now, &self.floods[id]);
+            self.restore_range(now, id);
+            self.tell_beyond_edges(context, id);
         }
         let was_relisted = self.floods.take_relisted(id);
         let (flood, carpet) = self.floods.with_carpet(id);

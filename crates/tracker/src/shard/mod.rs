@@ -10,6 +10,7 @@ mod fed;
 mod floods;
 pub mod haste;
 mod host_history;
+mod lengths;
 mod named_floods;
 mod open_floods;
 mod picker;
@@ -35,6 +36,7 @@ use self::tap::Tapped;
 use self::workload::{Budget, Workload};
 use crate::calm::Doubts;
 use crate::intake::Observation;
+use crate::key::edges::Edges;
 use crate::listings::Listings;
 use crate::report::{Report, Reporter};
 use crate::room::{MemoryQuota, Payer, Usage};
@@ -65,6 +67,7 @@ pub struct Shard {
     to_learn: Schedule<KeyId>,
     to_weigh: WeighingQueue,
     pub floods: OpenFloods,
+    pub edges: Edges,
     pub doubts: Doubts,
     pub signs: Signs,
     workload: Workload,
@@ -88,6 +91,7 @@ impl Shard {
             to_learn: Schedule::default(),
             to_weigh: WeighingQueue::default(),
             floods: OpenFloods::default(),
+            edges: Edges::default(),
             doubts: Doubts::default(),
             signs: Signs::default(),
             workload: Workload::default(),

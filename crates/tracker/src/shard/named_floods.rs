@@ -1,7 +1,5 @@
 //! Shows the rule the floods that a shard has named.
 
-use floodwatch_model::shape::Size;
-
 use super::{Context, Shard};
 use crate::claim::{Claim, FloodId};
 use crate::onset::by_products::NamedFloods;
@@ -26,7 +24,11 @@ impl NamedFloods for ListedFloods<'_> {
         claims.filter(move |claim| claim.selector.victim.has(address))
     }
 
-    fn sizes(&self, flood: FloodId) -> [Size; WINDOWS_MS.len()] {
-        self.shard.floods[flood].sizes_by_window(self.context.now, self.context.routers)
+    fn has_length(&self, flood: FloodId, length: u16) -> bool {
+        self.shard.floods.lengths(flood).has(length)
+    }
+
+    fn pps_by_window(&self, flood: FloodId) -> [f32; WINDOWS_MS.len()] {
+        self.shard.floods[flood].pps_by_window(self.context.now, self.context.routers)
     }
 }

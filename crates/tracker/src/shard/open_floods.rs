@@ -8,10 +8,12 @@ use slab::Slab;
 
 use super::Context;
 use super::agenda::Schedule;
+use super::lengths::Lengths;
 use crate::carpets::open::OpenCarpet;
 use crate::claim::{Claim, FloodId};
 use crate::flood::Flood;
 use crate::intake::{Entry, Observation};
+use crate::onset::by_products::can_stray;
 use crate::prefix::Prefix;
 use crate::time::{LATEST_MS, Ms};
 
@@ -21,6 +23,8 @@ const REPEAT_SIZE_EVERY_MS: Ms = 250;
 #[derive(Default)]
 pub struct OpenFloods {
     floods: Slab<Flood>,
+    /// By the floods' ids.
+    lengths: Vec<Lengths>,
     /// The floods that are on more than a host. While there are none, most samples need not look at any block.
     carpets: FxHashMap<FloodId, OpenCarpet>,
     /// The carpets that are due for an early review.
@@ -53,10 +57,12 @@ impl OpenFloods {
     }
 
     /// The `carpet` is dropped if the flood is on a host.
-    pub fn insert(&mut self, now: Ms, flood: Flood, carpet: OpenCarpet) -> FloodId {
+    pub fn insert(&mut self, now: Ms, flood: Flood, carpet: OpenCarpet, lengths: Lengths) -> FloodId {
         let (due, is_carpet) = (flood.first_due(now), !flood.victim().is_host());
         self.by_block.entry(flood.victim().widest_block()).or_default().0 += 1;
         let id = self.floods.insert(flood);
+        self.lengths.resize_with(self.lengths.len().max(id + 1), Lengths::default);
+        self.lengths[id] = lengths;
         self.carpets.extend(is_carpet.then_some((id, carpet)));
         self.advance_at(due, id);
         id
@@ -127,6 +133,10 @@ impl OpenFloods {
         (&mut self.floods[id], self.carpets.get_mut(&id))
     }
 
+    pub fn lengths(&self, id: FloodId) -> &Lengths {
+        &self.lengths[id]
+    }
+
     pub fn take_surging(&mut self) -> Option<FloodId> {
         self.surging.pop()
     }
@@ -134,6 +144,9 @@ impl OpenFloods {
     /// A carpet holds the sample for its next review.
     #[inline]
     pub fn give(&mut self, context: Context, id: FloodId, observation: &Observation) {
+        if can_stray(observation.entry.class) {
+            self.lengths[id].add(context.now, observation.entry.length);
+        }
         match self.carpets.get_mut(&id) {
             Some(carpet) => self.surging.extend(carpet.hold(context.now, observation).then_some(id)),
             None => self.floods[id].count(&observation.entry, context.routers),

@@ -107,7 +107,7 @@ impl Shard {
         let prior = self.prior(context, id, entry.class, share);
         let key = &mut self.keys[id];
         key.baselines.shared[entry.class as usize].prior = prior;
-        key.gauges.set_drains(&key.baselines, context.routers, policy);
+        key.gauges.set_drains(key.prefix, &key.baselines, context.routers, policy);
         key.charged_to = Some(payer);
         if prefix.is_host() {
             self.log_host_history(context, id);

@@ -1,5 +1,6 @@
 //! Hands an open carpet's samples on, once they have been [reviewed](crate::carpets::open).
 
+use floodwatch_model::attack::Rate;
 use floodwatch_rule::tiers;
 
 use super::table::KeyId;
@@ -12,6 +13,7 @@ use crate::flood::Flood;
 use crate::group::Group;
 use crate::intake::Entry;
 use crate::key::Key;
+use crate::key::edges::{Side, beyond_edges};
 use crate::key::naming::{Fringe, Released};
 use crate::listings::Terms;
 use crate::onset::Weighing;
@@ -19,7 +21,7 @@ use crate::onset::beside::OtherTraffic;
 use crate::onset::finding::Finding;
 use crate::prefix::{Prefix, outermost};
 use crate::thresholds::{LEAST_CALM_MS, LEFT_SHARE_OF_LIMIT, NARROWING_MS, RISE};
-use crate::time::{LONG_AGO, Ms};
+use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms};
 
 /// It has released what stands apart in the key's log.
 pub fn open_carpet(
@@ -35,8 +37,6 @@ pub fn open_carpet(
     let mut carpet = OpenCarpet::new(now, samples_per_s);
     carpet.share.set(now, finding.rate.pps / selector.victim.addresses() as f32);
     carpet.release(now, finding.apart.clone());
-    let ranges = key.rise.naming.fringes.iter().filter(|it| it.lasts);
-    carpet.range_limit_pps = Fringe::limit_pps(ranges, finding.shape, selector.victim);
     if !selector.victim.is_host() && !key.log.late().is_empty() {
         let floor = tiers::floor(Prefix::host(selector.victim.first()).into(), &terms.limits);
         let calm_pps = flood.facts.baseline.trimmed_pps(group.liars(routers));
@@ -100,17 +100,37 @@ impl Shard {
     }
 
     /// Those that are the key's to name. A fringe lies in the same listed prefix as its carpet.
-    pub(super) fn fringes_in(&self, id: KeyId) -> Vec<Fringe> {
+    pub(super) fn fringes_in(&self, now: Ms, id: KeyId) -> Vec<Fringe> {
         let Key { prefix: key, listed, .. } = self.keys[id];
-        if key.is_host() || !self.floods.has_carpets() {
+        if key.is_host() {
             return Vec::new();
         }
-        let beside = key.beside().into_iter().filter(|&it| Prefix::new(key.first(), listed.length).has(it));
+        let is_near = |&address: &u128| {
+            self.floods.has_carpets()
+                && key.widest_block().has(address)
+                && Prefix::new(key.first(), listed.length).has(address)
+        };
+        let beside = key.beside().into_iter().filter(is_near);
         let blocks = beside.flat_map(|it| self.keys.around(Prefix::host(it), listed.length)).chain([id]);
         let blocks = blocks.map(|it| &self.keys[it]).filter(|it| it.listed.length == listed.length);
         let carpets = blocks.flat_map(Key::floods).map(|it| &self.floods[it]);
         let fringes = carpets.filter(|it| it.facts.kind.role == Role::Shaped).flat_map(fringes_of);
-        fringes.filter(|it| it.prefix.narrowest_key(listed.length) == Some(key)).collect()
+        let own = fringes.filter(|it| it.prefix.narrowest_key(listed.length) == Some(key));
+        own.chain(self.edges.fringes_in(now, key, listed.length)).collect()
+    }
+
+    /// An open carpet at the edge of its /16 or /32 is one side of whatever touches it there.
+    pub(super) fn tell_beyond_edges(&mut self, Context { now, listings, .. }: Context, id: FloodId) {
+        let flood = &self.floods[id];
+        let (victim, shape) = (flood.victim(), flood.facts.shape);
+        if flood.facts.kind.role == Role::Shaped
+            && beyond_edges(victim, 0).next().is_some()
+            && let Some(Rate { pps: pps @ 1.., bps }) = flood.last_size().map(|it| it.size.sure)
+            && let Some(terms) = listings.terms(victim)
+        {
+            let side = Side { victim, shape, packet_bits: bps as f32 / pps as f32 };
+            self.edges.tell(now, side, (terms.listed.length, &terms.limits), fringes_of(flood));
+        }
     }
 
     /// The same for the ranges that the key has lately found, or the blocks around it.
@@ -122,11 +142,34 @@ impl Shard {
         pieces.filter(move |it| it.prefix.narrowest_key(listed.length) == Some(key)).copied()
     }
 
-    pub(super) fn fringe_limit_pps(&self, flood: &Flood, carpet: &OpenCarpet) -> f32 {
+    pub(super) fn fringe_limit_pps(&self, now: Ms, flood: &Flood) -> f32 {
         let may_be_one = !flood.victim().is_host() && flood.facts.kind.role == Role::Shaped;
-        let fringes = may_be_one.then(|| self.keys.find(flood.key)).flatten().map(|id| self.fringes_in(id));
+        let fringes =
+            may_be_one.then(|| self.keys.find(flood.key)).flatten().map(|id| self.fringes_in(now, id));
         Fringe::limit_pps(&fringes.unwrap_or_default(), flood.facts.shape, flood.victim())
-            .min(carpet.range_limit_pps)
+    }
+
+    /// A handover does not say what share of a range's limit its carpet had. One that has never had a whole limit, and
+    /// touches a carpet of its shape, must have had a share. It gets half of its peak.
+    pub(super) fn restore_range(&mut self, now: Ms, id: FloodId) {
+        let (flood, carpet) = (&self.floods[id], self.floods.carpet(id));
+        let is_new = |it: &&OpenCarpet| now < it.opened_at + LONGEST_WINDOW_MS;
+        let peak_pps = carpet.filter(is_new).and_then(|it| it.adopted_pps);
+        let Some(peak_pps) = peak_pps.filter(|&it| it < flood.facts.whole_limit_pps()) else { return };
+        let Some(listed) = self.keys.find(flood.key).map(|key| self.keys[key].listed) else { return };
+        let has_carpet = |address| {
+            let floods =
+                self.keys.around(Prefix::host(address), listed.length).flat_map(|it| self.keys[it].floods());
+            floods.map(|it| &self.floods[it]).any(|it| {
+                it.facts.shape == flood.facts.shape
+                    && it.victim().has(address)
+                    && !it.victim().contains(flood.victim())
+            })
+        };
+        if flood.victim().beside().into_iter().filter(|&it| flood.key.widest_block().has(it)).any(has_carpet)
+        {
+            self.floods[id].facts.share_limit(peak_pps / 2.0);
+        }
     }
 
     /// The open floods on wider prefixes that share a vector with it.

@@ -83,7 +83,7 @@ impl Shard {
         self.note_baseline_around(context, id);
         self.note_releases(now, id);
         self.keys[id].rise.naming.fringes =
-            self.fringes_in(id).into_iter().chain(self.range_pieces_in(now, id)).collect();
+            self.fringes_in(now, id).into_iter().chain(self.range_pieces_in(now, id)).collect();
         loop {
             work += self.drop_claimed_samples(now, id) / DROPPED_PER_WORK;
             let key = &self.keys[id];
@@ -94,6 +94,9 @@ impl Shard {
                 .weigh(windows, &named);
             work += outcome.work * if key.prefix.is_host() { 1 } else { BLOCK_WORK_PER_SAMPLE };
             let Some(classes) = outcome.confirmed.first().map(|finding| finding.kind.selector.classes) else {
+                for &side in &outcome.sides {
+                    self.edges.tell(now, side, (terms.listed.length, &terms.limits), std::iter::empty());
+                }
                 self.conclude(context, id, windows, outcome, reporter);
                 return work;
             };

@@ -40,12 +40,41 @@ fn nor_are_they_one_on_the_victim_itself_as_the_flood_grows_or_falls() {
     }
 }
 
+fn random_protocols(victim: &str, pps: f64, bytes: [u16; 2]) -> Traffic {
+    let shapes = (1..=255).filter(|it| ![6, 17].contains(it)).map(|it| (1.0, bare(it, bytes)));
+    spray(victim, pps).packets(Blend::new(4e9, shapes.collect()))
+}
+
 #[test]
 fn a_flood_of_random_protocols_is_no_flood_of_pings() {
-    let shapes = (1..=255).filter(|it| ![6, 17].contains(it)).map(|it| (1.0, bare(it, [1400; 2])));
-    let random = spray("10.1.2.3", 2e7).packets(Blend::new(4e9, shapes.collect()));
-    for scene in coarse(44.0) {
-        assert_only(&run(&scene, [random.clone()]), Vector::Other, 32);
+    for (scene, bytes) in coarse(44.0).flat_map(|it| [[1400; 2], [40, 1400]].map(|bytes| (it.clone(), bytes)))
+    {
+        assert_only(&run(&scene, [random_protocols("10.1.2.3", 2e7, bytes)]), Vector::Other, 32);
+    }
+}
+
+#[test]
+fn nor_is_it_when_its_length_changes() {
+    for (scene, victim) in coarse(48.0).flat_map(|it| ["10.1.2.3", "10.1.2.0/24"].map(|to| (it.clone(), to)))
+    {
+        let turns = [(1400, WARM..38.0), (100, 38.0..41.0), (600, 41.0..46.0)];
+        let floods = turns.map(|(bytes, seconds)| random_protocols(victim, 2e7, [bytes; 2]).during(seconds));
+        assert_only(&run(&scene, floods), Vector::Other, 24);
+    }
+}
+
+#[test]
+fn a_small_flood_with_packets_of_another_length_gets_its_vector_beside_a_large_one() {
+    for (scene, victim) in coarse(44.0).flat_map(|it| ["10.1.2.3", "10.1.2.0/24"].map(|to| (it.clone(), to)))
+    {
+        let pairs = [
+            (random_protocols(victim, 1e7, [1400; 2]), syn("10.1.2.3", 1e5), Vector::Syn),
+            (from_low_ports(victim, 1e7), ntp("10.1.2.3", 5e4), Vector::Ntp),
+        ];
+        for (large, small, vector) in pairs {
+            let outcome = run(&scene, [large.during(WARM..44.0), small.during(35.0..44.0)]);
+            assert!(attack_on(&outcome, "10.1.2.3").vectors.contains(&vector), "{outcome}");
+        }
     }
 }
 
@@ -72,9 +101,10 @@ fn a_reflection_with_a_twentieth_of_a_udp_flood_is_named_beside_it() {
 }
 
 #[test]
-fn a_smaller_one_is_named_in_the_same_attack_once_that_flood_has_stopped() {
+fn a_smaller_one_of_the_same_length_is_named_in_the_same_attack_once_that_flood_has_stopped() {
     for scene in coarse(45.0) {
-        let outcome = run(&scene, [spray("10.1.2.3", 1e7), ntp("10.1.2.3", 5e4).during(35.0..45.0)]);
+        let outcome =
+            run(&scene, [spray("10.1.2.3", 1e7).bytes(468..=468), ntp("10.1.2.3", 5e4).during(35.0..45.0)]);
         let vectors = &attack_on(outcome.assert_victims(["10.1.2.3"]), "10.1.2.3").vectors;
         assert!(vectors.contains(&Vector::Ntp), "{outcome}");
     }

@@ -304,8 +304,8 @@ fn known_bug_a_carpet_around_a_busier_host_is_named_in_pieces() {
 
 #[test]
 fn a_carpet_around_a_busier_host_is_held_against_one_limit() {
-    for scene in scenes(56.0) {
-        let carpet = syn("10.1.2.0/24", 8.5e4).bytes(60..=60).during(WARM..50.0);
+    for (scene, pps) in scenes(56.0).flat_map(|it| [8.5e4, 6.5e4].map(|pps| (it.clone(), pps))) {
+        let carpet = syn("10.1.2.0/24", pps).bytes(60..=60).during(WARM..50.0);
         let outcome = run(&scene, [service(Role::Web, "10.1.2.9", 1e6), carpet]);
         ["10.1.2.128/25", "10.1.2.64/26"].iter().for_each(|it| assert_covered(&outcome, it, 49..50));
         assert!(outcome.flooded("10.1.2.9").is_empty() && still_open(&outcome).is_empty(), "{outcome}");
@@ -313,8 +313,15 @@ fn a_carpet_around_a_busier_host_is_held_against_one_limit() {
 }
 
 #[test]
-#[should_panic = "the victims are not"]
-fn known_bug_in_ipv6_widely_spread_traffic_hides_a_narrow_carpet() {
-    run(&scene(40.0), [service(Role::Web, "2001:db9:7::/48", 1.5e6), syn("2001:db9:7:100::/56", 1.2e5)])
-        .assert_victims(["2001:db9:7:100::/56"]);
+fn widely_spread_traffic_hides_no_narrow_carpet() {
+    let cases = [
+        ("2001:db9:7::/48", "2001:db9:7:100::/56"),
+        ("2001:db9:7::/48", "2001:db9:7:a550::/60"),
+        ("2001:db9::/32", "2001:db9:4500::/40"),
+        ("2001:db9::/32", "2001:db9:e410::/44"),
+        ("10.1.2.0/24", "10.1.2.48/28"),
+    ];
+    for (scene, (block, carpet)) in scenes(40.0).flat_map(|it| cases.map(|case| (it.clone(), case))) {
+        run(&scene, [service(Role::Web, block, 1.5e6), syn(carpet, 1.2e5)]).assert_victims([carpet]);
+    }
 }

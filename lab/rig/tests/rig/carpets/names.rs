@@ -215,10 +215,14 @@ fn a_drowning_routers_calm_samples_make_no_carpet() {
 }
 
 #[test]
-#[should_panic(expected = "the victims are not")]
-fn known_bug_a_carpet_on_a_slash_12_that_is_under_the_floor_of_each_slash_16_has_no_name() {
-    let scene = scene(50.0).listing([listing("11.0.0.0/8")]);
-    run(&scene, [syn("11.16.0.0/12", 6e5)]).assert_one("11.16.0.0/12", WARM..36.0, 42.0..46.0);
+fn a_carpet_on_a_slash_12_is_named_though_it_is_under_the_floor_of_each_slash_16() {
+    for scene in scenes(60.0) {
+        let carpet = syn("11.16.0.0/12", 8e5).bytes(60..=60).during(WARM..50.0);
+        let outcome = run(&scene.listing([listing("11.0.0.0/8")]), [carpet]);
+        assert_covered(&outcome, "11.16.0.0/12", 45..50);
+        assert!(outcome.victims().iter().all(|it| net("11.16.0.0/12").contains(it)), "{outcome}");
+        assert_eq!((outcome.victims().len(), still_open(&outcome)), (16, vec![]), "{outcome}");
+    }
 }
 
 fn among_web_servers(layout: Layout, carpet: &str, pps: f64) -> Outcome {

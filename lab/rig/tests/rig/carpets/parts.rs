@@ -124,3 +124,19 @@ fn known_bug_one_in_200_carpets_that_begin_with_a_denser_quarter_is_named_in_pie
         run(&scene, victims.iter().map(|it| ntp(it, 5e5))).assert_victims(victims.iter().map(String::as_str));
     }
 }
+
+#[test]
+fn a_carpet_does_not_list_the_entrances_of_a_later_flood_on_one_of_its_hosts() {
+    let (carpets, hosts) = (prefixes(12, "2.0/24"), prefixes(12, "2.9"));
+    for (scene, [carpet_pps, host_pps]) in
+        scenes(42.0).flat_map(|it| [[3e5, 1e5], [3e6, 3e5]].map(|rates| (it.clone(), rates)))
+    {
+        let floods = carpets.iter().zip(&hosts).zip(0..).flat_map(|((carpet, host), place)| {
+            let later = syn(host, host_pps).through(4..8).during(35.0 + f64::from(place) / 12.0..40.0);
+            [syn(carpet, carpet_pps).through(0..4), later]
+        });
+        let outcome = run(&scene.sampling(0..8, 2048).checked_every(999), floods);
+        outcome.assert_victims(carpets.iter().chain(&hosts).map(String::as_str));
+        carpets.iter().for_each(|it| assert_eq!(attack_on(&outcome, it).entrances.len(), 4, "{it}"));
+    }
+}

@@ -209,3 +209,79 @@ fn so_a_range_under_that_limit_has_no_name() {
         run(&scene, floods).assert_victims([]);
     }
 }
+
+/// Each pair touches at the edge of a /16 or /32.
+const SIDES: [[&str; 2]; 4] = [
+    ["10.1.255.0/24", "10.2.0.0/24"],
+    ["10.4.240.0/20", "10.5.0.0/22"],
+    ["10.7.255.192/26", "10.8.0.0/24"],
+    ["2001:db8:ffff::/48", "2001:db9::/48"],
+];
+
+/// Each side has this share of its own limit, without the loudest router.
+fn across_edges(scene: Scene, (kind, host_limit): (Kind, f64), shares: [f64; 2]) -> Outcome {
+    let side = |(to, share): (&str, f64)| {
+        let limit = host_limit * f64::from(floodwatch_rule::tiers::breadth(net(to)));
+        kind(to, share * limit * 8.0 / 7.0).during(WARM..60.0)
+    };
+    run(&scene.checked_every(999), SIDES.into_iter().flat_map(|pair| pair.into_iter().zip(shares)).map(side))
+}
+
+const SHORT_SYNS: (Kind, f64) = (|to, pps| syn(to, pps).bytes(60..=60), 2e4);
+
+fn wide_rows() -> [Listing; 2] {
+    [listing("10.0.0.0/8"), listing("2001:db8::/29")]
+}
+
+#[test]
+fn a_range_across_the_edge_of_a_slash_16_is_held_against_one_limit() {
+    for (scene, kind) in scenes(70.0).flat_map(|it| [SHORT_SYNS, (surge, 4e5)].map(|kind| (it.clone(), kind)))
+    {
+        for shares in [[0.8, 0.8], [0.8, 2.0]] {
+            let outcome = across_edges(scene.clone().listing(wide_rows()), kind, shares);
+            SIDES.as_flattened().iter().for_each(|side| assert_covered(&outcome, side, 45..60));
+            assert_eq!(still_open(outcome.assert_victims(SIDES.concat())), [], "{outcome}");
+        }
+    }
+}
+
+#[test]
+fn but_not_if_a_side_has_under_half_of_its_limit_or_another_row() {
+    for scene in scenes(60.0) {
+        across_edges(scene.clone().listing(wide_rows()), SHORT_SYNS, [0.8, 0.35]).assert_victims([]);
+        let rows =
+            ["10.0.0.0/15", "10.2.0.0/15", "10.4.0.0/16", "10.0.0.0/8", "10.8.0.0/13", "2001:db9::/32"];
+        across_edges(scene.listing(rows.map(listing)), SHORT_SYNS, [0.8, 0.8]).assert_victims([]);
+    }
+}
+
+#[test]
+fn a_restart_ends_no_prefix_that_has_only_a_share_of_its_ranges_limit() {
+    for scene in scenes(70.0) {
+        let all = || (1..).zip(ACROSS).flat_map(|(block, range)| pieces(block, range));
+        let floods = all().map(|(to, share)| surge(&to, share * 1.65e6).during(WARM..70.0));
+        let outcome = run(&scene.fault(48.0..48.5, Fault::Kill(Collectors(0..1))), floods);
+        all().for_each(|(to, _)| assert_covered(&outcome, &to, 42..70));
+    }
+}
+
+#[test]
+fn a_higher_floor_ends_the_attacks_on_a_range() {
+    let limits = Limits { floor_pps: Some(1_000_000), floor_bps: Some(1_000_000_000), ..Limits::default() };
+    let rows = wide_rows().map(|row| Listing { limits, ..row });
+    let scene = scene(60.0).listing(wide_rows()).change(48.0, Change::Relist(rows.into()));
+    let within = ["10.20.127.0/24", "10.20.128.0/24"];
+    let scene = scene.with_all(within.map(|to| SHORT_SYNS.0(to, 4e4).during(WARM..60.0)));
+    let outcome = across_edges(scene, SHORT_SYNS, [0.8, 0.8]);
+    assert_eq!(still_open(outcome.assert_victims(SIDES.concat().into_iter().chain(within))), []);
+}
+
+#[test]
+fn a_side_of_a_range_that_begins_after_the_other_has_its_name_needs_only_half_of_its_limit() {
+    for scene in scenes(60.0) {
+        let floods = [SHORT_SYNS.0("10.2.127.0/24", 7e4), SHORT_SYNS.0("10.2.128.0/24", 4e4)];
+        let outcome =
+            run(&scene, floods.into_iter().zip([WARM, 36.0]).map(|(it, from)| it.during(from..50.0)));
+        assert_eq!(still_open(outcome.assert_victims(["10.2.127.0/24", "10.2.128.0/24"])), []);
+    }
+}

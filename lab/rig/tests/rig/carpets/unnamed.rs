@@ -10,8 +10,8 @@ fn wide_links(until_s: f64) -> impl Iterator<Item = Scene> {
 }
 
 /// They are each under their ceiling, and too few for a carpet on their block.
-fn scattered_hosts(seconds: Range<f64>) -> [Traffic; 1] {
-    [surge("10.2.0.0/16", 4.8e6).scattered(24, 32).during(seconds)]
+fn scattered_carpets(seconds: Range<f64>) -> [Traffic; 1] {
+    [surge("10.2.0.0/16", 4.8e6).scattered(24, 28).during(seconds)]
 }
 
 fn hops(stay_s: f64, pps: f64, seconds: Range<f64>) -> impl Iterator<Item = Traffic> {
@@ -45,7 +45,7 @@ fn nor_does_a_thin_one_that_walks() {
 #[test]
 fn a_block_with_no_name_is_listed_and_reads_unknown_until_it_has_gone() {
     for scene in wide_links(60.0) {
-        let outcome = run(&scene, scattered_hosts(WARM..44.0));
+        let outcome = run(&scene, scattered_carpets(WARM..44.0));
         assert_eq!((outcome.clear_s(33.0..44.0), outcome.unknown_s(48.0..60.0)), (0.0, 0.0), "{outcome}");
         let listed = outcome.unconfirmed("10.2.0.0/16");
         assert!(listed.iter().any(|it| it.start < 34.0 && it.end > 43.0), "{listed:?}");
@@ -54,7 +54,7 @@ fn a_block_with_no_name_is_listed_and_reads_unknown_until_it_has_gone() {
 
 #[test]
 fn or_until_it_has_been_learned() {
-    let outcome = run(&wide_links(120.0).next().unwrap(), scattered_hosts(WARM..120.0));
+    let outcome = run(&wide_links(120.0).next().unwrap(), scattered_carpets(WARM..120.0));
     assert!(outcome.unknown_s(WARM..45.0) > 10.0 && outcome.unknown_s(90.0..120.0) == 0.0, "{outcome}");
 }
 
@@ -75,4 +75,16 @@ fn nor_can_a_few_hosts_that_are_each_under_their_limit_whatever_a_liar_adds() {
     let outcome =
         run(&wide_links(50.0).next().unwrap(), games.chain([decoys]).map(|it| it.during(WARM..50.0)));
     assert_eq!(outcome.assert_victims([]).unknown_s(WARM..50.0), 0.0);
+}
+
+#[test]
+fn nor_can_dozens_of_servers_that_start_together_under_their_ceilings() {
+    for (scene, (count, pps)) in wide_links(50.0)
+        .flat_map(|it| [(24, 1.5e5), (24, 3e5), (40, 3e5), (100, 6e4)].map(|n| (it.clone(), n)))
+    {
+        let servers = surge("10.2.0.0/16", f64::from(count) * pps).scattered(count, 32).during(WARM..50.0);
+        let outcome = run(&scene, [servers]);
+        assert_eq!(outcome.assert_victims([]).unknown_s(WARM..50.0), 0.0, "{count} of {pps}");
+        assert_eq!(outcome.history.unconfirmed, [].into(), "{count} of {pps}");
+    }
 }

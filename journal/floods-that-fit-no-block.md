@@ -1,0 +1,75 @@
+# Floods that fit no block
+
+Baselines, floors and ceilings belong to fixed blocks, and a flood need not fit one. All figures are from the rig, with one collector for eight routers, unless they say otherwise.
+
+## Unknown amid many floods
+
+[Real processes](what-the-first-fixes-of-0.8-cost.md) read unknown for 0.1 to 0.4% of the time, where 0.7.0 had under 0.2%. We replayed the datagrams of an outside generator, and held each span of unknown against its truth.
+
+| replay | unknown | spans | what was on |
+|---|---|---|---|
+| 80 floods in 4 regions | 0.07% | 1 | DNS on a /20, with 1.8 samples a second at each router of its guard |
+| 80 floods in 5 regions, which had 0.32 to 0.43% on real processes | 0.34% | 2 | 3.3 s of such a carpet, and 1.3 s just after another had ended |
+| 32 carpets in 1 region | 0.49% | 7 | Each lies in a real carpet that had no name yet |
+
+So nine of ten spans are a block with no name, in a flood in which 0.7.0 read clear. The outside check counts that clear as available. Those stay: a /20 needs its samples to be told from a few /24s.
+
+## Servers that start together
+
+A block had to pass without its seven busiest hosts. For a hostile shape that is enough, since any further host that has its floor is named, and takes its samples away. A server has the floor and is under its ceiling, so nothing ever took its samples, and 24 of them passed their block's ceiling.
+
+For a shape that needs the ceiling, the hosts that the address tree chooses are now left out too. 24 to 100 servers of 60,000 to 300,000 packets a second cause no unknown, where they had 10 to 21 s. A flood that gives the same samples reads clear, as in 0.7.0: each of its hosts is under its ceiling. Scattered /28s still read unknown.
+
+- **Leaving out every host over the floor** was dropped on paper. It would hide a range of 32 addresses, which the tree keeps as carpets.
+- **The tree with the block's baseline** left 4.7 s of unknown. It holds each host against the whole block's baseline, so once a part had been learned it chose no hosts. It is now given none.
+
+## Small floods beside a large one
+
+What a flood gives by chance was told by its class and its rate alone. But such a stray is one of the flood's own packets, so it has that flood's length. Each flood that can stray now counts its samples by their length's power of two, over the last 10 to 20 s. 100,000 SYNs a second beside 10 million packets of random protocols get their vector again, and so do 50,000 NTP answers beside as much UDP.
+
+The test for that found another fault. Strays also counted if they had 1% of the flood's *bits*, by its latest length. So a flood that went from 1,400 to 100 bytes gained the vectors `icmp` and `gre` from its own past. The test of bits was only a stand-in for the length, and is gone.
+
+| option | why not |
+|---|---|
+| A smaller chance for SYNs, since random flags seldom give one | It cures one class, and a tool may send one fixed header |
+| The lengths of the flood's latest samples, which its end keeps anyway | They span a moment, and a window has strays from 9.6 s. A carpet also counts its samples up to a second late |
+
+A flood of all lengths still hides 1%. So does one to which a liar adds the small flood's length, in one sample of 1,024. The victim is named either way.
+
+## A narrow carpet amid widely spread traffic
+
+Only the areas that were far quieter than their block's mean had a gauge, which they shared. In an evenly busy /48 there are none, so a /56 had to triple the whole. The entry spoke only of IPv6, but a /28 in a busy /24 was hidden just so.
+
+Each of the 32 areas now has a gauge too, in the blocks that name carpets as narrow as an area: a /24, and all blocks of IPv6. Only a class whose baseline could hide the floor has them, so few samples pay. The rule behind the gauge is unchanged. 120,000 SYNs a second on a /60, /56, /44, /40 or /28 are named amid 1.5 million packets of web traffic.
+
+**Blocks of /40 and /56** were the other option. Each sample of IPv6 would visit six keys in place of four, and saved baselines would lack those blocks, so a busy one would pass for a flood after the upgrade.
+
+A carpet that is narrower than an area must still triple that area, which has a 32nd of an even block's traffic.
+
+## The edge of a /16
+
+No key has both sides of such a range, and they can lie in different shards. A carpet on a /12 is the same case, sixteen times. A key for the /12 would put sixteen blocks on one core, and a /8 would have the fault again.
+
+A carpet that touches the edge, and is open or has half of its limit, now sends a notice to the shard beyond it. The prefixes that begin there then need half of their own limits, by the ordinary rule. Shards exchange these after each poll, so nothing is locked. The thin end of a range used to be seen across an edge only if both sides happened to share a shard, and now goes the same way.
+
+**Why half, and no even share.** Two sides then have one whole limit between them. An even share would name a /12 at 0.06 packets a second for each address, which the Internet's scans can reach. Half of a /16's floor is 0.46. With 700,000 SYNs a second on a /12, which is 38,000 on each /16 without the loudest router, 15 were named, in 3 to 15 s. With 800,000 all 16 are.
+
+**A wrong turn, on paper.** A side could have been any carpet whose ruling fell short by under half. But a side that has had a notice is judged by half of its limit, so a quarter would then answer it.
+
+Within a /16, the later of two equal sides could stay unnamed: its block no longer passed once the first had taken its samples. A prefix of the same length is now a fringe too. It needs half of its limit, which is what keeps [two such carpets](a-block-with-no-name.md#ranges) from holding each other open.
+
+## A range's share of its limit
+
+It was kept as a rate, so raising the floor ended no attack on a range. It is now a share.
+
+A restart lost it, and the narrow prefixes of a range ended in mid-flood. The handover could carry it, but its signature is a stored type. So a new owner infers it: a carpet that has never had a whole limit, and touches another of its shape, gets half of its peak. Without the test of touching, an attack on a service would outlast a raised floor if its collector restarted just then.
+
+## Around a busy host
+
+Such a carpet needed twice its floor, since each router's seven busiest hosts were a quarter of its few samples. A host is now left out only if it has three times an even share, beyond chance. 65,000 SYNs a second on a /24 are named, where 85,000 were needed. The seven neighbours of the busy host still have no name. They have 3% of the flood, and must triple their area.
+
+## A host's entrances in its carpet
+
+A flood on one host of a carpet stands apart after some ten samples. Those before counted for the carpet, and one is enough to list a router for good: 30 of 36 carpets had the entrances of a later, modest flood on a host. A host that has most of the samples of the routers which are new to the carpet now waits for the next review. None of those carpets has them any more.
+
+If both begin together, and the host has a tenth of a loud carpet, 10 of 12 still do: the carpet is named from samples in which the host does not yet stand out. The other way round is no fault. The carpet's packets to that host do enter through the carpet's routers, and count in the host's size.
