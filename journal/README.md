@@ -41,6 +41,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [what-the-cures-for-exports-and-by-products-broke](what-the-cures-for-exports-and-by-products-broke.md) | What the cures for exports and by-products broke |
 | [what-the-first-fixes-of-0.8-cost](what-the-first-fixes-of-0.8-cost.md) | What the first fixes of 0.8 cost |
 | [what-was-done-in-the-ledger](what-was-done-in-the-ledger.md) | What was done about an attack is in the ledger |
+| [zones-converge](zones-converge.md) | Zones converge with no person |
 
 | the designs of 0.6 | decision |
 |---|---|

@@ -263,7 +263,8 @@ fn a_zone_that_is_added_later_gets_the_orders_and_the_prefixes_of_the_api() {
     (0..2).for_each(|hub| fleet.start_hub(hub));
     wait_for("the new zone", || fleet.get(HUBS[0], "/v1/cluster").1["zones"][2]["slots"].as_u64() > Some(1));
     fleet.list(HUBS[0], "/v1/maintenance");
-    wait_for("word of its lack", || fleet.get(HUBS[0], "/v1/prefixes").1["missed"] == json!(["za"]));
+    fleet.insist("prefixes add 10.8.0.0/16 --config us/admin.toml");
+    wait_for("word of its lack", || fleet.get(HUBS[0], "/v1/prefixes").1["missed"] == json!(["eu", "za"]));
     fleet.insist("prefixes remove 203.0.113.0/24 --config eu/admin.toml");
     fleet.insist("apply . --config admin.toml");
     let in_new_zone = || fleet.list("http://127.0.0.1:7601", "/v1/orders?all=true")["orders"].clone();

@@ -123,3 +123,61 @@ fn zones_that_lack_each_others_keys_as_after_the_upgrade_get_them_from_an_update
     fleet.insist("apply . --config admin.toml");
     wait_for("the pause", || column(&standing(&fleet, US), "kind") == "pause");
 }
+
+fn rows(fleet: &Fleet, zone: &str) -> String {
+    fleet.insist(&format!("prefixes list --config {zone}/admin.toml"))
+}
+
+#[test]
+fn rows_reach_the_zone_that_they_missed_with_its_own_guards_and_undo_none_of_its_own_changes() {
+    let fleet = Fleet::start();
+    fleet.list(HUBS[0], "/v1/prefixes");
+    cut_us(&fleet, true);
+    fleet.insist("prefixes add 10.3.0.0/16 customer=own --config us/admin.toml");
+    let added = [("10.1.0.0/16", "9-10"), ("10.2.0.0/16", "1-2"), ("10.3.0.0/16", "")]
+        .map(|(prefix, guard)| json!({"prefix": prefix, "customer": "new", "vantages": guard}));
+    wait_for("the change in one zone", || {
+        fleet.post(HUBS[0], "prefixes", json!({"add": added, "remove": ["203.0.113.0/24"]}));
+        rows(&fleet, "eu").contains("10.1.0.0/16")
+    });
+    fleet.insist("prefixes add 10.4.0.0/16 --config eu/admin.toml");
+    cut_us(&fleet, false);
+    wait_for("the change", || rows(&fleet, "us").contains("10.1.0.0/16"));
+    let listed = fleet.list(US, "/v1/prefixes")["prefixes"].clone();
+    assert_eq!(
+        ["prefix", "customer", "guards"].map(|field| column(&listed, field)),
+        [
+            "10.1.0.0/16 10.2.0.0/16 10.3.0.0/16 198.51.100.0/24",
+            "new new own shop",
+            "[[9,10]] null null [[9,10]]"
+        ]
+    );
+}
+
+#[test]
+fn a_change_that_comes_late_to_a_hub_in_a_cut_does_not_undo_what_the_other_zone_has_confirmed_since() {
+    let fleet = Fleet::start();
+    let late = format!("prefixes?base={}", fleet.list(HUBS[0], "/v1/base")["base"].as_str().unwrap());
+    cut_us(&fleet, true);
+    fleet.insist("prefixes add 203.0.113.0/24 customer=later --config us/admin.toml");
+    wait_for("the late change", || {
+        fleet.post(HUBS[0], &late, json!({"add": [{"prefix": "10.1.0.0/16"}], "remove": ["203.0.113.0/24"]}));
+        rows(&fleet, "eu").contains("10.1.0.0/16")
+    });
+    cut_us(&fleet, false);
+    wait_for("its other row", || rows(&fleet, "us").contains("10.1.0.0/16"));
+    assert!(rows(&fleet, "us").contains("later"));
+}
+
+#[test]
+fn a_hub_lists_a_row_as_last_changed_though_the_first_zone_has_missed_that() {
+    let fleet = Fleet::start();
+    fleet.list(HUBS[0], "/v1/prefixes");
+    (0..2).for_each(|hub| fleet.cut(hub, 0, true));
+    let change =
+        json!({"add": [{"prefix": "203.0.113.0/24", "customer": "new"}], "remove": ["198.51.100.0/24"]});
+    wait_for("the change in the hub's list", || {
+        fleet.post(HUBS[0], "prefixes", change.clone());
+        column(&fleet.get(HUBS[0], "/v1/prefixes").1["prefixes"], "customer") == "new"
+    });
+}

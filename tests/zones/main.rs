@@ -2,6 +2,7 @@
 
 mod administration;
 mod bases;
+mod convergence;
 mod empty_collector;
 mod fleet;
 mod folders;

@@ -20,7 +20,7 @@ pub struct Link {
     pub is_uncopied: AtomicBool,
     /// Everything takes `LONG_WAY`.
     pub is_far: AtomicBool,
-    /// It holds up each request of an operator, and then sets `has_held`.
+    /// It holds up each request of an operator, also one that is forwarded, and then sets `has_held`.
     pub holds_changes: AtomicBool,
     /// The same, but only for a change of routers that is no dry run.
     pub holds_moves: AtomicBool,
@@ -62,7 +62,10 @@ fn carry(mut from: TcpStream, mut to: TcpStream, links: &[Arc<Link>]) {
         {
             thread::sleep(PAUSE);
         }
-        for link in links.iter().filter(|_| bytes[..count].starts_with(b"POST /v1/admin/")) {
+        let is_change = [&b"POST /v1/admin/"[..], b"POST /v1/replica/forward"]
+            .iter()
+            .any(|it| bytes[..count].starts_with(it));
+        for link in links.iter().filter(|_| is_change) {
             while link.holds_changes.load(Ordering::Relaxed)
                 || is_move && link.holds_moves.load(Ordering::Relaxed)
             {

@@ -24,8 +24,12 @@ fn a_zone_that_is_cut_off_holds_up_no_change_of_anothers_routers() {
     assert!(fleet.insist("routers add 21 region=fra").contains("cannot reach these zones"));
     fleet.run("routers add 22 region=par zone=eu", 2);
     fleet.kill("h1");
-    for (command, is_in) in
-        [("add 20 region=ams --dry-run", false), ("add 20 region=ams", true), ("remove 20", false)]
+    wait_for("the refusal", || {
+        fleet.attempt("routers add 20 region=ams --dry-run").1.contains("from 1000000 to 1999999")
+    });
+    fleet.insist("routers add 1000000 region=ams");
+    fleet.insist("routers add 20 region=fra --config eu/admin.toml");
+    for (command, is_in) in [("remove 20 --dry-run", true), ("add 20 region=ams", true), ("remove 20", false)]
     {
         fleet.insist(&format!("routers {command}"));
         assert_eq!(homes(&fleet), [is_in, false]);
@@ -92,69 +96,90 @@ fn a_request_with_several_routers_that_another_overtakes_in_one_zone_loses_none(
     assert!(matches!(homes(&fleet), [true, false] | [false, true]));
 }
 
-/// Moves router 8 to us, or back. Gives the routers that are then in maintenance in eu and us, and all that
-/// `apply` has said.
-fn move_by_apply(fleet: &Fleet, to_us: bool) -> ([String; 2], String) {
+/// Waits until that zone, which has the router, lists it in that state.
+fn until_in_maintenance(fleet: &Fleet, zone: &str, vantage: u32, is_out: bool) {
+    wait_for("the router's maintenance", || {
+        let page = fleet.list(zone, "/v1/vantages");
+        let row = page["vantages"].as_array().unwrap().iter().find(|row| row["vantage"] == vantage);
+        row.is_some_and(|row| (row["state"] == "maintenance") == is_out)
+    });
+}
+
+fn move_router_8_to_us_by_apply(fleet: &Fleet) {
     let rows = ["8,fra,eu,127.0.0.1,10.0.0.8,127.0.0.1:6343", "8,nyc,us,127.0.0.1,10.0.0.8,127.0.0.1:6344"];
     let roster = std::fs::read_to_string(fleet.path("roster.csv")).unwrap();
-    fleet.write("roster.csv", &roster.replace(rows[usize::from(!to_us)], rows[usize::from(to_us)]));
+    fleet.write("roster.csv", &roster.replace(rows[0], rows[1]));
     fleet.run("init . --update --roster roster.csv", 0);
-    let mut said = String::new();
-    wait_for("apply", || {
-        let (exit, text) = fleet.attempt("apply .");
-        said += &text;
-        exit == 0
-    });
-    ([EU, US].map(|zone| column(&fleet.list(zone, "/v1/maintenance")["windows"], "vantages")), said)
+    fleet.insist("apply .");
 }
 
 #[test]
 fn maintenance_follows_a_router_that_apply_moves_to_another_zone() {
     let fleet = Fleet::start();
     fleet.cut(0, 0, true);
-    // An `apply` that misses a zone at its last step asks the operator to do that, and its repeat does not.
-    wait_for("the window's move", || {
-        move_by_apply(&fleet, false);
-        fleet.insist("maintenance start 1,8 --for 2h --config eu/admin.toml");
-        let (out, said) = move_by_apply(&fleet, true);
-        let has_moved = out == ["1", "8"];
-        assert!(has_moved || said.contains("start that again") || said.contains("error:"), "{out:?}: {said}");
-        has_moved
-    });
+    fleet.insist("maintenance start 1,8 --for 2h --config eu/admin.toml");
+    move_router_8_to_us_by_apply(&fleet);
+    until_in_maintenance(&fleet, US, 8, true);
+    assert_eq!(column(&fleet.list(HUBS[1], "/v1/maintenance")["windows"], "vantages"), "1, 8");
 }
 
 #[test]
-fn apply_opens_no_ended_window_from_a_hubs_old_copy() {
+fn a_window_that_has_ended_stays_so_in_the_routers_new_zone_whatever_a_hubs_old_copy_says() {
     let fleet = Fleet::start();
+    let windows = |at| column(&fleet.list(at, "/v1/maintenance")["windows"], "vantages");
     fleet.insist("maintenance start 8 --for 2h");
-    fleet.list(HUBS[0], "/v1/maintenance");
-    fleet.cut(0, 0, true);
+    wait_for("the window in the other zone", || windows(US) == "8");
+    (0..2).for_each(|hub| fleet.cut(hub, 0, true));
     fleet.insist("maintenance end 8 --config eu/admin.toml");
-    assert_eq!(move_by_apply(&fleet, true).0, ["", ""]);
+    fleet.insist("routers remove 8 --config eu/admin.toml");
+    fleet.insist("routers add 8 region=nyc --config us/admin.toml");
+    fleet.cut(1, 0, false);
+    until_in_maintenance(&fleet, US, 8, false);
+    assert_eq!(
+        [windows(EU), windows(US), column(&fleet.get(HUBS[0], "/v1/maintenance").1["windows"], "vantages")],
+        [""; 3]
+    );
 }
 
 #[test]
-fn maintenance_follows_a_router_to_another_zone_and_ends_in_all() {
+fn maintenance_follows_a_router_that_a_provisioner_moves_and_ends_in_all_zones() {
     let fleet = Fleet::start();
     let windows = || [EU, US].map(|zone| column(&fleet.list(zone, "/v1/maintenance")["windows"], "note"));
     fleet.run("token add . billing --role provisioner", 0);
     fleet.insist("apply .");
     fleet.insist("routers add 20 region=ams");
     fleet.insist("maintenance start 20 --for 2h --note card");
-    wait_for("the refusal", || {
-        fleet
-            .run("routers add 20 region=nyc --config tokens/billing.toml", 2)
-            .contains("end the maintenance of 20")
-    });
-    fleet.insist("routers add 20 region=nyc");
-    assert_eq!(windows(), ["", "card"]);
+    fleet.insist("routers add 20 region=nyc --config tokens/billing.toml");
+    until_in_maintenance(&fleet, US, 20, true);
+    fleet.insist("maintenance end 20");
+    wait_for("its end", || windows() == ["", ""]);
+}
 
-    fleet.insist("routers remove 20 --config us/admin.toml");
-    fleet.insist("routers add 20 region=ams --config eu/admin.toml");
-    wait_for("its end", || {
-        fleet.insist("maintenance end 20");
-        windows() == ["", ""]
+#[test]
+fn a_move_that_misses_the_routers_old_zone_is_forwarded_and_one_that_misses_the_new_loses_nothing() {
+    let fleet = Fleet::start();
+    fleet.insist("routers add 20 region=nyc");
+    HUBS.iter().for_each(|hub| _ = fleet.list(hub, "/v1/prefixes"));
+    (0..2).for_each(|hub| fleet.cut(hub, 1, true));
+    wait_for("its first half", || {
+        fleet.attempt("routers add 20 region=ams").0 == 2 && homes(&fleet) == [true; 2]
     });
+    fleet.cut(0, 1, false);
+    wait_for("its second half", || homes(&fleet) == [true, false]);
+
+    // The new zone passes the check, and then takes nothing.
+    fleet.links[0][1].holds_moves.store(true, Ordering::Relaxed);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            wait_for("the held move", || {
+                fleet.post(HUBS[0], "routers", json!({"add": [{"vantage": 20, "region": "nyc"}]}));
+                fleet.links[0][1].has_held.load(Ordering::Relaxed)
+            })
+        });
+        wait_for("the held move", || fleet.links[0][1].has_held.load(Ordering::Relaxed));
+        fleet.cut(0, 1, true);
+    });
+    assert_eq!(homes(&fleet), [true, false]);
 }
 
 #[test]
@@ -165,15 +190,10 @@ fn a_list_of_routers_says_so_if_a_zone_has_no_quorum() {
 }
 
 #[test]
-#[should_panic(expected = "the window has stayed")]
-fn known_bug_a_router_that_moves_at_the_zones_own_servers_leaves_its_maintenance() {
+fn maintenance_follows_a_router_that_moves_at_the_zones_own_servers() {
     let fleet = Fleet::start();
     fleet.insist("maintenance start 8 --for 2h");
     fleet.insist("routers remove 8 --config eu/admin.toml");
     fleet.insist("routers add 8 region=nyc --config us/admin.toml");
-    assert_eq!(
-        column(&fleet.list(US, "/v1/maintenance")["windows"], "vantages"),
-        "8",
-        "the window has stayed"
-    );
+    until_in_maintenance(&fleet, US, 8, true);
 }

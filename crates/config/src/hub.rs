@@ -22,8 +22,6 @@ pub const MAX_ZONES: usize = 64;
 
 /// Followed by a zone's name, it takes [`OwedTokens`].
 pub const OWED_TOKENS_PATH: &str = "/v1/replica/tokens/";
-/// Where, before a zone's name, `apply` has a hub bring along the maintenance of the routers that have moved there.
-pub const OWED_WINDOWS_PATH: &str = "/v1/replica/windows/";
 
 /// The tokens of a revision that `apply` could not bring to a zone.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -33,14 +33,12 @@ pub use certificates::{CertificateFiles, Identity, NextSecrets, PeerTls, peer_tl
 pub use client::ClientFile;
 pub use cluster::{CellEntry, CellIdEntry, ClusterFile, CollectorEntry, KeyEntry, RouterEntry, ServerEntry};
 pub use collector::{CollectorCell, CollectorFile};
-pub use configuration::{Configuration, Inventory, Parcel, TableDigests, Tables, TakenBack, Writes};
+pub use configuration::{Configuration, HubRow, Inventory, Parcel, TableDigests, Tables, TakenBack, Writes};
 pub use credentials::SecretMark;
 pub use dscp::Dscp;
 pub use durable::{Draft, folder_of, make_private_folder, replace, replace_durably, replace_with_reserve};
 pub use files::{ClusterVersion, MAX_FILE_MIB, Version, parse_toml, read_text, read_toml, write_toml};
-pub use hub::{
-    HubEntry, HubFile, MAX_ZONES, MISSED_HEADER, OWED_TOKENS_PATH, OWED_WINDOWS_PATH, OwedTokens, ZoneEntry,
-};
+pub use hub::{HubEntry, HubFile, MAX_ZONES, MISSED_HEADER, OWED_TOKENS_PATH, OwedTokens, ZoneEntry};
 pub use ids::VantageIds;
 pub use in_force::{BASE_HEADER, Base, LEDGER_HEADER, Lineage, Submission, Undoes};
 pub use outline::Outline;

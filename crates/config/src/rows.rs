@@ -30,7 +30,7 @@ impl Rows {
 }
 
 impl ClusterFile {
-    pub(crate) fn vantages(&self) -> BTreeSet<VantageId> {
+    pub fn vantages(&self) -> BTreeSet<VantageId> {
         self.cells.iter().flat_map(|cell| cell.vantages.iter()).collect()
     }
 }

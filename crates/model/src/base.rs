@@ -10,6 +10,8 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
 
+use crate::time::UnixMs;
+
 /// Where any token may read the present base.
 pub const PATH: &str = "/v1/base";
 
@@ -31,8 +33,16 @@ pub struct Position {
 pub struct Write {
     /// The version of the configuration, or the number of the schedule, that it made.
     pub version: u64,
-    /// Its rank among the writes in all zones, if a hub has given it one. Otherwise 0.
+    /// Its rank among the writes in all zones. A hub gives one stamp to all zones' parts of a change.
     pub stamp: u64,
+}
+
+/// A stamp is a time in milliseconds, followed by this many random bits, so that no two changes share one.
+const RANDOM_BITS: u32 = 20;
+
+/// A stamp that is above `last`, and not before `now`.
+pub fn next_stamp(last: u64, now: UnixMs, random: u64) -> u64 {
+    last.max(now.0 << RANDOM_BITS).saturating_add(1 + random % (1 << RANDOM_BITS))
 }
 
 /// The answer to `GET /v1/base`.

@@ -168,7 +168,19 @@ impl State {
 
     /// The last request that began or ended the vantage's maintenance.
     pub fn maintenance_write(&self, vantage: VantageId) -> Option<Write> {
-        self.maintenance_writes.get(&vantage).copied()
+        // A window of an earlier release ranks below every other write.
+        let is_out = || self.maintenance.windows.iter().any(|window| window.vantages.contains(&vantage));
+        self.maintenance_writes
+            .get(&vantage)
+            .copied()
+            .or_else(|| is_out().then_some(Write { version: 0, stamp: 1 }))
+    }
+
+    /// Of each vantage that has such a write.
+    pub fn maintenance_stamps(&self) -> BTreeMap<VantageId, u64> {
+        let out = self.maintenance.windows.iter().flat_map(|window| &window.vantages);
+        let vantages = self.maintenance_writes.keys().chain(out);
+        vantages.filter_map(|&it| Some((it, self.maintenance_write(it)?.stamp))).collect()
     }
 
     pub fn absences(&self) -> &Absences {

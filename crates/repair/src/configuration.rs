@@ -86,7 +86,7 @@ impl Known {
             .inherit_revocations(last.in_force())
             .with_context(|| format!("in {}", config.file.cluster.display()))?;
         let (in_force, applied) = (Tables::new(merged)?, Tables::new(file.clone())?);
-        let write = Write { version: next, stamp: 0 };
+        let write = Write { version: next, stamp: last.writes().highest_stamp() + 1 };
         let writes =
             last.writes().with(&differing(last.in_force(), &in_force), write).with_file(write, false);
         Ok(Configuration::new(next, in_force, applied, Default::default(), writes, Default::default()))

@@ -17,7 +17,8 @@ pub use crate::api::order_key::{FirstTry, order_nonce};
 pub use crate::api::orders::{ORDER_EXPIRES, ORDER_STAMP, order_lasts, read_order};
 pub use crate::api::prefixes::Selection as PrefixSelection;
 pub use crate::api::provision::{
-    EditOptions, MAX_BODY_BYTES as MAX_EDIT_BYTES, read_body as read_edit, request as edit_request,
+    EditOptions, MAX_BODY_BYTES as MAX_EDIT_BYTES, ROUTERS_MOVED, ROW_STAMP, read_body as read_edit,
+    request as edit_request,
 };
 pub use crate::api::regions::{Range, page_of_verdicts};
 pub use crate::api::replica::{self, Head, Skip};

@@ -20,7 +20,7 @@ use crate::table::Column;
 use crate::{prefixes, table};
 
 /// The body of a request.
-#[derive(Debug, Default, Serialize, Deserialize, utoipa::ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct EditRequest {
     /// Objects with the table's columns as keys. A row replaces any that has its prefix or number.
@@ -199,6 +199,10 @@ fn check_filled<K: Display + Ord + Copy, const N: usize>(
 }
 
 impl EditRequest {
+    pub fn is_empty(&self) -> bool {
+        self.add.is_empty() && self.remove.is_empty()
+    }
+
     /// Adds the rows of a prefix list in CSV, and returns the columns that were not read.
     pub fn of_prefix_file(text: &str, is_router: impl Fn(VantageId) -> bool) -> Result<(Self, Vec<String>)> {
         let table = prefixes::read_table(text, is_router)?;

@@ -6,10 +6,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use floodwatch_config::{
-    Base, Inventory, Lineage, Outline, Rows, ServerFile, Submission, Tables, Undoes, VantageIds, read_text,
+    Base, Inventory, Lineage, Outline, Rows, ServerFile, Submission, Tables, Undoes, read_text,
 };
 use floodwatch_model::names::{ServerName, list};
-use floodwatch_model::topology::Topology;
 use floodwatch_setup::{Provisioned, ZonedFolder, differing_among, name_some, names_in, take_turn};
 use floodwatch_tables::{Blob, Digest};
 use reqwest::{Method, StatusCode};
@@ -104,17 +103,6 @@ pub(super) async fn check(dir: &Path, client: &Client, undoes: Undoes) -> Result
 
 /// The names of the regions, cells and routers that the folder adds to its base, and of those that it removes.
 pub(super) fn changed_names(dir: &Path) -> Result<[BTreeSet<String>; 2]> {
-    changed(dir, names_in)
-}
-
-pub(super) fn added_vantages(dir: &Path) -> Result<VantageIds> {
-    let seated =
-        |it: &Topology| it.cells().iter().flat_map(|cell| &cell.roster).map(|seat| seat.vantage).collect();
-    let [added, _] = changed(dir, seated)?;
-    Ok(added.into_iter().collect())
-}
-
-fn changed<T: Ord + Clone>(dir: &Path, names_in: fn(&Topology) -> BTreeSet<T>) -> Result<[BTreeSet<T>; 2]> {
     let folder = Folder::read(dir, Undoes::Nothing)?;
     let Contents { file, base, .. } = folder.contents(&folder.outline(dir))?;
     let names = |tables: Tables| tables.topology().map(|it| names_in(&it));

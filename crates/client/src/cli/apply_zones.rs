@@ -8,17 +8,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use floodwatch_config::{
-    Base, ClusterFile, OWED_TOKENS_PATH, OWED_WINDOWS_PATH, Outline, OwedTokens, Undoes, VantageIds,
-    parse_toml, read_text,
+    Base, ClusterFile, OWED_TOKENS_PATH, Outline, OwedTokens, Undoes, parse_toml, read_text,
 };
 use floodwatch_model::listed::Edited;
-use floodwatch_model::names::{ZoneName, list};
+use floodwatch_model::names::ZoneName;
 use floodwatch_setup::{EditRequest, ZonedFolder, check_apart, names_in};
-use reqwest::{Method, StatusCode};
+use reqwest::StatusCode;
 use tokio::time::timeout;
 
 use super::admin::in_turn;
-use super::apply::{added_vantages, apply, changed_names, check, lineage_of};
+use super::apply::{apply, changed_names, check, lineage_of};
 use super::configuration::file_in_force;
 use super::zones::each;
 use crate::words::printable;
@@ -29,8 +28,6 @@ const MOST_ROUNDS: usize = 5;
 
 pub async fn run(folder: &ZonedFolder, hubs: &Client, undoes: Undoes) -> Result<()> {
     let dirs: BTreeMap<_, _> = folder.zones().collect();
-    let added =
-        dirs.iter().map(|(&name, dir)| Ok((name, added_vantages(dir)?))).collect::<Result<Vec<_>>>()?;
     let failures = Mutex::new(Vec::new());
     let outcome = each(dirs.keys().copied().cloned().collect(), async |name| {
         writeln!(io::stdout(), "zone {name}:")?;
@@ -51,33 +48,7 @@ pub async fn run(folder: &ZonedFolder, hubs: &Client, undoes: Undoes) -> Result<
             }
         }
     }
-    let mut moved = Ok(());
-    for (name, added) in added {
-        if added.count() > 0 && failures.iter().all(|(failed, _)| failed != name) {
-            moved = moved.and(bring_windows(&added, name, hubs).await);
-        }
-    }
-    moved.and(outcome)
-}
-
-/// Each hub brings those of the zones that it reaches.
-async fn bring_windows(added: &VantageIds, zone: &ZoneName, hubs: &Client) -> Result<()> {
-    let advice = |place: &str| {
-        format!("zone {zone} has its new routers, but if any was in maintenance in {place}, start that again")
-    };
-    let (mut missed, mut errors) = (None::<Vec<ZoneName>>, Vec::new());
-    for hub in hubs.awake_first().await.with_context(|| advice("another"))? {
-        let post = hubs.request(hub, Method::POST, &format!("{OWED_WINDOWS_PATH}{zone}")).json(added);
-        match hubs.patiently::<Vec<ZoneName>>(hub, post).await {
-            Ok(own) => missed.get_or_insert_with(|| own.clone()).retain(|zone| own.contains(zone)),
-            Err(error) => errors.push(error),
-        }
-        if missed.as_ref().is_some_and(Vec::is_empty) {
-            return Ok(());
-        }
-    }
-    let missed = missed.ok_or(Error::AllFailed(errors)).with_context(|| advice("another"))?;
-    Ok(writeln!(io::stderr(), "warning: {}", advice(&list(&missed)))?)
+    outcome
 }
 
 /// Fails for a conflict in any zone, or between two. A zone that cannot say holds up no other.

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use self::tables::{TableDigests, Tables};
 pub use self::taken_back::TakenBack;
 use self::writes::StoredWrites;
-pub use self::writes::Writes;
+pub use self::writes::{HubRow, Writes};
 use crate::{Address, ClusterFile, Rows, parse_toml};
 
 /// One version. A clone shares the tables.

@@ -2,13 +2,18 @@
 //!
 //! It is a part of each version, so every server, hub and backup has the same. A removed row keeps its entry. A row of
 //! the file with which the ledger was founded has none.
+//!
+//! The rows that were last written through a hub are noted apart, since hubs forward those. Zones that are even have
+//! equal tables of them, which are compared by their digests.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodwatch_model::base::Write;
+use floodwatch_model::groups::{Guard, Terms};
 use floodwatch_model::names::VantageId;
 use floodwatch_tables::{Blob, Blobs, Digest, LoadError, Table};
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterFile, Rows};
@@ -17,11 +22,21 @@ use crate::{ClusterFile, Rows};
 const MOST_REMOVED: usize = 1_000_000;
 
 /// A clone shares the entries.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Writes {
     prefixes: Table<Write>,
     routers: Arc<BTreeMap<VantageId, Write>>,
+    prefixes_from_hubs: Table<HubRow>,
+    /// Those that a hub has added here, or removed from all zones.
+    routers_from_hubs: Arc<BTreeSet<VantageId>>,
     marks: Marks,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HubRow {
+    pub stamp: u64,
+    /// In all zones.
+    pub guards: Vec<Guard>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -32,12 +47,14 @@ struct Marks {
     everything: Write,
     /// No entry that was dropped had a greater version or stamp.
     forgotten: Write,
+    highest_stamp: u64,
 }
 
 /// What a manifest holds.
 #[derive(Serialize, Deserialize)]
 pub(super) struct StoredWrites {
     prefixes: Digest,
+    prefixes_from_hubs: Digest,
     routers: Digest,
     marks: Marks,
 }
@@ -45,25 +62,103 @@ pub(super) struct StoredWrites {
 impl Writes {
     /// Those of a version before which no row is known to have been written.
     pub fn of_file(version: u64) -> Self {
-        let marks = Marks { file: version, ..Marks::default() };
-        Self { prefixes: Table::default(), routers: Arc::default(), marks }
+        Self { marks: Marks { file: version, ..Marks::default() }, ..Self::default() }
     }
 
+    /// For a write that was meant for this zone alone.
     pub fn with(&self, rows: &Rows, write: Write) -> Self {
-        let (shared, mut routers) = (Arc::new(write), self.routers.clone());
-        let patch = rows.prefixes.iter().map(|&net| (net, Some(shared.clone()))).collect();
-        if !rows.routers.is_empty() {
-            Arc::make_mut(&mut routers).extend(rows.routers.iter().map(|&vantage| (vantage, write)));
+        let (shared, nets) = (Arc::new(write), rows.prefixes.iter().copied());
+        let mut next =
+            self.with_hub_routers(write.version, rows.routers.iter().map(|&it| (it, write.stamp)), false);
+        next.prefixes = self.prefixes.patched(&nets.clone().map(|net| (net, Some(shared.clone()))).collect());
+        let from_hubs = nets.filter(|&net| self.prefixes_from_hubs.get(net).is_some());
+        next.prefixes_from_hubs =
+            self.prefixes_from_hubs.patched(&from_hubs.map(|net| (net, None)).collect());
+        next.marks.highest_stamp = next.marks.highest_stamp.max(write.stamp);
+        next
+    }
+
+    /// Each row has its stamp, and its terms unless it is removed.
+    pub fn with_hub_prefixes<'a>(
+        &self,
+        version: u64,
+        rows: impl Iterator<Item = (IpNet, u64, Option<&'a Terms>)> + Clone,
+    ) -> Self {
+        let write = |(net, stamp, _)| (net, Some(Arc::new(Write { version, stamp })));
+        let hub_row = |(net, stamp, terms): (_, _, Option<&Terms>)| {
+            (
+                net,
+                Some(Arc::new(HubRow {
+                    stamp,
+                    guards: terms.map(|it| it.guards.clone()).unwrap_or_default(),
+                })),
+            )
+        };
+        let highest_stamp = rows.clone().map(|(_, stamp, _)| stamp).fold(self.marks.highest_stamp, u64::max);
+        Self {
+            prefixes: self.prefixes.patched(&rows.clone().map(write).collect()),
+            prefixes_from_hubs: self.prefixes_from_hubs.patched(&rows.map(hub_row).collect()),
+            marks: Marks { highest_stamp, ..self.marks },
+            ..self.clone()
         }
-        Self { prefixes: self.prefixes.patched(&patch), routers, marks: self.marks }
+    }
+
+    /// Each router has its stamp. If these writes `spread`, other zones lose the routers that they have from before.
+    pub fn with_hub_routers(
+        &self,
+        version: u64,
+        rows: impl IntoIterator<Item = (VantageId, u64)>,
+        spread: bool,
+    ) -> Self {
+        let mut next = self.clone();
+        for (vantage, stamp) in rows {
+            Arc::make_mut(&mut next.routers).insert(vantage, Write { version, stamp });
+            let from_hubs = Arc::make_mut(&mut next.routers_from_hubs);
+            _ = if spread { from_hubs.insert(vantage) } else { from_hubs.remove(&vantage) };
+            next.marks.highest_stamp = next.marks.highest_stamp.max(stamp);
+        }
+        next
     }
 
     pub fn with_file(mut self, write: Write, replaces_all_rows: bool) -> Self {
         self.marks.file = write.version;
         if replaces_all_rows {
             self.marks.everything = write;
+            (self.prefixes_from_hubs, self.routers_from_hubs) = Default::default();
         }
         self
+    }
+
+    pub fn highest_stamp(&self) -> u64 {
+        self.marks.highest_stamp
+    }
+
+    pub fn prefixes_from_hubs(&self) -> &Table<HubRow> {
+        &self.prefixes_from_hubs
+    }
+
+    /// With their stamps.
+    pub fn routers_from_hubs(&self) -> impl Iterator<Item = (VantageId, u64)> {
+        self.routers_from_hubs.iter().map(|&vantage| (vantage, self.of_router(vantage).stamp))
+    }
+
+    /// The last write that the row has had, or may have had.
+    pub fn of_prefix(&self, net: IpNet) -> Write {
+        self.last(self.prefixes.get(net).map(|row| &*row.value))
+    }
+
+    pub fn of_router(&self, vantage: VantageId) -> Write {
+        self.last(self.routers.get(&vantage))
+    }
+
+    pub fn of_rows(&self, rows: &Rows) -> impl Iterator<Item = Write> {
+        let routers = rows.routers.iter().map(|&vantage| self.of_router(vantage));
+        rows.prefixes.iter().map(|&net| self.of_prefix(net)).chain(routers)
+    }
+
+    fn last(&self, entry: Option<&Write>) -> Write {
+        let (own, everything) = (*entry.unwrap_or(&self.marks.forgotten), self.marks.everything);
+        if own.version > everything.version { own } else { everything }
     }
 
     pub fn has_file_after(&self, version: u64) -> bool {
@@ -72,14 +167,14 @@ impl Writes {
 
     /// Those of the rows that were written after that version, or may have been.
     pub fn after(&self, version: u64, rows: &Rows) -> Rows {
-        let Marks { everything, forgotten, .. } = self.marks;
-        let is_later =
-            |last: Option<&Write>| last.unwrap_or(&forgotten).version.max(everything.version) > version;
+        self.among(rows, |last| last.version > version)
+    }
+
+    /// Those of the rows whose last write passes the test.
+    pub fn among(&self, rows: &Rows, test: impl Fn(Write) -> bool) -> Rows {
         Rows {
-            prefixes: (rows.prefixes.iter().copied())
-                .filter(|&net| is_later(self.prefixes.get(net).map(|row| &*row.value)))
-                .collect(),
-            routers: rows.routers.iter().copied().filter(|it| is_later(self.routers.get(it))).collect(),
+            prefixes: rows.prefixes.iter().copied().filter(|&net| test(self.of_prefix(net))).collect(),
+            routers: rows.routers.iter().copied().filter(|&it| test(self.of_router(it))).collect(),
         }
     }
 
@@ -115,23 +210,28 @@ impl Writes {
             forgotten =
                 Write { version: forgotten.version.max(last), stamp: forgotten.stamp.max(write.stamp) };
         }
-        let patch = prefixes.filter(|row| row.version <= last).map(|row| (row.net, None)).collect();
+        let dropped = prefixes.filter(|row| row.version <= last).map(|row| row.net);
         Arc::make_mut(&mut self.routers)
             .retain(|vantage, write| write.version > last || roster.contains(vantage));
+        Arc::make_mut(&mut self.routers_from_hubs).retain(|vantage| self.routers.contains_key(vantage));
         Self {
-            prefixes: self.prefixes.patched(&patch),
-            routers: self.routers,
+            prefixes: self.prefixes.patched(&dropped.clone().map(|net| (net, None)).collect()),
+            prefixes_from_hubs: self.prefixes_from_hubs.patched(&dropped.map(|net| (net, None)).collect()),
             marks: Marks { forgotten, ..self.marks },
+            ..self
         }
     }
 
     /// With the blob of the routers' entries.
     pub(super) fn store(&self) -> (StoredWrites, Blob) {
-        let routers = Blob::encode(&*self.routers);
-        (
-            StoredWrites { prefixes: self.prefixes.digest(), routers: routers.digest(), marks: self.marks },
-            routers,
-        )
+        let routers = Blob::encode(&(&*self.routers, &*self.routers_from_hubs));
+        let stored = StoredWrites {
+            prefixes: self.prefixes.digest(),
+            prefixes_from_hubs: self.prefixes_from_hubs.digest(),
+            routers: routers.digest(),
+            marks: self.marks,
+        };
+        (stored, routers)
     }
 
     /// What they share with `like` is not read again.
@@ -140,13 +240,20 @@ impl Writes {
         blobs: &Blobs,
         like: Option<&Self>,
     ) -> Result<(Self, Blob), LoadError> {
-        let known = like.map(|like| like.prefixes.clone()).unwrap_or_default();
-        let (prefixes, routers) = (known.load(&stored.prefixes, blobs)?, blobs.get(&stored.routers)?);
-        Ok((Self { prefixes, routers: Arc::new(routers.decode()?), marks: stored.marks }, routers.clone()))
+        let (known, blob) = (like.cloned().unwrap_or_default(), blobs.get(&stored.routers)?);
+        let (routers, routers_from_hubs) = blob.decode()?;
+        let writes = Self {
+            prefixes: known.prefixes.load(&stored.prefixes, blobs)?,
+            routers: Arc::new(routers),
+            prefixes_from_hubs: known.prefixes_from_hubs.load(&stored.prefixes_from_hubs, blobs)?,
+            routers_from_hubs: Arc::new(routers_from_hubs),
+            marks: stored.marks,
+        };
+        Ok((writes, blob.clone()))
     }
 
     pub(super) fn blobs_of_prefixes(&self) -> impl Iterator<Item = &Blob> {
-        self.prefixes.blobs()
+        self.prefixes.blobs().chain(self.prefixes_from_hubs.blobs())
     }
 }
 

@@ -61,10 +61,13 @@ impl Outcomes {
                 _ => is_in_doubt = true,
             }
         }
+        // A zone may have had two parts.
+        reached.dedup();
+        reached.retain(|zone| !missed.contains(zone));
         let base = refusal.as_ref().and_then(Reply::base);
         let status = match refusal {
             _ if missed.is_empty() => return Ok(done),
-            Some(refusal) if reached.is_empty() => return Err(refusal.into_response()),
+            Some(refusal) if done.is_empty() => return Err(refusal.into_response()),
             // Sending it again would not help.
             Some(_) if !is_in_doubt => StatusCode::CONFLICT,
             _ => StatusCode::SERVICE_UNAVAILABLE,

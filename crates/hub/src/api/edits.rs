@@ -3,6 +3,8 @@
 //! Each zone checks the request's base. So of two changes of one row that both succeed, the later knew of the earlier
 //! in every zone, and all zones have them in one order. One zone takes each change before the others get it, so of two
 //! with the same base the loser is made nowhere.
+//!
+//! A change that reaches only some zones is forwarded to the others by its stamp.
 
 use std::sync::Arc;
 
@@ -11,19 +13,26 @@ use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::http::{HeaderMap, HeaderValue, header};
 use axum::response::{IntoResponse, Response};
-use floodwatch_config::Role;
-use floodwatch_model::base::Base;
+use floodwatch_client::clock;
+use floodwatch_model::base::{Base, next_stamp};
 use floodwatch_model::listed::Edited;
-use floodwatch_server::shared::{Answer, EditOptions, MaintenanceChange, Refusal, edit_request, read_edit};
+use floodwatch_model::names::VantageId;
+use floodwatch_model::time::UnixMs;
+use floodwatch_server::shared::{
+    Answer, EditOptions, ROUTERS_MOVED, ROW_STAMP, Refusal, edit_request, read_edit,
+};
 use floodwatch_setup::{EditRequest, Home, Homes, Shares};
 
 use super::changes::Outcomes;
 use super::other_hubs::Currency;
-use super::{Hub, listed, maintenance};
+use super::{Hub, listed};
 use crate::merge::View;
 use crate::zone::{Known, Reply, Request};
+
+/// Each zone has so many numbers of its own for new routers, beginning at so many.
+const NUMBERS_OF_A_ZONE: u32 = 1_000_000;
 
 type Options = Result<Query<EditOptions>, QueryRejection>;
 /// It also gives the columns that it has not read.
@@ -82,16 +91,21 @@ async fn edit(hub: &Hub, options: EditOptions, parts: Parts, body: Body, split: 
     let shares = shares.await?.ok_or_else(|| Refusal::no_base(present.clone()))?;
     let currency = if shares.routers.is_empty() { Vec::new() } else { currency().await };
     hub.check_names(&shares, &currency)?;
-    let windows =
-        maintenance::moves(&reading.view, &hub.all_zones(), |vantage| *shares.routers.get(&vantage)?);
-    hub.check_may_move(&parts, &windows)?;
+    hub.check_numbers(&shares, &homes, &currency)?;
 
     // One bad row refuses the whole request, so every zone that answers checks its part before any makes it.
     // Rows that are new to the copies may be added until a zone has written them.
     let base = options.base.clone().or_else(|| (!options.dry_run).then(|| present.clone()));
-    let mut edit =
-        Edit { hub, parts, shares, base, replace: options.replace.unwrap_or(true), missed: Vec::new() };
-    let mut checks = edit.send(&edit.zones(), true).await?;
+    let mut edit = Edit {
+        hub,
+        parts,
+        shares,
+        base,
+        stamp: hub.present_stamp(&reading.view),
+        replace: options.replace.unwrap_or(true),
+        missed: Vec::new(),
+    };
+    let mut checks = edit.send(&edit.shares.requests, &edit.zones(), Step::Check).await?;
     let latest = hub.join_bases(&mut checks);
     let is_refusal =
         |outcome: &Result<Reply, _>| outcome.as_ref().is_ok_and(|reply| reply.status.is_client_error());
@@ -110,11 +124,18 @@ async fn edit(hub: &Hub, options: EditOptions, parts: Parts, body: Body, split: 
     let mut outcomes = checks;
     if !options.dry_run {
         outcomes.0.retain(|(zone, ..)| edit.missed.contains(zone));
-        outcomes.0.extend(edit.make().await?.0);
-        outcomes.0.sort_by_key(|&(zone, ..)| zone);
-        if outcomes.failed().is_empty() {
-            maintenance::carry_out(hub, &edit.parts, &present, windows).await?;
+        if !outcomes.0.is_empty() {
+            edit.stamp = edit.lowest_stamp(&reading.view).await?;
         }
+        outcomes.0.extend(
+            if edit.shares.routers.is_empty() {
+                edit.make(&edit.shares.requests).await?
+            } else {
+                edit.move_routers().await?
+            }
+            .0,
+        );
+        outcomes.0.sort_by_key(|&(zone, ..)| zone);
     } else if let Some(&zone) = outcomes.failed().first() {
         return Err(hub.out_of_reach(zone));
     }
@@ -134,15 +155,23 @@ struct Edit<'a> {
     parts: Parts,
     shares: Shares,
     base: Option<Base>,
+    stamp: u64,
     replace: bool,
     /// The zones that have not checked their parts, and so get none.
     missed: Vec<usize>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Step {
+    Check,
+    Make,
+    /// Takes routers from the zones that they have left.
+    Vacate,
+}
+
 impl Edit<'_> {
     fn concerns(&self, zone: usize) -> bool {
-        let EditRequest { add, remove } = &self.shares.requests[zone];
-        !add.is_empty() || !remove.is_empty()
+        !self.shares.requests[zone].is_empty()
     }
 
     fn zones(&self) -> Vec<usize> {
@@ -151,24 +180,61 @@ impl Edit<'_> {
         zones
     }
 
-    async fn make(&self) -> Answer<Outcomes> {
-        let zones = self.zones();
+    /// For a change whose base some zone has not checked. It may have been held up for long, and that zone may have
+    /// confirmed a later one meanwhile. So it ranks just above the writes that its client knew, and below all since.
+    async fn lowest_stamp(&self, view: &View) -> Answer<u64> {
+        let known = |zone: usize| {
+            let position = self.base.as_ref()?.in_ledger(view.zones[zone].feed.ledger()?.0)?;
+            Some((self.hub.known(zone)?.configuration.writes(), position.version))
+        };
+        let (copies, rows) =
+            (Vec::from_iter(self.hub.all_zones().into_iter().filter_map(known)), self.shares.whole.rows());
+        let last = self.hub.compute(move || {
+            let writes = copies
+                .iter()
+                .flat_map(|(writes, known)| writes.of_rows(&rows).filter(|it| it.version <= *known));
+            writes.map(|write| write.stamp).max()
+        });
+        Ok(next_stamp(last.await?.unwrap_or(0), UnixMs(0), rand::random()))
+    }
+
+    async fn make(&self, requests: &[EditRequest]) -> Answer<Outcomes> {
+        let mut zones = self.zones();
+        zones.retain(|&zone| !requests[zone].is_empty());
         let (first, others) = zones.split_at(zones.len().min(1));
-        let mut outcomes = self.send(first, false).await?;
+        let mut outcomes = self.send(requests, first, Step::Make).await?;
         if !outcomes.0.iter().any(|(.., outcome)| outcome.as_ref().is_ok_and(Reply::is_for_its_base)) {
-            outcomes.0.extend(self.send(others, false).await?.0);
+            outcomes.0.extend(self.send(requests, others, Step::Make).await?.0);
         }
         Ok(outcomes)
     }
 
-    async fn send(&self, zones: &[usize], is_dry_run: bool) -> Answer<Outcomes> {
+    /// A router leaves its zone only once its new zone has it, so it is never in none. A zone's later answer comes first.
+    async fn move_routers(&self) -> Answer<Outcomes> {
+        let made = self.make(&self.shares.without_moves()).await?;
+        let failed = made.failed();
+        let has_taken = |zone: usize| made.0.iter().any(|it| it.0 == zone) && !failed.contains(&zone);
+        let requests = self.shares.moves_to(has_taken);
+        let mut zones = self.zones();
+        zones.retain(|zone| !requests[*zone].is_empty() && !failed.contains(zone));
+        let mut outcomes = self.send(&requests, &zones, Step::Vacate).await?;
+        outcomes.0.extend(made.0);
+        Ok(outcomes)
+    }
+
+    async fn send(&self, requests: &[EditRequest], zones: &[usize], step: Step) -> Answer<Outcomes> {
         let base = self.base.as_ref().map_or(String::new(), |base| format!("&base={base}"));
+        let is_dry_run = step == Step::Check;
         let path = format!("{}?dry_run={is_dry_run}&replace={}{base}", self.parts.uri.path(), self.replace);
         let request = |zone: usize| {
-            let body = serde_json::to_vec(&self.shares.requests[zone]).expect("it came as JSON");
+            let body = serde_json::to_vec(&requests[zone]).expect("it came as JSON");
             let mut request = Request::of_caller(&self.parts, body.into());
             request.path.clone_from(&path);
             request.headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
+            request.headers.insert(ROW_STAMP, self.stamp.into());
+            if step == Step::Vacate {
+                request.headers.insert(ROUTERS_MOVED, 1.into());
+            }
             (zone, request)
         };
         self.hub.change(&self.parts, zones.iter().copied().map(request).collect()).await
@@ -204,17 +270,35 @@ impl Hub {
         )))
     }
 
-    fn check_may_move(&self, parts: &Parts, windows: &[(usize, MaintenanceChange)]) -> Answer<()> {
-        match windows.first().filter(|_| self.callers.borrow().admit(&parts.headers, Role::Operator).is_err())
-        {
-            Some((_, MaintenanceChange { vantages, .. })) => Err(Refusal::new(
-                StatusCode::CONFLICT,
-                format!(
-                    "end the maintenance of {vantages} before the move to another zone, or use the admin token"
-                ),
-            )),
-            None => Ok(()),
+    /// Beyond a cut, another hub may be giving some zone a router of the same number. Of the two, only one would stay.
+    fn check_numbers(&self, shares: &Shares, homes: &Homes, currency: &[Currency]) -> Answer<()> {
+        if currency.iter().all(|it| *it == Currency::Fresh) || self.hears_all_other_hubs() {
+            return Ok(());
         }
+        let added = shares.routers.iter().filter_map(|(&vantage, &home)| Some((vantage, home?)));
+        for (VantageId(number), home) in added.filter(|&(vantage, _)| homes.of_vantage(vantage).is_none()) {
+            let zone = &self.zones[home].name;
+            let first = NUMBERS_OF_A_ZONE * (1 + self.file.place_of(zone).expect("the file has it") as u32);
+            let own = first..=first + NUMBERS_OF_A_ZONE - 1;
+            if !own.contains(&number) {
+                let cut_off =
+                    currency.iter().position(|it| *it != Currency::Fresh).expect("not all are fresh");
+                return Err(Refusal::unavailable(format!(
+                    "{}, and so is a hub that may be adding router {number} too: until then, give new routers of zone \
+                     {zone} numbers from {first} to {}",
+                    self.out_of_reach(cut_off),
+                    own.end()
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Above every write that the hub has copied.
+    fn present_stamp(&self, view: &View) -> u64 {
+        let copies = self.all_zones().into_iter().filter_map(|zone| self.known(zone));
+        let highest = copies.map(|known| known.configuration.writes().highest_stamp()).max();
+        next_stamp(highest.unwrap_or(0), view.time(clock::now()), rand::random())
     }
 
     fn joined(&self, done: Vec<(usize, Edited)>, base: Base, unread_columns: Vec<String>) -> Edited {

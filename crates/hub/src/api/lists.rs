@@ -16,7 +16,6 @@ use floodwatch_model::names::{RegionName, ZoneName};
 use floodwatch_model::status::{VantagePage, VantageStatus};
 use floodwatch_model::unconfirmed::{NO_VICTIM, UnconfirmedFlood, UnconfirmedPage};
 use floodwatch_model::view::VantageState;
-use floodwatch_record::Schedule;
 use floodwatch_server::shared::{
     Answer, MaintenancePage, count_coverage, maintenance_page, rank_text, unconfirmed_page_len,
 };
@@ -161,6 +160,5 @@ pub async fn maintenance(State(hub): State<Arc<Hub>>) -> Response {
 }
 
 pub fn windows(view: &View, base: Base) -> MaintenancePage {
-    let windows = view.zones.iter().flat_map(|zone| zone.maintenance.windows.iter().cloned()).collect();
-    maintenance_page(view.time(clock::now()), &Schedule { windows, ..Schedule::default() }, base).0
+    maintenance_page(view.time(clock::now()), &view.maintenance(), base).0
 }

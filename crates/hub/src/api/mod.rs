@@ -28,7 +28,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post, put};
 use axum::{Json, Router};
 use floodwatch_client::clock;
-use floodwatch_config::{HubFile, MISSED_HEADER, OWED_TOKENS_PATH, OWED_WINDOWS_PATH, Role};
+use floodwatch_config::{HubFile, MISSED_HEADER, OWED_TOKENS_PATH, Role};
 use floodwatch_model::names::{RegionName, ZoneName, list};
 use floodwatch_node::REVISION_GRACE;
 use floodwatch_server::shared::{
@@ -40,6 +40,7 @@ use serde::Serialize;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+use self::forwarding::{Matter, keep_forwarding};
 use crate::merge::{Reading, View};
 use crate::metrics::Metrics;
 use crate::zone::{Known, Reply, Request, Zone};
@@ -88,7 +89,9 @@ impl Hub {
         });
         for zone in hub.all_zones() {
             tokio::spawn(diversions::keep_saving(hub.clone(), zone));
-            tokio::spawn(forwarding::keep_forwarding_orders(hub.clone(), zone));
+            for matter in [Matter::Orders, Matter::Rows, Matter::Maintenance] {
+                tokio::spawn(keep_forwarding(hub.clone(), zone, matter));
+            }
         }
         Ok(hub)
     }
@@ -150,7 +153,6 @@ impl Hub {
             .route("/v1/admin/cluster", get(whole).put(whole).post(whole))
             .route("/v1/admin/changes", get(whole))
             .route(&format!("{OWED_TOKENS_PATH}{{zone}}"), post(tokens::owe))
-            .route(&format!("{OWED_WINDOWS_PATH}{{zone}}"), post(maintenance::follow_apply))
             .route("/zones/{zone}/v1/admin/backup", post(one_zone::backup))
             .route("/zones/{zone}/v1/admin/cluster", get(zone).put(zone).post(zone))
             .route("/zones/{zone}/v1/admin/changes", get(zone))

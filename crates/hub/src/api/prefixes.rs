@@ -1,13 +1,15 @@
 //! The prefix list of all zones. Each zone has every prefix, with only the guards that lie in it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::response::{IntoResponse, Response};
+use floodwatch_config::Configuration;
 use floodwatch_model::groups::{PrefixList, Terms};
 use floodwatch_server::shared::{Answer, Lists, PrefixSelection, Refusal};
-use floodwatch_tables::{Difference, Digest};
+use floodwatch_tables::{Difference, Digest, Patch};
 use parking_lot::Mutex;
 
 use super::{Hub, missed_header};
@@ -20,22 +22,31 @@ pub struct Joined {
 /// What the zones' lists add up to.
 #[derive(Default)]
 struct Sum {
-    digests: Vec<Digest>,
+    digests: Vec<[Digest; 2]>,
     list: PrefixList,
     /// For each zone, whether it lacks a row, or has one with other terms. It does not protect that as listed.
     differs: Vec<bool>,
 }
 
 impl Sum {
-    fn of(lists: &[&PrefixList]) -> Self {
+    fn digests_of(zones: &[&Configuration]) -> Vec<[Digest; 2]> {
+        zones
+            .iter()
+            .map(|it| [it.in_force().prefixes.digest(), it.writes().prefixes_from_hubs().digest()])
+            .collect()
+    }
+
+    fn of(zones: &[&Configuration]) -> Self {
+        let lists = Vec::from_iter(zones.iter().map(|zone| &*zone.in_force().prefixes));
         let list = lists[1..].iter().copied().fold(lists[0].clone(), union);
+        let list = PrefixList(list.patched(&still_to_be_forwarded(zones)));
         let differs = |own: &&PrefixList| {
             own.diff(&list).into_iter().any(|Difference { old, new, .. }| {
                 old.map(|it| (&it.customer, it.limits)) != new.map(|it| (&it.customer, it.limits))
             })
         };
         let differs = lists.iter().map(differs).collect();
-        Self { digests: lists.iter().map(|list| list.digest()).collect(), differs, list }
+        Self { digests: Self::digests_of(zones), differs, list }
     }
 }
 
@@ -63,10 +74,10 @@ pub async fn list(
     let (computing, version_base) = (hub.computing.clone(), hub.file.version_base);
     hub.compute(move || {
         let version = version_base + known.iter().map(|known| known.configuration.version()).sum::<u64>();
-        let lists: Vec<_> = known.iter().map(|known| &**known.topology.prefixes()).collect();
+        let zones = Vec::from_iter(known.iter().map(|known| &known.configuration));
         let mut last = joined.last.lock();
-        if last.digests != Vec::from_iter(lists.iter().map(|list| list.digest())) {
-            *last = Sum::of(&lists);
+        if last.digests != Sum::digests_of(&zones) {
+            *last = Sum::of(&zones);
         }
         if missed.is_empty() {
             selection.forget_unless_of(version, &last.list);
@@ -83,7 +94,20 @@ pub async fn list(
     .await
 }
 
-/// If a change has missed a zone and they disagree about a row, the first counts.
+/// The rows whose last change came through a hub, and has yet to reach some zone. They are listed as changed.
+fn still_to_be_forwarded(zones: &[&Configuration]) -> Patch<Terms> {
+    let writes = Vec::from_iter(zones.iter().map(|zone| zone.writes()));
+    let uneven = writes.iter().flat_map(|it| writes[0].prefixes_from_hubs().diff(it.prefixes_from_hubs()));
+    let newest = |net| {
+        let (zone, writes) = zones.iter().zip(&writes).max_by_key(|(_, it)| it.of_prefix(net).stamp)?;
+        let guards = &writes.prefixes_from_hubs().get(net)?.guards;
+        let terms = zone.in_force().prefixes.get(net);
+        Some((net, terms.map(|it| Terms { guards: guards.clone(), ..Terms::clone(it) }.into())))
+    };
+    BTreeSet::from_iter(uneven.map(|it| it.net)).into_iter().filter_map(newest).collect()
+}
+
+/// If zones have been given different terms for a row, the first counts.
 fn union(first: PrefixList, second: &PrefixList) -> PrefixList {
     let differing = first.diff(second).into_iter().filter_map(|Difference { net, old, new }| {
         let (theirs, own) = (new?, old.or(new)?);

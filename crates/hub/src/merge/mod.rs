@@ -14,11 +14,13 @@ mod chain;
 mod copy;
 mod orders;
 mod owed_orders;
+mod owed_rows;
 mod replica;
 mod subscriber;
 mod view;
 
 pub use orders::{Dates, OrderBook};
+pub use owed_rows::{prefixes_owed, routers_owed};
 pub use replica::{HangUp, Replica, Ticket};
 pub use subscriber::{Refused, Step, Subscriber};
 pub use view::{Reading, View, ZoneView};

@@ -27,7 +27,7 @@ type Nonce = [u8; 16];
 
 /// The orders that one zone keeps, oldest first.
 pub struct ZoneOrders {
-    source: Orders,
+    pub(super) source: Orders,
     pub(super) kept: Vec<Kept>,
     pub(super) forgotten_before: u64,
 }
@@ -100,7 +100,7 @@ impl OrderBook {
         }
         let arrived = HashSet::from_iter(ids.iter().map(|(&(zone, _), &id)| (zone, id)));
         let mut joined = Vec::from_iter(orders.iter().map(|copies| copies.join(zones, &ids, &arrived)));
-        apply_across_zones(&mut joined);
+        apply_across_zones(&mut joined, &Vec::from_iter(orders.iter().map(|it| it.0.len() < zones.len())));
         let standing = joined.iter().filter(|kept| kept.stands).map(|kept| kept.order.clone()).collect();
         let progress =
             zones.iter().map(|zone| (zone.name.clone(), zone.orders.progress(zone.trouble.is_none())));
@@ -181,14 +181,13 @@ impl View {
 }
 
 /// An order from a hub was meant for every zone, so it also acts on those that stand only where it has not arrived.
-fn apply_across_zones(mut orders: &mut [Kept]) {
-    while let Some((earlier, rest)) = orders.split_first_mut() {
-        if earlier.stands && matches!(earlier.order.kind, Divert | Blackhole | Pause) {
-            rest.iter()
-                .filter(|it| it.rank.is_from_hub)
-                .for_each(|later| earlier.order.undergo(&later.order));
-        }
-        orders = rest;
+fn apply_across_zones(orders: &mut [Kept], is_lacking: &[bool]) {
+    let late = orders.iter().zip(is_lacking).filter(|(it, is_lacking)| it.rank.is_from_hub && **is_lacking);
+    let late = Vec::from_iter(late.map(|(it, _)| it.order.clone()));
+    for Kept { order, .. } in
+        orders.iter_mut().filter(|it| it.stands && matches!(it.order.kind, Divert | Blackhole | Pause))
+    {
+        late[late.partition_point(|it| it.id <= order.id)..].iter().for_each(|later| order.undergo(later));
     }
 }
 

@@ -291,7 +291,7 @@ impl Replica {
             None => self.copy.mirror.open_attacks().map(Arc::new),
         };
         let orders = last.map(|last| &last.orders).filter(|orders| orders.are_those_of(state));
-        let maintenance = last.map(|last| &last.maintenance).filter(|own| ***own == *state.maintenance());
+        let maintenance = last.filter(|last| *last.maintenance == *state.maintenance());
         // Only a zone that is heard can be known not to watch.
         let topology = self.topology.as_ref().filter(|_| trouble.is_none());
         let unwatched =
@@ -305,7 +305,10 @@ impl Replica {
             is_timed: self.clock.is_some(),
             open,
             orders: orders.cloned().unwrap_or_else(|| ZoneOrders::of(state).into()),
-            maintenance: maintenance.cloned().unwrap_or_else(|| state.maintenance().clone().into()),
+            maintenance: maintenance
+                .map_or_else(|| state.maintenance().clone().into(), |it| it.maintenance.clone()),
+            maintenance_stamps: maintenance
+                .map_or_else(|| state.maintenance_stamps().into(), |it| it.maintenance_stamps.clone()),
             unwatched: unwatched.or(last.map(|last| last.unwatched.clone())).unwrap_or_default(),
             configuration_digest: state.revision().map(|revision| revision.digest),
             feed,

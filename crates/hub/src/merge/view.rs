@@ -1,9 +1,10 @@
 //! All that a hub may tell readers at one moment, as one immutable value.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use floodwatch_model::attack::Unwatched;
-use floodwatch_model::names::{RegionName, ZoneName};
+use floodwatch_model::names::{RegionName, VantageId, ZoneName};
 use floodwatch_model::status::{RegionStatus, Status, Statuses};
 use floodwatch_model::time::{Epoch, Mono, Now, UnixMs};
 use floodwatch_node::{Cursors, Feed, OpenAttacks, Shared};
@@ -31,6 +32,7 @@ pub struct ZoneView {
     pub open: Option<Arc<OpenAttacks>>,
     pub(super) orders: Arc<ZoneOrders>,
     pub maintenance: Arc<Schedule>,
+    pub(super) maintenance_stamps: Arc<BTreeMap<VantageId, u64>>,
     pub unwatched: Arc<[Unwatched]>,
     /// Of the version that the copy names.
     pub configuration_digest: Option<[u8; 32]>,
@@ -57,6 +59,11 @@ impl ZoneView {
     /// The zone's own time, which is this machine's unless that is far off.
     pub fn time(&self, now: Now) -> UnixMs {
         self.feed.statuses().now_ms + now.mono.since(self.feed.made())
+    }
+
+    /// The id in the zone of the newest order that the copy has, or 0.
+    pub fn last_order(&self) -> u64 {
+        self.orders.source.last_id()
     }
 
     /// Its feed for a reader who may know more than the hub does.

@@ -143,7 +143,8 @@ impl Inflow {
         if let Some(boot) = self.boot.filter(|_| now >= self.acked_at + every_ms) {
             self.acked_at = now;
             let body = &mut [0; MAX_BODY];
-            let len = Ack { is_busy, flooded: cold_links.flooded(&self.feeds), ..self.arrivals.ack(boot) }.write(body);
+            let len = Ack { is_busy, flooded: cold_links.flooded(&self.feeds), ..self.arrivals.ack(boot) }
+                .write(body);
             send(&body[..len]);
         }
     }

@@ -10,16 +10,19 @@ use axum::Extension;
 use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::StatusCode;
-use floodwatch_config::{ServerConfig, ZoneKey};
-use floodwatch_model::names::ZoneName;
+use floodwatch_config::{Configuration, ServerConfig, ZoneKey};
+use floodwatch_model::names::{VantageId, ZoneName};
 use floodwatch_model::time::UnixMs;
 use floodwatch_record::{Given, OrderPick};
 use floodwatch_tables::Blob;
+use ipnet::IpNet;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::access::{Permit, large_body};
+use super::configure::{ForwardedRows, Request, Wish, submit};
 use super::error::{Answer, Refusal};
+use super::maintenance::{self, StampedWindow};
 use super::{Api, orders};
 
 pub const ENDORSE: &str = "/v1/replica/endorse";
@@ -32,12 +35,17 @@ const GOOD_FOR: Duration = Duration::from_secs(300);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Wanted {
     Orders(Vec<OrderPick>),
+    Prefixes(Vec<IpNet>),
+    Routers(Vec<VantageId>),
+    Maintenance(Vec<VantageId>),
 }
 
 #[derive(Serialize, Deserialize)]
 enum Excerpt {
     /// Each with its stamp.
     Orders(Vec<(Given, u64)>),
+    Rows(ForwardedRows),
+    Maintenance(Vec<StampedWindow>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -81,6 +89,14 @@ pub(super) async fn endorse(State(api): State<Arc<Api>>, body: Body) -> Answer<B
         Wanted::Orders(picks) => {
             Excerpt::Orders(api.call(move |node, _| node.orders().to_forward(&picks)).await?)
         }
+        Wanted::Prefixes(nets) => {
+            let own = configuration(&api).await?;
+            Excerpt::Rows(api.compute(move || ForwardedRows::of_prefixes(&own, &nets)).await?)
+        }
+        Wanted::Routers(routers) => {
+            Excerpt::Rows(ForwardedRows::of_routers(&configuration(&api).await?, &routers))
+        }
+        Wanted::Maintenance(routers) => Excerpt::Maintenance(maintenance::to_forward(&api, routers).await?),
     };
     let config = api.revisions.config();
     api.compute(move || Blob::encode(&Endorsement::of(&config, now, &excerpt)).bytes().clone()).await
@@ -99,7 +115,21 @@ pub(super) async fn take(
     let (zone, excerpt) = api.compute(move || endorsement.open(&config, now)).await??;
     match excerpt {
         Excerpt::Orders(orders) => orders::take_forwarded(&api, &zone, orders).await,
+        Excerpt::Maintenance(windows) => maintenance::take_forwarded(&api, &zone, windows).await,
+        Excerpt::Rows(rows) => {
+            let wish = Wish::Forwarded(zone, rows.clone());
+            let outcome = submit(&api, Request { permit, wish, base: None, if_version: None }, false).await;
+            let Err(refusal) = outcome else { return Ok(()) };
+            // Another hub may have brought them first.
+            let writes = configuration(&api).await?.writes();
+            api.compute(move || rows.newer_than(&writes).map_or(Ok(()), |_| Err(refusal))).await?
+        }
     }
+}
+
+async fn configuration(api: &Api) -> Answer<Configuration> {
+    let own = api.config_in_force().await?.configuration.clone();
+    own.ok_or_else(|| Refusal::unavailable("this server has no configuration yet"))
 }
 
 async fn read<T: DeserializeOwned + Send + 'static>(api: &Api, body: Body) -> Answer<T> {

@@ -10,8 +10,8 @@ use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use floodwatch_config::VantageIds;
-use floodwatch_model::base::Base;
-use floodwatch_model::names::{CellName, VantageId, check_label};
+use floodwatch_model::base::{Base, Write, next_stamp};
+use floodwatch_model::names::{CellName, VantageId, ZoneName, check_label};
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::topology::Topology;
 use floodwatch_record::{Rescheduling, Schedule, Window};
@@ -116,7 +116,7 @@ pub async fn change(
         loop {
             let Standing { now, present, schedule: before, written } = standing(&api, &named).await?;
             let known = present.known_by(base.as_ref())?.schedule;
-            if written.values().any(|&number| number > known) {
+            if written.values().any(|last| last.version > known) {
                 return Err(Refusal::written_since("the maintenance of these vantages", present.base()));
             }
             let is_known = |it: &&VantageId| {
@@ -136,9 +136,10 @@ pub async fn change(
                 check_service((&config.topology, &was_out), (&config.topology, &out), advice)?;
             }
             // Another operator's may take its number, or follow it at once.
+            let last = written.values().map(|last| last.stamp).max().unwrap_or(0);
+            let stamp = next_stamp(last, now, rand::random());
             let after =
-                commit(&api, Rescheduling { schedule: next.clone(), vantages: named.clone(), stamp: 0 })
-                    .await?;
+                commit(&api, Rescheduling { schedule: next.clone(), vantages: named.clone(), stamp }).await?;
             if after.has_taken(&next) {
                 return Ok(after.page());
             }
@@ -150,20 +151,71 @@ pub async fn change(
     Ok(answer)
 }
 
+/// What one request has left of some routers' maintenance, on its way to another zone.
+#[derive(Serialize, Deserialize)]
+pub(super) struct StampedWindow {
+    stamp: u64,
+    /// It is over at once if the request has ended their maintenance.
+    window: Window,
+}
+
+/// Ends come first, since they make room.
+pub(super) async fn to_forward(api: &Api, vantages: Vec<VantageId>) -> Answer<Vec<StampedWindow>> {
+    let Standing { schedule, written, .. } = standing(api, &vantages.into_iter().collect()).await?;
+    let mut alike = BTreeMap::<_, BTreeSet<_>>::new();
+    for (vantage, last) in written.into_iter().filter(|(_, last)| last.stamp > 0) {
+        let place = schedule.windows.iter().position(|it| it.vantages.contains(&vantage));
+        alike.entry((place, last.stamp)).or_default().insert(vantage);
+    }
+    let ended = Window { vantages: BTreeSet::new(), until: UnixMs(0), by: Default::default(), note: None };
+    let stamped = |((place, stamp), vantages): ((Option<usize>, _), _)| StampedWindow {
+        stamp,
+        window: Window { vantages, ..place.map_or(&ended, |place| &schedule.windows[place]).clone() },
+    };
+    Ok(alike.into_iter().map(stamped).collect())
+}
+
+/// The routers' own zone has checked that their cells can spare them.
+pub(super) async fn take_forwarded(api: &Api, zone: &ZoneName, windows: Vec<StampedWindow>) -> Answer<()> {
+    for StampedWindow { stamp, window } in windows {
+        let taken = async {
+            loop {
+                let Standing { now, schedule, written, .. } = standing(api, &window.vantages).await?;
+                let older = written.into_iter().filter(|(_, last)| last.stamp < stamp);
+                let vantages = BTreeSet::from_iter(older.map(|(vantage, _)| vantage));
+                if vantages.is_empty() {
+                    return Answer::Ok(());
+                }
+                let mut schedule = schedule.without(now, &vantages);
+                if now < window.until {
+                    schedule.windows.push(Window { vantages: vantages.clone(), ..window.clone() });
+                    check_size(now, &schedule)?;
+                }
+                commit(api, Rescheduling { schedule, vantages, stamp }).await?;
+            }
+        };
+        let late = |_| Refusal::unavailable("the ledger has not taken it yet, and still may");
+        timeout(COMMIT_WAIT, taken).await.map_err(late)??;
+        let vantages = VantageIds::from_iter(window.vantages);
+        tracing::info!("the maintenance of vantages {vantages} is now as in zone {zone}");
+    }
+    Ok(())
+}
+
 /// The schedule in force, and the past of some vantages.
 struct Standing {
     now: UnixMs,
     present: Present,
     schedule: Schedule,
-    /// For each of them, the number of the schedule that last named it, or 0.
-    written: BTreeMap<VantageId, u64>,
+    /// For each of them, the request that last named it.
+    written: BTreeMap<VantageId, Write>,
 }
 
 impl Standing {
     /// Whether their last write is that schedule, or one with its number that says the same of them.
     fn has_taken(&self, wanted: &Schedule) -> bool {
         let is_as_wanted = |it| terms_of(&self.schedule, it) == terms_of(wanted, it);
-        self.written.iter().all(|(&vantage, &number)| number == wanted.number && is_as_wanted(vantage))
+        self.written.iter().all(|(&vantage, last)| last.version == wanted.number && is_as_wanted(vantage))
     }
 
     fn page(&self) -> Json<MaintenancePage> {
@@ -175,8 +227,7 @@ async fn standing(api: &Api, vantages: &BTreeSet<VantageId>) -> Answer<Standing>
     let vantages = vantages.clone();
     api.call(move |node, now| {
         let now = node.time(now).best;
-        let written =
-            vantages.into_iter().map(|it| (it, node.maintenance_write(it).unwrap_or_default().version));
+        let written = vantages.into_iter().map(|it| (it, node.maintenance_write(it).unwrap_or_default()));
         Ok(Standing {
             now,
             present: Present::of(node)?,

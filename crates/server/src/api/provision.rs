@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use axum::http::{HeaderMap, header};
+use axum::http::{HeaderMap, HeaderName, header};
 use axum::{Extension, Json};
 use floodwatch_model::base::Base;
 use floodwatch_model::listed::Edited;
@@ -17,11 +17,15 @@ use utoipa::IntoParams;
 
 use super::Api;
 use super::access::{Permit, large_body};
-use super::configure::{Done, Request, Wish, submit};
+use super::configure::{Done, HubStamp, Request, Wish, submit};
 use super::error::{Answer, Refusal};
 
 pub const PREFIXES: &str = "/v1/admin/prefixes";
 pub const ROUTERS: &str = "/v1/admin/routers";
+/// A hub's stamp on a change of rows.
+pub const ROW_STAMP: HeaderName = HeaderName::from_static("floodwatch-row-stamp");
+/// On a hub's removal of routers that another zone has taken.
+pub const ROUTERS_MOVED: HeaderName = HeaderName::from_static("floodwatch-routers-moved");
 /// Some 100,000 rows.
 pub const MAX_BODY_BYTES: usize = 8 << 20;
 
@@ -61,12 +65,13 @@ pub async fn prefixes(
     body: Body,
 ) -> Answer<Json<Edited>> {
     let config = api.revisions.config();
+    let by_hub = hub_stamp(&headers)?;
     let read = move |text: &str| {
         let of_csv = |text: &str| EditRequest::of_prefix_file(text, |it| config.topology.seat(it).is_some());
         let (request, unread) = request(&headers, text, of_csv)?;
         Ok((Edit::of_prefixes(&request)?, unread))
     };
-    edit(&api, options?.0, permit, body, read).await
+    edit(&api, options?.0, permit, by_hub, body, read).await
 }
 
 /// Add, replace and remove routers
@@ -88,11 +93,21 @@ pub async fn routers(
     headers: HeaderMap,
     body: Body,
 ) -> Answer<Json<Edited>> {
+    let by_hub = hub_stamp(&headers)?;
     let read = move |text: &str| {
         let (request, unread) = request(&headers, text, EditRequest::of_roster_file)?;
         Ok((Edit::of_routers(&request)?, unread))
     };
-    edit(&api, options?.0, permit, body, read).await
+    edit(&api, options?.0, permit, by_hub, body, read).await
+}
+
+fn hub_stamp(headers: &HeaderMap) -> Answer<Option<HubStamp>> {
+    let read = |text: &header::HeaderValue| {
+        let stamp = text.to_str().ok().and_then(|it| it.parse().ok()).filter(|&stamp| stamp < 1 << 63);
+        let stamp = stamp.ok_or_else(|| Refusal::bad_parameter(format!("{ROW_STAMP} holds no stamp")))?;
+        Ok(HubStamp { stamp, is_move: headers.contains_key(ROUTERS_MOVED) })
+    };
+    headers.get(ROW_STAMP).map(read).transpose()
 }
 
 /// The body is JSON, unless its type says that it is a CSV file of rows to add. It also gives the unread columns.
@@ -123,6 +138,7 @@ async fn edit(
     api: &Arc<Api>,
     options: EditOptions,
     permit: Permit,
+    by_hub: Option<HubStamp>,
     body: Body,
     read: impl FnOnce(&str) -> Result<(Edit, Vec<String>)> + Send + 'static,
 ) -> Answer<Json<Edited>> {
@@ -131,7 +147,7 @@ async fn edit(
     let (removed, may_blank) = (edit.removed_prefixes(), options.replace.unwrap_or(true));
     let request = Request {
         permit,
-        wish: Wish::Edit { edit, may_blank },
+        wish: Wish::Edit { edit, may_blank, by_hub },
         base: options.base,
         if_version: options.if_version,
     };

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use floodwatch_config::VantageIds;
 use floodwatch_model::names::{CellName, RegionName, VantageId, ZoneName, list};
 use floodwatch_model::topology::Topology;
+use serde_json::Value;
 
 use crate::edits::{field, rows};
 use crate::table::{Row, whole};
@@ -27,7 +28,7 @@ pub struct Shares {
     pub whole: Edit,
     /// One for each zone.
     pub requests: Vec<EditRequest>,
-    /// The zones that get a guard or a router, which all others lose.
+    /// The zones that get a router, which all others lose.
     pub homes: BTreeSet<usize>,
     /// The zone of each router that is named. None if it is removed.
     pub routers: BTreeMap<VantageId, Option<usize>>,
@@ -35,32 +36,49 @@ pub struct Shares {
     pub has_new_region: bool,
 }
 
+impl Shares {
+    /// The zones' parts of a change of routers, in which no router leaves a zone for another.
+    pub fn without_moves(&self) -> Vec<EditRequest> {
+        let own = |share: &EditRequest| EditRequest {
+            add: share.add.clone(),
+            remove: self.removals(share, |home| home.is_none()),
+        };
+        self.requests.iter().map(own).collect()
+    }
+
+    /// The rest, for the routers whose new zones pass the test.
+    pub fn moves_to(&self, has_taken: impl Fn(usize) -> bool) -> Vec<EditRequest> {
+        let own = |share| EditRequest {
+            add: Vec::new(),
+            remove: self.removals(share, |home| home.is_some_and(&has_taken)),
+        };
+        self.requests.iter().map(own).collect()
+    }
+
+    fn removals(&self, share: &EditRequest, test: impl Fn(Option<usize>) -> bool) -> Vec<Value> {
+        let home =
+            |number: &Value| self.routers[&VantageId(number.as_u64().expect("a share has numbers") as u32)];
+        share.remove.iter().filter(|number| test(home(number))).cloned().collect()
+    }
+}
+
 impl Homes {
     pub fn of_vantage(&self, vantage: VantageId) -> Option<usize> {
         self.0.iter().position(|home| home.topology.seat(vantage).is_some())
     }
 
-    /// Every zone gets every row. Only the zone of a row's guard gets that guard.
+    /// Every zone gets every row, and puts in its list only the guards that lie in it.
     pub fn split_prefixes(&self, request: &EditRequest) -> Result<Shares> {
-        let mut shares = self.no_shares(Edit::of_prefixes(request)?);
-        shares.requests.iter_mut().for_each(|share| share.remove.clone_from(&request.remove));
         for (line, row) in (1..).zip(&request.add) {
             let guard = whole(&field(&row["vantages"])?).parse::<VantageIds>().ok();
-            let home = guard.and_then(|guard| guard.iter().next()).map(|first| {
-                self.of_vantage(first)
-                    .with_context(|| format!("added row {line}: no zone has vantage {first}"))
-            });
-            let home = home.transpose()?;
-            shares.homes.extend(home);
-            for (zone, share) in shares.requests.iter_mut().enumerate() {
-                let mut row = row.clone();
-                if home.is_some_and(|home| home != zone) {
-                    row["vantages"] = serde_json::json!([]);
-                }
-                share.add.push(row);
+            if let Some(first) = guard.and_then(|guard| guard.iter().next()) {
+                ensure!(self.of_vantage(first).is_some(), "added row {line}: no zone has vantage {first}");
             }
         }
-        Ok(shares)
+        Ok(Shares {
+            requests: vec![request.clone(); self.0.len()],
+            ..self.no_shares(Edit::of_prefixes(request)?)
+        })
     }
 
     /// A row goes to the zone of its region. Its router is removed in all others, whose rosters may have changed since

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use axum::http::StatusCode;
 use floodwatch_config::{Configuration, ServerConfig, Tables, TakenBack, Undoes, Writes};
-use floodwatch_model::base::{Base, Write};
+use floodwatch_model::base::{Base, Write, next_stamp};
 use floodwatch_model::names::{RegionName, ServerName, VantageId};
+use floodwatch_model::time::UnixMs;
 use floodwatch_model::topology::Topology;
 use floodwatch_record::{ConfigChange, ConfigVersion, Revision};
 use floodwatch_setup::{Edit, differing, differing_among};
@@ -30,6 +31,7 @@ pub struct Surroundings<'a> {
     pub linked_by: u64,
     /// Its version is the one in force.
     pub present: Present,
+    pub now: UnixMs,
     pub is_dry_run: bool,
     pub is_revision_recovered: bool,
     pub in_maintenance: BTreeSet<VantageId>,
@@ -126,27 +128,34 @@ impl State {
         let known = request.known_version(self, around)?;
         let check_base =
             |rows: &_| known.map_or(Ok(()), |known| request.check_base(known, rows, self, around));
-        let (mut next, rows, mut summary) = match &request.wish {
+        let version = around.present.position.version + 1;
+        let write =
+            Write { version, stamp: next_stamp(self.writes.highest_stamp(), around.now, rand::random()) };
+        let (mut next, mut summary) = match &request.wish {
             Wish::File(file) => {
                 let (next, rows, summary) = file.follow(self, around.is_revision_recovered)?;
                 check_base(&rows)?;
-                (next, rows, summary)
+                let writes =
+                    self.writes.with(&rows, write).with_file(write, file.undoes == Undoes::Everything);
+                (Self { writes, ..next }, summary)
             }
-            Wish::Edit { edit, may_blank } => {
+            &Wish::Edit { ref edit, may_blank, by_hub } => {
                 let rows = edit.rows();
                 check_base(&rows)?;
-                (self.edited(edit, *may_blank)?, rows, Vec::new())
+                let next = match by_hub {
+                    Some(by) => self.edited_by_hub(edit, may_blank, by, version)?,
+                    None => Self { writes: self.writes.with(&rows, write), ..self.edited(edit, may_blank)? },
+                };
+                (next, Vec::new())
+            }
+            Wish::Forwarded(zone, rows) => {
+                (self.with_forwarded(rows, version)?, vec![format!("catches up with zone {zone}")])
             }
         };
-        let write = Write { version: around.present.position.version + 1, stamp: 0 };
-        next.writes = match &request.wish {
-            // The first version is the same whether the members start with its file, or are given that.
-            _ if around.present.position.version == 0 => Writes::of_file(next.in_force.revision),
-            Wish::File(file) => {
-                self.writes.with(&rows, write).with_file(write, file.undoes == Undoes::Everything)
-            }
-            Wish::Edit { .. } => self.writes.with(&rows, write),
-        };
+        // The first version is the same whether the members start with its file, or are given that.
+        if around.present.position.version == 0 {
+            next.writes = Writes::of_file(next.in_force.revision);
+        }
         let out = &around.in_maintenance;
         check_service(
             (&self.topology, out),
@@ -163,7 +172,7 @@ impl State {
         Ok(ConfigChange { by: caller.name, summary })
     }
 
-    fn edited(&self, edit: &Edit, may_blank: bool) -> Answer<Self> {
+    pub(super) fn edited(&self, edit: &Edit, may_blank: bool) -> Answer<Self> {
         if !may_blank {
             edit.check_blanks_nothing(&self.in_force).map_err(conflict)?;
         }

@@ -9,6 +9,7 @@
 //! written. So a request that comes late, however it was held up, undoes nothing that its client did not know of.
 
 mod draft;
+mod from_hubs;
 mod hand_out;
 mod request;
 mod succession;
@@ -30,6 +31,7 @@ use utoipa::IntoParams;
 
 pub use self::draft::Done;
 use self::draft::{Draft, Proposal, Surroundings};
+pub use self::from_hubs::{ForwardedRows, HubStamp};
 pub use self::request::{Request, Wish};
 pub use self::succession::{Export, WholeFile};
 use super::Api;
@@ -159,7 +161,7 @@ async fn attempt(api: &Api, requests: Arc<[Request]>) -> Answer<Option<Vec<Answe
 }
 
 async fn draft(api: &Api, requests: Arc<[Request]>, is_dry_run: bool) -> Answer<Draft> {
-    let has_edits = requests.iter().any(|request| matches!(request.wish, Wish::Edit { .. }));
+    let has_edits = requests.iter().any(|request| !matches!(request.wish, Wish::File(_)));
     if has_edits {
         api.config_from(1).await?;
     }
@@ -169,10 +171,10 @@ async fn draft(api: &Api, requests: Arc<[Request]>, is_dry_run: bool) -> Answer<
     if has_edits && api.call(|node, _| node.undated_revision().is_some()).await? {
         return Err(Refusal::unavailable("the members have yet to agree on their first cluster.toml"));
     }
-    let (present, in_maintenance, is_revision_recovered) = api
+    let (now, present, in_maintenance, is_revision_recovered) = api
         .call(|node, now| {
             let now = node.time(now).best;
-            (Present::of(node), node.maintenance().out(now).collect(), node.is_revision_recovered())
+            (now, Present::of(node), node.maintenance().out(now).collect(), node.is_revision_recovered())
         })
         .await?;
     let present = present?.in_version(own.topology.version());
@@ -181,6 +183,7 @@ async fn draft(api: &Api, requests: Arc<[Request]>, is_dry_run: bool) -> Answer<
             members: &logged.members,
             linked_by,
             present,
+            now,
             in_maintenance,
             is_revision_recovered,
             is_dry_run,

@@ -2,9 +2,11 @@
 
 use floodwatch_config::{Rows, Undoes};
 use floodwatch_model::base::Base;
+use floodwatch_model::names::ZoneName;
 use floodwatch_setup::{Edit, name_some};
 
 use super::draft::{State, Surroundings};
+use super::from_hubs::{ForwardedRows, HubStamp};
 use super::succession::{WholeFile, conflict};
 use crate::api::access::Permit;
 use crate::api::error::{Answer, Refusal};
@@ -22,7 +24,10 @@ pub enum Wish {
     Edit {
         edit: Edit,
         may_blank: bool,
+        by_hub: Option<HubStamp>,
     },
+    /// What another zone has endorsed. Its stamps take the place of a base.
+    Forwarded(ZoneName, ForwardedRows),
 }
 
 impl Request {
@@ -33,7 +38,9 @@ impl Request {
             return Err(conflict(format!("version {in_force} is in force, and not version {wanted}")));
         }
         let adds_new_rows = || matches!(&self.wish, Wish::Edit { edit, .. } if edit.only_adds_new_rows(&state.writes, &state.in_force));
-        if self.base.is_none() && (around.is_dry_run || adds_new_rows()) {
+        if self.base.is_none()
+            && (around.is_dry_run || matches!(self.wish, Wish::Forwarded(..)) || adds_new_rows())
+        {
             return Ok(None);
         }
         Ok(Some(around.present.known_by(self.base.as_ref())?.version))
@@ -53,6 +60,16 @@ impl Request {
                 Some("the configuration".into())
             }
             Wish::File(_) if state.writes.has_file_after(known) => Some("cluster.toml".into()),
+            // The routers' new zone has checked the base. Of two moves that cross, the higher stamp wins.
+            &Wish::Edit { by_hub: Some(HubStamp { stamp, is_move: true }), .. } => {
+                name_some(&state.writes.among(rows, |last| last.stamp > stamp))
+            }
+            // A write with the hub's own stamp is this very change, which has come by another way too.
+            &Wish::Edit { by_hub: Some(HubStamp { stamp, .. }), .. } => name_some(
+                &state
+                    .writes
+                    .among(rows, |last| last.stamp > stamp || last.stamp < stamp && last.version > known),
+            ),
             _ => name_some(&state.writes.after(known, rows)),
         };
         written.map_or(Ok(()), |what| Err(Refusal::written_since(&what, present.base())))
