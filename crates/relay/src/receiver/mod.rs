@@ -133,7 +133,7 @@ impl Receiver {
             let before = self.inflows[source].arrivals.below_at();
             if self.inflows[source].arrivals.add(number, at) {
                 if number == 0 {
-                    self.gaps.senders[source].on_silence(before..at);
+                    self.gaps.senders[source].on_hole(before..at);
                 }
                 newest = newest.max(at);
                 outcome = outcome.and(self.on_record(source, number, at, record));

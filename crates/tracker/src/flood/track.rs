@@ -474,7 +474,7 @@ impl Track {
     /// An owner that hears little would need a long calm for an end, and must not hold the flood against the others.
     fn hears_little(&self, scope: &TrackScope, span: Range<Ms>) -> bool {
         matches!(self.state, State::Active(_))
-            && (scope.is_judge() && !scope.has_heard_group(span.clone())
+            && (!scope.has_heard_group(span.clone())
                 || self.witnesses.are_partly_unheard(scope, span))
     }
 
@@ -535,7 +535,7 @@ impl Track {
         if let State::Active(account) | State::Unheard { account, .. } = &mut self.state {
             account.weigh_witnesses(scope, &self.witnesses, &account.weights());
         }
-        let is_group_calm = scope.is_judge() && scope.has_heard_group(self.heard_part(calm.clone()));
+        let is_group_calm = scope.has_heard_group(self.heard_part(calm.clone()));
         let (progress, calm) = (self.progress(scope), reporter.period(self.heard_part(calm)));
         match self.become_quiet() {
             State::Active(account) | State::Unheard { account, .. } => {
