@@ -10,7 +10,7 @@ use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Handover, OwnerClock, RunIds, SizeNow};
-use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
+use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_relay::{Receiver, Source};
 use floodwatch_tracker::{Duty, Report};
 
@@ -20,6 +20,9 @@ use crate::{Charge, Findings, Owner};
 
 /// Each size renews the lease of the region's alarm, and a tracker gives only one in a lease.
 const SIZE_EVERY: Duration = Duration::from_millis(200);
+
+/// A flood that began in a gap and still lasts is recorded in two parts, if its live run comes before the replayed one.
+const LONGEST_HOLD: Duration = Duration::from_secs(3);
 
 /// One sender's part of one cell.
 pub type SourceName = (CellId, Sender);
@@ -156,13 +159,13 @@ impl Group {
             second.replay.poll(now, |source, body| recall(self.setup.sources[source].0, body));
             second.play(out);
             if let Some(second) = self.second.take_if(|it| it.is_done()) {
-                findings = second.finish(&mut self.receiver);
+                findings = self.finish(second);
             }
         }
         // Liars alone can cause a replay, but no wait for it.
         let is_replaying = self.second.as_ref().is_some_and(|it| it.replay.is_urgent());
         let must_wait = is_replaying || self.owner.is_warm() && self.receiver.awaits_gap(now);
-        self.held_until = must_wait.then(|| self.held_until.unwrap_or(now + LEASE));
+        self.held_until = must_wait.then(|| self.held_until.unwrap_or(now + LONGEST_HOLD));
         if self.held_until.is_none_or(|until| until <= now) {
             findings.append(std::mem::take(&mut self.held));
         }
@@ -221,8 +224,15 @@ impl Group {
 
     fn end_replay(&mut self) {
         if let Some(second) = self.second.take() {
-            self.held.append(second.finish(&mut self.receiver));
+            let findings = self.finish(second);
+            self.held.append(findings);
         }
+    }
+
+    fn finish(&mut self, second: SecondInstance) -> Findings {
+        let names = second.replay.missed().map(|(source, since)| (self.setup.sources[source].0, since));
+        self.saver.just_replayed.extend(names);
+        second.finish(&mut self.receiver)
     }
 
     /// Whether work is left for another turn at once.

@@ -65,8 +65,8 @@ pub(super) struct Saver {
     /// With where it goes on, and whether the tracker was warm when it began.
     copy: Option<(Snapshot, Option<Cursor>, bool)>,
     latest: Option<Saved>,
-    /// As of the last save. The runs from before that have had time to reach the disk.
-    whole_until: Option<Vec<(SourceName, Mono)>>,
+    /// The gaps whose runs may not have reached the disk yet. Live runs need no such care, since a replay leads in.
+    pub just_replayed: Vec<(SourceName, Mono)>,
 }
 
 impl Saver {
@@ -97,14 +97,16 @@ impl Group {
         for (source, since) in self.second.iter().flat_map(|second| second.replay.missed()) {
             until[source] = until[source].min(since);
         }
-        let until = Vec::from_iter(self.setup.sources.iter().map(|(name, _)| *name).zip(until));
-        let before = self.saver.whole_until.replace(until.clone()).unwrap_or(until);
+        for (name, since) in self.saver.just_replayed.drain(..) {
+            self.setup.place_of(name).into_iter().for_each(|source| until[source] = until[source].min(since));
+        }
+        let until = self.setup.sources.iter().map(|(name, _)| *name).zip(until);
         let own_now = self.owner.clock().date(now.mono);
         let dates = self.owner.baseline_dates(now.mono).into_iter();
         let saved = Saved {
             cell: self.setup.cell(),
             dates: dates.map(|(vantage, date)| (vantage, redate(date, own_now, now.wall))).collect(),
-            whole_until: before.into_iter().map(|(name, at)| (name, now.wall - now.mono.since(at))).collect(),
+            whole_until: until.map(|(name, at)| (name, now.wall - now.mono.since(at))).collect(),
             is_warm,
             snapshot: snapshot.into(),
         };

@@ -68,7 +68,8 @@ impl Server {
         let now = self.judges_clock(shell.now);
         self.weigher.deliver_relayed(shell, now);
         for judge in self.judges.regions() {
-            if let Some(owners) = judge.owners().filter(|_| pages_per_s(shell) > 0.0) {
+            let mut has_work = pages_per_s(shell) > 0.0;
+            while let Some(owners) = judge.owners().filter(|_| has_work) {
                 let turn =
                     owners.weigh(now, |sender, recall| shell.answer(self.weigher.addresses[&sender], recall));
                 for saved in turn.outcome.saved.iter().filter(|_| !shell.config.are_disks_stuck) {
@@ -78,6 +79,7 @@ impl Server {
                         .baselines
                         .insert((owners.region().clone(), saved.cell), saved.clone());
                 }
+                has_work = turn.outcome.has_backlog;
                 judge.on_turn(now, turn).into_iter().for_each(|news| self.node.on_tracked(shell.now, news));
             }
             judge
