@@ -24,8 +24,6 @@ pub struct Assignment {
     pub(crate) tolerance: Tolerance,
     pub(crate) prefixes: Arc<PrefixList>,
     pub(crate) budget: Budget,
-    /// Whether its senders relay their samples, and do not forward them.
-    pub is_relayed: bool,
 }
 
 /// One sender's part of one cell.
@@ -102,7 +100,6 @@ impl Assignment {
                 tolerance,
                 prefixes,
                 budget: topology.budget(),
-                is_relayed: false,
             })
         };
         topology.regions().iter().filter_map(assignment).collect()

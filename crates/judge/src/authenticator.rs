@@ -71,10 +71,6 @@ impl Verified<'_> {
         self.holder.region as usize
     }
 
-    pub fn has_samples(&self) -> bool {
-        self.header.kind == Kind::Samples
-    }
-
     /// Whether it is for the judge's owners.
     pub fn is_relayed(&self) -> bool {
         matches!(self.header.kind, Kind::Relayed | Kind::Recalled)
@@ -126,11 +122,8 @@ impl Authenticator {
         let holder = self.holders.get(&(sender, generation, header.cell)).ok_or(DropReason::UnknownKey)?;
         let body = envelope.open(&holder.key)?;
         // A note that is sent back to a judge has a right tag.
-        matches!(
-            header.kind,
-            Kind::Links | Kind::Runs | Kind::Samples | Kind::Spells | Kind::Relayed | Kind::Recalled
-        )
-        .then_some(Verified { holder, header, body, judges_seed: self.judges_seed })
-        .ok_or(DropReason::Malformed)
+        matches!(header.kind, Kind::Links | Kind::Runs | Kind::Spells | Kind::Relayed | Kind::Recalled)
+            .then_some(Verified { holder, header, body, judges_seed: self.judges_seed })
+            .ok_or(DropReason::Malformed)
     }
 }

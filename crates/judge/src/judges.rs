@@ -15,12 +15,7 @@ pub struct Judges {
 
 impl Judges {
     pub fn new(topology: &Topology, server: &ServerName, secret: &FleetSecret) -> Self {
-        Self::relayed(topology, server, secret, false)
-    }
-
-    pub fn relayed(topology: &Topology, server: &ServerName, secret: &FleetSecret, is_relayed: bool) -> Self {
-        let mut assignments = Assignment::all(topology, server);
-        assignments.iter_mut().for_each(|it| it.is_relayed = is_relayed);
+        let assignments = Assignment::all(topology, server);
         let authenticator = Authenticator::new(&assignments, secret);
         Self { authenticator, regions: assignments.into_iter().map(RegionJudge::new).collect() }
     }

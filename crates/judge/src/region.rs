@@ -1,6 +1,5 @@
 //! One server's judge of one region: verified pages in, findings and notes out.
 
-mod forwarded;
 mod relayed;
 mod spells;
 mod tracked;
@@ -21,13 +20,11 @@ use floodwatch_model::wire::budget::Budget;
 use floodwatch_model::wire::note::{MAX_LEVELS, MAX_OUT, Maintenance, Note, Relearn};
 use floodwatch_model::wire::{self, DropReason, Kind};
 
-use self::forwarded::Tracking;
 use self::relayed::Owning;
 use self::spells::{Pages, Past};
 pub use self::tracked::Vouched;
 use crate::assignment::{Source, Span};
 use crate::owners::Order;
-use crate::reach::Arrivals;
 use crate::replays::Window;
 use crate::unconfirmed::Sightings;
 use crate::{Assignment, Entrances, Verified, links};
@@ -55,7 +52,6 @@ pub struct RegionJudge {
     orders: Vec<Option<(Relearn, Mono)>>,
     entrances: Entrances,
     unconfirmed: Sightings,
-    tracking: Tracking,
     owning: Owning,
     past: Past,
     maintenance: Arc<BTreeMap<VantageId, UnixMs>>,
@@ -83,7 +79,6 @@ struct SourceState {
     levels_from: usize,
     vouched: Vouched,
     spells: Pages,
-    last_stamp: UnixMs,
     /// How many of its vantages may see a victim that this judge has yet to hear of. It is kept only while the judge is new.
     unvouched: usize,
 }
@@ -103,7 +98,6 @@ impl RegionJudge {
             levels_from: 0,
             vouched: Vouched::default(),
             spells: Pages::default(),
-            last_stamp: UnixMs(0),
             unvouched: 0,
         };
         Self {
@@ -111,7 +105,6 @@ impl RegionJudge {
             orders: vec![None; cells.len()],
             entrances: Entrances::default(),
             unconfirmed: Sightings::default(),
-            tracking: Tracking::Unused,
             owning: Owning::default(),
             past: Past::default(),
             sources: sources.iter().map(state).collect(),
@@ -138,7 +131,6 @@ impl RegionJudge {
         }
         let state = &mut self.sources[place];
         state.window.admit(now.mono, header, state.most_per_second)?;
-        state.last_stamp = header.stamp;
         self.acquainted.get_or_insert(now.mono + VICTIMS_AWAITED);
         // A page from a clock that is a little ahead counts from its arrival.
         Ok(header.stamp.min(now.wall))
@@ -152,27 +144,20 @@ impl RegionJudge {
     }
 
     /// A sender's roster can be a revision ahead of ours or behind, so vantages that are not its own are skipped.
-    /// No calm counts beyond `looked_until`, or beyond a rise at `risen_at` that has yet to arrive.
+    /// No calm counts beyond `looked_until`.
     fn on_links(
         &mut self,
         now: Now,
         place: usize,
         stamp: UnixMs,
         looked_until: UnixMs,
-        risen_at: Option<UnixMs>,
         body: &[u8],
     ) -> Result<(), DropReason> {
         let source = &self.assignment.sources[place];
         let (links, mut span) = (&mut self.links[source.cell], Span::default());
-        let quiet_until = self.sources[place].vouched.quiet_until;
-        let mut arrivals = Arrivals::new(self.tracking.reach(), now, self.assignment.cell_ids[source.cell]);
-        let mut calm_until = |vantage| {
-            let forwarded_until = risen_at.map(|at| arrivals.calm_until(vantage, at));
-            looked_until.min(quiet_until.max(forwarded_until.unwrap_or_default()))
-        };
         if self.acquainted > Some(now.mono) {
-            let is_unvouched = |&&vantage: &&VantageId| calm_until(vantage) + TICK * 2 < stamp;
-            self.sources[place].unvouched = source.vantages.iter().filter(is_unvouched).count();
+            self.sources[place].unvouched =
+                if looked_until + TICK * 2 < stamp { source.vantages.len() } else { 0 };
         }
         let level = wire::links::read(body, |vantage, age_ms, report| {
             let seat = span.seat(vantage).or_else(|| {
@@ -181,7 +166,7 @@ impl RegionJudge {
             });
             if let Some(seat) = seat {
                 let end = UnixMs(stamp.0.saturating_sub(age_ms));
-                links.on_vouched_report(now, span.copy.into(), seat, end, report, calm_until(vantage));
+                links.on_vouched_report(now, span.copy.into(), seat, end, report, looked_until);
             }
         })?;
         if let Some((vantage, level)) = level.filter(|it| source.span_near(it.0).seat(it.0).is_some()) {
@@ -245,7 +230,6 @@ impl RegionJudge {
         let own = self.assignment.sources.iter().zip(&self.sources).filter(|(source, _)| source.cell == cell);
         let liars = self.assignment.tolerance.liars(self.assignment.cells[cell].roster.len());
         (self.acquainted <= Some(now) || own.map(|(_, state)| state.unvouched).sum::<usize>() <= liars)
-            && !self.tracking.reach().is_some_and(|it| it.has_victims_to_come)
             && !self.owning.progress.has_victims_to_come
     }
 
@@ -270,12 +254,11 @@ impl RegionJudge {
     }
 
     /// Takes these vantages out of service, and brings all others back.
-    /// Each has the date at which it went out, by the [trackers' clock](floodwatch_model::run::TrackerNews::clock).
+    /// Each has the date at which it went out, by the [owners' clock](floodwatch_model::run::TrackerNews::clock).
     pub fn set_maintenance(&mut self, out: &Arc<BTreeMap<VantageId, UnixMs>>) {
         self.maintenance = out.clone();
         self.links.iter_mut().for_each(|judge| judge.set_maintenance(|vantage| out.contains_key(&vantage)));
         self.owners().into_iter().for_each(|owners| owners.post(Order::Maintenance(out.clone())));
-        self.tracking.lock().into_iter().for_each(|mut trackers| trackers.set_maintenance(out));
         for (state, source) in self.sources.iter_mut().zip(&self.assignment.sources) {
             state.out = source.vantages.iter().filter(|vantage| out.contains_key(vantage)).copied().collect();
         }
@@ -294,7 +277,6 @@ impl RegionJudge {
     /// Takes over from the judge of the revision before.
     pub fn succeed(&mut self, old: &mut Self) {
         self.acquainted = old.acquainted;
-        self.take_trackers(old);
         self.take_owners(old);
         self.links.iter_mut().for_each(|judge| old.links.iter().for_each(|old| judge.succeed(old)));
     }
@@ -311,7 +293,6 @@ impl RegionJudge {
                 };
         if can {
             (self.assignment.prefixes, self.assignment.version) = (next.prefixes.clone(), next.version);
-            self.tracking.lock().into_iter().for_each(|mut it| it.set_prefixes(Mono::default(), next));
             self.revise_owners();
         }
         can

@@ -97,7 +97,7 @@ impl Rig {
             }
         });
         let mut servers: Vec<_> =
-            topology.servers().iter().map(|it| Judges::relayed(&topology, &it.name, &SECRET, true)).collect();
+            topology.servers().iter().map(|it| Judges::new(&topology, &it.name, &SECRET)).collect();
         servers.iter_mut().flat_map(Judges::regions).for_each(|judge| judge.set_alarm(Alarm::Closed));
         Self {
             courts: courts.collect(),

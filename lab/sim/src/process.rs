@@ -50,7 +50,7 @@ impl Process {
             judges.configure(node.topology(), me);
             Detection::Scripted(judges)
         } else {
-            Detection::Real(Judges::relayed(node.topology(), me, &SECRET, true))
+            Detection::Real(Judges::new(node.topology(), me, &SECRET))
         };
         let (feed, sights, replies, origin, views_due, poll_due) = Default::default();
         Self { node, feed, detection, sights, replies, origin, views_due, poll_due }
@@ -122,13 +122,13 @@ impl Process {
     }
 
     /// Passes it on, if it is for a real collector or this server's own trackers.
-    pub fn on_receipt(&mut self, now: Mono, page: &ReceiptPage, send: impl FnOnce(&[u8])) {
+    pub fn on_receipt(&mut self, page: &ReceiptPage, send: impl FnOnce(&[u8])) {
         if let Some(reply) = self.replies.get(&page.receipt.to.owner) {
             send(reply.seal(Kind::Receipt, &mut [0; MAX_LEN], |body| page.write(body)));
         } else if let (Detection::Real(judges), Owner::Judge(_)) =
             (&mut self.detection, page.receipt.to.owner)
         {
-            judges.region(&page.region).into_iter().for_each(|judge| judge.on_receipt(now, page));
+            judges.region(&page.region).into_iter().for_each(|judge| judge.on_receipt(page));
         }
     }
 

@@ -84,7 +84,7 @@ fn warm_fleet(plan: &Plan, boot: UnixUs) -> Fleet {
         Fleet::new(&plan.world, topology, &SECRET, 0..plan.world.scenario().fleet.vantages, start);
     fleet.set_t0(unix_ms(T0));
     let mut judges: Vec<_> =
-        topology.servers().iter().map(|it| Judges::relayed(topology, &it.name, &SECRET, true)).collect();
+        topology.servers().iter().map(|it| Judges::new(topology, &it.name, &SECRET)).collect();
     judges.iter_mut().flat_map(Judges::regions).for_each(|judge| judge.set_alarm(Alarm::Closed));
     while fleet.next_due() < unix_ms(boot) {
         let mut notes = Vec::new();

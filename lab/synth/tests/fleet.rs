@@ -37,7 +37,7 @@ fn world(tables: &str) -> World {
 /// A judge answers until t0, which gives the vantages their baselines.
 fn play(world: &World, vantages: Range<usize>) -> Vec<Sent> {
     let topology = world.topology(3).unwrap();
-    let mut judges = Judges::relayed(&topology, &topology.servers()[0].name, &SECRET, true);
+    let mut judges = Judges::new(&topology, &topology.servers()[0].name, &SECRET);
     judges.regions()[0].set_alarm(Alarm::Closed);
     let mut fleet = Fleet::new(world, &topology, &SECRET, vantages, T0 - Duration::from_secs(5));
     fleet.set_t0(T0);

@@ -2,6 +2,7 @@
 //! on another. The judge never takes that lock. It posts its orders, and knows only what the owners' turns have given it.
 
 mod queue;
+mod run_lease;
 mod setups;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use floodwatch_owner::{Groups, Outcome, Saved, SourceName};
 use rustc_hash::FxHashMap;
 
 pub use self::queue::PageQueue;
+pub(crate) use self::run_lease::RunLease;
 use crate::{Assignment, Reply};
 
 /// Handovers are repeated, so they are dropped while so many orders wait.

@@ -16,12 +16,12 @@ impl Assignment {
     /// Whether the source relays all its samples. A collector that hears a whole cell is that cell's owner itself.
     pub(crate) fn relays_cell(&self, source: &Source) -> bool {
         let hears_all = source.vantages.len() == self.cells[source.cell].roster.len();
-        self.is_relayed && !(hears_all && matches!(source.sender, Sender::Collector(_)))
+        !(hears_all && matches!(source.sender, Sender::Collector(_)))
     }
 
     /// Whether it relays those of the guards that span cells.
     pub(crate) fn relays_guards(&self, source: &Source) -> bool {
-        self.is_relayed && self.joined.contains(&self.cell_ids[source.cell])
+        self.joined.contains(&self.cell_ids[source.cell])
     }
 
     pub(crate) fn has_owners(&self) -> bool {

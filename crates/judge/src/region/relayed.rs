@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use floodwatch_model::run::{Boot, TrackerNews};
 use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
+use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_model::wire::{DropReason, Kind};
 use floodwatch_owner::{Outcome, Progress, Saved};
 use rustc_hash::FxBuildHasher;
 
 use super::{MAX_CLOCK_SKEW, RegionJudge};
-use crate::Verified;
-use crate::owners::{Order, Owners, OwnersTurn, RelayedPage};
-use crate::run_lease::RunLease;
+use crate::owners::{Order, Owners, OwnersTurn, RelayedPage, RunLease};
+use crate::{Assignment, Verified};
 
 #[derive(Default)]
 pub(super) struct Owning {
@@ -79,7 +79,7 @@ impl RegionJudge {
         let source = (self.assignment.cell_ids[source.cell], source.sender);
         if self.owning.owners.is_none() {
             let region = self.assignment.region.clone();
-            let boot = Boot(FxBuildHasher.hash_one((now.mono, now.wall, &region, self.assignment.version)));
+            let boot = self.boot(now, Kind::Relayed);
             let seed = self.owning.lockstep_seed.unwrap_or(page.judges_seed ^ boot.0);
             self.owning.owners = Some(Owners::new(now, region, boot, seed));
             self.revise_owners();
@@ -130,10 +130,41 @@ impl RegionJudge {
         (!(news.runs.is_empty() && news.sizes.is_empty() && news.watched.is_empty())).then_some(news)
     }
 
-    /// For a shell that weighs on another thread. Call it with each [`Self::poll`]. If the owners have had no turn for a
-    /// lease, it gives their active runs as unheard.
-    pub fn poll_owners_lease(&mut self, now: Mono) -> Option<TrackerNews> {
-        let Owning { owners: Some(owners), lease, .. } = &mut self.owning else { return None };
-        lease.poll(now).inspect(|_| owners.post(Order::Lapse))
+    /// Call it with each [`Self::poll`]. It gives the active runs as unheard if the owners have had no turn for a lease,
+    /// and the runs of floods on whole links that are over.
+    pub fn poll_runs(&mut self, now: Mono) -> Option<TrackerNews> {
+        let Owning { owners, lease, .. } = &mut self.owning;
+        let lapsed =
+            owners.as_ref().and_then(|owners| lease.poll(now).inspect(|_| owners.post(Order::Lapse)));
+        lapsed.or_else(|| self.weigh_spells(now))
+    }
+
+    /// For a shell with one thread that replays nothing: [`Self::poll_runs`], or else a turn of the owners.
+    pub fn poll_trackers(&mut self, now: Now) -> Option<TrackerNews> {
+        self.poll_runs(now.mono).or_else(|| self.on_turn(now, self.owners()?.weigh(now, |_, _| {})))
+    }
+
+    /// Takes up the floods that have no live owner, as far as their groups are decided here.
+    pub fn on_receipt(&mut self, page: &ReceiptPage) {
+        let (victims, links): (Vec<_>, _) =
+            page.handovers.iter().cloned().partition(|it| it.victim.is_some());
+        for handover in links {
+            self.links.iter_mut().for_each(|judge| judge.recall_normals(&handover.witnesses));
+        }
+        if let Some(owners) = self.owners().filter(|_| !victims.is_empty()) {
+            owners.post(Order::Handovers(victims));
+        }
+        self.on_spells_recorded(page.receipt);
+    }
+
+    /// Tells one judge's runs from those of any other that the server has had. `kind` tells apart those of one judge.
+    pub(super) fn boot(&self, now: Now, kind: Kind) -> Boot {
+        let Assignment { region, version, .. } = &self.assignment;
+        Boot(FxBuildHasher.hash_one((now.mono, now.wall, region, version, kind as u8)))
+    }
+
+    /// Panics if one is broken. It looks at everything, so it is for simulations.
+    pub fn check_invariants(&self) {
+        self.owners().into_iter().for_each(Owners::check_invariants);
     }
 }

@@ -4,24 +4,26 @@
 //! pages for longer, so that those of a sender which returns later still meet them.
 //!
 //! The unheard part of a flood that was heard too counts only while the ledger has an attack on whole links, which it then
-//! extends. Otherwise that flood is a victim's, whose tapes tell the rest.
+//! extends. Otherwise that flood is a victim's, whose replay tells the rest.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use floodwatch_model::attack::Rate;
 use floodwatch_model::link::{Alarm, Axis};
-use floodwatch_model::run::{GroupId, Period, Run, RunIds, RunState, TrackerNews, Versions};
+use floodwatch_model::run::{
+    Boot, GroupId, Incarnation, JudgeId, Owner, Period, Receipt, Run, RunIds, RunState, TrackerNews, Versions,
+};
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, Mono, Now};
-use floodwatch_model::wire::DropReason;
 use floodwatch_model::wire::note::MAX_SETTLED;
 use floodwatch_model::wire::spells::{Spell, SpellsPage, most_pages};
+use floodwatch_model::wire::{DropReason, Kind};
 
 use super::RegionJudge;
 use crate::Verified;
 use crate::links::PastFlood;
 
-/// A page waits this long for those of the other senders, and for the tapes of the victims that may explain it.
+/// A page waits this long for those of the other senders, and for the replay of the victims that may explain it.
 const GATHER_FOR: Duration = Duration::from_secs(10);
 /// A page of parts must be weighed before calm has ended their attack.
 const GATHER_PARTS_FOR: Duration = Duration::from_millis(500);
@@ -53,7 +55,8 @@ enum Stage {
 
 #[derive(Default)]
 pub(super) struct Past {
-    pub ids: Option<RunIds>,
+    /// None until its first page.
+    ids: Option<(Boot, RunIds)>,
     /// Set while any page is not recorded.
     next_turn: Option<Mono>,
     /// The floods that the pages show, and that have become runs. Each has its cell's place.
@@ -74,7 +77,11 @@ impl RegionJudge {
     pub(super) fn on_spells(&mut self, now: Now, page: &Verified) -> Result<(), DropReason> {
         let SpellsPage { id, sent_at, are_parts, mut spells } = SpellsPage::read(page.body)?;
         let written = TrackerNews::clock().date(now.mono) - now.wall.since(self.admit(now, page)?);
-        let place = page.holder.source as usize;
+        let (place, boot) = (page.holder.source as usize, self.boot(now, Kind::Spells));
+        // The node knows runs about the past by their series.
+        let ids =
+            || RunIds::new(Incarnation { owner: Owner::Judge(JudgeId::default()), boot }).another_series();
+        self.past.ids.get_or_insert_with(|| (boot, ids()));
         let (own, Pages(pages)) = (&self.assignment.sources[place].vantages, &mut self.sources[place].spells);
         match pages.iter_mut().find(|page| page.id == id) {
             Some(Page { stage: stage @ Stage::Settled, .. }) => *stage = Stage::Recorded,
@@ -90,11 +97,10 @@ impl RegionJudge {
         Ok(())
     }
 
-    /// Adds the runs of the pages that have gathered, and asks for a receipt.
-    pub(super) fn weigh_spells(&mut self, now: Mono, news: &mut TrackerNews) {
-        if self.past.next_turn.take_if(|due| *due <= now).is_none() {
-            return;
-        }
+    /// Gives the runs of the pages that have gathered, and asks for a receipt.
+    pub(super) fn weigh_spells(&mut self, now: Mono) -> Option<TrackerNews> {
+        self.past.next_turn.take_if(|due| *due <= now)?;
+        let mut news = TrackerNews::blank(self.assignment.region.clone(), self.past.ids.as_ref()?.0);
         let mut due = BTreeSet::new();
         for (source, state) in self.assignment.sources.iter().zip(&mut self.sources) {
             for Page { stage, spells, are_parts, .. } in &mut state.spells.0 {
@@ -125,6 +131,7 @@ impl RegionJudge {
             let floods = self.new_floods(cell, are_parts);
             news.runs.extend(floods.into_iter().filter_map(|flood| self.run_of(cell, flood)));
         }
+        Some(news).filter(|news| !news.runs.is_empty() || news.played_at_ms.is_some())
     }
 
     fn new_floods(&mut self, cell: usize, are_parts: bool) -> Vec<PastFlood> {
@@ -141,7 +148,8 @@ impl RegionJudge {
     fn run_of(&mut self, cell: usize, PastFlood { period, axes, witnesses }: PastFlood) -> Option<Run> {
         // A flood of one class triples all packets too.
         let shown = Axis::ALL.into_iter().skip(usize::from(axes != Axis::Packets.bit()));
-        let (id, group) = (self.past.ids.as_mut()?.next_id(), GroupId::Cell(self.assignment.cell_ids[cell]));
+        let (id, group) =
+            (self.past.ids.as_mut()?.1.next_id(), GroupId::Cell(self.assignment.cell_ids[cell]));
         let calm = if self.links[cell].is_clear() { CALM_BEFORE_CLEAR } else { Duration::ZERO };
         Some(Run {
             last_seen_at: period.until,
@@ -155,8 +163,12 @@ impl RegionJudge {
         })
     }
 
-    /// The ledger holds the runs that were given out by then.
-    pub(super) fn on_spells_recorded(&mut self, until: Mono) {
+    /// See [`TrackerNews::played_at_ms`].
+    pub(super) fn on_spells_recorded(&mut self, receipt: Receipt) {
+        if self.past.ids.as_ref().is_none_or(|(boot, _)| *boot != receipt.to.boot) {
+            return;
+        }
+        let until = Mono(Duration::from_millis(receipt.marks.new));
         for page in self.sources.iter_mut().flat_map(|state| &mut state.spells.0) {
             if matches!(page.stage, Stage::Weighed { at } if at < until) {
                 page.stage = Stage::Recorded;

@@ -21,10 +21,6 @@ pub struct Vouched {
     /// The oldest word that still waits for its batch. In a stream of new floods the newest batch is never held, so
     /// without this the calm would stand still.
     waiting: Option<(BatchId, UnixMs)>,
-    /// It had no key to forward by then.
-    pub(super) quiet_until: UnixMs,
-    /// The stamp of its last word on that, and when the newest of the keys that it forwards rose.
-    pub(super) last_rise: (UnixMs, Option<UnixMs>),
     /// The block for which it last held its calm back, and that page's stamp.
     unnamed: Option<(IpNet, UnixMs)>,
 }
@@ -56,17 +52,6 @@ impl Vouched {
     pub(super) fn unnamed(&self, now: UnixMs) -> Option<IpNet> {
         self.unnamed.filter(|&(_, stamp)| now.since(stamp) < LEASE).map(|(block, _)| block)
     }
-
-    /// When the newest of the keys that it forwards rose, if it has any.
-    fn risen_at(&mut self, stamp: UnixMs, calm: Calm) -> Option<UnixMs> {
-        let (Calm::Tracked { risen_ms, .. } | Calm::Forwarded { risen_ms, .. }) = calm else { return None };
-        if risen_ms.is_none() {
-            self.quiet_until = self.quiet_until.max(stamp);
-        }
-        let risen_at = risen_ms.map(|age_ms| stamp - Duration::from_millis(age_ms.into()));
-        self.last_rise = self.last_rise.max((stamp, risen_at));
-        risen_at
-    }
 }
 
 impl RegionJudge {
@@ -81,11 +66,6 @@ impl RegionJudge {
         is_held: impl Fn(BatchId) -> bool,
         answer: impl FnOnce(&[u8]),
     ) -> Result<Option<RunsPage>, DropReason> {
-        self.start_trackers(now, page);
-        if page.has_samples() {
-            let delivered = self.admit_samples(now, page)?.map(|samples| samples.deliver(now.mono, answer));
-            return delivered.transpose().map(|_| None);
-        }
         if page.is_relayed() {
             return self.admit_relayed(now, now.mono, page)?.deliver(now, answer).map(|()| None);
         }
@@ -113,11 +93,10 @@ impl RegionJudge {
             return Err(DropReason::Malformed);
         }
         let (stamp, place) = (self.admit(now, page)?, page.holder.source as usize);
-        let weighed_until = self.weighed_until(now, place).min(self.looked_until(now, place));
+        let weighed_until = self.looked_until(now, place);
         let vouched = &mut self.sources[place].vouched;
         let looked_until = vouched.on_page(stamp, calm, is_held).min(weighed_until);
-        let risen_at = vouched.risen_at(stamp, calm);
-        self.on_links(now, place, stamp, looked_until, risen_at, links)?;
+        self.on_links(now, place, stamp, looked_until, links)?;
         self.answer(now, page, answer);
         Ok(None)
     }

@@ -136,7 +136,7 @@ pub struct Versions {
     pub maintenance: u64,
 }
 
-/// What the trackers of one judge have found, for their server's outbox.
+/// What the owners in one judge have found, for their server's outbox.
 ///
 /// They know neither that outbox's owner nor its clock. So ids count from their own `boot`, and dates are by
 /// [`TrackerNews::clock`].
@@ -149,7 +149,7 @@ pub struct TrackerNews {
     pub runs: Vec<Run>,
     pub sizes: Vec<SizeNow>,
     pub watched: Vec<Watched>,
-    /// When they last played tapes, by the monotonic clock, until they know that the ledger has those runs. A receipt
+    /// When they last weighed spells, by the monotonic clock, until they know that the ledger has those runs. A receipt
     /// to their `boot` says so, with this as its mark of new runs.
     pub played_at_ms: Option<u64>,
 }

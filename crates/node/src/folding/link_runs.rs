@@ -1,6 +1,6 @@
 //! A server's judges as an owner: of one run for each cell whose links they find flooded, and of their trackers' runs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use floodwatch_model::attack::{Rate, SILENCE_HOLDS};
@@ -37,8 +37,6 @@ pub(crate) struct LinkRuns {
     open: BTreeMap<CellId, Run>,
     /// Each cell's last unbroken calm.
     calms: BTreeMap<CellId, Period>,
-    /// The cells that no collector hears whole. The judges' own trackers watch them, for as long as they have findings.
-    pub(super) tracked: BTreeSet<CellId>,
 }
 
 impl LinkRuns {
@@ -54,7 +52,6 @@ impl LinkRuns {
             ids: RunIds::new(me),
             open: BTreeMap::new(),
             calms: BTreeMap::new(),
-            tracked: BTreeSet::new(),
         }
     }
 
@@ -93,11 +90,7 @@ impl LinkRuns {
                 shift(&mut run);
                 outbox.put(time.mono, run);
             }
-            *self = Self {
-                outbox,
-                tracked: std::mem::take(&mut self.tracked),
-                ..Self::new(me, clock, time.mono, &[])
-            };
+            *self = Self { outbox, ..Self::new(me, clock, time.mono, &[]) };
         }
         self.is_clock_checked |= time.is_known();
     }
@@ -119,7 +112,7 @@ impl LinkRuns {
         self.outbox.calm_needs().is_none()
     }
 
-    /// Whether the ledger lacks a run from the senders' tapes. Each playback of those has a series of its own.
+    /// Whether the ledger lacks a run about the past. Each replay, and each judge's spells, have a series of its own.
     pub(super) fn has_played_run(&self) -> bool {
         self.outbox.runs().any(|run| run.id.series().1 > 0)
     }
@@ -156,13 +149,6 @@ impl LinkRuns {
         self.put_all(now, active.map(|run| Run { state: RunState::Unheard, ..run.clone() }).collect());
     }
 
-    pub(crate) fn on_watching(&mut self, now: Mono, cell: CellId) {
-        if self.tracked.contains(&cell) {
-            let date = self.clock.date(now);
-            self.outbox.watch(cell, Period { from: date, until: date });
-        }
-    }
-
     pub(crate) fn on_finding(&mut self, time: Time, cell: CellId, finding: &Finding, versions: Versions) {
         self.keep_time(time, Some(finding));
         // A finding is dated by its senders' stamps. No judge uses a report that is older than a lease, unless its machine
@@ -173,9 +159,6 @@ impl LinkRuns {
         let date = self.clock.date(time.mono);
         let until = date - if time.is_known() { time.best } else { date }.since(finding.seen).min(LEASE);
         let period = Period { from: until - finding.seen.since(finding.since), until };
-        if self.tracked.contains(&cell) {
-            self.outbox.watch(cell, period);
-        }
         match finding.ruling {
             Ruling::Attack => self.on_flood(time.mono, cell, period, finding, versions),
             Ruling::Clear => self.on_calm(time.mono, cell, period),

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_model::run::{Boot, Incarnation, JudgeId, Owner, OwnerClock};
 use floodwatch_model::time::{Mono, Now, UnixMs};
-use floodwatch_model::topology::{Cell, Collector, Topology};
+use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::runs::{News, RunsPage, encoded_len};
 use floodwatch_record::{Entry, State};
 use floodwatch_runs::{Roster, Write};
@@ -91,8 +91,6 @@ impl Folding {
                 .cells_of(name)
                 .flat_map(|cell| &cell.judges)
                 .any(|it| Owner::Judge(JudgeId::of(it)) == self.me.owner);
-            let tracked = topology.cells_of(name).filter(|cell| !has_whole_collector(&topology, cell));
-            region.own.tracked = tracked.map(|cell| topology.cell_id(&cell.name)).collect();
             if !region.is_judged_here {
                 region.own.abandon_victims(now);
             }
@@ -155,10 +153,4 @@ impl Folding {
         let file = Kept::file(outboxes.map(|(name, outbox)| (name, outbox.whole_file(now))));
         Some(Write::Replace(if has_runs { file } else { Vec::new() }))
     }
-}
-
-fn has_whole_collector(topology: &Topology, cell: &Cell) -> bool {
-    let hears_all =
-        |it: &Collector| cell.roster.iter().all(|seat| it.vantages.binary_search(&seat.vantage).is_ok());
-    topology.collectors().iter().any(hears_all)
 }

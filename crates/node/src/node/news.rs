@@ -51,9 +51,6 @@ impl Node {
     /// Takes the gauges of one of this server's own judges, about four times a second.
     pub fn on_view(&mut self, now: Now, view: CellView) {
         let time = self.time(now);
-        if view.calm_or_cached && (view.calm < view.clear_quorum || view.doubt.is_some()) {
-            self.recording.add(Input::Watching(now.mono, view.cell.clone()), Need::FirstHand(1));
-        }
         self.take_own(time, Item::View(view));
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use floodwatch_ledger::{LedgerId, Slot};
 use floodwatch_model::finding::Finding;
-use floodwatch_model::names::{CellName, RegionName, ServerName};
+use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_model::run::TrackerNews;
 use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_model::topology::Topology;
@@ -44,8 +44,6 @@ pub(crate) enum Input {
     PeerIsBack(ServerName),
     Finding(Time, Source, Finding),
     Tracked(Time, TrackerNews),
-    /// This server's judge hears the cell. It makes no finding in a doubt, or if most routers export only cached flows.
-    Watching(Mono, CellName),
     /// With the stamp in its header.
     Runs(Time, UnixMs, RunsPage),
     /// From a peer that runs the configuration in force.

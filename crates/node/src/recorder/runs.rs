@@ -58,10 +58,6 @@ impl Runs {
                 }
                 self.send_own_batches(state, time, &finding.region, context, outcome);
             }
-            Input::Watching(now, cell) => {
-                let cell = self.folding.roster.topology().cell_id(&cell);
-                self.folding.regions.values_mut().for_each(|region| region.own.on_watching(now, cell));
-            }
             Input::Tracked(time, news) => {
                 let name = news.region.clone();
                 let Some(region) = self.folding.regions.get_mut(&name) else { return };

@@ -82,7 +82,11 @@ impl Missed {
 impl Gaps {
     /// It wants no hole yet.
     pub fn new(senders: usize) -> Self {
-        Self { senders: vec![Missed::since(Ms::MAX); senders], found_at: None, turns: Bucket::new(TURNS_PER_S, MOST_TURNS) }
+        Self {
+            senders: vec![Missed::since(Ms::MAX); senders],
+            found_at: None,
+            turns: Bucket::new(TURNS_PER_S, MOST_TURNS),
+        }
     }
 
     /// `is_urgent` says whether the senders with fresh holes have more routers than may lie. Only those that are heard
@@ -118,5 +122,8 @@ fn a_liar_gets_four_replays_and_then_one_a_minute_and_none_of_the_same_time() {
         let is_urgent = gaps.senders.iter().all(|it| it.is_fresh);
         replays.extend(gaps.poll(now, is_urgent, |_| true).map(|gap| gap.time));
     }
-    assert_eq!(replays, [0..1000, 1000..2000, 2000..3000, 3000..4000, 4000..61_000, 61_000..121_000, 121_000..130_000]);
+    assert_eq!(
+        replays,
+        [0..1000, 1000..2000, 2000..3000, 3000..4000, 4000..61_000, 61_000..121_000, 121_000..130_000]
+    );
 }

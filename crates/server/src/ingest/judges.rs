@@ -86,8 +86,6 @@ impl Judges {
         let mut assignments = Assignment::all(&config.topology, &config.name);
         // The server's own file may never have been applied, so it judges only by a version of the ledger.
         assignments.retain(|_| config.configuration.is_some());
-        let is_relayed = std::env::var_os("FLOODWATCH_RELAY").is_some();
-        assignments.iter_mut().for_each(|it| it.is_relayed = is_relayed);
         let judges =
             Self::of(&config.topology, assignments, &config.fleet_secret, config.former_secret.as_ref());
         judges.all().for_each(|judge| judge.lock().set_saved(saved.clone()));
@@ -126,7 +124,7 @@ impl Judges {
                 self.all().for_each(|judge| judge.lock().relearn(now.mono, &cell, order))
             }
             Order::Receipt(page) => {
-                self.judges_of(&page.region).for_each(|mut judge| judge.on_receipt(now.mono, &page))
+                self.judges_of(&page.region).for_each(|mut judge| judge.on_receipt(&page))
             }
             Order::Maintenance(out) => {
                 self.all().for_each(|judge| judge.lock().set_maintenance(&out));

@@ -5,7 +5,6 @@
 
 mod baselines;
 mod borrowing;
-mod forwarded;
 mod judges;
 mod owners;
 mod parts;
@@ -85,7 +84,6 @@ impl Ingest {
             judges,
             owners: Owners::default(),
             weighers: Weighers::default(),
-            forwarded: Default::default(),
             baselines,
             are_owners_ready: false.into(),
             orders: Mutex::default(),
@@ -96,7 +94,6 @@ impl Ingest {
         });
         shared.baselines.start_writing()?;
         shared.start_weighers(readers)?;
-        shared.start_forwarded(readers)?;
         floodwatch_udp::start(
             &shared.port,
             RHYTHM,
@@ -152,7 +149,6 @@ impl Ingest {
     /// that it adds may have been there for long.
     pub fn reconfigure(&self, config: &ServerConfig, age: Option<Duration>) {
         self.0.approach(config.topology.prefixes());
-        self.0.approach_forwarded(config.topology.prefixes());
         let next = Judges::new(config, self.0.baselines.all());
         self.0.judges.write().revise(self.0.clock.now().mono, next, age);
         self.0.parts.reconfigure(config);

@@ -16,7 +16,6 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::mpsc;
 
 use super::baselines::Baselines;
-use super::forwarded::Job;
 use super::judges::{Judges, Order};
 use super::owners::Owners;
 use super::parts::Parts;
@@ -42,7 +41,6 @@ pub struct Shared {
     pub parts: Arc<Parts>,
     pub owners: Owners,
     pub weighers: Weighers,
-    pub forwarded: super::forwarded::Weighers,
     pub baselines: Arc<Baselines>,
     pub are_owners_ready: AtomicBool,
     /// Emptied at each step.
@@ -118,7 +116,7 @@ impl floodwatch_udp::Reader for Reader {
                     }
                     None => self.with_news.extend(page.is_urgent().then_some(page.region())),
                 }
-                if page.is_urgent() && !page.has_samples() && matches!(page.sender(), Sender::Collector(_)) {
+                if page.is_urgent() && matches!(page.sender(), Sender::Collector(_)) {
                     self.hasty_until = now.mono + HASTE_LASTS;
                 }
                 Ok(())
@@ -172,7 +170,6 @@ impl floodwatch_udp::Reader for Reader {
         let judges = shared.judges.read();
         self.due = judges.all().map(|judge| shared.poll(&mut judge.lock())).min();
         shared.weighers.set_owners(judges.all().filter_map(|judge| judge.lock().owners().cloned()).collect());
-        shared.forwarded.set_turns(judges.all().filter_map(|judge| judge.lock().turn()).collect());
         if now.mono < self.views_due {
             return;
         }
@@ -217,15 +214,6 @@ impl Shared {
         answer_to: Option<Origin>,
     ) -> Result<Option<RunsPage>, DropReason> {
         let region = judge.assignment().region.clone();
-        if page.has_samples() {
-            if let Some(samples) = judge.admit_samples(now, page)? {
-                self.queue_forwarded(
-                    now.mono,
-                    Job { region, samples, is_urgent: page.is_urgent(), answer_to },
-                );
-            }
-            return Ok(None);
-        }
         let held = self.owners.held.lock().clone();
         let answer = |note: &[u8]| self.answer(answer_to, note);
         let runs = judge.on_page(now, page, |batch| held.holds(&region, batch), answer)?;
@@ -249,7 +237,7 @@ impl Shared {
                 Output::Unconfirmed(region, list) => Input::Unconfirmed(region, list),
             });
         });
-        for news in [judge.poll_lease(now.mono), judge.poll_owners_lease(now.mono)].into_iter().flatten() {
+        if let Some(news) = judge.poll_runs(now.mono) {
             _ = self.inputs.blocking_send(Input::Tracked(news));
         }
         instant + judge.next_poll().since(now.mono)

@@ -474,8 +474,7 @@ impl Track {
     /// An owner that hears little would need a long calm for an end, and must not hold the flood against the others.
     fn hears_little(&self, scope: &TrackScope, span: Range<Ms>) -> bool {
         matches!(self.state, State::Active(_))
-            && (!scope.has_heard_group(span.clone())
-                || self.witnesses.are_partly_unheard(scope, span))
+            && (!scope.has_heard_group(span.clone()) || self.witnesses.are_partly_unheard(scope, span))
     }
 
     /// Lost pages hold a judge's watermarks back, so its test would find the silence seconds after the others' calm.

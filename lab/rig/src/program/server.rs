@@ -57,7 +57,7 @@ impl Server {
         let token = shell.reader.history.verdicts.is_empty().then_some(LedgerId([7; 16]));
         let start = Start { stored: store.stored(), kept: kept.clone(), token, nonce };
         let node = Node::new(topology.clone(), name.clone(), start, shell.now);
-        let mut judges = Judges::relayed(topology, name, &SECRET, shell.config.relay.is_some());
+        let mut judges = Judges::new(topology, name, &SECRET);
         judges.regions().iter_mut().for_each(|judge| judge.set_lockstep_seed(shell.config.lockstep_seed));
         let saved = Arc::from_iter(shell.disk.files::<Files>().baselines.values().cloned());
         judges.regions().iter_mut().for_each(|judge| judge.set_saved(saved.clone()));
@@ -184,7 +184,7 @@ impl Program for Server {
         let topology = &shell.config.topology;
         let mut old = std::mem::replace(
             &mut self.judges,
-            Judges::relayed(topology, shell.config.name_of(shell.me), &SECRET, shell.config.relay.is_some()),
+            Judges::new(topology, shell.config.name_of(shell.me), &SECRET),
         );
         for judge in self.judges.regions() {
             let region = judge.assignment().region.clone();

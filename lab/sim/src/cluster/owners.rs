@@ -142,7 +142,7 @@ impl Cluster {
         for page in self.node(server).map(|node| node.take_receipts()).unwrap_or_default() {
             let is_deaf = self.machines[server].is_deaf();
             if let Some(process) = &mut self.machines[server].process {
-                process.on_receipt(now, &page, |bytes| {
+                process.on_receipt(&page, |bytes| {
                     if !is_deaf {
                         self.sites.on_note(server, bytes)
                     }

@@ -30,13 +30,7 @@ impl Server {
         let region = judge.assignment().region.clone();
         if page.is_relayed() {
             let page = judge.admit_relayed(now, arrived, &page)?;
-            self.weigher.take_relayed(shell, now, from, page);
-            return Ok(());
-        }
-        if page.has_samples() {
-            if let Some(samples) = judge.admit_samples(now, &page)? {
-                self.weigher.take(shell, from, samples);
-            }
+            self.weigher.take(shell, now, from, page);
             return Ok(());
         }
         let is_held = |batch| self.node.holds(&region, batch);
@@ -52,7 +46,7 @@ impl Server {
     /// It goes back the way that the owner's last page came.
     pub(super) fn send_receipt(&mut self, shell: &mut Shell, page: &ReceiptPage) {
         if let Owner::Judge(_) = page.receipt.to.owner {
-            self.tell_judge(&page.region, |judge| judge.on_receipt(shell.now.mono, page));
+            self.tell_judge(&page.region, |judge| judge.on_receipt(page));
         }
         if let Some((to, reply)) = self.replies.get(&(page.region.clone(), page.receipt.to.owner)) {
             shell.answer(*to, reply.seal(Kind::Receipt, &mut [0; wire::MAX_LEN], |body| page.write(body)));

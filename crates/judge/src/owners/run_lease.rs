@@ -1,4 +1,4 @@
-//! A server's heartbeats say that its trackers' active runs go on. That is true only while those trackers have turns.
+//! A server's heartbeats say that its owners' active runs go on. That is true only while those owners have turns.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use floodwatch_model::time::{LEASE, Mono, TICK};
 pub(crate) struct RunLease {
     /// By their numbers.
     active: BTreeMap<u64, Run>,
-    /// The trackers' last news, with nothing in it.
+    /// The owners' last news, with nothing in it.
     blank: Option<TrackerNews>,
     /// Since that news. A pause of the whole server does not count, since it sends no heartbeat either.
     waited: Duration,
