@@ -30,6 +30,8 @@ pub struct Groups {
     boot: Boot,
     ids: RunIds,
     clock: OwnerClock,
+    /// Until its first revision: since when its senders could have been heard.
+    since: Option<Mono>,
     /// None stands for the guards that span cells.
     all: BTreeMap<Option<CellId>, Group>,
     /// The routers in maintenance, each with the date at which it went out.
@@ -61,7 +63,7 @@ pub struct Progress {
     pub has_victims_to_come: bool,
     /// For some cells, a block that passes the test for a flood and has no name yet.
     pub unnamed: Vec<(CellId, Prefix)>,
-    /// Whether each owner that hears its senders has baselines. None if none hears them.
+    /// Whether each owner that hears its routers has baselines. None if none hears them.
     pub are_warm: Option<bool>,
 }
 
@@ -82,13 +84,15 @@ impl Progress {
 }
 
 impl Groups {
-    /// It has no group until it is revised. Here and below, `now` is by the servers' common clock.
-    pub fn new(now: Now, region: RegionName, boot: Boot) -> Self {
+    /// It has no group until it is revised. Here and below, `now` is by the servers' common clock. The server has been
+    /// their judge `since` that time.
+    pub fn new(now: Now, since: Mono, region: RegionName, boot: Boot) -> Self {
         Self {
             region,
             boot,
             ids: RunIds::new(Incarnation { owner: run::Owner::Judge(JudgeId::default()), boot }),
             clock: OwnerClock::new(ahead(now)),
+            since: Some(since + day()),
             all: BTreeMap::new(),
             out: BTreeMap::new(),
             abandoned: Vec::new(),
@@ -99,15 +103,16 @@ impl Groups {
     /// server had on disk at its start.
     pub fn revise(&mut self, now: Now, setups: Vec<Setup>, saved: &[Saved]) {
         let (now, mut former) = (ahead(now), std::mem::take(&mut self.all));
+        let since = self.since.take().unwrap_or(now.mono);
         let latest = Vec::from_iter(former.values().filter_map(Group::last_saved).cloned());
         for setup in setups {
             let cell = setup.cell();
             let mut group = match former.remove(&cell) {
                 Some(mut group) => {
-                    group.revise(now.mono, setup);
+                    group.revise(now, setup);
                     group
                 }
-                None => Group::start(now, setup, self.ids.clone(), self.clock, saved),
+                None => Group::start(now, since, setup, self.ids.clone(), self.clock, saved),
             };
             group.offer(now, saved.iter().chain(latest.iter().filter(|it| it.cell != cell)));
             group.owner.update_maintenance(|own| *own = self.out.keys().copied().collect());
@@ -158,6 +163,7 @@ impl Groups {
     pub fn on_baselines(&mut self, now: Now, asked: &[VantageId], held: &[Saved]) {
         for group in self.all.values_mut() {
             group.offer(ahead(now), held.iter());
+            group.skip_what_others_weighed(ahead(now), held);
             asked.iter().for_each(|&vantage| group.owner.on_asked_for(vantage));
         }
     }
@@ -223,7 +229,7 @@ impl Groups {
             looked_until[usize::from(cell.is_none())].extend(looked);
             *has_victims_to_come |= group.has_victims_to_come();
             unnamed.extend(cell.zip(group.owner.unnamed_block()));
-            if now.mono.since(heard_until) < LEASE {
+            if now.mono.since(heard_until) < LEASE && group.owner.hears_any_router() {
                 *are_warm = Some(are_warm.unwrap_or(true) && group.owner.is_warm());
             }
         }

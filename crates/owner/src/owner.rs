@@ -199,6 +199,12 @@ impl Owner {
         self.tracker.as_ref().filter(|_| !self.is_behind())?.calm_until()
     }
 
+    /// Whether it gets anything to learn from.
+    pub fn hears_any_router(&self) -> bool {
+        let mut routers = self.ages.vantages().zip(&self.heard_at);
+        routers.any(|(vantage, heard_at)| heard_at.is_some() && !self.maintenance.contains(&vantage))
+    }
+
     pub fn is_warm(&self) -> bool {
         self.tracker.as_ref().is_some_and(Tracker::is_warm)
     }

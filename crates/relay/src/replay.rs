@@ -55,7 +55,7 @@ struct Fetch {
     reached: Option<Ms>,
     /// That of the last page that has been played.
     played: Option<Ms>,
-    /// Whether one of those was from within the gap.
+    /// Whether any of its pages is from within the gap.
     has_news: bool,
     most_pages: usize,
     asked_at: Ms,
@@ -107,14 +107,20 @@ impl Replay {
         self.gap.senders.iter().map(|&source| (source, mono(self.gap.time.start)))
     }
 
-    /// Whether it has played anything that the live owner had missed. A sender that was down has nothing.
+    /// Whether the rings have had anything that the live owner had missed.
     pub fn has_news(&self) -> bool {
         self.gap.senders.iter().any(|&source| self.fetches[source].has_news)
     }
 
+    /// Whether the source has shown that its ring has nothing of the gap.
+    fn was_down(&self, source: usize) -> bool {
+        let Fetch { has_news, is_complete, reached, .. } = self.fetches[source];
+        !has_news && (is_complete || reached >= Some(self.gap.time.end))
+    }
+
     /// What it has not played of the gap, for each source that was missed.
     pub(crate) fn rest(&self) -> impl Iterator<Item = (usize, Range<Ms>)> {
-        self.gap.senders.iter().filter_map(|&source| {
+        self.gap.senders.iter().filter(|&&source| !self.was_down(source)).filter_map(|&source| {
             let (Fetch { played, pages, is_complete, .. }, gap) = (&self.fetches[source], &self.gap.time);
             let from = match pages.front() {
                 _ if *played > Some(self.time.start) => self.time.start,
@@ -147,9 +153,13 @@ impl Replay {
         // The last page can be from much later, if its sender was down. Its time is not played.
         let at = date.0.clamp(self.dates.start.0, self.dates.end.0 + 60_000) as Ms - self.origin_ms;
         (fetch.cursor, fetch.reached) = (cursor.saturating_add(step), fetch.reached.max(Some(at)));
+        fetch.has_news |= !page.is_empty() && (self.gap.time.start + 1..self.gap.time.end).contains(&at);
         fetch.is_complete = page.is_empty();
         fetch.is_done = page.is_empty() || fetch.pages.len() >= fetch.most_pages;
         fetch.pages.extend((!page.is_empty()).then(|| (at, page.into())));
+        if self.gap.senders.iter().all(|&source| self.was_down(source)) {
+            self.time.end = self.time.start;
+        }
         Ok(())
     }
 
@@ -185,7 +195,6 @@ impl Replay {
                 // What is malformed is a hole.
                 _ = self.receiver.on_spooled(source, mono(at), &page);
                 fetch.played = fetch.played.max(Some(at));
-                fetch.has_news |= (self.gap.time.start + 1..self.gap.time.end).contains(&at);
             }
             fetch.waited_ms = (fetch.waited_ms - STEP_MS).max(0);
         }

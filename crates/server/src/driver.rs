@@ -228,7 +228,7 @@ impl Driver {
         self.disk.store().on_lost(self.node.lost_slots());
         self.ingest.set_cut_off(feed.is_cut_off());
         self.ingest.confirm_revision(feed.is_confirmed().then(|| feed.config_version()));
-        self.pulse.beat(trouble(&feed));
+        self.pulse.beat(trouble(&feed).or(self.ingest.trouble()));
         let last = self.feeds.send_replace(Some(feed.clone()));
         match trouble(&feed) {
             trouble_now if last.is_some_and(|last| trouble(&last) == trouble_now) => {}

@@ -19,6 +19,8 @@ pub(super) struct Owning {
     /// None until the first relayed page, whose stamp vouches for the clock, and once a later revision's judge has them.
     owners: Option<Owners>,
     is_handed_on: bool,
+    /// When it, or the judge before it, was first polled.
+    since: Option<Mono>,
     /// What the server had on disk at its start, until the owners have it.
     saved: Arc<[Saved]>,
     pub progress: Progress,
@@ -81,7 +83,7 @@ impl RegionJudge {
             let region = self.assignment.region.clone();
             let boot = self.boot(now, Kind::Relayed);
             let seed = self.owning.lockstep_seed.unwrap_or(page.judges_seed ^ boot.0);
-            self.owning.owners = Some(Owners::new(now, region, boot, seed));
+            self.owning.owners = Some(Owners::new(now, self.owning.since.unwrap_or(now.mono), region, boot, seed));
             self.revise_owners();
         }
         Ok(RelayedPage {
@@ -133,7 +135,8 @@ impl RegionJudge {
     /// Call it with each [`Self::poll`]. It gives the active runs as unheard if the owners have had no turn for a lease,
     /// and the runs of floods on whole links that are over.
     pub fn poll_runs(&mut self, now: Mono) -> Option<TrackerNews> {
-        let Owning { owners, lease, .. } = &mut self.owning;
+        let Owning { owners, lease, since, .. } = &mut self.owning;
+        since.get_or_insert(now);
         let lapsed =
             owners.as_ref().and_then(|owners| lease.poll(now).inspect(|_| owners.post(Order::Lapse)));
         lapsed.or_else(|| self.weigh_spells(now))

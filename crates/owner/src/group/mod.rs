@@ -9,7 +9,7 @@ use std::time::Duration;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::run::{Handover, OwnerClock, RunIds, SizeNow};
+use floodwatch_model::run::{Handover, OwnerClock, Period, RunIds, SizeNow};
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_relay::{Receiver, Source};
 use floodwatch_tracker::{Duty, Report};
@@ -68,6 +68,8 @@ pub(crate) struct Group {
     ids: RunIds,
     second: Option<SecondInstance>,
     saver: Saver,
+    /// Since when each source has been this server's to weigh, by the servers' common clock.
+    sources_since: BTreeMap<SourceName, UnixMs>,
     /// The live owner's runs wait for a replay until then, so that the fold sees both in their order.
     held_until: Option<Mono>,
     held: Findings,
@@ -76,13 +78,16 @@ pub(crate) struct Group {
 }
 
 impl Group {
-    /// `saved` says from when on each source's time must be replayed.
-    pub fn start(now: Now, setup: Setup, ids: RunIds, clock: OwnerClock, saved: &[Saved]) -> Self {
+    /// `saved` says from when on each source's time must be replayed. Of any other source, that is the time `since`.
+    pub fn start(now: Now, since: Mono, setup: Setup, ids: RunIds, clock: OwnerClock, saved: &[Saved]) -> Self {
         let same_kind = saved.iter().filter(|it| it.cell.is_some() == setup.cell().is_some());
-        let whole_until = BTreeMap::from_iter(same_kind.flat_map(|it| it.whole_until.iter().copied()));
-        let missed = |name| whole_until.get(name).map_or(Duration::ZERO, |&until| now.wall.since(until));
+        let saved = BTreeMap::from_iter(same_kind.flat_map(|it| it.whole.iter().copied()));
+        let since = now.wall - now.mono.since(since);
+        let whole = |name| saved.get(&name).copied().unwrap_or(Period { from: since, until: since });
+        let sources_since = setup.sources.iter().map(|&(name, _)| (name, whole(name).from)).collect();
+        let missed = |source: usize| now.wall.since(whole(setup.sources[source].0).until);
         let mut receiver = setup.receiver();
-        receiver.find_gaps_since(|source| Mono(now.mono.0.saturating_sub(missed(&setup.sources[source].0))));
+        receiver.find_gaps_since(|source| Mono(now.mono.0.saturating_sub(missed(source))));
         Self {
             owner: setup.owner(now.mono, ids.clone(), clock),
             receiver,
@@ -91,13 +96,14 @@ impl Group {
             ids,
             second: None,
             saver: Saver::default(),
+            sources_since,
             held_until: None,
             held: Findings::default(),
             last_size: None,
         }
     }
 
-    pub fn revise(&mut self, now: Mono, setup: Setup) {
+    pub fn revise(&mut self, Now { mono: now, wall }: Now, setup: Setup) {
         let (old, new) = (&self.setup, &setup);
         if (&old.sources, &old.charge.roster, &old.charge.duty)
             == (&new.sources, &new.charge.roster, &new.charge.duty)
@@ -115,6 +121,8 @@ impl Group {
         let old = std::mem::replace(&mut self.receiver, receiver);
         self.receiver.succeed(old, |source| self.setup.place_of(setup.sources[source].0));
         self.owner.revise(setup.charge.clone(), setup.seed);
+        let since = |&(name, _): &(_, _)| (name, self.sources_since.get(&name).copied().unwrap_or(wall));
+        self.sources_since = setup.sources.iter().map(since).collect();
         self.setup = setup;
     }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use floodwatch_model::ids::CellId;
 use floodwatch_model::names::VantageId;
+use floodwatch_model::run::Period;
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_tracker::{Cursor, Snapshot, Tracker};
 use serde::de::Error;
@@ -18,6 +19,8 @@ use crate::groups::redate;
 const SAVE_EVERY: Duration = Duration::from_secs(5);
 /// About a millisecond.
 const SLICES_IN_A_TURN: usize = 4;
+/// A shorter gap is replayed even if another owner has heard it, since that one may have heard it badly.
+const LEAST_SKIPPED: Duration = Duration::from_secs(60);
 /// The first byte of the stored form.
 const VERSION: u8 = 1;
 
@@ -29,8 +32,8 @@ pub struct Saved {
     pub dates: Vec<(VantageId, UnixMs)>,
     /// Whether its owner had learned enough to test against them.
     pub is_warm: bool,
-    /// For each source, the time before which a restarted owner need replay nothing.
-    pub(super) whole_until: Vec<(SourceName, UnixMs)>,
+    /// For each source, the time of which its owner lacks nothing. A restarted one replays what has come since.
+    pub(super) whole: Vec<(SourceName, Period)>,
     #[serde(serialize_with = "write_snapshot", deserialize_with = "read_snapshot")]
     snapshot: Arc<Snapshot>,
 }
@@ -93,24 +96,47 @@ impl Group {
     /// Call it in each turn. It gives something every few seconds.
     pub fn save(&mut self, now: Now) -> Option<Saved> {
         let (snapshot, is_warm) = self.saver.copy(now.mono, self.owner.tracker.as_ref()?)?;
-        let mut until = Vec::from_iter(self.receiver.whole_until());
-        for (source, since) in self.second.iter().flat_map(|second| second.replay.missed()) {
-            until[source] = until[source].min(since);
-        }
+        let mut until = self.whole_until();
         for (name, since) in self.saver.just_replayed.drain(..) {
             self.setup.place_of(name).into_iter().for_each(|source| until[source] = until[source].min(since));
         }
-        let until = self.setup.sources.iter().map(|(name, _)| *name).zip(until);
+        let whole = self.setup.sources.iter().zip(until).map(|((name, _), until)| {
+            (*name, Period { from: self.sources_since[name], until: now.wall - now.mono.since(until) })
+        });
         let own_now = self.owner.clock().date(now.mono);
         let dates = self.owner.baseline_dates(now.mono).into_iter();
         let saved = Saved {
             cell: self.setup.cell(),
             dates: dates.map(|(vantage, date)| (vantage, redate(date, own_now, now.wall))).collect(),
-            whole_until: until.map(|(name, at)| (name, now.wall - now.mono.since(at))).collect(),
+            whole: whole.collect(),
             is_warm,
             snapshot: snapshot.into(),
         };
         Some(self.saver.latest.insert(saved).clone())
+    }
+
+    /// For each source, the time before which it lacks nothing.
+    fn whole_until(&self) -> Vec<Mono> {
+        let mut until = Vec::from_iter(self.receiver.whole_until());
+        for (source, since) in self.second.iter().flat_map(|second| second.replay.missed()) {
+            until[source] = until[source].min(since);
+        }
+        until
+    }
+
+    /// After a long absence it replays nothing that another owner has weighed. That would take long, and today's baselines
+    /// might take a service of that time for a flood.
+    pub fn skip_what_others_weighed(&mut self, now: Now, others: &[Saved]) {
+        let (own, at) = (self.whole_until(), |date| Mono(now.mono.0.saturating_sub(now.wall.since(date))));
+        let theirs = others.iter().filter(|it| it.cell == self.setup.cell()).flat_map(|it| &it.whole);
+        let theirs = theirs.filter_map(|(name, whole)| Some((self.setup.place_of(*name)?, whole)));
+        let is_covered = |&(source, whole): &(usize, &Period)| {
+            at(whole.from) <= own[source] && own[source] + LEAST_SKIPPED < at(whole.until)
+        };
+        for (source, whole) in Vec::from_iter(theirs.filter(is_covered)) {
+            self.end_replay();
+            self.receiver.skip_to(source, at(whole.until));
+        }
     }
 
     pub fn last_saved(&self) -> Option<&Saved> {

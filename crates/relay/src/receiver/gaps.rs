@@ -72,6 +72,13 @@ impl Missed {
         }
     }
 
+    /// Another owner has weighed all before that time.
+    pub fn skip_to(&mut self, time: Ms) {
+        self.since = self.since.max(time);
+        self.time = self.time.take().map(|it| it.start.max(time)..it.end).filter(|it| !it.is_empty());
+        self.is_fresh &= self.time.is_some();
+    }
+
     /// For time that waits for a turn.
     pub fn put_back(&mut self, time: Range<Ms>) {
         let known = self.time.get_or_insert(time.clone());

@@ -261,6 +261,11 @@ impl Receiver {
         self.gaps.poll(now, is_urgent, |source| self.inflows[source].heard_until > now - DEAF_AFTER_MS)
     }
 
+    /// It wants no replay of the source's time before then.
+    pub fn skip_to(&mut self, source: usize, time: Mono) {
+        self.gaps.senders[source].skip_to(millis(time));
+    }
+
     /// Takes back what a replay has not played of its gap.
     pub fn put_back(&mut self, replay: &Replay) {
         replay.rest().for_each(|(source, time)| self.gaps.senders[source].put_back(time));
@@ -268,21 +273,22 @@ impl Receiver {
 
     /// Whether the next gap will be urgent.
     pub fn has_urgent_gap(&self, now: Mono) -> bool {
-        self.are_over_heard(now, |missed, _| missed.is_fresh)
+        self.are_over_heard(millis(now) - DEAF_AFTER_MS, |missed, _| missed.is_fresh)
     }
 
     /// The same, or it will be once the holes that no repeat can fill have been given up.
     pub fn awaits_gap(&self, now: Mono) -> bool {
-        self.are_over_heard(now, |missed, inflow| {
+        // The first page that comes may repeat older records.
+        self.are_over_heard(millis(now) - GIVE_UP_AFTER_MS, |missed, inflow| {
             let open = inflow.arrivals.first_hole().and_then(|hole| missed.wanted(hole));
             missed.is_fresh || open.is_some_and(|it| it.end - it.start > REPEAT_FOR_MS)
         })
     }
 
-    fn are_over_heard(&self, now: Mono, holds: impl Fn(&Missed, &Inflow) -> bool) -> bool {
+    fn are_over_heard(&self, since: Ms, holds: impl Fn(&Missed, &Inflow) -> bool) -> bool {
         let holds = |source: usize| {
             let inflow = &self.inflows[source];
-            holds(&self.gaps.senders[source], inflow) && inflow.heard_until > millis(now) - DEAF_AFTER_MS
+            holds(&self.gaps.senders[source], inflow) && inflow.heard_until > since
         };
         (0..self.inflows.len()).any(holds) && are_over(self.liars, &self.routers, holds)
     }

@@ -25,7 +25,8 @@ pub async fn cluster(State(api): State<Arc<Api>>) -> Answer<Json<ClusterView>> {
 /// Metrics for Prometheus
 #[utoipa::path(get, path = "/metrics", responses((status = 200, description = "Prometheus text", body = String)))]
 pub async fn metrics(State(api): State<Arc<Api>>) -> impl IntoResponse {
-    let pulse = api.call(|node, now| (node.time(now).best, node.is_ready(now))).await.ok();
+    let is_warm = api.ingest.trouble().is_none();
+    let pulse = api.call(move |node, now| (node.time(now).best, node.is_ready(now) && is_warm)).await.ok();
     let feed = api.node.feeds.borrow().clone();
     let text = api.metrics.scrape(feed.as_ref().map(|feed| &***feed.statuses()), pulse);
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text)
@@ -47,9 +48,7 @@ pub async fn healthz(State(api): State<Arc<Api>>) -> Answer<&'static str> {
 ))]
 pub async fn readyz(State(api): State<Arc<Api>>) -> Answer<&'static str> {
     match api.call(|node, now| node.is_ready(now)).await? {
-        true if !api.ingest.are_owners_ready() => {
-            Err(Refusal::unavailable("learning the baselines of the cells that are relayed to it"))
-        }
+        true if let Some(trouble) = api.ingest.trouble() => Err(Refusal::unavailable(trouble)),
         true => Ok("ready\n"),
         false => Err(Refusal::unavailable("catching up, or without a quorum: /v1/regions gives the reason")),
     }

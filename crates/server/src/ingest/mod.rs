@@ -102,9 +102,9 @@ impl Ingest {
         Ok(Arc::new(Self(shared)))
     }
 
-    /// Whether, at some time since its start, each of its owners was warm or heard no sender.
-    pub fn are_owners_ready(&self) -> bool {
-        self.0.are_owners_ready.load(Relaxed)
+    /// Why the server is not ready. None from the first time at which each of its owners was warm, or heard no router.
+    pub fn trouble(&self) -> Option<&'static str> {
+        (!self.0.are_owners_ready.load(Relaxed)).then_some("learning the baselines of the cells that are relayed to it")
     }
 
     pub fn set_held(&self, held: &Arc<HeldBatches>) {

@@ -473,8 +473,10 @@ impl Track {
 
     /// An owner that hears little would need a long calm for an end, and must not hold the flood against the others.
     fn hears_little(&self, scope: &TrackScope, span: Range<Ms>) -> bool {
+        // Until then an ordinary end may be about to be decided.
+        let is_overdue = span.start >= self.last_seen + LEAST_CALM_MS / 2;
         matches!(self.state, State::Active(_))
-            && (!scope.has_heard_group(span.clone()) || self.witnesses.are_partly_unheard(scope, span))
+            && (is_overdue && !scope.has_heard_group(span.clone()) || self.witnesses.are_partly_unheard(scope, span))
     }
 
     /// Lost pages hold a judge's watermarks back, so its test would find the silence seconds after the others' calm.

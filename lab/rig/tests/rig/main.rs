@@ -7,6 +7,7 @@ mod forwarding;
 mod hearing;
 mod links;
 mod overload;
+mod owners;
 mod relay;
 mod scenarios;
 mod scorer;
