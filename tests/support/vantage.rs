@@ -77,7 +77,7 @@ pub fn collector(topology: &Topology, key: SenderKey, number: u32) -> Collector 
         tolerance: topology.tolerance(),
         prefixes: topology.prefixes().clone(),
         tunnel_ends: Arc::default(),
-        relays: false,
+        relays: true,
         ring_bytes: None,
         lockstep_seed: None,
         threads: Default::default(),

@@ -220,7 +220,6 @@ impl Daemon {
 }
 
 fn spawn(name: &str, mut command: Command, log: &Path) -> Result<Child> {
-    command.env("FLOODWATCH_RELAY", "1");
     Child::start(name.into(), command.stdout(children::log(log)?).stderr(children::log(log)?))
 }
 

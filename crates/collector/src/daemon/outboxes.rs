@@ -51,10 +51,6 @@ impl Outboxes {
                 collector.restore_outbox(clock::now().mono, &region, &read()?).map_err(anyhow::Error::from)
             } else if let Some(cell) = stem(TAPE).and_then(|id| u64::from_str_radix(id, 16).ok()) {
                 let (cell, file) = (CellId(cell.to_be_bytes()), read()?);
-                if std::env::var_os("FLOODWATCH_RELAY").is_none() {
-                    _ = collector.restore_tape(clock::now(), cell, &file);
-                    continue;
-                }
                 ring.take_tape(collector, budget, (cell, &file)).map(|is_on_disk| {
                     if is_on_disk && fs::remove_file(&path).is_ok() {
                         info!("moved {} into the ring", path.display());

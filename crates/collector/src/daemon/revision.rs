@@ -60,7 +60,7 @@ impl Revision {
             prefixes: plan.prefixes.clone(),
             tunnel_ends: TunnelEnds::new(plan.tunnel_ends.iter().copied()).into(),
             threads: legacy.threads,
-            relays: std::env::var_os("FLOODWATCH_RELAY").is_some(),
+            relays: true,
             ring_bytes: legacy.ring_bytes,
             lockstep_seed: None,
             cells: plan.cells.iter().map(cell).collect(),

@@ -81,7 +81,7 @@ pub fn plan(routers: u32, budget: Budget) -> Plan {
         tolerance: TOLERANCE,
         prefixes: Arc::default(),
         tunnel_ends: Arc::default(),
-        relays: false,
+        relays: true,
         ring_bytes: None,
         lockstep_seed: None,
         threads: Default::default(),

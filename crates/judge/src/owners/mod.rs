@@ -72,7 +72,8 @@ pub struct OwnersTurn {
 
 impl Owners {
     pub(crate) fn new(now: Now, since: Mono, region: RegionName, boot: Boot, seed: u64) -> Self {
-        let state = State { groups: Groups::new(now, since, region.clone(), boot), replies: FxHashMap::default() };
+        let state =
+            State { groups: Groups::new(now, since, region.clone(), boot), replies: FxHashMap::default() };
         Self(Arc::new(Shared { region, seed, state: state.into(), orders: Mutex::default() }))
     }
 

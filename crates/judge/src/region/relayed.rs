@@ -83,7 +83,8 @@ impl RegionJudge {
             let region = self.assignment.region.clone();
             let boot = self.boot(now, Kind::Relayed);
             let seed = self.owning.lockstep_seed.unwrap_or(page.judges_seed ^ boot.0);
-            self.owning.owners = Some(Owners::new(now, self.owning.since.unwrap_or(now.mono), region, boot, seed));
+            self.owning.owners =
+                Some(Owners::new(now, self.owning.since.unwrap_or(now.mono), region, boot, seed));
             self.revise_owners();
         }
         Ok(RelayedPage {

@@ -79,7 +79,14 @@ pub(crate) struct Group {
 
 impl Group {
     /// `saved` says from when on each source's time must be replayed. Of any other source, that is the time `since`.
-    pub fn start(now: Now, since: Mono, setup: Setup, ids: RunIds, clock: OwnerClock, saved: &[Saved]) -> Self {
+    pub fn start(
+        now: Now,
+        since: Mono,
+        setup: Setup,
+        ids: RunIds,
+        clock: OwnerClock,
+        saved: &[Saved],
+    ) -> Self {
         let same_kind = saved.iter().filter(|it| it.cell.is_some() == setup.cell().is_some());
         let saved = BTreeMap::from_iter(same_kind.flat_map(|it| it.whole.iter().copied()));
         let since = now.wall - now.mono.since(since);

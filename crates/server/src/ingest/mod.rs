@@ -104,7 +104,8 @@ impl Ingest {
 
     /// Why the server is not ready. None from the first time at which each of its owners was warm, or heard no router.
     pub fn trouble(&self) -> Option<&'static str> {
-        (!self.0.are_owners_ready.load(Relaxed)).then_some("learning the baselines of the cells that are relayed to it")
+        (!self.0.are_owners_ready.load(Relaxed))
+            .then_some("learning the baselines of the cells that are relayed to it")
     }
 
     pub fn set_held(&self, held: &Arc<HeldBatches>) {

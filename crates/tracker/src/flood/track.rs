@@ -476,7 +476,8 @@ impl Track {
         // Until then an ordinary end may be about to be decided.
         let is_overdue = span.start >= self.last_seen + LEAST_CALM_MS / 2;
         matches!(self.state, State::Active(_))
-            && (is_overdue && !scope.has_heard_group(span.clone()) || self.witnesses.are_partly_unheard(scope, span))
+            && (is_overdue && !scope.has_heard_group(span.clone())
+                || self.witnesses.are_partly_unheard(scope, span))
     }
 
     /// Lost pages hold a judge's watermarks back, so its test would find the silence seconds after the others' calm.

@@ -28,7 +28,8 @@ fn assert_dated(outcome: &Outcome, flooded: std::ops::Range<f64>) {
 #[test]
 fn the_rings_of_vantages_that_restart_one_by_one_meet() {
     let scene = scene(70.0, Layout::Lone).routers(4).with(syn(WARM..36.0));
-    let restart = |scene: Scene, it| scene.fault(40.0..47.0 + 3.0 * it as f64, Fault::Kill(Collectors(it..it + 1)));
+    let restart =
+        |scene: Scene, it| scene.fault(40.0..47.0 + 3.0 * it as f64, Fault::Kill(Collectors(it..it + 1)));
     let outcome = (0..4).fold(scene.fault(28.0..45.0, Fault::Kill(Servers(0..1))), restart).run();
     assert_dated(&outcome, WARM..36.0);
 }
@@ -60,7 +61,9 @@ fn a_revision_of_a_group_counts_no_sample_twice_and_costs_no_calm() {
 fn a_cold_owner_neither_learns_an_open_attack_nor_ends_it_early() {
     for layout in [Layout::Split, Layout::Lone] {
         let scene = scene(130.0, layout).servers(3).with(flood(Vector::Gre, HOST, 4e5).during(WARM..120.0));
-        let scene = scene.fault(35.0..36.0, Fault::Wipe(Servers(0..1))).fault(35.0..130.0, Fault::Lossy(Servers(1..3), 1.0));
+        let scene = scene
+            .fault(35.0..36.0, Fault::Wipe(Servers(0..1)))
+            .fault(35.0..130.0, Fault::Lossy(Servers(1..3), 1.0));
         scene.run().assert_one(HOST, WARM..31.0, 122.0..125.0);
     }
 }
@@ -68,6 +71,7 @@ fn a_cold_owner_neither_learns_an_open_attack_nor_ends_it_early() {
 #[test]
 fn a_restarted_owner_has_its_baselines() {
     let service = flood(Vector::Gre, HOST, 2e5).during(0.0..60.0);
-    let scene = scene(60.0, Layout::Lone).with(service).with(flood(Vector::Gre, HOST, 2e6).during(41.0..50.0));
+    let scene =
+        scene(60.0, Layout::Lone).with(service).with(flood(Vector::Gre, HOST, 2e6).during(41.0..50.0));
     scene.fault(39.0..40.0, Fault::Kill(Servers(0..1))).run().assert_one(HOST, 41.0..41.5, 52.0..53.0);
 }
