@@ -101,7 +101,6 @@ fn a_judge_that_goes_deaf_before_an_end_delays_it_little() {
 }
 
 #[test]
-#[ignore = "it fails since the switch to the relay"]
 fn so_does_one_whose_server_dies() {
     for dead_at in [35.5, 36.9] {
         let scene = Scene::new(43.0).with(narrow_flood().during(WARM..35.0)).layout(Layout::Lone);

@@ -32,7 +32,6 @@ fn nor_does_a_twin_that_loses_most_datagrams() {
 }
 
 #[test]
-#[ignore = "it fails since the switch to the relay"]
 fn a_judge_that_hears_few_of_the_senders_joins_no_floods() {
     let cut = Fault::Cut(Collectors(0..5), Servers(2..3));
     let scene =

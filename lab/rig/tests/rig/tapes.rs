@@ -69,7 +69,6 @@ fn a_flood_that_outlasts_a_long_outage_of_its_judges_has_its_date() {
 }
 
 #[test]
-#[ignore = "it fails since the switch to the relay"]
 fn dense_carpets_that_judges_first_hear_seconds_late_get_their_own_names() {
     let victims = ["10.7.7.64/26", "10.9.4.0/22", "10.10.4.0/22", "10.12.0.0/20"];
     let floods = victims.map(|it| flood(Vector::Syn, it, 2e6).through(0..4).during(WARM..37.0));

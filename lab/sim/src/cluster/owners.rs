@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use floodwatch_model::run::{self, Boot, Run, Versions};
-use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
+use floodwatch_model::time::{LEASE, Now, TICK, UnixMs};
 use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::runs::{News, ReceiptPage, RunsPage};
 use floodwatch_record::folded::FoldState;
@@ -138,7 +138,7 @@ impl Cluster {
     }
 
     /// A server can answer only the collectors that send to it.
-    pub(super) fn send_receipts(&mut self, server: usize, now: Mono) {
+    pub(super) fn send_receipts(&mut self, server: usize) {
         for page in self.node(server).map(|node| node.take_receipts()).unwrap_or_default() {
             let is_deaf = self.machines[server].is_deaf();
             if let Some(process) = &mut self.machines[server].process {

@@ -42,7 +42,7 @@ impl Cluster {
         while let Some(action) = self.node(server).and_then(|node| node.poll(now)) {
             self.act(server, action);
         }
-        self.send_receipts(server, now.mono);
+        self.send_receipts(server);
         self.set_timer(server, now);
     }
 

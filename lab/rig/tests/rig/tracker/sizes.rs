@@ -96,7 +96,6 @@ fn a_collector_that_drops_datagrams_still_reads_the_whole_size() {
 }
 
 #[test]
-#[ignore = "it fails since the switch to the relay"]
 fn a_pause_at_a_floods_onset_leaves_its_peak_as_it_was() {
     for scene in in_each_layout() {
         for pause_s in [0.3, 1.0, 3.0] {
