@@ -1,7 +1,6 @@
 //! Stands in for vantages 1 to 20. Like real ones, they go on sending to the judges that they started with.
 
 use std::collections::BTreeMap;
-use std::io::Write;
 use std::net::UdpSocket;
 use std::sync::{Arc, Mutex};
 use std::thread;
@@ -13,7 +12,7 @@ use floodwatch_model::link::{Axis, LinkReport, Rise};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Delivery;
 use floodwatch_model::time::{Mono, Now, TICK};
-use floodwatch_model::wire::{self, Envelope, Header, Kind};
+use floodwatch_model::wire::{Envelope, Header, Kind};
 use floodwatch_setup::Deployment;
 
 use crate::support::vantage::{collector, link_page, traffic};
@@ -30,16 +29,14 @@ pub struct Orders {
 /// They stop when this is dropped.
 pub struct Vantages(Arc<Mutex<Orders>>);
 
-/// The kinds and bodies of the pages by which a vantage shows that no victim has been flooded since `from`.
-fn calm_victims(core: &Collector, key: &SenderKey, from: Mono, now: Now) -> Vec<(Kind, Vec<u8>)> {
+/// The pages by which a vantage shows that no victim has been flooded since `from`.
+fn calm_victims(core: &Collector, from: Mono, now: Now) -> Vec<Vec<u8>> {
     let samples = &traffic(now.mono.since(from), false, &mut rand::random());
     core.on_counted(0, &[(0, Delivery { from, to: now.mono, samples, is_slow: false }, None)]);
-    let mut bodies = Vec::new();
-    core.poll(now, |_, page| {
-        let page = Some(Envelope::parse(page).unwrap()).filter(|page| page.header.kind == Kind::Samples);
-        bodies.extend(page.map(|page| (Kind::Samples, page.open(key).unwrap().to_vec())));
-    });
-    bodies
+    let mut pages = Vec::new();
+    core.poll(now, |_, page| pages.push(page.to_vec()));
+    pages.retain(|page| Envelope::parse(page).unwrap().header.kind == Kind::Relayed);
+    pages
 }
 
 impl Vantages {
@@ -51,7 +48,7 @@ impl Vantages {
         let (topology, started) = (deployment.topology().clone(), Instant::now());
         thread::spawn(move || {
             let (mut cores, mut before) = (BTreeMap::new(), Mono::default());
-            for sequence in (0..).step_by(4) {
+            for sequence in 0.. {
                 let Some(orders) = orders.upgrade().map(|orders| *orders.lock().unwrap()) else { return };
                 let (anomalous, scores) = if orders.flooded { (Axis::Syn.bit(), 0xf0) } else { (0, 0) };
                 let (kind, cell, stamp) = (Kind::Links, Default::default(), SystemTime::now().into());
@@ -70,13 +67,8 @@ impl Vantages {
                         let core = cores
                             .entry(vantage)
                             .or_insert_with(|| collector(&topology, key.clone(), vantage.0));
-                        let bodies = calm_victims(core, &key, before, now);
-                        for ((kind, bytes), sequence) in bodies.into_iter().zip(sequence + 1..) {
-                            let mut buffer = [0; wire::MAX_LEN];
-                            let page =
-                                Header { kind, sequence, ..header }
-                                    .seal(&key, &mut buffer, |mut body| body.write(&bytes).unwrap());
-                            judges.iter().for_each(|judge| _ = socket.send_to(page, judge));
+                        for page in calm_victims(core, before, now) {
+                            judges.iter().for_each(|judge| _ = socket.send_to(&page, judge));
                         }
                     }
                 }

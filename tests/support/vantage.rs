@@ -18,9 +18,9 @@ pub const VICTIM: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 77);
 pub const VANTAGES: u32 = 20;
 pub const SAMPLING: u32 = 1000;
 
-/// A lone vantage's page with one report, and with no key that has risen.
+/// A lone vantage's page with one report.
 pub fn link_page(header: Header, key: &SenderKey, vantage: VantageId, report: LinkReport) -> Vec<u8> {
-    let head = Calm::Forwarded { age_ms: 0, risen_ms: None }.write(&mut [0; _]).to_vec();
+    let head = Calm::Relayed { age_ms: 0 }.write(&mut [0; _]).to_vec();
     let write = |body: &mut [u8]| {
         let (start, rest) = body.split_at_mut(head.len());
         start.copy_from_slice(&head);
@@ -77,7 +77,6 @@ pub fn collector(topology: &Topology, key: SenderKey, number: u32) -> Collector 
         tolerance: topology.tolerance(),
         prefixes: topology.prefixes().clone(),
         tunnel_ends: Arc::default(),
-        relays: true,
         ring_bytes: None,
         lockstep_seed: None,
         threads: Default::default(),

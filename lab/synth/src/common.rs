@@ -37,7 +37,6 @@ impl<'a> Common<'a> {
             tolerance: self.topology.tolerance(),
             prefixes: self.topology.prefixes().clone(),
             tunnel_ends: Arc::default(),
-            relays: true,
             ring_bytes: Some(RING_BYTES_EACH * cell.routers.len() as u64),
             threads: Default::default(),
             cells: vec![cell],

@@ -15,6 +15,7 @@ use floodwatch_tracker::Statistics;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, prometheus_text};
 use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use serde::Serialize;
@@ -81,6 +82,7 @@ async fn routers(State(shared): State<Arc<Shared>>) -> Json<BTreeMap<&'static st
 async fn metrics(State(shared): State<Arc<Shared>>) -> String {
     let (mut registry, mut text) = (Registry::with_prefix("floodwatch_collector"), String::new());
     register_trackers(&shared.cells_for_long().collector, &mut registry);
+    register_relay(&shared.cells().collector, &mut registry);
     registry.register_collector(Box::new(Metrics(shared)));
     prometheus_text::encode(&mut text, &registry).expect("writing to a string cannot fail");
     text
@@ -99,9 +101,32 @@ fn register_trackers(collector: &tracking::Collector, registry: &mut Registry) {
         ),
         ("outbox_runs", "Runs that are active, or that the ledger lacks", collector.held_runs()),
     ];
-    for (name, help, value) in gauges.into_iter().filter(|_| !trackers.is_empty()) {
+    for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value as i64));
     }
+}
+
+fn register_relay(collector: &tracking::Collector, registry: &mut Registry) {
+    let (relayed, ring) = (collector.relayed(), collector.ring());
+    let counters = [
+        ("relayed_samples", "Samples relayed to the judges", relayed.samples),
+        ("repeated_pages", "Pages of samples sent again, since a judge lacked them", relayed.repeated_pages),
+        ("recalled_pages", "Pages of the ring that judges have asked for", relayed.recalled_pages),
+    ];
+    counters
+        .into_iter()
+        .for_each(|(name, help, value)| registry.register(name, help, ConstCounter::new(value)));
+    let reach = ring.reaches_back_to().map_or(Duration::ZERO, |date| super::now().wall.since(date));
+    registry.register(
+        "ring_bytes",
+        "The size of the ring of relayed samples",
+        ConstGauge::new(ring.bytes() as i64),
+    );
+    registry.register(
+        "ring_seconds",
+        "How far back the ring reaches",
+        ConstGauge::new(reach.as_secs() as i64),
+    );
 }
 
 /// Labels, and a value.

@@ -1,5 +1,4 @@
-//! What the servers lack, in a folder beside the baselines: an outbox for each region, and a tape for each cell that its
-//! judges decide.
+//! The floods that the servers lack, in a folder beside the baselines: an outbox for each region.
 
 use std::fs::{self, File};
 use std::io::Write as _;
@@ -11,6 +10,7 @@ use std::thread;
 use anyhow::{Context, Result};
 use floodwatch_config::replace_durably;
 use floodwatch_model::ids::CellId;
+use floodwatch_model::names::RegionName;
 use floodwatch_model::time::TICK;
 use floodwatch_model::wire::budget::Budget;
 use floodwatch_runs::{Write, frames};
@@ -22,6 +22,7 @@ use super::shared::Shared;
 use crate::tracking::Collector;
 
 const RUNS: &str = "runs";
+/// Only 0.7.0 wrote these.
 const TAPE: &str = "tape";
 
 pub(super) struct Outboxes {
@@ -29,7 +30,7 @@ pub(super) struct Outboxes {
 }
 
 impl Outboxes {
-    /// Gives the collector the runs that it held when it last stopped.
+    /// Gives the collector the runs that it held when it last stopped, and moves any tape into the ring.
     pub(super) fn restore(
         state: &Path,
         collector: &mut Collector,
@@ -75,13 +76,10 @@ impl Outboxes {
             let mut is_failing = false;
             while stopped.recv_timeout(TICK) == Err(RecvTimeoutError::Timeout) {
                 self.write_runs(&shared, &mut is_failing);
-                self.write_tapes(&shared, &mut is_failing);
             }
-            self.write_tapes(&shared, &mut is_failing);
             let cells = shared.cells_for_long();
             let last = cells.collector.stop(clock::now(), cells.revision.sender());
-            last.into_iter()
-                .try_for_each(|(region, file)| self.write(region.as_str(), RUNS, &Write::Replace(file)))
+            last.into_iter().try_for_each(|(region, file)| self.write(&region, &Write::Replace(file)))
         };
         let thread = thread::Builder::new().name("outboxes".into()).spawn(keep)?;
         Ok(move || {
@@ -93,26 +91,14 @@ impl Outboxes {
     fn write_runs(&self, shared: &Shared, is_failing: &mut bool) {
         let writes = shared.cells_for_long().collector.take_writes(clock::now().mono);
         for (region, write) in writes {
-            if has_failed(self.write(region.as_str(), RUNS, &write), is_failing) {
+            if has_failed(self.write(&region, &write), is_failing) {
                 shared.cells_for_long().collector.on_write_failed(clock::now().mono, &region);
             }
         }
     }
 
-    fn write_tapes(&self, shared: &Shared, is_failing: &mut bool) {
-        let writes = shared.cells_for_long().collector.take_tape_writes();
-        for (cell, write) in writes {
-            if has_failed(
-                self.write(&format!("{:016x}", u64::from_be_bytes(cell.0)), TAPE, &write),
-                is_failing,
-            ) {
-                shared.cells_for_long().collector.on_tape_write_failed(cell);
-            }
-        }
-    }
-
-    fn write(&self, stem: &str, extension: &str, write: &Write) -> Result<()> {
-        let path = self.folder.join(stem).with_added_extension(extension);
+    fn write(&self, region: &RegionName, write: &Write) -> Result<()> {
+        let path = self.folder.join(region.as_str()).with_added_extension(RUNS);
         let append = |bytes| {
             let mut file = File::options().append(true).open(&path)?;
             file.write_all(bytes).and_then(|()| file.sync_data())

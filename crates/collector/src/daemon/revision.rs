@@ -60,7 +60,6 @@ impl Revision {
             prefixes: plan.prefixes.clone(),
             tunnel_ends: TunnelEnds::new(plan.tunnel_ends.iter().copied()).into(),
             threads: legacy.threads,
-            relays: true,
             ring_bytes: legacy.ring_bytes,
             lockstep_seed: None,
             cells: plan.cells.iter().map(cell).collect(),

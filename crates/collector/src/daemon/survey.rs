@@ -45,6 +45,7 @@ impl Survey {
             let thinned = collector.survey(clock::now().mono, cell, add);
             *survey.missed.entry("thinned").or_default() += thinned;
         }
+        *survey.missed.entry("thinned").or_default() += collector.relayed().thinned;
         let load = |count: &std::sync::atomic::AtomicU64| count.load(std::sync::atomic::Ordering::Relaxed);
         let unread = [
             ("unknown_exporter", load(&shared.strange_datagrams)),

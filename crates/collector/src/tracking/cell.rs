@@ -59,7 +59,7 @@ impl TrackedCell {
 impl Collector {
     fn filter_by(&self, cell: &TrackedCell, prefixes: &Arc<PrefixList>) {
         let filter = || GuardFilter::new(prefixes.clone(), cell.plan.routers.clone(), self.draw_seed());
-        let guards = (self.relays && cell.weigher.is_some()).then(filter).flatten();
+        let guards = cell.weigher.is_some().then(filter).flatten();
         cell.feeds.lock().set_guards(guards);
     }
 
@@ -92,6 +92,9 @@ impl Collector {
         }
         if !plan.cells.is_empty() {
             self.ring().set_size(plan.ring_size());
+        }
+        for relay in former.iter_mut().filter_map(|cell| cell.relay.get_mut().take()) {
+            self.past_relays += relay.sender.statistics();
         }
         for name in plan.cells.iter().flat_map(|cell| &cell.region) {
             let empty = || {
@@ -159,7 +162,7 @@ impl Collector {
     ) -> TrackedCell {
         let (seed, spare_per_s) = (self.draw_seed(), plan.budget.spare_per_s(&next.routers));
         let mut feeds = Feeds::new(now, plan, next, self.clock, seed);
-        let mut weigher = Weigher::new(Owner::new(now, self.ids.clone(), self.clock), self.draw_seed());
+        let mut weigher = Weigher::new(Owner::new(now, self.ids.clone(), self.clock));
         let (mut channel, mut relay) = (Channel::new(plan.key.clone(), next.tag, spare_per_s), None);
         if let Some(before) = former.iter_mut().find(|cell| cell.plan.tag == next.tag) {
             // A judge would take a lower sequence number for a replay.
@@ -174,7 +177,7 @@ impl Collector {
             before.weigher.iter_mut().for_each(|before| std::mem::swap(&mut weigher, before.get_mut()));
         }
         let weigher_seed = plan.lockstep_seed.unwrap_or_else(|| self.draw_seed());
-        let weigher = plan.weighs(next).then(|| {
+        let weigher = plan.decides(next).then(|| {
             weigher.revise(plan, next, weigher_seed);
             weigher.into()
         });

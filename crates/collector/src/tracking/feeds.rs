@@ -47,12 +47,11 @@ pub(super) struct Feeds {
     pub notices: Vec<Notice>,
     /// When the oldest sample of the weigher's present turn arrived.
     weighing_since: Option<Mono>,
-    /// Until when the tracker has looked, and the batch with the last run that it found by then, if it decides.
+    /// Until when the tracker has looked, and the batch with the last run that it found by then. With no tracker it is until when
+    /// the stream has been relayed.
     vouched: Option<(Mono, Option<BatchId>)>,
     /// The block for which it vouches for none, if that is the reason.
     unnamed: Option<ipnet::IpNet>,
-    /// When the newest of the keys that are forwarded rose.
-    risen_at: Option<Mono>,
     pub thinned: u64,
     next_tick: Mono,
     pub stall: Stall,
@@ -79,7 +78,7 @@ impl Feeds {
             tunnel_ends: plan.tunnel_ends.clone(),
             in_hand: Vec::new(),
             stream: Stream::default(),
-            is_weighed: plan.weighs(cell),
+            is_weighed: plan.decides(cell),
             guards: None,
             guarded: Stream::default(),
             ticked: Stream::default(),
@@ -87,7 +86,6 @@ impl Feeds {
             weighing_since: None,
             vouched: None,
             unnamed: None,
-            risen_at: None,
             thinned: 0,
             next_tick: now,
             stall: Stall::default(),
@@ -198,9 +196,7 @@ impl Feeds {
     /// Ends the weigher's turn. `needs` is the batch with the region's last new run.
     pub fn take_back(&mut self, weigher: &mut Weigher, needs: Option<BatchId>, haste: Haste) {
         self.haste = haste;
-        let needs = if weigher.decides { needs.map(Some) } else { Some(None) };
-        self.risen_at = weigher.forwarder.risen_at();
-        (self.weighing_since, self.vouched) = (None, weigher.owner.calm_until().zip(needs));
+        (self.weighing_since, self.vouched) = (None, weigher.owner.calm_until().zip(needs.map(Some)));
         self.unnamed = weigher.owner.unnamed_block().map(Into::into);
         self.thinned += weigher.owner.take_thinned();
         for (router, packets) in weigher.flooded.drain(..) {
@@ -256,10 +252,9 @@ impl Feeds {
             .into_iter()
             .flatten()
             .fold(self.passed_on_until(looked_until), Mono::min);
-        let risen_ms = self.risen_at.map(|at| now.since(at).as_millis().try_into().unwrap_or(u16::MAX));
         match (now.since(until).as_millis().try_into(), needs) {
-            (Ok(age_ms), Some(needs)) => Calm::Tracked { age_ms, needs, risen_ms },
-            (Ok(age_ms), None) => Calm::Forwarded { age_ms, risen_ms },
+            (Ok(age_ms), Some(needs)) => Calm::Tracked { age_ms, needs },
+            (Ok(age_ms), None) => Calm::Relayed { age_ms },
             (Err(_), _) => Calm::Unknown,
         }
     }

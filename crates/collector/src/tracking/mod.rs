@@ -2,13 +2,16 @@
 //!
 //! ```text
 //!           read                          weighed
-//! datagram --> decoder --+--> stream ---> tracker --runs--> outbox --batches--> servers
-//!                        '--> link scores --------------- pages --------------> judges
+//! datagram --> decoder --+--> stream -+-> tracker --runs--> outbox --batches--> servers
+//!                        |            '-> relay, ring ------ pages -----------> owners, in the judges
+//!                        '--> link scores ------------------ pages -----------> judges
 //! ```
 //!
-//! Each cell has two halves, each behind a lock of its own, so that different threads can read and weigh. Each region
-//! has an outbox. The two paths meet in one place: every link page says until when the tracker has looked, and which
-//! batch holds the last run that it found. So no calm counts while a flood is on its way to the ledger.
+//! A cell that is heard whole has two halves, each behind a lock of its own, so that different threads can read and weigh.
+//! Each region has an outbox. The two paths meet in one place: every link page says until when the tracker has looked, and
+//! which batch holds the last run that it found. So no calm counts while a flood is on its way to the ledger.
+//!
+//! Any other cell's stream is relayed, and so are the samples of guards that span cells.
 
 mod baselines;
 mod cell;
@@ -21,26 +24,24 @@ mod region;
 mod relay;
 mod stall;
 mod survey;
-mod tape_files;
 mod tapes;
 mod weigher;
 
 use std::collections::BTreeMap;
 
 use floodwatch_flow::Scratch;
-use floodwatch_model::ids::CellId;
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::{Incarnation, OwnerClock, Receipt, RunIds};
 use floodwatch_model::sample::Delivery;
-use floodwatch_model::time::{LEASE, Mono, Now};
+use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::wire::note::Note;
 use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_model::wire::{DropReason, Envelope, Kind};
-use floodwatch_relay::Ring;
-use floodwatch_runs::{MachineBoot, Write};
+use floodwatch_relay::{Ring, Statistics};
+use floodwatch_runs::MachineBoot;
 use floodwatch_score::Counts;
 pub use floodwatch_tracker::Haste;
-use floodwatch_tracker::{Report, WeighedPage};
+use floodwatch_tracker::Report;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
@@ -70,9 +71,9 @@ pub struct Collector {
     /// Those whose last cell has gone. Their outboxes may still hold runs.
     left_regions: Vec<RegionName>,
     places: BTreeMap<VantageId, (usize, usize)>,
-    tape_writes: Mutex<BTreeMap<CellId, Write>>,
     ring: Mutex<Ring>,
-    relays: bool,
+    /// The figures of relays that have been replaced.
+    past_relays: Statistics,
     rng: Mutex<StdRng>,
 }
 
@@ -95,9 +96,8 @@ impl Collector {
             regions: BTreeMap::new(),
             left_regions: Vec::new(),
             places: BTreeMap::new(),
-            tape_writes: Mutex::default(),
             ring: Ring::new(now, machine.unwrap_or(MachineBoot(me.boot.0)), u64::MAX).into(),
-            relays: plan.relays,
+            past_relays: Statistics::default(),
             rng: rng.into(),
         };
         collector.revise(now.mono, plan);
@@ -171,9 +171,6 @@ impl Collector {
             let recall = open(Kind::Recall)?;
             self.ring().on_true_time(now);
             cell.with_sender(judge, |sender, owner| sender.on_recall(owner, recall))?;
-        } else if answer.header.kind == Kind::Weighed {
-            let page = WeighedPage::read(open(Kind::Weighed)?)?;
-            cell.tell_weigher(Notice::Weighed(page));
         } else {
             let note = Note::read(open(Kind::Note)?)?;
             for mut decoding in cell.decodings.iter().map(Mutex::lock) {
@@ -228,7 +225,7 @@ impl Collector {
     /// Weighs what has been read of a cell, and sends its runs. Its work is bounded, and it says whether some is left
     /// for another call at once.
     pub fn weigh(&self, clock: impl Fn() -> Now, cell: usize, mut send: impl Uplinks) -> bool {
-        let cell @ TrackedCell { plan, weigher, feeds, channel, .. } = &self.cells[cell];
+        let cell @ TrackedCell { plan, weigher, feeds, .. } = &self.cells[cell];
         let Some(weigher) = weigher else {
             self.take_receipts(clock().mono, cell);
             plan.region
@@ -240,28 +237,16 @@ impl Collector {
         let weigher = &mut *weigher.lock();
         // The clock is read once, so that no stall passes unnoticed between the question and the turn.
         let began = clock().mono;
-        let is_reading_backlog = feeds.lock().stall.is_catching_up(began);
-        if is_reading_backlog && weigher.decides {
+        if feeds.lock().stall.is_catching_up(began) {
             return false;
         }
         feeds.lock().hand_over(began, weigher);
-        if is_reading_backlog {
-            weigher.count(began);
-            feeds.lock().take_back(weigher, None, Haste::Keen);
-            return false;
-        }
         let Some(outcome) = weigher.turn(began) else {
             feeds.lock().take_back(weigher, None, Haste::Keen);
             return true;
         };
         self.file(clock().mono, plan, weigher, outcome);
-        if let Some(now) = Some(clock()).filter(|now| !self.relays && now.mono.since(began) <= LEASE) {
-            weigher.forward(now, channel, |datagram| send(&plan.judges, datagram));
-        }
-        if let Some(unsaved) = weigher.forwarder.take_unsaved_tape() {
-            self.save_tape(clock(), plan.id, unsaved);
-        }
-        let (mut needs, mut haste) = (None, weigher.haste());
+        let (mut needs, mut haste) = (None, weigher.owner.haste());
         if let Some(mut region) = plan.region.as_ref().map(|name| self.regions[name].lock()) {
             region.poll(clock(), &self.cells, &mut send);
             needs = region.reporter.outbox.calm_needs();

@@ -32,8 +32,6 @@ pub struct Plan {
     pub prefixes: Arc<PrefixList>,
     pub tunnel_ends: Arc<TunnelEnds>,
     pub threads: Threads,
-    /// False while cells that are not decided here forward the keys that rise.
-    pub relays: bool,
     /// The most that the ring holds. None is the default for its routers.
     pub ring_bytes: Option<u64>,
     pub cells: Vec<CellPlan>,
@@ -86,10 +84,6 @@ impl Plan {
     /// Whether all of the cell's samples meet here, at a sender that is trusted with them.
     pub fn decides(&self, cell: &CellPlan) -> bool {
         matches!(self.key.sender, Sender::Collector(_)) && cell.routers.len() == cell.roster
-    }
-
-    pub(super) fn weighs(&self, cell: &CellPlan) -> bool {
-        !self.relays || self.decides(cell)
     }
 
     pub(super) fn ring_size(&self) -> u64 {

@@ -49,6 +49,15 @@ impl Collector {
             .collect()
     }
 
+    /// Of all its cells, since its start.
+    pub fn relayed(&self) -> floodwatch_relay::Statistics {
+        let mut sum = self.past_relays;
+        self.cells
+            .iter()
+            .for_each(|cell| cell.relay.lock().iter().for_each(|it| sum += it.sender.statistics()));
+        sum
+    }
+
     /// How many runs are active, or not in the ledger yet.
     pub fn held_runs(&self) -> usize {
         self.regions.values().map(|region| region.lock().reporter.outbox.runs().len()).sum()

@@ -81,7 +81,6 @@ pub fn plan(routers: u32, budget: Budget) -> Plan {
         tolerance: TOLERANCE,
         prefixes: Arc::default(),
         tunnel_ends: Arc::default(),
-        relays: true,
         ring_bytes: None,
         lockstep_seed: None,
         threads: Default::default(),
@@ -190,6 +189,14 @@ impl Bench {
             answers: Vec::new(),
             findings: Vec::new(),
         }
+    }
+
+    /// The collector hears only the first `heard` routers.
+    pub fn split(heard: u32, routers: u32, budget: Budget) -> Self {
+        let mut bench =
+            Self { judges: judges_of_a_part(heard, routers), ..Self::new(heard, routers, budget) };
+        bench.plan.cells[0].roster = routers as usize;
+        Self { collector: Collector::new(&bench.plan, START, 1), ..bench }
     }
 
     /// A flood through 12 of 40 routers, which is too few for the test of whole links.

@@ -9,7 +9,7 @@ use floodwatch_model::time::LEASE;
 use floodwatch_model::verdict::Ruling;
 use floodwatch_model::wire::budget::Budget;
 
-use crate::bench::{Bench, judges_of_a_part};
+use crate::bench::Bench;
 
 /// Until its sender has confirmed a flood, a lease is renewed.
 const FINDING: Duration = Duration::from_millis(150);
@@ -135,13 +135,10 @@ fn a_judge_without_a_quorum_is_believed_only_while_no_other_answers() {
 }
 
 #[test]
-fn a_judge_that_misses_the_runs_of_a_split_cell_finds_no_clear_either() {
+fn a_judge_that_misses_the_samples_of_a_split_cell_finds_no_clear_either() {
     for loses_runs in [false, true] {
         // The four routers of another collector could make it a flood.
-        let mut bench = Bench { entrances: 10, ..Bench::new(36, 40, Budget::MOST) };
-        bench.plan.cells[0].roster = 40;
-        bench.judges = judges_of_a_part(36, 40);
-        bench.restart_collector(false);
+        let mut bench = Bench { entrances: 10, ..Bench::split(36, 40, Budget::MOST) };
         bench.flood_weight = 200;
         bench.play(20, 0);
         bench.loses_runs = loses_runs;

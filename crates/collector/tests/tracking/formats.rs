@@ -1,5 +1,7 @@
 //! The files that collectors wrote in an outage of their servers.
 
+use std::time::Duration;
+
 use floodwatch_collector::tracking::Collector;
 use floodwatch_migrate::tapes::Tape;
 use floodwatch_model::attack::Vector;
@@ -10,7 +12,7 @@ use floodwatch_runs::{MachineBoot, Outbox};
 use floodwatch_stream::Event;
 use floodwatch_stream::prefix::Prefix;
 
-use crate::bench::{Bench, START, STEP, judges_of_a_part};
+use crate::bench::{Bench, START};
 
 fn is_on(run: &Run, victim: &str, vector: Vector) -> bool {
     run.victim == victim.parse().ok() && run.vectors.iter().eq([vector])
@@ -55,36 +57,29 @@ fn a_tape_of_0_7_0_gives_each_packet_once_under_its_own_date() {
     assert!((15.0..20.0).contains(&heard_s), "{heard_s}");
 }
 
-/// It starts at that step, and hears seven of its cell's eight routers.
-fn in_a_split_cell(step: u32) -> Bench {
-    let now = START + step * STEP;
-    let mut bench = Bench { now, judges: judges_of_a_part(7, 8), ..Bench::new(7, 8, Budget::MOST) };
-    bench.plan.cells[0].roster = 8;
-    bench.collector = Collector::new(&bench.plan, now, 1);
-    bench
+/// The runs that a new judge finds on a tape of seven of its cell's eight routers, which was written in the bench's first
+/// minute.
+fn runs_on_the_tape(machine: Option<MachineBoot>, wall_step: Duration) -> Vec<Run> {
+    let now = START + Duration::from_secs(60);
+    let mut bench =
+        Bench { now: Now { wall: now.wall + wall_step, ..now }, ..Bench::split(7, 8, Budget::MOST) };
+    bench.collector = Collector::on_machine(machine, &bench.plan, bench.now, 1);
+    let tape = (bench.plan.cells[0].id, &include_bytes!("../fixtures/v2.tape")[..]);
+    bench.collector.take_tape(bench.now, Budget::MOST, tape, |_| {}).unwrap();
+    bench.play(40, 0);
+    bench.ledger.runs
 }
 
 #[test]
 fn the_flood_on_a_tape_of_format_2_is_named() {
-    let mut bench = in_a_split_cell(6_000);
-    let file = include_bytes!("../fixtures/v2.tape");
-    bench.collector.restore_tape(bench.now, bench.plan.cells[0].id, file).unwrap();
-    bench.play(30, 0);
-    assert!(bench.ledger.runs.iter().any(|run| is_on(run, "10.0.0.1/32", Vector::Syn)));
+    let runs = runs_on_the_tape(None, Duration::ZERO);
+    assert!(!runs.is_empty() && runs.iter().all(|run| is_on(run, "10.0.0.1/32", Vector::Syn)), "{runs:?}");
 }
 
 /// The tape names the same start of the machine.
 #[test]
 fn a_step_of_the_wall_clock_does_not_age_a_tape() {
-    let onset_after = |step_ms| {
-        let mut bench = in_a_split_cell(6_000);
-        bench.now = Now { wall: UnixMs(bench.now.wall.0 + step_ms), ..bench.now };
-        bench.collector = Collector::on_machine(Some(MachineBoot(1)), &bench.plan, bench.now, 1);
-        let file = include_bytes!("../fixtures/v2.tape");
-        bench.collector.restore_tape(bench.now, bench.plan.cells[0].id, file).unwrap();
-        bench.play(30, 0);
-        // A judge's trackers go by its monotonic clock.
-        bench.ledger.runs[0].first_seen_at
-    };
-    assert_eq!(onset_after(3_600_000), onset_after(0));
+    // A judge's trackers go by its monotonic clock.
+    let onset_after = |step| runs_on_the_tape(Some(MachineBoot(1)), step)[0].first_seen_at;
+    assert_eq!(onset_after(Duration::from_secs(3600)), onset_after(Duration::ZERO));
 }

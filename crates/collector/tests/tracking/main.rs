@@ -7,3 +7,4 @@ mod formats;
 mod links;
 mod pages;
 mod quorum;
+mod relay;

@@ -34,7 +34,7 @@ impl Vouched {
         if let Calm::Unnamed(block) = calm {
             self.unnamed = Some((block, stamp));
         }
-        if let Calm::Forwarded { age_ms, .. } = calm {
+        if let Calm::Relayed { age_ms } = calm {
             self.until = self.until.max(stamp - Duration::from_millis(age_ms.into()));
         }
         if let Calm::Tracked { age_ms, needs, .. } = calm {
@@ -109,11 +109,7 @@ fn calm_counts_up_to_the_last_word_whose_batch_is_held() {
     let mut vouched = Vouched::default();
     let mut page = |stamp, boot, number, held| {
         let sender = Incarnation { owner: Owner::Collector(Default::default()), boot: Boot(boot) };
-        let calm = Calm::Tracked {
-            age_ms: 10,
-            needs: BatchId { sender, round: 0, lane: Lane::New, number },
-            risen_ms: None,
-        };
+        let calm = Calm::Tracked { age_ms: 10, needs: BatchId { sender, round: 0, lane: Lane::New, number } };
         vouched.on_page(UnixMs(stamp), calm, |batch| batch.sender == sender && batch.number <= held).0
     };
     assert_eq!([page(100, 1, 0, 0), page(200, 1, 1, 0), page(300, 1, 2, 0)], [90, 90, 90]);

@@ -48,10 +48,6 @@ pub enum Kind {
     Runs,
     /// A [`runs::ReceiptPage`].
     Receipt,
-    /// The samples of keys that have risen, for a judge's tracker.
-    Samples,
-    /// A judge's answer to those.
-    Weighed,
     /// A page of [`spells`].
     Spells,
     /// A page of a relayed stream.
@@ -159,8 +155,6 @@ impl<'a> Envelope<'a> {
                     Kind::Part,
                     Kind::Runs,
                     Kind::Receipt,
-                    Kind::Samples,
-                    Kind::Weighed,
                     Kind::Spells,
                     Kind::Relayed,
                     Kind::RelayAck,

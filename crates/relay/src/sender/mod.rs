@@ -64,6 +64,17 @@ pub struct Statistics {
     pub recalled_pages: u64,
 }
 
+impl std::ops::AddAssign for Statistics {
+    fn add_assign(&mut self, more: Self) {
+        self.samples += more.samples;
+        self.thinned += more.thinned;
+        self.record_bytes += more.record_bytes;
+        self.pages += more.pages;
+        self.repeated_pages += more.repeated_pages;
+        self.recalled_pages += more.recalled_pages;
+    }
+}
+
 /// A page, which must be stamped with the time of the poll.
 pub struct Outgoing<'a> {
     /// The places of those that it is for.

@@ -7,7 +7,6 @@ use std::time::Duration;
 use floodwatch_collector::Arrival;
 use floodwatch_collector::tracking::{self, Baselines, CellPlan, Plan, Saved};
 use floodwatch_flow::Scratch;
-use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::time::Mono;
@@ -43,7 +42,6 @@ pub(crate) struct Collector {
 struct Files {
     saved: Saved,
     outboxes: BTreeMap<RegionName, Vec<u8>>,
-    tapes: BTreeMap<CellId, Vec<u8>>,
     ring: BTreeMap<u64, Vec<u8>>,
 }
 
@@ -51,14 +49,11 @@ impl Collector {
     pub fn start(sender: Sender, shell: &mut Shell, seed: u64) -> Self {
         let (mut core, now) =
             (tracking::Collector::new(&plan(sender, shell.config), shell.now, seed), shell.now.mono);
-        let Files { saved, outboxes, tapes, ring } = shell.disk.files();
+        let Files { saved, outboxes, ring } = shell.disk.files();
         core.ring().restore_from(ring);
         core.restore(now, saved);
         for (region, file) in outboxes {
             core.restore_outbox(now, region, file).expect("its own file");
-        }
-        for (&cell, file) in tapes.iter() {
-            core.restore_tape(shell.now, cell, file).expect("its own file");
         }
         Self {
             sender,
@@ -125,7 +120,6 @@ fn plan(sender: Sender, config: &Config) -> Plan {
         prefixes: topology.prefixes().clone(),
         tunnel_ends: config.tunnel_ends.clone(),
         threads: Default::default(),
-        relays: config.relay.is_some(),
         ring_bytes: None,
         lockstep_seed: config.lockstep_seed,
         cells: shares.into_iter().map(cell).collect(),
@@ -158,9 +152,6 @@ impl Program for Collector {
         self.core.ring().do_chores_in(shell.now.mono, &mut shell.disk.files::<Files>().ring);
         for (region, write) in self.core.take_writes(shell.now.mono) {
             write.apply_to(shell.disk.files::<Files>().outboxes.entry(region).or_default());
-        }
-        for (cell, write) in self.core.take_tape_writes() {
-            write.apply_to(shell.disk.files::<Files>().tapes.entry(cell).or_default());
         }
         self.keep_baselines(shell);
     }

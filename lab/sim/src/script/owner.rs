@@ -120,7 +120,7 @@ impl Owner {
     /// The head of its next page of links.
     pub fn calm(&self) -> Calm {
         let needs = self.life.as_ref().and_then(|life| life.outbox.calm_needs());
-        needs.map_or(Calm::Unknown, |needs| Calm::Tracked { age_ms: 0, needs, risen_ms: None })
+        needs.map_or(Calm::Unknown, |needs| Calm::Tracked { age_ms: 0, needs })
     }
 
     pub fn has_runs(&self) -> bool {

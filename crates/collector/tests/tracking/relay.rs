@@ -1,0 +1,48 @@
+//! A collector that hears only a part of its cell, and relays it.
+
+use floodwatch_collector::tracking::Collector;
+use floodwatch_model::link::{Abstention, LinkReport};
+use floodwatch_model::sample::Sample;
+use floodwatch_model::wire::budget::Budget;
+
+use crate::bench::Bench;
+
+#[test]
+fn a_cold_link_learns_no_normal_while_the_owner_finds_it_flooded() {
+    // Few links carry the flood, so no alarm on whole links keeps them from learning.
+    let mut bench = Bench { entrances: 12, flags: Sample::ACK, ..Bench::split(36, 40, Budget::MOST) };
+    bench.play(25, 0);
+    bench.play(3, 1);
+    assert!(bench.flood().is_some());
+    bench.collector = Collector::new(&bench.plan, bench.now, 2);
+    let learning = |bench: &Bench| {
+        let report = |router| bench.collector.link_report(bench.now.mono, 0, router);
+        Vec::from_iter((0..36).filter(|&it| report(it) == LinkReport::Abstaining(Abstention::Learning)))
+    };
+    bench.play(12, 1);
+    assert_eq!(learning(&bench), Vec::from_iter(0..12));
+    bench.play(8, 0);
+    assert_eq!(learning(&bench), [0; 0]);
+}
+
+#[test]
+fn the_relay_and_the_links_share_one_budget() {
+    const BURSTS: u32 = 2 * 17;
+    for per_second in [8, 20, 128] {
+        let mut bench = Bench::split(36, 40, Budget::from(per_second));
+        bench.play(10, 0);
+        for loss in [0.0, 0.95, 1.0] {
+            bench.loss = loss;
+            // Each pulse is news for the links.
+            let sent = [300, 0].repeat(4).into_iter().map(|victims| {
+                bench.play(1, victims);
+                bench.sent.len() as u32
+            });
+            let (sent, allowed) = (sent.sum::<u32>(), 8 * per_second);
+            assert!(
+                (allowed / 2..=allowed + BURSTS).contains(&sent),
+                "{sent} of {allowed}, with {loss} lost"
+            );
+        }
+    }
+}
