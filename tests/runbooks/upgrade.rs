@@ -25,7 +25,6 @@ fn give(site: &Site, k: usize, file: &str) {
 
 fn old_site() -> Site {
     let site = Site::write("http");
-    site.vantages.order(|orders| orders.old_victim_is_calm = true);
     TRIO.iter().for_each(|&k| give(&site, k, &format!("s{k}.redb")));
     site
 }

@@ -15,15 +15,13 @@ use floodwatch_model::time::{Mono, Now, TICK};
 use floodwatch_model::wire::{Envelope, Header, Kind};
 use floodwatch_setup::Deployment;
 
-use crate::support::vantage::{collector, link_page, traffic};
+use crate::support::vantage::{collector, link_page};
 
 #[derive(Clone, Copy, Default)]
 pub struct Orders {
     pub flooded: bool,
     /// Of the keys in use.
     pub generation: u16,
-    /// Whether they say that the victim of the alarm in `fixtures/ledgers-v1` is calm.
-    pub old_victim_is_calm: bool,
 }
 
 /// They stop when this is dropped.
@@ -31,8 +29,7 @@ pub struct Vantages(Arc<Mutex<Orders>>);
 
 /// The pages by which a vantage shows that no victim has been flooded since `from`.
 fn calm_victims(core: &Collector, from: Mono, now: Now) -> Vec<Vec<u8>> {
-    let samples = &traffic(now.mono.since(from), false, &mut rand::random());
-    core.on_counted(0, &[(0, Delivery { from, to: now.mono, samples, is_slow: false }, None)]);
+    core.on_counted(0, &[(0, Delivery { from, to: now.mono, samples: &[], is_slow: false }, None)]);
     let mut pages = Vec::new();
     core.poll(now, |_, page| pages.push(page.to_vec()));
     pages.retain(|page| Envelope::parse(page).unwrap().header.kind == Kind::Relayed);
@@ -63,13 +60,10 @@ impl Vantages {
                         LinkReport::Voting { anomalous, scores, rises: [Rise::NONE; 2] },
                     );
                     judges.iter().for_each(|judge| _ = socket.send_to(&page, judge));
-                    if orders.old_victim_is_calm {
-                        let core = cores
-                            .entry(vantage)
-                            .or_insert_with(|| collector(&topology, key.clone(), vantage.0));
-                        for page in calm_victims(core, before, now) {
-                            judges.iter().for_each(|judge| _ = socket.send_to(&page, judge));
-                        }
+                    let new = || collector(&topology, key.clone(), vantage.0);
+                    let core = cores.entry((vantage, orders.generation)).or_insert_with(new);
+                    for page in calm_victims(core, before, now) {
+                        judges.iter().for_each(|judge| _ = socket.send_to(&page, judge));
                     }
                 }
                 before = now.mono;

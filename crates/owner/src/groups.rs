@@ -63,7 +63,8 @@ pub struct Progress {
     pub has_victims_to_come: bool,
     /// For some cells, a block that passes the test for a flood and has no name yet.
     pub unnamed: Vec<(CellId, Prefix)>,
-    /// Whether each owner that hears its routers has baselines. None if none hears them.
+    /// Whether each owner that hears its routers has baselines, or knows that no other owner has any. None if none
+    /// hears them.
     pub are_warm: Option<bool>,
 }
 
@@ -230,7 +231,8 @@ impl Groups {
             *has_victims_to_come |= group.has_victims_to_come();
             unnamed.extend(cell.zip(group.owner.unnamed_block()));
             if now.mono.since(heard_until) < LEASE && group.owner.hears_any_router() {
-                *are_warm = Some(are_warm.unwrap_or(true) && group.owner.is_warm());
+                let is_settled = group.owner.is_warm() || group.owner.has_newest_baselines(now.mono);
+                *are_warm = Some(are_warm.unwrap_or(true) && is_settled);
             }
         }
         outcome

@@ -2,6 +2,7 @@
 
 use floodwatch_model::link::Abstention;
 use floodwatch_model::link::Alarm;
+use floodwatch_model::run::{Boot, TrackerNews};
 use floodwatch_model::status::Status;
 use floodwatch_model::verdict::FloodKind;
 use floodwatch_model::verdict::Ruling::{Attack, Clear};
@@ -10,6 +11,7 @@ use crate::cluster::{A, Cluster, ms, story};
 use crate::judge::{Flood, east, flood, net};
 use crate::kept::in_outage;
 use crate::leases::abstaining;
+use crate::tracker::watched;
 
 #[test]
 fn a_flood_with_no_victim_is_an_attack_until_its_cell_has_been_calm_for_two_seconds() {
@@ -149,13 +151,15 @@ fn a_time_in_which_no_judge_heard_a_cell_of_lone_vantages_is_named() {
 }
 
 #[test]
-fn so_is_one_in_a_cell_that_exports_only_cached_flows() {
+fn so_is_one_in_a_cell_whose_links_give_no_finding() {
     let mut cluster = Cluster::calm();
     cluster.find(0, "e2", None);
     let start = cluster.time();
     for quarter in 0..280 {
         let (now, is_heard) = (cluster.now(0), !(21..60).contains(&quarter));
-        cluster.hosts[0].node.on_view(now, abstaining("e2", Abstention::Slow, is_heard));
+        let node = &mut cluster.hosts[0].node;
+        let watched = Vec::from_iter(is_heard.then(|| watched(node, now, &"e2".parse().unwrap(), ms(0))));
+        node.on_tracked(now, TrackerNews { watched, ..TrackerNews::blank(east(), Boot(0)) });
         cluster.run(250);
     }
     let now = cluster.now(1);

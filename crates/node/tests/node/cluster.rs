@@ -16,7 +16,7 @@ use floodwatch_node::{Action, Feed, KeptWrite, Message, Node, Start, Ticket};
 use floodwatch_record::{Entry, Record};
 
 use crate::judge::{CELLS, Flood, Judge, east, flood, net, region_of};
-use crate::tracker::Tracker;
+use crate::tracker::{Tracker, watched};
 
 pub const START: UnixMs = UnixMs(1_800_000_000_000);
 pub const LEDGER: LedgerId = LedgerId([7; 16]);
@@ -263,8 +263,13 @@ impl Cluster {
     fn judge(&mut self, host: usize) {
         let (now, stamp) = (self.now(host), self.stamp(host));
         let Host { node, judge, tracker, .. } = &mut self.hosts[host];
-        judge.findings(stamp).into_iter().for_each(|finding| node.on_finding(now, finding));
-        let news = tracker.poll(now.mono, stamp, judge, node);
+        let mut news = tracker.poll(now.mono, stamp, judge, node);
+        for finding in judge.findings(stamp) {
+            if node.topology().collectors().is_empty() {
+                news.watched.push(watched(node, now, &finding.cell, stamp.since(finding.since)));
+            }
+            node.on_finding(now, finding);
+        }
         node.on_tracked(now, news);
     }
 

@@ -1,15 +1,16 @@
 //! Stands in for the trackers inside one server's judges. It makes runs of the floods that a [`Judge`] is given.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use floodwatch_model::attack::Rate;
 use floodwatch_model::ids::GroupId;
-use floodwatch_model::names::VantageId;
+use floodwatch_model::names::{CellName, VantageId};
 use floodwatch_model::run::{
     Boot, Handover, Incarnation, JudgeId, Owner, Period, Run, RunId, RunState, Size, SizeNow, TrackerNews,
-    Versions, Witness,
+    Versions, Watched, Witness,
 };
-use floodwatch_model::time::{CALM_BEFORE_CLEAR, Mono, UnixMs};
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, Mono, Now, UnixMs};
 use floodwatch_node::Node;
 use ipnet::IpNet;
 
@@ -21,6 +22,12 @@ pub struct Tracker {
     adopted: BTreeMap<(IpNet, GroupId), (Handover, UnixMs)>,
     hears_since: Option<UnixMs>,
     last_number: u64,
+}
+
+/// An owner's word that it has heard the cell for so long, up to now.
+pub fn watched(node: &Node, now: Now, cell: &CellName, length: Duration) -> Watched {
+    let until = reading(now.mono);
+    Watched { cell: node.topology().cell_id(cell), period: Period { from: until - length, until } }
 }
 
 impl Tracker {

@@ -102,10 +102,10 @@ impl Ingest {
         Ok(Arc::new(Self(shared)))
     }
 
-    /// Why the server is not ready. None from the first time at which each of its owners was warm, or heard no router.
+    /// Why the server is not ready. None from the first time at which each of its owners had the best baselines that there are, or heard no router.
     pub fn trouble(&self) -> Option<&'static str> {
         (!self.0.are_owners_ready.load(Relaxed))
-            .then_some("learning the baselines of the cells that are relayed to it")
+            .then_some("fetching or learning the baselines of the cells that are relayed to it")
     }
 
     pub fn set_held(&self, held: &Arc<HeldBatches>) {
