@@ -271,8 +271,11 @@ impl Bench {
                 }
             }
         }
-        let tracked = self.judges.regions()[0].poll_trackers(now);
-        self.ledger.runs.extend(tracked.into_iter().flat_map(|news| news.runs));
+        let judge = &mut self.judges.regions()[0];
+        let recall = |_, recall: &[u8]| self.collector.on_answer(now, 0, recall).unwrap();
+        let turn = judge.owners().map(|owners| owners.weigh(now, recall));
+        let tracked = [turn.and_then(|turn| judge.on_turn(now, turn)), judge.poll_runs(now.mono)];
+        self.ledger.runs.extend(tracked.into_iter().flatten().flat_map(|news| news.runs));
         self.judges.poll(now, |output| {
             if let Output::Finding(finding) = output {
                 self.findings
