@@ -13,7 +13,7 @@ use floodwatch_model::run::{Handover, OwnerClock, Period, RunIds, Versions};
 use floodwatch_model::time::{LEASE, Mono, TICK, UnixMs};
 use floodwatch_rule::trim::honest_most;
 use floodwatch_stream::{Event, Playback, Stream, Told};
-use floodwatch_tracker::{Duty, Haste, Report, Roster, Settings, Snapshot, Spread, Tracker};
+use floodwatch_tracker::{Decided, Haste, Report, Roster, Settings, Snapshot, Spread, Tracker};
 
 use crate::baselines::Ages;
 
@@ -23,7 +23,7 @@ pub struct Charge {
     pub cell: CellId,
     /// The stream names a router by its place in here.
     pub roster: Roster,
-    pub duty: Duty,
+    pub decided: Decided,
     pub version: u64,
     pub prefixes: Arc<PrefixList>,
     /// So many threads can weigh at once, if there is a `spread`.
@@ -81,7 +81,7 @@ impl Owner {
     /// The routers that stay keep all that is known of them. It must have weighed all that it was given, since their
     /// places change. `seed` must be secret.
     pub fn revise(&mut self, charge: Charge, seed: u64) {
-        let Charge { cell, roster, duty, version, prefixes, shards, spread } = charge;
+        let Charge { cell, roster, decided, version, prefixes, shards, spread } = charge;
         let tracker = self.tracker.get_or_insert_with(|| {
             self.ages.set_routers(&[]);
             let (roster, prefixes, memory_bytes) =
@@ -91,7 +91,7 @@ impl Owner {
                 shards,
             )
         });
-        tracker.set_duty(&roster, duty);
+        tracker.set_groups(&roster, decided);
         tracker.set_spread(spread);
         tracker.set_maintenance(&self.maintenance);
         self.heard_at = roster.routers.iter().map(|&it| self.heard_at[self.ages.place_of(it)?]).collect();
@@ -120,11 +120,6 @@ impl Owner {
     /// Empties `stream`, for the next turns.
     pub fn take(&mut self, stream: &mut Stream) {
         self.playback.take(stream);
-    }
-
-    /// As [`Playback::skip_to`].
-    pub fn skip_to(&mut self, now: Mono) {
-        self.playback.skip_to(now);
     }
 
     /// Begins a turn. `on_flooded` is given a cold link's place, and the packets that it has carried to victims.

@@ -163,7 +163,7 @@ impl Survivor {
     #[inline]
     fn thinned_weight(&self, breadth: Breadth) -> f32 {
         let Self { entry, fineness, ceiling_weight, .. } = *self;
-        SamplingPolicy { breadth, fineness, ceiling_weight, share: 1.0 }.thinned(entry.class, entry.weight)
+        SamplingPolicy { breadth, fineness, ceiling_weight }.thinned(entry.class, entry.weight)
     }
 }
 

@@ -30,8 +30,6 @@ pub struct Listed {
     pub fineness: f32,
     /// The ceiling on all of a host's traffic. It is infinite unless the operator has set one.
     pub volume_ceiling: Size,
-    /// If its keys are forwarded, the share of their group that is heard here. The ceiling is then only that share too.
-    pub forwarded_share: Option<f32>,
 }
 
 impl Listed {
@@ -51,29 +49,19 @@ impl Listed {
         let shares = own.into_iter().zip(defaults).filter_map(|(own, default)| Some(own? as f32 / default));
         let volume_ceiling =
             tiers::limit(floodwatch_model::shape::Shape::Volume, Prefix::host(0).into(), limits);
-        Self {
-            length,
-            fineness: shares.fold(1.0, f32::min).max(LEAST_FINENESS),
-            volume_ceiling,
-            forwarded_share: None,
-        }
+        Self { length, fineness: shares.fold(1.0, f32::min).max(LEAST_FINENESS), volume_ceiling }
     }
 
     #[inline]
     pub fn policy(self, key: Prefix) -> SamplingPolicy {
         let breadth = if key.is_host() { Breadth::Host } else { Breadth::Block };
-        SamplingPolicy {
-            breadth,
-            fineness: self.fineness,
-            share: self.forwarded_share.unwrap_or(1.0),
-            ceiling_weight: self.ceiling_weight(),
-        }
+        SamplingPolicy { breadth, fineness: self.fineness, ceiling_weight: self.ceiling_weight() }
     }
 
     #[inline]
     pub fn ceiling_weight(self) -> f32 {
         let pps = self.volume_ceiling.pps.min(self.volume_ceiling.bps / FULL_FRAME_BITS);
-        pps / (CEILING_SAMPLES_PER_S * self.forwarded_share.unwrap_or(1.0))
+        pps / CEILING_SAMPLES_PER_S
     }
 
     #[inline]

@@ -60,11 +60,6 @@ impl Playback {
         }
     }
 
-    /// Makes the next turn take all that has come, however long the wait has been.
-    pub fn skip_to(&mut self, now: Mono) {
-        self.clock = self.clock.max(now);
-    }
-
     /// How many samples overload has thinned out since the last call.
     pub fn take_thinned(&mut self) -> u64 {
         std::mem::take(&mut self.arrived.thinned)

@@ -86,8 +86,6 @@ pub struct SamplingPolicy {
     pub breadth: Breadth,
     /// The lowest limit of the key's prefix, as a share of the default.
     pub fineness: f32,
-    /// The share of the key's group that this tracker hears. That share of a flood must be noticed.
-    pub share: f32,
     /// No download to a host is thinned beyond this weight, so that a ceiling which is set can be told precisely.
     pub ceiling_weight: f32,
 }
@@ -110,9 +108,7 @@ impl SamplingPolicy {
         let policy =
             &POLICIES[if class == Ack && self.breadth == Breadth::Block { Syn } else { class } as usize];
         let (floors, more_samples) = if self.breadth == Breadth::Host { (1.0, 0.0) } else { (2.5, 2.0) };
-        let share = if self.can_flood(class) { self.share } else { 1.0 };
-        let by_volume =
-            floor_seconds(weight, length) / (policy.pick_floor_s * self.fineness * share * floors);
+        let by_volume = floor_seconds(weight, length) / (policy.pick_floor_s * self.fineness * floors);
         // Where samples are fine, a quarter of the volume will do once it has four times the samples. So a modest
         // flood is not picked late.
         let early = (4.0 * by_volume).min(0.25 / (policy.pick_samples + 2.0 * more_samples + 0.5));
@@ -133,13 +129,13 @@ impl SamplingPolicy {
     pub fn least_rise(self, class: Class) -> f32 {
         // A block that shows a few ACKs gets finer samples.
         let class = if class == Ack && self.breadth == Breadth::Block { Bulk } else { class };
-        (POLICIES[class as usize].least_rise * self.share).max(1.5)
+        POLICIES[class as usize].least_rise
     }
 
     /// The least volume that is worth weighing, in seconds at the default floor. QUIC needs the ceiling.
     #[inline]
     pub fn least_floor_s(self, class: Class) -> f32 {
-        self.fineness * self.share * if class == Quic { 8.0 } else { 0.4 }
+        self.fineness * if class == Quic { 8.0 } else { 0.4 }
     }
 
     /// Whether a rise in the class could be a flood by its shape. A live stream is QUIC to a whole prefix.

@@ -40,8 +40,6 @@ pub struct CoverageHistory {
     all_missed_ms: f64,
     /// When the first and the last record of its latest fault came, which could not be read.
     pub unread: Range<Ms>,
-    /// At a judge: whether the watermark waits for pages that were lost.
-    pub lacks_pages: bool,
 }
 
 impl Default for CoverageHistory {
@@ -54,7 +52,6 @@ impl Default for CoverageHistory {
             inactive_timeout_ms: 0,
             all_missed_ms: 0.0,
             unread: LONG_AGO..LONG_AGO,
-            lacks_pages: false,
         }
     }
 }
@@ -101,11 +98,6 @@ impl CoverageHistory {
     /// The watermark: no more samples are expected from before this.
     pub fn complete_until(&self) -> Ms {
         self.known.end
-    }
-
-    /// How much of all the time before the watermark was not heard.
-    pub fn missed_ms(&self) -> Ms {
-        self.all_missed_ms as Ms
     }
 
     /// For how much of `span` the samples account. Time after the watermark counts for nothing.

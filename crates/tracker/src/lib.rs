@@ -12,8 +12,6 @@
 //! Each module imports only those before it: `thresholds`, `claim`, `baseline`, `names`, `key`, `onset`, `flood`,
 //! `carpets`, `shard`.
 //!
-//! Where no collector hears a whole group, its senders `forward` the keys that rise to a tracker in each judge.
-//!
 //! Every decision is made without the f loudest routers, and every bound on memory or work is charged to the router
 //! that caused it. So f liars can begin no flood, hide none, widen no name and hold none open.
 
@@ -23,9 +21,8 @@ mod carpets;
 mod claim;
 mod classes;
 mod coverage;
-mod duty;
+mod decided;
 mod flood;
-mod forward;
 mod group;
 mod key;
 mod listings;
@@ -43,9 +40,8 @@ mod time;
 mod tracker;
 
 pub use claim::FloodTest;
-pub use duty::Duty;
+pub use decided::Decided;
 use floodwatch_stream::{chance, intake, prefix, sampling};
-pub use forward::{Assembler, Forwarder, Outgoing, SamplesPage, Unsaved, WeighedPage};
 pub use prefix::Prefix;
 pub use report::{Report, UnconfirmedFlood};
 pub use routers::MANY_LIARS;

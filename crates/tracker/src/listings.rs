@@ -5,13 +5,11 @@
 use std::sync::Arc;
 
 use floodwatch_model::groups::{self, Limits, PrefixList};
-use floodwatch_model::names::VantageId;
-use floodwatch_rule::tiers;
 pub use floodwatch_stream::listing::Listed;
 use floodwatch_stream::listing::Lookup;
 use ipnet::IpNet;
 
-use crate::duty::Duty;
+use crate::decided::Decided;
 use crate::group::Group;
 use crate::prefix::Prefix;
 
@@ -27,33 +25,25 @@ pub struct Terms {
 #[derive(Clone)]
 pub struct Listings {
     pub list: Arc<PrefixList>,
-    pub duty: Duty,
-    /// Those that the tracker hears, sorted.
-    pub routers: Arc<[VantageId]>,
+    pub decided: Decided,
 }
 
 impl Listings {
     /// None if the prefix is not protected: it is outside the list, or exempt.
     pub fn listed(&self, prefix: Prefix) -> Option<Listed> {
         let (listed, guards) = Listed::in_list(&self.list, prefix)?;
-        self.by_duty(listed, guards)
-    }
-
-    fn by_duty(&self, listed: Listed, guards: &[groups::Guard]) -> Option<Listed> {
-        let forwarded_share = self.duty.forwarded_share(&self.routers, guards);
-        let volume_ceiling = tiers::times(listed.volume_ceiling, forwarded_share.unwrap_or(1.0));
-        let has_group = self.duty.decides_cell() || guards.iter().any(|guard| self.duty.decides_guard(guard));
-        has_group.then_some(Listed { forwarded_share, volume_ceiling, ..listed })
+        (self.decided.has_cell() || guards.iter().any(|guard| self.decided.has_guard(guard)))
+            .then_some(listed)
     }
 
     pub fn terms(&self, prefix: Prefix) -> Option<Terms> {
         let (listed, row) = (self.listed(prefix)?, self.longest(prefix));
-        let guards = row.into_iter().flat_map(|row| &row.guards).filter(|it| self.duty.decides_guard(it));
+        let guards = row.into_iter().flat_map(|row| &row.guards).filter(|it| self.decided.has_guard(it));
         let limits = row.map(|row| row.limits).unwrap_or_default();
         Some(Terms {
             listed,
             limits,
-            groups: guards.map(Group::of).chain(self.duty.decides_cell().then_some(Group::Cell)).collect(),
+            groups: guards.map(Group::of).chain(self.decided.has_cell().then_some(Group::Cell)).collect(),
         })
     }
 

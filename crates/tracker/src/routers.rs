@@ -59,8 +59,6 @@ pub struct Router {
     /// When overload last thinned its samples, and the most weight that they had in that overload.
     thinned_at: Ms,
     thinned_weight: f32,
-    /// When its last maintenance began. Long ago, if that was before its tracker's first poll.
-    pub out_since: Ms,
 }
 
 impl Router {
@@ -80,17 +78,11 @@ impl Router {
             exposure_ms: 0,
             thinned_at: LONG_AGO,
             thinned_weight: 0.0,
-            out_since: LONG_AGO,
         }
     }
 
     pub fn is_in_service(&self) -> bool {
         self.standing == Standing::InService
-    }
-
-    /// Whether its present maintenance had begun by then.
-    pub fn was_out_at(&self, at: Ms) -> bool {
-        !self.is_in_service() && self.out_since <= at
     }
 
     /// Whether its samples arrive on time now.
@@ -165,10 +157,6 @@ impl Router {
         if self.thinned_at > time { self.thinned_weight } else { 0.0 }
     }
 
-    pub fn set_load(&mut self, packets: f32, at: Ms) {
-        (self.load_packets, self.load_at) = (packets, at);
-    }
-
     /// Its recent packets to all destinations, each [`faded`] by its age.
     #[inline]
     pub fn load(&self, now: Ms) -> f32 {
@@ -188,10 +176,6 @@ pub struct Routers {
     pub tolerance: Tolerance,
     /// How many routers the cell has now.
     pub roster: usize,
-    /// As [`crate::Duty::senders`].
-    pub senders: Option<usize>,
-    /// Whether they are only a part of the cell, which a judge decides.
-    pub are_forwarded: bool,
     /// How many times [`Self::on_second`] has run. Learning goes by this clock, which skips most of a long stall.
     pub second: u32,
     /// The router with the most exposure, among those that are heard.
@@ -214,8 +198,6 @@ pub struct Routers {
     pub caches: Caches,
     /// Whether the tracker has stalled, and no watermark has moved since.
     pub are_marks_stale: bool,
-    /// Since when a judge has heard its senders. Of the time before, they send it only a few samples.
-    pub heard_since: Ms,
 }
 
 impl Routers {
@@ -226,8 +208,6 @@ impl Routers {
             tolerance,
             doubt_per_s: 1.0,
             roster: 0,
-            senders: None,
-            are_forwarded: false,
             second: 0,
             eldest: 0,
             learnable_ms: [0; LEARNING_HISTORY],
@@ -239,7 +219,6 @@ impl Routers {
             all_complete_until: LONG_AGO,
             caches: Caches::default(),
             are_marks_stale: false,
-            heard_since: LONG_AGO,
         }
     }
 
@@ -292,12 +271,6 @@ impl Routers {
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Router> {
         self.all.iter_mut().filter(|router| router.standing != Standing::Departed)
-    }
-
-    /// Whether the tracker hears all of their samples, and decides.
-    #[inline]
-    pub fn are_whole_cell(&self) -> bool {
-        self.senders.is_none() && !self.are_forwarded
     }
 
     /// How many of the cell's routers may lie.

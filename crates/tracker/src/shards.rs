@@ -3,8 +3,6 @@
 //! In calm one thread polls them in turn. In a storm they are polled side by side, in short slices, until the slowest
 //! has had one. Nothing that they are lent changes meanwhile, so they need no lock.
 
-use crate::chance::{Digest, Digester};
-use crate::key::Key;
 use crate::prefix::Prefix;
 use crate::report::Reporter;
 use crate::room::MemoryQuota;
@@ -22,14 +20,13 @@ pub type Spread = fn(Vec<Job>);
 
 pub struct Shards {
     pub all: Vec<Shard>,
-    pub digester: Digester,
     pub spread: Option<Spread>,
 }
 
 impl Shards {
     pub fn new(count: usize, memory_bytes: usize, seed: u64) -> Self {
         let all = (0..count).map(|_| Shard::new(memory_bytes, count, seed)).collect();
-        Self { all, digester: Digester { seed }, spread: None }
+        Self { all, spread: None }
     }
 
     /// Multiples of the golden ratio divide any run of neighbouring blocks evenly.
@@ -55,14 +52,6 @@ impl Shards {
     pub fn across(&mut self, prefix: Prefix) -> &mut [Shard] {
         let place = self.place_of(prefix);
         if prefix.widest_block().contains(prefix) { &mut self.all[place..=place] } else { &mut self.all }
-    }
-
-    pub fn key(&self, digest: Digest) -> Option<&Key> {
-        self.all.iter().find_map(|shard| Some(&shard.keys[shard.keys.find_digest(digest)?]))
-    }
-
-    pub fn key_mut(&mut self, digest: Digest) -> Option<&mut Key> {
-        self.all.iter_mut().find_map(|shard| shard.keys.find_digest(digest).map(|id| &mut shard.keys[id]))
     }
 
     /// Counts the samples that have been handed to them.

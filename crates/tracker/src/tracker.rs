@@ -1,23 +1,23 @@
 //! The tracker of one cell: its routers, and the shards that their samples go to.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::ids::CellId;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::run::{Handover, OwnerClock, Period, Run, RunIds, Versions};
+use floodwatch_model::run::{Handover, OwnerClock, RunIds, Versions};
 use floodwatch_model::sample::{Coverage, Delivery};
-use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
+use floodwatch_model::time::{LEASE, Mono, UnixMs};
 use floodwatch_stream::listing::ListingCache;
 
-use crate::duty::Duty;
+use crate::decided::Decided;
 use crate::intake::{Intake, Summary, Survivor};
 use crate::listings::Listings;
 use crate::prefix::Prefix;
 use crate::removals::Removals;
 use crate::report::{Report, Reporter};
-use crate::routers::{MEMORY_MS, RouterIndex, Routers, Standing};
+use crate::routers::{RouterIndex, Routers, Standing};
 use crate::shard::haste::Haste;
 use crate::shard::{Context, Shard};
 use crate::shards::{Shards, Spread};
@@ -97,7 +97,6 @@ pub struct Tracker {
     intake: Intake,
     listed: ListingCache,
     shards: Shards,
-    memory_bytes: usize,
     /// None until a router has been heard.
     polled_at: Option<Ms>,
     next_second_at: Ms,
@@ -112,12 +111,12 @@ impl Tracker {
         Self::with_shards(settings, 1)
     }
 
-    /// A storm can keep a thread busy for each shard. A judge's tracker must have only one.
+    /// A storm can keep a thread busy for each shard.
     pub fn with_shards(
         Settings { cell, roster, prefixes, memory_bytes, seed, clock }: Settings,
         shards: usize,
     ) -> Self {
-        let listings = Listings { list: prefixes, duty: Duty::Decide, routers: Arc::default() };
+        let listings = Listings { list: prefixes, decided: Decided::Cell };
         let mut tracker = Self {
             intake: Intake::new(listings.list.clone(), seed),
             listed: ListingCache::new(seed),
@@ -132,7 +131,6 @@ impl Tracker {
             removals: Removals::default(),
             indices: Vec::new(),
             shards: Shards::new(shards, memory_bytes, seed),
-            memory_bytes,
             polled_at: None,
             next_second_at: 0,
             work: 0,
@@ -149,22 +147,14 @@ impl Tracker {
     /// The routers that stay keep all that is known of them. A new one is cold until it has been learned, or
     /// [restored](Self::restore).
     pub fn set_roster(&mut self, roster: &Roster) {
-        self.set_duty(roster, self.cell.listings.duty.clone());
+        self.set_groups(roster, self.cell.listings.decided.clone());
     }
 
-    /// The same, with another duty. A tracker that stops naming floods must be replaced, and so must one that becomes
-    /// or ceases to be a judge's.
-    pub fn set_duty(&mut self, roster: &Roster, duty: Duty) {
+    /// The same, with other groups to decide.
+    pub fn set_groups(&mut self, roster: &Roster, decided: Decided) {
         let routers = &mut self.cell.routers;
         self.indices = routers.enrol(&roster.routers);
-        routers.roster =
-            if let Duty::Forward { cell_routers } = duty { cell_routers } else { roster.routers.len() };
-        (routers.senders, routers.are_forwarded) = (duty.senders(), !duty.names_floods());
-        if routers.senders.is_some() {
-            routers.iter_mut().for_each(|router| router.exposure_ms = MEMORY_MS);
-            self.polled_at.get_or_insert(Ms::MIN);
-        }
-        (self.cell.listings.duty, self.cell.listings.routers) = (duty, roster.routers.as_slice().into());
+        (routers.roster, self.cell.listings.decided) = (roster.routers.len(), decided);
         self.listed.forget(Prefix::default());
         routers.tolerance = roster.tolerance;
         routers.summarize();
@@ -189,15 +179,6 @@ impl Tracker {
         for router in self.cell.routers.iter_mut() {
             router.standing =
                 if out.contains(&router.vantage) { Standing::Maintenance } else { Standing::InService };
-        }
-    }
-
-    /// The same for a judge, whose tapes may be older. Each router has been out since that date, by the tracker's clock.
-    pub fn set_dated_maintenance(&mut self, out: &BTreeMap<VantageId, UnixMs>) {
-        self.set_maintenance(&out.keys().copied().collect());
-        let zero = self.cell.clock.date(mono(0));
-        for router in self.cell.routers.iter_mut() {
-            router.out_since = out.get(&router.vantage).map_or(0, |since| since.0 as Ms) - zero.0 as Ms;
         }
     }
 
@@ -272,7 +253,6 @@ impl Tracker {
         if std::mem::replace(polled_at, now) <= now - millis(Mono(LEASE)) {
             for shard in &mut self.shards.all {
                 shard.doubts.be_blind_until(now + WAKING_MS);
-                shard.woke_at = now;
             }
             self.cell.routers.are_marks_stale = !is_first;
         }
@@ -296,61 +276,8 @@ impl Tracker {
         }
     }
 
-    /// One with the same duty that has seen nothing, and whose monotonic clock reads `ahead_ms` more at the same date.
-    pub(crate) fn blank_copy(&self, ahead_ms: Ms) -> Self {
-        let Cell { id, clock, routers, listings, versions, .. } = &self.cell;
-        let roster = Roster { routers: listings.routers.to_vec(), tolerance: routers.tolerance };
-        let mut copy = Self::new(Settings {
-            cell: *id,
-            roster: roster.clone(),
-            prefixes: listings.list.clone(),
-            memory_bytes: self.memory_bytes,
-            seed: self.shards.digester.seed,
-            clock: OwnerClock::new(Now { wall: clock.date(mono(0)), mono: mono(ahead_ms) }),
-        });
-        copy.set_duty(&roster, listings.duty.clone());
-        copy.set_versions(*versions);
-        copy
-    }
-
-    /// How many routers of the run's group may lie.
-    pub(crate) fn liars_of(&self, run: &Run) -> Option<usize> {
-        let terms = self.cell.listings.terms(run.victim?.into())?;
-        Some(terms.groups.iter().find(|it| it.id(self.cell.id) == run.group)?.liars(&self.cell.routers))
-    }
-
-    /// About how many of the run's routers have some of that time missing before their watermarks.
-    pub(crate) fn unheard_witnesses(&self, run: &Run, period: Period) -> usize {
-        let (routers, from, until) =
-            (&self.cell.routers, self.time_of(period.from), self.time_of(period.until));
-        let listed =
-            run.witnesses.iter().filter_map(|it| Some(&routers[routers.index_of(it.vantage)?].coverage));
-        let unheard =
-            listed.filter(|it| it.heard_ms(from..until) < (it.complete_until().min(until) - from).max(1));
-        unheard.count() * run.routers as usize / run.witnesses.len().max(1)
-    }
-
     pub(crate) fn time_of(&self, date: UnixMs) -> Ms {
         date.0 as Ms - self.cell.clock.date(mono(0)).0 as Ms
-    }
-
-    /// Those of a judge's tracker.
-    pub(crate) fn parts(&mut self) -> (Context<'_>, &mut Shard) {
-        let [shard] = &mut self.shards.all[..] else { panic!("a judge's tracker has one shard") };
-        (self.cell.context(), shard)
-    }
-
-    pub(crate) fn shards(&mut self) -> (Context<'_>, &mut Shards) {
-        (self.cell.context(), &mut self.shards)
-    }
-
-    pub(crate) fn routers(&self) -> &Routers {
-        &self.cell.routers
-    }
-
-    pub(crate) fn routers_mut(&mut self, now: Mono) -> &mut Routers {
-        self.cell.set_time(now);
-        &mut self.cell.routers
     }
 
     /// As of the last poll.
@@ -401,13 +328,6 @@ impl Tracker {
     #[inline]
     pub fn is_flooded(&mut self, address: u128) -> bool {
         let shard = self.shards.of(Prefix::host(address));
-        if !self.cell.listings.duty.names_floods() {
-            let lately = self.cell.now - millis(Mono(LEASE));
-            return self
-                .listed
-                .get(&self.cell.listings, address)
-                .is_ok_and(|it| shard.was_flooded(address, it.length, lately));
-        }
         !shard.floods.is_empty()
             && self
                 .listed

@@ -58,7 +58,7 @@ fn main() {
 
 fn layouts(scene: &Scene) -> impl Iterator<Item = (&'static str, Scene)> {
     FLEETS.into_iter().map(|(name, layout, pages_per_router_s)| {
-        (name, scene.clone().layout(layout).relayed(Relay { pages_per_router_s }))
+        (name, scene.clone().layout(layout).budget(pages_per_router_s))
     })
 }
 

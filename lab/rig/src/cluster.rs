@@ -307,7 +307,7 @@ fn config(deployment: &Deployment, revision: u64) -> Config {
         maintenance: Default::default(),
         are_disks_stuck: false,
         overloads: Vec::new(),
-        relay: deployment.relay,
+        pages_per_router_s: deployment.pages_per_router_s,
         lockstep_seed: deployment.lockstep.map(|it| it.seed),
     }
 }

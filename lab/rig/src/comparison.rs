@@ -17,11 +17,21 @@ impl Outcome {
         self.unmatched(other, are_alike)
     }
 
-    /// The same with no tolerance, for two clusters in lockstep.
-    pub(crate) fn inequalities(&self, other: &Self) -> Vec<String> {
-        let record =
-            |it: &Attack| (it.victim, it.vectors.clone(), it.basis, it.routers, it.dated.clone(), it.peak);
-        self.unmatched(other, |one, other| record(one) == record(other))
+    /// The same with no tolerance, for two clusters in lockstep. An attack in several cells is dated by the runs that
+    /// reach the ledger first, and their ways there differ. So only with `one_cell` must its start be equal too.
+    pub(crate) fn inequalities(&self, other: &Self, one_cell: bool) -> Vec<String> {
+        let record = |it: &Attack| {
+            (
+                it.victim,
+                it.vectors.clone(),
+                it.basis,
+                it.routers,
+                one_cell.then_some(it.dated.start),
+                it.dated.end,
+                it.peak,
+            )
+        };
+        self.unmatched(other, |one, other| are_alike(one, other) && record(one) == record(other))
     }
 
     fn unmatched(&self, other: &Self, matches: impl Fn(&Attack, &Attack) -> bool) -> Vec<String> {

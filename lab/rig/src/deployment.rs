@@ -29,13 +29,6 @@ pub struct Deployment {
     /// The round trip between any two collectors or servers.
     pub rtt_ms: f64,
     pub lockstep: Option<Lockstep>,
-    /// None if senders forward the keys that rise, as the daemons do.
-    pub relay: Option<Relay>,
-}
-
-/// Senders relay their samples to owners in the servers, wherever no collector hears a whole group.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Relay {
     /// The pages a second that each router adds to its sender's budget, as in a larger fleet. None is this fleet's own.
     pub pages_per_router_s: Option<f64>,
 }
@@ -133,7 +126,7 @@ impl Deployment {
             tunnel_ends: Vec::new(),
             rtt_ms: scenario.network.rtt_ms,
             lockstep: None,
-            relay: Some(Relay::default()),
+            pages_per_router_s: None,
         }
     }
 

@@ -31,7 +31,7 @@ pub mod score;
 pub mod spans;
 
 pub use cluster::{Cluster, Work};
-pub use deployment::{Deployment, Layout, Lockstep, Placement, Relay};
+pub use deployment::{Deployment, Layout, Lockstep, Placement};
 pub use fault::{Change, Fault, Machines, Plot};
 pub use history::{Attack, History};
 pub use outcome::Outcome;
@@ -49,5 +49,5 @@ pub mod prelude {
 
     pub use crate::Machines::{Collectors, Servers};
     pub use crate::deployment::{guard, listing};
-    pub use crate::{Attack, Change, Fault, Layout, Outcome, Relay, Scene, WARM};
+    pub use crate::{Attack, Change, Fault, Layout, Outcome, Scene, WARM};
 }

@@ -19,9 +19,9 @@ use floodwatch_model::wire::budget::Budget;
 
 pub(crate) use self::collector::Collector;
 pub(crate) use self::server::Server;
+use crate::Work;
 use crate::fault::Machines;
 use crate::history::Reader;
-use crate::{Relay, Work};
 
 pub(crate) const SECRET: FleetSecret = FleetSecret([7; 32]);
 
@@ -61,7 +61,7 @@ pub(crate) struct Config {
     pub are_disks_stuck: bool,
     /// As in [`crate::Fault::Overloaded`].
     pub overloads: Vec<(Machines, f64)>,
-    pub relay: Option<Relay>,
+    pub pages_per_router_s: Option<f64>,
     pub lockstep_seed: Option<u64>,
 }
 
@@ -83,8 +83,8 @@ impl Config {
 
     /// The budget of a sender with so many of a cell's routers. Link pages take a third of a small one.
     pub fn budget(&self, routers: usize) -> Budget {
-        let each = self.relay.and_then(|it| it.pages_per_router_s);
-        each.map_or(self.topology.budget(), |each| ((1.5 * each * routers as f64).round() as u32).into())
+        self.pages_per_router_s
+            .map_or(self.topology.budget(), |each| ((1.5 * each * routers as f64).round() as u32).into())
     }
 
     pub fn name_of(&self, machine: Machine) -> &ServerName {

@@ -12,7 +12,7 @@ use floodwatch_synth::scenario::{Format, Routers};
 
 use crate::cluster::Tape;
 use crate::spans::Span;
-use crate::{Change, Cluster, Deployment, Fault, Layout, Lockstep, Outcome, Plot, Relay};
+use crate::{Change, Cluster, Deployment, Fault, Layout, Lockstep, Outcome, Plot};
 
 /// By this second of a [`Scene::new`], every baseline is warm.
 pub const WARM: f64 = 30.0;
@@ -44,7 +44,7 @@ pub struct Scene {
     /// None keeps the scenario's own, here and for the listings.
     layout: Option<Layout>,
     listings: Option<Vec<Listing>>,
-    relay: Option<Relay>,
+    pages_per_router_s: Option<f64>,
     lockstep: Option<Lockstep>,
     plot: Plot,
     checked_every: u32,
@@ -85,7 +85,7 @@ impl Scene {
             settings: Vec::new(),
             layout: None,
             listings: None,
-            relay: Some(Relay::default()),
+            pages_per_router_s: None,
             lockstep: None,
             plot: Plot::default(),
             checked_every: 1,
@@ -160,14 +160,14 @@ impl Scene {
         Self { layout: Some(layout), ..self }
     }
 
-    pub fn relayed(self, relay: Relay) -> Self {
-        Self { relay: Some(relay), ..self }
+    /// As in [`Deployment::pages_per_router_s`].
+    pub fn budget(self, pages_per_router_s: Option<f64>) -> Self {
+        Self { pages_per_router_s, ..self }
     }
 
     /// It also takes the delay out of the network, and the limit off the senders' budget.
     pub(crate) fn in_lockstep(self, lockstep: Lockstep) -> Self {
-        let relay = self.relay.map(|_| Relay { pages_per_router_s: Some(400.0) });
-        Self { lockstep: Some(lockstep), relay, ..self }.scenario(|it| it.network.rtt_ms = 0.0)
+        Self { lockstep: Some(lockstep), ..self }.budget(Some(400.0)).scenario(|it| it.network.rtt_ms = 0.0)
     }
 
     pub fn listing(self, listings: impl IntoIterator<Item = Listing>) -> Self {
@@ -264,7 +264,7 @@ impl Scene {
 
     fn deployment(&self, carrier: &Carrier) -> Deployment {
         let mut deployment = Deployment {
-            relay: self.relay,
+            pages_per_router_s: self.pages_per_router_s,
             lockstep: self.lockstep,
             ..Deployment::of(&self.scenario, carrier)
         };

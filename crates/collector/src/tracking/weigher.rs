@@ -9,7 +9,7 @@ use floodwatch_model::run::{Handover, Receipt, Run, RunId};
 use floodwatch_model::time::Mono;
 use floodwatch_model::wire::note::Maintenance;
 use floodwatch_owner::{Charge, Findings, Owner};
-use floodwatch_tracker::{Duty, Roster};
+use floodwatch_tracker::{Decided, Roster};
 
 use super::{CellPlan, Plan};
 
@@ -48,7 +48,7 @@ impl Weigher {
         let charge = Charge {
             cell: cell.id,
             roster: Roster { routers: cell.routers.clone(), tolerance: plan.tolerance },
-            duty: Duty::Decide,
+            decided: Decided::Cell,
             version: plan.version,
             prefixes: plan.prefixes.clone(),
             shards: plan.threads.count,

@@ -7,7 +7,7 @@ use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::VantageId;
 use floodwatch_owner::{Charge, Setup};
-use floodwatch_tracker::{Duty, Roster};
+use floodwatch_tracker::{Decided, Roster};
 
 use crate::Assignment;
 use crate::assignment::Source;
@@ -34,13 +34,13 @@ impl Assignment {
             let (cell, id) = (&self.cells[sources[0].cell], self.cell_ids[sources[0].cell]);
             let routers = cell.roster.iter().map(|seat| seat.vantage);
             let relaying = sources.iter().filter(|source| self.relays_cell(source));
-            setups.extend(self.setup(id, routers.clone().collect(), Duty::Decide, relaying, seed));
+            setups.extend(self.setup(id, routers.clone().collect(), Decided::Cell, relaying, seed));
             joined.extend(routers.filter(|_| self.joined.contains(&id)).map(|vantage| (vantage, id)));
         }
-        let (routers, duty) =
-            (joined.keys().copied().collect(), Duty::DecideGuards { cells: Arc::new(joined) });
+        let (routers, decided) =
+            (joined.keys().copied().collect(), Decided::SpanningGuards { cells: Arc::new(joined) });
         let relaying = self.sources.iter().filter(|source| self.relays_guards(source));
-        setups.extend(self.setup(CellId::default(), routers, duty, relaying, seed));
+        setups.extend(self.setup(CellId::default(), routers, decided, relaying, seed));
         setups
     }
 
@@ -49,7 +49,7 @@ impl Assignment {
         &self,
         cell: CellId,
         routers: Vec<VantageId>,
-        duty: Duty,
+        decided: Decided,
         sources: impl Iterator<Item = &'a Source>,
         seed: u64,
     ) -> Option<Setup> {
@@ -64,7 +64,7 @@ impl Assignment {
         let charge = Charge {
             cell,
             roster: Roster { routers, tolerance: self.tolerance },
-            duty,
+            decided,
             version: self.version,
             prefixes: self.prefixes.clone(),
             shards: 1,

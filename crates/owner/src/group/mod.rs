@@ -12,7 +12,7 @@ use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Handover, OwnerClock, Period, RunIds, SizeNow};
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_relay::{Receiver, Source};
-use floodwatch_tracker::{Duty, Report};
+use floodwatch_tracker::{Decided, Report};
 
 use self::replay::SecondInstance;
 use self::saved::{Saved, Saver};
@@ -39,7 +39,7 @@ pub struct Setup {
 impl Setup {
     /// None stands for the guards that span a region's cells.
     pub(crate) fn cell(&self) -> Option<CellId> {
-        (self.charge.duty == Duty::Decide).then_some(self.charge.cell)
+        (self.charge.decided == Decided::Cell).then_some(self.charge.cell)
     }
 
     pub(crate) fn place_of(&self, name: SourceName) -> Option<usize> {
@@ -112,8 +112,8 @@ impl Group {
 
     pub fn revise(&mut self, Now { mono: now, wall }: Now, setup: Setup) {
         let (old, new) = (&self.setup, &setup);
-        if (&old.sources, &old.charge.roster, &old.charge.duty)
-            == (&new.sources, &new.charge.roster, &new.charge.duty)
+        if (&old.sources, &old.charge.roster, &old.charge.decided)
+            == (&new.sources, &new.charge.roster, &new.charge.decided)
         {
             self.owner.set_prefixes(setup.charge.version, setup.charge.prefixes.clone());
             self.setup = setup;

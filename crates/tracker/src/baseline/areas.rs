@@ -112,15 +112,6 @@ impl Areas {
     pub fn grids(&self, class: Class) -> impl Iterator<Item = Grid> {
         self.0.iter().map(|&(grid, _)| grid).filter(move |grid| grid.class == class)
     }
-
-    /// As [`AreaSet::quiet`], for each grid that has such areas.
-    pub fn quiet(&self, class: Class) -> impl Iterator<Item = (AreaSet, f32)> {
-        self.grids(class).filter_map(|grid| self.quiet_in(grid))
-    }
-
-    pub fn quiet_in(&self, grid: Grid) -> Option<(AreaSet, f32)> {
-        Some(AreaSet::quiet(grid, &self.usual_pps(grid))).filter(|(areas, _)| areas.count() > 0)
-    }
 }
 
 impl AreaSet {

@@ -82,10 +82,6 @@ pub struct Baselines {
     pub exposure_ms: Ms,
     /// Samples that passed before this were not counted for the key. None if they always were.
     pub watched_from: Option<Ms>,
-    /// At a judge, the routers whose own senders are cold for this key. Sorted.
-    pub cold_routers: Vec<RouterIndex>,
-    /// The same for single classes.
-    pub relearning_routers: Vec<(RouterIndex, Class)>,
     /// The second, by the routers' clock, up to which the key has learned or must never learn.
     pub learned_second: u32,
     /// The day that the first of each level's peaks is for.
@@ -122,10 +118,9 @@ impl Baselines {
 
     /// Whether the class is still cold at one router.
     pub fn is_relearning(&self, class: Class, router: RouterIndex, routers: &Routers) -> bool {
-        self.relearning_routers.binary_search(&(router, class)).is_ok()
-            || self.relearning.is_some_and(|it| {
-                it.classes.has(class) && self.learned_since(Some(it.from), router, routers) < LEAST_LEARNED_MS
-            })
+        self.relearning.is_some_and(|it| {
+            it.classes.has(class) && self.learned_since(Some(it.from), router, routers) < LEAST_LEARNED_MS
+        })
     }
 
     pub fn is_warm(&self) -> bool {
@@ -135,9 +130,7 @@ impl Baselines {
     /// Whether they say what one router usually has. A cache tells of its past late, and a router may have been silent.
     #[inline]
     pub fn has_learned(&self, router: RouterIndex, routers: &Routers) -> bool {
-        routers[router].is_warm()
-            && self.cold_routers.binary_search(&router).is_err()
-            && self.learned_ms(router, routers) >= LEAST_LEARNED_MS
+        routers[router].is_warm() && self.learned_ms(router, routers) >= LEAST_LEARNED_MS
     }
 
     /// How much of one router's time they cover.

@@ -292,11 +292,6 @@ impl OpenCarpet {
         apart.into_iter().filter(|it| it.is_host()).collect()
     }
 
-    /// That of the host's latest held sample.
-    pub fn router_of(&self, host: Prefix) -> Option<RouterIndex> {
-        self.held.iter().rfind(|it| host.has(it.entry.destination)).map(|it| it.entry.router)
-    }
-
     fn apart_in_earlier(&mut self, review: &Review) -> Vec<Prefix> {
         let (mut apart, mut hits) =
             (self.earlier.apart(review, review.liars()), std::mem::take(&mut self.earlier.hits));

@@ -139,19 +139,6 @@ impl Baseline {
         Some(Self { rows, prior_pps, for_run: Some(whole), holds_from: now, ..Self::none(weight) })
     }
 
-    /// Their [services](crate::forward) have counted as paused so far, unless the judge `was_untold` of those.
-    pub fn add_new_routers(&mut self, present: Self, was_untold: bool, liars: usize) {
-        let (usual_pps, known) = (present.trimmed_pps(liars) + present.paused_pps, self.rows.len());
-        self.rows.extend(present.rows);
-        self.rows.sort_by_key(|row| row.router);
-        self.rows.dedup_by_key(|row| row.router);
-        let paused_pps = (usual_pps - self.trimmed_pps(liars)).max(0.0);
-        let counts = if paused_pps < self.paused_pps { self.rows.len() > known } else { was_untold };
-        if counts {
-            self.paused_pps = paused_pps;
-        }
-    }
-
     pub fn pps_of(&self, router: RouterIndex) -> f32 {
         self.rows.binary_search_by_key(&router, |row| row.router).map_or(0.0, |place| self.rows[place].pps)
     }

@@ -46,8 +46,6 @@ pub struct Lull {
     pub reach_ms: Ms,
     /// How many times more coarsely the witnesses sample than when they showed the flood.
     pub back_off: f32,
-    /// The flood's samples would weigh no more than this in the lull, however far a sender had merged the earlier ones.
-    pub most_weight: f32,
     /// The most that a witness's sample stood for in the lull, if overload thinned it. A test that is behind cannot go by the present.
     pub thinned_weight: f32,
 }
@@ -113,8 +111,8 @@ impl EndTest {
     }
 
     /// How much heard time ends the flood if it has no samples at all.
-    pub fn calm_needed_ms(&self, most_weight: f32, thresholds: Thresholds) -> Ms {
-        self.calm_needed_at_ms(self.weight.min(most_weight), thresholds)
+    pub fn calm_needed_ms(&self, thresholds: Thresholds) -> Ms {
+        self.calm_needed_at_ms(self.weight, thresholds)
     }
 
     /// The same for samples of that weight.
@@ -131,7 +129,7 @@ impl EndTest {
             return Decision::Seen;
         }
         // A router backs off under load, and samples more finely again afterwards.
-        let weight = (self.weight * lull.back_off).min(lull.most_weight).max(lull.thinned_weight);
+        let weight = (self.weight * lull.back_off).max(lull.thinned_weight);
         let haste = if self.sibling_stopped_at.is_some() { END_NATS / JOINT_END_NATS } else { 1.0 };
         let if_flooded = expected + self.ruled_out_pps(thresholds) / weight * heard_s;
         let may_be_thin = is_strong && lull.reach_ms > EDGE_MS && excess_samples > THINNEST_PER_S * heard_s;

@@ -19,8 +19,9 @@ mod tallies;
 mod track;
 mod witnesses;
 
-use branches::prefetch_read_data;
 use std::ops::Range;
+
+use branches::prefetch_read_data;
 
 use floodwatch_model::attack::{Rate, Vector};
 use floodwatch_model::groups::Limits;
@@ -54,8 +55,6 @@ use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, WINDOWS_MS};
 /// How often a steady flood is looked at, and one that is young or fading.
 const STEADY_MS: Ms = 1000;
 const KEEN_MS: Ms = 250;
-/// Most senders have told a new judge of all their services within this long.
-const TOLD_WITHIN_MS: Ms = 60_000;
 
 /// What all of a flood's tracks share.
 pub struct Facts {
@@ -112,18 +111,7 @@ impl<'a> TrackScope<'a> {
         self.facts.policy.thinned(class, self.routers[router].weight)
     }
 
-    fn is_judge(&self) -> bool {
-        self.routers.senders.is_some()
-    }
-
-    /// The weight by which chance leaves gaps between samples of `weight`, if their routers `sampled` at that one.
-    /// A judge's senders merge samples evenly, so their heavy ones leave no long gap by chance.
-    fn unmerged(&self, weight: f32, sampled: f32) -> f32 {
-        if self.is_judge() { weight.min(sampled) } else { weight }
-    }
-
-    /// Whether all but f of the group's routers were heard for most of that time. A judge's senders with nothing to
-    /// forward tell of their progress only every second.
+    /// Whether all but f of the group's routers were heard for most of that time.
     fn has_heard_group(&self, span: Range<Ms>) -> bool {
         let members = self.routers.iter().filter(|(_, router)| self.group.counts(router));
         let unheard =
@@ -258,35 +246,20 @@ impl Flood {
         self.facts.set_limits(limits, routers);
     }
 
-    /// A judge learns a router's baseline only once that router forwards, which may be after the flood was named.
-    pub fn add_baselines_of_new_routers(&mut self, now: Ms, key: &Key, limits: &Limits, routers: &Routers) {
-        let Facts { kind, shape, baseline, .. } = &mut self.facts;
-        let present = Baseline::of(key, &kind.selector, *shape, routers, baseline.shared_weight);
-        let was_untold = baseline.holds_from == LONG_AGO && now < routers.heard_since + TOLD_WITHIN_MS;
-        baseline.add_new_routers(present, was_untold, routers.liars());
-        self.facts.set_limits(limits, routers);
-    }
-
-    pub fn awaited_routers(
-        &self,
-        doubts: impl Fn(RouterIndex) -> bool + Copy,
-    ) -> impl Iterator<Item = RouterIndex> {
-        self.tracks.iter().flat_map(move |track| track.awaited_routers(doubts))
-    }
-
     /// Whether it may have kept a service from ever being learned.
     pub fn hid_usual_traffic(&self) -> bool {
         self.is_key_cold
     }
 
-    /// None unless it knows more than its key may. A judge cannot tell whether its senders have lost their baselines.
+    /// None unless it knows more than its key may.
     pub fn former_baseline(&self, now: Ms, routers: &Routers) -> Option<FormerBaseline> {
-        let is_needed = self.is_key_cold || routers.senders.is_some();
-        (is_needed && !self.is_cold() && self.facts.kind.role != Role::Volume).then(|| FormerBaseline {
-            victim: self.victim(),
-            shape: self.facts.shape,
-            pps: self.facts.baseline.trimmed_pps(routers.liars()),
-            holds_until: now + 2 * LONGEST_WINDOW_MS,
+        (self.is_key_cold && !self.is_cold() && self.facts.kind.role != Role::Volume).then(|| {
+            FormerBaseline {
+                victim: self.victim(),
+                shape: self.facts.shape,
+                pps: self.facts.baseline.trimmed_pps(routers.liars()),
+                holds_until: now + 2 * LONGEST_WINDOW_MS,
+            }
         })
     }
 
@@ -294,12 +267,6 @@ impl Flood {
     pub fn move_to(&mut self, key: &Key, routers: &Routers) {
         (self.key, self.explained_before_pps) =
             (key.prefix, key.usually_explained_pps(self.facts.shape, routers));
-    }
-
-    /// None if it has no run, or began under another owner.
-    pub fn first_seen(&self) -> Option<Ms> {
-        let accounts = self.tracks.iter().filter_map(Track::account);
-        accounts.map(|account| account.first_seen).min().filter(|_| !self.is_adopted)
     }
 
     pub fn victim(&self) -> Prefix {
@@ -407,14 +374,6 @@ impl Flood {
 
     pub fn set_carriers(&mut self, carriers: Vec<RouterIndex>) {
         self.facts.carriers = carriers;
-    }
-
-    pub fn has_carrier(&self, router: RouterIndex) -> bool {
-        self.facts.carriers.contains(&router)
-    }
-
-    pub fn add_carrier(&mut self, router: RouterIndex) {
-        self.facts.carriers.extend((!self.has_carrier(router)).then_some(router));
     }
 
     #[inline]

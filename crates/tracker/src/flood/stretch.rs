@@ -10,7 +10,7 @@ use super::TrackScope;
 use super::ending::calm_needed_ms;
 use super::tallies::Tally;
 use crate::routers::RouterIndex;
-use crate::thresholds::{EDGE_SHARE, LASTING_SHARE_OF_FLOOR, LEAST_HEARD_MS, RISE, SURELY_BEGUN_LIMITS};
+use crate::thresholds::{EDGE_SHARE, LASTING_SHARE_OF_FLOOR, LEAST_HEARD_MS, SURELY_BEGUN_LIMITS};
 use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, SHORTEST_STRETCH_MS, seconds};
 
 pub struct RouterSum {
@@ -222,18 +222,14 @@ impl EdgeSearch<'_> {
         let poisoned = kept.iter().take(loudest).take_while(|sum| sum.baseline_pps > flood_pps).count();
         loud.extend(kept.drain(..poisoned).map(|sum| sum.tally.router));
         loud.sort_unstable();
-        // A judge has a service that has failed over only as a paused one, which must not pass for the flood.
-        let returned_pps = f32::from(scope.is_judge()) * (RISE - 1.0) * scope.facts.baseline.paused_pps;
         let drain_pps = kept.iter().map(|sum| sum.baseline_pps).sum::<f32>()
             + stretch.shared_pps
-            + returned_pps.max(EDGE_SHARE * flood_pps);
+            + EDGE_SHARE * flood_pps;
 
         // No flood is dated from a rate that would not keep it open. Each tracker has logged and learned that differently.
         let lasting_pps = LASTING_SHARE_OF_FLOOR * scope.facts.thresholds().begins_pps;
         let drain_pps = if edge == Edge::First { drain_pps.max(lasting_pps) } else { drain_pps };
         let edge_pps = lasting_pps.max(EDGE_SHARE * flood_pps);
-        let sampled = kept.iter().map(|sum| scope.weight_of(sum.tally.router)).reduce(f32::max);
-        let weight = sampled.map_or(weight, |sampled| scope.unmerged(weight, sampled));
         let pause_packets = edge_pps * seconds(calm_needed_ms(2.0 * edge_pps, weight));
 
         // A twin that had no backlog dates a ramp from one longest window before it passed its limit.

@@ -9,7 +9,7 @@ use floodwatch_rule::trim::{honest_most, trimmed};
 
 use super::account::Account;
 use super::arrears::unbroken_ms;
-use super::ending::{Decision, EndTest, Lull, Thresholds, calm_needed_ms, sure_pps};
+use super::ending::{Decision, EndTest, Lull, Thresholds, sure_pps};
 use super::excuse::RecentRate;
 use super::latest_samples::Mix;
 use super::sizes::{Measurement, size_of_entrances};
@@ -19,7 +19,6 @@ use super::witnesses::{Witness, Witnesses};
 use super::{KEEN_MS, Onset, TrackScope};
 use crate::names::open::stands_out;
 use crate::report::{Report, Reporter};
-use crate::routers::RouterIndex;
 use crate::thresholds::{
     BURST_MS, GRACE_MS, JOINT_END_MS, LASTING_SHARE_OF_FLOOR, LEAST_CALM_MS, LISTED_MS, SILENCE_HOLDS_MS,
 };
@@ -100,13 +99,6 @@ impl Track {
         }
     }
 
-    /// The routers from which it has yet to hear whether the flood goes on, or which it `doubts`.
-    pub fn awaited_routers(&self, doubts: impl Fn(RouterIndex) -> bool) -> impl Iterator<Item = RouterIndex> {
-        let waits = matches!(self.state, State::Adopted(_) | State::Unheard { .. });
-        let witnesses = self.witnesses.rates().take_while(|_| !self.is_quiet());
-        witnesses.map(|(router, _)| router).filter(move |&router| waits || doubts(router))
-    }
-
     pub fn is_newly_adopted(&self, now: Ms) -> bool {
         matches!(self.state, State::Adopted(_)) && now < self.last_seen + LEAST_CALM_MS
     }
@@ -170,34 +162,11 @@ impl Track {
     /// It lies after all that the track has said before.
     fn first_sight(&self, scope: &TrackScope, onset: &Onset) -> Ms {
         let from = self.last_seen.max(self.kept_from).max(onset.seen_at - LATEST_MS);
-        let before = self.after_last_gap(scope, self.heard_part(from.min(onset.seen_at)..onset.seen_at));
+        let before = self.heard_part(from.min(onset.seen_at)..onset.seen_at);
         // A lucky window must not make the rest of a thin flood pass for a trickle before it.
         let pps = sure_pps(onset.pps, onset.samples)
             .max(scope.facts.thresholds().begins_pps * LASTING_SHARE_OF_FLOOR);
         find_edge(Edge::First, scope, before.clone(), self.tallies.within(before), pps, scope.liars)
-    }
-
-    /// A few merged samples of an earlier flood can help a judge to name the next. Over both, the rate is that of a thin
-    /// flood, which may pause. So each heard gap is held against the rate outside it, and the routers' own sampling.
-    fn after_last_gap(&self, scope: &TrackScope, span: Range<Ms>) -> Range<Ms> {
-        if !scope.is_judge() {
-            return span;
-        }
-        let tallies = || self.tallies.within(span.clone());
-        let mut times = Vec::from_iter(tallies().map(|tally| tally.at));
-        times.sort_unstable();
-        let is_calm = |gap: Range<Ms>| {
-            let flooded_ms = (times[times.len() - 1] - times[0] - (gap.end - gap.start)).max(LEAST_CALM_MS);
-            let flood =
-                Stretch::timed(scope, tallies(), |_| flooded_ms).trimmed(scope.liars, seconds(flooded_ms));
-            let sampled = tallies().map(|tally| scope.weight_of(tally.router)).fold(1.0, f32::max);
-            let pps = sure_pps(flood.excess_pps, flood.excess_pps * seconds(flooded_ms) / sampled);
-            let calm_ms = calm_needed_ms(pps.max(1.0) / 2.0, sampled);
-            let mut routers = tallies().map(|tally| &scope.routers[tally.router]);
-            routers.all(|it| !it.is_slow && it.coverage.heard_ms(gap.clone()) >= calm_ms)
-        };
-        let gap = times.windows(2).rfind(|it| it[1] - it[0] >= LEAST_CALM_MS && is_calm(it[0]..it[1]));
-        gap.map_or(span.start, |gap| gap[1] - 1)..span.end
     }
 
     /// Begins a run.
@@ -248,7 +217,6 @@ impl Track {
             self.tested_until = until;
             self.step(scope, reporter);
         }
-        self.notice_lost_pages(scope, reporter);
         let needed_from = match &mut self.state {
             State::Active(account) => {
                 if self.tested_until < account.first_seen + GRACE_MS {
@@ -258,8 +226,8 @@ impl Track {
             }
             State::Quiet if !may_begin => scope.now,
             State::Quiet => self.tested_until.max(scope.routers.all_complete_until - LONGEST_WINDOW_MS),
-            State::Adopted(_) if !scope.is_judge() => LONG_AGO,
-            State::Adopted(_) | State::Unheard { .. } => self.last_seen,
+            State::Adopted(_) => LONG_AGO,
+            State::Unheard { .. } => self.last_seen,
         };
         self.forget_until(
             needed_from.min(self.witnesses.needed_from(scope, self.last_seen)).max(scope.now - 2 * LATEST_MS),
@@ -291,14 +259,12 @@ impl Track {
         let mut stretch = Stretch::new(scope, span.clone(), tallies());
         stretch.sums.retain(|sum| is_heard(&sum.tally));
         let trimmed = stretch.trimmed(loudest, seconds(hearing.heard_ms));
-        let witnesses_weight = self.witnesses.typical_weight(scope);
         let lull = Lull {
             samples: trimmed,
             length_ms: hearing.unbroken_ms,
             heard_ms: hearing.heard_ms,
             reach_ms: stretch.latest(loudest).map_or(0, |at| at - self.last_seen),
             back_off: self.witnesses.back_off(scope),
-            most_weight: scope.unmerged(f32::INFINITY, witnesses_weight).max(trimmed.weight),
             thinned_weight: match span.start < scope.facts.gappy_until {
                 true => f32::INFINITY,
                 false => self.witnesses.thinned_weight_since(scope, span.start),
@@ -374,25 +340,14 @@ impl Track {
                 self.close(scope, self.last_seen..span.end, reporter);
             }
             Decision::Calm => self.close(scope, self.last_seen..span.end, reporter),
-            // A flood's last samples have been merged into too few to be a sight, and would pass for a thin flood.
-            Decision::Undecided
-                if scope.is_judge()
-                    && matches!(self.state, State::Active(_))
-                    && trimmed.weight > 2.0 * witnesses_weight
-                    && (1..=lull.heard_ms - LEAST_CALM_MS).contains(&lull.reach_ms)
-                    && trimmed.excess_pps * lull.heard_ms as f32 >= lasts_pps * lull.reach_ms as f32 =>
-            {
-                self.last_seen += lull.reach_ms
-            }
             Decision::Undecided => self.notice_silence(scope, reporter),
         }
     }
 
-    /// A judge's senders repeat their old samples, and their tapes tell of that time.
     fn begin_before_adoption(&mut self, scope: &TrackScope, reporter: &mut Reporter) -> bool {
         let adopted_at = std::mem::replace(&mut self.last_seen, LONG_AGO);
         let before = self.kept_from.max(adopted_at - LATEST_MS)..adopted_at;
-        let has_begun = !scope.is_judge() && self.try_to_begin_in(scope, before, reporter);
+        let has_begun = self.try_to_begin_in(scope, before, reporter);
         if !has_begun {
             self.last_seen = adopted_at;
         }
@@ -478,21 +433,6 @@ impl Track {
         matches!(self.state, State::Active(_))
             && (is_overdue && !scope.has_heard_group(span.clone())
                 || self.witnesses.are_partly_unheard(scope, span))
-    }
-
-    /// Lost pages hold a judge's watermarks back, so its test would find the silence seconds after the others' calm.
-    fn notice_lost_pages(&mut self, scope: &TrackScope, reporter: &mut Reporter) {
-        if !matches!(self.state, State::Active(_))
-            || scope.now < self.last_seen + LEAST_CALM_MS
-            || !self.witnesses.are_lacking(scope)
-        {
-            return;
-        }
-        let since = self.last_seen..scope.now;
-        let latest = Stretch::new(scope, since.clone(), self.tallies.within(since)).latest(scope.liars);
-        if latest.is_none_or(|at| scope.now >= at + LEAST_CALM_MS) {
-            self.abandon_until(latest.unwrap_or(LONG_AGO), scope, reporter);
-        }
     }
 
     /// Says that the run is no longer heard.
@@ -610,10 +550,9 @@ impl Track {
 
     fn progress(&self, scope: &TrackScope) -> Progress {
         let lag_ms = (scope.now - self.tested_until).clamp(0, 2 * LATEST_MS);
-        let most_weight = if scope.is_judge() { self.witnesses.typical_weight(scope) } else { f32::INFINITY };
         Progress {
             last_seen: self.last_seen,
-            end_delay_ms: (self.test.calm_needed_ms(most_weight, self.thresholds(scope)) + lag_ms)
+            end_delay_ms: (self.test.calm_needed_ms(self.thresholds(scope)) + lag_ms)
                 .max(self.earliest_end(scope) - self.last_seen),
         }
     }

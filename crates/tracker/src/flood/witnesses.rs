@@ -176,12 +176,6 @@ impl Witnesses {
         self.covered_ms(scope, span.clone()).is_some_and(|heard_ms| heard_ms < span.end - span.start)
     }
 
-    /// Whether a judge lacks pages of more than f of them, though they are prompt.
-    pub fn are_lacking(&self, scope: &TrackScope) -> bool {
-        let routers = self.list.iter().map(|witness| &scope.routers[witness.router]);
-        routers.filter(|it| it.coverage.lacks_pages && !it.is_slow).count() > scope.liars
-    }
-
     pub fn has_any_departed(&self, scope: &TrackScope) -> bool {
         self.list.iter().any(|witness| scope.routers[witness.router].standing == Standing::Departed)
     }

@@ -91,13 +91,10 @@ impl Key {
         let others = self.traffic_beside(growing, routers);
         let shared_ms = exposure_ms.min(routers.exposure_ms());
         let shared_gain = Gain::new(heard_ms, shared_ms);
-        // A sender that no judge answers distrusts all of a key's routers, and they add nothing to what is shared.
-        let trusted =
-            if routers.are_forwarded { 1.0 - distrusted.len() as f32 / routers.len() as f32 } else { 1.0 };
-        // Nor do routers that are silent or behind, so their part of it must not fade meanwhile.
+        // Routers that are silent or behind add nothing to what is shared, so their part of it must not fade meanwhile.
         let heard =
             (routers.mean_learnable_since(since) as f32 / shared_ms.clamp(1, MEMORY_MS) as f32).min(1.0);
-        self.fade_shared(shared_gain.replaced * trusted, heard * trusted, claimed);
+        self.fade_shared(shared_gain.replaced, heard, claimed);
         let (learned, shared) = self.learn_rows(now, routers, room, claimed, learnable_until, gain_of);
         self.learn_shared(shared, routers, shared_gain);
         self.pool_seldom_rows(learned, routers, &terms.groups, shared_gain);
@@ -125,8 +122,7 @@ impl Key {
             level.usual() >= NEGLIGIBLE_SURPLUS_PER_S * sample(slot)
                 && routers[router].standing != Standing::Departed
         });
-        // A sender may hear no more routers than may lie. Its judge trims what it is told.
-        let liars = routers.liars().min(routers.len() / 2);
+        let liars = routers.liars();
         baselines.share(additions.into_sums(), liars, |slot| gain.per_unit * sample(slot));
         for (&(_, slot), level) in &mut baselines.surpluses.0 {
             if level.usual() >= SELDOM_PER_S * sample(slot) {
@@ -216,9 +212,7 @@ impl Key {
             }
             Some(Learned { row, samples: own.len() })
         };
-        let is_kept =
-            |it: &Learned| routers.are_whole_cell() || routers[it.row.router].standing != Standing::Departed;
-        learned.extend(std::iter::from_fn(next).filter(is_kept));
+        learned.extend(std::iter::from_fn(next));
         (learned, shared)
     }
 

@@ -34,15 +34,6 @@ impl Log {
         ring.insert(ring.len(), entry);
     }
 
-    /// For a sample that has been forwarded. It may have been prompt at its sender, and old by now.
-    pub fn insert(&mut self, now: Ms, entry: Entry, is_late: bool, room: &mut MemoryQuota) {
-        if is_late || now <= entry.at + PROMPT_MS {
-            return self.push(entry, is_late, room);
-        }
-        room.hold_entry(entry.router);
-        self.prompt.insert(self.prompt.count_until(entry.at), entry);
-    }
-
     pub fn iter(&self) -> impl Iterator<Item = Entry> + Clone {
         self.prompt.iter().chain(self.late().iter())
     }

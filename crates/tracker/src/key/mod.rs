@@ -61,8 +61,6 @@ pub struct Key {
     pub stale_classes: ClassSet,
     /// A key with a flood in it is free.
     pub charged_to: Option<Payer>,
-    /// Whether its samples pass from a sender to a judge. Both ends keep such a key.
-    pub is_forwarded: bool,
     pub gauges: Gauges,
     pub rise: Rise,
     pub baselines: Baselines,
@@ -89,7 +87,6 @@ impl Key {
             prefix,
             stale_classes: ClassSet::default(),
             charged_to: None,
-            is_forwarded: false,
             gauges: Gauges::default(),
             rise: Rise::default(),
             baselines,
@@ -143,14 +140,9 @@ impl Key {
             && self.baselines.cold_classes(routers).is_none_or(|it| (it.classes & classes).is_empty())
     }
 
-    /// Whether it is a host whose samples all come to this tracker.
-    pub fn is_own_host(&self, routers: &Routers) -> bool {
-        self.prefix.is_host() && routers.are_whole_cell()
-    }
-
     /// From when it is to be weighed as of each sample. None if its rise is not weighed in that way.
     pub fn moments_from(&self, routers: &Routers) -> Option<Ms> {
-        let has_moments = self.is_own_host(routers)
+        let has_moments = self.prefix.is_host()
             && !(self.rise.classes & ClassSet::NEVER_LEARNED).is_empty()
             && self.log.prompt().len() <= MOST_SAMPLES_FOR_MOMENTS
             && (self.log.late().is_empty() || self.has_only_a_backlog(routers));
@@ -183,16 +175,6 @@ impl Key {
         self.claims.reserve_exact(1);
         self.claims.push(claim);
         self.claims.sort_by_key(|claim| (!claim.selector.victim.length(), claim.role));
-    }
-
-    /// A judge needs hundreds of samples to name a carpet of TCP, and one sender's few cannot tell whether this is one.
-    pub fn forwards_a_thinned_rise(&self, routers: &Routers) -> bool {
-        self.is_forwarded
-            && !self.prefix.is_host()
-            && self.is_warm(routers)
-            && [Class::Ack, Class::Bulk, Class::Request]
-                .into_iter()
-                .any(|class| self.rise.forwarded.1.has(class))
     }
 
     /// A pause that a window could span counts as fine too, which can only raise what is expected.

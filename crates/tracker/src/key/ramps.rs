@@ -5,9 +5,6 @@
 //! shapes that no service has, the allowance is so small that a ramp is named at the floor. For the others it is the ceiling.
 //! Twins that have heard different parts of a ramp would still differ by that allowance. So a host whose samples are
 //! fine enough learns no such growth, and has a constant least baseline instead.
-//!
-//! A sender that hears a part of a cell cannot add up its growth. It holds each router to a part of the allowance, which
-//! only makes it forward the key. The judge is given the plain levels, and caps those as a whole.
 
 use floodwatch_model::groups::Limits;
 use floodwatch_model::shape::{Class, Shape, Size};
@@ -16,15 +13,10 @@ use floodwatch_rule::tiers::{self, Demand};
 use floodwatch_rule::trim::trimmed;
 
 use super::Key;
-use crate::baseline::Row;
 use crate::baseline::level::Level;
 use crate::classes::ClassSet;
 use crate::routers::Routers;
 use crate::thresholds::{LEAST_BASELINE_SHARE, RISE, THINNEST_PER_S};
-
-/// A router whose keys are forwarded has an even part of the allowance, as if its cell had at most so many. With less,
-/// it would forward every small new service for two days.
-const MOST_PARTS: usize = 16;
 
 /// The least baseline of a host whose floor gives so many samples a second. The samples that any flood needs are left
 /// out, since a coarse router has none to spare.
@@ -35,9 +27,6 @@ pub fn least_baseline_per_s(floor_per_s: f32) -> f32 {
 impl Key {
     /// Works out the figures that the rule uses from the levels.
     pub(super) fn cap_ramps(&mut self, routers: &Routers, limits: &Limits) {
-        if routers.are_forwarded {
-            return self.cap_each_router(routers, limits);
-        }
         let policy = self.policy();
         let mut growth_pps = Class::ALL.map(|class| {
             growth(class, self.baselines.shared[class as usize].pool)
@@ -67,29 +56,9 @@ impl Key {
         }
     }
 
-    fn cap_each_router(&mut self, routers: &Routers, limits: &Limits) {
-        let parts = routers.roster.clamp(1, MOST_PARTS) as f32;
-        let allowed_pps = Class::ALL.map(|class| self.allowed_growth_pps(class, limits) / parts);
-        for own in self.baselines.rows.chunk_by_mut(|one, next| one.router == next.router) {
-            for place in 0..own.len() {
-                let Row { class, level, .. } = own[place];
-                let mut uncounted_pps = (growth(class, level) - allowed_pps[class as usize]).max(0.0);
-                if uncounted_pps > 0.0 {
-                    let explained_by = explained_by(shape_of(class));
-                    let explained = own.iter().map(|row| row.level.recent * explained_by[row.class as usize]);
-                    uncounted_pps = uncounted_pps.min(growth(class, level) - explained.sum::<f32>()).max(0.0);
-                }
-                own[place].baseline_pps = usual(class, level) - uncounted_pps;
-            }
-        }
-        for (class, shared) in Class::ALL.into_iter().zip(&mut self.baselines.shared) {
-            shared.pool_baseline = usual(class, shared.pool);
-        }
-    }
-
     /// Whether the host's least baseline has half of its share even with long packets, and so needs no allowance.
     pub fn has_ample_least_baseline(&self, class: Class, routers: &Routers, limits: &Limits) -> bool {
-        ClassSet::NEVER_LEARNED.has(class) && self.is_own_host(routers) && {
+        ClassSet::NEVER_LEARNED.has(class) && self.prefix.is_host() && {
             let floor_pps = self.in_pps(class, tiers::floor(self.prefix.into(), limits));
             floor_pps / routers.typical_weight >= 2.0 * THINNEST_PER_S
         }

@@ -91,8 +91,6 @@ pub struct Rise {
     pub unconfirmed: Option<Unconfirmed>,
     next_search_at: Ms,
     pub naming: Naming,
-    /// When it was last found worth forwarding, and in which classes.
-    pub forwarded: (Ms, ClassSet),
 }
 
 impl Default for Rise {
@@ -124,7 +122,6 @@ impl Default for Rise {
             unconfirmed: None,
             next_search_at: LONG_AGO,
             naming: Naming::default(),
-            forwarded: (LONG_AGO, ClassSet::default()),
         }
     }
 }

@@ -97,7 +97,7 @@ impl Weighing<'_> {
             return self.now - unseen_ms;
         }
         let is_marginal = self.key.log.len() < THIN_SAMPLES || self.key.rise.fills_all_windows(self.now);
-        if !is_marginal || self.routers.senders.is_some() {
+        if !is_marginal {
             return self.now;
         }
         let lately = self.now - POLL_LAG_MS..=self.now;
@@ -111,7 +111,6 @@ impl Weighing<'_> {
         !self.key.rise.has_late_news
             && self.attacks.is_empty()
             && self.is_warm()
-            && self.routers.senders.is_none()
             && self.key.log.late().iter().all(|entry| self.routers[entry.router].is_prompt(self.now))
     }
 

@@ -38,17 +38,13 @@ pub fn find<'a>(block: &Evidence<'a>, demand: &Demand, outcome: &mut Outcome) ->
     let division = divide(block, demand);
     outcome.wants_finer_samples |= block.clone().unexcused().is_worth_finer_samples(demand);
     if division.is_close {
-        outcome.wants_finer_samples |=
-            division.is_thin && window.of.is_warm() && window.of.routers.senders.is_none();
+        outcome.wants_finer_samples |= division.is_thin && window.of.is_warm();
         outcome.fall_short(window, UNDECIDED_SHORTFALL_SHARE);
     }
     division.undecided.into_iter().for_each(|open| outcome.undecided.get_or_insert_default().extend(open));
 
     let class = sieve::classes(block.shape())[0];
-    let quiet_areas: Vec<_> = match window.of.routers.senders {
-        Some(_) => key.baselines.areas.quiet(class).map(|(areas, _)| areas).collect(),
-        None => key.gauges.risen_areas(window.of.now, class).collect(),
-    };
+    let quiet_areas = Vec::from_iter(key.gauges.risen_areas(window.of.now, class));
     // While the whole block stands out, its own names are the better ones.
     let stands = |it: &Evidence| it.stands(Trust { loudest: window.liars, liars: window.liars }, demand);
     if quiet_areas.is_empty() || stands(block) || division.carpets.iter().any(stands) {

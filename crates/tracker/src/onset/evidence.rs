@@ -390,7 +390,7 @@ impl<'a> Evidence<'a> {
             |it: &RouterEvidence| weighing.key.baselines.learned_ms(it.own.index, weighing.routers);
         let is_young =
             |it: &RouterEvidence| it.samples > 0.0 && it.own.is_warm && exposure_ms(it) < YOUNG_BASELINE_MS;
-        if weighing.routers.senders.is_some() || !self.routers.iter().any(is_young) {
+        if !self.routers.iter().any(is_young) {
             return weighing.doubt_per_s();
         }
         let doubted = self.sum(liars, |it| it.samples * doubt_per_s(exposure_ms(it)));
@@ -456,18 +456,7 @@ impl<'a> Evidence<'a> {
     pub fn rise_nats(&self, Trust { loudest, liars }: Trust) -> f32 {
         let counts =
             self.routers.iter().map(|router| Count { samples: router.samples, expected: router.expected });
-        rise_nats(counts, self.shared_expected, loudest, liars) - self.selection_nats(loudest)
-    }
-
-    /// A judge hears only the senders at which the key has risen, and among many some always have by chance. So the
-    /// evidence must also outweigh the number of ways to pick k of n senders, which is under (e n / k)^k and under 2^n.
-    fn selection_nats(&self, loudest: usize) -> f32 {
-        let Some(senders) = self.window.of.routers.senders else { return 0.0 };
-        let guarding = self.window.group.guarding().len();
-        let senders = if guarding > 0 { senders.min(guarding) } else { senders };
-        let showing = self.routers.iter().filter(|router| router.samples > 0.0).count();
-        let (senders, picked) = (senders as f32, showing.saturating_sub(loudest).min(senders).max(1) as f32);
-        (picked * (1.0 + (senders / picked).ln())).min(senders * std::f32::consts::LN_2)
+        rise_nats(counts, self.shared_expected, loudest, liars)
     }
 
     /// How many samples nothing explains, to the nearest whole one.
@@ -499,7 +488,7 @@ impl<'a> Evidence<'a> {
             self.shape(),
             Shape::Only(Class::Ack | Class::Bulk) | Shape::OneSize(Class::Ack | Class::Request, _)
         );
-        is_thinned && !self.victim.is_host() && weighing.is_warm() && weighing.routers.senders.is_none() && {
+        is_thinned && !self.victim.is_host() && weighing.is_warm() && {
             let samples = self.sum(liars, |router| router.samples);
             self.unexplained(Trust { loudest: liars, liars }, demand) >= PROMISING_SAMPLES.max(samples / 2.0)
         }

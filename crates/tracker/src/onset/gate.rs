@@ -61,8 +61,7 @@ impl Weighing<'_> {
     /// For each group, the risen classes that could be a flood in each of the first `windows`.
     pub(super) fn candidates(&self, anchor: &Anchor, windows: usize) -> Vec<ByWindow<ClassSet>> {
         let Self { now, key, routers, terms, .. } = *self;
-        // Forwarded samples are thinned, so they can be fewer than the baseline's even in a flood.
-        let has_baseline = self.is_warm() && routers.senders.is_none();
+        let has_baseline = self.is_warm();
         let (mut totals, mut recent, mut loud) =
             (Totals::default(), ClassSet::default(), LoudSamples::default());
         let quiet = key.rise.classes.iter().flat_map(|class| key.gauges.risen_areas(now, class));

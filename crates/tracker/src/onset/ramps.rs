@@ -23,10 +23,7 @@ impl Evidence<'_> {
     /// baselines count only by their sum, and that is raised to a constant. Liars can only bring the learned baselines back.
     pub fn with_least_baseline(mut self) -> Self {
         let Window { of: weighing, liars, .. } = *self.window;
-        if !(weighing.key.is_own_host(weighing.routers)
-            && weighing.is_warm()
-            && tiers::is_never_learned(self.shape()))
-        {
+        if !(weighing.key.prefix.is_host() && weighing.is_warm() && tiers::is_never_learned(self.shape())) {
             return self;
         }
         let floor = tiers::floor(self.victim.into(), &weighing.terms.limits);
@@ -72,15 +69,13 @@ impl Evidence<'_> {
             let missing_ms = coverage.silent_ms(span.clone()).max(learnable_until - span.start);
             !coverage.was_heard_at(span.start) || missing_ms > HALF_MS / 2
         };
-        // A judge is sent whole windows, however lately it has begun to listen.
-        self.window.of.routers.senders.is_none()
-            && self.sum(loudest, |it| f32::from(is_lacking(it)) * it.samples)
-                > self.sum(loudest, |it| it.samples) / 2.0
+        self.sum(loudest, |it| f32::from(is_lacking(it)) * it.samples)
+            > self.sum(loudest, |it| it.samples) / 2.0
     }
 
     /// Whether it has grown beyond chance within the longest window. None if that is not known.
     pub fn has_grown(&self, loudest: usize) -> Option<bool> {
-        (self.window.of.routers.senders.is_none() && !self.lacks_its_past(loudest)).then(|| {
+        (!self.lacks_its_past(loudest)).then(|| {
             let [newer, older] = self.halves(self.window.group, loudest);
             newer > RISE * older && difference_nats(newer, older, 1.0) >= GROWTH_NATS
         })

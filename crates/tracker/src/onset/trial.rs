@@ -51,9 +51,7 @@ impl Evidence<'_> {
     /// them. So there the baseline counts as the few samples that it is made of, and not as a known rate.
     fn outweighs_a_lull(&self, loudest: usize, demand: &Demand) -> bool {
         let of = self.window.of;
-        // A judge does not know from how much time its senders have learned.
-        if of.routers.senders.is_some()
-            || !of.is_warm()
+        if !of.is_warm()
             || tiers::presumed(self.shape(), self.victim.into(), &of.terms.limits).pps.is_finite()
         {
             return true;

@@ -2,7 +2,6 @@
 //! to each block around that: into the log if the key is followed, and else into the counters that pick keys.
 
 use super::table::KeyId;
-use super::tap::Tapped;
 use super::{Context, Shard};
 use crate::chance::Digest;
 use crate::intake::{Entry, Observation};
@@ -111,9 +110,7 @@ impl Shard {
     #[inline]
     fn ends_at_host(&self, host: &Step, observation: &Observation) -> bool {
         let is_claimed = |id| self.keys[id].claims.iter().any(|claim| claim.takes(&observation.entry));
-        !self.floods.is_empty()
-            && observation.listed.forwarded_share.is_none()
-            && host.key.is_some_and(is_claimed)
+        !self.floods.is_empty() && host.key.is_some_and(is_claimed)
     }
 
     /// A sample reaches its flood's tallies through a claim, the flood and its tracks, so each gets a pass.
@@ -133,12 +130,8 @@ impl Shard {
     fn count_one(&mut self, context: Context, observation: &Observation, mut path: &[Step]) {
         let entry = &observation.entry;
         let is_late = observation.is_slow || entry.at < context.now - PROMPT_MS;
-        if observation.listed.forwarded_share.is_some() {
-            self.tap(context, observation, path, is_late);
-        }
         let mut claims = path.iter().filter_map(|step| step.key).flat_map(|id| &self.keys[id].claims);
         if let Some(&claim) = claims.find(|claim| claim.takes(entry))
-            && context.listings.duty.names_floods()
             && !self.floods.lets_pass(context.now, &claim, entry)
         {
             if let Some(flood) = claim.flood() {
@@ -169,20 +162,6 @@ impl Shard {
             {
                 self.log(context, id, step.digest, entry, is_late);
             }
-        }
-    }
-
-    fn tap(&mut self, context: Context, observation: &Observation, path: &[Step], is_late: bool) {
-        let mut narrower_flood = None;
-        for (step, key) in path.iter().filter_map(|step| Some((step, &self.keys[step.key?]))) {
-            let claim = key.claims.iter().position(|claim| claim.selector.selects(&observation.entry));
-            let flood = narrower_flood.or(claim.map(|place| (place + 1) as u8));
-            let tapped = |entry| Tapped::Sample { key: step.digest, entry, is_late, flood };
-            let is_sent = |entry: &Entry| key.is_forwarded && !key.is_of_an_annex(entry, context.routers);
-            let entry =
-                if context.now < key.fine.end { Some(observation.entry) } else { step.entry(observation) };
-            self.tapped.extend(entry.filter(is_sent).map(tapped));
-            narrower_flood = flood.and(Some(0));
         }
     }
 

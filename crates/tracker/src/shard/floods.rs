@@ -64,11 +64,7 @@ impl Shard {
             finding.age_ms = 0;
         }
         // A backlog that has been weighed and held no flood is one no longer.
-        let is_news = |entry: &Entry| {
-            key.rise.has_late_news
-                || context.routers[entry.router].is_slow
-                || context.routers.senders.is_some()
-        };
+        let is_news = |entry: &Entry| key.rise.has_late_news || context.routers[entry.router].is_slow;
         let backlog = key.log.late().iter().filter(|it| selector.selects(it) && is_news(it));
         let backlog_from = backlog.map(|it| it.at).min().filter(|_| !finding.is_earliest);
         let ranges = key.rise.naming.fringes.iter().filter(|it| it.lasts);
@@ -77,11 +73,10 @@ impl Shard {
         carpet.moved_at = swept.map_or(LONG_AGO, |_| context.now);
         // How much more the log holds depends on when the key last learned, which must not date a ramp.
         // Nor must the moment of this weighing, so the time is counted back from the flood's latest sample.
-        let from = match (context.routers.senders, backlog_from) {
-            (Some(_), _) => LONG_AGO,
+        let from = match backlog_from {
             _ if finding.is_earliest => context.now - finding.age_ms - LONGEST_WINDOW_MS + PROMPT_MS,
-            (None, None) => context.now - LONGEST_WINDOW_MS + (PROMPT_MS - finding.age_ms).max(0),
-            (None, Some(at)) => Ms::min(context.now - LONGEST_WINDOW_MS, at - RECENT_MS),
+            None => context.now - LONGEST_WINDOW_MS + (PROMPT_MS - finding.age_ms).max(0),
+            Some(at) => Ms::min(context.now - LONGEST_WINDOW_MS, at - RECENT_MS),
         } - key.rise.waited_ms(context.now);
         let mut lengths = Lengths::default();
         key.log.take(&mut self.room, |entry| {
@@ -136,8 +131,7 @@ impl Shard {
         let Some(prefix) = victim.narrowest_key(terms.listed.length) else { return };
         // Calm in one part of a guard says nothing of the whole.
         let is_whole = group.guarding().iter().all(|&vantage| context.routers.index_of(vantage).is_some());
-        let decides = is_whole && context.listings.duty.names_floods();
-        if !decides || !context.routers.iter().any(|(_, router)| group.counts(router)) {
+        if !is_whole || !context.routers.iter().any(|(_, router)| group.counts(router)) {
             return;
         }
         let id = self.keys.find(prefix).unwrap_or_else(|| self.follow(context, prefix, terms.listed));
@@ -346,12 +340,6 @@ impl Shard {
         if flood.hid_usual_traffic() {
             self.relearn(context, flood.key, flood.facts.kind.selector);
         }
-    }
-
-    /// Whether a judge has given some of the address's samples to a flood, as late as `time`.
-    pub fn was_flooded(&self, address: u128, listed_length: u8, time: Ms) -> bool {
-        let mut claims = self.keys.on_path(address, listed_length).flat_map(|id| &self.keys[id].claims);
-        claims.any(|claim| claim.reaches(time) && claim.selector.victim.has(address))
     }
 
     /// Whether the address is a victim now, or lies in one.

@@ -6,7 +6,6 @@
 
 mod agenda;
 mod counting;
-mod fed;
 mod floods;
 pub mod haste;
 mod host_history;
@@ -19,7 +18,6 @@ mod relisting;
 mod reviews;
 mod sweeps;
 pub mod table;
-pub mod tap;
 mod unlearning;
 pub mod unwatched;
 mod upkeep;
@@ -32,7 +30,6 @@ use self::haste::Signs;
 use self::open_floods::OpenFloods;
 use self::picking::Unfollowed;
 use self::table::{KeyId, KeyTable};
-use self::tap::Tapped;
 use self::workload::{Budget, Workload};
 use crate::calm::Doubts;
 use crate::intake::Observation;
@@ -41,7 +38,7 @@ use crate::listings::Listings;
 use crate::report::{Report, Reporter};
 use crate::room::{MemoryQuota, Payer, Usage};
 use crate::routers::Routers;
-use crate::time::{LONG_AGO, Ms};
+use crate::time::Ms;
 
 /// So many samples are counted together.
 const BATCH: usize = 128;
@@ -71,12 +68,6 @@ pub struct Shard {
     pub doubts: Doubts,
     pub signs: Signs,
     workload: Workload,
-    /// What the forwarder has yet to take.
-    pub tapped: Vec<Tapped>,
-    /// By then a key that can be forwarded will have learned again, if there still is one.
-    forwardable_until: Ms,
-    /// When the tracker last woke from a stall.
-    pub woke_at: Ms,
 }
 
 impl Shard {
@@ -95,9 +86,6 @@ impl Shard {
             doubts: Doubts::default(),
             signs: Signs::default(),
             workload: Workload::default(),
-            tapped: Vec::new(),
-            forwardable_until: LONG_AGO,
-            woke_at: LONG_AGO,
         }
     }
 

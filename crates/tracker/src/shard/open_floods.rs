@@ -153,13 +153,6 @@ impl OpenFloods {
         }
     }
 
-    /// Whether the claim is a carpet's, which leaves this sample to the keys for now.
-    #[inline]
-    pub fn is_released(&self, now: Ms, claim: &Claim, entry: &Entry) -> bool {
-        let carpet = claim.flood().and_then(|id| self.carpet(id));
-        carpet.is_some_and(|carpet| carpet.has_released(now, entry.destination))
-    }
-
     /// The same for a new sample, which the carpet then notes as left over.
     #[inline]
     pub fn lets_pass(&mut self, now: Ms, claim: &Claim, entry: &Entry) -> bool {

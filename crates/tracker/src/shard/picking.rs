@@ -59,10 +59,7 @@ impl Shard {
         let prefix = Prefix::new(entry.destination, length);
         let share = listed.policy(prefix).pick_share(entry.class, entry.weight, entry.length);
         let count = self.unfollowed.picker.add(digest, entry.class, share);
-        let is_kept = prefix.is_host()
-            && HostHistory::keeps(entry.class)
-            && !is_slow
-            && context.routers.are_whole_cell();
+        let is_kept = prefix.is_host() && HostHistory::keeps(entry.class) && !is_slow;
         if count.is_none() && !is_kept {
             return None;
         }

@@ -17,8 +17,7 @@ impl Shards {
         let mut changes = former.changes(context.listings);
         // A wider row goes first, since a block takes its part of those around it before it takes in narrower ones.
         changes.sort_unstable();
-        // A judge's keys are as cold as their senders say.
-        for &prefix in changes.iter().filter(|_| context.listings.duty.senders().is_none()) {
+        for &prefix in &changes {
             match (former.listed(prefix), context.listings.listed(prefix)) {
                 (None, Some(_)) => self.watch(context, prefix, former),
                 (Some(before), Some(listed)) => self

@@ -8,9 +8,7 @@ use super::{Context, Shard};
 use crate::carpets::open::{OpenCarpet, Review};
 use crate::carpets::{baseline_around, fringes_of};
 use crate::claim::{Claim, FloodId, Role};
-use crate::classes::ClassSet;
 use crate::flood::Flood;
-use crate::group::Group;
 use crate::intake::Entry;
 use crate::key::Key;
 use crate::key::edges::{Side, beyond_edges};
@@ -75,7 +73,7 @@ impl Shard {
         let floods = blocks.into_iter().flatten().flat_map(|block| self.keys[block].floods());
         let mut around =
             floods.map(|flood| &self.floods[flood]).filter(|it| it.victim().contains(key.prefix));
-        let is_cold = !key.is_warm(context.routers) || !key.baselines.relearning_routers.is_empty();
+        let is_cold = !key.is_warm(context.routers);
         let known = is_cold.then(|| around.find_map(baseline_around));
         drop(around);
         self.keys[id].rise.naming.baseline_around = known.flatten();
@@ -250,12 +248,6 @@ impl Shard {
             let hosts = carpet.loud_hosts(&Review { group, ..review }, group.liars(routers));
             carpet.release(now, hosts);
         }
-        // A guard's other routers are heard elsewhere, so one here may be all that its judge lacks.
-        let is_forwarded = listings.listed(victim).is_some_and(|it| it.forwarded_share.is_some());
-        let loud = is_forwarded.then(|| carpet.loud_hosts(&Review { group: &Group::Cell, ..review }, 0));
-        let for_judges =
-            Vec::from_iter(loud.into_iter().flatten().filter_map(|it| Some((it, carpet.router_of(it)?))));
-        let classes = flood.facts.kind.selector.classes;
         let mut held = carpet.review(&review);
         let work = held.len();
         held.retain(|observation| {
@@ -265,20 +257,7 @@ impl Shard {
             }
             is_released
         });
-        if listings.duty.senders().is_some() {
-            // A judge's narrower keys are sent their own copies.
-            let key = self.keys.find(flood.key).expect("a key is kept while it has a flood");
-            held.iter().for_each(|it| _ = self.feed(context, key, it.entry, it.is_slow, ClassSet::ALL));
-        } else {
-            // They have been forwarded already, if they are to be.
-            held.iter_mut().for_each(|observation| observation.listed.forwarded_share = None);
-            self.count(context, &held);
-        }
-        for (host, router) in for_judges {
-            if self.open_key(context, host, router).is_some() {
-                self.tap_on_demand(context, host, classes);
-            }
-        }
+        self.count(context, &held);
         work
     }
 }

@@ -23,7 +23,7 @@ impl Shard {
         };
         let key = &self.keys[id];
         let knows_the_past = now - LONGEST_WINDOW_MS - key.baselines.exposure_ms + WARM_MS <= began;
-        if knows_the_past || !key.is_warm(routers) || routers.senders.is_some() {
+        if knows_the_past || !key.is_warm(routers) {
             return;
         }
         let facts = Flood::like(handover, victim, key, &terms, routers).facts;

@@ -17,8 +17,6 @@ use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms, PROMPT_MS};
 
 /// How often a young key learns. An old one changes slowly, and learns half as often.
 const LEARN_EVERY_MS: Ms = 3000;
-/// A sender has put the samples of a stall on its tape this long after it woke.
-const TAPED_WITHIN_MS: Ms = 1000;
 /// What it costs to look at a key, in samples.
 const LEAST_WORK: usize = 32;
 
@@ -39,13 +37,7 @@ impl Shard {
 
     pub(super) fn learn_next(&mut self, context: Context, reporter: &mut Reporter) -> Option<usize> {
         let Context { now, day, routers, listings } = context;
-        let (due, id) = self.to_learn.take_due(now)?;
-        // A stall's tape must get the baselines from before its floods.
-        let may_be_taped = |key: &Key| key.listed.forwarded_share.is_some() && !key.rise.is_over(now);
-        if due < self.woke_at + TAPED_WITHIN_MS && may_be_taped(&self.keys[id]) {
-            self.to_learn.add(self.woke_at + TAPED_WITHIN_MS, id);
-            return Some(LEAST_WORK);
-        }
+        let (_, id) = self.to_learn.take_due(now)?;
         let mut work = LEAST_WORK + self.drop_claimed_samples(now, id);
         // A flood that has waited this long must not become its own baseline.
         if self.keys[id].rise.waited_ms(now) > PROMPT_MS {
@@ -72,13 +64,8 @@ impl Shard {
         let terms = listings
             .terms(key.prefix)
             .filter(|it| key.prefix.narrowest_key(it.listed.length) == Some(key.prefix));
-        if listings.duty.senders().is_some() {
-            self.forget_old_samples(context, id);
-        } else if let Some(terms) = &terms {
+        if let Some(terms) = &terms {
             let held = key.log.len();
-            if terms.listed.forwarded_share.is_some() {
-                self.forwardable_until = now + 3 * LEARN_EVERY_MS;
-            }
             key.baselines.set_day(day);
             key.learn(now, routers, terms, claimed, &mut self.room);
             work += held - key.log.len() + key.baselines.rows.len();
@@ -88,7 +75,6 @@ impl Shard {
         }
         let key = &mut self.keys[id];
         let is_in_use = !key.claims.is_empty()
-            || key.is_forwarded
             || !key.rise.is_over(now)
             || !key.annexes.is_empty()
             || key.baselines.cold_classes(routers).is_some();
@@ -99,11 +85,6 @@ impl Shard {
             false => self.schedule_learning(context, id),
         }
         Some(work)
-    }
-
-    /// Whether it follows any key that would be forwarded if it rose.
-    pub fn may_forward(&self, now: Ms) -> bool {
-        now < self.forwardable_until
     }
 
     fn give_up(&mut self, context: Context, id: KeyId) {
@@ -148,7 +129,7 @@ impl Shard {
 
 /// Whether its row has lately been [removed](crate::removals).
 fn awaits_its_row(key: &mut Key, Context { now, listings, .. }: Context) -> bool {
-    let is_unlisted = listings.duty.senders().is_none() && listings.is_outside(key.prefix);
+    let is_unlisted = listings.is_outside(key.prefix);
     key.unlisted_at = is_unlisted.then(|| key.unlisted_at.unwrap_or(now));
     key.unlisted_at.is_some_and(|at| now < at + REMOVED_ROW_MS)
 }

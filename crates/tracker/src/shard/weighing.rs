@@ -37,8 +37,6 @@ const UNHURRIED_REST_MS: Ms = 100;
 const FINE_MS: Ms = 4000;
 /// How often a carpet asks whether the block around it has decided.
 const UNDECIDED_REST_MS: Ms = 10;
-/// Within this long, even a sender that is short of pages has sent each flooded block's samples twice.
-const CATCHING_UP_MS: Ms = 350;
 const UNCONFIRMED_EVERY_MS: Ms = 1000;
 /// Liars alone can make the search for one costly, so it rests for a millisecond for every so many samples.
 const WORK_PER_SEARCH_MS: usize = 8;
@@ -65,20 +63,6 @@ impl Shard {
             return 1;
         };
         let (mut work, mut has_asked_blocks) = (0, false);
-        if terms.listed.forwarded_share.is_some() {
-            work += self.tap_if_risen(context, id, &terms, windows);
-        }
-        if !listings.duty.names_floods() {
-            let wants_finer_samples = self.keys[id].forwards_a_thinned_rise(routers);
-            self.conclude(
-                context,
-                id,
-                windows,
-                Outcome { work, wants_finer_samples, ..Outcome::default() },
-                reporter,
-            );
-            return work;
-        }
         self.note_carpets_within(id);
         self.note_baseline_around(context, id);
         self.note_releases(now, id);
@@ -105,9 +89,6 @@ impl Shard {
                 self.weigh_again_at(now, now + UNDECIDED_REST_MS, id);
                 return work;
             }
-            if self.wait_for_wider_excerpts(context, id, &outcome.confirmed[0]) {
-                return work;
-            }
             if !std::mem::replace(&mut has_asked_blocks, true)
                 && !self.is_lone_host(id, &outcome.confirmed[0], routers)
             {
@@ -124,30 +105,6 @@ impl Shard {
                 self.begin(context, id, &terms, finding, reporter);
             }
         }
-    }
-
-    /// A judge that first hears a carpet seconds late is sent each of its hosts and blocks, in no order, and any of them
-    /// passes the rule at once. So they wait for the whole.
-    fn wait_for_wider_excerpts(
-        &mut self,
-        Context { now, routers, .. }: Context,
-        id: KeyId,
-        finding: &Finding,
-    ) -> bool {
-        let (key, selector, until) =
-            (&self.keys[id], finding.kind.selector, routers.heard_since + CATCHING_UP_MS);
-        let stands_apart = || {
-            self.keys.narrowest_around(key.prefix, key.listed.length).is_some()
-                && self.is_lone_host(id, finding, routers)
-        };
-        let is_old =
-            || key.log.iter().any(|it| it.at + CATCHING_UP_MS < routers.heard_since && selector.selects(&it));
-        let waits = now < until && is_old() && !stands_apart();
-        if waits {
-            self.doubts.be_blind_until(until);
-            self.weigh_again_at(now, until.min(now + UNHURRIED_REST_MS), id);
-        }
-        waits
     }
 
     /// A host that has most of the rise in its narrowest block is no part of a carpet, so no block need be asked.

@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use rand::RngCore;
 
+use super::story::ROUTERS;
 use super::{Check, Story, liars, newly_wrong};
 use crate::score::Flaw;
-use crate::{Layout, Lockstep, Relay};
+use crate::{Layout, Lockstep};
 
 const LAYOUTS: [Layout; 3] = [Layout::Split, Layout::Scattered, Layout::Lone];
 
@@ -22,7 +23,7 @@ pub(super) fn check(story: &Story) -> Vec<Check> {
         scene = scene.hiding(story.liars()).with_all(lies);
     }
     let order = LAYOUTS[(story.seed / 6 % 3) as usize];
-    let relaying = scene.clone().layout(order).relayed(Relay::default());
+    let relaying = scene.clone().layout(order);
     let lockstep =
         Lockstep { uptime: Duration::from_millis(rng.next_u32().into()), seed: rng.next_u64(), order };
     let [twins, relayed] = [scene, relaying.clone()].map(|it| it.in_lockstep(lockstep).run());
@@ -33,7 +34,7 @@ pub(super) fn check(story: &Story) -> Vec<Check> {
         Check::new(
             "a relayed group records what twins do",
             twins.attacks().len(),
-            relayed.inequalities(&twins),
+            relayed.inequalities(&twins, story.routers() == ROUTERS),
         ),
         Check::new("out of step, it misses and invents no flood that they do not", score.floods.len(), grave),
     ]

@@ -2,7 +2,7 @@
 
 use floodwatch_rig::prelude::*;
 
-use crate::forwarding::HOST;
+use crate::split::HOST;
 
 fn assert_pulses_stay_apart(scene: Scene, traffic: Traffic, pulses: &[[f64; 2]]) {
     let scene =
@@ -70,7 +70,7 @@ fn a_flood_in_a_backlog_is_neither_joined_to_the_next_nor_dropped_for_it() {
     let scene = Scene::new(62.0).layout(Layout::Split).sampling(0..8, 2048).servers(1).checked_every(200);
     let scene =
         scene.with_all(floods.flat_map(|it| [32.0..37.5, 44.0..47.0].map(|span| it.clone().during(span))));
-    // The tape waits for the dead sender's.
+    // The replay would wait for the dead sender's ring.
     let scene = scene
         .fault(WARM..38.0, Fault::Pause(Collectors(0..1)))
         .fault(20.0..62.0, Fault::Kill(Collectors(1..2)));
@@ -92,10 +92,10 @@ fn restarted_senders_are_asked_for_the_floods_that_do_not_rise_again() {
 
 #[test]
 fn restarted_senders_soon_vouch_for_the_calm_between_two_floods() {
-    let pulses = [WARM..37.0, 44.0..46.0].map(|span| crate::forwarding::narrow_flood().during(span));
+    let pulses = [WARM..37.0, 44.0..46.0].map(|span| crate::split::narrow_flood().during(span));
     let scene = Scene::new(52.0).servers(1).with_all(pulses);
     for down in [34.0..36.4, 36.9..37.1] {
-        for outcome in crate::forwarding::outcomes(scene.clone().fault(down, Fault::Kill(Collectors(0..8)))) {
+        for outcome in crate::split::outcomes(scene.clone().fault(down, Fault::Kill(Collectors(0..8)))) {
             outcome.assert_victims([HOST; 2]);
         }
     }
@@ -114,7 +114,7 @@ fn a_lossy_judge_delays_no_end() {
 }
 
 #[test]
-fn a_forwarding_twin_that_hears_less_than_the_other_changes_nothing() {
+fn a_relaying_twin_that_hears_less_than_the_other_changes_nothing() {
     let faults = [|it| Fault::Lossy(it, 1.0), |it| Fault::Lossy(it, 0.9), |it| Fault::Lagging(it, 3.0)];
     for (seed, fault) in (1..).zip(faults) {
         let scene = Scene::new(66.0).seed(seed).servers(1).layout(Layout::Scattered).checked_every(20);
@@ -122,7 +122,7 @@ fn a_forwarding_twin_that_hears_less_than_the_other_changes_nothing() {
         let outcome =
             scene.fault(33.0..43.0, fault(Collectors(0..1))).fault(48.0..58.0, fault(Collectors(1..2))).run();
         outcome.assert_right().assert_one(HOST, WARM..31.0, 64.0..65.0);
-        crate::forwarding::assert_peak(&outcome, 2e5, 0.3);
+        crate::split::assert_peak(&outcome, 2e5, 0.3);
     }
 }
 

@@ -2,7 +2,7 @@
 
 use floodwatch_rig::prelude::*;
 
-use crate::forwarding::{large_cell, narrow_flood};
+use crate::split::{large_cell, narrow_flood};
 
 const PULSES: [std::ops::Range<f64>; 2] = [30.0..35.0, 40.0..42.0];
 
@@ -34,7 +34,6 @@ fn a_live_server_whose_trackers_stand_still_holds_no_attack_open() {
 }
 
 #[test]
-#[ignore = "it fails since the switch to the relay"]
 fn overloaded_judges_read_unknown_are_sent_little_more_and_record_the_floods_later() {
     for layout in [Layout::Split, Layout::Lone] {
         let usual = pages(&pulses(layout).run());

@@ -7,7 +7,7 @@ const HOST: &str = "10.1.2.3";
 
 fn layouts(until_s: f64) -> [Scene; 3] {
     [Layout::Split, Layout::Scattered, Layout::Lone]
-        .map(|layout| Scene::new(until_s).layout(layout).relayed(Relay::default()).checked_every(199))
+        .map(|layout| Scene::new(until_s).layout(layout).checked_every(199))
 }
 
 fn syn() -> Traffic {
@@ -16,7 +16,6 @@ fn syn() -> Traffic {
 
 /// `rig gate relay --runs 1000` plays more.
 #[test]
-#[ignore = "it fails since the switch to the relay"]
 fn a_relayed_group_records_what_twin_collectors_record() {
     for seed in [1, 2, 7, 8, 13, 15] {
         for check in
@@ -87,10 +86,7 @@ fn the_death_of_a_twin_at_the_onset_changes_no_size() {
 fn a_loud_flood_beyond_the_budget_has_its_size_and_hides_no_thin_one() {
     let thin = flood(Vector::Syn, "10.3.3.3", 3e4).during(33.0..45.0);
     for loud in [HOST, "10.2.0.0/20"] {
-        let scene = Scene::new(52.0)
-            .servers(1)
-            .layout(Layout::Lone)
-            .relayed(Relay { pages_per_router_s: Some(10.7) });
+        let scene = Scene::new(52.0).servers(1).layout(Layout::Lone).budget(Some(10.7));
         let scene = scene.checked_every(199).with(flood(Vector::Syn, loud, 6e7).during(WARM..45.0));
         scene.with(thin.clone()).run().assert_right().assert_victims([loud, "10.3.3.3"]);
     }
@@ -100,7 +96,7 @@ fn a_loud_flood_beyond_the_budget_has_its_size_and_hides_no_thin_one() {
 fn flow_caches_are_relayed_with_their_watermarks() {
     let scene = Scene::new(90.0).servers(1).exporting(0..8, Format::Ipfix, 5.0).checked_every(199);
     let scene = scene.with(flood(Vector::Ntp, HOST, 1e6).during(50.0..62.0));
-    let relayed = scene.clone().layout(Layout::Split).relayed(Relay::default()).run();
+    let relayed = scene.clone().layout(Layout::Split).run();
     assert_eq!(relayed.assert_right().assert_victims([HOST]).differences(&scene.run()), [""; 0]);
 }
 
@@ -110,7 +106,7 @@ fn a_guard_that_spans_cells_is_decided_from_its_prefixes_alone() {
     let guarded = Listing { guards: vec![guard([0, 1, 8, 9])], ..listing("10.1.0.0/16") };
     for layout in [Layout::Twins, Layout::Lone] {
         let scene = Scene::new(45.0).routers(16).scenario(|it| it.fleet.cells_per_region = 2).layout(layout);
-        let scene = scene.listing([guarded.clone(), listing("10.0.0.0/8")]).relayed(Relay::default());
+        let scene = scene.listing([guarded.clone(), listing("10.0.0.0/8")]);
         let outcome = scene.checked_every(199).with(syn().through([0, 8])).run();
         assert_eq!(outcome.assert_one(HOST, WARM..30.2, 40.0..40.8).basis, Basis::Guard);
     }

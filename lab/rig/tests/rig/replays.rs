@@ -1,8 +1,8 @@
-//! Floods that no judge heard while they lasted. Their senders keep them on tapes.
+//! Floods that no judge heard while they lasted. Their senders keep them in their rings.
 
 use floodwatch_rig::prelude::*;
 
-use crate::forwarding::{HOST, assert_peak, narrow_flood, outcomes};
+use crate::split::{HOST, assert_peak, narrow_flood, outcomes};
 
 #[track_caller]
 fn assert_dates(outcome: &Outcome, address: &str, spans: &[[f64; 2]]) {
@@ -92,7 +92,7 @@ fn judges_that_return_do_not_join_a_pulse_to_the_one_before() {
 }
 
 #[test]
-fn a_liars_tape_is_no_attack() {
+fn a_liars_ring_is_no_attack() {
     let scene =
         Scene::new(48.0).servers(1).with(forgery(Vector::Ntp, HOST, 2e6).through([7]).during(WARM..35.0));
     outcomes(scene.fault(28.0..40.0, Fault::Kill(Servers(0..1))))
@@ -120,7 +120,7 @@ fn a_kept_flood_outlasts_restarts_of_its_senders() {
 }
 
 #[test]
-fn senders_keep_a_tape_that_only_a_server_with_no_quorum_has_weighed() {
+fn senders_keep_what_only_a_server_with_no_quorum_has_weighed() {
     let scene = Scene::new(66.0).with(narrow_flood().during(WARM..32.0)).layout(Layout::Split);
     let scene =
         scene.fault(28.0..45.0, Fault::Kill(Servers(0..1))).fault(56.0..66.0, Fault::Kill(Servers(0..1)));
@@ -144,20 +144,20 @@ fn with_a_sender_away_until(back_s: f64) -> Scene {
 }
 
 #[test]
-fn tapes_meet_however_far_apart_their_senders_return() {
+fn rings_meet_however_far_apart_their_senders_return() {
     for back_s in [49.0, 70.0] {
         assert_dates(&with_a_sender_away_until(back_s).run(), HOST, &[[WARM, 35.0]]);
     }
 }
 
 #[test]
-fn tapes_meet_though_their_judge_restarts_between_them() {
+fn rings_meet_though_their_judge_restarts_between_them() {
     let scene = with_a_sender_away_until(75.0).fault(68.0..70.0, Fault::Kill(Servers(0..1)));
     assert_dates(&scene.run(), HOST, &[[WARM, 35.0]]);
 }
 
 #[test]
-fn a_sender_that_never_returns_holds_up_no_later_tape() {
+fn a_sender_that_never_returns_holds_up_no_later_replay() {
     let pulses = [WARM..32.0, 62.0..64.0].map(|span| narrow_flood().during(span));
     let scene = Scene::new(92.0).servers(1).layout(Layout::Lone).with_all(pulses);
     let scene = scene.fault(28.0..92.0, Fault::Kill(Collectors(7..8)));
@@ -168,7 +168,7 @@ fn a_sender_that_never_returns_holds_up_no_later_tape() {
 }
 
 #[test]
-fn senders_keep_their_tapes_while_no_server_can_write() {
+fn senders_keep_their_samples_while_no_server_can_write() {
     let scene = Scene::new(75.0).with(narrow_flood().during(WARM..32.0)).layout(Layout::Split);
     let kill = |scene: Scene, span| scene.fault(span, Fault::Kill(Servers(0..3)));
     let scene =
@@ -194,7 +194,7 @@ fn a_flood_of_which_paused_senders_send_only_the_end_live_is_one_attack() {
 }
 
 #[test]
-fn a_flood_that_resumes_does_not_wait_for_tapes() {
+fn a_flood_that_resumes_does_not_wait_for_a_replay() {
     let pulses = [33.0..43.5, 46.3..56.0].map(|span| narrow_flood().during(span));
     let scene = Scene::new(50.0).servers(1).layout(Layout::Lone).with_all(pulses);
     let scene = scene.fault(WARM..46.0, Fault::Pause(Collectors(0..7)));
@@ -202,7 +202,7 @@ fn a_flood_that_resumes_does_not_wait_for_tapes() {
     assert!(outcome.attacks().iter().any(|it| it.shown.contains(&47.3)), "{outcome}");
 }
 
-fn tape_half_of_a_flood(from_s: f64, fault: Fault) {
+fn replay_half_of_a_flood(from_s: f64, fault: Fault) {
     let scene = Scene::new(60.0).servers(1).layout(Layout::Lone).with(narrow_flood().during(WARM..35.0));
     let outcome = scene.fault(from_s..50.0, fault).checked_every(20).run();
     assert_dates(outcome.assert_victims([HOST]), HOST, &[[WARM, 35.0]]);
@@ -210,17 +210,17 @@ fn tape_half_of_a_flood(from_s: f64, fault: Fault) {
 }
 
 #[test]
-fn a_flood_that_needs_a_tape_and_the_live_pages_of_another_sender_is_recorded() {
-    tape_half_of_a_flood(28.0, Fault::Isolate(Collectors(0..1)));
+fn a_flood_that_needs_a_ring_and_the_live_pages_of_another_sender_is_recorded() {
+    replay_half_of_a_flood(28.0, Fault::Isolate(Collectors(0..1)));
 }
 
 #[test]
 fn a_flood_that_needs_a_long_backlog_and_the_live_pages_of_another_sender_is_recorded() {
-    tape_half_of_a_flood(WARM, Fault::Pause(Collectors(0..1)));
+    replay_half_of_a_flood(WARM, Fault::Pause(Collectors(0..1)));
 }
 
 #[test]
-fn live_pages_beside_a_tape_add_nothing_to_the_floods_that_they_confirmed_alone() {
+fn live_pages_beside_a_ring_add_nothing_to_the_floods_that_they_confirmed_alone() {
     let spans = [26.0..33.0, 37.0..40.0, 44.0..56.0, 60.0..66.0];
     let floods = [HOST, "10.7.7.0/24"].map(|victim| flood(Vector::Syn, victim, 1e6).through(0..3));
     let floods = floods.iter().flat_map(|it| spans.clone().map(|span| it.clone().during(span)));
@@ -231,7 +231,7 @@ fn live_pages_beside_a_tape_add_nothing_to_the_floods_that_they_confirmed_alone(
 }
 
 #[test]
-fn collectors_of_two_cells_deliver_both_tapes_of_a_guard_long_after_its_flood() {
+fn collectors_of_two_cells_deliver_both_rings_of_a_guard_long_after_its_flood() {
     let guarded = Listing { guards: vec![guard([0, 1, 4, 5])], ..listing("10.1.0.0/16") };
     let scene = Scene::new(72.0).servers(1).listing([guarded]);
     let scene = scene.change(0.0, Change::Recell { routers: 4..8, cell: "other" });
@@ -246,19 +246,19 @@ fn with_maintenance_from(from_s: f64) -> Scene {
 }
 
 #[test]
-fn maintenance_that_begins_after_a_taped_flood_does_not_hide_it() {
+fn maintenance_that_begins_after_a_replayed_flood_does_not_hide_it() {
     outcomes(with_maintenance_from(48.0)).for_each(|outcome| assert_dates(&outcome, HOST, &[[WARM, 35.0]]));
 }
 
 #[test]
-fn a_tape_of_routers_that_were_in_maintenance_is_no_attack() {
+fn a_ring_of_routers_that_were_in_maintenance_is_no_attack() {
     outcomes(with_maintenance_from(29.0)).for_each(|outcome| _ = outcome.assert_victims([]));
     let restart = with_maintenance_from(29.0).fault(40.0..50.0, Fault::Kill(Servers(0..1)));
     outcomes(restart).for_each(|outcome| _ = outcome.assert_victims([]));
 }
 
 #[test]
-fn later_maintenance_hides_no_taped_flood_from_a_judge_that_has_restarted() {
+fn later_maintenance_hides_no_replayed_flood_from_a_judge_that_has_restarted() {
     let scene = with_maintenance_from(44.0).fault(48.0..50.0, Fault::Kill(Servers(0..1)));
     assert_dates(&scene.layout(Layout::Split).run(), HOST, &[[WARM, 35.0]]);
 }
@@ -294,7 +294,7 @@ fn known_bug_three_faults_at_once_can_join_two_pulses() {
 }
 
 #[test]
-fn a_campaign_leaves_room_on_the_tapes_for_a_later_flood() {
+fn a_campaign_leaves_room_in_the_rings_for_a_later_flood() {
     let campaign = flood(Vector::Syn, "10.64.0.0/10", 2e7).scattered(100, 32).through(0..2);
     let scene = Scene::new(100.0).servers(1).layout(Layout::Lone).with(campaign.during(WARM..60.0));
     let scene = scene.with(narrow_flood().during(62.0..65.0)).fault(28.0..80.0, Fault::Kill(Servers(0..1)));
@@ -316,7 +316,7 @@ fn floods_outlast_judges_that_could_not_write_and_then_restart() {
 }
 
 #[test]
-fn a_taped_carpet_is_recorded_though_it_widens_just_before_its_judges_return() {
+fn a_replayed_carpet_is_recorded_though_it_widens_just_before_its_judges_return() {
     for from_s in [WARM, 37.0] {
         let block = flood(Vector::Ntp, "10.7.4.0/24", 6e5).through(0..3).during(from_s..43.5);
         let wider = flood(Vector::Ntp, "10.7.4.0/22", 1.5e6).through(0..3).during(42.0..52.0);
@@ -329,7 +329,7 @@ fn a_taped_carpet_is_recorded_though_it_widens_just_before_its_judges_return() {
 }
 
 #[test]
-fn a_paused_twins_tape_does_not_take_a_live_carpet_apart() {
+fn a_paused_twins_ring_does_not_take_a_live_carpet_apart() {
     assert!(!floodwatch_rig::pulses::play_carpets(21, 1).2.contains(&"misdated"));
 }
 

@@ -1,4 +1,4 @@
-//! Victims behind lone vantages, split cells and guards that span cells: their senders forward, and judges decide.
+//! Victims behind lone vantages, split cells and guards that span cells: their senders relay, and owners in the servers decide.
 
 use floodwatch_rig::prelude::*;
 
