@@ -14,6 +14,8 @@ Baselines, floors and ceilings belong to fixed blocks, and a flood need not fit 
 
 So nine of ten spans are a block with no name, in a flood in which 0.7.0 read clear. The outside check counts that clear as available. Those stay: a /20 needs its samples to be told from a few /24s.
 
+The tenth span has no flood. No tracker had a doubt then, whether of a block, a baseline or a suspect rise, so the links' reports are the next place to look.
+
 ## Servers that start together
 
 A block had to pass without its seven busiest hosts. For a hostile shape that is enough, since any further host that has its floor is named, and takes its samples away. A server has the floor and is under its ceiling, so nothing ever took its samples, and 24 of them passed their block's ceiling.
@@ -68,8 +70,29 @@ A restart lost it, and the narrow prefixes of a range ended in mid-flood. The ha
 
 Such a carpet needed twice its floor, since each router's seven busiest hosts were a quarter of its few samples. A host is now left out only if it has three times an even share, beyond chance. 65,000 SYNs a second on a /24 are named, where 85,000 were needed. The seven neighbours of the busy host still have no name. They have 3% of the flood, and must triple their area.
 
+A warm tracker also named a /24 in four pieces around a service, although its carpet was several times that service's SYNs. The quiet half needs ten samples, and the whole some thirty, so the half won by a few hundredths of a second. A quiet part now waits for up to half a second while its block has six times its usual samples since the part began.
+
+## A walk that stays in pieces
+
+A walk is named as a whole when a new stretch begins after an earlier one has ended. A /20 with a round of 2.8 s was named as its quarters, which are each calm for 2.1 s, so they ended and returned by luck. The quarter that returned was the only one that had ended, and its own past did not count. It now does, and so does an old stretch that is still seen to move.
+
+The first such end still leaves a gap, if no stretch has ended before. To let a moving carpet's end wait for its neighbour was dropped on paper: it is by those ends that a walk is known.
+
 ## A host's entrances in its carpet
 
 A flood on one host of a carpet stands apart after some ten samples. Those before counted for the carpet, and one is enough to list a router for good: 30 of 36 carpets had the entrances of a later, modest flood on a host. A host that has most of the samples of the routers which are new to the carpet now waits for the next review. None of those carpets has them any more.
 
 If both begin together, and the host has a tenth of a loud carpet, 10 of 12 still do: the carpet is named from samples in which the host does not yet stand out. The other way round is no fault. The carpet's packets to that host do enter through the carpet's routers, and count in the host's size.
+
+## What it costs
+
+76 s of an outside generator's datagrams, with 64 routers and three carpets, took 46.39 billion instructions to replay before, and 46.87 with the first form of these changes. Nearly half of the rise was the areas' gauges looking up each sample's surplus. A gauge now does that only once it is a third full, which spares the quiet areas' gauge too.
+
+With that first form, 32 carpets on a fresh seed had the same 26 names, mean delay and unknown as before. A harmless replay of 47 crowds, reroutes and forgeries had no attack and no unknown, before or after.
+
+## Not cured
+
+**A cold collector beside a warm twin.** If it was down as a modest flood began, and the servers have no baselines for it, it learns the flood. Nothing is handed over while the twin follows that, so it never [unlearns](what-a-restart-forgets.md). Sixteen scenes in which the servers had merely restarted did not show it. Neither cure was built:
+
+- Hand each open run to the owners that started after its onset. A warm one that disagrees would then answer that the flood is absent, which the fold's model does not cover yet.
+- Go on asking for baselines after an empty answer. A deposit would have to say since when it has been learned, or the collector would be satisfied with its own.

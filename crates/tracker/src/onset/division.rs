@@ -16,7 +16,7 @@ use crate::names::motion::{TimedHits, hit};
 use crate::names::{self, Age, Hit, Names, Scope};
 use crate::prefix::{Prefix, outermost};
 use crate::thresholds::{
-    BURST_MS, MANY_ADDRESSES, RISE, THIN_SAMPLES, UNDECIDED_SHORTFALL_SHARE, YOUNG_CARPET_MS,
+    BURST_MS, MANY_ADDRESSES, RISE, SUSPICION_MS, THIN_SAMPLES, UNDECIDED_SHORTFALL_SHARE, YOUNG_CARPET_MS,
 };
 use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
 
@@ -53,7 +53,25 @@ pub fn find<'a>(block: &Evidence<'a>, demand: &Demand, outcome: &mut Outcome) ->
     let hits = hits(block);
     let has_enough = |part| names::within(&hits, part).len() as f32 >= demand.samples;
     let parts = AreaSet::prefixes(&quiet_areas, key.prefix, has_enough);
-    parts.into_iter().flat_map(|part| divide(&part_of(block, part), demand).carpets).collect()
+    let carpets =
+        Vec::from_iter(parts.into_iter().flat_map(|it| divide(&part_of(block, it), demand).carpets));
+    if carpets.iter().any(|part| is_ahead_of_its_block(part, block)) {
+        outcome.fall_short(window, UNDECIDED_SHORTFALL_SHARE);
+        return division.carpets;
+    }
+    carpets
+}
+
+/// A quiet part needs fewer samples than its block. If the block too has far more than tripled since the part began, it
+/// lacks only a moment's samples, and its names need not go round the busy areas.
+fn is_ahead_of_its_block(part: &Evidence, block: &Evidence) -> bool {
+    let Window { of: weighing, liars, length_ms, .. } = *block.window;
+    Timing::of(part, liars).filter(|it| it.first_ms < SUSPICION_MS).is_some_and(
+        |Timing { first_ms, .. }| {
+            let usual = block.expected(liars) * first_ms as f32 / length_ms as f32;
+            block.count(liars, |entry| entry.at >= weighing.now - first_ms) >= 2.0 * RISE * usual
+        },
+    )
 }
 
 fn part_of<'a>(whole: &Evidence<'a>, part: Prefix) -> Evidence<'a> {

@@ -14,7 +14,7 @@ use crate::time::{LONGEST_WINDOW_MS, Ms};
 
 impl Shard {
     /// If the finding is the latest stretch of such a carpet, the widest prefix of which that has lately filled over
-    /// half, and its key. Some earlier stretches must have ended, and some not yet.
+    /// half, and its key. Some earlier stretches must have ended, and some not yet. Its own last round counts as one.
     pub(super) fn swept_prefix(
         &self,
         Context { now, routers, .. }: Context,
@@ -29,7 +29,9 @@ impl Shard {
         let claims = self.keys.blocks_within(block).flat_map(|it| &self.keys[it].claims).filter(is_alike);
         let (around, others): (Vec<&Claim>, Vec<_>) =
             claims.partition(|it| it.selector.victim.contains(victim));
-        let is_young = |id| self.floods.carpet(id).is_some_and(|it| now < it.opened_at + LONGEST_WINDOW_MS);
+        let is_young = |id| {
+            self.floods.carpet(id).is_some_and(|it| now < it.opened_at.max(it.moved_at) + LONGEST_WINDOW_MS)
+        };
         let stretches = Vec::from_iter(others.into_iter().filter(|it| it.flood().is_none_or(is_young)));
         let inside = |wider: Prefix| stretches.iter().filter(move |it| wider.contains(it.selector.victim));
         let is_filled = |&wider: &Prefix| {
@@ -50,7 +52,8 @@ impl Shard {
         let recent = key.log.since(now - finding.age_ms - RECENT_MS);
         let samples = recent.filter(|it| own.selects(it) && finding.group.counts(&routers[it.router]));
         // A narrow stretch has too few addresses to show its motion, but then there are many stretches.
-        let is_sweep = (1..inside(swept).count()).contains(&ends.len())
+        let returns = around.iter().any(|it| it.selector.victim == victim && it.flood().is_none());
+        let is_sweep = (usize::from(!returns)..inside(swept).count()).contains(&ends.len())
             && (ends.last_chunk().is_some_and(is_in_order)
                 || TimedHits::from_iter(samples).moves(&[], finding.group.liars(routers)));
         Some((self.keys.find(swept.narrowest_key(key.listed.length)?)?, swept)).filter(|_| is_sweep)

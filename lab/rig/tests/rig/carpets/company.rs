@@ -325,3 +325,14 @@ fn widely_spread_traffic_hides_no_narrow_carpet() {
         run(&scene, [service(Role::Web, block, 1.5e6), syn(carpet, 1.2e5)]).assert_victims([carpet]);
     }
 }
+
+#[test]
+fn a_carpet_that_far_outgrows_a_busy_host_in_it_is_not_named_in_pieces() {
+    let (hosts, carpets) = (prefixes(12, "2.9"), prefixes(12, "2.0/24"));
+    let traffic =
+        hosts.iter().zip(&carpets).flat_map(|(host, to)| [service(Role::Web, host, 3e5), syn(to, 4e5)]);
+    for scene in scenes(34.0) {
+        run(&scene.sampling(0..8, 2048).checked_every(999), traffic.clone())
+            .assert_victims(carpets.iter().map(String::as_str));
+    }
+}

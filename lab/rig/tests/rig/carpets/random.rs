@@ -113,7 +113,6 @@ fn broken_promise(outcome: &Outcome, block: u8, patches: &[Patch]) -> Option<Str
 }
 
 #[test]
-#[ignore = "it fails since the switch to the relay"]
 fn what_is_flooded_has_a_name_that_is_not_too_wide_and_ends_with_it() {
     let kinds: [(Kind, f64); 4] = [(syn, 1.5e5), (ntp, 1e5), (spray, 1e5), (surge, 5e6)];
     let mut wrong = Vec::new();

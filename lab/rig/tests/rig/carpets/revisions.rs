@@ -108,7 +108,6 @@ fn a_cold_start_in_a_carpet_names_the_host_to_which_it_narrows() {
 }
 
 #[test]
-#[ignore = "it fails since the switch to the relay"]
 fn a_carpet_that_begins_in_a_cold_start_leaves_no_attack_on_a_service_inside_it() {
     for scene in layouts(95.0) {
         let traffic = [service(Role::Web, "10.1.2.0/28", 1e6), syn("10.1.2.0/24", 9e5).during(36.5..70.0)];
