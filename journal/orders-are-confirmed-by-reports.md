@@ -23,6 +23,8 @@ The stream's orders carry `last_orders`, and the controller repeats them in its 
 
 That tied the acknowledgement to the number of rows, so a `release --all` of over 10,000 routes exited 3 on a busy machine. Each report of 2,000 rows also waited for the controller's next tick of 100 ms. Reports now follow each other at once, and name the order in `orders_taken` from the first. The command then waits for the rows, up to a minute. Exiting 0 on `orders_taken` alone would be quicker, but would hide a refusal.
 
+I took that for the whole cure, and a real run showed otherwise: a `resume` amid 15,000 attacks on three cores still exited 3. The command asked every server for every row, ten times a second, and dropped each answer that took over 1.2 s. An order with no prefix is now judged by `rows=false`, and its rows are fetched only to be printed.
+
 A `divert` at a hub took 1.24 to 1.27 s, most of it a fixed wait, and now takes 0.14 to 0.15 s (six each, on loopback).
 
 ## What a release takes

@@ -114,6 +114,10 @@ fn an_order_exits_3_just_after_its_only_controller_has_died() {
     assert_eq!([code(&format!("release {PREFIX}")), code("resume --json")], [Some(3), Some(0)]);
     let _one = controller(&cluster, "one", "");
     wait_for("the release", || page(&cluster, 0, "?order=4").controllers[0].has_order == Some(true));
+    order(&cluster, &format!("divert {PREFIX}"));
+    wait_for("its route", || page(&cluster, 0, "?order=5").diversions.len() == 1);
+    let short = page(&cluster, 0, "?order=5&rows=false");
+    assert_eq!((short.controllers.len(), short.diversions.len()), (1, 0));
     assert_eq!(cluster.get(0, "/v1/diversions?order=9").send().unwrap().status(), 404);
 }
 

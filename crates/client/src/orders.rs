@@ -28,8 +28,11 @@ impl Client {
     }
 
     /// What has come of an order, by the best report that any server has of each controller. None if no server answers.
-    pub async fn outcome(&self, order: u64, within: Duration) -> Option<DiversionPage> {
-        let mut pages = self.fetch_each(&format!("/v1/diversions?order={order}"), within).await.into_iter();
+    pub async fn outcome(&self, order: u64, has_rows: bool, within: Duration) -> Option<DiversionPage> {
+        let mut pages = self
+            .fetch_each(&format!("/v1/diversions?order={order}&rows={has_rows}"), within)
+            .await
+            .into_iter();
         let mut page = pages.next()?;
         pages.for_each(|other| take_newer(&mut page, other));
         Some(page)

@@ -26,11 +26,21 @@ const NOT_CARRIED_OUT: u8 = 3;
 
 /// Waits for the controllers, and prints what they have done.
 pub(super) async fn report(client: &Client, order: &Order) -> Result<ExitCode> {
-    let Some(page) = awaited(client, order).await else {
+    let began = Instant::now();
+    // Every row bears on an order that has no prefix. No server may send so many in time, and none is needed.
+    let short = if order.prefix.is_none() { awaited(client, order, began, false).await } else { None };
+    let listed = awaited(client, order, began, true).await;
+    match &listed {
+        Some(page) => write!(io::stdout(), "\n{}", diversions::render(page))?,
+        None if short.is_some() => {
+            writeln!(io::stderr(), "No server lists the routes in time: see `diversions`.")?
+        }
+        None => {}
+    }
+    let Some(page) = [short, listed].into_iter().flatten().max_by_key(is_taken) else {
         writeln!(io::stderr(), "The order stands, but no server says what has come of it.")?;
         return Ok(NOT_CARRIED_OUT.into());
     };
-    write!(io::stdout(), "\n{}", diversions::render(&page))?;
     ensure!(!is_refused(order, &page), "every controller's rules refuse the order, so it does nothing");
     for ControllerStatus { name, .. } in page.controllers.iter().filter(|own| !has_order(own)) {
         writeln!(io::stderr(), "Controller {name} has not reported the order.")?;
@@ -42,11 +52,11 @@ pub(super) async fn report(client: &Client, order: &Order) -> Result<ExitCode> {
     Ok(NOT_CARRIED_OUT.into())
 }
 
-async fn awaited(client: &Client, order: &Order) -> Option<DiversionPage> {
-    let (began, mut page) = (Instant::now(), None);
+async fn awaited(client: &Client, order: &Order, began: Instant, has_rows: bool) -> Option<DiversionPage> {
+    let mut page = None;
     loop {
         let waited = began.elapsed();
-        page = client.outcome(order.id, SETTLES_WITHIN).await.or(page);
+        page = client.outcome(order.id, has_rows, SETTLES_WITHIN).await.or(page);
         let is_last = waited >= page.as_ref().map_or(REPORTED_WITHIN, patience);
         let is_done =
             |page: &DiversionPage| is_taken(page) && (is_settled(page) || began.elapsed() >= SETTLES_WITHIN);
@@ -126,6 +136,29 @@ mod tests {
         assert!(is_taken_by(&[(false, Some(true)), (true, Some(true))]));
         assert!(!is_taken_by(&[(false, Some(true))]) && !is_taken_by(&[(true, Some(false))]));
         assert!(!is_taken_by(&[(true, None), (false, Some(true))]));
+    }
+
+    #[tokio::test]
+    async fn an_order_on_everything_succeeds_though_no_server_sends_its_rows() {
+        use std::io::{BufRead, BufReader};
+
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let client =
+            Client::new(&[format!("http://{}", listener.local_addr().unwrap())], None, None).unwrap();
+        let controller = json!({"name": "ams", "up": true, "has_order": true, "heard_ms": 1, "outputs": []});
+        let page =
+            json!({"controllers": [controller], "diversions": [], "waiting": [], "past": [], "orders": []});
+        std::thread::spawn(move || {
+            for mut asker in listener.incoming().flatten() {
+                let head =
+                    BufReader::new(&asker).lines().map_while(Result::ok).take_while(|it| !it.is_empty());
+                if String::from_iter(head).contains("rows=false") {
+                    _ = write!(asker, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{page}");
+                }
+            }
+        });
+        let order = from_value(json!({"id": 1, "kind": "resume", "by": "noc", "given_ms": 1, "up_to": {}}));
+        assert_eq!(report(&client, &order.unwrap()).await.unwrap(), ExitCode::SUCCESS);
     }
 
     #[test]

@@ -40,6 +40,7 @@ pub struct Selection {
     #[serde(default)]
     past: bool,
     orders: Option<bool>,
+    rows: Option<bool>,
 }
 
 pub async fn list(
@@ -47,10 +48,10 @@ pub async fn list(
     query: Result<Query<Selection>, QueryRejection>,
     parts: Parts,
 ) -> Answer<Response> {
-    let Query(Selection { attack, order, past, orders }) = query?;
+    let Query(Selection { attack, order, past, orders, rows }) = query?;
     let mut request = Request::of_caller(&parts, Bytes::new());
     if let Some(id) = order {
-        return of_order(&hub, id, &parts).await;
+        return of_order(&hub, id, rows != Some(false), &parts).await;
     }
     if let Some(attack) = attack {
         return of_attack(&hub, &attack, &request).await;
@@ -131,7 +132,7 @@ async fn of_attack(hub: &Hub, attack: &AttackId, request: &Request) -> Answer<Re
 }
 
 /// Each zone is asked by its own id of the order. The controllers of a zone that lacks the order lack it too.
-async fn of_order(hub: &Hub, id: u64, parts: &Parts) -> Answer<Response> {
+async fn of_order(hub: &Hub, id: u64, has_rows: bool, parts: &Parts) -> Answer<Response> {
     let mut book = hub.view().orders.clone();
     if book.get(id).is_none() {
         book = hub.read(&hub.all_zones()).await.view.orders.clone();
@@ -142,7 +143,7 @@ async fn of_order(hub: &Hub, id: u64, parts: &Parts) -> Answer<Response> {
     let ask = async |zone| {
         let query = book.id_in(zone, id).map_or("orders=false".into(), |own| format!("order={own}"));
         let mut request = Request::of_caller(parts, Bytes::new());
-        request.path = format!("{}?{query}", parts.uri.path());
+        request.path = format!("{}?{query}&rows={has_rows}", parts.uri.path());
         (zone, hub.gather::<DiversionPage>(vec![zone], &request).await)
     };
     let (mut page, mut missed) = (DiversionPage::default(), Vec::new());
@@ -157,6 +158,9 @@ async fn of_order(hub: &Hub, id: u64, parts: &Parts) -> Answer<Response> {
         take_newer(&mut page, own);
     }
     page.narrow_to(order.clone());
+    if !has_rows {
+        page = DiversionPage { controllers: page.controllers, orders: page.orders, ..Default::default() };
+    }
     Ok(listed(page, &missed))
 }
 

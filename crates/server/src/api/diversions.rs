@@ -38,6 +38,8 @@ pub struct Selection {
     past: bool,
     /// With false the orders are left out, and the answer needs no quorum.
     orders: Option<bool>,
+    /// Only with `order`. With false the routes and rules are left out, so the answer is short however many there are.
+    rows: Option<bool>,
 }
 
 /// What is diverted, blackholed or filtered, and which controllers are down
@@ -50,7 +52,7 @@ pub async fn list(
     State(api): State<Arc<Api>>,
     query: Result<Query<Selection>, QueryRejection>,
 ) -> Answer<Response> {
-    let Query(Selection { attack: id, order, past, orders }) = query?;
+    let Query(Selection { attack: id, order, past, orders, rows }) = query?;
     let (lists_all_orders, past) = (past || id.is_some(), past && id.is_none());
     let attack = match &id {
         Some(id) => Some(api.attack(&*api.open_attacks(Some(id.region.clone())).await?, id).await?),
@@ -72,7 +74,10 @@ pub async fn list(
     let heard = api.controllers.heard.lock().clone();
     let config = api.revisions.config();
     let ledger = api.node.feeds.borrow().as_ref().and_then(|feed| feed.statuses().ledger.clone());
-    let (sought, listed) = (attack.clone(), heard.clone());
+    let (sought, mut listed) = (attack.clone(), heard.clone());
+    let has_rows = rows != Some(false) || order.is_none();
+    page.controllers.extend(heard.iter().map(|(name, heard)| heard.status(name.clone())));
+    listed.retain(|_, _| has_rows);
     let mut page = api.compute(move || filled(page, &listed, sought.as_ref(), past)).await?;
     if let Some(attack) = &attack {
         page.past = api.past_routes(attack, &heard).await?;
@@ -114,15 +119,14 @@ fn name_customers(row: &mut Arc<Diversion>, list: &PrefixList) {
     }
 }
 
-/// `page` has the orders.
+/// `page` has the orders and the controllers.
 fn filled(
     mut page: DiversionPage,
     heard: &BTreeMap<String, Heard>,
     attack: Option<&Attack>,
     past: bool,
 ) -> DiversionPage {
-    for (name, heard) in heard {
-        page.controllers.push(heard.status(name.clone()));
+    for heard in heard.values() {
         let is_asked = |done: &Arc<Diversion>| attack.is_none_or(|attack| was_for(done, attack));
         for diversion in without_needless(heard.list.sorted()).filter(is_asked) {
             match diversion.state {
