@@ -23,7 +23,7 @@ use crate::input::Input;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
 use crate::revisions::Revisions;
-use crate::scribe::ScribeHandle;
+use crate::scribe::{Checkpoints, ScribeHandle};
 use crate::wakes::Wakes;
 
 pub const QUEUE: usize = 4096;
@@ -70,6 +70,7 @@ pub struct Driver {
     pub node: Node,
     pub recorder: std::sync::mpsc::Sender<Round>,
     pub scribe: ScribeHandle,
+    pub checkpoints: Checkpoints,
     pub clock: Clock,
     pub cluster_clock: ClusterClock,
     pub wakes: Wakes,
@@ -101,6 +102,10 @@ impl Driver {
             tokio::select! {
                 _ = inputs.recv_many(&mut taken, QUEUE) => {}
                 _ = requests.recv_many(&mut asked, BURST) => {}
+                Ok(()) = self.checkpoints.changed() => {
+                    let newest = self.checkpoints.borrow_and_update().clone();
+                    taken.extend(newest.map(|(link, state)| Input::Checkpoint(link, state)));
+                }
                 () = &mut timer => due = None,
             }
             if std::mem::replace(&mut last_round, Instant::now()).elapsed() > TICK {
@@ -121,7 +126,7 @@ impl Driver {
             asked.drain(..).for_each(|request| self.serve(request));
             // The clock is read for each action, so that a pause in between cannot stretch a lease.
             while let Some(action) = self.node.poll(self.clock.now()) {
-                self.act(action);
+                self.act(action).await;
             }
             if let Some(round) = self.node.take_round() {
                 _ = self.recorder.send(round);
@@ -195,12 +200,12 @@ impl Driver {
         }
     }
 
-    fn act(&mut self, action: Action) {
+    async fn act(&mut self, action: Action) {
         match action {
             Action::Send { to, message } => self.peers.send(&to, message),
             Action::Write(write) => self.disk.write(write),
             Action::Load { to, range } => self.disk.load(to, range),
-            Action::Scribe(task) => self.scribe.run(task),
+            Action::Scribe(task) => self.scribe.run(task).await,
             Action::Keep(write) => self.disk.keep(write),
             Action::Publish(feed) => self.publish(feed),
             Action::Answer { up_to, feed } => {

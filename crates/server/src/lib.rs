@@ -189,13 +189,14 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
         node.remember(former);
         node.learn_also_from(links.peers.keys().cloned());
         let (unspent, reads, feeds) = (token.map(|_| config), VecDeque::new(), publish);
-        scribe_thread.start(node.detach_scribe().expect("the node is new"), to_node.clone())?;
+        let checkpoints = scribe_thread.start(node.detach_scribe().expect("the node is new"))?;
         let recorder =
             recorder::start(node.detach_recorder().expect("the node is new"), to_node, ingest.clone())?;
         let driver = Driver {
             node,
             recorder,
             scribe,
+            checkpoints,
             clock,
             cluster_clock,
             wakes: Wakes::open(),
