@@ -11,6 +11,7 @@ mod forwarding;
 mod likeness;
 mod outcomes;
 mod reading;
+mod refusals;
 mod relay;
 mod rosters;
 mod stale;

@@ -222,7 +222,8 @@ impl EditRequest {
         let mut by_key = BTreeMap::<_, Vec<_>>::new();
         for row in self.add {
             let key = row[key_column].as_str().unwrap_or_default();
-            let key = (prefixes::net(key).ok(), roster::vantage(key).ok());
+            let net = prefixes::net(key).ok();
+            let key = (net, net.is_none().then(|| roster::vantage(key).ok()));
             by_key.entry(key).or_default().push(row.to_string());
         }
         let mut lists = Vec::<String>::new();

@@ -62,7 +62,7 @@ pub(crate) struct Roster {
 pub(crate) fn import(text: &str) -> Result<(Roster, Vec<String>)> {
     let table = read_table(text)?;
     let routers = of_rows("line", &table.rows)?;
-    let zones = named_zones("line", &table.rows, &routers)?;
+    let zones = named_zones(&table.rows, &routers, |line, _| format!("line {line}"))?;
     if let Some((row, it)) = table.rows.iter().zip(&routers).find(|(_, it)| !zones.contains_key(&it.region)) {
         ensure!(zones.is_empty(), "line {}: region {} has no zone, and others have one", row.line, it.region);
     }
@@ -71,18 +71,20 @@ pub(crate) fn import(text: &str) -> Result<(Roster, Vec<String>)> {
 
 /// One row of a region is enough to give its zone.
 pub(crate) fn named_zones(
-    noun: &str,
     rows: &[Row<14>],
     routers: &[Router],
+    name_row: impl Fn(usize, &Router) -> String,
 ) -> Result<HashMap<RegionName, ZoneName>> {
     let mut zones = HashMap::new();
-    for (Row { line, fields: [.., zone] }, Router { region, .. }) in rows.iter().zip(routers) {
+    for (Row { line, fields: [.., zone] }, router @ Router { region, .. }) in rows.iter().zip(routers) {
         if !zone.is_empty() {
-            let zone: ZoneName = zone.parse().with_context(|| format!("{noun} {line}: zone"))?;
+            let zone: ZoneName =
+                zone.parse().with_context(|| format!("{}: zone", name_row(*line, router)))?;
             let home = zones.entry(region.clone()).or_insert(zone.clone());
             ensure!(
                 *home == zone,
-                "{noun} {line}: region {region} is in both {home} and {zone}: choose one zone"
+                "{}: region {region} is in both {home} and {zone}: choose one zone",
+                name_row(*line, router)
             );
         }
     }

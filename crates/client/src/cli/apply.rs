@@ -43,6 +43,14 @@ struct Applied {
     changes: Vec<String>,
 }
 
+#[derive(Clone, Copy)]
+pub(super) enum Step {
+    DryRun,
+    /// A dry run that also needs the new servers to be running.
+    Rehearsal,
+    Change,
+}
+
 /// A deployment's folder, as it was when it was read.
 struct Folder {
     path: PathBuf,
@@ -67,7 +75,8 @@ pub async fn run(Args { dir, dry_run, replace, cluster }: Args) -> Result<()> {
     let to_one = async |dir: &Path, client| apply(dir, client, dry_run, undoes).await;
     let whole_folder = cluster.whole_folder(&dir)?;
     if let Some((folder, hubs)) = &whole_folder {
-        super::apply_zones::check_all(folder, hubs, undoes).await.context("nothing was changed")?;
+        let step = if dry_run { Step::DryRun } else { Step::Rehearsal };
+        super::apply_zones::check_all(folder, hubs, undoes, step).await.context("nothing was changed")?;
     }
     match whole_folder.filter(|_| !dry_run) {
         Some((folder, hubs)) => super::apply_zones::run(&folder, &hubs, undoes).await,
@@ -89,14 +98,14 @@ pub(super) struct Checked {
     plan: Applied,
 }
 
-pub(super) async fn check(dir: &Path, client: &Client, undoes: Undoes) -> Result<Checked> {
+pub(super) async fn check(dir: &Path, client: &Client, undoes: Undoes, step: Step) -> Result<Checked> {
     let mut folder = Folder::read(dir, undoes)?;
     let contents = folder.contents(&folder.outline(dir))?;
     folder.check_overwritten(&contents, client).await?;
     if contents.base.is_some() {
         folder.lineage = contents.added_to(folder.lineage)?;
     }
-    let ask = async |server| Ok((server, folder.send(&contents, client, server, true).await?));
+    let ask = async |server| Ok((server, folder.send(&contents, client, server, step).await?));
     let (_, (checker, plan)) = in_turn(client, ask).await?;
     Ok(Checked { folder, contents, checker, plan })
 }
@@ -112,7 +121,7 @@ pub(super) fn changed_names(dir: &Path) -> Result<[BTreeSet<String>; 2]> {
 
 pub async fn apply(dir: &Path, client: Client, dry_run: bool, undoes: Undoes) -> Result<()> {
     let (Checked { folder, contents, checker, plan }, mut out) =
-        (check(dir, &client, undoes).await?, io::stdout());
+        (check(dir, &client, undoes, Step::DryRun).await?, io::stdout());
     for change in &plan.changes {
         writeln!(out, "revision {} {}", plan.revision, printable(change))?;
     }
@@ -126,7 +135,7 @@ pub async fn apply(dir: &Path, client: Client, dry_run: bool, undoes: Undoes) ->
     order.rotate_left(checker);
     let client = client.only(&order);
     let (_, done) =
-        in_turn(&client, async |server| folder.send(&contents, &client, server, false).await).await?;
+        in_turn(&client, async |server| folder.send(&contents, &client, server, Step::Change).await).await?;
     writeln!(
         out,
         "revision {} is in force, and the ledger's members are {}",
@@ -198,26 +207,22 @@ impl Folder {
     }
 
     /// It sends only what differs from the base, unless the server turns out to lack some of that.
-    async fn send(
-        &self,
-        contents: &Contents,
-        client: &Client,
-        server: usize,
-        dry_run: bool,
-    ) -> Result<Applied> {
+    async fn send(&self, contents: &Contents, client: &Client, server: usize, step: Step) -> Result<Applied> {
         let send = async |contents: &Contents, known: Inventory| {
             let body = self.submission(contents, &known).bytes().clone();
-            match dry_run {
-                true => {
-                    client
-                        .patiently(
-                            server,
-                            client.request(server, Method::POST, &format!("{PATH}?dry_run=true")).body(body),
-                        )
-                        .await
+            let query = match step {
+                Step::Change => {
+                    return client.change(server, PATH, |request| request.body(body.clone())).await;
                 }
-                false => client.change(server, PATH, |request| request.body(body.clone())).await,
-            }
+                Step::DryRun => "dry_run=true",
+                Step::Rehearsal => "dry_run=true&rehearse=true",
+            };
+            client
+                .patiently(
+                    server,
+                    client.request(server, Method::POST, &format!("{PATH}?{query}")).body(body),
+                )
+                .await
         };
         match send(contents, Inventory::of(contents.base.iter().flat_map(Tables::blobs))).await {
             Err(Error::Refused { status: StatusCode::PRECONDITION_FAILED, .. }) => {

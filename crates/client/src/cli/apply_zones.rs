@@ -17,7 +17,7 @@ use reqwest::StatusCode;
 use tokio::time::timeout;
 
 use super::admin::in_turn;
-use super::apply::{apply, changed_names, check, lineage_of};
+use super::apply::{Step, apply, changed_names, check, lineage_of};
 use super::configuration::file_in_force;
 use super::zones::each;
 use crate::words::printable;
@@ -51,12 +51,13 @@ pub async fn run(folder: &ZonedFolder, hubs: &Client, undoes: Undoes) -> Result<
     outcome
 }
 
-/// Fails for a conflict in any zone, or between two. A zone that cannot say holds up no other.
-pub async fn check_all(folder: &ZonedFolder, hubs: &Client, undoes: Undoes) -> Result<()> {
+/// Fails for a conflict in any zone or between two, and in a rehearsal for a new server that is not running.
+/// A zone that cannot say holds up no other.
+pub(super) async fn check_all(folder: &ZonedFolder, hubs: &Client, undoes: Undoes, step: Step) -> Result<()> {
     let mut changes = Vec::new();
     for (zone, dir) in folder.zones() {
         let (client, in_zone) = (hubs.clone().for_zone(zone), || format!("in zone {zone}"));
-        if let Err(why) = check(&dir, &client, undoes).await
+        if let Err(why) = check(&dir, &client, undoes, step).await
             && matches!(why.downcast_ref(), None | Some(Error::Refused { status: StatusCode::CONFLICT, .. }))
         {
             return Err(why.context(in_zone()));

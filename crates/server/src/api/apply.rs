@@ -24,7 +24,7 @@ use utoipa::ToSchema;
 
 use super::Api;
 use super::access::{Permit, large_body};
-use super::configure::{Done, Export, Options, PATIENCE, Request, WholeFile, Wish, submit};
+use super::configure::{Done, Export, Options, PATIENCE, Request, WholeFile, Wish, rehearse, submit};
 use super::error::{Answer, Refusal};
 use crate::peers::{Errand, Outcome};
 
@@ -118,10 +118,13 @@ async fn put_in_force(
     if !logged.borrow().members.contains(&configs.borrow().name) {
         return Err(Refusal::unavailable("this server is not a ledger member: ask another"));
     }
-    let is_dry_run = options.dry_run;
+    let is_dry_run = options.dry_run || options.rehearse;
     let request =
         Request { permit, wish: Wish::File(file), base: options.base, if_version: options.if_version };
-    let Done { revision, version, base, members, changes } = submit(api, request, is_dry_run).await?;
+    let Done { revision, version, base, members, changes } = match options.rehearse {
+        true => rehearse(api, request).await?,
+        false => submit(api, request, is_dry_run).await?,
+    };
     if is_dry_run {
         return Ok(Json(Applied { revision, version, base, members, changes }));
     }

@@ -10,7 +10,7 @@ use floodwatch_model::topology::Topology;
 use serde_json::Value;
 
 use crate::edits::{field, rows};
-use crate::table::{Row, whole};
+use crate::table::whole;
 use crate::{Edit, EditRequest, Router, roster};
 
 /// What one zone has.
@@ -69,10 +69,14 @@ impl Homes {
 
     /// Every zone gets every row, and puts in its list only the guards that lie in it.
     pub fn split_prefixes(&self, request: &EditRequest) -> Result<Shares> {
-        for (line, row) in (1..).zip(&request.add) {
+        for row in &request.add {
             let guard = whole(&field(&row["vantages"])?).parse::<VantageIds>().ok();
             if let Some(first) = guard.and_then(|guard| guard.iter().next()) {
-                ensure!(self.of_vantage(first).is_some(), "added row {line}: no zone has vantage {first}");
+                let prefix = field(&row["prefix"])?;
+                ensure!(
+                    self.of_vantage(first).is_some(),
+                    "a guard of {prefix} names vantage {first}, which no zone has"
+                );
             }
         }
         Ok(Shares {
@@ -87,11 +91,9 @@ impl Homes {
         let mut shares = self.no_shares(Edit::of_routers(request)?);
         let rows = rows(&request.add, &roster::COLUMNS)?;
         let routers = roster::of_rows("added row", &rows)?;
-        let named = roster::named_zones("added row", &rows, &routers)?;
-        for ((Row { line, .. }, router), row) in rows.iter().zip(&routers).zip(&request.add) {
-            let home = self
-                .of_router(router, named.get(&router.region))
-                .with_context(|| format!("added row {line}"))?;
+        let named = roster::named_zones(&rows, &routers, |_, router| row_of(router))?;
+        for (router, row) in routers.iter().zip(&request.add) {
+            let home = self.of_router(router, named.get(&router.region)).with_context(|| row_of(router))?;
             shares.requests[home].add.push(row.clone());
             shares.homes.insert(home);
             shares.routers.insert(router.entry.vantage, Some(home));
@@ -146,6 +148,11 @@ impl Homes {
             None => Ok(home),
         }
     }
+}
+
+/// A request may be a part of a file, or have been made from one, so its own numbers would name the wrong line.
+fn row_of(router: &Router) -> String {
+    format!("the row of vantage {}", router.entry.vantage)
 }
 
 impl Home {

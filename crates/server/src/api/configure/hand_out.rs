@@ -69,6 +69,11 @@ impl Handout {
         Ok(Self { me, next, difference, is_new_revision, members, servers, newcomers, moved, guides })
     }
 
+    /// Whether it needs some servers in particular, which an operator must have started.
+    pub(super) fn needs_more_than_a_quorum(&self) -> bool {
+        !self.newcomers.is_empty() || !self.guides.is_empty()
+    }
+
     pub(super) async fn carry_out(&self, api: &Api) -> Answer<()> {
         let ([present, wanted], old) = (&self.members, api.revisions.config());
         if self.next.in_force().server(&self.me).is_err()

@@ -58,6 +58,9 @@ pub struct Options {
     /// Only check the request, and say what would change.
     #[serde(default)]
     pub dry_run: bool,
+    /// A dry run that also needs the new and moved servers to be running.
+    #[serde(default)]
+    pub rehearse: bool,
     /// Make the change only if this version of the configuration is in force.
     pub if_version: Option<u64>,
 }
@@ -85,6 +88,15 @@ impl Queue {
         let count = edits.clamp(1, MOST_IN_A_VERSION).min(waiting.len());
         waiting.drain(..count).collect()
     }
+}
+
+/// A dry run that also fails if a server which the version needs does not take it. The log names nothing.
+pub async fn rehearse(api: &Api, request: Request) -> Answer<Done> {
+    let Draft { mut outcomes, proposal } = draft(api, [request].into(), true).await?;
+    if let Some(Proposal { handout, .. }) = proposal.filter(|it| it.handout.needs_more_than_a_quorum()) {
+        handout.carry_out(api).await?;
+    }
+    outcomes.remove(0)
 }
 
 /// Unless it is a dry run, it succeeds once the change is durable.
