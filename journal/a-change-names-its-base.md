@@ -37,8 +37,33 @@ Each request names a position in the ledger, and the ledger's own state says whe
 
 If two changes of a row both succeed, the later one's base held the earlier in some zone, so it was read after the earlier's base. The opposite order in another zone would need the reverse. So all zones have one order, and the loop that compared the zones after each change and made it again is gone, with its half-second pauses.
 
-Two requests with the same base could each win a zone and be refused in the other, which leaves a moved router in no zone. So one zone takes each change first, and a loser there is sent nowhere else. That costs one more round trip.
+Two requests with the same base could each win a zone and be refused in the other, which leaves a moved router in no zone. So one zone takes each change first, and a loser there is sent nowhere else. That costs one more round trip. Maintenance for routers of two zones is checked against the hub's copies first, or a base that is too old in one zone would let the other take its part.
+
+A whole folder cannot go to all zones at once, since a zone that is cut off must not hold up a revocation in the others. But the commonest cause of a half-applied revision was a new server that had not been started. So `apply` now first has each zone hand the version to the servers that it needs, with nothing proposed.
 
 ## Commands
 
 A command reads the base just before each try. On a 409 it reads again, up to eight times. Failing at once was the alternative. But the command has read no row, so its base only fences its own abandoned tries, and a command that is still running is concurrent with whatever overtook it. It must also get past its own first try, when a hub has made that in only some zones.
+
+## Evidence
+
+A proxy in the tests keeps a copy of every change, hangs up on a third of their clients, and delivers old copies after each step, while an operator changes two prefixes, a router and two windows at random and servers are restarted. With the stamps, it brought back a removed or replaced row within 7 s, in both seeds that were tried. With bases it undoes nothing, at servers or at hubs.
+
+A cluster that 0.7.0 had written was upgraded and given a new revision. Each row that 0.7.0 had listed or removed then got 428 without a base, and new ones were added.
+
+The first run failed everywhere: the new manifest's tag, 2, was read as the length of an older release's text. Reading the code for that showed a second fault, that a peer which lacked the empty table of rows taken back could not open a version.
+
+## Cost
+
+`prefixes add --file` with a million /24s of 100,000 customers. All processes shared three cores of a machine with a load of 100, and each figure is of one run. The builds differ, so only memory and disk compare well.
+
+| | before, release build, 3 servers | after, test build, 3 servers | after, test build, 2 zones and 2 hubs, before hubs forwarded rows |
+|---|---|---|---|
+| the file | 38 s | 37 s | 90 s |
+| CPU of the daemons; of the command | 19; 17 s | 24; 18 s | 113; 14 s |
+| the same file again | 32 s | 32 s | 92 s |
+| one more row | 0.08 to 0.15 s | 0.10 to 0.24 s | 0.38 to 0.72 s |
+| peak memory of the server that was asked; of another | 579; 206 to 226 MB | 605; 259 to 278 MB | 722; 247 to 267 MB; the hub 1,042 MB |
+| a server's disk | 22 MB | 36 MB | 36 MB |
+
+The profile is flat, and led by allocation. Each row becomes a JSON value in the command, the hub and the server, and most parts are sent twice, since the whole file is checked first. Parts in CSV would be the next step.
