@@ -27,6 +27,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [doubt-on-few-links](doubt-on-few-links.md) | A third answer for a rise on a few links |
 | [faults-that-campaigns-showed-in-the-fold](faults-that-campaigns-showed-in-the-fold.md) | Faults that campaigns showed in the fold |
 | [floods-that-fit-no-block](floods-that-fit-no-block.md) | Floods that fit no block |
+| [who-listened-to-a-gap](who-listened-to-a-gap.md) | Gaps between pulses, last sights, and another flood's vector |
 | [judging-owners-by-what-they-heard](judging-owners-by-what-they-heard.md) | Judging an owner by what it heard |
 | [orders-are-confirmed-by-reports](orders-are-confirmed-by-reports.md) | An order is done when a controller's report says so |
 | [reports-through-two-hubs](reports-through-two-hubs.md) | A controller's reports through two hubs |

@@ -53,6 +53,7 @@ The histories found four mistakes in my first rule, none of which the hand-writt
   Two cures failed on those 20,000. Allowing a lull only between two runs of one life of an owner changed nothing: by then the calm is known only from the ended attack, which does not say who heard it. Allowing no lull at all still lost 7, and joined 2,548. So a run must say since when its owner has been listening.
   Three joined two pulses (115309: the poorer owner was cut off until just after the first had ended), and eight had too large a peak (118948).
   Of 15,000 fresh histories with no thinning, one was split (114998) and one too large (102800). They were not played on 0.7.0.
+  [A later entry](who-listened-to-a-gap.md) has the causes of all these, and their cures.
 - A peak that is recorded before the better run arrives stays.
 
 `is_forwarded` and `is_found_after` remain for forwarded samples, and go with those.

@@ -58,6 +58,26 @@ Multiplying was a mistake: it takes off one batch twice, and failed the test of 
 
 **Cost.** A first notice gives a fifth of a large flood, where it gave three quarters. A policy with a threshold acts about half a second later on floods of 1.4 to 5 times that threshold. The size now is as before.
 
+### Making up for that
+
+The first figure cannot go back to three quarters. At 54 ms such a carpet shows 3.6 times its size, so no more than 35% of what is seen may count. But most of the delay had other causes:
+
+- The allowance ran from the first whole bin, and not from the onset. A stretch of one bin counted for a sixth.
+- It was stricter for a young flood than for a whole stretch. A backlog of 250 ms now raises any figure by a third at most.
+- The outbox sent a peak at once only if it had doubled, and otherwise a second later. In a flood's first second, a quarter is now enough.
+
+The table has the median seconds from the alarm until the peak reaches a share of the truth, for 40 floods of 2 million packets a second, and in brackets of 0.2 million.
+
+| | a third | half | 70% | verdicts |
+|---|---|---|---|---|
+| Before | 0.54 (0.55) | 0.55 (0.80) | 1.52 (1.55) | 164 (197) |
+| These three, and a look at each bin for 0.25 s | 0 (0) | 0.31 (0.54) | 0.55 (0.80) | 196 (202) |
+| The same for 0.5 s | 0 (0) | 0.31 (0.43) | 0.46 (0.71) | 202 (202) |
+| **These three alone,** on 11 floods | 0 | 0.52: five at 0.27, six at 0.53 | 0.53 | |
+
+The closer looks gain a quarter of a second for some floods, and cost a test of each flood of a campaign. So neither was kept, and a young flood is looked at every 250 ms as before.
+The cost is up to one more version and verdict for each flood. A backlog of 0.4 s can now double a first figure, where it added a half.
+
 ## Short NTP packets
 
 Each long NTP answer ends in a short packet. The filter for `ntp` spares short packets, so a flood with many of them also needs the vector `udp`, and one with few must not get it.

@@ -27,7 +27,7 @@ use crate::interleavings::{Bounds, explore};
 
 #[derive(Default)]
 struct Broken {
-    count: usize,
+    seeds: Vec<u64>,
     shortest: String,
 }
 
@@ -38,15 +38,15 @@ fn sweep(scripts: impl ParallelIterator<Item = Script>) -> bool {
         let Err(history) = check(script) else { return };
         let mut broken = broken.lock().unwrap();
         let promise = broken.entry(history.split(':').next().unwrap().into()).or_default();
-        promise.count += 1;
-        if promise.count == 1 || history.len() < promise.shortest.len() {
+        promise.seeds.push(script.seed);
+        if promise.seeds.len() == 1 || history.len() < promise.shortest.len() {
             promise.shortest = history;
         }
     };
     println!("{} histories", scripts.inspect(tally).count());
     let broken = broken.into_inner().unwrap();
-    for Broken { count, shortest } in broken.values() {
-        println!("{count} times {shortest}\n");
+    for Broken { seeds, shortest } in broken.values() {
+        println!("{} times, as in {:?}: {shortest}\n", seeds.len(), &seeds[..seeds.len().min(20)]);
     }
     broken.is_empty()
 }

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use floodwatch_rule::trim::honest_most;
 
+use crate::thresholds::LEAST_CALM_MS;
 use crate::time::{LATEST_MS, LONG_AGO, Ms};
 
 /// Gaps are remembered for as long as any test looks back.
@@ -115,6 +116,13 @@ impl CoverageHistory {
         (until - from - missed_ms.round() as Ms).max(0)
     }
 
+    /// For how long before that time there had been no silence. Zero if too much of that has yet to be accounted for.
+    pub fn listened_ms(&self, until: Ms) -> Ms {
+        let silence = self.gaps.iter().rfind(|gap| gap.span.start < until && gap.missed_share() >= 1.0);
+        let since = silence.map_or(self.known.start, |gap| gap.span.end);
+        if self.known.end + LEAST_CALM_MS < until { 0 } else { (until - since).max(0) }
+    }
+
     /// For how much of `span` nothing at all came.
     pub fn silent_ms(&self, span: Range<Ms>) -> Ms {
         let gaps = self.gaps_after(span.start).take_while(|gap| gap.span.start < span.end);
@@ -170,6 +178,7 @@ fn losses_silences_and_skipped_time_are_not_heard() {
         history.record(stretch, share);
     }
     assert_eq!([0..9000, 1500..2400, 3000..5000].map(|span| history.heard_ms(span)), [2250, 600, 0]);
+    assert_eq!([2500, 4500, 7000, 9000].map(|at| history.listened_ms(at)), [1500, 0, 2000, 0]);
     assert_eq!(
         [500, 2500, 4500, 6000, 6001].map(|at| history.was_heard_at(at)),
         [false, true, false, true, true]

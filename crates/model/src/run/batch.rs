@@ -119,4 +119,14 @@ pub struct SizeNow {
     /// The run's number among its sender's.
     pub number: u64,
     pub size: Size,
+    /// From the run's first sight to its last, if its owner has just looked. Only that owner's outbox needs it.
+    #[serde(skip)]
+    pub lasted_ms: Option<u64>,
+}
+
+impl SizeNow {
+    /// As servers get it, and as it is repeated.
+    pub fn new(number: u64, size: Size) -> Self {
+        Self { number, size, lasted_ms: None }
+    }
 }

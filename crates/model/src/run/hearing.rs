@@ -12,6 +12,8 @@ pub struct Hearing {
     pub outlasts_faults: bool,
     /// One for each of the run's witnesses, in their order. A run on whole links has none, nor has one of 0.7.0.
     pub weights: Vec<Weights>,
+    /// For how long before the flood began the owner had been hearing its witnesses, with no silence.
+    pub listened_ms: u16,
 }
 
 /// How many of the flood's packets passed a router for each sample that reached the owner.
@@ -42,29 +44,29 @@ impl Hearing {
 enum Stored {
     Plain,
     OutlastsFaults,
-    Weighed(Vec<Weights>),
-    WeighedAndOutlastsFaults(Vec<Weights>),
+    Weighed(Vec<Weights>, u16),
+    WeighedAndOutlastsFaults(Vec<Weights>, u16),
 }
 
 impl From<Stored> for Hearing {
     fn from(stored: Stored) -> Self {
-        let (outlasts_faults, weights) = match stored {
-            Stored::Plain => (false, Vec::new()),
-            Stored::OutlastsFaults => (true, Vec::new()),
-            Stored::Weighed(weights) => (false, weights),
-            Stored::WeighedAndOutlastsFaults(weights) => (true, weights),
+        let (outlasts_faults, weights, listened_ms) = match stored {
+            Stored::Plain => (false, Vec::new(), 0),
+            Stored::OutlastsFaults => (true, Vec::new(), 0),
+            Stored::Weighed(weights, listened_ms) => (false, weights, listened_ms),
+            Stored::WeighedAndOutlastsFaults(weights, listened_ms) => (true, weights, listened_ms),
         };
-        Self { outlasts_faults, weights }
+        Self { outlasts_faults, weights, listened_ms }
     }
 }
 
 impl From<Hearing> for Stored {
-    fn from(Hearing { outlasts_faults, weights }: Hearing) -> Self {
-        match (outlasts_faults, weights.is_empty()) {
+    fn from(Hearing { outlasts_faults, weights, listened_ms }: Hearing) -> Self {
+        match (outlasts_faults, weights.is_empty() && listened_ms == 0) {
             (false, true) => Self::Plain,
             (true, true) => Self::OutlastsFaults,
-            (false, false) => Self::Weighed(weights),
-            (true, false) => Self::WeighedAndOutlastsFaults(weights),
+            (false, false) => Self::Weighed(weights, listened_ms),
+            (true, false) => Self::WeighedAndOutlastsFaults(weights, listened_ms),
         }
     }
 }

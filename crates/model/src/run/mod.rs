@@ -290,6 +290,18 @@ impl Run {
         self
     }
 
+    /// Their rates are means over some seconds, so those of a version that tells of a fall are still too high. The next
+    /// owner would see a second fall, and might take what is left for a crowd.
+    fn witnesses_now(&self) -> Vec<Witness> {
+        let listed_pps: u128 = self.witnesses.iter().map(|it| u128::from(it.pps)).sum();
+        let now_pps = u128::from(self.sizes.latest().reported.pps);
+        let lower = |it: &Witness| Witness { pps: (u128::from(it.pps) * now_pps / listed_pps) as u64, ..*it };
+        match self.sizes.changes().next().is_some() && now_pps < listed_pps / 2 {
+            true => self.witnesses.iter().map(lower).collect(),
+            false => self.witnesses.clone(),
+        }
+    }
+
     pub fn to_handover(&self) -> Handover {
         Handover {
             group: self.group,
@@ -299,7 +311,7 @@ impl Run {
             end_delay_ms: self.end_delay_ms,
             peak: self.sizes.peak(),
             routers: self.routers,
-            witnesses: self.witnesses.clone(),
+            witnesses: self.witnesses_now(),
             baseline: self.baseline,
             is_slow: self.is_slow,
             outlasts_faults: self.hearing.outlasts_faults,

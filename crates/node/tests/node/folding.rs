@@ -144,10 +144,8 @@ impl Fleet {
         let (mono, stamp) = (self.mono(), self.time());
         for tracker in &mut self.trackers {
             let active = tracker.outbox.runs().filter(|run| run.is_active());
-            let sizes = page_of(
-                active
-                    .map(|run| SizeNow { number: run.id.number, size: size(run.sizes.peak().sure.pps / 2) }),
-            );
+            let sizes =
+                page_of(active.map(|run| SizeNow::new(run.id.number, size(run.sizes.peak().sure.pps / 2))));
             let sizes = stamp.0.is_multiple_of(500).then_some(News::Sizes { sender: tracker.me, sizes });
             let idle = stamp.0.is_multiple_of(1000).then_some(News::Idle(tracker.me));
             for news in tracker.outbox.poll(mono).into_iter().map(News::Batch).chain(sizes).chain(idle) {

@@ -75,7 +75,7 @@ impl Tracker {
                     .collect();
                 run.judged_under =
                     Versions { config: topology.version(), maintenance: node.maintenance().number };
-                news.sizes.push(SizeNow { number: run.id.number, size });
+                news.sizes.push(SizeNow::new(run.id.number, size));
                 news.runs.push(run.clone());
                 self.runs.insert((victim, group), run);
             }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use floodwatch_model::run::{Period, RunId};
+use floodwatch_model::run::{GroupId, Owner, Period, RunId};
 use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize, Serializer};
@@ -13,6 +13,7 @@ use crate::net_index::NetIndex;
 use crate::record::Key;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Stored", into = "Stored")]
 pub struct EndedAttack {
     pub key: Key,
     pub victim: Victim,
@@ -22,6 +23,50 @@ pub struct EndedAttack {
     pub routers: u32,
     /// The runs that went on when a warm owner heard calm: those of cold owners, and of far worse informed ones.
     pub overruled: Vec<RunId>,
+    /// Who heard the gap since the victim's last attack. Empty unless that gap is short enough for a run to span it.
+    pub listeners: Vec<Listener>,
+}
+
+/// An owner that was listening before an attack began.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listener {
+    pub group: GroupId,
+    pub owner: Owner,
+    pub listened_ms: u16,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Stored(Key, StoredVictim, Period, u32, u32, Vec<RunId>);
+
+/// 0.7.0 stored a [`Victim`], which reads as one of the first two variants.
+#[derive(Serialize, Deserialize)]
+enum StoredVictim {
+    Links,
+    Prefix(IpNet),
+    WithListeners(Victim, Vec<Listener>),
+}
+
+impl From<Stored> for EndedAttack {
+    fn from(Stored(key, victim, flooded, calm_ms, routers, overruled): Stored) -> Self {
+        let (victim, listeners) = match victim {
+            StoredVictim::Links => (None, Vec::new()),
+            StoredVictim::Prefix(prefix) => (Some(prefix), Vec::new()),
+            StoredVictim::WithListeners(victim, listeners) => (victim, listeners),
+        };
+        Self { key, victim, flooded, calm_ms, routers, overruled, listeners }
+    }
+}
+
+impl From<EndedAttack> for Stored {
+    fn from(
+        EndedAttack { key, victim, flooded, calm_ms, routers, overruled, listeners }: EndedAttack,
+    ) -> Self {
+        let victim = match listeners.is_empty() {
+            true => victim.map_or(StoredVictim::Links, StoredVictim::Prefix),
+            false => StoredVictim::WithListeners(victim, listeners),
+        };
+        Self(key, victim, flooded, calm_ms, routers, overruled)
+    }
 }
 
 /// The indexes name an attack by its serial: its place in the queue, plus `forgotten`.
@@ -42,7 +87,7 @@ impl EndedAttacks {
     }
 
     /// Those on exactly this victim that lasted until `since` or later.
-    pub fn on(&self, victim: Victim, since: UnixMs) -> impl Iterator<Item = &EndedAttack> {
+    pub fn on(&self, victim: Victim, since: UnixMs) -> impl Iterator<Item = &EndedAttack> + Clone {
         let later = self.by_victim_and_end.range((victim, since, 0)..);
         later.take_while(move |(other, ..)| *other == victim).map(|&(.., serial)| self.get(serial))
     }

@@ -18,7 +18,7 @@ use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-pub use self::ended::{EndedAttack, EndedAttacks};
+pub use self::ended::{EndedAttack, EndedAttacks, Listener};
 pub use self::open::OpenIndex;
 pub use self::state::FoldState;
 pub use self::watched::WatchLog;

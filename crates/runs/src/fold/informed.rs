@@ -6,26 +6,18 @@
 //! differently, but so they cannot make that true. They can prevent it, and both owners must then agree. So must owners
 //! that heard about as much, since either may have the wrong baseline.
 //!
-//! Nothing is lost by it: the poorer run counts again as soon as it is sure to have outlasted the other's calm.
-
-use std::time::Duration;
+//! Nothing is lost by it: the poorer run counts again as soon as it is sure to have outlasted the other's calm, and
+//! from the end of that calm, unless the other [listened on](super::lulls) until the flood came back.
 
 use floodwatch_model::run::{Hearing, Period, Run, Weights};
 use floodwatch_model::time::UnixMs;
 use floodwatch_record::folded::{Admission, HeldRun};
 
 use super::context::Context;
-use super::leg::{JOIN_WITHIN, LONGEST_CALM, sure_last_sight};
+use super::leg::sure_last_sight;
+use super::lulls::Lulls;
 use super::senders::Senders;
 use crate::DATING_ERROR;
-
-/// A flood on the victim, as a better informed owner or a verdict has it.
-#[derive(Clone, Copy)]
-pub(super) struct Pulse {
-    pub from: UnixMs,
-    /// The calm after it, if that overrules the poorer run.
-    pub calm: Option<Period>,
-}
 
 /// The runs of the owners that are far better informed by that weight.
 fn better_runs<'a>(
@@ -65,38 +57,25 @@ fn calm_at_its_end(run: &Run) -> Option<Period> {
     run.calm().filter(|calm| calm.from <= run.last_seen_at && calm.from < calm.until)
 }
 
-/// A run spans the lulls that are too short for its owner to tell, so it is no evidence against one.
-pub(super) fn longest_lull(run: &Run) -> Duration {
-    run.end_delay().min(LONGEST_CALM) + JOIN_WITHIN
-}
-
-/// From when the run counts again, if a far better informed owner has heard calm in it. `recorded` are the victim's attacks.
-pub(super) fn overruled_until(
+/// The last calm that a far better informed owner has heard in the run. `recorded` is the last that a verdict has.
+pub(super) fn better_calm(
     context: &Context,
     run: &Run,
     all: &[HeldRun],
-    recorded: impl Iterator<Item = Pulse>,
-) -> Option<UnixMs> {
-    let pulse = |held: &HeldRun| Pulse { from: held.run.first_seen_at, calm: calm_at_its_end(&held.run) };
-    let mut pulses =
-        Vec::from_iter(better_runs(context, run, all, |it| it.lately).map(pulse).chain(recorded));
-    pulses.sort_by_key(|pulse| pulse.from);
-    let (mut counts_from, mut is_back) = (None::<UnixMs>, true);
-    let mut onset_by = run.first_seen_at + DATING_ERROR;
-    for Pulse { from, calm } in pulses {
-        let onset = counts_from.unwrap_or(run.first_seen_at);
-        match calm {
-            _ if onset_by < from => break,
-            Some(calm) if onset < calm.until => {
-                (counts_from, is_back, onset_by) = (Some(calm.until), false, calm.until + longest_lull(run))
-            }
-            // The run has opened that attack itself, so an owner that comes to it later has missed its onset.
-            None if !is_back && onset == from => (is_back, onset_by) = (true, from + DATING_ERROR),
-            None if !is_back && onset < from => (counts_from, is_back) = (Some(from), true),
-            _ => {}
-        }
-    }
-    counts_from
+    lulls: &Lulls,
+    recorded: Option<Period>,
+) -> Option<Period> {
+    let better = Vec::from_iter(better_runs(context, run, all, |it| it.lately).map(|held| &held.run));
+    let calm_after = |onset: UnixMs| {
+        let saw_it = better.iter().filter(|other| other.first_seen_at <= onset + DATING_ERROR);
+        let calms = saw_it.filter_map(|other| calm_at_its_end(other));
+        calms.filter(|calm| onset < calm.until).min_by_key(|calm| calm.until)
+    };
+    let first = recorded.or_else(|| calm_after(run.first_seen_at));
+    let next = |&calm: &Period| {
+        calm_after(lulls.back_after(calm).unwrap_or(calm.until)).filter(|next| calm.until < next.until)
+    };
+    std::iter::successors(first, next).last()
 }
 
 /// Until when the sizes of a far better informed owner stand in place of the run's.

@@ -18,6 +18,7 @@ mod context;
 mod informed;
 mod intake;
 mod leg;
+mod lulls;
 mod nesting;
 mod profile;
 mod review;

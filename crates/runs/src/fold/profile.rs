@@ -53,7 +53,22 @@ impl<'a> Parts<'a> {
         self.runs.chunk_by(|(one, _), (other, _)| one.group == other.group)
     }
 
-    /// Nothing that has been recorded is taken back.
+    /// What silence had joined to the attack may turn out to be another flood. If one of these `others` has brought a
+    /// vector that no run of the attack has, it takes back its vectors, ports and entrances. A peak never falls.
+    pub(super) fn disown<'b>(&self, recorded: &Profile, others: impl Iterator<Item = &'b Run>) -> Profile {
+        let own = self.runs().fold(VectorSet::default(), |all, run| all | run.vectors);
+        let foreign = VectorSet::from_iter(recorded.vectors.iter().copied()) - own;
+        let mut kept = recorded.clone();
+        for other in others.filter(|other| !(other.vectors & foreign).is_empty()) {
+            kept.vectors.retain(|&vector| (other.vectors & vector.into()).is_empty());
+            kept.source_ports.retain(|port| !other.source_ports.contains(port));
+            kept.entrances.retain(|&vantage| other.entrances().iter().all(|it| it.vantage != vantage));
+            kept.routers = kept.entrances.len() as u32;
+        }
+        kept
+    }
+
+    /// It has all that is in `recorded`.
     pub(super) fn profile(&self, recorded: &Profile) -> Profile {
         let known = VectorSet::from_iter(recorded.vectors.iter().copied());
         let mut source_ports = BTreeSet::from_iter(recorded.source_ports.iter().copied());

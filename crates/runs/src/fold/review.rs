@@ -4,21 +4,23 @@
 //! verdict cannot be taken back.
 
 use std::borrow::Cow;
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use floodwatch_model::attack::{Basis, SILENCE_HOLDS};
 use floodwatch_model::ids::GroupId;
 use floodwatch_model::run::{Period, Run, RunId, RunState};
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, TICK, UnixMs};
-use floodwatch_record::folded::{Admission, EndedAttack, HeldRun, Position, Progress, Victim};
+use floodwatch_record::folded::{Admission, HeldRun, Listener, Position, Progress, Victim};
 use floodwatch_record::{Begin, Profile};
 use serde::Serialize;
 
-use super::informed::{Pulse, longest_lull, outweighed_until, overruled_until};
+use super::informed::{better_calm, outweighed_until};
 use super::leg::{
     CALM_MARGIN, Extent, JOIN_WITHIN, LONGEST_CALM, Standing, is_forwarded, is_found_after, needs_handover,
     sure_last_sight,
 };
+use super::lulls::{LONGEST_LULL, Lulls, has_missed_its_onset, listener, longest_lull};
 use super::nesting::Recorded;
 use super::profile::{Parts, former_release};
 use super::senders::Senders;
@@ -62,6 +64,7 @@ pub(super) struct Ending {
     pub flooded: Period,
     pub calm_ms: u32,
     pub overruled: Vec<RunId>,
+    pub listeners: Vec<Listener>,
 }
 
 pub(super) struct Outcome {
@@ -79,8 +82,8 @@ pub(super) struct Review<'a> {
     runs: &'a [HeldRun],
     /// For each run. None if it says nothing of a flood.
     extents: Vec<Option<Extent>>,
-    /// The runs in which a far better informed owner has heard calm.
-    overruled: Vec<RunId>,
+    /// The runs in which a far better informed owner has heard calm, and from when each counts again.
+    overruled: Vec<(RunId, UnixMs)>,
     /// For how long something has waited to be recorded.
     waited: Duration,
     is_waiting: bool,
@@ -161,7 +164,7 @@ impl<'a> Review<'a> {
         let first = self.runs.iter().map(|held| held.run.first_seen_at).min().unwrap_or(self.now.at);
         let ended = context.folds().ended().on(self.victim, first - DATING_ERROR);
         let (mut covers, mut overruled) = (Vec::new(), Vec::<RunId>::new());
-        for attack in ended {
+        for attack in ended.clone() {
             covers.push(Cover::from(attack));
             overruled.extend(&attack.overruled);
         }
@@ -185,10 +188,11 @@ impl<'a> Review<'a> {
                 || matches!(run.state, RunState::Absent { .. })
                 || (run.is_cold() && overruled.contains(&run.id));
             let extent = (!is_refused && !is_void).then(|| self.extent_of(held));
-            let extent = extent.and_then(|extent| self.beyond_better_calm(held, extent));
+            let lulls = Lulls::of(run, self.runs, ended.clone());
+            let extent = extent.and_then(|extent| self.beyond_better_calm(held, extent, &lulls));
             self.extents.push(extent);
             if let Some(extent) = extent {
-                self.lay_out_run(&mut timeline, place, extent);
+                self.lay_out_run(&mut timeline, place, extent, &lulls);
             }
         }
         timeline.into_stretches().into_iter().map(|it| it.dated_as_if_prompt(self.runs)).collect()
@@ -206,19 +210,15 @@ impl<'a> Review<'a> {
     }
 
     /// What is left of a run after the calms that far better informed owners have heard in it. A cold run has its own rule.
-    fn beyond_better_calm(&mut self, held: &HeldRun, mut extent: Extent) -> Option<Extent> {
+    fn beyond_better_calm(&mut self, held: &HeldRun, mut extent: Extent, lulls: &Lulls) -> Option<Extent> {
         let (context, run) = (self.recorded.context, &held.run);
-        let pulse = |attack: &EndedAttack| {
-            let (from, length) = (attack.flooded.until, Duration::from_millis(attack.calm_ms.into()));
-            let calm = attack.overruled.contains(&run.id).then_some(Period { from, until: from + length });
-            Pulse { from: attack.flooded.from, calm }
-        };
-        let open = self.outcome.progress.attack.map(|open| Pulse { from: open.from, calm: None });
-        let recorded = context.folds().ended().on(self.victim, run.first_seen_at - DATING_ERROR).map(pulse);
-        let counts_from = overruled_until(context, run, self.runs, recorded.chain(open));
-        let Some(from) = counts_from.filter(|_| !run.is_cold()) else { return Some(extent) };
-        self.overruled.push(run.id);
-        if extent.sure_until <= from + CALM_MARGIN {
+        let ended = context.folds().ended().on(self.victim, run.first_seen_at - DATING_ERROR);
+        let recorded = ended.filter(|attack| attack.overruled.contains(&run.id)).last();
+        let calm = better_calm(context, run, self.runs, lulls, recorded.map(|it| Cover::from(it).calm()));
+        let Some(calm) = calm.filter(|_| !run.is_cold()) else { return Some(extent) };
+        let from = lulls.back_after(calm).unwrap_or(calm.until);
+        self.overruled.push((run.id, from));
+        if extent.sure_until <= calm.until + CALM_MARGIN || extent.sure_until < from {
             if self.senders.follows(held) {
                 self.review_in(REVIEW_EVERY);
             }
@@ -248,7 +248,7 @@ impl<'a> Review<'a> {
         }
     }
 
-    fn lay_out_run(&mut self, timeline: &mut Timeline, place: usize, mut extent: Extent) {
+    fn lay_out_run(&mut self, timeline: &mut Timeline, place: usize, mut extent: Extent, lulls: &Lulls) {
         let held = &self.runs[place];
         let covers = match (self.victim, held.admission) {
             (None, _) => {
@@ -275,7 +275,7 @@ impl<'a> Review<'a> {
             // It gives way at once, without waiting for a heartbeat to show that it lasted until that attack.
             extent.flooded.until = extent.joins_until.min(self.now.at).max(extent.flooded.until);
         }
-        if timeline.add(place, &held.run, extent, covers) {
+        if timeline.add(place, &held.run, extent, covers, lulls) {
             return;
         }
         if is_under_open_attack {
@@ -303,7 +303,9 @@ impl<'a> Review<'a> {
         // A judge has waited for its senders' tapes already.
         let is_played = |run: &Run| is_forwarded(run) && !run.is_active();
         let is_late = |run: &Run| run.confirmed_at + FRESH_FOR < self.now.at && !is_played(run);
-        !stretch.runs.iter().any(|&place| is_late(&self.runs[place].run))
+        // An owner that has just woken or started dates a flood by that. Its twin may know better.
+        let is_known = |run: &Run| !is_late(run) && !has_missed_its_onset(run);
+        stretch.runs.iter().all(|&place| is_known(&self.runs[place].run))
             || self.recorded.context.time.latest.is_none()
             || self.senders.are_all_current_at(self.now.at - FRESH_FOR)
             || self.wait_for(GATHER_ONSETS_FOR)
@@ -425,11 +427,15 @@ impl<'a> Review<'a> {
         let key = self.recorded.context.state.key_of(self.victim).expect("the stretch is of an open attack");
         let recorded = self.recorded.draft.profile(key);
         let parts = self.parts(stretch);
-        let profile = parts.profile(recorded);
         if ends {
+            // With many runs, a vector may be that of one which has been let go.
+            let is_other = |place: &usize| stretch.runs.len() < MAX_RUNS / 2 && !stretch.runs.contains(place);
+            let others = (0..self.runs.len()).filter(is_other).map(|place| &self.runs[place].run);
+            let profile = parts.profile(&parts.disown(recorded, others));
             self.outcome.progress.attack = None;
             return self.outcome.events.push(Event::Ends(self.ending_of(stretch), profile));
         }
+        let profile = parts.profile(recorded);
         self.hold(stretch);
         self.let_go_of_old_runs(stretch);
         if parts.may_outgrow(&profile) {
@@ -530,14 +536,30 @@ impl<'a> Review<'a> {
     fn ending_of(&self, stretch: &Stretch) -> Ending {
         let Extent { flooded, calm_until, .. } = stretch.extent;
         let overruled = stretch.runs.iter().filter(|&&place| self.extent(place).is_overruled);
+        // A run that counts from before this attack may yet show that the flood began earlier.
+        let outinformed = self.overruled.iter().filter(|&&(_, from)| flooded.from <= from + DATING_ERROR);
         Ending {
             flooded,
             calm_ms: calm_until.since(flooded.until).as_millis().try_into().unwrap_or(u32::MAX),
             overruled: overruled
                 .map(|&place| self.runs[place].run.id)
-                .chain(self.overruled.iter().copied())
+                .chain(outinformed.map(|&(id, _)| id))
                 .collect(),
+            listeners: self.listeners_before(stretch),
         }
+    }
+
+    fn listeners_before(&self, stretch: &Stretch) -> Vec<Listener> {
+        let began = stretch.extent.flooded.from;
+        let since = began - LONGEST_CALM - LONGEST_LULL;
+        let has_ended = |event: &Event| matches!(event, Event::Ends(..) | Event::Passed(..));
+        let may_follow_lull = self.outcome.events.iter().any(has_ended)
+            || self.recorded.context.folds().ended().on(self.victim, since).next().is_some();
+        let runs = stretch.runs.iter().filter(|_| may_follow_lull).map(|&place| &self.runs[place].run);
+        let mut listeners = Vec::from_iter(runs.filter_map(|run| listener(run, began)));
+        listeners.sort_by_key(|it| (it.group, it.owner, Reverse(it.listened_ms)));
+        listeners.dedup_by_key(|it| (it.group, it.owner));
+        listeners
     }
 
     fn begin_of(&self, stretch: &Stretch) -> Begin {

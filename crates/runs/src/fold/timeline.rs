@@ -10,7 +10,8 @@ use floodwatch_model::time::{TICK, UnixMs};
 use floodwatch_record::Span;
 use floodwatch_record::folded::{EndedAttack, HeldRun};
 
-use super::leg::{Extent, JOIN_WITHIN, LONGEST_CALM, Standing, end_error, is_found_after};
+use super::leg::{Extent, JOIN_WITHIN, Standing, end_error, is_found_after};
+use super::lulls::Lulls;
 use crate::DATING_ERROR;
 
 /// The longest window in which a tracker counts samples, and so the furthest that it dates a flood back.
@@ -23,6 +24,12 @@ pub(super) struct Cover {
     /// It lasts [`FOR_EVER`] while that attack is open.
     pub period: Period,
     pub calm: Duration,
+}
+
+impl Cover {
+    pub(super) fn calm(self) -> Period {
+        Period { from: self.period.until, until: self.period.until + self.calm }
+    }
 }
 
 impl From<&EndedAttack> for Cover {
@@ -66,10 +73,19 @@ impl Timeline {
     }
 
     /// Adds what is left of a run beside the victim's ended attacks and `covers`. Says whether its end is left.
-    pub(super) fn add(&mut self, place: usize, run: &Run, extent: Extent, mut covers: Vec<Cover>) -> bool {
+    pub(super) fn add(
+        &mut self,
+        place: usize,
+        run: &Run,
+        extent: Extent,
+        mut covers: Vec<Cover>,
+        lulls: &Lulls,
+    ) -> bool {
         covers.extend(&self.ended);
         covers.sort_by_key(|cover| cover.period.from);
-        let Some(open_from) = self.open_from else { return self.add_uncovered(place, run, extent, &covers) };
+        let Some(open_from) = self.open_from else {
+            return self.add_uncovered(place, run, extent, &covers, lulls);
+        };
         // A verdict is never changed, so what lies before the open attack's date is another attack.
         let reaches_open =
             extent.flooded.until >= open_from || extent.flooded.from + DATING_ERROR >= open_from;
@@ -80,22 +96,29 @@ impl Timeline {
             let rest = Cover { period: Period { from: open_from, until: FOR_EVER }, calm: Duration::ZERO };
             let mut covers = [&earlier[..], &later, &[rest]].concat();
             covers.sort_by_key(|cover| cover.period.from);
-            is_end_left = self.add_uncovered(place, run, extent, &covers);
+            is_end_left = self.add_uncovered(place, run, extent, &covers, lulls);
         }
         if reaches_open {
             let flooded = extent.flooded.map(|date| date.max(open_from));
-            is_end_left = self.add_uncovered(place, run, Extent { flooded, ..extent }, &later);
+            is_end_left = self.add_uncovered(place, run, Extent { flooded, ..extent }, &later, lulls);
         }
         is_end_left
     }
 
     /// `covers` are in the order of their beginnings. A scrap that is only an error of dating is left out.
-    fn add_uncovered(&mut self, place: usize, run: &Run, mut extent: Extent, covers: &[Cover]) -> bool {
+    fn add_uncovered(
+        &mut self,
+        place: usize,
+        run: &Run,
+        mut extent: Extent,
+        covers: &[Cover],
+        lulls: &Lulls,
+    ) -> bool {
         let error_at = |from| onset_error(run, from);
         let mut start_error = error_at(extent.flooded.from);
         // A flood whose end nobody heard has run into an attack that follows so closely.
         let reach = if run.state == RunState::Unheard { JOIN_WITHIN } else { Duration::ZERO };
-        for &Cover { period, calm } in covers {
+        for &cover @ Cover { period, calm } in covers {
             let Period { from, until } = extent.flooded;
             if period.until < from {
                 if extent.sure_until <= period.until + calm.min(DATING_ERROR) {
@@ -121,10 +144,13 @@ impl Timeline {
                     return false;
                 }
                 extent.flooded.from = if is_echo { run.last_seen_at.min(until) } else { period.until };
-                // A run spans its flood's lulls, so it is no evidence against a short gap between two attacks.
-                let unseen_lull =
-                    if calm.is_zero() { Duration::ZERO } else { run.end_delay().min(LONGEST_CALM) };
-                start_error = error_at(period.until).max(JOIN_WITHIN).max(unseen_lull);
+                start_error = error_at(period.until).max(JOIN_WITHIN);
+                if let Some(back_at) = lulls.back_after(cover.calm()).filter(|_| !calm.is_zero()) {
+                    if extent.sure_until < back_at {
+                        return false;
+                    }
+                    extent.flooded.from = extent.flooded.from.max(back_at);
+                }
             }
         }
         self.push(place, extent);

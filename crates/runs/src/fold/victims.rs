@@ -179,11 +179,11 @@ impl<'a> Victims<'a> {
         &mut self,
         key: Key,
         victim: Victim,
-        Ending { flooded, calm_ms, overruled }: Ending,
+        Ending { flooded, calm_ms, overruled, listeners }: Ending,
         profile: Profile,
     ) {
-        self.draft
-            .end(EndedAttack { key, victim, flooded, calm_ms, routers: profile.routers, overruled }, profile);
+        let routers = profile.routers;
+        self.draft.end(EndedAttack { key, victim, flooded, calm_ms, routers, overruled, listeners }, profile);
     }
 }
 

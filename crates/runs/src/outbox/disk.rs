@@ -12,19 +12,23 @@ use floodwatch_model::run::{Incarnation, Owner, OwnerClock, Run, RunId, RunState
 use floodwatch_model::time::{Mono, UnixMs};
 use serde::{Deserialize, Serialize};
 
+use super::entry::Entry;
 use super::{MachineBoot, Outbox};
 use crate::fold::likely_last_sight;
-use crate::frames;
+use crate::{DATING_ERROR, frames};
 
 /// The last byte is the format's version.
 const MAGIC: [u8; 4] = *b"FWO\x03";
-/// Its runs have no weights, and read as they are.
+/// Its frames have no sights. Its runs have no weights, and read as they are.
 const MAGIC_2: [u8; 4] = *b"FWO\x02";
 /// A change is written this long after it was made, together with all that have followed it. That a run has gone
 /// on counts as a change.
 const WRITE_AFTER: Duration = Duration::from_millis(200);
 /// How often the file of an owner with no run says that the watch over its cells has gone on.
 const DATE_EVERY: Duration = Duration::from_secs(1);
+/// A tracker looks at a steady flood once a second. If its sight was fresher than this, the flood is taken to go on. So
+/// that it is at most this far from the truth, such a run is dated as last seen this long before a crash.
+pub(super) const FRESH_SIGHT: Duration = Duration::from_millis(500);
 /// The file is written anew when it has grown by its own first length and this much.
 const SLACK_BYTES: usize = 256 << 10;
 
@@ -60,7 +64,7 @@ impl Write {
 pub struct BadOutbox;
 
 #[derive(Serialize, Deserialize)]
-struct Frame<R> {
+struct Frame<R, S = Sights> {
     by: Incarnation,
     at: UnixMs,
     /// What to add to the dates of the writer's own runs. Those of earlier boots are corrected already.
@@ -72,11 +76,37 @@ struct Frame<R> {
     /// The one that has the removed runs.
     ledger: Option<u64>,
     unchecked_origin: Option<(MachineBoot, UnixMs)>,
+    sights: S,
+}
+
+impl<R> Frame<R, ()> {
+    fn with(self, sights: Sights) -> Frame<R> {
+        let Self { by, at, correction_ms, runs, removed, watched, ledger, unchecked_origin, sights: () } =
+            self;
+        Frame { by, at, correction_ms, runs, removed, watched, ledger, unchecked_origin, sights }
+    }
+}
+
+/// When the writer's active runs were last seen. A steady flood adds nothing to it.
+#[derive(Default, Serialize, Deserialize)]
+struct Sights {
+    /// Of any run. The file may be written on while its trackers stand still.
+    newest: UnixMs,
+    each: Vec<Sight>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Sight {
+    number: u64,
+    /// For how long before the frame. None if the flood goes on, until a later frame says otherwise.
+    missing_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Disk {
     changed: BTreeSet<RunId>,
+    /// The runs whose [`Sight`] has changed since the last frame.
+    seen: BTreeSet<u64>,
     first_changed_at: Option<Mono>,
     written_at: Mono,
     /// Whether the file holds a run.
@@ -90,9 +120,13 @@ impl Disk {
         self.changed.insert(id);
         self.first_changed_at.get_or_insert(now);
     }
+
+    pub(super) fn on_seen(&mut self, id: RunId) {
+        self.seen.insert(id.number);
+    }
 }
 
-/// The witnesses' rates and an active run's last sight change all the time, and are written only with something else.
+/// The witnesses' rates change all the time, and are written only with something else.
 pub(super) fn is_worth_writing(old: &Run, new: &Run) -> bool {
     !new.is_active()
         || (old.vectors, old.is_cold()) != (new.vectors, new.is_cold())
@@ -101,13 +135,22 @@ pub(super) fn is_worth_writing(old: &Run, new: &Run) -> bool {
 }
 
 fn read_frames(file: &[u8]) -> Result<Vec<(Frame<Run>, bool)>, BadOutbox> {
-    let frames = [MAGIC, MAGIC_2].iter().find_map(|magic| file.strip_prefix(magic));
-    frames::read(if MAGIC.starts_with(file) { &[] } else { frames.ok_or(BadOutbox)? })
+    if let Some(frames) = file.strip_prefix(&MAGIC_2) {
+        let frames = frames::read::<Frame<Run, ()>>(frames)?.into_iter();
+        return Ok(frames
+            .map(|(frame, follows_damage)| (frame.with(Sights::default()), follows_damage))
+            .collect());
+    }
+    frames::read(if MAGIC.starts_with(file) { &[] } else { file.strip_prefix(&MAGIC).ok_or(BadOutbox)? })
 }
 
-fn stop_hearing(run: &mut Run, at: UnixMs) {
+fn stop_hearing(run: &mut Run, last: &Frame<Run>, going_on: &BTreeSet<u64>) {
     if run.is_active() {
-        run.last_seen_at = likely_last_sight(run, at);
+        if going_on.contains(&run.id.number) && run.sizes.stopped_at().is_none() {
+            let seen_at = (last.at - FRESH_SIGHT).min(last.sights.newest + DATING_ERROR);
+            run.last_seen_at = run.last_seen_at.max(seen_at);
+        }
+        run.last_seen_at = likely_last_sight(run, last.at);
         run.state = RunState::Unheard;
     }
 }
@@ -126,12 +169,23 @@ impl Outbox {
     /// As [`Self::restore`], for one that is new.
     pub fn with_file(mut self, now: Mono, file: &[u8]) -> Result<Self, BadOutbox> {
         let (mut runs, mut last) = (BTreeMap::new(), None::<Frame<Run>>);
+        let mut going_on = BTreeSet::new();
         for (mut frame, follows_damage) in read_frames(file)? {
             // The lost frames may have ended any of them.
             if let Some(last) = last.filter(|_| follows_damage) {
-                runs.values_mut().for_each(|run| stop_hearing(run, last.at));
+                runs.values_mut().for_each(|run| stop_hearing(run, &last, &going_on));
             }
             runs.extend(frame.runs.drain(..).map(|run| (run.id, run)));
+            for &Sight { number, missing_ms } in &frame.sights.each {
+                match (missing_ms, runs.get_mut(&RunId { by: frame.by, number })) {
+                    (Some(ms), Some(run)) => {
+                        going_on.remove(&number);
+                        run.last_seen_at = run.last_seen_at.max(frame.at - Duration::from_millis(ms));
+                    }
+                    (None, Some(_)) => _ = going_on.insert(number),
+                    (_, None) => {}
+                }
+            }
             for run in frame.removed.iter().filter_map(|id| runs.remove(id)).filter(|run| !run.is_active()) {
                 let run = self.inherit(run, &frame);
                 self.settled.restore(now, self.clock.date(now).since(run.last_seen_at), run);
@@ -140,7 +194,7 @@ impl Outbox {
         }
         let Some(last) = last else { return Ok(self) };
         for mut run in runs.into_values() {
-            stop_hearing(&mut run, last.at);
+            stop_hearing(&mut run, &last, &going_on);
             self.put(now, self.inherit(run, &last));
         }
         for Watched { cell, period } in last.watched {
@@ -192,7 +246,8 @@ impl Outbox {
         let settled = self.kept_settled().map(|run| self.frame(now, vec![run], vec![run.id], Vec::new()));
         let held = self.runs().map(|run| self.frame(now, vec![run], Vec::new(), Vec::new()));
         let last = self.frame(now, Vec::new(), Vec::new(), self.unacknowledged_watch());
-        let bytes: Vec<_> = MAGIC.into_iter().chain(settled.chain(held).flatten()).chain(last).collect();
+        let frames = settled.chain(held).chain([last]).map(|frame| self.with_sights(frame, &BTreeSet::new()));
+        let bytes = Vec::from_iter(MAGIC.into_iter().chain(frames.flat_map(|frame| frames::encode(&frame))));
         self.disk = Disk {
             written_at: now,
             has_runs: !self.entries.is_empty(),
@@ -207,8 +262,9 @@ impl Outbox {
         let runs = self.disk.changed.iter().filter_map(|id| Some(&self.entries.get(id)?.run));
         let settled = self.kept_settled().filter(|run| self.disk.changed.contains(&run.id));
         let removed = self.disk.changed.iter().copied().filter(|id| !self.entries.contains_key(id));
-        let bytes =
+        let frame =
             self.frame(now, settled.chain(runs).collect(), removed.collect(), self.unacknowledged_watch());
+        let bytes = frames::encode(&self.with_sights(frame, &self.disk.seen));
         self.disk = Disk {
             written_at: now,
             has_runs: !self.entries.is_empty(),
@@ -216,6 +272,18 @@ impl Outbox {
             ..Disk::default()
         };
         bytes
+    }
+
+    /// Those of the frame's runs, and of the `others`.
+    fn with_sights<'a>(&self, frame: Frame<&'a Run, ()>, others: &BTreeSet<u64>) -> Frame<&'a Run> {
+        let ids = others.iter().map(|&number| RunId { by: self.me, number });
+        let entries = ids.chain(frame.runs.iter().map(|run| run.id)).filter_map(|id| self.entries.get(&id));
+        let sight = |Entry { run, is_going_on, .. }: &Entry| Sight {
+            number: run.id.number,
+            missing_ms: (!is_going_on).then(|| frame.at.since(run.last_seen_at).as_millis() as u64),
+        };
+        let each = entries.filter(|entry| entry.run.is_active()).map(sight).collect();
+        frame.with(Sights { newest: self.newest_sight, each })
     }
 
     /// A server loses its file together with its ledger.
@@ -227,10 +295,16 @@ impl Outbox {
         self.watched_in_flight().chain(self.untold_watch.iter()).collect()
     }
 
-    fn frame(&self, now: Mono, runs: Vec<&Run>, removed: Vec<RunId>, watched: Vec<Watched>) -> Vec<u8> {
+    fn frame<'a>(
+        &self,
+        now: Mono,
+        runs: Vec<&'a Run>,
+        removed: Vec<RunId>,
+        watched: Vec<Watched>,
+    ) -> Frame<&'a Run, ()> {
         let (at, correction_ms) = (self.clock.date(now), self.clock.correction_ms());
         let (by, ledger, unchecked_origin) = (self.me, self.ledger, self.clock.unchecked_origin());
-        frames::encode(&Frame { by, at, correction_ms, runs, removed, watched, ledger, unchecked_origin })
+        Frame { by, at, correction_ms, runs, removed, watched, ledger, unchecked_origin, sights: () }
     }
 
     /// The file may end in a torn frame, so the next write replaces it.

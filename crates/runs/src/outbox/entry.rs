@@ -29,6 +29,8 @@ pub(super) struct Entry {
     /// Its end went by one lane while an older version was in the other, and the older may be folded last.
     is_overtaken: bool,
     minor_changes: u32,
+    /// Whether its owner's last look found the flood there.
+    pub is_going_on: bool,
     pub unsent_size: Option<(SizeError, Size)>,
 }
 
@@ -100,7 +102,9 @@ impl Sent {
         let new = Self::of(run, self.at);
         // A liar can double the reported size at will, so only the sure one is urgent.
         let sure = |size: Size| Size { reported: size.sure, ..size };
-        if new.nature != self.nature || sure(new.peak).exceeds(sure(self.peak), 100) {
+        // A flood's first figures are low, and policies wait for the true one.
+        let urgent_percent = if run.last_seen_at < run.first_seen_at + GROWTH_EVERY { 25 } else { 100 };
+        if new.nature != self.nature || sure(new.peak).exceeds(sure(self.peak), urgent_percent) {
             Some(Change::Urgent)
         } else if new.peak.exceeds(self.peak, 25)
             || sure(new.peak).exceeds(sure(self.peak), 5)
@@ -130,8 +134,14 @@ impl Entry {
             overstated_since: None,
             is_overtaken: false,
             minor_changes: 0,
+            is_going_on: false,
             unsent_size: None,
         }
+    }
+
+    /// For a new round.
+    pub(super) fn start_again(&mut self) {
+        *self = Self { is_going_on: self.is_going_on, ..Self::new(self.run.clone()) };
     }
 
     pub(super) fn set_size(&mut self, size: Size) {

@@ -30,8 +30,8 @@ use floodwatch_record::folded::{Victim, WatchLog};
 
 use self::clock::Clock;
 pub use self::clock::{MachineBoot, patience_with_set_back};
-use self::disk::Disk;
 pub use self::disk::{BadOutbox, Write};
+use self::disk::{Disk, FRESH_SIGHT};
 use self::entry::{Entry, Queued};
 use self::lane::InFlight;
 pub(crate) use self::lane::{MAX_IN_FLIGHT, REPEAT_AFTER};
@@ -65,6 +65,7 @@ pub struct Outbox {
     untold_watch: WatchLog,
     watched_until: BTreeMap<CellId, UnixMs>,
     sizes_due: Mono,
+    newest_sight: UnixMs,
     disk: Disk,
 }
 
@@ -105,6 +106,7 @@ impl Outbox {
             untold_watch: WatchLog::default(),
             watched_until: BTreeMap::new(),
             sizes_due: Mono::default(),
+            newest_sight: UnixMs::default(),
             disk: Disk::default(),
         }
     }
@@ -138,18 +140,33 @@ impl Outbox {
         // A stall is noticed before this run counts among the floods that were there.
         self.is_waking(now);
         let (id, run) = (run.id, run.into_well_formed());
+        let seen_at = run.last_seen_at;
         match self.entries.get(&id) {
             Some(entry) => {
                 if disk::is_worth_writing(&entry.run, &run) {
                     self.disk.on_changed(now, id);
                 }
+                self.on_sight(now, id, seen_at);
                 self.change(now, id, |entry| entry.update(now, run));
             }
             None => {
                 self.entries.insert(id, Entry::new(run));
+                self.on_sight(now, id, seen_at);
                 self.change(now, id, |_| {});
             }
         }
+    }
+
+    /// The owner has looked at a flood, and last saw it then. Only the file needs that, to date an end after a crash.
+    fn on_sight(&mut self, now: Mono, id: RunId, seen_at: UnixMs) {
+        let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.run.is_active()) else { return };
+        let seen_at = seen_at.max(entry.run.last_seen_at);
+        let is_going_on = self.clock.date(now) <= seen_at + FRESH_SIGHT;
+        if is_going_on != entry.is_going_on || (!is_going_on && entry.run.last_seen_at < seen_at) {
+            self.disk.on_seen(id);
+        }
+        (entry.is_going_on, entry.run.last_seen_at) = (is_going_on, seen_at);
+        self.newest_sight = self.newest_sight.max(seen_at);
     }
 
     /// Notes that the owner would have seen a flood in this cell at that time.
@@ -363,7 +380,7 @@ impl Outbox {
         self.lanes = Default::default();
         self.last_heartbeat = None;
         for id in self.entries.keys().copied().collect::<Vec<_>>() {
-            self.change(now, id, |entry| *entry = Entry::new(entry.run.clone()));
+            self.change(now, id, |entry| entry.start_again());
         }
     }
 

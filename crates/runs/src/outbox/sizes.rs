@@ -34,18 +34,20 @@ impl SizeError {
 
 impl Outbox {
     /// It takes the place of the same run's last size, if that has not been sent.
-    pub fn put_size(&mut self, now: Mono, SizeNow { number, size }: SizeNow) {
+    pub fn put_size(&mut self, now: Mono, SizeNow { number, size, lasted_ms }: SizeNow) {
         let id = RunId { by: self.me, number };
-        if self.entries.contains_key(&id) {
-            self.change(now, id, |entry| entry.set_size(size));
+        let Some(first_seen_at) = self.entries.get(&id).map(|entry| entry.run.first_seen_at) else { return };
+        if let Some(lasted_ms) = lasted_ms {
+            self.on_sight(now, id, first_seen_at + Duration::from_millis(lasted_ms));
         }
+        self.change(now, id, |entry| entry.set_size(size));
     }
 
     /// Call it in each tick, until it gives none or there is no room for another datagram.
     pub fn next_sizes(&mut self, now: Mono) -> Option<Vec<SizeNow>> {
         self.queues.sizes.last().filter(|(error, _)| error.is_over_double || now >= self.sizes_due)?;
         self.sizes_due = now + PAGE_EVERY;
-        let size_of = |id: RunId| Some(SizeNow { number: id.number, size: self.entries[&id].unsent_size?.1 });
+        let size_of = |id: RunId| Some(SizeNow::new(id.number, self.entries[&id].unsent_size?.1));
         let page = page_of(self.queues.sizes.iter().rev().filter_map(|&(_, id)| size_of(id)));
         for &SizeNow { number, .. } in &page {
             self.change(now, RunId { by: self.me, number }, |entry| entry.unsent_size = None);

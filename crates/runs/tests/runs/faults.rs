@@ -31,6 +31,13 @@ fn no_history_with_thinned_owners_breaks_a_promise() {
     assert_all_hold((0..2000).into_par_iter().map(|seed| with_thinned_owners(Script::random(seed, 3))));
 }
 
+/// Each lost a part of a flood, or joined two, while a run did not say who had listened before it or when it was last seen.
+#[test]
+fn nor_do_the_histories_that_once_did() {
+    let seeds = [100710, 101217, 101300, 101782, 104924, 106410, 109081, 115309, 117308, 118949];
+    assert_all_hold(seeds.into_par_iter().map(|seed| with_thinned_owners(Script::random(seed, 3))));
+}
+
 #[test]
 fn each_tempting_mistake_breaks_a_promise() {
     for mistake in MISTAKES {

@@ -1,7 +1,7 @@
 //! Which of two owners is believed, for every way in which honest routers and a liar can be heard.
 
 use floodwatch_model::names::VantageId;
-use floodwatch_model::run::{Hearing, Run, Weights, Witness};
+use floodwatch_model::run::{Hearing, Period, Run, RunState, Weights, Witness};
 use rayon::prelude::*;
 
 use crate::bench::Bench;
@@ -28,7 +28,9 @@ fn begin_poorly(bench: &mut Bench, each: &[Option<u64>]) -> Run {
 
 fn begin_well(bench: &mut Bench) -> Run {
     let run = bench.draft(0, 0, HOST, 1000);
-    bench.put(heard(run, &[Some(WELL); 3]))
+    let mut run = heard(run, &[Some(WELL); 3]);
+    run.hearing.listened_ms = bench.now_ms as u16;
+    bench.put(run)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -112,8 +114,8 @@ fn a_poorly_informed_owner_joins_no_pulses_and_delays_no_clear() {
         }
         bench.cut_all(false);
         bench.until(47_000);
-        let calm = floodwatch_model::run::Period { from: date(33_000), until: date(47_000) };
-        let state = floodwatch_model::run::RunState::Closed { calm };
+        let calm = Period { from: date(33_000), until: date(47_000) };
+        let state = RunState::Closed { calm };
         bench.put(Run { last_seen_at: calm.from, state, ..poor });
         bench.until(50_000);
         assert_eq!(bench.dates(HOST), [50, 10_000, 20_000, 30_000].map(|from| (from, Some(from + 3000))));
@@ -129,6 +131,34 @@ fn a_flood_that_only_the_poorer_owner_sees_afterwards_is_recorded() {
     bench.close(&run);
     bench.until(60_000);
     assert_eq!(bench.dates(HOST), [(0, Some(3000)), (5000, None)]);
+}
+
+/// The poorer owner's run spans both pulses. It tells of them at once, or only after both have been recorded.
+#[test]
+fn a_gap_between_pulses_stands_only_if_the_better_owner_listened_to_it() {
+    for (listened_ms, is_late) in [(0, false), (0, true), (14_000, false), (14_000, true)] {
+        let mut bench = Bench::new();
+        bench.tick();
+        bench.senders[1].is_cut_off = is_late;
+        let poor = begin_poorly(&mut bench, &[Some(BADLY); 3]);
+        for (from_ms, listened_ms) in [(50, 0), (14_000, listened_ms)] {
+            bench.until(from_ms);
+            let mut run = heard(bench.draft(0, 0, HOST, 1000), &[Some(WELL); 3]);
+            run.hearing.listened_ms = listened_ms;
+            let run = bench.put(run);
+            bench.until(from_ms + 5000);
+            bench.close(&run);
+        }
+        bench.until(32_000);
+        bench.cut_all(false);
+        let calm = Period { from: date(17_000), until: date(32_000) };
+        bench.put(Run { last_seen_at: calm.from, state: RunState::Closed { calm }, ..poor });
+        bench.until(36_000);
+        let is_covered = |&(from, until): &(i64, Option<i64>)| from <= 6000 && until >= Some(14_000);
+        let dates = bench.dates(HOST);
+        assert_eq!(dates.iter().any(is_covered), listened_ms == 0, "{is_late}: {dates:?}");
+        assert_eq!(dates.len(), if listened_ms == 0 { 3 } else { 2 }, "{is_late}: {dates:?}");
+    }
 }
 
 #[test]
@@ -150,4 +180,20 @@ fn the_sizes_of_the_better_informed_owner_win_for_as_long_as_it_hears() {
     bench.put(Run { last_seen_at: date(40_000), ..stalled });
     bench.until(45_000);
     assert_eq!(bench.ledger.attacks[0].peak_pps, 5000);
+}
+
+#[test]
+fn an_owner_that_wakes_as_the_servers_return_waits_for_its_twins_date() {
+    let mut bench = Bench::new();
+    bench.tick();
+    bench.cut_all(true);
+    begin_well(&mut bench);
+    bench.until(8000);
+    bench.senders[1].is_cut_off = false;
+    let woken = bench.draft(1, 0, HOST, 1000);
+    bench.put(heard(woken, &[Some(WELL); 3]));
+    bench.until(8100);
+    bench.cut_all(false);
+    bench.until(14_000);
+    assert_eq!(bench.dates(HOST), [(50, None)]);
 }

@@ -1,6 +1,5 @@
 //! Wrong records that `docs/known-issues.md` and `docs/limits.md` list. Each test asks for the right one.
 
-use floodwatch_model::attack::Vector;
 use floodwatch_model::run::{OwnerClock, Run, RunState};
 use floodwatch_model::time::{Now, UnixMs};
 use floodwatch_runs::{MachineBoot, Outbox};
@@ -63,24 +62,4 @@ fn known_bug_late_word_of_an_earlier_onset_makes_a_second_attack() {
     bench.cut_all(false);
     bench.until(12_000);
     assert_eq!(bench.dates(HOST), [(0, None)]);
-}
-
-#[test]
-#[should_panic = "it has the next pulse's vector"]
-fn known_bug_an_attack_keeps_the_vector_of_a_pulse_that_silence_had_joined_to_it() {
-    let mut bench = Bench::new();
-    let [_, twin] = [0, 1].map(|sender| bench.begin(sender, 0, HOST, 1000));
-    bench.until(2500);
-    bench.cut_all(true);
-    bench.until(5000);
-    bench.close(&twin);
-    bench.until(12_000);
-    bench.senders[2].is_cut_off = false;
-    let next = Run { vectors: Vector::Dns.into(), ..bench.draft(2, 1, HOST, 1000) };
-    bench.put(next);
-    bench.until(14_000);
-    bench.senders[1].is_cut_off = false;
-    bench.until(16_000);
-    assert_eq!(bench.dates(HOST), [(0, Some(3000)), (12_000, None)]);
-    assert_eq!(bench.attacks_on(HOST)[0].vectors, [Vector::Syn], "it has the next pulse's vector");
 }

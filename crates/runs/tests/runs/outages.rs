@@ -425,3 +425,22 @@ fn a_server_that_never_had_a_removed_prefix_records_the_kept_floods_from_before_
         assert_eq!(bench.dates(HOST), dates);
     }
 }
+
+#[test]
+fn an_attack_ends_without_the_vector_of_a_pulse_that_silence_had_joined_to_it() {
+    let mut bench = Bench::new();
+    let [_, twin] = [0, 1].map(|sender| bench.begin(sender, 0, HOST, 1000));
+    bench.until(2500);
+    bench.cut_all(true);
+    bench.until(5000);
+    bench.close(&twin);
+    bench.until(12_000);
+    bench.senders[2].is_cut_off = false;
+    let next = Run { vectors: Vector::Dns.into(), ..bench.draft(2, 1, HOST, 1000) };
+    bench.put(next);
+    bench.until(14_000);
+    bench.senders[1].is_cut_off = false;
+    bench.until(16_000);
+    assert_eq!(bench.dates(HOST), [(0, Some(3000)), (12_000, None)]);
+    assert_eq!(bench.attacks_on(HOST)[0].vectors, [Vector::Syn]);
+}

@@ -13,7 +13,7 @@ use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_model::topology::{Cell, Parts, Seat, Server, Topology};
 use floodwatch_model::verdict::Verdict;
 use floodwatch_record::folded::{FoldState, Victim};
-use floodwatch_record::{Entry, RegionState, State};
+use floodwatch_record::{End, Entry, RegionState, State};
 use floodwatch_runs::{Context, FoldTime, Roster};
 
 /// Every time in these tests is in milliseconds after this.
@@ -147,6 +147,11 @@ impl Ledger {
         self.state.apply(&entry);
         if let Some(record) = entry.verdict() {
             self.read(record.to_verdict());
+            // A search lists an ended attack as its end has it.
+            for End { last, .. } in &record.ended {
+                let place = self.attacks.binary_search_by(|attack| attack.id.cmp(&last.key.id(&REGION)));
+                self.attacks[place.unwrap()].vectors.clone_from(&last.profile.vectors);
+            }
         }
     }
 

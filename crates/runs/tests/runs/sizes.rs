@@ -16,7 +16,7 @@ fn sent(runs: u32, pps_now: impl Fn(u64) -> u64) -> (usize, BTreeSet<u64>) {
     bench.until(500);
     let outbox = &mut bench.senders[0].outbox;
     for &number in &numbers {
-        outbox.put_size(mono(500), SizeNow { number, size: size(pps_now(number - numbers[0])) });
+        outbox.put_size(mono(500), SizeNow::new(number, size(pps_now(number - numbers[0]))));
     }
     let mut pages = Vec::new();
     for at_ms in (500..1500).step_by(50) {

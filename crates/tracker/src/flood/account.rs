@@ -10,7 +10,7 @@ use floodwatch_model::time::UnixMs;
 
 use super::TrackScope;
 use super::sizes::{Measurement, Sizer, share_of};
-use super::tallies::Tallies;
+use super::tallies::{BIN_MS, Tallies};
 use super::track::Progress;
 use super::witnesses::{Witnesses, most_unreported};
 use crate::report::{Report, Reporter};
@@ -42,14 +42,20 @@ pub struct Account {
 }
 
 impl Account {
-    pub fn open(scope: &TrackScope, first: Measurement, reporter: &mut Reporter) -> Self {
+    pub fn open(
+        scope: &TrackScope,
+        first: Measurement,
+        witnesses: &Witnesses,
+        reporter: &mut Reporter,
+    ) -> Self {
         let kind = &scope.facts.kind;
         let (id, group) = (reporter.ids.next_id(), scope.group.id(reporter.cell));
         let mut run = Run::new(id, group, Some(kind.selector.victim.into()), reporter.date(first.from));
         run.confirmed_at = reporter.date(scope.now);
+        run.hearing.listened_ms = witnesses.listened_ms(scope, first.from).try_into().unwrap_or(u16::MAX);
         let uneven = Measurement { steady_share: 1.0, ..first };
         let size_now = share_of(uneven.lower_bound(LUCKY_WINDOW_DEVIATIONS), first.steady_share);
-        run.sizes.record(run.first_seen_at, size_now.zip(first.lasting_size(), u64::min));
+        run.sizes.record(run.first_seen_at, size_now.zip(first.lasting_size(first.from), u64::min));
         let (sizer, unclosed) =
             (Sizer::starting_at(first.from), Some(Measurement { size: size_now, ..uneven }));
         Self {
@@ -79,6 +85,10 @@ impl Account {
             self.unclosed = None;
         } else {
             self.raise_peak_so_far(measured);
+            // What is left of a flood that has fallen may take 20 s to close a stretch. The fold would add its old size to others'.
+            if self.run.sizes.latest().sure.pps > 2 * measured.upper_bound().sure.pps {
+                self.record(measured.from, measured.size);
+            }
             self.unclosed = self.unclosed.and(Some(measured));
         }
     }
@@ -138,9 +148,15 @@ impl Account {
 
     /// The onset's batch can fill the first stretch while that is young. A later stretch may be all there is of a short pulse.
     fn raise_peak_so_far(&mut self, open: Measurement) {
-        let (size, is_first) =
-            (open.lower_bound(OPEN_DEVIATIONS), open.from == Sizer::starting_at(self.first_seen).from);
-        self.raise_peak(open.from, if is_first { size.zip(open.lasting_size(), u64::min) } else { size });
+        let size = match open.from == Sizer::starting_at(self.first_seen).from {
+            false => open.lower_bound(OPEN_DEVIATIONS),
+            // A single bin cannot show whether it is a batch, but the time before it can.
+            true if open.until - open.from == BIN_MS => {
+                open.lasting_size(self.first_seen).zip(self.first_size, u64::min)
+            }
+            true => open.lasting_size(self.first_seen).zip(open.lower_bound(OPEN_DEVIATIONS), u64::min),
+        };
+        self.raise_peak(open.from, size);
     }
 
     fn raise_peak(&mut self, from: Ms, size: Size) {
@@ -232,11 +248,12 @@ impl Account {
             self.run.hearing.outlasts_faults = outlasts_faults;
             self.report(progress, reporter);
         }
-        (reporter.emit)(Report::Size(self.last_size()));
+        let lasted_ms = Some((progress.last_seen - self.first_seen).max(0) as u64);
+        (reporter.emit)(Report::Size(SizeNow { lasted_ms, ..self.last_size() }));
     }
 
     pub fn last_size(&self) -> SizeNow {
-        SizeNow { number: self.run.id.number, size: self.size_now }
+        SizeNow::new(self.run.id.number, self.size_now)
     }
 
     /// A flood through more routers than a run lists shows other ones every second, and any of them would do.

@@ -16,7 +16,8 @@ use super::tallies::{BIN_MS, Tallies, end_of_bin, last_bin_end};
 use crate::report::rate_of;
 use crate::routers::RouterIndex;
 use crate::thresholds::{
-    BURST_MS, FAINT_SHARE, GOOD_SAMPLES, HELD_UP_MS, LEAST_HEARD_MS, LONGEST_SIZED_MS, SURE_DEVIATIONS,
+    BURST_MS, FAINT_SHARE, GOOD_SAMPLES, HELD_UP_MS, LEAST_HEARD_MS, LONGEST_SIZED_MS, OPEN_DEVIATIONS,
+    SURE_DEVIATIONS,
 };
 use crate::time::{Ms, SHORTEST_STRETCH_MS, seconds};
 
@@ -39,14 +40,16 @@ impl Measurement {
         share_of(self.size, (-slack).exp().min(self.steady_share))
     }
 
-    /// What stands of a flood's first figure even if its samples had been held up, and have been catching up since. Until
-    /// they have, they come as evenly as those of a larger flood. A whole stretch stands however they came.
-    pub fn lasting_size(&self) -> Size {
-        let length_ms = (self.until - self.from).max(BURST_MS);
-        share_of(
-            self.size,
-            (length_ms as f32 / (length_ms + HELD_UP_MS).min(SHORTEST_STRETCH_MS) as f32).min(1.0),
-        )
+    pub fn upper_bound(&self) -> Size {
+        share_of(self.size, (OPEN_DEVIATIONS / self.samples.max(1.0).sqrt()).exp())
+    }
+
+    /// What stands of it if the samples of a flood that began then were held up, and have been catching up since. Until
+    /// they have, they come as evenly as those of a larger flood. Such a backlog raises this as much as a whole stretch.
+    pub fn lasting_size(&self, first_seen: Ms) -> Size {
+        let own_share = |age_ms: Ms| age_ms as f32 / (age_ms + HELD_UP_MS) as f32;
+        let age_ms = (self.until - first_seen).clamp(BURST_MS, SHORTEST_STRETCH_MS);
+        share_of(self.size, own_share(age_ms) / own_share(SHORTEST_STRETCH_MS))
     }
 }
 

@@ -194,7 +194,7 @@ impl Track {
             is_closed: false,
             steady_share: onset.steady_share,
         };
-        self.state = State::Active(Account::open(scope, first, reporter));
+        self.state = State::Active(Account::open(scope, first, &self.witnesses, reporter));
         self.report(scope, reporter);
     }
 

@@ -265,6 +265,12 @@ impl Witnesses {
         impaired.reduce(|all, next| all && next).unwrap_or(false)
     }
 
+    /// As [`run::Hearing::listened_ms`], for all but f of them.
+    pub fn listened_ms(&self, scope: &TrackScope, onset: Ms) -> Ms {
+        let listened_ms = |it: &Witness| scope.routers[it.router].coverage.listened_ms(onset);
+        without_lowest(&mut Vec::from_iter(self.list.iter().map(listened_ms)), scope.liars).unwrap_or(0)
+    }
+
     /// As [`run::Weights`], for the few seconds up to `until`.
     pub fn heard_weight(&self, scope: &TrackScope, vantage: VantageId, until: Ms) -> u64 {
         let Some(router) = scope.routers.index_of(vantage) else { return u64::MAX };

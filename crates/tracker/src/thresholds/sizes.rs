@@ -8,8 +8,8 @@ pub const GOOD_SAMPLES: f32 = 256.0;
 pub const LONGEST_SIZED_MS: Ms = 20_000;
 /// A router's figure is faint if it is under this share of an honest one, and within the noise of nothing.
 pub const FAINT_SHARE: f32 = 0.25;
-/// A flood's first samples may be those of this much more time than they took to come. So a backlog of up to 0.4 s
-/// raises a first size by no more than it does that of a whole stretch.
+/// A flood's first samples may be those of this much more time than they took to come. A backlog of that length raises any
+/// of its sizes by a third at most.
 pub const HELD_UP_MS: Ms = 250;
 /// An open stretch is looked at again and again, so its size is lowered by so many deviations before it can be a peak.
 pub const OPEN_DEVIATIONS: f32 = 2.0;

@@ -102,9 +102,7 @@ impl Tracker {
 
     pub fn sizes(&self) -> impl Iterator<Item = SizeNow> {
         self.tracks.values().filter_map(|track| match track {
-            Track::Own(run) if run.is_active() => {
-                Some(SizeNow { number: run.id.number, size: run.sizes.latest() })
-            }
+            Track::Own(run) if run.is_active() => Some(SizeNow::new(run.id.number, run.sizes.latest())),
             _ => None,
         })
     }

@@ -35,6 +35,8 @@ pub struct Tracker {
     /// What the group's liar makes one of its samples stand for here.
     pub liars_weight: u64,
     group: usize,
+    /// None in a silence.
+    listening_since: Option<UnixMs>,
     clock: OwnerClock,
     ids: RunIds,
     tracks: BTreeMap<Target, Track>,
@@ -50,6 +52,7 @@ impl Tracker {
             is_thinned: false,
             liars_weight: 1,
             group,
+            listening_since: None,
             clock,
             ids: RunIds::new(me),
             tracks: BTreeMap::new(),
@@ -60,6 +63,10 @@ impl Tracker {
         self.outbox.runs().filter(|run| run.is_active())
     }
 
+    pub fn age_of(&self, run: &Run, now: Mono) -> Duration {
+        self.clock.date(now).since(run.first_seen_at)
+    }
+
     pub fn adopt(&mut self, handover: Handover) {
         for vector in handover.vectors.iter() {
             let track = Track { subject: Subject::Adopted(handover.clone()), calm_from: None };
@@ -68,6 +75,7 @@ impl Tracker {
     }
 
     pub fn hear_nothing(&mut self, now: Mono) {
+        self.listening_since = None;
         for track in self.tracks.values_mut() {
             track.calm_from = None;
             if let Subject::Own(run) = &mut track.subject
@@ -87,6 +95,7 @@ impl Tracker {
 
     pub fn hear(&mut self, now: Mono, floods_pps: &BTreeMap<Target, u64>) {
         let date = self.clock.date(now);
+        let listening_since = *self.listening_since.get_or_insert(date);
         let (weight, calm_needed) = if self.is_thinned {
             (4096, Duration::from_millis(THINNED_CALM_MS))
         } else {
@@ -97,7 +106,12 @@ impl Tracker {
                 Some(Track { subject: Subject::Own(run), .. }) if run.is_active() => run,
                 _ => run(self.ids.next_id(), self.group, victim, vector, pps, date),
             };
+            // It finds a pause only afterwards, and only a long one.
+            if self.is_thinned && date.since(run.last_seen_at) >= calm_needed / 2 {
+                run.sizes.record(run.last_seen_at, size(0));
+            }
             run.last_seen_at = date;
+            run.hearing.listened_ms = run.first_seen_at.since(listening_since).as_millis() as u16;
             run.end_delay_ms = run.end_delay_ms.max(calm_needed.as_millis() as u32);
             run.hearing.weights =
                 [self.liars_weight, weight, weight].map(|it| Weights { lately: it, at_peak: it }).into();
@@ -109,11 +123,12 @@ impl Tracker {
             let calm = Period { from: *track.calm_from.get_or_insert(date), until: date };
             let is_over = calm.length() >= calm_needed;
             if let Subject::Own(run) = &mut track.subject
-                && !self.is_thinned
                 && run.is_active()
                 && run.last_seen_at < date
             {
-                run.sizes.record(date, size(0));
+                if !self.is_thinned {
+                    run.sizes.record(date, size(0));
+                }
                 self.outbox.put(now, run.clone());
             }
             if is_over {

@@ -6,11 +6,13 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use floodwatch_model::run::Run;
 use floodwatch_record::folded::Victim;
+use floodwatch_runs::DATING_ERROR;
 
 use super::script::{Disk, Fault, Flood, Kind, OWNERS, Script, THINNED_CALM_MS, TRAFFIC_MS};
 use super::world::{STEP_MS, World};
-use crate::parts::Attack;
+use crate::parts::{Attack, date, mono};
 
 /// By how much a date may be off.
 const ERROR_MS: u64 = 1000;
@@ -88,12 +90,26 @@ impl Script {
         self.any(&(0..u64::MAX), |kind| kind == Kind::Thinned(owner))
     }
 
-    /// Whether it is thinned, and its twin has heard calm, rightly or not, for too short a time for it to tell.
+    /// Whether it is thinned, and its twin wrongly hears calm, for too short a time so far for it to tell.
     fn is_overruled(&self, owner: usize, at_ms: u64) -> bool {
-        let calms = self.faults.iter().filter(|fault| fault.kind == Kind::Dull(owner ^ 1));
-        let mut starts_ms = calms.map(|fault| fault.during_ms.start);
-        self.is_thinned(owner)
-            && starts_ms.any(|from_ms| (from_ms..from_ms + THINNED_CALM_MS + 2 * GAP_MS).contains(&at_ms))
+        let is_recent = |fault: &Fault| {
+            let Range { start, end } = fault.during_ms;
+            (start..end.min(start + THINNED_CALM_MS + 2 * GAP_MS)).contains(&at_ms)
+        };
+        let mut calms = self.faults.iter().filter(|fault| fault.kind == Kind::Dull(owner ^ 1));
+        self.is_thinned(owner) && calms.any(is_recent) && self.hears(owner ^ 1, &(at_ms..at_ms + 1))
+    }
+
+    /// How long before this sight the attack may be dated as ended. Until a thinned owner has told of an end, the ledger
+    /// can only guess it. If that word comes late, it is taken for the error of dating a thin flood.
+    fn end_error_ms(&self, owner: usize, at_ms: u64) -> u64 {
+        let until_told_ms = at_ms..at_ms + 2 * THINNED_CALM_MS;
+        let loses_disk = |kind| matches!(kind, Kind::Down(of, disk) if of == owner && disk != Disk::Kept);
+        match self.is_thinned(owner) {
+            true if self.any(&until_told_ms, loses_disk) => THINNED_CALM_MS,
+            true if !self.is_in_touch(owner, &until_told_ms) => THINNED_CALM_MS / 2,
+            _ => ERROR_MS,
+        }
     }
 
     fn is_in_touch(&self, owner: usize, during_ms: &Range<u64>) -> bool {
@@ -143,15 +159,20 @@ impl Script {
 
 fn alarms_are_raised(world: &World) -> Result<(), String> {
     let (script, now_ms) = (world.script, world.now_ms);
-    // A thinned owner can tell neither an onset nor an end promptly.
-    for (owner, tracker) in world.trackers().filter(|(_, tracker)| !tracker.is_thinned) {
+    for (owner, tracker) in world.trackers() {
+        // Once an attack has ended inside a thinned owner's run, only its next word shows whether the flood is back.
+        let is_in_doubt = |run: &Run| {
+            let began = date(now_ms) - tracker.age_of(run, mono(now_ms));
+            let mut ended = world.ledger.folds().ended().on(run.victim, began - DATING_ERROR);
+            tracker.is_thinned && ended.next().is_some()
+        };
         let counts_as_calm = tracker
             .outbox
             .calm_needs()
             .is_some_and(|batch| world.ledger.folds().marks(tracker.me).have_passed(batch));
         let reads_clear = counts_as_calm && world.ledger.reads_clear();
         promise!(
-            !reads_clear || tracker.active_runs().next().is_none(),
+            !reads_clear || tracker.active_runs().all(is_in_doubt),
             "clear in a flood: at {now_ms}, owner {owner}"
         );
 
@@ -159,7 +180,10 @@ fn alarms_are_raised(world: &World) -> Result<(), String> {
         let is_lasting =
             |flood: &&Flood| flood.during_ms.start <= lately_ms.start && now_ms <= flood.during_ms.end;
         for flood in script.floods.iter().filter(|flood| flood.group == owner / 2).filter(is_lasting) {
-            let is_owed = script.sees(owner, &lately_ms) && script.is_in_touch(owner, &lately_ms);
+            let mut runs = tracker.active_runs().filter(|run| run.victim == flood.victim);
+            let is_owed = script.sees(owner, &lately_ms)
+                && script.is_in_touch(owner, &lately_ms)
+                && !runs.any(|run| run.vectors == flood.vector.into() && is_in_doubt(run));
             promise!(
                 !is_owed || world.ledger.region().key_of(flood.victim).is_some(),
                 "late alarm: at {now_ms}"
@@ -212,12 +236,14 @@ impl History<'_> {
                         && self.script.remembers(owner, at_ms)
                         && !self.script.is_overruled(owner, at_ms)
                 };
-                let is_recorded =
-                    self.attacks.iter().any(|attack| around(&dates(attack), ERROR_MS).contains(&at_ms));
-                promise!(
-                    is_recorded || !(is_witness(2 * flood.group) || is_witness(2 * flood.group + 1)),
-                    "lost: at {at_ms}"
-                );
+                let is_recorded = |owner| {
+                    let since_ms = at_ms.saturating_sub(self.script.end_error_ms(owner, at_ms));
+                    let near_ms =
+                        since_ms.max(flood.during_ms.start.saturating_sub(ERROR_MS))..at_ms + ERROR_MS + 1;
+                    self.attacks.iter().any(|attack| overlap(&dates(attack), &near_ms))
+                };
+                let twins = [2 * flood.group, 2 * flood.group + 1];
+                promise!(twins.into_iter().all(|it| !is_witness(it) || is_recorded(it)), "lost: at {at_ms}");
             }
         }
         Ok(())

@@ -83,3 +83,30 @@ fn a_twin_that_loses_nearly_all_joins_no_pulses() {
             .assert_victims([HOST; 10]);
     }
 }
+
+#[test]
+fn a_crash_of_all_collectors_dates_no_end_before_their_last_sight() {
+    for step in 0..8 {
+        let dies_s = 33.0 + 0.27 * f64::from(step);
+        let traffic = [syn(1e6, WARM..38.0), flood(Vector::Ntp, OTHER, 1e6).during(WARM..dies_s - 1.5)];
+        let scene = scene(48.0).layout(Layout::Twins).checked_every(199).with_all(traffic);
+        let outcome = run(scene.fault(dies_s..42.0, Fault::Kill(ALL_SENDERS)));
+        for attack in outcome.assert_victims([HOST, OTHER]).attacks() {
+            let ended_s = if attack.vectors == [Vector::Syn] { dies_s } else { dies_s - 1.5 };
+            assert_dated(attack, WARM..ended_s, 1.0);
+        }
+    }
+}
+
+#[test]
+fn a_twin_that_returns_in_a_pulse_hides_none_of_it() {
+    for seed in 0..8 {
+        let traffic = [syn(3e5, WARM..34.0), syn(3e5, 37.0..44.0)];
+        let scene = scene(64.0).seed(seed).layout(Layout::Twins).checked_every(199).with_all(traffic);
+        let scene = scene.fault(25.0..64.0, Fault::Lossy(Collectors(0..1), 0.95));
+        let scene = scene.fault(29.0..58.0, Fault::Isolate(Collectors(0..1)));
+        let outcome = scene.fault(36.9..41.5, Fault::Kill(Collectors(1..2))).run();
+        let flooded = outcome.history.flooded(format!("{HOST}/32").parse().unwrap(), 0.0);
+        assert!(flooded.iter().any(|span| span.start < 38.5 && 43.0 < span.end), "{outcome}");
+    }
+}

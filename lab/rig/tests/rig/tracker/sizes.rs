@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use floodwatch_model::verdict::Verdict;
+
 use super::*;
 
 #[test]
@@ -171,4 +173,31 @@ fn samples_that_arrive_together_in_mid_flood_do_not_double_its_peak() {
     let outcome = run(scene(37.0).checked_every(199).with_all(traffic));
     outcome.assert_victims(hosts.iter().map(String::as_str));
     outcome.attacks().iter().for_each(|attack| assert_peak(attack, 3e5, 0.5));
+}
+
+#[test]
+fn a_flood_that_has_thinned_out_adds_only_what_is_left_to_the_next() {
+    for seed in 0..4 {
+        let traffic = [syn(1e6, WARM..33.0), syn(6e4, 33.0..45.0), ntp(1e6, 37.0..41.0)];
+        let outcome = run(scene(62.0).seed(seed).sampling(0..8, 4096).checked_every(199).with_all(traffic));
+        assert_peak(outcome.assert_one(HOST, WARM..30.3, 46.0..61.0), 1.06e6, 0.25);
+    }
+}
+
+/// A policy with a threshold acts only then.
+#[test]
+fn a_floods_peak_is_near_the_truth_soon_after_its_alarm() {
+    let outcomes = Vec::from_iter((0..11).map(|seed: u32| {
+        let flood = syn(2e6, WARM + 0.047 * f64::from(seed)..33.0);
+        run(scene(33.0).seed(seed.into()).checked_every(199).with(flood))
+    }));
+    let peak_pps = |verdict: &Verdict| {
+        let changed = verdict.changed.iter().map(|it| it.peak_pps);
+        verdict.began.iter().map(|it| it.pps).chain(changed).max().unwrap_or(0)
+    };
+    let is_prompt = |outcome: &&Outcome| {
+        let by_s = outcome.attacks()[0].shown.start + 0.6;
+        outcome.history.verdicts.iter().any(|(at_s, verdict)| *at_s <= by_s && peak_pps(verdict) >= 1_400_000)
+    };
+    assert!(outcomes.iter().filter(is_prompt).count() >= 9);
 }
