@@ -18,7 +18,7 @@ use tempfile::TempDir;
 use crate::{Process, floodwatch, init, wait_for};
 
 #[derive(Clone, Copy, PartialEq)]
-enum Traffic {
+pub enum Traffic {
     Calm,
     Flood,
     /// Calm, from an address that is not the exporter's.
@@ -106,7 +106,7 @@ fn start(dir: &TempDir) -> (Process, SocketAddr) {
 }
 
 /// A TCP packet to some customer and, in a flood, ten times as many SYNs to 203.0.113.7, as decoded records.
-fn datagram(sequence: u32, traffic: Traffic) -> Vec<u8> {
+pub fn datagram(sequence: u32, traffic: Traffic) -> Vec<u8> {
     let sample = |rate, size, destination, flags| {
         [
             1,

@@ -4,6 +4,7 @@ mod capture;
 mod daemon;
 mod forward;
 mod pmacct;
+mod profiles;
 #[path = "../support/mod.rs"]
 mod support;
 

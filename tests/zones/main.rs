@@ -10,6 +10,7 @@ mod following;
 mod forwarding;
 mod likeness;
 mod outcomes;
+mod profiles;
 mod reading;
 mod refusals;
 mod relay;

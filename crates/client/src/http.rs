@@ -278,6 +278,15 @@ impl Client {
         answers.into_iter().flat_map(|heads| heads.regions.into_keys()).collect()
     }
 
+    /// `GET path`, for an answer that is not JSON.
+    pub(crate) async fn download(&self, path: &str) -> Result<Vec<u8>, Error> {
+        let read = |server| async move {
+            let body = bounded_body(self.ask(server, path).await?).await;
+            body.map_err(|why| Error::unavailable(&self.servers[server], why))
+        };
+        self.any(read).await
+    }
+
     /// Servers race only until one begins to answer, so that a slow link carries the answer once.
     pub(crate) async fn fetch_checked<T: DeserializeOwned>(
         &self,

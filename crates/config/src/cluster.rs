@@ -24,7 +24,8 @@ use smol_str::SmolStr;
 use url::Url;
 
 use crate::{
-    Address, ClusterVersion, Dscp, Revoked, SecretMark, TokenEntry, VantageIds, ZoneKey, prefixes, tokens,
+    Address, ClusterVersion, Dscp, ProfileSettings, Revoked, SecretMark, TokenEntry, VantageIds, ZoneKey,
+    prefixes, tokens,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -57,6 +58,8 @@ pub struct ClusterFile {
     /// The other zones, whose word this one takes when a hub forwards it. Each has two keys during its rotation.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub zone_keys: BTreeMap<ZoneName, Vec<ZoneKey>>,
+    #[serde(default, skip_serializing_if = "ProfileSettings::is_default")]
+    pub profiles: ProfileSettings,
     #[serde(rename = "server")]
     pub servers: Vec<ServerEntry>,
     #[serde(rename = "token", default, skip_serializing_if = "Vec::is_empty")]
@@ -275,6 +278,7 @@ impl ClusterFile {
             secret_mark: None,
             ca: None,
             regions: Vec::new(),
+            profiles: ProfileSettings::default(),
             revoked: Revoked::default(),
             zone_keys: BTreeMap::new(),
             servers,
@@ -304,7 +308,10 @@ impl ClusterFile {
         {
             self.version = self.version.max(ClusterVersion::WithCellIds);
         }
-        if self.routers.iter().any(|it| it.overrule || !it.vrfs.is_empty()) || !self.zone_keys.is_empty() {
+        if self.routers.iter().any(|it| it.overrule || !it.vrfs.is_empty())
+            || !self.zone_keys.is_empty()
+            || !self.profiles.is_default()
+        {
             self.version = self.version.max(ClusterVersion::WithVrfs);
         }
     }

@@ -18,6 +18,7 @@ mod ids;
 mod in_force;
 mod outline;
 mod prefixes;
+mod profiles;
 mod revoked;
 mod rows;
 mod secret;
@@ -42,6 +43,7 @@ pub use hub::{HubEntry, HubFile, MAX_ZONES, MISSED_HEADER, OWED_TOKENS_PATH, Owe
 pub use ids::VantageIds;
 pub use in_force::{BASE_HEADER, Base, LEDGER_HEADER, Lineage, Submission, Undoes};
 pub use outline::Outline;
+pub use profiles::ProfileSettings;
 pub use revoked::Revoked;
 pub use rows::Rows;
 pub use secret::Secret;

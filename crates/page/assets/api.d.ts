@@ -62,6 +62,21 @@ interface Sizes {
   entrances: Entrance[];
 }
 
+interface AttackProfile {
+  samples: number;
+  sources: { prefix: string; share: number }[];
+  asns: { asn: number; share: number }[];
+  protocols: { protocol: number; share: number }[];
+  source_ports: { port: number; share: number }[];
+  destination_ports: { port: number; share: number }[];
+  lengths: { from: number; to: number; share: number }[];
+  tcp_flags: { flags: string; share: number }[];
+  interfaces: { vantage: number; router: string | null; ifindex: number; name: string | null; share: number }[];
+  fragment_share: number;
+  matched_share: number | null;
+  discarded_share: number | null;
+}
+
 interface Verdict {
   region: string;
   seq: number;

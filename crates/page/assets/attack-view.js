@@ -8,6 +8,7 @@ import { diversionTable } from "./mitigation-view.js";
 import { extent, newestReports } from "./mitigation.js";
 import { orderButton } from "./order.js";
 import { Poll, pauseAfter } from "./poll.js";
+import { ProfileSection } from "./profile.js";
 import { chartWidth, sizeChart } from "./size-chart.js";
 import { rowsOf, totalPeak } from "./totals.js";
 import * as words from "./words.js";
@@ -27,6 +28,7 @@ export class AttackView {
   #done;
   /** @type {Sizes | undefined} */
   #sizes;
+  #profile = new ProfileSection();
   #error = "";
   #poll = new Poll();
   #floor;
@@ -70,6 +72,7 @@ export class AttackView {
     const keepIfFuller = (sizes) => (this.#sizes = !this.#sizes || known(sizes) >= known(this.#sizes) ? sizes : this.#sizes);
     // No poll waits for a server that is out of reach.
     if (!this.#error) cluster.getEach(`/v1/attacks/${id}/sizes`, SERVERS_FOR_SIZES, keepIfFuller);
+    if (!this.#error && this.#attack?.victim) this.#profile.poll(cluster, this.#attack);
     await this.#poll.rest(this.#error ? undefined : 1);
   }
 
@@ -94,6 +97,11 @@ export class AttackView {
     this.#searchAt = now().mono + pauseAfter(found.length);
   }
 
+  /** @param {import("./cluster.js").Cluster} cluster */
+  downloadSamples(cluster) {
+    return this.#profile.download(cluster, this.#id);
+  }
+
   get #isLive() {
     return !this.#error && this.#poll.isFresh;
   }
@@ -113,6 +121,7 @@ export class AttackView {
       this.#facts(attack),
       el("div", {}, Boolean(this.#elsewhere?.length) && el("p", { class: "quiet" }, `The charts and entrances are those of ${attack.region} alone.`)),
       el("div", { class: "pair" }, ...this.#charts(attack, done)),
+      this.#profile.draw(attack, this.#isLive),
       el("section", { id: "mitigation-now" }, mitigation && el("h3", {}, "Mitigation now"), mitigation),
       el(
         "div",

@@ -110,6 +110,19 @@ export class Cluster {
   }
 
   /**
+   * For an answer that is no JSON. A plain link could not carry the token.
+   * @param {string} path
+   * @returns {Promise<Blob | undefined>} undefined if none answered
+   */
+  async getFile(path) {
+    for (const base of this.#bases) {
+      const file = await this.#fetch(base, path, AbortSignal.timeout(ORDER_MS)).then((answer) => answer.blob()).catch(() => undefined);
+      if (file) return file;
+    }
+    return undefined;
+  }
+
+  /**
    * Asks several servers at once.
    * @template T
    * @param {string} path

@@ -113,6 +113,7 @@ byId("newer").addEventListener("click", () => panel?.turn(1, newestSeq));
 byId("to-attacks").addEventListener("click", () => byId("attacks").focus());
 document.addEventListener("click", ({ target }) => {
   if (!(target instanceof HTMLElement)) return;
+  if (floor.view instanceof AttackView && target.id === "download-samples") floor.view.downloadSamples(cluster);
   if (panel) panel.cell = target.dataset["cell"] ?? panel.cell;
   if (floor.view instanceof SearchView && byId("view").contains(target)) floor.view.pager.turn(target);
 });

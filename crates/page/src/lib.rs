@@ -32,6 +32,7 @@ pub fn asset(path: &str) -> Option<Asset> {
         "/pager.js" => (SCRIPT, include_str!("../assets/pager.js")),
         "/poll.js" => (SCRIPT, include_str!("../assets/poll.js")),
         "/prefixes.js" => (SCRIPT, include_str!("../assets/prefixes.js")),
+        "/profile.js" => (SCRIPT, include_str!("../assets/profile.js")),
         "/region.js" => (SCRIPT, include_str!("../assets/region.js")),
         "/routers-view.js" => (SCRIPT, include_str!("../assets/routers-view.js")),
         "/routers.js" => (SCRIPT, include_str!("../assets/routers.js")),

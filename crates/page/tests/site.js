@@ -50,7 +50,7 @@ export async function startSite(after, { regions, size, customers, rules, bgp = 
   async function restartServer(k, ...lost) {
     servers[k].kill("SIGKILL");
     await once(servers[k], "exit");
-    for (const file of lost) rmSync(join(dir, `site/data/s${k}`, file), { force: true });
+    for (const file of lost) rmSync(join(dir, `site/data/s${k}`, file), { force: true, recursive: true });
     servers[k] = startServer(k);
   }
   const startCollector = (port) => start(BINARY, `collector --config site/collectors/${net}.9-${port}.toml`);
@@ -89,5 +89,5 @@ export async function startSite(after, { regions, size, customers, rules, bgp = 
   write("prometheus.yml", JSON.stringify({ global: { scrape_interval: "1s" }, scrape_configs }));
   start("prometheus", `--config.file prometheus.yml --storage.tsdb.path tsdb --web.listen-address ${net}.9:9090`);
   const query = async (query) => (await fetch(`http://${net}.9:9090/api/v1/query?${new URLSearchParams({ query })}`)).json();
-  return { floodwatch: (line) => run(BINARY, line), dir, query, browser, servers, restartServer, collector, startCollector, controller, routes, routers, floods, readToken, adminToken, noorsToken, direct: `https://${net}.1:7401/`, proxied: `http://${net}.9:8080/floodwatch/` };
+  return { floodwatch: (line) => run(BINARY, line), run, dir, query, browser, servers, restartServer, collector, startCollector, controller, routes, routers, floods, readToken, adminToken, noorsToken, direct: `https://${net}.1:7401/`, proxied: `http://${net}.9:8080/floodwatch/` };
 }

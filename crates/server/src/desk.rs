@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use crate::api::Controllers;
 use crate::ingest::Baselines;
 use crate::peers::{Desk, Errand, Outcome};
+use crate::profiles::Profiles;
 use crate::revisions::Revisions;
 use crate::unconfirmed::SharedHistory;
 use crate::upgrade::Upgrade;
@@ -21,6 +22,7 @@ pub fn desk(
     feeds: watch::Receiver<Option<Arc<Feed>>>,
     unconfirmed: SharedHistory,
     controllers: Arc<Controllers>,
+    profiles: Arc<Profiles>,
     baselines: Arc<Baselines>,
 ) -> impl Desk {
     move |errand| {
@@ -52,6 +54,7 @@ pub fn desk(
             Errand::FetchUnconfirmed(mark) => Outcome::Unconfirmed(unconfirmed.lock().changes_for_peer(mark)),
             Errand::FetchLastReport(known) => Outcome::LastReport(controllers.later_than(&known)),
             Errand::FetchProposals(attack) => Outcome::Proposals(controllers.proposed_for(&attack)),
+            Errand::Profiles(lookup) => Outcome::Profiles(profiles.archive.look_up(lookup)),
             Errand::Upgrade(question) => Outcome::Upgrade(upgrade.answer(question)?),
         })
     }

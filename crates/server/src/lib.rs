@@ -28,6 +28,7 @@ mod memory;
 mod metrics;
 mod peers;
 mod priority;
+mod profiles;
 mod recorder;
 mod revisions;
 mod rota;
@@ -61,6 +62,7 @@ pub use crate::host::{Host, SystemHost};
 use crate::ingest::{Baselines, Ingest};
 use crate::metrics::Metrics;
 use crate::peers::Peers;
+use crate::profiles::Profiles;
 use crate::revisions::{Follower, Revisions};
 use crate::upgrade::Upgrade;
 use crate::wakes::Wakes;
@@ -110,6 +112,8 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
     let (unconfirmed, sightings) = unconfirmed::Keeper::open(&revisions.config().data_dir);
     let controllers = Arc::new(api::Controllers::open(&revisions.config().data_dir));
     let baselines = Arc::new(Baselines::open(&revisions.config().data_dir));
+    let (profiles, evidence) =
+        Profiles::open(revisions.watch(), cluster_clock.over(clock.clone()), metrics.disk.clone());
     let (config, desk) = (
         revisions.config(),
         desk::desk(
@@ -118,6 +122,7 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
             feeds.clone(),
             unconfirmed.history.clone(),
             controllers.clone(),
+            profiles.clone(),
             baselines.clone(),
         ),
     );
@@ -132,6 +137,7 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
         inputs.clone(),
         sightings,
     )?;
+    profiles.start_thread(ingest.pass_evidence_to(profiles.inlet.clone()), evidence)?;
     let peers = Peers::start(
         revisions.watch_links(),
         revisions.logged(),
@@ -149,7 +155,7 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
         ingest.clone(),
         disk.archive(),
         metrics.clone(),
-        (unconfirmed, controllers, routes),
+        (unconfirmed, controllers, profiles, routes),
     )?;
     api.spawn(ingest::keep_borrowing(ingest.clone(), rota::Rota::new(handle.clone(), peers.clone())));
     let (name, listen) = (config.name.clone(), &config.listen);

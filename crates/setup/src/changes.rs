@@ -129,6 +129,7 @@ pub fn changes_of_credentials(old: &ClusterFile, new: &ClusterFile) -> Vec<Strin
     lines.extend((old.ca != new.ca).then(|| "changes the company's authorities".into()));
     let tokens = pairs(&before, &after, |token| token.name.clone());
     lines.extend(altered("the identity header of", &tokens, |token| token.identity_header.clone()));
+    lines.extend((old.profiles != new.profiles).then(|| "changes the settings of profiles".into()));
     lines.extend((old.tunnel_ends != new.tunnel_ends).then(|| "changes the tunnel ends".into()));
     let working =
         |file: &ClusterFile| Vec::from_iter(file.collectors.iter().filter(|it| !it.is_retired()).cloned());

@@ -4,8 +4,9 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
 use std::num::NonZeroUsize;
+use std::path::PathBuf;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use floodwatch_model::attack::{Attack, AttackId, AttackPage};
 use floodwatch_model::names::{RegionName, list};
 use floodwatch_model::status::VantagePage;
@@ -13,7 +14,7 @@ use floodwatch_model::time::UnixMs;
 use futures_util::future::join_all;
 use serde_json::Value;
 
-use super::{ClusterArgs, csv, times, write_json_line};
+use super::{ClusterArgs, csv, profile, times, write_json_line};
 use crate::table::{self, Names};
 use crate::{Client, clock, words};
 
@@ -23,9 +24,15 @@ const DEFAULT_LIMIT: usize = 100;
 #[derive(clap::Args)]
 #[group(id = "attacks")]
 pub struct Args {
-    /// Only this attack, with each entrance's share
+    /// Only this attack, with its entrances and what it is made of
     #[arg(conflicts_with_all = ["all", "limit", "before", "search"])]
     id: Option<AttackId>,
+    /// Print only what that attack is made of
+    #[arg(long, requires = "id", conflicts_with = "csv")]
+    profile: bool,
+    /// Also write that attack's sampled headers to this file
+    #[arg(long, value_name = "FILE", requires = "id")]
+    pcap: Option<PathBuf>,
     /// Those that have ended too. A search takes them in as well
     #[arg(long)]
     all: bool,
@@ -72,6 +79,18 @@ pub(super) struct Search {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let (client, mut out) = (args.cluster.client()?, BufWriter::new(io::stdout()));
+    let profile_path = |id: &AttackId| format!("/v1/attacks/{id}/profile");
+    if let Some((id, file)) = args.id.as_ref().zip(args.pcap.as_ref()) {
+        let pcap = client.download(&format!("/v1/attacks/{id}/samples.pcap")).await?;
+        std::fs::write(file, pcap).with_context(|| format!("cannot write {}", file.display()))?;
+    }
+    if let Some(path) = args.id.as_ref().filter(|_| args.profile).map(profile_path) {
+        match args.json {
+            true => write_json_line(&mut out, &client.fetch::<Value>(&path).await?)?,
+            false => write!(out, "{}", profile::in_words(&client.fetch(&path).await?))?,
+        }
+        return Ok(out.flush()?);
+    }
     let page = match &args.id {
         Some(id) => {
             let attack = client.fetch(&format!("/v1/attacks/{id}")).await?;
@@ -115,6 +134,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     write!(out, "{}", table::attacks(&attacks, &names, clock::now().wall))?;
     if let (Some(_), [attack]) = (&args.id, &attacks[..]) {
         write!(out, "\n{}", details(attack, &names))?;
+        if attack.victim.is_some() {
+            match client.fetch(&profile_path(&attack.id)).await {
+                Ok(own) => write!(out, "\n{}", profile::in_words(&own))?,
+                Err(why) => eprintln!("warning: the attack's profile cannot be read: {why}"),
+            }
+        }
     }
     if let Some(next) = page.next {
         writeln!(out, "There are older ones: add --before {next}")?;

@@ -13,6 +13,7 @@ mod losses;
 mod maintenance;
 mod orders;
 mod outcome;
+mod profile;
 mod proposals;
 mod provision;
 mod status;
@@ -68,7 +69,9 @@ Examples:
   floodwatch attacks --config reader.toml --all --limit 20
   floodwatch attacks --config reader.toml --prefix 203.0.113.0/24 --since 7d
   floodwatch attacks --config reader.toml --customer acme --since 2027-01-01 --csv > acme.csv
-  floodwatch attacks --config reader.toml r3-8-1")]
+  floodwatch attacks --config reader.toml r3-8-1
+  floodwatch attacks --config reader.toml r3-8-1 --profile --json
+  floodwatch attacks --config reader.toml r3-8-1 --pcap flood.pcap")]
     Attacks(attacks::Args),
     /// Search the floods of the last 30 days that too few routers showed to rule out a lie
     #[command(after_help = "\

@@ -7,6 +7,7 @@ mod clock;
 mod crew;
 mod deposits;
 mod early_exports;
+mod evidence;
 mod fetch;
 mod follow;
 mod forward;
@@ -109,6 +110,7 @@ pub(crate) fn run(config: &Path, local: Local, tap: Option<Arc<dyn Tap>>) -> Res
     let (stop, stop_ring) = (outboxes.start(shared.clone())?, ring_files.start(shared.clone())?);
 
     dns::remember_in(local.state.with_added_extension("names"));
+    evidence::start(shared.clone())?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let _inside = runtime.enter();
     let mut tasks = JoinSet::new();

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use floodwatch_evidence::publisher::Recorder;
 use floodwatch_flow::{Refused, Scratch};
 use floodwatch_model::sample::Delivery;
 use floodwatch_model::time::{Mono, Now};
@@ -30,6 +31,8 @@ pub(super) struct Harvest {
     pub stream: Stream,
     /// Each with its router's place.
     pub news: Vec<(usize, LinkNews)>,
+    /// It copies samples for attacks' profiles, once a daemon has begun to take those.
+    pub recorder: Option<Recorder>,
 }
 
 impl Harvest {
@@ -37,6 +40,7 @@ impl Harvest {
     fn add(&mut self, router: usize, arrived: Mono, delivery: &Delivery, counts: Option<&Counts>) {
         self.stream.push_delivery(&mut self.intake, router, arrived, delivery);
         self.news.push((router, LinkNews::of(delivery, counts, self.intake.protections())));
+        self.recorder.iter_mut().for_each(|it| it.record(router, delivery));
     }
 }
 
@@ -44,7 +48,7 @@ impl Decoding {
     pub fn new(exporters: Arc<[SharedExporter]>, intake: Intake) -> Self {
         Self {
             exporters,
-            harvest: Harvest { intake, stream: Stream::default(), news: Vec::new() },
+            harvest: Harvest { intake, stream: Stream::default(), news: Vec::new(), recorder: None },
             checked_clock: None,
         }
     }

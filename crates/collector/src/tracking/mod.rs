@@ -16,6 +16,7 @@
 mod baselines;
 mod cell;
 mod decoding;
+mod evidence;
 mod exporter;
 mod feeds;
 mod meter;

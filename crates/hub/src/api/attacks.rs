@@ -71,6 +71,16 @@ pub async fn one(State(hub): State<Arc<Hub>>, id: Result<Path<AttackId>, PathRej
     Ok(listed(DatedAttack::from(attack), &reading.missed([zone])))
 }
 
+/// For what lies beside a zone's ledger, and so is in no hub's copy.
+pub async fn from_its_zone(
+    State(hub): State<Arc<Hub>>,
+    path: Result<Path<AttackId>, PathRejection>,
+    parts: Parts,
+) -> Answer<Reply> {
+    let zone = hub.zone_of(&path?.0.region).await?;
+    hub.ask(zone, &Request::of_caller(&parts, Bytes::new())).await.ok_or_else(|| hub.out_of_reach(zone))
+}
+
 /// Each server keeps the sizes that it has seen itself, so the fullest chart counts.
 pub async fn sizes(
     State(hub): State<Arc<Hub>>,

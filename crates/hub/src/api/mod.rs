@@ -108,6 +108,8 @@ impl Hub {
             .route("/v1/regions/{region}", get(regions::view))
             .route("/v1/history", get(regions::heads))
             .route("/v1/attacks/{id}", get(attacks::one))
+            .route("/v1/attacks/{id}/profile", get(attacks::from_its_zone))
+            .route("/v1/attacks/{id}/samples.pcap", get(attacks::from_its_zone))
             .route("/v1/coverage", get(lists::coverage))
             .route("/v1/cluster", get(state::cluster))
             .route("/v1/maintenance", get(lists::maintenance))

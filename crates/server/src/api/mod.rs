@@ -27,6 +27,7 @@ mod page;
 mod parameters;
 mod past;
 pub mod prefixes;
+mod profile;
 pub mod provision;
 pub mod regions;
 mod release;
@@ -73,6 +74,7 @@ use crate::driver::NodeHandle;
 use crate::ingest::Ingest;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
+use crate::profiles::Profiles;
 use crate::revisions::Revisions;
 use crate::rota::Rota;
 use crate::tls;
@@ -98,6 +100,7 @@ pub(crate) struct Api {
     charts: Mutex<Charts>,
     growth: tokio::sync::Mutex<growth::GrowthLog>,
     unconfirmed: SharedHistory,
+    profiles: Arc<Profiles>,
     computing: Computing,
 }
 
@@ -109,7 +112,7 @@ pub fn start(
     ingest: Arc<Ingest>,
     archive: Archive,
     metrics: Arc<Metrics>,
-    (unconfirmed, controllers, more_routes): (Keeper, Arc<Controllers>, Router),
+    (unconfirmed, controllers, profiles, more_routes): (Keeper, Arc<Controllers>, Arc<Profiles>, Router),
 ) -> Result<Runtime> {
     let config = &*revisions.config();
     let runtime =
@@ -131,10 +134,13 @@ pub fn start(
         charts: Mutex::new(Charts::restored(chart_file.read())),
         growth: growth::GrowthLog::new(None).into(),
         unconfirmed: unconfirmed.history.clone(),
+        profiles,
         computing: Computing::new(WORKERS),
     };
     unconfirmed.start(api.node.clone(), api.peers.clone());
+    api.profiles.start_tasks(api.node.clone(), api.peers.clone());
     let api = Arc::new(api);
+    runtime.spawn(profile::keep_following(api.clone()));
     runtime.spawn(controllers::keep_saving(api.clone()));
     runtime.spawn(controllers::keep_copying(
         api.controllers.clone(),
@@ -158,6 +164,8 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route("/v1/history", get(regions::heads))
         .route("/v1/attacks/{id}", get(attacks::one))
         .route("/v1/attacks/{id}/sizes", get(sizes::sizes))
+        .route("/v1/attacks/{id}/profile", get(profile::profile))
+        .route("/v1/attacks/{id}/samples.pcap", get(profile::samples))
         .route("/v1/coverage", get(vantages::coverage))
         .route("/v1/cluster", get(state::cluster))
         .route("/v1/maintenance", get(maintenance::list))

@@ -6,8 +6,8 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
 use super::{
-    admin, apply, attacks, base, changes, diversions, growth, maintenance, orders, prefixes, provision,
-    regions, release, reports, sizes, state, stream, unconfirmed, vantages,
+    admin, apply, attacks, base, changes, diversions, growth, maintenance, orders, prefixes, profile,
+    provision, regions, release, reports, sizes, state, stream, unconfirmed, vantages,
 };
 
 #[derive(OpenApi)]
@@ -23,6 +23,8 @@ use super::{
         attacks::list,
         attacks::one,
         sizes::sizes,
+        profile::profile,
+        profile::samples,
         unconfirmed::list,
         vantages::list,
         vantages::coverage,

@@ -77,6 +77,7 @@ pub(super) async fn sample_once(api: &Arc<Api>, last: Option<Sample>) -> Option<
         api.growth.blocking_lock().note(&feed.statuses().ledger, &open);
         api.ingest.set_open_attacks(&open);
         api.unconfirmed.lock().on_attacks(&open);
+        api.profiles.on_open_attacks(&open);
         api.metrics.attacks.set(topology.regions(), open);
     };
     spawn_blocking(note).await.ok()?;

@@ -108,6 +108,12 @@ impl Ingest {
             .then_some("fetching or learning the baselines of the cells that are relayed to it")
     }
 
+    /// Returns the port, on which senders are answered.
+    pub fn pass_evidence_to(&self, inlet: Arc<crate::profiles::Inlet>) -> Arc<floodwatch_udp::Port> {
+        self.0.parts.evidence.get_or_init(|| inlet);
+        self.0.port.clone()
+    }
+
     pub fn set_held(&self, held: &Arc<HeldBatches>) {
         self.0.owners.held.lock().clone_from(held);
     }

@@ -4,9 +4,9 @@
 //! the port only check a question's key: the rest is done on a thread of its own.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -17,7 +17,7 @@ use floodwatch_model::groups::PrefixList;
 use floodwatch_model::keys::{Sender, SenderKey};
 use floodwatch_model::time::LEASE;
 use floodwatch_model::wire::budget::Budget;
-use floodwatch_model::wire::{DropReason, Envelope};
+use floodwatch_model::wire::{DropReason, Envelope, Kind};
 use floodwatch_setup::Issuer;
 use floodwatch_tables::{Blob, Digest};
 use floodwatch_udp::{Origin, Port};
@@ -29,6 +29,7 @@ use super::shelf::Shelf;
 use super::texts::Texts;
 use super::uptake::{Uptake, judged_by};
 use crate::lists::Lists;
+use crate::profiles::Inlet;
 
 const QUEUE: usize = 4096;
 /// So that no sender, and nobody who replays its questions, takes the others' turn.
@@ -43,6 +44,7 @@ pub struct Parts {
     pub uptake: Mutex<Uptake>,
     /// The version that a quorum has confirmed to be the last, and when that was told.
     pub confirmed: Mutex<Option<(u64, Instant)>>,
+    pub evidence: OnceLock<Arc<Inlet>>,
 }
 
 struct Asked {
@@ -87,6 +89,7 @@ impl Parts {
             lists,
             uptake,
             confirmed: None.into(),
+            evidence: OnceLock::new(),
         });
         let (own, shelf) = (parts.clone(), Shelf::open(&config.data_dir)?);
         thread::Builder::new().name("parts".into()).spawn(move || own.serve(&questions, &port, shelf))?;
@@ -104,14 +107,24 @@ impl Parts {
         self.catalogue.read().is_offered.store(true, Relaxed);
     }
 
-    pub fn on_question(&self, envelope: &Envelope, origin: Origin) -> Result<(), DropReason> {
-        let (&Envelope { sender, generation, header, .. }, catalogue) =
-            (envelope, self.catalogue.read().clone());
-        let known = catalogue.generations.get(&sender).filter(|known| known.contains(&generation));
-        known.ok_or(DropReason::UnknownKey)?;
-        let mut keys = catalogue.keys_of(sender, generation);
-        let (question, key) =
-            keys.find_map(|key| Some((Question::open(envelope, &key)?, key))).ok_or(DropReason::Forged)?;
+    /// Queues a datagram that is for no judge. None unless it is of such a kind.
+    pub fn take_aside(&self, datagram: &[u8], origin: Origin) -> Option<Result<(), DropReason>> {
+        let envelope = Envelope::parse(datagram).ok()?;
+        match (envelope.header.kind, self.evidence.get()) {
+            (Kind::Fetch, _) => Some(self.on_question(&envelope, origin)),
+            (Kind::Evidence, Some(inlet)) => Some(
+                self.catalogue.read().key_of(&envelope).and_then(|key| inlet.queue(key, origin, datagram)),
+            ),
+            // The server is starting.
+            (Kind::Evidence, None) => Some(Ok(())),
+            _ => None,
+        }
+    }
+
+    fn on_question(&self, envelope: &Envelope, origin: Origin) -> Result<(), DropReason> {
+        let (&Envelope { sender, header, .. }, catalogue) = (envelope, self.catalogue.read().clone());
+        let key = catalogue.key_of(envelope)?;
+        let question = Question::open(envelope, &key).ok_or(DropReason::Forged)?;
         let mut queued = self.queued.lock();
         let queued = queued.entry(sender).or_default();
         let asked = Asked { question, key, sequence: header.sequence, origin, catalogue: catalogue.clone() };
@@ -163,6 +176,16 @@ impl Parts {
 }
 
 impl Catalogue {
+    /// The key that has sealed a datagram, if that counts in this version.
+    fn key_of(&self, envelope: &Envelope) -> Result<SenderKey, DropReason> {
+        let &Envelope { sender, generation, .. } = envelope;
+        self.generations
+            .get(&sender)
+            .filter(|known| known.contains(&generation))
+            .ok_or(DropReason::UnknownKey)?;
+        self.keys_of(sender, generation).find(|key| envelope.open(key).is_ok()).ok_or(DropReason::Forged)
+    }
+
     fn keys_of(&self, sender: Sender, generation: u16) -> impl Iterator<Item = SenderKey> {
         let secrets = [&self.config.fleet_secret].into_iter().chain(&self.config.former_secret);
         secrets.map(move |secret| secret.sender_key(sender, generation))

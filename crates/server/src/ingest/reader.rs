@@ -9,8 +9,8 @@ use std::time::{Duration, Instant, SystemTime};
 use floodwatch_judge::{Output, RegionJudge, Verified};
 use floodwatch_model::keys::Sender;
 use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::wire::DropReason;
 use floodwatch_model::wire::runs::RunsPage;
-use floodwatch_model::wire::{DropReason, Envelope, Kind};
 use floodwatch_udp::{Datagram, Origin, Port};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::mpsc;
@@ -133,8 +133,7 @@ impl floodwatch_udp::Reader for Reader {
             match taken {
                 Ok(()) => self.accepted += 1,
                 Err(reason) => {
-                    let question = Envelope::parse(bytes).ok().filter(|it| it.header.kind == Kind::Fetch);
-                    if let Err(reason) = question.map_or(Err(reason), |it| parts.on_question(&it, *origin)) {
+                    if let Err(reason) = parts.take_aside(bytes, *origin).unwrap_or(Err(reason)) {
                         self.dropped[reason as usize] += 1;
                     }
                 }

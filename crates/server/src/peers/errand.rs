@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use floodwatch_config::{Inventory, Parcel};
+use floodwatch_evidence::archive::{Found, Lookup};
 use floodwatch_migrate::ledger::upgrade;
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::names::{ServerName, VantageId};
@@ -40,6 +41,8 @@ pub enum Errand {
     CheckDownloads,
     /// What each controller last proposed for this attack.
     FetchProposals(AttackId),
+    /// List or send the files of attacks' profiles.
+    Profiles(Lookup),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -59,6 +62,7 @@ pub enum Outcome {
     LastReport(Option<String>),
     Downloading(bool),
     Proposals(Vec<Proposed>),
+    Profiles(Found),
 }
 
 /// A refusal is in words for the operator.

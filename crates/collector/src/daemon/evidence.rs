@@ -1,0 +1,121 @@
+//! The thread that answers the servers' requests for sampled headers. Detection never waits for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use floodwatch_daemon::{dns, sealed};
+use floodwatch_evidence::publisher::{Publisher, Setup};
+use floodwatch_evidence::wire::{Request, STAMP_LIFE, pages_per_s};
+use floodwatch_model::wire::{self, Envelope, Kind};
+use nix::poll::{PollFd, PollFlags, poll};
+use nix::time::{ClockId, clock_gettime};
+
+use super::clock;
+use super::plan::{CellPlan, Plan};
+use super::revision::Revision;
+use super::shared::Shared;
+use super::uplink::socket_towards;
+
+/// So that junk cannot keep the thread from its work.
+const REQUESTS_AT_ONCE: usize = 256;
+/// The thread takes one part in so many of a core at most, since a collector with one core needs that for detection.
+const CORE_PARTS: u32 = 10;
+/// It may be this far ahead of that, so that a reader seldom waits for it to rest.
+const AHEAD: Duration = Duration::from_millis(500);
+const LEAST_REST: Duration = Duration::from_millis(1);
+
+struct Publishing {
+    publisher: Publisher<SocketAddr>,
+    /// The plan from which the setup was made.
+    plan: Arc<Plan>,
+    /// Each server's socket, and the number of the last datagram to it.
+    servers: BTreeMap<SocketAddr, (UdpSocket, u32)>,
+}
+
+pub(super) fn start(shared: Arc<Shared>) -> io::Result<()> {
+    let plan = shared.revision.read().plan.clone();
+    let publisher = Publisher::new(clock::now().mono, setup_of(&plan), rand::random());
+    let mut own = Publishing { publisher, plan, servers: BTreeMap::new() };
+    let run = move || {
+        let (mut used, mut paid_at) = (cpu_time(), Instant::now());
+        loop {
+            own.read_requests();
+            let pause = own.publish(&shared);
+            let (before, now) = (std::mem::replace(&mut used, cpu_time()), Instant::now());
+            paid_at = paid_at.max(now) + CORE_PARTS * used.saturating_sub(before);
+            let rest = paid_at.duration_since(now + AHEAD).max(LEAST_REST);
+            thread::sleep(rest);
+            let sockets =
+                own.servers.values().map(|(socket, _)| PollFd::new(socket.as_fd(), PollFlags::POLLIN));
+            _ = poll(&mut Vec::from_iter(sockets), pause.saturating_sub(rest).as_millis() as u16 + 1);
+        }
+    };
+    thread::Builder::new().name("evidence".into()).spawn(run).map(drop::<thread::JoinHandle<()>>)
+}
+
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).expect("Linux has this clock").into()
+}
+
+impl Publishing {
+    fn read_requests(&mut self) {
+        let (now, mut buffer) = (clock::now(), [0; wire::MAX_LEN + 1]);
+        for (server, (socket, _)) in &self.servers {
+            for _ in 0..REQUESTS_AT_ONCE {
+                let Ok(len) = socket.recv(&mut buffer) else { break };
+                let fresh = Envelope::parse(&buffer[..len])
+                    .ok()
+                    .filter(|it| now.wall.since(it.header.stamp) < STAMP_LIFE);
+                let requests: Option<Vec<Request>> =
+                    fresh.and_then(|it| sealed::open(&it, Kind::EvidenceRequests, &self.plan.key));
+                requests.into_iter().flatten().for_each(|it| self.publisher.on_request(now.mono, server, it));
+            }
+        }
+    }
+
+    fn publish(&mut self, shared: &Shared) -> Duration {
+        let cells = shared.cells_for_long();
+        self.follow(&cells.revision);
+        let (Self { publisher, plan, servers }, now) = (self, clock::now());
+        publisher.poll(now, &*cells.collector, |server, items| {
+            let (socket, sequence) = servers.get_mut(server).expect("the publisher was given these servers");
+            *sequence = sequence.wrapping_add(1);
+            let header = sealed::header(Kind::Evidence, now.wall, *sequence);
+            _ = socket.send_to(&sealed::seal(header, &plan.key, &items), server);
+        })
+    }
+
+    fn follow(&mut self, revision: &Revision) {
+        if !Arc::ptr_eq(&self.plan, &revision.plan) {
+            self.servers.retain(|_, _| self.plan.dscp == revision.plan.dscp);
+            self.plan = revision.plan.clone();
+            self.publisher.reconfigure(setup_of(&self.plan));
+        }
+        let others = self.plan.other_servers.iter().filter_map(|server| dns::known(server).first().copied());
+        let judges = revision.uplinks.iter().filter_map(|uplink| uplink.address());
+        let addresses = BTreeSet::from_iter(judges.chain(others).filter(|_| self.plan.has_routers()));
+        self.servers.retain(|server, _| addresses.contains(server));
+        for server in addresses {
+            if !self.servers.contains_key(&server) {
+                self.servers
+                    .extend(socket_towards(server, self.plan.dscp).map(|socket| (server, (socket, 0))));
+            }
+        }
+        self.publisher.set_servers(self.servers.keys().copied());
+    }
+}
+
+fn setup_of(plan: &Plan) -> Setup {
+    let has_several = plan.cells.windows(2).any(|pair| pair[0].region != pair[1].region);
+    let regions_of =
+        |cell: &CellPlan| Vec::from_iter(cell.vantages().filter_map(|it| Some((it, cell.region.clone()?))));
+    Setup {
+        pages_per_s: pages_per_s(plan.budget, plan.cells.iter().map(|cell| cell.routers.len()).sum()),
+        cells: plan.cells.len(),
+        regions: plan.cells.iter().filter(|_| has_several).flat_map(regions_of).collect(),
+    }
+}

@@ -1,0 +1,150 @@
+//! One server's questions, and the datagrams that are on their way to it.
+//!
+//! An answer is made only when the last one has nearly left. So a backlog holds questions, and never stale headers.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use floodwatch_model::names::VantageId;
+use floodwatch_model::run::Period;
+use floodwatch_model::time::Mono;
+use floodwatch_relay::bucket::Bucket;
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rustc_hash::FxHashMap;
+
+use super::{Routers, Setup};
+use crate::header::Header;
+use crate::thinning::thin;
+use crate::wire::{
+    AttackKey, BURST_PAGES, Item, MOST_NAMES, PIECE_HEADERS, PROFILE_HEADERS, Piece, Question,
+    greeting_period, next_page,
+};
+
+/// No more leave at once, so that they cannot fill a socket that link reports and runs need.
+const PAGES_AT_ONCE: u32 = 48;
+/// More than any server has under way.
+const MOST_QUESTIONS: usize = 128;
+/// Enough to fill a datagram.
+const ITEMS_AHEAD: usize = 32;
+/// While readers keep asking, one datagram in so many is for the archive.
+const ARCHIVE_TURN: usize = 4;
+
+/// What the decoders have lately said. Asking one takes locks that the reading threads need.
+#[derive(Default)]
+pub(super) struct KnownRouters {
+    marks_discards: FxHashMap<VantageId, bool>,
+    names: FxHashMap<(VantageId, u32), Option<String>>,
+}
+
+#[derive(Default)]
+struct Lane {
+    /// By their numbers.
+    questions: BTreeMap<u64, (AttackKey, Question)>,
+    items: VecDeque<Item>,
+}
+
+pub(super) struct Answers {
+    /// The urgent one is the second.
+    lanes: [Lane; 2],
+    bucket: Bucket,
+    greet_at: Mono,
+    turn: usize,
+}
+
+impl Answers {
+    pub fn new(setup: &Setup) -> Self {
+        let bucket = Bucket::new(setup.pages_per_s, BURST_PAGES);
+        Self { lanes: Default::default(), bucket, greet_at: Mono::default(), turn: 0 }
+    }
+
+    pub fn on_question(&mut self, attack: AttackKey, question: Question) {
+        let questions = &mut self.lanes[usize::from(question.is_urgent)].questions;
+        if questions.len() < MOST_QUESTIONS {
+            questions.insert(question.number, (attack, question));
+        }
+    }
+
+    pub fn has_urgent_question(&self) -> bool {
+        !self.lanes[1].questions.is_empty()
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.lanes.iter().any(|lane| !lane.questions.is_empty() || !lane.items.is_empty())
+    }
+
+    /// `answer` gives None for a question that must wait a moment.
+    pub fn send(
+        &mut self,
+        now: Mono,
+        (setup, servers): (&Setup, usize),
+        mut answer: impl FnMut(&AttackKey, Question) -> Option<Vec<Item>>,
+        mut send: impl FnMut(Vec<Item>),
+    ) {
+        for _ in 0..self.bucket.tokens(now).min(PAGES_AT_ONCE) {
+            self.lanes.iter_mut().for_each(|lane| lane.fill(&mut answer));
+            let [plain, urgent] = &mut self.lanes;
+            self.turn += 1;
+            let is_plain =
+                urgent.items.is_empty() || self.turn.is_multiple_of(ARCHIVE_TURN) && !plain.items.is_empty();
+            let page = next_page(if is_plain { &mut plain.items } else { &mut urgent.items });
+            if page.is_empty() && now < self.greet_at {
+                break;
+            }
+            self.greet_at = now + greeting_period(setup.pages_per_s, servers);
+            self.bucket.spend(now);
+            send(page);
+        }
+    }
+}
+
+impl Lane {
+    fn fill(&mut self, answer: &mut impl FnMut(&AttackKey, Question) -> Option<Vec<Item>>) {
+        while self.items.len() < ITEMS_AHEAD
+            && let Some(first) = self.questions.first_entry()
+            && let Some(items) = answer(&first.get().0, first.get().1)
+        {
+            first.remove();
+            self.items.extend(items);
+        }
+    }
+}
+
+pub(super) fn items_of(
+    question: Question,
+    period: Period,
+    mut headers: Vec<Header>,
+    (routers, known): (&impl Routers, &mut KnownRouters),
+    rng: &mut SmallRng,
+) -> Vec<Item> {
+    thin(&mut headers, usize::from(question.most_headers).clamp(1, PROFILE_HEADERS), rng);
+    headers.shuffle(rng);
+    let (mut items, mut named) = (Vec::new(), BTreeSet::new());
+    for Header { vantage, ifindex, is_discarded, .. } in &mut headers {
+        let (vantage, ifindex) = (*vantage, *ifindex);
+        if *known.marks_discards.entry(vantage).or_insert_with(|| routers.marks_discards(vantage)) {
+            is_discarded.get_or_insert(false);
+        }
+        // The shuffle tends to put the busiest interfaces first.
+        if named.len() < MOST_NAMES && named.insert((vantage, ifindex)) {
+            let item = |name| Item::Interface { question: question.number, vantage, ifindex, name };
+            let name = known
+                .names
+                .entry((vantage, ifindex))
+                .or_insert_with(|| routers.interface_name(vantage, ifindex));
+            items.extend(name.clone().map(item));
+        }
+    }
+    let count = headers.len().div_ceil(PIECE_HEADERS).max(1);
+    let piece = |place: usize| {
+        let headers = headers.iter().skip(place * PIECE_HEADERS).take(PIECE_HEADERS).copied().collect();
+        Item::Piece(Piece {
+            question: question.number,
+            place: place as u8,
+            count: count as u8,
+            period,
+            headers,
+        })
+    };
+    items.extend((0..count).map(piece));
+    items
+}

@@ -1,0 +1,169 @@
+//! A sender's half: it remembers a sample of its traffic, and gives each server what that one asks for.
+
+mod answers;
+mod past;
+mod recorder;
+mod victims;
+mod watches;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use floodwatch_model::names::{RegionName, VantageId};
+use floodwatch_model::run::Period;
+use floodwatch_model::time::{Mono, Now};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rustc_hash::FxHashMap;
+
+use self::answers::{Answers, KnownRouters};
+use self::past::{Past, Pick};
+pub use self::recorder::{Batch, Orders, Recorder};
+pub use self::victims::Victims;
+use self::watches::Watches;
+use crate::wire::{AttackKey, DATE_MARGIN, Item, Question, REACH, Request};
+
+/// How many samples a second are picked for each cell.
+const PICKS_PER_S: f32 = 4096.0;
+/// A sender with more cells shares the picks of this many among them.
+const MOST_CELLS: usize = 4;
+const TAKE_EVERY: Duration = Duration::from_millis(250);
+/// For a new watch or a reader, batches are taken sooner. That costs some work for each watch, so many make it rarer.
+const SOONEST: Duration = Duration::from_millis(5);
+const LATER_FOR_A_WATCH: Duration = Duration::from_micros(10);
+const BUSY_PAUSE: Duration = Duration::from_millis(5);
+const TIDY_EVERY: Duration = Duration::from_secs(1);
+
+/// A sender's part of the configuration.
+#[derive(Clone, PartialEq)]
+pub struct Setup {
+    pub pages_per_s: f64,
+    pub cells: usize,
+    /// Each router's, at a sender that has several. A victim has an attack in each.
+    pub regions: FxHashMap<VantageId, RegionName>,
+}
+
+/// The sender's decoders.
+pub trait Routers {
+    /// What each [`Recorder`] has copied since the last call. Nothing is copied before the first.
+    fn take_batches(&self, now: Mono, orders: &Orders) -> Vec<Batch>;
+
+    /// Whether the router's export can say that a packet was dropped.
+    fn marks_discards(&self, vantage: VantageId) -> bool;
+
+    fn interface_name(&self, vantage: VantageId, ifindex: u32) -> Option<String>;
+}
+
+/// `Server` is whatever the shell knows a server by.
+pub struct Publisher<Server> {
+    setup: Setup,
+    servers: BTreeMap<Server, Answers>,
+    watches: Watches,
+    past: Past,
+    known: KnownRouters,
+    started_at: Mono,
+    taken_at: Option<Mono>,
+    tidied_at: Mono,
+    /// How many recorders had traffic in their last batches.
+    busy_recorders: usize,
+    rng: SmallRng,
+}
+
+impl<Server: Clone + Ord> Publisher<Server> {
+    pub fn new(now: Mono, setup: Setup, seed: u64) -> Self {
+        Self {
+            setup,
+            servers: BTreeMap::new(),
+            watches: Watches::default(),
+            past: Past::default(),
+            known: KnownRouters::default(),
+            started_at: now,
+            taken_at: None,
+            tidied_at: now,
+            busy_recorders: 1,
+            rng: SmallRng::seed_from_u64(seed),
+        }
+    }
+
+    pub fn reconfigure(&mut self, setup: Setup) {
+        if setup.pages_per_s != self.setup.pages_per_s {
+            self.servers.values_mut().for_each(|own| *own = Answers::new(&setup));
+        }
+        self.setup = setup;
+    }
+
+    pub fn set_servers(&mut self, servers: impl IntoIterator<Item = Server>) {
+        let mut former = std::mem::take(&mut self.servers);
+        let answers =
+            |it: Server| (it.clone(), former.remove(&it).unwrap_or_else(|| Answers::new(&self.setup)));
+        self.servers = servers.into_iter().map(answers).collect();
+    }
+
+    pub fn on_request(&mut self, now: Mono, server: &Server, request: Request) {
+        let Some(answers) = self.servers.get_mut(server) else { return };
+        match request {
+            Request::Watch(watch) => self.watches.renew(now, watch),
+            Request::Ask(watch, question) => {
+                answers.on_question(watch.attack.clone(), question);
+                self.watches.renew(now, watch);
+            }
+        }
+    }
+
+    /// Call it after any request, and otherwise after the pause that it returns.
+    pub fn poll(
+        &mut self,
+        now: Now,
+        routers: &impl Routers,
+        mut send: impl FnMut(&Server, Vec<Item>),
+    ) -> Duration {
+        if now.mono.since(self.tidied_at) >= TIDY_EVERY {
+            (self.tidied_at, self.known) = (now.mono, KnownRouters::default());
+            self.watches.tidy(now.mono, &mut self.rng);
+        }
+        if self.until_next_batch(now.mono).is_zero() {
+            self.take_batches(now, routers);
+        }
+        let Self { setup, servers, watches, known, rng, .. } = self;
+        let started = now.wall - now.mono.since(self.started_at);
+        let (until, count) = (now.wall - now.mono.since(self.taken_at.unwrap_or(now.mono)), servers.len());
+        let mut answer = |attack: &AttackKey, question: Question| {
+            let remembered = now.wall - now.mono.since(watches.made_at(attack).unwrap_or(now.mono)) - REACH;
+            let period = Period { from: started.max(remembered).max(attack.began - DATE_MARGIN), until };
+            Some(answers::items_of(
+                question,
+                period,
+                watches.headers(attack, question.subject)?,
+                (routers, known),
+                rng,
+            ))
+        };
+        for (server, own) in servers.iter_mut() {
+            own.send(now.mono, (setup, count), &mut answer, |page| send(server, page));
+        }
+        let has_backlog = self.servers.values().any(Answers::has_backlog);
+        self.until_next_batch(now.mono).min(if has_backlog { BUSY_PAUSE } else { TAKE_EVERY })
+    }
+
+    fn until_next_batch(&self, now: Mono) -> Duration {
+        let is_awaited = self.watches.has_new() || self.servers.values().any(Answers::has_urgent_question);
+        let gap =
+            if is_awaited { SOONEST + LATER_FOR_A_WATCH * self.watches.len() as u32 } else { TAKE_EVERY };
+        self.taken_at.map_or(Duration::ZERO, |at| (at + gap.min(TAKE_EVERY)).since(now))
+    }
+
+    fn take_batches(&mut self, now: Now, routers: &impl Routers) {
+        let cells = self.setup.cells.clamp(1, MOST_CELLS);
+        let picks_per_s = PICKS_PER_S * cells as f32 / self.busy_recorders.max(cells) as f32;
+        let batches =
+            routers.take_batches(now.mono, &Orders { picks_per_s, victims: self.watches.victims() });
+        (self.taken_at, self.busy_recorders) =
+            (Some(now.mono), batches.iter().filter(|batch| !batch.picks.is_empty()).count());
+        let Self { setup, watches, past, rng, .. } = self;
+        let present = past.present(now.mono, cells, rng);
+        present.extend(batches.iter().flat_map(|it| &it.picks).filter_map(|it| Pick::of(now, it, rng)));
+        let hits =
+            Vec::from_iter(batches.iter().flat_map(|it| &it.hits).filter_map(|it| Pick::of(now, it, rng)));
+        watches.take(now, setup, (past, &hits), rng);
+    }
+}

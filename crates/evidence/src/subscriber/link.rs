@@ -1,0 +1,202 @@
+//! What a server has to say to one sender, and the answers that it awaits.
+//!
+//! Each sender has its own queues and its own window. So one that is slow, dead or lying holds up no other.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwatch_model::time::{Mono, UnixMs};
+use floodwatch_relay::bucket::Bucket;
+
+use super::answer::Answer;
+use super::queue::Queue;
+use crate::wire::{
+    AttackKey, BURST_PAGES, Item, Question, REACH, Request, Subject, Watch, greeting_period, next_page,
+};
+
+/// So many questions may be open at once for the archive, and for readers.
+const MOST_PLAIN: usize = 64;
+const MOST_URGENT: usize = 16;
+/// An answer is given up after this long without progress, and the time of a few datagrams.
+const PATIENCE: Duration = Duration::from_secs(1);
+const TRIES: u8 = 3;
+const PAGES_AT_ONCE: u32 = 32;
+/// More than a datagram holds.
+const REQUESTS_AHEAD: usize = 64;
+
+/// A profile that is to be fetched for the archive.
+struct Fetch {
+    watch: Arc<Watch>,
+    most_headers: u16,
+    queued_at: Mono,
+    tries: u8,
+}
+
+struct Awaited {
+    answer: Answer,
+    until: Mono,
+    tries: u8,
+}
+
+pub(super) struct Link {
+    pages_per_s: f64,
+    bucket: Bucket,
+    heard_at: Option<Mono>,
+    watches: Queue<(Arc<Watch>, Mono)>,
+    fetches: Queue<Fetch>,
+    /// What leaves next.
+    requests: VecDeque<Request>,
+    /// By the questions' numbers.
+    awaited: BTreeMap<u64, Awaited>,
+    last_number: u64,
+}
+
+impl Link {
+    /// Numbers begin with the time, so no answer to a former run's question is taken for one to this run's.
+    pub fn new(now: UnixMs, pages_per_s: f64) -> Self {
+        let (heard_at, watches, fetches, requests, awaited) = Default::default();
+        let bucket = Bucket::new(pages_per_s, BURST_PAGES);
+        Self { pages_per_s, bucket, heard_at, watches, fetches, requests, awaited, last_number: now.0 << 1 }
+    }
+
+    pub fn set_budget(&mut self, pages_per_s: f64) {
+        if pages_per_s != self.pages_per_s {
+            (self.pages_per_s, self.bucket) = (pages_per_s, Bucket::new(pages_per_s, BURST_PAGES));
+        }
+    }
+
+    pub fn is_up(&self, now: Mono, servers: usize) -> bool {
+        self.heard_at.is_some_and(|at| now.since(at) < 3 * greeting_period(self.pages_per_s, servers))
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.watches.len() + self.fetches.len() + self.requests.len() + self.awaited.len() == 0
+    }
+
+    pub fn tell(&mut self, now: Mono, watch: &Arc<Watch>) {
+        self.watches.entry(&watch.attack, || (watch.clone(), now)).0 = watch.clone();
+    }
+
+    pub fn fetch(&mut self, now: Mono, watch: &Arc<Watch>, most_headers: u16) {
+        let new = || Fetch { watch: watch.clone(), most_headers, queued_at: now, tries: 0 };
+        let fetch = self.fetches.entry(&watch.attack, new);
+        (fetch.watch, fetch.most_headers) = (watch.clone(), most_headers);
+    }
+
+    /// For a reader. It is left out if too many are under way.
+    pub fn ask(&mut self, now: Mono, watch: &Arc<Watch>, subject: Subject, most_headers: u16) {
+        if self.count_awaited(true) < MOST_URGENT && self.requests.len() < 2 * REQUESTS_AHEAD {
+            let request = self.question(now, watch.clone(), (subject, most_headers, true), TRIES);
+            self.requests.push_front(request);
+        }
+    }
+
+    fn count_awaited(&self, is_urgent: bool) -> usize {
+        self.awaited.values().filter(|it| it.answer.question.is_urgent == is_urgent).count()
+    }
+
+    fn question(&mut self, now: Mono, watch: Arc<Watch>, wanted: (Subject, u16, bool), tries: u8) -> Request {
+        let (subject, most_headers, is_urgent) = wanted;
+        self.last_number += 1;
+        let question = Question { number: self.last_number, subject, most_headers, is_urgent };
+        let request = Request::Ask(Watch::clone(&watch), question);
+        let awaited = Awaited { answer: Answer::new(watch, question), until: self.deadline(now), tries };
+        self.awaited.insert(question.number, awaited);
+        request
+    }
+
+    fn deadline(&self, now: Mono) -> Mono {
+        now + PATIENCE + Duration::from_secs_f64(8.0 / self.pages_per_s)
+    }
+
+    /// The answers about that attack which a reader waits for.
+    pub fn urgent_answers<'a>(&'a self, attack: &'a AttackKey) -> impl Iterator<Item = &'a Answer> {
+        let answers = self.awaited.values().map(|awaited| &awaited.answer);
+        answers.filter(move |answer| answer.question.is_urgent && answer.watch.attack == *attack)
+    }
+
+    /// Returns the answers that these complete.
+    pub fn on_items(&mut self, now: Mono, items: Vec<Item>) -> Vec<Answer> {
+        let (deadline, mut complete) = (self.deadline(now), Vec::new());
+        self.heard_at = Some(now);
+        for item in items {
+            match item {
+                Item::Interface { question, vantage, ifindex, name } => {
+                    if let Some(own) = self.awaited.get_mut(&question) {
+                        own.answer.on_name((vantage, ifindex), name);
+                    }
+                }
+                Item::Piece(piece) => {
+                    let number = piece.question;
+                    let Some(Awaited { answer, .. }) = self.awaited.get_mut(&number) else { continue };
+                    if !answer.on_piece(piece) {
+                        continue;
+                    }
+                    let (is_urgent, is_complete) = (answer.question.is_urgent, answer.is_complete());
+                    // A sender answers each kind in order, so the later questions have come closer.
+                    let later = self.awaited.range_mut(number..).map(|(_, it)| it);
+                    later
+                        .filter(|it| it.answer.question.is_urgent == is_urgent)
+                        .for_each(|it| it.until = deadline);
+                    complete.extend(
+                        is_complete.then(|| self.awaited.remove(&number)).flatten().map(|it| it.answer),
+                    );
+                }
+            }
+        }
+        complete
+    }
+
+    /// Returns what has come of the answers that are overdue. A profile of which nothing came is asked for again.
+    pub fn give_up(&mut self, now: Mono) -> Vec<Answer> {
+        while self.watches.first().is_some_and(|(_, at)| now.since(*at) > REACH) {
+            self.watches.pop();
+        }
+        while self.fetches.first().is_some_and(|fetch| now.since(fetch.queued_at) > REACH) {
+            self.fetches.pop();
+        }
+        let mut partial = Vec::new();
+        for (_, Awaited { answer, tries, .. }) in self.awaited.extract_if(.., |_, it| now >= it.until) {
+            if answer.has_begun() {
+                partial.push(answer);
+            } else if tries < TRIES {
+                let (watch, most_headers) = (answer.watch, answer.question.most_headers);
+                self.fetches.entry(&watch.attack.clone(), || Fetch {
+                    watch,
+                    most_headers,
+                    queued_at: now,
+                    tries,
+                });
+            }
+        }
+        partial
+    }
+
+    /// Watches go before fetches, since a flood that is not watched is hardly sampled.
+    pub fn send(&mut self, now: Mono, may_fetch: bool, mut send: impl FnMut(Vec<Request>)) {
+        let window = ((self.pages_per_s / 4.0) as usize).clamp(1, MOST_PLAIN);
+        let room = window.saturating_sub(self.count_awaited(false));
+        // It waits until half of the window is free, so that questions share datagrams.
+        let mut room = if may_fetch && 2 * room >= window { room } else { 0 };
+        for _ in 0..self.bucket.tokens(now).min(PAGES_AT_ONCE) {
+            while self.requests.len() < REQUESTS_AHEAD {
+                if let Some((_, (watch, _))) = self.watches.pop() {
+                    self.requests.push_back(Request::Watch(Arc::unwrap_or_clone(watch)));
+                } else if let Some((_, fetch)) = (room > 0).then(|| self.fetches.pop()).flatten() {
+                    let wanted = (Subject::Whole, fetch.most_headers, false);
+                    let request = self.question(now, fetch.watch, wanted, fetch.tries + 1);
+                    self.requests.push_back(request);
+                    room -= 1;
+                } else {
+                    break;
+                }
+            }
+            if self.requests.is_empty() {
+                return;
+            }
+            self.bucket.spend(now);
+            send(next_page(&mut self.requests));
+        }
+    }
+}

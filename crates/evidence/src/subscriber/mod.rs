@@ -1,0 +1,301 @@
+//! A server's half: it has the senders watch each attack, and fetches their samples for the archive and for readers.
+//!
+//! A sender is believed only about its own routers, and is heard only when it answers a question. A lone vantage may
+//! lie, so all that it can make a server hold is bounded by what the server has asked of it.
+
+mod answer;
+mod link;
+mod queue;
+mod senders;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwatch_model::attack::{Attack, AttackId};
+use floodwatch_model::keys::Sender;
+use floodwatch_model::names::VantageId;
+use floodwatch_model::time::{Mono, Now, UnixMs};
+
+use self::answer::Answer;
+use self::link::Link;
+use self::queue::Queue;
+pub use self::senders::Senders;
+use crate::profile::Profile;
+use crate::wire::{AttackKey, Item, PROFILE_HEADERS, REACH, Request, Subject, Watch};
+
+/// So many of the largest attacks are sampled in detail, and so is any that somebody reads.
+const LARGEST: usize = 64;
+const MOST_WATCHED: usize = 24_000;
+/// An attack lists 32 entrances at a time, each with two collectors at most.
+const MOST_SENDERS: usize = 64;
+const RENEW_EVERY: Duration = Duration::from_secs(20);
+/// A new watch is sent again after this long, in case it was lost.
+const FIRST_RENEWAL: Duration = Duration::from_secs(1);
+/// An open attack is fetched after this long, then each time that its age has doubled, up to a longest pause.
+const FETCH_PAUSES: [Duration; 2] = [Duration::from_secs(4), Duration::from_mins(5)];
+/// Its verdict says when an attack has ended. One that just leaves the list was undone by a restore.
+const UNLISTED_FOR: Duration = Duration::from_secs(30);
+/// Nothing more is fetched while so many profiles wait for the disk.
+const MOST_UNSAVED: usize = 1024;
+/// The readers of one attack share its answers for this long.
+const READ_FOR: Duration = Duration::from_millis(500);
+const MOST_READ: usize = 256;
+const REVIEW_EVERY: Duration = Duration::from_millis(500);
+const BUSY_PAUSE: Duration = Duration::from_millis(50);
+
+struct Watched {
+    watch: Arc<Watch>,
+    entrances: Vec<VantageId>,
+    senders: BTreeSet<Sender>,
+    since: Mono,
+    listed_at: Mono,
+    renew_at: Mono,
+    fetch_at: Mono,
+}
+
+/// What the senders have told a reader.
+#[derive(Clone, Debug, Default)]
+pub struct Reading {
+    pub whole: Profile,
+    /// The flood's last seconds. It is empty once the attack has ended.
+    pub latest: Profile,
+}
+
+struct Read {
+    asked_at: Mono,
+    senders: BTreeSet<Sender>,
+    reading: Reading,
+}
+
+pub struct Subscriber {
+    senders: Arc<Senders>,
+    /// Whether this server keeps profiles. One that does not asks only for its readers.
+    keeps: bool,
+    open: HashMap<AttackId, Watched>,
+    links: BTreeMap<Sender, Link>,
+    read: HashMap<AttackKey, Read>,
+    unsaved: Queue<Profile>,
+    reviewed_at: Mono,
+}
+
+impl Subscriber {
+    pub fn new(senders: Arc<Senders>, keeps: bool) -> Self {
+        let (open, links, read, unsaved, reviewed_at) = Default::default();
+        Self { senders, keeps, open, links, read, unsaved, reviewed_at }
+    }
+
+    pub fn reconfigure(&mut self, senders: Arc<Senders>, keeps: bool) {
+        self.links.iter_mut().for_each(|(&sender, link)| link.set_budget(senders.pages_per_s(sender)));
+        // Their routers may have other senders now.
+        self.open.values_mut().for_each(|own| own.entrances.clear());
+        self.open.retain(|_, _| keeps);
+        (self.senders, self.keeps) = (senders, keeps);
+    }
+
+    /// Call it with all open attacks, whenever a verdict has changed them.
+    pub fn on_open_attacks(&mut self, now: Now, open: &[Attack]) {
+        let mut ranked = Vec::from_iter(open);
+        ranked.sort_by_key(|attack| Reverse(attack.peak_bps));
+        ranked.into_iter().enumerate().for_each(|(rank, attack)| self.watch(now, attack, rank < LARGEST));
+        self.open.retain(|_, own| now.mono.since(own.listed_at) < UNLISTED_FOR);
+    }
+
+    /// An attack that has just begun, or that has ended without having been watched.
+    pub fn on_attack(&mut self, now: Now, attack: &Attack) {
+        if !self.open.contains_key(&attack.id) && attack.ended_ms.is_none_or(|at| now.wall.since(at) < REACH)
+        {
+            self.watch(now, attack, self.open.len() < LARGEST);
+        }
+        attack.ended_ms.into_iter().for_each(|at| _ = self.on_ended(now, &attack.id, at));
+    }
+
+    /// Returns whether the attack was watched.
+    pub fn on_ended(&mut self, now: Now, id: &AttackId, at: UnixMs) -> bool {
+        let Some(Watched { watch, senders, .. }) = self.open.remove(id) else { return false };
+        let watch = Arc::new(Watch { ended: Some(at), ..Arc::unwrap_or_clone(watch) });
+        for &sender in &senders {
+            let link = link_to(&mut self.links, &self.senders, now, sender);
+            link.tell(now.mono, &watch);
+            link.fetch(now.mono, &watch, headers_each(&senders));
+        }
+        true
+    }
+
+    fn watch(&mut self, now: Now, attack: &Attack, is_detailed: bool) {
+        let has_room = self.open.len() < MOST_WATCHED || is_detailed || self.open.contains_key(&attack.id);
+        let Some(watch) = (self.keeps && has_room).then(|| Watch::of(attack, is_detailed)).flatten() else {
+            return;
+        };
+        let own = self.open.entry(attack.id.clone()).or_insert_with(|| Watched {
+            watch: watch.clone().into(),
+            entrances: Vec::new(),
+            senders: BTreeSet::new(),
+            since: now.mono,
+            listed_at: now.mono,
+            renew_at: now.mono + FIRST_RENEWAL,
+            fetch_at: now.mono + FETCH_PAUSES[0],
+        });
+        own.listed_at = now.mono;
+        let mut told = Vec::new();
+        if *own.watch != watch {
+            own.watch = watch.into();
+            told.extend(&own.senders);
+        }
+        if own.entrances != attack.entrances {
+            own.entrances.clone_from(&attack.entrances);
+            let hearing = self.senders.hearing(&attack.entrances);
+            told.extend(hearing.difference(&own.senders));
+            // The present entrances come before the former ones.
+            let former = Vec::from_iter(own.senders.difference(&hearing).copied());
+            own.senders = hearing.into_iter().chain(former).take(MOST_SENDERS).collect();
+        }
+        for sender in told {
+            link_to(&mut self.links, &self.senders, now, sender).tell(now.mono, &own.watch);
+        }
+    }
+
+    /// Asks the senders on a reader's behalf, unless that has just been done. Call [`Self::poll`] next.
+    pub fn on_reader(&mut self, now: Now, attack: &Attack) {
+        let Some(watch) = Watch::of(attack, true).map(Arc::new) else { return };
+        let is_asked =
+            |read: &Read| now.mono.since(read.asked_at) < READ_FOR || !self.is_answered(&watch.attack);
+        if self.read.get(&watch.attack).map_or(self.read.len() >= MOST_READ, is_asked) {
+            return;
+        }
+        let mut senders = self.senders.hearing(&attack.entrances);
+        senders.extend(self.open.get(&attack.id).into_iter().flat_map(|own| &own.senders));
+        let (most, servers) = (headers_each(&senders), self.senders.topology.servers().len());
+        for sender in &senders {
+            if let Some(link) = self.links.get_mut(sender).filter(|link| link.is_up(now.mono, servers)) {
+                link.ask(now.mono, &watch, Subject::Whole, most);
+                if attack.ended_ms.is_none() {
+                    link.ask(now.mono, &watch, Subject::Latest, most / 4);
+                }
+            }
+        }
+        let whole = self.read.remove(&watch.attack).map(|read| read.reading.whole).unwrap_or_default();
+        let reading = Reading { whole, latest: Profile::default() };
+        self.read.insert(watch.attack.clone(), Read { asked_at: now.mono, senders, reading });
+    }
+
+    fn awaited_by_readers<'a>(&'a self, attack: &'a AttackKey) -> impl Iterator<Item = (Sender, &'a Answer)> {
+        let senders = self.read.get(attack).into_iter().flat_map(|read| &read.senders);
+        let links = senders.filter_map(|sender| self.links.get_key_value(sender));
+        links.flat_map(move |(&sender, link)| link.urgent_answers(attack).map(move |answer| (sender, answer)))
+    }
+
+    pub fn is_answered(&self, attack: &AttackKey) -> bool {
+        self.awaited_by_readers(attack).next().is_none()
+    }
+
+    /// All that is known of an attack and may not be in the archive, with the answers that have come only in part.
+    pub fn reading(&self, now: Now, attack: &AttackKey) -> Reading {
+        let mut reading = self.read.get(attack).map(|read| read.reading.clone()).unwrap_or_default();
+        reading.whole.merge(self.unsaved.get(attack).cloned().unwrap_or_default());
+        for (sender, answer) in self.awaited_by_readers(attack) {
+            reading.add(answer.question.subject, answer.profile(now.wall, sender, &self.senders));
+        }
+        reading
+    }
+
+    /// Returns whether a reader's answer is now complete.
+    pub fn on_items(
+        &mut self,
+        now: Now,
+        sender: Sender,
+        items: Vec<Item>,
+        mut send: impl FnMut(Sender, Vec<Request>),
+    ) -> bool {
+        let link = link_to(&mut self.links, &self.senders, now, sender);
+        let answers = link.on_items(now.mono, items);
+        link.send(now.mono, self.unsaved.len() < MOST_UNSAVED, |page| send(sender, page));
+        answers.iter().for_each(|answer| self.take(now, sender, answer));
+        answers.iter().any(|answer| answer.question.is_urgent)
+    }
+
+    fn take(&mut self, now: Now, sender: Sender, answer: &Answer) {
+        let (attack, profile) = (&answer.watch.attack, answer.profile(now.wall, sender, &self.senders));
+        if answer.question.is_urgent {
+            self.read
+                .get_mut(attack)
+                .into_iter()
+                .for_each(|it| it.reading.add(answer.question.subject, profile.clone()));
+        } else if !profile.is_empty() {
+            self.unsaved.entry(attack, Profile::default).merge(profile);
+        }
+    }
+
+    /// Sends the requests that are due, and returns the pause until the next call.
+    pub fn poll(&mut self, now: Now, mut send: impl FnMut(Sender, Vec<Request>)) -> Duration {
+        if now.mono.since(self.reviewed_at) >= REVIEW_EVERY {
+            self.review(now);
+        }
+        let (servers, may_fetch) = (self.senders.topology.servers().len(), self.unsaved.len() < MOST_UNSAVED);
+        let mut pause = REVIEW_EVERY;
+        for (&sender, link) in
+            self.links.iter_mut().filter(|(_, it)| !it.is_idle() && it.is_up(now.mono, servers))
+        {
+            link.send(now.mono, may_fetch, |page| send(sender, page));
+            pause = BUSY_PAUSE;
+        }
+        pause
+    }
+
+    fn review(&mut self, now: Now) {
+        self.reviewed_at = now.mono;
+        for own in self.open.values_mut().filter(|own| now.mono >= own.renew_at.min(own.fetch_at)) {
+            let is_fetched = now.mono >= own.fetch_at;
+            for &sender in &own.senders {
+                let link = link_to(&mut self.links, &self.senders, now, sender);
+                match is_fetched {
+                    true => link.fetch(now.mono, &own.watch, headers_each(&own.senders)),
+                    false => link.tell(now.mono, &own.watch),
+                }
+            }
+            match is_fetched {
+                true => {
+                    own.fetch_at =
+                        now.mono + now.mono.since(own.since).clamp(FETCH_PAUSES[0], FETCH_PAUSES[1])
+                }
+                false => own.renew_at = now.mono + RENEW_EVERY,
+            }
+        }
+        let links = self.links.iter_mut();
+        let partial =
+            links.flat_map(|(&sender, link)| link.give_up(now.mono).into_iter().map(move |it| (sender, it)));
+        Vec::from_iter(partial).iter().for_each(|(sender, answer)| self.take(now, *sender, answer));
+        let servers = self.senders.topology.servers().len();
+        self.links.retain(|_, link| !link.is_idle() || link.is_up(now.mono, servers));
+        self.read.retain(|_, read| now.mono.since(read.asked_at) < 10 * READ_FOR);
+    }
+
+    /// The profile that has waited longest for the disk.
+    pub fn take_unsaved(&mut self) -> Option<(AttackKey, Profile)> {
+        self.unsaved.pop()
+    }
+}
+
+impl Reading {
+    fn add(&mut self, subject: Subject, profile: Profile) {
+        match subject {
+            Subject::Whole => self.whole.merge(profile),
+            Subject::Latest => self.latest.merge(profile),
+        }
+    }
+}
+
+fn link_to<'a>(
+    links: &'a mut BTreeMap<Sender, Link>,
+    senders: &Senders,
+    now: Now,
+    sender: Sender,
+) -> &'a mut Link {
+    links.entry(sender).or_insert_with(|| Link::new(now.wall, senders.pages_per_s(sender)))
+}
+
+/// Twins report the same routers, and lone vantages each their own.
+fn headers_each(senders: &BTreeSet<Sender>) -> u16 {
+    (2 * PROFILE_HEADERS / senders.len().max(2)) as u16
+}

@@ -1,0 +1,68 @@
+//! Who may speak for which routers, by the configuration.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+
+use floodwatch_model::keys::{CollectorId, Sender};
+use floodwatch_model::names::VantageId;
+use floodwatch_model::topology::Topology;
+use floodwatch_model::wire::budget::Budget;
+
+use crate::profile::RouterSet;
+use crate::wire::pages_per_s;
+
+pub struct Senders {
+    pub(super) topology: Arc<Topology>,
+    budget: Budget,
+    /// Of each router that is no lone vantage.
+    collectors: HashMap<VantageId, (RouterSet, Arc<[CollectorId]>)>,
+    /// How many routers each has.
+    sizes: HashMap<CollectorId, usize>,
+}
+
+impl Senders {
+    /// It walks the whole roster.
+    pub fn of(topology: Arc<Topology>) -> Self {
+        let mut by_router = BTreeMap::<VantageId, Vec<CollectorId>>::new();
+        for collector in topology.collectors() {
+            collector.vantages.iter().for_each(|&it| by_router.entry(it).or_default().push(collector.id));
+        }
+        let mut sets = HashMap::<Vec<CollectorId>, (RouterSet, Arc<[CollectorId]>)>::new();
+        let in_set = |(vantage, own): (VantageId, Vec<CollectorId>)| {
+            (vantage, sets.entry(own).or_insert_with_key(|own| (RouterSet(vantage), own[..].into())).clone())
+        };
+        Self {
+            budget: topology.budget(),
+            collectors: by_router.into_iter().map(in_set).collect(),
+            sizes: topology.collectors().iter().map(|it| (it.id, it.vantages.len())).collect(),
+            topology,
+        }
+    }
+
+    /// How many datagrams a second it may send to this server.
+    pub fn pages_per_s(&self, sender: Sender) -> f64 {
+        let routers = if let Sender::Collector(id) = sender { self.sizes.get(&id) } else { None };
+        pages_per_s(self.budget, routers.copied().unwrap_or(1))
+    }
+
+    /// Those that hear these routers.
+    pub(super) fn hearing(&self, routers: &[VantageId]) -> BTreeSet<Sender> {
+        let mut senders = BTreeSet::new();
+        for &vantage in routers {
+            match self.collectors.get(&vantage) {
+                Some((_, own)) => senders.extend(own.iter().copied().map(Sender::Collector)),
+                None => _ = senders.insert(Sender::Vantage(vantage)),
+            }
+        }
+        senders
+    }
+
+    /// None unless the router is that sender's to report.
+    pub(super) fn set_of(&self, sender: Sender, vantage: VantageId) -> Option<RouterSet> {
+        match (sender, self.collectors.get(&vantage)) {
+            (Sender::Vantage(own), None) => (own == vantage).then_some(RouterSet(vantage)),
+            (Sender::Collector(id), Some((set, own))) => own.contains(&id).then_some(*set),
+            _ => None,
+        }
+    }
+}

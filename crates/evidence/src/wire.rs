@@ -1,0 +1,152 @@
+//! What servers and senders say to each other. A datagram holds a list of [`Request`]s or of [`Item`]s.
+//!
+//! A sender greets every server with an empty list, which tells the server where to send its requests. Each request and
+//! each item stands by itself, so any datagram may be lost or repeated. An answer is a whole sample, never an addition to
+//! an earlier one, so neither side need know what the other has.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use floodwatch_model::attack::{Attack, AttackId};
+use floodwatch_model::names::VantageId;
+use floodwatch_model::run::{Period, VectorSet};
+use floodwatch_model::time::UnixMs;
+use floodwatch_model::wire::budget::Budget;
+use floodwatch_model::wire::runs::encoded_len;
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+use crate::header::Header;
+
+/// What a datagram has room for, beside its header, its encryption and the length of its list.
+const PAGE_BYTES: usize = 1320;
+/// A datagram counts only within this long of its stamp. The senders of a very large fleet greet once in 16 s.
+pub const STAMP_LIFE: Duration = Duration::from_secs(40);
+/// How far back a sender remembers its traffic.
+pub const REACH: Duration = Duration::from_secs(660);
+/// A sender drops a watch, with its headers, once no request has named it for this long.
+pub const WATCH_LEASE: Duration = Duration::from_secs(120);
+/// An attack's dates may be a little off, so its samples are taken from this much before and after.
+pub const DATE_MARGIN: Duration = Duration::from_millis(250);
+/// So a share is right to within 3 points, 19 times in 20.
+pub const PROFILE_HEADERS: usize = 1024;
+/// Several pieces fill a datagram, so small answers can share one.
+pub const PIECE_HEADERS: usize = 6;
+/// So many datagrams can be saved up, which is enough for a whole profile in IPv6.
+pub const BURST_PAGES: u32 = 80;
+/// An answer names so many of its interfaces at most.
+pub const MOST_NAMES: usize = 32;
+const MOST_PAGES_PER_S: f64 = 1024.0;
+const MOST_SOURCE_PORTS: usize = 16;
+/// About as many routers as a page of link reports holds.
+const ROUTERS_IN_PAGE: usize = 168;
+
+/// A restore can give an id to another attack, which then has another date.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AttackKey {
+    pub began: UnixMs,
+    pub id: AttackId,
+}
+
+impl AttackKey {
+    pub fn of(attack: &Attack) -> Self {
+        Self { began: attack.began_ms, id: attack.id.clone() }
+    }
+}
+
+/// Keep a sample of an attack's packets.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Watch {
+    pub attack: AttackKey,
+    pub ended: Option<UnixMs>,
+    pub victim: IpNet,
+    pub vectors: VectorSet,
+    pub source_ports: Vec<u16>,
+    /// Keep a whole profile's worth, however many attacks there are.
+    pub is_detailed: bool,
+}
+
+impl Watch {
+    /// None for an attack with no victim.
+    pub fn of(attack: &Attack, is_detailed: bool) -> Option<Self> {
+        Some(Self {
+            attack: AttackKey::of(attack),
+            ended: attack.ended_ms,
+            victim: attack.victim?,
+            vectors: attack.vectors.iter().copied().collect(),
+            source_ports: attack.source_ports.iter().copied().take(MOST_SOURCE_PORTS).collect(),
+            is_detailed,
+        })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    Watch(Watch),
+    /// It sets up or renews that watch too.
+    Ask(Watch, Question),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Question {
+    /// Each is higher than the server's last to that sender.
+    pub number: u64,
+    pub subject: Subject,
+    pub most_headers: u16,
+    /// Whether a reader waits for it.
+    pub is_urgent: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Subject {
+    /// The flood from its beginning.
+    Whole,
+    /// The flood's last seconds.
+    Latest,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Item {
+    /// The name of an interface in that question's answer. It goes before the pieces.
+    Interface {
+        question: u64,
+        vantage: VantageId,
+        ifindex: u32,
+        name: String,
+    },
+    Piece(Piece),
+}
+
+/// An answer's headers are shuffled, so any of its pieces are a fair sample of all. An empty answer has one piece.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Piece {
+    pub question: u64,
+    pub place: u8,
+    pub count: u8,
+    /// The time in which the sender was sampling the flood.
+    pub period: Period,
+    pub headers: Vec<Header>,
+}
+
+/// What a sender may send to each server: an eighth as much again as its budget for reports.
+pub fn pages_per_s(budget: Budget, routers: usize) -> f64 {
+    let link_pages = routers.div_ceil(ROUTERS_IN_PAGE).max(1);
+    (f64::from(budget.per_second()) * link_pages as f64 / 8.0).min(MOST_PAGES_PER_S)
+}
+
+/// Where the budget is small there are very many senders, so those greet less often.
+pub fn greeting_period(pages_per_s: f64, servers: usize) -> Duration {
+    Duration::from_secs_f64((16.0 / pages_per_s).max(servers as f64 / 16.0).clamp(1.0, 16.0))
+}
+
+/// Takes as many as fit one datagram.
+pub fn next_page<T: Serialize>(queue: &mut VecDeque<T>) -> Vec<T> {
+    let mut bytes = 0;
+    let fitting = queue.iter().take_while(|&message| {
+        bytes += encoded_len(message);
+        bytes <= PAGE_BYTES
+    });
+    let count = fitting.count();
+    assert!(count > 0 || queue.is_empty(), "each message fits a datagram");
+    queue.drain(..count).collect()
+}

@@ -1,0 +1,7 @@
+//! Senders and a server in virtual time, and the archive on a real disk.
+
+mod archive;
+mod bench;
+mod liars;
+mod pcap;
+mod profiles;

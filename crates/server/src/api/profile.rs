@@ -1,0 +1,132 @@
+//! What an attack is made of.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use floodwatch_evidence::pcap;
+use floodwatch_evidence::summary::{flood_of, summary};
+use floodwatch_model::attack::{Attack, AttackId};
+use floodwatch_model::flowspec::{Match, Rule};
+use floodwatch_model::mitigation::Diversion;
+use floodwatch_model::names::RegionName;
+use floodwatch_model::profile::AttackProfile;
+use ipnet::IpNet;
+use tokio::time::sleep;
+
+use super::Api;
+use super::error::{Answer, Refusal};
+use super::past::was_for;
+
+const FOLLOW_EVERY: Duration = Duration::from_millis(50);
+/// At a start, so many of each region's verdicts are read again, for the attacks that ended just before it.
+const VERDICTS_AT_ONCE: u64 = 64;
+/// So many new attacks are watched at once. The others wait for the next list of open attacks.
+const PROMPTLY_WATCHED: usize = 16;
+
+type Id = Result<Path<AttackId>, PathRejection>;
+
+/// What an attack's flood is made of
+#[utoipa::path(get, path = "/v1/attacks/{id}/profile", params(("id" = String, Path)), responses(
+    (status = 200, description = "The profile, which has no samples if none was gathered or it has expired", body = AttackProfile),
+    (status = 404, description = "No such attack", body = Refusal),
+    (status = 503, description = "This server cannot vouch for the attack", body = Refusal),
+))]
+pub async fn profile(State(api): State<Arc<Api>>, id: Id) -> Answer<Json<AttackProfile>> {
+    let attack = api.attack_by_id(&id?.0).await?;
+    let (reading, rules) = tokio::join!(api.profiles.read(&api.peers, &attack), api.rules_for(&attack));
+    let (config, rules) = (api.revisions.config(), rules?);
+    api.compute(move || {
+        Json(summary((&reading.whole, &reading.latest), &attack, &config.topology, rules.as_deref()))
+    })
+    .await
+}
+
+/// The sampled headers behind an attack's profile
+#[utoipa::path(get, path = "/v1/attacks/{id}/samples.pcap", params(("id" = String, Path)), responses(
+    (status = 200, description = "A classic Ethernet pcap, with no payloads", content_type = "application/vnd.tcpdump.pcap"),
+    (status = 404, description = "No such attack", body = Refusal),
+    (status = 503, description = "This server cannot vouch for the attack", body = Refusal),
+))]
+pub async fn samples(State(api): State<Arc<Api>>, id: Id) -> Answer<Response> {
+    let attack = api.attack_by_id(&id?.0).await?;
+    let (reading, config) = (api.profiles.read(&api.peers, &attack).await, api.revisions.config());
+    let headers = [
+        (header::CONTENT_TYPE, "application/vnd.tcpdump.pcap".to_owned()),
+        (header::CONTENT_DISPOSITION, format!("attachment; filename=\"{}.pcap\"", attack.id)),
+    ];
+    let write = move || pcap::write(&flood_of(&reading.whole, &attack, &config.topology));
+    Ok((headers, api.compute(write).await?.map_err(Refusal::unavailable)?).into_response())
+}
+
+/// Has the senders watch each attack from its verdict on, and fetches its profile at its end.
+pub(super) async fn keep_following(api: Arc<Api>) {
+    let mut read_up_to = BTreeMap::<RegionName, u64>::new();
+    loop {
+        sleep(FOLLOW_EVERY).await;
+        let feed = api.node.feeds.borrow().clone().filter(|feed| feed.is_confirmed() && api.profiles.keeps());
+        for (region, head) in feed.into_iter().flat_map(|feed| feed.heads().regions) {
+            let done = read_up_to.entry(region.clone()).or_insert(head.saturating_sub(VERDICTS_AT_ONCE));
+            // A restore can take the head back.
+            *done = head.min(*done);
+            if *done < head {
+                // A failure is that of the disk, which others report.
+                *done = api.follow_verdicts(region, *done).await.unwrap_or(*done);
+            }
+        }
+    }
+}
+
+impl Api {
+    /// Returns how far it has read.
+    async fn follow_verdicts(&self, region: RegionName, after: u64) -> Answer<u64> {
+        let verdicts =
+            self.stored(move |store| store.verdicts(&region, after, VERDICTS_AT_ONCE as usize)).await?;
+        let last = verdicts.last().map_or(after, |verdict| verdict.seq);
+        let unknown = self.profiles.with_subscriber(move |subscriber, now| {
+            let ended = verdicts.iter().flat_map(|verdict| &verdict.ended);
+            let unwatched =
+                ended.filter(|it| !subscriber.on_ended(now, &it.id, it.ended_ms)).map(|it| &it.id);
+            let began = verdicts.iter().flat_map(|verdict| &verdict.began).map(|it| &it.id);
+            BTreeSet::from_iter(unwatched.chain(began.take(PROMPTLY_WATCHED)).cloned())
+        });
+        for ids in Vec::from_iter(unknown.await).chunks(VERDICTS_AT_ONCE as usize).map(<[_]>::to_vec) {
+            let find = move |store: &floodwatch_store::Store| ids.iter().map(|id| store.attack(id)).collect();
+            let attacks: Vec<Option<Attack>> = self.stored(find).await?;
+            self.profiles
+                .with_subscriber(move |subscriber, now| {
+                    attacks.iter().flatten().for_each(|it| subscriber.on_attack(now, it))
+                })
+                .await;
+        }
+        self.profiles.inlet.wake();
+        Ok(last)
+    }
+
+    async fn attack_by_id(&self, id: &AttackId) -> Answer<Attack> {
+        self.attack(&*self.open_attacks(Some(id.region.clone())).await?, id).await
+    }
+
+    /// The Flowspec rules that are in force for an open attack, or ever were for one that has ended. None if that is not
+    /// known, since no controller has reported.
+    async fn rules_for(&self, attack: &Attack) -> Answer<Option<Vec<(IpNet, Match)>>> {
+        let heard = self.controllers.heard.lock().clone();
+        let past =
+            if attack.ended_ms.is_some() { self.past_routes(attack, &heard).await? } else { Vec::new() };
+        let attack = attack.clone();
+        self.compute(move || {
+            let listed = heard.values().flat_map(|heard| heard.list.rows()).map(|row| &row.diversion);
+            let in_force = listed.filter(|row| row.state.is_in_force() && was_for(row, &attack));
+            let rule =
+                |row: &Arc<Diversion>| Some((row.prefix, row.rule.as_ref()?.parse::<Rule>().ok()?.filter));
+            let rules = BTreeSet::from_iter(in_force.chain(&past).filter_map(rule));
+            (!heard.is_empty() || !past.is_empty()).then(|| rules.into_iter().collect())
+        })
+        .await
+    }
+}

@@ -1,0 +1,202 @@
+//! The thread and the tasks around this server's profiles of attacks.
+//!
+//! The readers of the report port only check a datagram's key and queue it. Nothing here touches the node's thread or
+//! the ledger's files, and the subscriber is never locked while the disk is used.
+
+mod asns;
+mod copying;
+mod port;
+mod upkeep;
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver};
+use std::time::Duration;
+
+use floodwatch_config::ServerConfig;
+use floodwatch_evidence::archive::Archive;
+use floodwatch_evidence::profile::Profile;
+use floodwatch_evidence::subscriber::{Reading, Senders, Subscriber};
+use floodwatch_evidence::wire::{AttackKey, REACH, WATCH_LEASE};
+use floodwatch_model::attack::Attack;
+use floodwatch_model::time::Now;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore, watch};
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use self::asns::Asns;
+pub use self::port::{Event, Inlet};
+use crate::driver::NodeHandle;
+use crate::host::Clock;
+use crate::metrics::DiskMetrics;
+use crate::peers::Peers;
+use crate::rota::Rota;
+
+const QUEUE: usize = 4096;
+/// How long a reader waits for the senders. A hub gives up on its zone after 1.2 s.
+const ANSWER_WAIT: Duration = Duration::from_millis(400);
+const FOLLOW_EVERY: Duration = Duration::from_millis(250);
+/// So many requests at once may take a thread, or an errand.
+const TURNS: usize = 2;
+
+pub struct Profiles {
+    pub archive: Archive,
+    pub inlet: Arc<Inlet>,
+    clock: Clock,
+    subscriber: Mutex<Subscriber>,
+    /// Rung when a reader's answer has come.
+    answered: Notify,
+    configs: watch::Receiver<Arc<ServerConfig>>,
+    disk: DiskMetrics,
+    asns: Mutex<Arc<Asns>>,
+    turns: Arc<Semaphore>,
+    disk_turns: Arc<Semaphore>,
+    errand_turns: Semaphore,
+}
+
+/// The ledger's members keep profiles, so that those outlive as many failures as the verdicts do.
+fn keeps(config: &ServerConfig) -> bool {
+    config.cluster.profiles.days > 0 && config.topology.members().any(|member| *member == config.name)
+}
+
+impl Profiles {
+    pub fn open(
+        configs: watch::Receiver<Arc<ServerConfig>>,
+        clock: Clock,
+        disk: DiskMetrics,
+    ) -> (Arc<Self>, Receiver<Event>) {
+        let (config, (events, queue)) = (configs.borrow().clone(), mpsc::sync_channel(QUEUE));
+        let senders = Arc::new(Senders::of(config.topology.clone().into()));
+        let profiles = Self {
+            archive: Archive::open(
+                &config.data_dir,
+                upkeep::limits(&config, clock.now().wall, &disk),
+                rand::random(),
+            ),
+            inlet: Inlet::new(events, senders.clone()).into(),
+            clock,
+            subscriber: Subscriber::new(senders, keeps(&config)).into(),
+            answered: Notify::new(),
+            configs,
+            disk,
+            asns: Mutex::default(),
+            turns: Semaphore::new(TURNS).into(),
+            disk_turns: Semaphore::new(TURNS).into(),
+            errand_turns: Semaphore::new(TURNS),
+        };
+        (profiles.into(), queue)
+    }
+
+    /// Starts its tasks on the current runtime.
+    pub fn start_tasks(self: &Arc<Self>, node: NodeHandle, peers: Peers) {
+        tokio::spawn(self.clone().keep_following());
+        tokio::spawn(self.clone().keep_saving(node.clone()));
+        tokio::spawn(self.clone().keep_loading_asns());
+        tokio::spawn(self.clone().keep_copying(Rota::new(node, peers)));
+    }
+
+    async fn keep_following(self: Arc<Self>) {
+        let mut configs = self.configs.clone();
+        while configs.changed().await.is_ok() {
+            let config = configs.borrow_and_update().clone();
+            let reconfigure = move |own: &Self| {
+                let senders = Arc::new(Senders::of(config.topology.clone().into()));
+                own.inlet.reconfigure(senders.clone());
+                own.subscriber.lock().reconfigure(senders, keeps(&config));
+            };
+            self.blocking(reconfigure).await;
+            sleep(FOLLOW_EVERY).await;
+        }
+    }
+
+    fn config(&self) -> Arc<ServerConfig> {
+        self.configs.borrow().clone()
+    }
+
+    pub fn keeps(&self) -> bool {
+        keeps(&self.config())
+    }
+
+    /// It may block for some milliseconds.
+    pub fn on_open_attacks(&self, open: &[Attack]) {
+        self.subscriber.lock().on_open_attacks(self.clock.now(), open);
+        if !open.is_empty() {
+            self.inlet.wake();
+        }
+    }
+
+    /// Runs work off the threads that carry the streams.
+    async fn blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let own = self.clone();
+        match spawn_blocking(move || work(&own)).await {
+            Ok(done) => done,
+            // A panic aborts, so the runtime is shutting down.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    pub async fn with_subscriber<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&mut Subscriber, Now) -> T + Send + 'static,
+    ) -> T {
+        let turn = self.turns.clone().acquire_owned().await;
+        self.blocking(move |own| (work(&mut own.subscriber.lock(), own.clock.now()), turn).0).await
+    }
+
+    /// What is on file here or at a peer, and what the senders have now.
+    pub async fn read(self: &Arc<Self>, peers: &Peers, attack: &Attack) -> Reading {
+        let (key, config, now) = (AttackKey::of(attack), self.config(), self.clock.now().wall);
+        let limits = upkeep::limits(&config, now, &self.disk);
+        if attack.victim.is_none() || attack.began_ms < limits.since {
+            return Reading::default();
+        }
+        let (own, turn) = (key.clone(), self.disk_turns.clone().acquire_owned().await);
+        let mut filed = self.blocking(move |it| (it.archive.profile(&own), turn).0).await;
+        // Until the archive has an attack's end, its senders have the better sample.
+        let held_for = if filed.is_empty() { REACH } else { WATCH_LEASE };
+        let is_held = attack.ended_ms.is_none_or(|ended| now.since(ended) < held_for);
+        // A member that watches an attack has what its peers have, but for a moment.
+        let may_lack = filed.is_empty() && (attack.ended_ms.is_some() || !keeps(&config));
+        let (copy, mut reading) = tokio::join!(
+            async { if may_lack { self.ask_members(peers, &key).await } else { None } },
+            async { if is_held { self.ask_senders(attack).await } else { Reading::default() } },
+        );
+        self.blocking(move |own| {
+            own.add_asns(&mut reading.whole);
+            filed.merge(copy.unwrap_or_default());
+            filed.merge(std::mem::take(&mut reading.whole));
+            filed.thin();
+            if limits.masks {
+                filed.mask();
+            }
+            Reading { whole: filed, ..reading }
+        })
+        .await
+    }
+
+    async fn ask_senders(self: &Arc<Self>, attack: &Attack) -> Reading {
+        let (key, attack) = (Arc::new(AttackKey::of(attack)), attack.clone());
+        self.with_subscriber(move |it, now| it.on_reader(now, &attack)).await;
+        self.inlet.wake();
+        let answers = async {
+            loop {
+                let (news, key) = (self.answered.notified(), key.clone());
+                if self.with_subscriber(move |it, _| it.is_answered(&key)).await {
+                    return;
+                }
+                news.await;
+            }
+        };
+        _ = timeout(ANSWER_WAIT, answers).await;
+        self.with_subscriber(move |it, now| it.reading(now, &key)).await
+    }
+
+    fn add_asns(&self, profile: &mut Profile) {
+        let asns = self.asns.lock().clone();
+        let unknown = profile.headers_mut().filter(|header| header.asn == 0);
+        unknown.for_each(|header| header.asn = asns.of(header.source).unwrap_or(0));
+    }
+}

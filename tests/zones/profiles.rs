@@ -1,0 +1,30 @@
+//! Attacks' profiles at a hub.
+
+use crate::fleet::{Fleet, HUBS, column};
+use crate::support::{eventually, wait_for};
+
+#[test]
+fn a_hub_gives_each_regions_profile_and_samples_and_says_when_its_zone_is_out_of_reach() {
+    let fleet = Fleet::start();
+    ["ams", "fra", "nyc"].into_iter().for_each(|region| fleet.flood(region, "203.0.113.9"));
+    let mut id = String::new();
+    // One collector hears the first two regions.
+    for (region, routers) in [("ams", [1, 2, 3, 4]), ("fra", [5, 6, 7, 8]), ("nyc", [9, 10, 11, 12])] {
+        let open = || {
+            column(&fleet.list(HUBS[0], &format!("/v1/attacks?open=true&region={region}"))["attacks"], "id")
+        };
+        id = eventually("its attack", || Some(open()).filter(|id| !id.is_empty()));
+        wait_for("its region's routers", || {
+            let interfaces =
+                column(&fleet.list(HUBS[1], &format!("/v1/attacks/{id}/profile"))["interfaces"], "vantage");
+            let mut found = Vec::from_iter(interfaces.split(' ').filter_map(|it| it.parse::<u32>().ok()));
+            found.sort_unstable();
+            found == routers
+        });
+    }
+    assert!(fleet.insist(&format!("attacks {id} --pcap flood.pcap")).contains("443 (100%)"));
+    assert!(std::fs::read(fleet.path("flood.pcap")).unwrap().windows(4).any(|it| it == [203, 0, 113, 9]));
+    assert_eq!(fleet.get(HUBS[0], "/v1/attacks/nyc-999-1/profile").1["code"], "no-attack");
+    fleet.cut_us(true);
+    wait_for("a refusal", || fleet.get(HUBS[0], &format!("/v1/attacks/{id}/profile")).0 == 503);
+}
