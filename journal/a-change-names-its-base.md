@@ -66,4 +66,6 @@ The first run failed everywhere: the new manifest's tag, 2, was read as the leng
 | peak memory of the server that was asked; of another | 579; 206 to 226 MB | 605; 259 to 278 MB | 722; 247 to 267 MB; the hub 1,042 MB |
 | a server's disk | 22 MB | 36 MB | 36 MB |
 
+Once hubs forwarded rows, the file took 96 s through a hub, which peaked at 1,426 MB, and a server's disk held 50 MB.
+
 The profile is flat, and led by allocation. Each row becomes a JSON value in the command, the hub and the server, and most parts are sent twice, since the whole file is checked first. Parts in CSV would be the next step.
