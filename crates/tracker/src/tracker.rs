@@ -301,6 +301,11 @@ impl Tracker {
         self.cell.routers.is_warm()
     }
 
+    /// Whether it is cold, but a snapshot taken now would make its successor warm.
+    pub fn is_nearly_warm(&self) -> bool {
+        self.cell.routers.are_nearly_warm()
+    }
+
     /// A block that passes the test for a flood, and has no name yet. There is no calm meanwhile.
     pub fn unnamed_block(&self) -> Option<Prefix> {
         let at = self.polled_at?;

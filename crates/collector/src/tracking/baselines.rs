@@ -90,18 +90,22 @@ pub fn are_enough_answers(answered: usize, judges: usize, has_any_baselines: boo
 }
 
 impl Collector {
-    /// Whether links have shown a flood since the last [`Self::save`] that no judge may have heard.
+    /// Whether a crash could lose a flood for lack of a [`Self::save`]: links have shown one that no judge may have
+    /// heard, or a cell has its first baselines, without which a flood that has just begun would be learned.
     pub fn has_unsaved_flood(&self, now: Mono) -> bool {
-        self.cells
-            .iter()
-            .map(|cell| cell.feeds.lock())
-            .any(|it| it.links.spells.is_save_due(now, it.links.note_period()))
+        let mut feeds = self.cells.iter().map(|cell| cell.feeds.lock());
+        let mut weighers = self.cells.iter().filter_map(|cell| cell.weigher.as_ref()?.try_lock());
+        feeds.any(|it| it.links.spells.is_save_due(now, it.links.note_period()))
+            || weighers.any(|it| !it.was_nearly_warm && it.is_nearly_warm())
     }
 
     /// Keep it on disk every few seconds.
     pub fn save(&self, now: Mono) -> Saved {
         let mut saved = Saved { at: self.clock.date(now), ..Saved::default() };
         for cell in &self.cells {
+            if let Some(mut weigher) = cell.weigher.as_ref().map(Mutex::lock) {
+                weigher.was_nearly_warm = weigher.is_nearly_warm();
+            }
             saved.baselines.push(cell.baselines(now, self.clock.date(now)));
             let (machine, booted_at) = (self.machine, self.clock.date(Mono::default()));
             {

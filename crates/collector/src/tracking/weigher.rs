@@ -29,6 +29,8 @@ pub(super) struct Weigher {
     pub flooded: Vec<(usize, f32)>,
     /// The runs that wait to learn their region.
     pub unplaced: BTreeMap<RunId, Run>,
+    /// Whether it was [nearly warm](Self::is_nearly_warm) at the last save.
+    pub was_nearly_warm: bool,
 }
 
 /// What a turn has for the outboxes.
@@ -40,7 +42,17 @@ pub(super) struct Outcome {
 impl Weigher {
     /// It has no routers until it is revised.
     pub fn new(owner: Owner) -> Self {
-        Self { owner, notices: Vec::new(), flooded: Vec::new(), unplaced: BTreeMap::new() }
+        Self {
+            owner,
+            notices: Vec::new(),
+            flooded: Vec::new(),
+            unplaced: BTreeMap::new(),
+            was_nearly_warm: false,
+        }
+    }
+
+    pub fn is_nearly_warm(&self) -> bool {
+        self.owner.tracker.as_ref().is_some_and(|tracker| tracker.is_nearly_warm())
     }
 
     /// The routers that stay keep all that is known of them.

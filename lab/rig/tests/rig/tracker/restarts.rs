@@ -216,7 +216,14 @@ fn a_restart_just_before_a_first_start_is_warm_keeps_what_was_known_to_be_quiet(
 }
 
 #[test]
+fn so_does_a_crash_as_soon_as_that_is_known() {
+    for (from_s, at_s) in [(8.0, 9.5), (7.0, 8.0)] {
+        after_an_early_restart(scene(60.0).checked_every(199), from_s, at_s).assert_victims([HOST]);
+    }
+}
+
+#[test]
 #[should_panic = "the victims are not"]
-fn known_bug_a_crash_in_the_first_ten_seconds_learns_a_flood_that_has_just_begun() {
-    after_an_early_restart(scene(60.0).checked_every(199), 8.0, 9.5).assert_victims([HOST]);
+fn known_bug_a_crash_in_the_first_seven_seconds_learns_a_flood_that_has_just_begun() {
+    after_an_early_restart(scene(60.0).checked_every(199), 6.0, 6.8).assert_victims([HOST]);
 }
