@@ -20,7 +20,7 @@ The tenth span has no flood. No tracker had a doubt then, whether of a block, a 
 
 A block had to pass without its seven busiest hosts. For a hostile shape that is enough, since any further host that has its floor is named, and takes its samples away. A server has the floor and is under its ceiling, so nothing ever took its samples, and 24 of them passed their block's ceiling.
 
-For a shape that needs the ceiling, the hosts that the address tree chooses are now left out too. 24 to 100 servers of 60,000 to 300,000 packets a second cause no unknown, where they had 10 to 21 s. A flood that gives the same samples reads clear, as in 0.7.0: each of its hosts is under its ceiling. Scattered /28s still read unknown.
+For a shape that needs the ceiling, the hosts that the address tree chooses are now left out too. 24 to 100 servers of 60,000 to 300,000 packets a second cause no unknown, where they had 10 to 21 s. On one seed of four, the 100 still caused 1 s, perhaps since their addresses had yet to repeat. A flood that gives the same samples reads clear, as in 0.7.0: each of its hosts is under its ceiling. Scattered /28s still read unknown.
 
 - **Leaving out every host over the floor** was dropped on paper. It would hide a range of 32 addresses, which the tree keeps as carpets.
 - **The tree with the block's baseline** left 4.7 s of unknown. It holds each host against the whole block's baseline, so once a part had been learned it chose no hosts. It is now given none.
@@ -88,9 +88,23 @@ If both begin together, and the host has a tenth of a loud carpet, 10 of 12 stil
 
 76 s of an outside generator's datagrams, with 64 routers and three carpets, took 46.39 billion instructions to replay before, and 46.87 with the first form of these changes. Nearly half of the rise was the areas' gauges looking up each sample's surplus. A gauge now does that only once it is a third full, which spares the quiet areas' gauge too.
 
-With that first form, 32 carpets on a fresh seed had the same 26 names, mean delay and unknown as before. A harmless replay of 47 crowds, reroutes and forgeries had no attack and no unknown, before or after.
+The last form took 45.95 billion, but that build has also lost the tracker's second mode. In its profile the gauges' lookups and upkeep are within 0.01 billion of what they were at first.
+
+| replay, on a fresh seed | before | after |
+|---|---|---|
+| 80 floods in two regions: named, named exactly, mean delay, unknown | 80, 80, 0.70 s, 0 s | 80, 79, 0.70 s, 0.03 s |
+| 32 carpets | 26, 26, 3.10 s, 2.54 s | 26, 26, 3.10 s, 2.53 s |
+| 47 crowds, reroutes and forgeries, with the first form | no attack or unknown | no attack or unknown |
+
+The one inexact name is a /22 that came 35 ms before its /20. With eight throws of the daemons' dice, that happened four times before and three times after.
+
+## The first baselines
+
+A snapshot makes its successor warm from 7 s after a first start, but saves came at 5 and 10 s. A flood that begins before 6 s is learned with no crash too, so a crash lost those that began between 6 and 10 s. The collector now saves at once when a cell gets that far. What is left is a flood that begins in the seventh second, with a crash in the same one.
 
 ## Not cured
+
+**Sides at every block's edge.** Two /24s across the middle of a /16 must pass that block's limit, and 80,000 SYNs a second were named on 4 of 16 such pairs. So we let every block send notices, for carpets older than 4 s that did not go on in their sibling. Eight pairs with 70,000 were then all named. But a range of a /23 and a /22 now had its /23 named first. The /22's first /24 became the fringe of that, and its other three had no name 6 s later. Why the /22 was not named around that hole is not traced. The change was dropped.
 
 **A cold collector beside a warm twin.** If it was down as a modest flood began, and the servers have no baselines for it, it learns the flood. Nothing is handed over while the twin follows that, so it never [unlearns](what-a-restart-forgets.md). Sixteen scenes in which the servers had merely restarted did not show it. Neither cure was built:
 
