@@ -56,7 +56,6 @@ fn assert_listed_parts_end(within_s: f64) {
 }
 
 #[test]
-#[ignore = "it fails since the switch to the relay"]
 fn a_part_that_is_listed_in_a_carpet_is_an_attack_for_just_as_long() {
     assert_listed_parts_end(18.0);
 }
