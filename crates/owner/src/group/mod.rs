@@ -16,6 +16,7 @@ use floodwatch_tracker::{Decided, Report};
 
 use self::replay::SecondInstance;
 use self::saved::{Saved, Saver};
+use crate::groups::redate;
 use crate::{Charge, Findings, Owner};
 
 /// Each size renews the lease of the region's alarm, and a tracker gives only one in a lease.
@@ -68,6 +69,8 @@ pub(crate) struct Group {
     ids: RunIds,
     second: Option<SecondInstance>,
     saver: Saver,
+    /// The last unbroken time for which the live owner has watched.
+    watched: Option<Period>,
     /// Since when each source has been this server's to weigh, by the servers' common clock.
     sources_since: BTreeMap<SourceName, UnixMs>,
     /// The live owner's runs wait for a replay until then, so that the fold sees both in their order.
@@ -87,6 +90,8 @@ impl Group {
         clock: OwnerClock,
         saved: &[Saved],
     ) -> Self {
+        let own = saved.iter().filter(|it| it.cell == setup.cell()).filter_map(|it| it.watched);
+        let watched = own.map(|it| it.map(|date| redate(date, now.wall, clock.date(now.mono)))).collect();
         let same_kind = saved.iter().filter(|it| it.cell.is_some() == setup.cell().is_some());
         let saved = BTreeMap::from_iter(same_kind.flat_map(|it| it.whole.iter().copied()));
         let since = now.wall - now.mono.since(since);
@@ -103,9 +108,10 @@ impl Group {
             ids,
             second: None,
             saver: Saver::default(),
+            watched: None,
             sources_since,
             held_until: None,
-            held: Findings::default(),
+            held: Findings { watched, ..Findings::default() },
             last_size: None,
         }
     }
@@ -215,6 +221,10 @@ impl Group {
                 Report::Size(size) => *last_size = Some((*size, now)),
                 Report::Run(_) | Report::Unconfirmed(_) => {}
             }
+        }
+        for &period in &findings.watched {
+            let from = self.watched.filter(|last| period.from <= last.until).unwrap_or(period).from;
+            self.watched = Some(Period { from, ..period });
         }
         self.held.append(findings);
         false

@@ -34,6 +34,8 @@ pub struct Saved {
     pub is_warm: bool,
     /// For each source, the time of which its owner lacks nothing. A restarted one replays what has come since.
     pub(super) whole: Vec<(SourceName, Period)>,
+    /// The last unbroken time for which it has watched its routers. An idle server tells the ledger that only once a minute.
+    pub(super) watched: Option<Period>,
     #[serde(serialize_with = "write_snapshot", deserialize_with = "read_snapshot")]
     snapshot: Arc<Snapshot>,
 }
@@ -109,6 +111,7 @@ impl Group {
             cell: self.setup.cell(),
             dates: dates.map(|(vantage, date)| (vantage, redate(date, own_now, now.wall))).collect(),
             whole: whole.collect(),
+            watched: self.watched.map(|it| it.map(|date| redate(date, own_now, now.wall))),
             is_warm,
             snapshot: snapshot.into(),
         };
@@ -155,4 +158,36 @@ impl Group {
             }
         }
     }
+}
+
+#[test]
+fn the_stored_form_is_read_back_unless_it_is_damaged() {
+    use floodwatch_model::keys::Sender;
+    use floodwatch_model::run::TrackerNews;
+    use floodwatch_tracker::{Roster, Settings};
+
+    let (cell, vantage, period) =
+        (CellId([7; 8]), VantageId(4), Period { from: UnixMs(1), until: UnixMs(2) });
+    let tracker = Tracker::new(Settings {
+        cell,
+        roster: Roster { routers: vec![vantage], tolerance: Default::default() },
+        prefixes: Arc::default(),
+        memory_bytes: 1 << 20,
+        seed: 1,
+        clock: TrackerNews::clock(),
+    });
+    let saved = Saved {
+        cell: Some(cell),
+        dates: vec![(vantage, UnixMs(3))],
+        is_warm: true,
+        whole: vec![((cell, Sender::Vantage(vantage)), period)],
+        watched: Some(period),
+        snapshot: tracker.snapshot().into(),
+    };
+    let mut bytes = saved.to_bytes();
+    let read = Saved::from_bytes(&bytes).unwrap();
+    assert_eq!((read.to_bytes(), read.whole), (bytes.clone(), saved.whole));
+    assert_eq!(Saved::from_bytes(&bytes[..bytes.len() - 1]), None);
+    bytes[5] ^= 1;
+    assert_eq!(Saved::from_bytes(&bytes), None);
 }
