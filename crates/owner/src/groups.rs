@@ -13,7 +13,7 @@ use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::{
     self, Boot, Handover, Incarnation, JudgeId, OwnerClock, RunIds, TrackerNews, Watched,
 };
-use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
+use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::unconfirmed::UnconfirmedSighting;
 use floodwatch_model::wire::DropReason;
 use floodwatch_stream::prefix::Prefix;
@@ -217,8 +217,8 @@ impl Groups {
         for (&cell, group) in &mut self.all {
             let sizes_before = outcome.news.sizes.len();
             outcome.add(self.clock, cell, group.weigh(now, &self.out, &mut recall));
-            let heard_until = group.receiver.heard_until();
             if outcome.news.sizes.len() > sizes_before {
+                let heard_until = group.receiver.heard_until();
                 outcome.news.stamp = outcome.news.stamp.max(now.wall - now.mono.since(heard_until));
             }
             outcome.saved.extend(group.save(now));
@@ -230,7 +230,7 @@ impl Groups {
             looked_until[usize::from(cell.is_none())].extend(looked);
             *has_victims_to_come |= group.has_victims_to_come();
             unnamed.extend(cell.zip(group.owner.unnamed_block()));
-            if now.mono.since(heard_until) < LEASE && group.owner.hears_any_router() {
+            if group.owner.hears_any_router() {
                 let is_settled = group.owner.is_warm() || group.owner.has_newest_baselines(now.mono);
                 *are_warm = Some(are_warm.unwrap_or(true) && is_settled);
             }

@@ -17,9 +17,10 @@ use floodwatch_stream::time::{LONG_AGO, Ms, millis, mono};
 use crate::recall::{Recall, Recalled};
 use crate::{Gap, Receiver, SPOOL_AFTER_MS};
 
-/// It starts the tracker's longest window before a gap, and goes on into the time that the live owner has heard.
+/// It starts the tracker's longest window before a gap.
 const LEAD_IN_MS: Ms = 10_000;
-const LEAD_OUT_MS: Ms = 1500;
+/// It goes on through the time that was repeated to the live owner, and so hears the calm after a flood that ends with the gap.
+const LEAD_OUT_MS: Ms = crate::GIVE_UP_AFTER_MS;
 /// It plays this much at a time.
 const STEP_MS: Ms = 1000;
 const ASK_EVERY_MS: Ms = 20;

@@ -114,9 +114,10 @@ impl RegionJudge {
         self.owning.owners.as_ref()
     }
 
-    /// Whether each of its owners that hears its senders has baselines. None if it needs owners, and none hears them.
-    pub fn are_owners_warm(&self) -> Option<bool> {
-        self.owning.progress.are_warm.or((!self.assignment.has_owners()).then_some(true))
+    /// Whether each of its owners has the best baselines that there are, or has listened for its routers in vain.
+    pub fn are_owners_ready(&self, now: Mono) -> bool {
+        let has_listened = self.owning.since.is_some_and(|since| now.since(since) >= LEASE);
+        self.owning.progress.are_warm.unwrap_or(has_listened || !self.assignment.has_owners())
     }
 
     /// A revision may have given the owners to another judge during their turn.

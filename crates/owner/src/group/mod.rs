@@ -183,11 +183,11 @@ impl Group {
                 findings = self.finish(second);
             }
         }
-        // Liars alone can cause a replay, but no wait for it.
+        // Liars alone can cause a replay, but no wait for it. Nor is one waited for that lacks baselines.
         let is_replaying = self.second.as_ref().is_some_and(|it| it.replay.is_urgent());
-        let must_wait = is_replaying || self.owner.is_warm() && self.receiver.awaits_gap(now);
+        let must_wait = is_replaying || self.receiver.awaits_gap(now);
         self.held_until = must_wait.then(|| self.held_until.unwrap_or(now + LONGEST_HOLD));
-        if self.held_until.is_none_or(|until| until <= now) {
+        if self.held_until.is_none_or(|until| until <= now) || !self.owner.is_warm() {
             findings.append(std::mem::take(&mut self.held));
         }
         findings.reports.extend(self.held.reports.extract_if(.., |it| !matches!(it, Report::Run(_))));

@@ -80,7 +80,7 @@ impl Saver {
     }
 
     fn copy(&mut self, now: Mono, tracker: &Tracker) -> Option<(Snapshot, bool)> {
-        if self.copy.is_none() && now >= self.due {
+        if self.copy.is_none() && (now >= self.due || tracker.is_warm() && self.warm_baselines().is_none()) {
             let (snapshot, first) = tracker.begin_snapshot();
             self.copy = Some((snapshot, first, tracker.is_warm()));
         }

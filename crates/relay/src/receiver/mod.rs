@@ -57,6 +57,8 @@ pub struct Receiver {
     cold_links: ColdLinks,
     hearing: Hearing,
     round_at: Ms,
+    /// The last round at which it gave a stream.
+    played_until: Ms,
 }
 
 struct Output {
@@ -99,6 +101,7 @@ impl Receiver {
             cold_links: ColdLinks::default(),
             hearing: Hearing::Deaf,
             round_at: LONG_AGO,
+            played_until: LONG_AGO,
         }
     }
 
@@ -112,6 +115,10 @@ impl Receiver {
         body: &[u8],
         acknowledge: impl FnOnce(&[u8]),
     ) -> Result<(), DropReason> {
+        // The owner has gone on without it, and could not weigh it in order. As a hole, its time is replayed.
+        if millis(arrived) + DEAF_AFTER_MS < self.played_until {
+            return Err(DropReason::Excess);
+        }
         self.inflows[source].charge(arrived)?;
         self.on_spooled(source, written.min(arrived), body)?;
         let is_busy = self.round_at > millis(arrived) + BUSY_AFTER_MS;
@@ -218,6 +225,7 @@ impl Receiver {
             self.round_at = now;
             self.listen(now);
             if !self.is_waiting() {
+                self.played_until = now;
                 self.round(now, now - before);
             }
         }

@@ -21,7 +21,8 @@ impl Receiver {
             router.succeed(former, reading);
         }
         let Output { dice, .. } = old.output;
-        (self.output.dice, self.hearing, self.round_at) = (dice, old.hearing, old.round_at);
+        (self.output.dice, self.hearing) = (dice, old.hearing);
+        (self.round_at, self.played_until) = (old.round_at, old.played_until);
     }
 
     /// What has come since the last poll that gave a stream.

@@ -28,8 +28,6 @@ use crate::unconfirmed::Sightings;
 
 const VIEWS_EVERY: Duration = Duration::from_millis(250);
 const VIEWS_PER_STATES: u32 = 4;
-/// Every sender that runs is heard within so many.
-const LISTENING_VIEWS: u32 = 4;
 /// A collector's news comes in several pages, and any of them may complete an alarm. So for this long after one, pages
 /// gather only briefly. A lone vantage may lie, and cannot ask for that.
 const HASTE_LASTS: Duration = Duration::from_millis(2);
@@ -62,6 +60,7 @@ pub struct Reader {
     due: Option<Instant>,
     views_due: Mono,
     views: u32,
+    were_owners_ready: bool,
     /// The kernel's wrapping counts, as last read.
     overflowed: u32,
     sunk: [u32; SINKS.len()],
@@ -79,6 +78,7 @@ impl Reader {
             due,
             views_due,
             views,
+            were_owners_ready: false,
             overflowed,
             sunk,
         }
@@ -174,9 +174,12 @@ impl floodwatch_udp::Reader for Reader {
         }
         (self.views_due, self.views) = (now.mono + VIEWS_EVERY, self.views + 1);
         self.count_kernel_drops();
-        let has_listened = self.views > LISTENING_VIEWS;
-        let is_ready = |judge: &Mutex<RegionJudge>| judge.lock().are_owners_warm().unwrap_or(has_listened);
-        shared.are_owners_ready.fetch_or(judges.current.regions().all(is_ready), Relaxed);
+        if !self.were_owners_ready {
+            let are_ready = judges.current.regions().all(|judge| judge.lock().are_owners_ready(now.mono));
+            // A server with an empty disk has its judges only later.
+            self.were_owners_ready = are_ready && judges.current.regions().next().is_some();
+            shared.are_owners_ready.store(are_ready, Relaxed);
+        }
         let tell = |input| _ = shared.inputs.try_send(input);
         for mut judge in judges.current.regions().map(Mutex::lock) {
             judge.views(now).map(Input::View).for_each(tell);

@@ -75,3 +75,19 @@ fn a_restarted_owner_has_its_baselines() {
         scene(60.0, Layout::Lone).with(service).with(flood(Vector::Gre, HOST, 2e6).during(41.0..50.0));
     scene.fault(39.0..40.0, Fault::Kill(Servers(0..1))).run().assert_one(HOST, 41.0..41.5, 52.0..53.0);
 }
+
+#[test]
+fn a_flood_that_ends_with_a_gap_is_not_joined_to_the_next() {
+    for seed in [7025, 7039] {
+        assert_eq!(floodwatch_rig::pulses::play(seed, 1).2, [""; 0]);
+    }
+}
+
+/// Their links raise an alarm with no victim meanwhile.
+#[test]
+fn owners_that_fall_seconds_behind_replay_that_time() {
+    for seed in [7024, 7045, 7048] {
+        let flaws = floodwatch_rig::pulses::play(seed, 1).2;
+        assert!(flaws.iter().all(|&flaw| flaw == "nameless"), "seed {seed}: {flaws:?}");
+    }
+}
