@@ -37,6 +37,11 @@ pub struct Reply {
 }
 
 impl Reply {
+    /// Sorts one sender's pages as they were sent.
+    pub(crate) fn order(&self) -> (UnixMs, u32) {
+        (self.header.stamp, self.header.sequence)
+    }
+
     /// For an answer that bears its own time, in place of the page's.
     pub(crate) fn stamped(&self, stamp: UnixMs) -> Self {
         Self { key: self.key.clone(), header: Header { stamp, ..self.header } }

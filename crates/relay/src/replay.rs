@@ -5,7 +5,7 @@
 //! answering is left out. It stops where the senders that were missed have no more, or nothing for long. What is left of
 //! the gap goes back to the receiver, for a later turn.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use floodwatch_model::time::{Mono, Now, UnixMs};
@@ -52,6 +52,8 @@ pub struct Replay {
 struct Fetch {
     cursor: u64,
     pages: VecDeque<(Ms, Box<[u8]>)>,
+    /// The answers that have overtaken others, by their cursors. A server reads its sockets in turn, so most do.
+    early: BTreeMap<u64, (u64, UnixMs, Box<[u8]>)>,
     /// The date of its newest page.
     reached: Option<Ms>,
     /// That of the last page that has been played.
@@ -148,16 +150,22 @@ impl Replay {
         let (Recalled { tag, cursor, step, date }, page) =
             postcard::take_from_bytes(body).map_err(|_| Malformed)?;
         let fetch = &mut self.fetches[source];
-        if (tag, cursor) != (self.dates.end.0 as u16, fetch.cursor) || fetch.is_done {
+        let has_room = cursor == fetch.cursor || cursor > fetch.cursor && fetch.early.len() < MOST_WAITING;
+        if tag != self.dates.end.0 as u16 || !has_room || fetch.is_done {
             return Err(DropReason::Duplicate);
         }
-        // The last page can be from much later, if its sender was down. Its time is not played.
-        let at = date.0.clamp(self.dates.start.0, self.dates.end.0 + 60_000) as Ms - self.origin_ms;
-        (fetch.cursor, fetch.reached) = (cursor.saturating_add(step), fetch.reached.max(Some(at)));
-        fetch.has_news |= !page.is_empty() && (self.gap.time.start + 1..self.gap.time.end).contains(&at);
-        fetch.is_complete = page.is_empty();
-        fetch.is_done = page.is_empty() || fetch.pages.len() >= fetch.most_pages;
-        fetch.pages.extend((!page.is_empty()).then(|| (at, page.into())));
+        fetch.early.insert(cursor, (step, date, page.into()));
+        while !fetch.is_done
+            && let Some((step, date, page)) = fetch.early.remove(&fetch.cursor)
+        {
+            // The last page can be from much later, if its sender was down. Its time is not played.
+            let at = date.0.clamp(self.dates.start.0, self.dates.end.0 + 60_000) as Ms - self.origin_ms;
+            (fetch.cursor, fetch.reached) = (fetch.cursor.saturating_add(step), fetch.reached.max(Some(at)));
+            fetch.has_news |= !page.is_empty() && (self.gap.time.start + 1..self.gap.time.end).contains(&at);
+            fetch.is_complete = page.is_empty();
+            fetch.is_done = page.is_empty() || fetch.pages.len() >= fetch.most_pages;
+            fetch.pages.extend((!page.is_empty()).then_some((at, page)));
+        }
         if self.gap.senders.iter().all(|&source| self.was_down(source)) {
             self.time.end = self.time.start;
         }
@@ -211,4 +219,21 @@ impl Replay {
     fn needed_until(&self) -> Ms {
         self.time.start + STEP_MS + SPOOL_AFTER_MS
     }
+}
+
+#[test]
+fn answers_count_in_any_order() {
+    let (routers, now) =
+        ([floodwatch_model::names::VantageId(1)], Now { wall: UnixMs(60_000), mono: mono(60_000) });
+    let receiver =
+        || Receiver::new(&routers, 0, &[crate::Source { routers: routers.into(), pages_per_s: 100.0 }], 1);
+    let gap = Gap { time: 20_000..30_000, senders: vec![0], is_urgent: true };
+    let mut replay = Replay::new(now, gap, &receiver(), receiver());
+    replay.fetches[0].is_done = false;
+    for cursor in [2, 1, 3, 0] {
+        let head =
+            Recalled { tag: replay.dates.end.0 as u16, cursor, step: 1, date: UnixMs(21_000 + cursor) };
+        replay.on_recalled(0, &postcard::to_stdvec(&(head, 7_u8)).unwrap()).unwrap();
+    }
+    assert!(replay.fetches[0].pages.iter().map(|(at, _)| *at).eq(21_000..21_004));
 }

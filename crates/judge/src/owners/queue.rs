@@ -25,6 +25,12 @@ impl<Way> PageQueue<Way> {
         self.0.push_back((page, way));
         self.0.drain(..self.0.len().saturating_sub(MOST_PAGES)).count()
     }
+
+    /// A server reads its sockets in turn, which shuffles a collector's pages. An owner would ask for those that are behind.
+    pub fn sorted(mut self) -> Self {
+        self.0.make_contiguous().sort_by_key(|(page, _)| page.reply.order());
+        self
+    }
 }
 
 impl<Way> Iterator for PageQueue<Way> {

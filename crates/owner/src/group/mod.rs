@@ -1,9 +1,11 @@
 //! One relayed group at a server: its receiver, its live owner, and a second instance while a gap is replayed.
 
+mod hold;
 mod replay;
 pub(crate) mod saved;
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::time::Duration;
 
 use floodwatch_model::ids::CellId;
@@ -11,9 +13,10 @@ use floodwatch_model::keys::Sender;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Handover, OwnerClock, Period, RunIds, SizeNow};
 use floodwatch_model::time::{Mono, Now, UnixMs};
-use floodwatch_relay::{Receiver, Source};
+use floodwatch_relay::{Receiver, Replay, Source};
 use floodwatch_tracker::{Decided, Report};
 
+use self::hold::{Awaited, Hold};
 use self::replay::SecondInstance;
 use self::saved::{Saved, Saver};
 use crate::groups::redate;
@@ -21,9 +24,6 @@ use crate::{Charge, Findings, Owner};
 
 /// Each size renews the lease of the region's alarm, and a tracker gives only one in a lease.
 const SIZE_EVERY: Duration = Duration::from_millis(200);
-
-/// A flood that began in a gap and still lasts is recorded in two parts, if its live run comes before the replayed one.
-const LONGEST_HOLD: Duration = Duration::from_secs(3);
 
 /// One sender's part of one cell.
 pub type SourceName = (CellId, Sender);
@@ -73,9 +73,11 @@ pub(crate) struct Group {
     watched: Option<Period>,
     /// Since when each source has been this server's to weigh, by the servers' common clock.
     sources_since: BTreeMap<SourceName, UnixMs>,
-    /// The live owner's runs wait for a replay until then, so that the fold sees both in their order.
-    held_until: Option<Mono>,
-    held: Findings,
+    /// The live owner's findings, for the next turn.
+    found: Findings,
+    hold: Hold,
+    /// Those of the replays that have ended since the last turn.
+    replayed: Findings,
     /// The last size of a run that is still active, and when it was last given out.
     last_size: Option<(SizeNow, Mono)>,
 }
@@ -110,8 +112,9 @@ impl Group {
             saver: Saver::default(),
             watched: None,
             sources_since,
-            held_until: None,
-            held: Findings { watched, ..Findings::default() },
+            hold: Hold::default(),
+            replayed: Findings::default(),
+            found: Findings { watched, ..Findings::default() },
             last_size: None,
         }
     }
@@ -131,7 +134,7 @@ impl Group {
         while self.turn(now) {}
         let mut receiver = setup.receiver();
         receiver.find_gaps_since(|_| now);
-        let old = std::mem::replace(&mut self.receiver, receiver);
+        let old = mem::replace(&mut self.receiver, receiver);
         self.receiver.succeed(old, |source| self.setup.place_of(setup.sources[source].0));
         self.owner.revise(setup.charge.clone(), setup.seed);
         let since = |&(name, _): &(_, _)| (name, self.sources_since.get(&name).copied().unwrap_or(wall));
@@ -147,15 +150,16 @@ impl Group {
     /// Gives all that it has not given out, with its active runs as unheard.
     pub fn abandon(mut self) -> Findings {
         self.end_replay();
-        self.held.append(self.owner.abandon());
-        self.held
+        self.replayed.reports.extend(self.hold.into_runs().map(Report::Run));
+        self.replayed.append(self.found);
+        self.replayed.append(self.owner.abandon());
+        self.replayed
     }
 
     /// Its active runs are unheard until it sees their floods again.
     pub fn lapse(&mut self) {
         self.last_size = None;
-        let lapsed = self.owner.lapse();
-        self.held.append(lapsed);
+        self.found.append(self.owner.lapse());
     }
 
     /// One turn, of bounded work. `out` has the routers in maintenance, each with the date at which it went out.
@@ -175,22 +179,24 @@ impl Group {
             None => self.lapse(),
         }
         self.begin_replay(at);
-        let mut findings = Findings::default();
         if let Some(second) = &mut self.second {
             second.replay.poll(now, |source, body| recall(self.setup.sources[source].0, body));
             second.play(out);
-            if let Some(second) = self.second.take_if(|it| it.is_done()) {
-                findings = self.finish(second);
+            if second.is_done() {
+                self.end_replay();
             }
         }
-        // Liars alone can cause a replay, but no wait for it. Nor is one waited for that lacks baselines.
-        let is_replaying = self.second.as_ref().is_some_and(|it| it.replay.is_urgent());
-        let must_wait = is_replaying || self.receiver.awaits_gap(now);
-        self.held_until = must_wait.then(|| self.held_until.unwrap_or(now + LONGEST_HOLD));
-        if self.held_until.is_none_or(|until| until <= now) || !self.owner.is_warm() {
-            findings.append(std::mem::take(&mut self.held));
+        let (mut findings, Findings { reports, watched }) =
+            (mem::take(&mut self.replayed), mem::take(&mut self.found));
+        let (mut runs, mut others) = (Vec::new(), Vec::new());
+        for report in reports {
+            match report {
+                Report::Run(run) => runs.push(run),
+                other => others.push(other),
+            }
         }
-        findings.reports.extend(self.held.reports.extract_if(.., |it| !matches!(it, Report::Run(_))));
+        findings.reports.extend(self.hold.pass(now, &self.awaited(now), runs).into_iter().map(Report::Run));
+        findings.append(Findings { reports: others, watched });
         if let Some((size, given_at)) = self.last_size.as_mut().filter(|(_, at)| now.since(*at) >= SIZE_EVERY)
         {
             *given_at = now;
@@ -226,7 +232,7 @@ impl Group {
             let from = self.watched.filter(|last| period.from <= last.until).unwrap_or(period).from;
             self.watched = Some(Period { from, ..period });
         }
-        self.held.append(findings);
+        self.found.append(findings);
         false
     }
 
@@ -248,16 +254,20 @@ impl Group {
     }
 
     fn end_replay(&mut self) {
-        if let Some(second) = self.second.take() {
-            let findings = self.finish(second);
-            self.held.append(findings);
-        }
-    }
-
-    fn finish(&mut self, second: SecondInstance) -> Findings {
+        let Some(second) = self.second.take() else { return };
         let names = second.replay.missed().map(|(source, since)| (self.setup.sources[source].0, since));
         self.saver.just_replayed.extend(names);
-        second.finish(&mut self.receiver)
+        self.replayed.append(second.finish(&mut self.receiver));
+    }
+
+    fn awaited(&self, now: Mono) -> Awaited {
+        let (replay, roster) = (self.second.as_ref().map(|it| &it.replay), &self.setup.charge.roster);
+        let (fresh, liars) =
+            (self.receiver.awaited_routers(now, None), roster.tolerance.liars(roster.routers.len()));
+        // What is left of an earlier replay can bring more routers, but is no reason for all to wait.
+        let is_urgent = replay.is_some_and(Replay::is_urgent) || fresh.len() > liars;
+        let routers = if replay.is_some() { self.receiver.awaited_routers(now, replay) } else { fresh };
+        Awaited { is_urgent, has_baselines: self.owner.is_warm(), routers, liars }
     }
 
     /// Whether work is left for another turn at once.
@@ -267,13 +277,13 @@ impl Group {
     }
 
     /// Whether it may have found floods that it has not given out.
-    pub fn has_victims_to_come(&self) -> bool {
-        !self.held.reports.is_empty() || self.owner.is_behind()
+    pub fn has_victims_to_come(&self, now: Mono) -> bool {
+        self.hold.holds_all(now) && !self.hold.is_empty() || self.owner.is_behind()
     }
 
     /// For each source, until when all that it has relayed has been weighed, and every flood given out.
     pub fn looked_until(&self) -> impl Iterator<Item = (SourceName, Mono)> {
-        let until = self.owner.calm_until().filter(|_| !self.has_victims_to_come()).unwrap_or_default();
+        let until = self.owner.calm_until().filter(|_| self.hold.is_empty()).unwrap_or_default();
         let heard = self.setup.sources.iter().zip(self.receiver.sources_heard_until());
         heard.map(move |((name, _), heard_until)| (*name, heard_until.min(until)))
     }

@@ -162,6 +162,7 @@ impl Group {
 
 #[test]
 fn the_stored_form_is_read_back_unless_it_is_damaged() {
+    use floodwatch_model::groups::Tolerance;
     use floodwatch_model::keys::Sender;
     use floodwatch_model::run::TrackerNews;
     use floodwatch_tracker::{Roster, Settings};
@@ -170,7 +171,7 @@ fn the_stored_form_is_read_back_unless_it_is_damaged() {
         (CellId([7; 8]), VantageId(4), Period { from: UnixMs(1), until: UnixMs(2) });
     let tracker = Tracker::new(Settings {
         cell,
-        roster: Roster { routers: vec![vantage], tolerance: Default::default() },
+        roster: Roster { routers: vec![vantage], tolerance: Tolerance { share: 0.0, most: None } },
         prefixes: Arc::default(),
         memory_bytes: 1 << 20,
         seed: 1,

@@ -115,15 +115,15 @@ impl Receiver {
         body: &[u8],
         acknowledge: impl FnOnce(&[u8]),
     ) -> Result<(), DropReason> {
-        // The owner has gone on without it, and could not weigh it in order. As a hole, its time is replayed.
-        if millis(arrived) + DEAF_AFTER_MS < self.played_until {
-            return Err(DropReason::Excess);
-        }
         self.inflows[source].charge(arrived)?;
-        self.on_spooled(source, written.min(arrived), body)?;
+        // The owner has gone on without it, and could not weigh it in order. As a hole, its time is replayed.
+        let outcome = match millis(arrived) + DEAF_AFTER_MS < self.played_until {
+            true => Err(DropReason::Excess),
+            false => Ok(self.on_spooled(source, written.min(arrived), body)?),
+        };
         let is_busy = self.round_at > millis(arrived) + BUSY_AFTER_MS;
         self.inflows[source].acknowledge(millis(arrived), is_busy, &self.cold_links, acknowledge);
-        Ok(())
+        outcome
     }
 
     /// Takes a page of the source's ring, with its date by the owner's clock. Its caller sets the pace.
@@ -281,24 +281,30 @@ impl Receiver {
 
     /// Whether the next gap will be urgent.
     pub fn has_urgent_gap(&self, now: Mono) -> bool {
-        self.are_over_heard(millis(now) - DEAF_AFTER_MS, |missed, _| missed.is_fresh)
-    }
-
-    /// The same, or it will be once the holes that no repeat can fill have been given up.
-    pub fn awaits_gap(&self, now: Mono) -> bool {
-        // The first page that comes may repeat older records.
-        self.are_over_heard(millis(now) - GIVE_UP_AFTER_MS, |missed, inflow| {
-            let open = inflow.arrivals.first_hole().and_then(|hole| missed.wanted(hole));
-            missed.is_fresh || open.is_some_and(|it| it.end - it.start > REPEAT_FOR_MS)
-        })
-    }
-
-    fn are_over_heard(&self, since: Ms, holds: impl Fn(&Missed, &Inflow) -> bool) -> bool {
-        let holds = |source: usize| {
-            let inflow = &self.inflows[source];
-            holds(&self.gaps.senders[source], inflow) && inflow.heard_until > since
+        let is_fresh = |source: usize| {
+            self.gaps.senders[source].is_fresh
+                && self.inflows[source].heard_until > millis(now) - DEAF_AFTER_MS
         };
-        (0..self.inflows.len()).any(holds) && are_over(self.liars, &self.routers, holds)
+        (0..self.inflows.len()).any(is_fresh) && are_over(self.liars, &self.routers, is_fresh)
+    }
+
+    /// The routers of the senders that have just returned with a hole which no repeat can fill, and of those that this
+    /// replay is for. They are sorted.
+    pub fn awaited_routers(&self, now: Mono, replay: Option<&Replay>) -> Vec<VantageId> {
+        let has_returned = |(missed, inflow): (&Missed, &Inflow)| {
+            let open = inflow.arrivals.first_hole().and_then(|hole| missed.wanted(hole));
+            // The first page that comes may repeat older records.
+            (missed.is_fresh || open.is_some_and(|it| it.end - it.start > REPEAT_FOR_MS))
+                && inflow.heard_until > millis(now) - GIVE_UP_AFTER_MS
+        };
+        let mut are_awaited = Vec::from_iter(self.gaps.senders.iter().zip(&self.inflows).map(has_returned));
+        replay.into_iter().flat_map(Replay::missed).for_each(|(source, _)| are_awaited[source] = true);
+        if !are_awaited.contains(&true) {
+            return Vec::new();
+        }
+        let is_awaited =
+            |(router, _): &(&Router, _)| router.reading.is_some_and(|(sender, _)| are_awaited[sender]);
+        self.routers.iter().zip(self.vantages.iter().copied()).filter(is_awaited).map(|(_, it)| it).collect()
     }
 
     /// The time of each source's newest record.

@@ -127,7 +127,7 @@ impl Shared {
 
     fn deliver(&self, pages: PageQueue<Origin>, origins: &mut Origins) {
         let now = self.clock.now();
-        for (page, origin) in pages {
+        for (page, origin) in pages.sorted() {
             let sender = page.sender();
             match page.deliver(now, |ack| self.answer(Some(origin), ack)) {
                 Ok(()) => _ = origins.insert(sender, origin),

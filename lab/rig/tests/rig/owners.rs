@@ -91,3 +91,15 @@ fn owners_that_fall_seconds_behind_replay_that_time() {
         assert!(flaws.iter().all(|&flaw| flaw == "nameless"), "seed {seed}: {flaws:?}");
     }
 }
+
+#[test]
+fn a_flood_that_needs_one_returning_vantage_has_its_date() {
+    let scene = scene(55.0, Layout::Lone).fault(28.0..40.0, Fault::Isolate(Collectors(0..1)));
+    assert_recorded(&scene.with(syn(WARM..50.0).through(0..2)).run(), WARM..50.0);
+}
+
+#[test]
+fn a_returning_vantage_delays_no_flood_that_the_others_confirm() {
+    let scene = scene(50.0, Layout::Lone).fault(28.0..40.0, Fault::Isolate(Collectors(0..1)));
+    scene.with(syn(40.0..45.0)).run().assert_one(HOST, 40.0..40.15, 47.0..48.0);
+}
