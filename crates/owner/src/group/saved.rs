@@ -67,8 +67,10 @@ impl Saved {
 #[derive(Default)]
 pub(super) struct Saver {
     due: Mono,
-    /// With where it goes on, and whether the tracker was warm when it began.
-    copy: Option<(Snapshot, Option<Cursor>, bool)>,
+    /// Whether the tracker was nearly warm, and warm, when the last copy began.
+    warmth: (bool, bool),
+    /// With where it goes on.
+    copy: Option<(Snapshot, Option<Cursor>)>,
     latest: Option<Saved>,
     /// The gaps whose runs may not have reached the disk yet. Live runs need no such care, since a replay leads in.
     pub just_replayed: Vec<(SourceName, Mono)>,
@@ -80,17 +82,19 @@ impl Saver {
     }
 
     fn copy(&mut self, now: Mono, tracker: &Tracker) -> Option<(Snapshot, bool)> {
-        if self.copy.is_none() && (now >= self.due || tracker.is_warm() && self.warm_baselines().is_none()) {
-            let (snapshot, first) = tracker.begin_snapshot();
-            self.copy = Some((snapshot, first, tracker.is_warm()));
+        // Its first baselines are saved at once, and again as soon as a replay can use them.
+        let warmth = (tracker.is_nearly_warm(), tracker.is_warm());
+        if self.copy.is_none() && (now >= self.due || warmth != self.warmth) {
+            self.warmth = warmth;
+            self.copy = Some(tracker.begin_snapshot());
         }
-        let (snapshot, next, _) = self.copy.as_mut()?;
+        let (snapshot, next) = self.copy.as_mut()?;
         for _ in 0..SLICES_IN_A_TURN {
             *next = next.and_then(|first| tracker.continue_snapshot(snapshot, first));
         }
-        let (snapshot, _, is_warm) = self.copy.take_if(|(_, next, _)| next.is_none())?;
+        let (snapshot, _) = self.copy.take_if(|(_, next)| next.is_none())?;
         self.due = now + SAVE_EVERY;
-        Some((snapshot, is_warm))
+        Some((snapshot, self.warmth.1))
     }
 }
 
