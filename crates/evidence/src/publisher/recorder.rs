@@ -26,7 +26,7 @@ const PICKS_PER_HALVING: usize = 8192;
 const SLOTS: usize = 4096;
 /// The slots share this many hits in each round, within these bounds for each.
 const HITS: usize = 4096;
-const HITS_EACH: [usize; 2] = [2, 128];
+const HITS_EACH: [usize; 2] = [4, 128];
 const ROUND: Duration = Duration::from_millis(200);
 
 pub struct Recorder {
