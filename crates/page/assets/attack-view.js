@@ -121,8 +121,9 @@ export class AttackView {
       this.#facts(attack),
       el("div", {}, Boolean(this.#elsewhere?.length) && el("p", { class: "quiet" }, `The charts and entrances are those of ${attack.region} alone.`)),
       el("div", { class: "pair" }, ...this.#charts(attack, done)),
-      this.#profile.draw(attack, this.#isLive),
       el("section", { id: "mitigation-now" }, mitigation && el("h3", {}, "Mitigation now"), mitigation),
+      // Its height changes by itself, so it comes after the buttons that release a route.
+      this.#profile.draw(attack, this.#isLive),
       el(
         "div",
         { class: "pair" },
