@@ -40,6 +40,10 @@ Each write has a stamp, and the highest wins. The writes that came through a hub
 
 A router cannot be forwarded to its home, since no other zone has its row. So a move is made in the new zone first, and only removals are forwarded.
 
+**A new zone's first roster has no stamps,** so any old removal outranked it, and took its router within seconds. Reading showed that. A zone now speaks of routers only to zones that its revision names, and drops what it has to say when it learns of a new one.
+
+**Two moves that crossed both failed** in the second step, each on the other's write, and their clients then crossed again: a test took 41 s. That step now goes by stamps alone, since the first has checked the base, and the test takes 13 s.
+
 A revision's rows are not forwarded. A zone's file lacks the other zones' guards, and the rows would then conflict with the `apply` that must follow anyway.
 
 Ranges of numbers hold only while a hub reaches neither some zone nor another hub. Always enforcing them would renumber every provisioning system, and forbid moves.

@@ -31,7 +31,7 @@ const THINGS: [Thing; 8] = [
     Thing::Maintenance(3),
     Thing::Maintenance(11),
 ];
-const FAULTS_IN_A_ROUND: usize = 8;
+const STEPS_IN_A_ROUND: usize = 14;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Thing {
@@ -122,7 +122,7 @@ fn operate(dir: &Path, seed: u64, tries: &Mutex<Vec<Try>>, is_over: &AtomicBool)
         let mut client = floodwatch(dir, &command);
         client.env("FLOODWATCH_CONFIG", "proxied.toml").stdout(Stdio::null()).stderr(Stdio::null());
         let (mut client, patience) =
-            (client.spawn().unwrap(), Duration::from_millis(random.random_range(20..3_000)));
+            (client.spawn().unwrap(), Duration::from_millis(random.random_range(20..5_000)));
         while client.try_wait().unwrap().is_none() && began.elapsed() < patience {
             thread::sleep(PAUSE);
         }
@@ -140,9 +140,8 @@ fn operate(dir: &Path, seed: u64, tries: &Mutex<Vec<Try>>, is_over: &AtomicBool)
     }
 }
 
-/// Each fault lasts until a later one happens to undo it.
 fn cause_a_fault(fleet: &mut Fleet, random: &mut SmallRng) {
-    let (hub, zone, is_on) = (random.random_range(0..2), random.random_range(0..2), random.random_bool(0.6));
+    let (hub, zone, is_on) = (random.random_range(0..2), random.random_range(0..2), random.random_bool(0.75));
     let (name, server) = (ZONES.choose(random).unwrap().0, random.random_range(0..3));
     match random.random_range(0..9) {
         0 | 1 => fleet.links[hub][zone].is_cut.store(is_on, Ordering::Relaxed),
@@ -166,8 +165,17 @@ fn heal(fleet: &mut Fleet) {
     for link in fleet.links.iter().flatten() {
         [&link.is_cut, &link.holds_changes].iter().for_each(|fault| fault.store(false, Ordering::Relaxed));
     }
-    ZONES.iter().for_each(|(zone, ..)| fleet.start_servers(zone));
-    (0..2).for_each(|hub| fleet.start_hub(hub));
+    for ((zone, ..), server) in ZONES.iter().flat_map(|zone| [0, 1, 2].map(|server| (zone, server))) {
+        let name = format!("{zone}-s{server}");
+        if !fleet.is_running(&name) {
+            fleet.spawn(&name, &format!("server --config {zone}/server-s{server}.toml"));
+        }
+    }
+    for hub in 0..2 {
+        if !fleet.is_running(&format!("h{hub}")) {
+            fleet.start_hub(hub);
+        }
+    }
 }
 
 /// A right answer must outlast a few rounds of forwarding, since a wrong one may still be on its way.
@@ -215,9 +223,13 @@ fn the_zones_end_up_equal_and_nothing_acknowledged_is_undone() {
                 let (dir, tries, is_over) = (&dir, &tries, &is_over);
                 scope.spawn(move || operate(dir, seed, tries, is_over));
             }
-            for _ in 0..FAULTS_IN_A_ROUND {
+            for _ in 0..STEPS_IN_A_ROUND {
                 thread::sleep(Duration::from_millis(random.random_range(500..2_500)));
-                cause_a_fault(&mut fleet, &mut random);
+                if random.random_bool(0.4) {
+                    heal(&mut fleet);
+                } else {
+                    cause_a_fault(&mut fleet, &mut random);
+                }
                 scope.spawn(|| proxy.deliver_late());
             }
             is_over.store(true, Ordering::Relaxed);

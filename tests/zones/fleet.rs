@@ -114,6 +114,10 @@ impl Fleet {
         self.running.retain(|own, _| !own.starts_with(name));
     }
 
+    pub fn is_running(&self, name: &str) -> bool {
+        self.running.contains_key(name)
+    }
+
     pub fn start_servers(&mut self, zone: &str) {
         (0..3).for_each(|k| {
             self.spawn(&format!("{zone}-s{k}"), &format!("server --config {zone}/server-s{k}.toml"))

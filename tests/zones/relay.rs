@@ -14,7 +14,7 @@ const LONG_WAY: Duration = Duration::from_millis(40);
 #[derive(Default)]
 pub struct Link {
     pub is_cut: AtomicBool,
-    /// It holds up each request for the configuration, as a long prefix list would.
+    /// It holds up each request for the configuration or for an attack's routes, as a long list would.
     pub is_slow: AtomicBool,
     /// It holds up each new stream of slots, so the copy stands still as on a full disk.
     pub is_uncopied: AtomicBool,
@@ -48,7 +48,9 @@ fn carry(mut from: TcpStream, mut to: TcpStream, links: &[Arc<Link>]) {
     _ = to.set_nodelay(true);
     loop {
         let count = from.read(&mut bytes).unwrap_or(0);
-        let is_long = bytes[..count].starts_with(b"POST /v1/replica/configuration");
+        let is_long = [&b"POST /v1/replica/configuration"[..], b"GET /v1/diversions?attack"]
+            .iter()
+            .any(|it| bytes[..count].starts_with(it));
         let is_copy = bytes[..count].starts_with(b"GET /v1/replica/stream");
         let is_move = bytes[..count].starts_with(b"POST /v1/admin/routers?dry_run=false");
         let any =

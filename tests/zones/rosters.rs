@@ -197,3 +197,44 @@ fn maintenance_follows_a_router_that_moves_at_the_zones_own_servers() {
     fleet.insist("routers add 8 region=nyc --config us/admin.toml");
     until_in_maintenance(&fleet, US, 8, true);
 }
+
+#[test]
+fn a_new_zone_keeps_a_router_of_its_roster_that_a_hub_once_removed_from_another() {
+    let mut fleet = Fleet::start();
+    fleet.insist("routers remove 13");
+    let roster = std::fs::read_to_string(fleet.path("roster.csv")).unwrap();
+    let rows = (13..=16).map(|k| format!("{k},jnb,za,127.0.0.1,10.0.0.{k},127.0.0.1:6345\n"));
+    fleet.write("roster.csv", &(roster + &String::from_iter(rows)));
+    fleet.run("init . --update --roster roster.csv", 0);
+    fleet.start_servers("za");
+    (0..2).for_each(|hub| fleet.start_hub(hub));
+    // A round of forwarding brings prefixes, and then takes routers. So the second prefix comes after a whole round.
+    let has_its_router_after_a_round = |nets: [&str; 2]| {
+        for net in nets {
+            let stamped = fleet
+                .http
+                .post(format!("{EU}/v1/admin/prefixes"))
+                .header("floodwatch-row-stamp", 1_u64 << 62);
+            let request = stamped.bearer_auth(&fleet.token).json(&json!({"add": [{"prefix": net}]}));
+            wait_for(net, || {
+                _ = request.try_clone().unwrap().send();
+                fleet.insist("prefixes list --config za/admin.toml").contains(net)
+            });
+        }
+        fleet.insist("routers remove 13 --dry-run --config za/admin.toml").contains("removes")
+    };
+    assert!(has_its_router_after_a_round(["10.1.0.0/16", "10.2.0.0/16"]));
+    fleet.insist("apply .");
+    assert!(has_its_router_after_a_round(["10.3.0.0/16", "10.4.0.0/16"]));
+}
+
+#[test]
+fn maintenance_in_two_zones_begins_in_neither_if_its_base_is_too_old_in_one() {
+    let fleet = Fleet::start();
+    let path = format!("maintenance?base={}", fleet.list(HUBS[0], "/v1/base")["base"].as_str().unwrap());
+    fleet.insist("maintenance end 9");
+    fleet.list(HUBS[0], "/v1/maintenance");
+    let (status, refusal) = fleet.post(HUBS[0], &path, json!({"vantages": "1, 9", "for_s": 600}));
+    assert_eq!((status, &refusal["code"]), (409, &json!("stale-base")));
+    assert_eq!(fleet.list(EU, "/v1/maintenance")["windows"], json!([]));
+}

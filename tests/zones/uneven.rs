@@ -270,3 +270,21 @@ fn also_if_the_collector_hears_of_the_removal_before_the_servers_have_a_quorum()
     fleet.start_servers("us");
     wait_for("the attack", || column(&fleet.list(US, "/v1/attacks")["attacks"], "customer") == "acme");
 }
+
+#[test]
+fn a_hub_waits_for_the_long_list_of_an_attacks_routes_while_its_zone_answers() {
+    let fleet = Fleet::start();
+    fleet.flood("nyc", "203.0.113.1");
+    let attack = eventually("the attack", || {
+        fleet.list(HUBS[0], "/v1/attacks")["attacks"][0]["id"].as_str().map(String::from)
+    });
+    wait_for("a whole answer that took long", || {
+        fleet.link_to_us.is_slow.store(true, Ordering::Relaxed);
+        thread::scope(|scope| {
+            let answer = scope.spawn(|| fleet.get(HUBS[0], &format!("/v1/diversions?attack={attack}")));
+            thread::sleep(Duration::from_secs(3));
+            fleet.link_to_us.is_slow.store(false, Ordering::Relaxed);
+            matches!(answer.join().unwrap(), (200, page) if page["missed"].is_null())
+        })
+    });
+}

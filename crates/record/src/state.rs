@@ -177,10 +177,10 @@ impl State {
     }
 
     /// Of each vantage that has such a write.
-    pub fn maintenance_stamps(&self) -> BTreeMap<VantageId, u64> {
+    pub fn maintenance_writes(&self) -> BTreeMap<VantageId, Write> {
         let out = self.maintenance.windows.iter().flat_map(|window| &window.vantages);
         let vantages = self.maintenance_writes.keys().chain(out);
-        vantages.filter_map(|&it| Some((it, self.maintenance_write(it)?.stamp))).collect()
+        vantages.filter_map(|&it| Some((it, self.maintenance_write(it)?))).collect()
     }
 
     pub fn absences(&self) -> &Absences {

@@ -129,6 +129,11 @@ impl Writes {
         self
     }
 
+    /// For a revision that names a new zone. That zone's first roster is newer than all that the hubs did before.
+    pub fn without_routers_from_hubs(self) -> Self {
+        Self { routers_from_hubs: Arc::default(), ..self }
+    }
+
     pub fn highest_stamp(&self) -> u64 {
         self.marks.highest_stamp
     }

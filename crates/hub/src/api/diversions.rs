@@ -115,20 +115,20 @@ impl LastLists {
 /// Only the attack's own zone can say what was done for it.
 async fn of_attack(hub: &Hub, attack: &AttackId, request: &Request) -> Answer<Response> {
     let zone = hub.zone_of(&attack.region).await?;
-    let Some(reply) = hub.ask(zone, request).await else {
+    let Some(reply) = hub.ask_patiently(zone, request).await else {
         let mut page = hub.last_diversions.note(zone, None);
         for list in [&mut page.diversions, &mut page.waiting] {
             list.retain(|done| done.attacks.contains(attack));
         }
         return Ok(listed(page, &[hub.zones[zone].name.clone()]));
     };
-    let Some(mut page) = reply.json::<DiversionPage>() else { return Ok(reply.into_response()) };
-    let view = hub.view();
-    // An old order, which only its zone's log still has, keeps its id there.
-    for order in &mut page.orders {
-        *order = view.orders.find(zone, order.id).unwrap_or(order).clone();
-    }
-    Ok(listed(page, &[]))
+    let book = hub.view().orders.clone();
+    hub.compute(move || {
+        let Some(mut page) = reply.json::<DiversionPage>() else { return reply.into_response() };
+        page.orders.iter_mut().for_each(|order| *order = book.as_listed(zone, order));
+        listed(page, &[])
+    })
+    .await
 }
 
 /// Each zone is asked by its own id of the order. The controllers of a zone that lacks the order lack it too.
@@ -157,7 +157,7 @@ async fn of_order(hub: &Hub, id: u64, has_rows: bool, parts: &Parts) -> Answer<R
         own.controllers.iter_mut().for_each(|status| _ = status.has_order.get_or_insert(false));
         take_newer(&mut page, own);
     }
-    page.narrow_to(order.clone());
+    page.narrow_to(order);
     if !has_rows {
         page = DiversionPage { controllers: page.controllers, orders: page.orders, ..Default::default() };
     }

@@ -82,12 +82,12 @@ impl Hub {
     /// While it stays the same for every zone, no new lack can have arisen.
     fn progress(&self, view: &View, index: usize, matter: Matter) -> impl PartialEq + use<> {
         let zone = &view.zones[index];
-        let count = match matter {
-            Matter::Orders => zone.last_order(),
-            Matter::Rows => self.known(index).map_or(0, |known| known.configuration.version()),
-            Matter::Maintenance => zone.maintenance.number,
+        let (count, digest) = match matter {
+            Matter::Orders => (zone.last_order(), None),
+            Matter::Rows => (0, self.known(index).map(|known| known.configuration.digest())),
+            Matter::Maintenance => (zone.maintenance.number, None),
         };
-        (zone.trouble.is_none(), zone.feed.ledger(), count)
+        (zone.trouble.is_none(), zone.feed.ledger(), count, digest)
     }
 
     /// It goes only by the copies that are `usable`.
@@ -108,7 +108,7 @@ impl Hub {
                 let mut owed =
                     in_parts(prefixes_owed(&own.configuration, &others), PREFIXES_AT_ONCE, Wanted::Prefixes);
                 owed.extend(in_parts(
-                    routers_owed(&own.configuration, &others),
+                    routers_owed(&view.zones[to].name, &own.configuration, &others),
                     ROUTERS_AT_ONCE,
                     Wanted::Routers,
                 ));

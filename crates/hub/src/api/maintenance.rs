@@ -41,6 +41,16 @@ pub async fn change(
             || hub.all_zones().into_iter().filter(is_out).min_by_key(|&zone| !reading.is_fresh[zone]);
         shares.entry(seated.or_else(|why| with_window().ok_or(why))?).or_default().push(vantage);
     }
+    // The other zones would make their parts of a request that one refuses.
+    let is_overtaken = |(&zone, vantages): (&usize, &Vec<VantageId>)| {
+        let own = &view.zones[zone];
+        let known = own.feed.ledger().and_then(|ledger| base.in_ledger(ledger.0));
+        let mut writes = vantages.iter().filter_map(|it| own.maintenance_writes.get(it));
+        known.is_some_and(|known| writes.any(|last| last.version > known.schedule))
+    };
+    if shares.iter().any(is_overtaken) {
+        return Err(Refusal::written_since("the maintenance of these vantages", hub.base(view)));
+    }
     let zones: Vec<_> = shares.keys().copied().collect();
     let request = |(zone, vantages): (usize, Vec<_>)| {
         let own = MaintenanceChange { vantages: vantages.into_iter().collect(), ..change.clone() };

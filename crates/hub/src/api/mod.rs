@@ -30,6 +30,7 @@ use axum::{Json, Router};
 use floodwatch_client::clock;
 use floodwatch_config::{HubFile, MISSED_HEADER, OWED_TOKENS_PATH, Role};
 use floodwatch_model::names::{RegionName, ZoneName, list};
+use floodwatch_model::time::TICK;
 use floodwatch_node::REVISION_GRACE;
 use floodwatch_server::shared::{
     Admission, Answer, Callers, Computing, Refusal, cors_for, guard, no_parameters, region_among,
@@ -38,7 +39,7 @@ use floodwatch_server::shared::{
 use futures_util::future::join_all;
 use serde::Serialize;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use self::forwarding::{Matter, keep_forwarding};
 use crate::merge::{Reading, View};
@@ -49,6 +50,7 @@ use crate::zone::{Known, Reply, Request, Zone};
 const READ_WITHIN: Duration = Duration::from_millis(500);
 /// For a list that only the zone has. The page gives up on an answer after 1.5 s.
 const LIST_WITHIN: Duration = Duration::from_millis(1_200);
+const LONG_LIST_WITHIN: Duration = Duration::from_secs(60);
 
 pub struct Hub {
     pub file: HubFile,
@@ -235,6 +237,20 @@ impl Hub {
     async fn ask(&self, zone: usize, request: &Request) -> Option<Reply> {
         let is_heard = self.view().zones[zone].trouble.is_none() || self.zones[zone].is_answering();
         if is_heard { self.zones[zone].ask_any(request, LIST_WITHIN).await } else { None }
+    }
+
+    /// For an answer that may be long. It waits for as long as the zone answers the hub's other requests.
+    async fn ask_patiently(&self, zone: usize, request: &Request) -> Option<Reply> {
+        let zone = &self.zones[zone];
+        let silence = async {
+            while zone.is_answering() {
+                sleep(TICK).await;
+            }
+        };
+        tokio::select! {
+            reply = zone.ask_any(request, LONG_LIST_WITHIN) => reply,
+            () = silence => None,
+        }
     }
 
     fn out_of_reach(&self, zone: usize) -> Refusal {

@@ -12,7 +12,7 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use floodwatch_client::clock;
 use floodwatch_config::HubFile;
-use floodwatch_model::mitigation::{NewOrder, Order, OrderKey, OrderPage};
+use floodwatch_model::mitigation::{NewOrder, Order, OrderKey, OrderPage, is_hubs_id};
 use floodwatch_model::time::{Now, UnixMs};
 use floodwatch_server::shared::{
     Answer, FirstTry, ORDER_EXPIRES, ORDER_STAMP, Refusal, order_nonce, read_order, replica,
@@ -67,7 +67,9 @@ pub async fn give(State(hub): State<Arc<Hub>>, parts: Parts, body: Bytes) -> Ans
     };
     let view = hub.read(&zones).await.view;
     // A hub that is still copying a long history can only give a zone's own id.
-    let order = given.iter().find_map(|(zone, own)| view.orders.find(*zone, own.id)).unwrap_or(&given[0].1);
+    let order =
+        given.iter().map(|(zone, own)| view.orders.as_listed(*zone, own)).find(|it| is_hubs_id(it.id));
+    let order = order.as_ref().unwrap_or(&given[0].1);
     Ok(Json(Order { missed: Vec::new(), ..order.clone() }).into_response())
 }
 

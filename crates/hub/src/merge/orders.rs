@@ -7,12 +7,13 @@
 //! Controllers tell which of two orders came later by their ids, and each zone counts for itself. So the id at a hub is
 //! made of the order's rank, by which the zones go too. Hubs with equal copies give equal ids.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use floodwatch_config::MAX_ZONES;
 use floodwatch_model::mitigation::OrderKind::{Blackhole, Divert, Pause, Release};
 use floodwatch_model::mitigation::{NewOrder, Order};
+use floodwatch_model::names::ZoneName;
 use floodwatch_model::order_rule::add_released;
 use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_model::update::ZoneProgress;
@@ -61,13 +62,25 @@ impl ZoneOrders {
     }
 }
 
+/// It is made anew at each change. Most orders are over, so it only lines those up, and joins one when it is asked for.
 pub struct OrderBook {
-    /// By id. An order stands here if it does in any zone.
-    all: BTreeMap<u64, Kept>,
-    /// The id here of each zone's own id.
-    ids: HashMap<(usize, u64), u64>,
-    /// For the streams.
+    zones: Vec<Listed>,
+    /// Each zone's index with a place among its orders. The copies of one order lie together.
+    copies: Vec<(usize, usize)>,
+    /// Each order's id with its part of `copies`, by id.
+    orders: Vec<(u64, Range<usize>)>,
+    /// Those that stand in any zone, by id.
+    in_force: Vec<Order>,
+    /// The same, for the streams.
     pub standing: Arc<StandingOrders>,
+}
+
+struct Listed {
+    name: ZoneName,
+    place: usize,
+    orders: Arc<ZoneOrders>,
+    /// The id here of each of those.
+    ids: Vec<u64>,
 }
 
 /// What an order that is sent again keeps of its first try.
@@ -79,65 +92,128 @@ pub struct Dates {
 }
 
 /// One order, as each zone that has it keeps it.
-struct Copies<'a>(Vec<(usize, &'a Kept)>);
+#[derive(Clone, Copy)]
+struct Copies<'a> {
+    book: &'a OrderBook,
+    places: &'a [(usize, usize)],
+}
 
 impl OrderBook {
-    pub(super) fn of(zones: &[Arc<ZoneView>]) -> Self {
-        let mut by_nonce = HashMap::<Nonce, Vec<_>>::new();
-        for (index, zone) in zones.iter().enumerate() {
-            zone.orders
-                .kept
-                .iter()
-                .for_each(|it| by_nonce.entry(it.rank.nonce).or_default().push((index, it)));
-        }
-        let mut orders = Vec::from_iter(by_nonce.into_values().map(Copies));
-        orders
-            .sort_by_cached_key(|it| (it.rank().stamp, it.rank().is_from_hub, it.least_id(zones), it.rank()));
-        let (mut ids, mut id) = (HashMap::new(), 0);
-        for copies in &orders {
-            id = copies.least_id(zones).max(id + 1);
-            ids.extend(copies.0.iter().map(|(zone, kept)| ((*zone, kept.order.id), id)));
-        }
-        let arrived = HashSet::from_iter(ids.iter().map(|(&(zone, _), &id)| (zone, id)));
-        let mut joined = Vec::from_iter(orders.iter().map(|copies| copies.join(zones, &ids, &arrived)));
-        apply_across_zones(&mut joined, &Vec::from_iter(orders.iter().map(|it| it.0.len() < zones.len())));
-        let standing = joined.iter().filter(|kept| kept.stands).map(|kept| kept.order.clone()).collect();
+    pub(super) fn of(views: &[Arc<ZoneView>]) -> Self {
+        let listed = |view: &Arc<ZoneView>| Listed {
+            name: view.name.clone(),
+            place: view.place,
+            orders: view.orders.clone(),
+            ids: vec![0; view.orders.kept.len()],
+        };
+        let (copies, orders, in_force, standing) = Default::default();
+        let mut book = Self { zones: views.iter().map(listed).collect(), copies, orders, in_force, standing };
+        book.line_up();
+        book.in_force = book.join_standing();
         let progress =
-            zones.iter().map(|zone| (zone.name.clone(), zone.orders.progress(zone.trouble.is_none())));
-        let all = joined.into_iter().map(|kept| (kept.order.id, kept)).collect();
-        let last =
-            |zone: &Arc<ZoneView>| Some((zone.feed.ledger()?.to_string(), zone.orders.source.last_id()));
-        let last_orders = zones.iter().filter_map(last).collect();
-        Self {
-            all,
-            ids,
-            standing: StandingOrders::of_zones(progress.collect(), last_orders, standing).into(),
+            views.iter().map(|zone| (zone.name.clone(), zone.orders.progress(zone.trouble.is_none())));
+        let last_orders =
+            views.iter().filter_map(|zone| Some((zone.feed.ledger()?.to_string(), zone.last_order())));
+        book.standing =
+            StandingOrders::of_zones(progress.collect(), last_orders.collect(), book.in_force.clone()).into();
+        book
+    }
+
+    fn line_up(&mut self) {
+        let nonces = self.zones.iter().enumerate().flat_map(|(zone, own)| {
+            let kept = own.orders.kept.iter().enumerate();
+            kept.map(move |(place, it)| (u128::from_be_bytes(it.rank.nonce), (zone, place)))
+        });
+        let mut nonces = Vec::from_iter(nonces);
+        nonces.sort_unstable();
+        self.copies = nonces.iter().map(|&(_, place)| place).collect();
+        let (mut orders, mut end) = (Vec::new(), 0);
+        for alike in nonces.chunk_by(|a, b| a.0 == b.0) {
+            let part = end..end + alike.len();
+            end = part.end;
+            let copies = self.at(&part);
+            orders.push((copies.rank(), copies.least_id(), part));
         }
+        orders.sort_unstable_by_key(|&(rank, least_id, _)| {
+            (rank.stamp, rank.is_from_hub, least_id, rank.nonce)
+        });
+        let mut id = 0;
+        for (_, least_id, part) in orders {
+            id = least_id.max(id + 1);
+            self.copies[part.clone()].iter().for_each(|&(zone, place)| self.zones[zone].ids[place] = id);
+            self.orders.push((id, part));
+        }
+    }
+
+    /// An order from a hub was meant for every zone, so it also acts on those that stand only where it has not arrived.
+    fn join_standing(&self) -> Vec<Order> {
+        let (mut standing, mut routes) = (Vec::<Order>::new(), Vec::<usize>::new());
+        for copies in self.orders.iter().map(|(_, part)| self.at(part)) {
+            if copies.places.len() < self.zones.len() && !routes.is_empty() && copies.rank().is_from_hub {
+                let later = copies.join();
+                routes.iter().for_each(|&place| standing[place].undergo(&later));
+            }
+            if copies.iter().any(|(_, kept)| kept.stands) {
+                let order = copies.join();
+                routes.extend(matches!(order.kind, Divert | Blackhole | Pause).then_some(standing.len()));
+                standing.push(order);
+            }
+        }
+        standing
+    }
+
+    fn at(&self, part: &Range<usize>) -> Copies<'_> {
+        Copies { book: self, places: &self.copies[part.clone()] }
+    }
+
+    fn copies_of(&self, id: u64) -> Option<Copies<'_>> {
+        Some(self.at(&self.orders[self.orders.binary_search_by_key(&id, |it| it.0).ok()?].1))
     }
 
     /// Oldest first.
     pub fn all(&self) -> Vec<Order> {
-        self.all.values().map(|kept| kept.order.clone()).collect()
+        self.orders.iter().filter_map(|&(id, _)| self.get(id)).collect()
     }
 
     /// Oldest first.
     pub fn standing_at(&self, now: UnixMs) -> Vec<Order> {
-        let stands = |kept: &&Kept| kept.stands && kept.order.expires_ms.is_none_or(|end| now < end);
-        self.all.values().filter(stands).map(|kept| kept.order.clone()).collect()
+        self.in_force.iter().filter(|it| it.expires_ms.is_none_or(|end| now < end)).cloned().collect()
     }
 
-    pub fn get(&self, id: u64) -> Option<&Order> {
-        self.all.get(&id).map(|kept| &kept.order)
+    pub fn get(&self, id: u64) -> Option<Order> {
+        match self.in_force.binary_search_by_key(&id, |it| it.id) {
+            Ok(place) => Some(self.in_force[place].clone()),
+            Err(_) => Some(self.copies_of(id)?.join()),
+        }
     }
 
     /// That zone's own id of the order, whether or not it stands there.
     pub fn id_in(&self, zone: usize, id: u64) -> Option<u64> {
-        self.ids.iter().find(|&(&(own, _), &here)| (own, here) == (zone, id)).map(|(&(_, id), _)| id)
+        self.copies_of(id)?.iter().find(|&(own, _)| own == zone).map(|(_, kept)| kept.order.id)
     }
 
-    /// The order that has this id in that zone.
-    pub fn find(&self, zone: usize, id: u64) -> Option<&Order> {
-        self.ids.get(&(zone, id)).map(|id| &self.all[id].order)
+    /// The id here of the order that has this id in that zone.
+    fn id_of(&self, zone: usize, id: u64) -> Option<u64> {
+        let Listed { orders, ids, .. } = &self.zones[zone];
+        Some(ids[orders.kept.binary_search_by_key(&id, |it| it.order.id).ok()?])
+    }
+
+    /// An order from that zone's own answer, as the hub lists it. One that only the zone's log still has keeps its id
+    /// there, also where another order names it.
+    pub fn as_listed(&self, zone: usize, own: &Order) -> Order {
+        let here = |id| self.id_of(zone, id).unwrap_or(id);
+        let (ended_by, replaced_by) = (own.ended_by.map(here), own.replaced_by.map(here));
+        let Some(order) = self.id_of(zone, own.id).and_then(|id| self.get(id)) else {
+            return Order { ended_by, replaced_by, ..own.clone() };
+        };
+        let known = |joined: Option<u64>, own: Option<u64>| {
+            if joined == Some(order.id) { own.or(joined) } else { joined }
+        };
+        Order {
+            ended_by: known(order.ended_by, ended_by),
+            replaced_by: known(order.replaced_by, replaced_by),
+            ..order
+        }
     }
 }
 
@@ -166,13 +242,19 @@ impl View {
     }
 
     pub fn copied_try(&self, nonce: Nonce, now: UnixMs) -> Option<Dates> {
-        let Kept { rank, order, .. } = self.orders.all.values().find(|it| it.rank.nonce == nonce)?;
+        let book = &*self.orders;
+        let place = book
+            .copies
+            .binary_search_by_key(&nonce, |&(zone, place)| book.zones[zone].orders.kept[place].rank.nonce);
+        let (zone, place) = book.copies[place.ok()?];
+        let id = book.zones[zone].ids[place];
+        let (rank, order) = (book.copies_of(id)?.rank(), book.get(id)?);
         // A repeat ends the order only by taking its place, and may have missed the same zones.
         let repeat = |it: &Order| {
-            let next = &self.orders.all.get(&it.ended_by?)?.order;
+            let next = book.get(it.ended_by?)?;
             (next.id > it.id && next.repeats(it)).then_some(next)
         };
-        let last = std::iter::successors(repeat(order), |it| repeat(it)).last().unwrap_or(order);
+        let last = std::iter::successors(Some(order.clone()), repeat).last()?;
         let over = last.ended_by.or(last.replaced_by).or(order.replaced_by);
         let ended = over.map(|_| order.given_ms.min(now - LEASE));
         let expires = ended.or(order.expires_ms.into_iter().chain(last.expires_ms).min());
@@ -180,60 +262,53 @@ impl View {
     }
 }
 
-/// An order from a hub was meant for every zone, so it also acts on those that stand only where it has not arrived.
-fn apply_across_zones(orders: &mut [Kept], is_lacking: &[bool]) {
-    let late = orders.iter().zip(is_lacking).filter(|(it, is_lacking)| it.rank.is_from_hub && **is_lacking);
-    let late = Vec::from_iter(late.map(|(it, _)| it.order.clone()));
-    for Kept { order, .. } in
-        orders.iter_mut().filter(|it| it.stands && matches!(it.order.kind, Divert | Blackhole | Pause))
-    {
-        late[late.partition_point(|it| it.id <= order.id)..].iter().for_each(|later| order.undergo(later));
+impl<'a> Copies<'a> {
+    /// Each with its zone.
+    fn iter(self) -> impl Iterator<Item = (usize, &'a Kept)> + Clone {
+        self.places.iter().map(|&(zone, place)| (zone, &self.book.zones[zone].orders.kept[place]))
     }
-}
 
-impl Copies<'_> {
+    fn first(self) -> &'a Kept {
+        self.iter().next().expect("some zone has it").1
+    }
+
     /// That of its first try. Without a stamp, it is that of the first zone that has it.
-    fn rank(&self) -> OrderRank {
-        let stamped = self.0.iter().map(|(_, kept)| kept.rank).filter(|rank| rank.is_from_hub);
-        stamped.min().unwrap_or(self.0[0].1.rank)
+    fn rank(self) -> OrderRank {
+        let stamped = self.iter().map(|(_, kept)| kept.rank).filter(|rank| rank.is_from_hub);
+        stamped.min().unwrap_or(self.first().rank)
     }
 
     /// Orders with one stamp seldom share it, so an order's id seldom depends on which others a hub knows.
-    fn least_id(&self, zones: &[Arc<ZoneView>]) -> u64 {
+    fn least_id(self) -> u64 {
         let OrderRank { stamp, is_from_hub, nonce } = self.rank();
-        let low =
-            if is_from_hub { usize::from(nonce[0]) * MAX_ZONES / 256 } else { zones[self.0[0].0].place };
+        let low = if is_from_hub {
+            usize::from(nonce[0]) * MAX_ZONES / 256
+        } else {
+            self.book.zones[self.places[0].0].place
+        };
         stamp * MAX_ZONES as u64 + low as u64
     }
 
-    /// `arrived` has each zone's orders, by their ids here.
-    fn join(
-        &self,
-        zones: &[Arc<ZoneView>],
-        ids: &HashMap<(usize, u64), u64>,
-        arrived: &HashSet<(usize, u64)>,
-    ) -> Kept {
-        let Self(copies) = self;
-        let id = ids[&(copies[0].0, copies[0].1.order.id)];
+    fn join(self) -> Order {
+        let (book, first, copies) = (self.book, &self.first().order, self.iter());
+        let id = book.zones[self.places[0].0].ids[self.places[0].1];
         // Orders with no stamp may have ended each other, in different zones. The later one counts.
         let later = |field: fn(&Order) -> Option<u64>| {
-            let here = |&(zone, kept): &(usize, &Kept)| {
-                Some(ids.get(&(zone, field(&kept.order)?)).copied().unwrap_or(id))
-            };
-            let is_agreed = copies.iter().all(|copy| here(copy).is_some());
-            copies.iter().filter_map(here).find(|&other| other >= id || is_agreed)
+            let here =
+                |(zone, kept): (usize, &Kept)| Some(book.id_of(zone, field(&kept.order)?).unwrap_or(id));
+            let is_agreed = copies.clone().all(|copy| here(copy).is_some());
+            copies.clone().filter_map(here).find(|&other| other >= id || is_agreed)
         };
-        let standing = copies.iter().filter(|(_, kept)| kept.stands);
+        let standing = copies.clone().filter(|(_, kept)| kept.stands);
         // A wider release with an older preview ends this one only in the zones where it is about no fewer attacks.
         let outlasts = |other: u64| {
-            copies[0].1.order.kind == Release
-                && standing.clone().any(|(zone, _)| arrived.contains(&(*zone, other)))
+            first.kind == Release && standing.clone().any(|(zone, _)| book.id_in(zone, other).is_some())
         };
         let ended_by = later(|it| it.ended_by);
         let is_only_covered = ended_by.is_some_and(outlasts);
         // Events' keys hold the date, so it must not depend on which zone was copied first. A wrong clock may have
         // pushed the stamps far ahead, though.
-        let (stamp, logged) = (UnixMs(self.rank().stamp), copies[0].1.order.given_ms);
+        let (stamp, logged) = (UnixMs(self.rank().stamp), first.given_ms);
         let is_date = self.rank().is_from_hub && stamp <= logged + LEASE;
         let mut order = Order {
             id,
@@ -241,10 +316,10 @@ impl Copies<'_> {
             ended_by: ended_by.filter(|_| !is_only_covered),
             replaced_by: later(|it| it.replaced_by),
             arrived_after: Vec::new(),
-            zones: standing.map(|(zone, kept)| (zones[*zone].name.clone(), kept.order.id)).collect(),
-            ..copies[0].1.order.clone()
+            zones: standing.map(|(zone, kept)| (book.zones[zone].name.clone(), kept.order.id)).collect(),
+            ..first.clone()
         };
-        for (_, Kept { order: other, .. }) in &copies[1..] {
+        for (_, Kept { order: other, .. }) in copies.clone().skip(1) {
             order.expires_ms = order.expires_ms.zip(other.expires_ms).map(|(own, other)| own.max(other));
             order.up_to.extend(other.up_to.clone());
             other.released.iter().for_each(|&piece| add_released(&mut order.released, piece));
@@ -254,13 +329,13 @@ impl Copies<'_> {
         if stands && order.attack.is_none() {
             // The zones log an expiry at slightly different times, which is no fault.
             let has = |index| {
-                copies.iter().any(|(zone, it)| {
-                    *zone == index && (it.stands || it.order.ended_by.is_none() || is_only_covered)
+                copies.clone().any(|(zone, it)| {
+                    zone == index && (it.stands || it.order.ended_by.is_none() || is_only_covered)
                 })
             };
-            let lacking = zones.iter().enumerate().filter(|(index, _)| !has(*index));
+            let lacking = book.zones.iter().enumerate().filter(|(index, _)| !has(*index));
             order.missed = lacking.map(|(_, zone)| zone.name.clone()).collect();
         }
-        Kept { rank: self.rank(), order, stands }
+        order
     }
 }

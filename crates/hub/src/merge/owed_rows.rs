@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodwatch_config::Configuration;
-use floodwatch_model::names::VantageId;
+use floodwatch_model::names::{VantageId, ZoneName};
 use floodwatch_model::time::UnixMs;
 use floodwatch_record::{Schedule, Window};
 use ipnet::IpNet;
@@ -44,10 +44,16 @@ pub fn prefixes_owed(own: &Configuration, others: &[(usize, &Configuration)]) ->
     owed
 }
 
-/// The routers that the zone still has, though a hub has since removed them or put them in another.
-pub fn routers_owed(own: &Configuration, others: &[(usize, &Configuration)]) -> Vec<(usize, VantageId)> {
+/// The routers that the zone still has, though a hub has since removed them or put them in another. A zone that does not
+/// know of this one yet cannot speak of its routers.
+pub fn routers_owed(
+    name: &ZoneName,
+    own: &Configuration,
+    others: &[(usize, &Configuration)],
+) -> Vec<(usize, VantageId)> {
     let (writes, roster) = (own.writes(), own.in_force().vantages());
-    let newer = others.iter().flat_map(|&(zone, other)| {
+    let others = others.iter().filter(|(_, other)| other.in_force().zone_keys.contains_key(name));
+    let newer = others.flat_map(|&(zone, other)| {
         Vec::from_iter(other.writes().routers_from_hubs().map(|(vantage, stamp)| (vantage, stamp, zone)))
     });
     Newest::of(newer.filter(|&(it, stamp, _)| roster.contains(&it) && stamp > writes.of_router(it).stamp))
@@ -57,8 +63,10 @@ pub fn routers_owed(own: &Configuration, others: &[(usize, &Configuration)]) -> 
 impl View {
     /// Every zone keeps every router's maintenance, so that a router finds its own wherever it moves.
     pub fn maintenance_owed(&self, to: usize, sources: &[bool]) -> Vec<(usize, VantageId)> {
-        let own = &self.zones[to].maintenance_stamps;
-        let is_newer = |&(vantage, stamp, zone): &_| sources[zone] && Some(&stamp) > own.get(&vantage);
+        let own = &self.zones[to].maintenance_writes;
+        let is_newer = |&(vantage, stamp, zone): &_| {
+            sources[zone] && own.get(&vantage).is_none_or(|last| last.stamp < stamp)
+        };
         Newest::of(self.maintenance_writes().filter(is_newer)).by_zone()
     }
 
@@ -84,7 +92,7 @@ impl View {
     fn maintenance_writes(&self) -> impl Iterator<Item = (VantageId, u64, usize)> {
         let zones = self.zones.iter().enumerate();
         zones.flat_map(|(index, zone)| {
-            zone.maintenance_stamps.iter().map(move |(&it, &stamp)| (it, stamp, index))
+            zone.maintenance_writes.iter().map(move |(&it, last)| (it, last.stamp, index))
         })
     }
 }

@@ -307,8 +307,8 @@ impl Replica {
             orders: orders.cloned().unwrap_or_else(|| ZoneOrders::of(state).into()),
             maintenance: maintenance
                 .map_or_else(|| state.maintenance().clone().into(), |it| it.maintenance.clone()),
-            maintenance_stamps: maintenance
-                .map_or_else(|| state.maintenance_stamps().into(), |it| it.maintenance_stamps.clone()),
+            maintenance_writes: maintenance
+                .map_or_else(|| state.maintenance_writes().into(), |it| it.maintenance_writes.clone()),
             unwatched: unwatched.or(last.map(|last| last.unwatched.clone())).unwrap_or_default(),
             configuration_digest: state.revision().map(|revision| revision.digest),
             feed,

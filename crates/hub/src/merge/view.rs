@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use floodwatch_model::attack::Unwatched;
+use floodwatch_model::base::Write;
 use floodwatch_model::names::{RegionName, VantageId, ZoneName};
 use floodwatch_model::status::{RegionStatus, Status, Statuses};
 use floodwatch_model::time::{Epoch, Mono, Now, UnixMs};
@@ -32,7 +33,7 @@ pub struct ZoneView {
     pub open: Option<Arc<OpenAttacks>>,
     pub(super) orders: Arc<ZoneOrders>,
     pub maintenance: Arc<Schedule>,
-    pub(super) maintenance_stamps: Arc<BTreeMap<VantageId, u64>>,
+    pub maintenance_writes: Arc<BTreeMap<VantageId, Write>>,
     pub unwatched: Arc<[Unwatched]>,
     /// Of the version that the copy names.
     pub configuration_digest: Option<[u8; 32]>,

@@ -130,7 +130,7 @@ pub async fn change(
             if for_s > 0 {
                 let (until, by) = (now + Duration::from_secs(for_s.into()), caller.name.as_str().into());
                 next.windows.push(Window { vantages: named.clone(), until, by, note: note.clone() });
-                check_size(now, &next)?;
+                check_size(&api, now, &next)?;
                 let [was_out, out] = [&before, &next].map(|it| it.out(now).collect());
                 let advice = "take out fewer, or take the whole cell off the roster";
                 check_service((&config.topology, &was_out), (&config.topology, &out), advice)?;
@@ -189,7 +189,7 @@ pub(super) async fn take_forwarded(api: &Api, zone: &ZoneName, windows: Vec<Stam
                 let mut schedule = schedule.without(now, &vantages);
                 if now < window.until {
                     schedule.windows.push(Window { vantages: vantages.clone(), ..window.clone() });
-                    check_size(now, &schedule)?;
+                    check_size(api, now, &schedule)?;
                 }
                 commit(api, Rescheduling { schedule, vantages, stamp }).await?;
             }
@@ -252,9 +252,12 @@ async fn commit(api: &Api, change: Rescheduling) -> Answer<Standing> {
     standing(api, &vantages).await
 }
 
-fn check_size(now: UnixMs, next: &Schedule) -> Answer<()> {
-    if next.windows.len() > MOST_WINDOWS || next.out(now).count() > MOST_OUT {
-        let why = format!("the limit is {MOST_OUT} vantages in {MOST_WINDOWS} windows: end some first");
+/// The schedule has the windows of all zones.
+fn check_size(api: &Api, now: UnixMs, next: &Schedule) -> Answer<()> {
+    let zones = 1 + api.revisions.config().cluster.zone_keys.len();
+    let (most_windows, most_out) = (MOST_WINDOWS * zones, MOST_OUT * zones);
+    if next.windows.len() > most_windows || next.out(now).count() > most_out {
+        let why = format!("the limit is {most_out} vantages in {most_windows} windows: end some first");
         return Err(Refusal::new(StatusCode::CONFLICT, why));
     }
     Ok(())

@@ -315,3 +315,21 @@ fn a_release_is_listed_as_ended_only_if_a_wider_one_has_ended_it_in_its_attacks_
         assert!(listed.iter().all(|it| it.ended_by.is_none() && it.missed.is_empty()), "{listed:?}");
     }
 }
+
+#[test]
+fn a_zones_answer_names_an_old_order_by_one_id_wherever_it_appears() {
+    let mut scene = Scene::new();
+    scene.give(0, &order(1, Blackhole, PREFIXES[1]), &[0, 1, 2]);
+    scene.deliver(
+        0,
+        Entry::Ordered(Given { expires: Some(UnixMs(1)), ..order(2, Release, PREFIXES[1]) }, None),
+    );
+    scene.deliver(0, Entry::Expired(UnixMs(1)));
+    let [blackhole, release] = &Vec::from_iter(scene.states[0].orders().all())[..] else { unreachable!() };
+    let other = |k: u128| Given { nonce: k.to_le_bytes(), ..order(3, Resume, "") };
+    scene.world.zones[0].record(&Vec::from_iter((0..4_000).map(|k| Entry::Ordered(other(k), None))));
+    scene.world.run_for(300);
+    let book = &scene.world.hubs[0].process.as_ref().unwrap().view.orders;
+    let [blackhole, release] = [blackhole, release].map(|own| book.as_listed(0, own));
+    assert_eq!((blackhole.ended_by, release.id), (Some(2), 2));
+}

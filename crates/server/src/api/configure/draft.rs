@@ -137,6 +137,9 @@ impl State {
                 check_base(&rows)?;
                 let writes =
                     self.writes.with(&rows, write).with_file(write, file.undoes == Undoes::Everything);
+                let has_new_zone =
+                    next.in_force.zone_keys.keys().any(|it| !self.in_force.zone_keys.contains_key(it));
+                let writes = if has_new_zone { writes.without_routers_from_hubs() } else { writes };
                 (Self { writes, ..next }, summary)
             }
             &Wish::Edit { ref edit, may_blank, by_hub } => {
