@@ -57,6 +57,11 @@ impl Log {
         Some(self.records.get(number.checked_sub(self.first)? as usize)?.0)
     }
 
+    /// The first record of that time or later.
+    pub fn first_since(&self, time: Ms) -> u64 {
+        self.first + self.records.partition_point(|&(at, _)| at < time) as u64
+    }
+
     pub fn bytes(&self, numbers: Range<u64>) -> &[u8] {
         let [from, until] = [numbers.start, numbers.end].map(|it| (self.offset(it) - self.dropped) as usize);
         &self.bytes[from..until]

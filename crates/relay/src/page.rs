@@ -88,6 +88,22 @@ impl Ack {
         self.ranges.last().map_or(self.below, |last| last.end)
     }
 
+    /// The share of these records, and of any later ones up to its end, that the owner has. A full ack tells only of the
+    /// newest.
+    pub fn share_of(&self, numbers: Range<u64>) -> f32 {
+        let told_from =
+            self.ranges.first().filter(|_| self.ranges.len() >= MOST_RANGES).map_or(0, |it| it.start);
+        let (start, end) = (numbers.start.max(told_from), numbers.end.max(self.end()));
+        let held = std::iter::once(0..self.below).chain(self.ranges.iter().cloned());
+        let count: u64 = held.map(|it| it.end.saturating_sub(it.start.max(start))).sum();
+        if start < end { count as f32 / (end - start) as f32 } else { 1.0 }
+    }
+
+    /// An outage leaves only one hole.
+    pub fn shows_heavy_loss(&self) -> bool {
+        self.ranges.len() > 1 && !self.is_busy && self.share_of(self.below..self.below) < 0.5
+    }
+
     /// The newest run of records before `end` that the owner lacks.
     pub fn last_lacked(&self, end: u64) -> Option<Range<u64>> {
         let before = self.ranges.partition_point(|it| it.start < end);

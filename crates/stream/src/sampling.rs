@@ -80,6 +80,12 @@ static POLICIES: [ClassPolicy; Class::ALL.len()] = {
     policies
 };
 
+/// Whether calm traffic has so much of the class that its samples are thinned even for a host.
+#[inline]
+pub fn is_common(class: Class) -> bool {
+    POLICIES[class as usize].thinning[Breadth::Host as usize].most_factor > 1.0
+}
+
 /// How one key's samples are thinned and counted.
 #[derive(Clone, Copy, Debug)]
 pub struct SamplingPolicy {

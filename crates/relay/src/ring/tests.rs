@@ -1,6 +1,9 @@
+use floodwatch_model::names::VantageId;
 use floodwatch_stream::time::mono;
 
 use super::*;
+use crate::recall::{Recall, Recalled};
+use crate::{Sender, SenderSettings};
 
 const CELL: CellId = CellId([1; 8]);
 const OTHER: CellId = CellId([2; 8]);
@@ -164,4 +167,21 @@ fn time_before_the_first_owner_is_unweighed_until_it_is_recalled() {
     machine.run(1);
     machine.restart(1);
     assert_eq!(ages(&machine), [None; 2]);
+}
+
+#[test]
+fn a_recall_is_also_given_the_page_that_is_still_filling() {
+    let Machine { mut ring, now, .. } = Machine::new(ORIGIN);
+    let settings =
+        SenderSettings { routers: vec![VantageId(1)], owners: 1, pages_per_s: 100.0, boot: 1, seed: 1 };
+    let (mut sender, mut dates) = (Sender::new(now.mono, settings), Vec::new());
+    for at in (100..=1600).step_by(100) {
+        sender.take(mono(at), &mut Default::default(), |at, page| ring.push(CELL, at, page));
+    }
+    let recall = Recall { time: now.wall..UnixMs(ORIGIN + 3000), cursor: 0 };
+    sender.on_recall(0, postcard::to_slice(&recall, &mut [0; 64]).unwrap()).unwrap();
+    sender.answer_recalls(mono(1600), &mut ring, CELL, |_, answer| {
+        dates.push(postcard::take_from_bytes::<Recalled>(answer).unwrap().0.date.0 - ORIGIN)
+    });
+    assert_eq!(dates, [1100, 1600, 3000]);
 }

@@ -11,7 +11,8 @@ use floodwatch_stream::time::{LONG_AGO, Ms, millis};
 
 use crate::record::{self, Quality, Stretch};
 
-const REACH_BACK_MS: Ms = 4000;
+/// Under heavy loss a mark arrives only every few seconds. Samples whose time none reaches would make rates too high.
+const REACH_BACK_MS: Ms = 12_000;
 const PERIODS_MS: Range<Ms> = 100..800;
 /// So many of a router's stretches can end in one period. The rest are merged, which bounds what a liar's marks take.
 const MOST_CHANGES: u8 = 2;

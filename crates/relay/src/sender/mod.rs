@@ -5,7 +5,10 @@
 mod marks;
 mod recurrence;
 mod repeats;
+mod shedding;
+mod spool;
 mod thinning;
+mod writer;
 
 use std::ops::{ControlFlow, Range, RangeInclusive};
 use std::time::Duration;
@@ -14,18 +17,16 @@ use floodwatch_model::ids::CellId;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::Mono;
 use floodwatch_model::wire::{DropReason, MAX_BODY};
-use floodwatch_stream::time::{LONG_AGO, Ms, millis, mono};
-use floodwatch_stream::{Event, Playback, Stream, Summary, Survivor, Told};
+use floodwatch_stream::time::{LONG_AGO, Ms, millis};
+use floodwatch_stream::{Playback, Stream};
 
-use self::marks::Marks;
-use self::recurrence::Recurrence;
 use self::repeats::Repeats;
-use self::thinning::Thinner;
+use self::writer::Writer;
 use crate::bucket::Bucket;
 use crate::log::Log;
 use crate::page::{self, Ack, Head};
 use crate::recall::Recall;
-use crate::{QUIET_SUMMARY_MS, REPEAT_FOR_MS, Ring, SPOOL_AFTER_MS, record};
+use crate::{REPEAT_FOR_MS, Ring, record};
 
 /// The part of the budget that new records may take. The rest drains a burst, and fills holes.
 const NEW_SHARE: f64 = 0.75;
@@ -89,29 +90,16 @@ pub struct Sender {
     playback: Playback,
     writer: Writer,
     budget: Bucket,
+    bytes_per_s: f64,
     repeats: Repeats,
     /// Each owner's last question, until it is answered.
     recalls: Vec<Option<Recall>>,
-    /// The first record that has never been sent, and the first that has not been spooled.
+    /// The first record that has never been sent.
     unsent: u64,
-    unspooled: u64,
     /// When it last sent all that it had.
     emptied_at: Ms,
     /// The owners of the page in hand.
     recipients: Vec<usize>,
-}
-
-/// Turns events into records.
-struct Writer {
-    routers: Vec<VantageId>,
-    /// For each router, when its last delivery was written, and the packets of those that were left out since.
-    untold: Vec<(Ms, f32)>,
-    recurrence: Recurrence,
-    thinner: Thinner,
-    marks: Marks,
-    log: Log,
-    kept: Vec<Survivor>,
-    statistics: Statistics,
 }
 
 impl Sender {
@@ -119,26 +107,17 @@ impl Sender {
         now: Mono,
         SenderSettings { routers, owners, pages_per_s, boot, seed }: SenderSettings,
     ) -> Self {
-        let bytes_per_s = pages_per_s * page::ROOM as f64;
-        let writer = Writer {
-            untold: vec![(LONG_AGO, 0.0); routers.len()],
-            recurrence: Recurrence::new(seed),
-            thinner: Thinner::new(NEW_SHARE * bytes_per_s, routers.len(), seed),
-            marks: Marks::new(NEW_SHARE * bytes_per_s, routers.len()),
-            log: Log::new(crate::log_bytes(pages_per_s)),
-            kept: Vec::new(),
-            statistics: Statistics::default(),
-            routers,
-        };
+        let (bytes_per_s, log) = (pages_per_s * page::ROOM as f64, Log::new(crate::log_bytes(pages_per_s)));
+        let writer = Writer::new(routers, NEW_SHARE * bytes_per_s, log, boot, seed);
         Self {
             boot,
             playback: Playback::new(now),
             writer,
             budget: Bucket::of_datagrams(pages_per_s),
+            bytes_per_s,
             repeats: Repeats::new(owners),
             recalls: vec![None; owners],
             unsent: 0,
-            unspooled: 0,
             emptied_at: LONG_AGO,
             recipients: Vec::new(),
         }
@@ -171,52 +150,28 @@ impl Sender {
         self.playback.take(stream);
         loop {
             let (writer, before) = (&mut self.writer, millis(self.playback.clock()));
-            writer.thinner.begin_turn(self.playback.clock());
+            writer.records.thinner.begin_turn(self.playback.clock());
             self.playback.turn(now, false, |clock, told, samples, _| {
-                writer.write(millis(told.at.min(clock)).max(before), told, samples)
+                writer.write(millis(told.at.min(clock)).max(before), told, samples, &mut spool)
             });
             let clock = millis(self.playback.clock());
-            let Writer { marks, routers, log, thinner, statistics, .. } = writer;
-            marks.poll(clock, routers, |record| keep(clock, record, log, thinner, statistics));
-            self.spool(clock, &mut spool);
-            self.writer.log.forget_before(clock - REPEAT_FOR_MS);
+            writer.poll(clock, &mut spool);
+            writer.records.log.forget_before(clock - REPEAT_FOR_MS);
             if !self.playback.is_behind() {
                 return;
             }
         }
     }
 
-    fn spool(&mut self, clock: Ms, spool: &mut impl FnMut(Mono, &[u8])) {
-        let log = &self.writer.log;
-        self.unspooled = self.unspooled.max(log.numbers().start);
-        while let Some(oldest) = log.time_of(self.unspooled) {
-            let mut numbers = self.unspooled..log.end_within(self.unspooled, page::ROOM);
-            if numbers.end == log.numbers().end && clock < oldest + SPOOL_AFTER_MS {
-                return;
-            }
-            // A replay relies on a page holding no more time than that, and the clock may have jumped.
-            let times =
-                numbers.clone().map_while(|it| log.time_of(it).filter(|&at| at <= oldest + SPOOL_AFTER_MS));
-            let (count, newest) = times.fold((0, oldest), |(count, newest), at| (count + 1, newest.max(at)));
-            numbers.end = numbers.start + count;
-            let head = Head { boot: self.boot, sent_at: newest as u64, first: numbers.start, held_before: 0 };
-            let (body, end) = (&mut [0; MAX_BODY], numbers.end);
-            let len = head.write(log.bytes(numbers), body);
-            spool(mono(newest), &body[..len]);
-            self.unspooled = end;
-        }
-    }
-
     /// Tells the owners that the ring has pages of that age which none of them has weighed.
     pub fn tell_of_unweighed(&mut self, age: Duration) {
-        let (at, Writer { log, thinner, statistics, .. }) = (millis(self.playback.clock()), &mut self.writer);
-        let age_ms = age.as_millis().try_into().unwrap_or(u32::MAX);
-        record::write_unweighed(at, age_ms, |record| keep(at, record, log, thinner, statistics));
+        let (at, age_ms) = (millis(self.playback.clock()), age.as_millis().try_into().unwrap_or(u32::MAX));
+        record::write_unweighed(at, age_ms, |record| self.writer.records.log.push(at, record));
     }
 
     /// Spools the records that wait for their page to fill. Call it before the sender is dropped.
     pub fn flush(&mut self, mut spool: impl FnMut(Mono, &[u8])) {
-        self.spool(Ms::MAX, &mut spool);
+        self.writer.records.spool.flush(&mut spool);
     }
 
     /// Takes the body of an ack from the owner with that place. `on_flooded` is given the places of the cold links that
@@ -236,6 +191,9 @@ impl Sender {
             place(*run.start())..self.writer.routers.partition_point(|it| it <= run.end())
         };
         ack.flooded.iter().flat_map(places).for_each(on_flooded);
+        if ack.shows_heavy_loss() {
+            self.writer.shedding.on_heavy_loss();
+        }
         self.repeats.on_ack(owner, ack);
         Ok(())
     }
@@ -263,7 +221,10 @@ impl Sender {
         let mut most_sent = 0;
         for (owner, recall) in self.recalls.iter_mut().enumerate().filter(|_| room > 0) {
             let (Some(recall), mut sent) = (recall.take(), 0) else { continue };
-            _ = recall.answer(now, ring, cell, |answer| {
+            let flush = |ring: &mut Ring| {
+                self.writer.records.spool.flush(&mut |at, page: &[u8]| ring.push(cell, at, page))
+            };
+            _ = recall.answer(now, (ring, cell), flush, |answer| {
                 send(owner, answer);
                 sent += 1;
                 if sent < room { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
@@ -271,35 +232,41 @@ impl Sender {
             most_sent = most_sent.max(sent);
         }
         self.budget.spend_many(most_sent, now);
-        self.writer.statistics.recalled_pages += u64::from(most_sent);
+        self.writer.records.statistics.recalled_pages += u64::from(most_sent);
     }
 
     /// Sends what is due, as far as the budget allows. Call it after each [`Self::take`].
     pub fn poll(&mut self, now: Mono, mut send: impl FnMut(Outgoing)) {
-        self.writer.log.forget_before(millis(now) - REPEAT_FOR_MS);
-        self.unsent = self.unsent.max(self.writer.log.numbers().start);
+        self.writer.records.log.forget_before(millis(now) - REPEAT_FOR_MS);
+        self.unsent = self.unsent.max(self.writer.records.log.numbers().start);
         while let Some(numbers) = self.next_new(now) {
             self.recipients.extend(self.repeats.wanted());
             self.unsent = numbers.end;
-            if self.unsent == self.writer.log.numbers().end {
+            if self.unsent == self.writer.records.log.numbers().end {
                 self.emptied_at = millis(now);
             }
             let is_urgent = self.writer.recurrence.take();
             self.transmit(now, numbers, is_urgent, &mut send);
         }
-        self.repeats.begin_turn(millis(now), &self.writer.log, self.unsent);
+        self.repeats.begin_turn(millis(now), &self.writer.records.log, self.unsent);
+        let Writer { shedding, records, .. } = &mut self.writer;
+        shedding.poll(millis(now), || {
+            let room_bytes = self.bytes_per_s as f32 * 1e-3 * REPEAT_FOR_MS as f32;
+            let held_bytes = records.log.bytes(records.log.numbers()).len();
+            (self.repeats.best_share(millis(now), &records.log), room_bytes / held_bytes as f32)
+        });
         // What repeats leave is more than new pages wait for, so they delay none.
         while self.budget.has_more_than(self.budget.size() * 5 / 8, now)
-            && let Some(numbers) = self.repeats.next(&self.writer.log, &mut self.recipients)
+            && let Some(numbers) = self.repeats.next(&self.writer.records.log, &mut self.recipients)
         {
-            self.writer.statistics.repeated_pages += 1;
+            self.writer.records.statistics.repeated_pages += 1;
             self.transmit(now, numbers, false, &mut send);
         }
     }
 
     /// Half of the burst is kept for full pages.
     fn next_new(&self, now: Mono) -> Option<Range<u64>> {
-        let log = &self.writer.log;
+        let log = &self.writer.records.log;
         let end = log.end_within(self.unsent, page::ROOM);
         let is_due = match end < log.numbers().end {
             true => self.budget.has_more_than(0, now),
@@ -315,54 +282,17 @@ impl Sender {
     }
 
     fn transmit(&mut self, now: Mono, numbers: Range<u64>, is_urgent: bool, send: &mut impl FnMut(Outgoing)) {
-        let (log, first, body) = (&self.writer.log, numbers.start, &mut [0; MAX_BODY]);
+        let (log, first, body) = (&self.writer.records.log, numbers.start, &mut [0; MAX_BODY]);
         let held_before = (first - log.numbers().start) as u32;
         let head = Head { boot: self.boot, sent_at: millis(now) as u64, first, held_before };
         let len = head.write(log.bytes(numbers), body);
         send(Outgoing { owners: &self.recipients, body: &body[..len], is_urgent });
         self.recipients.clear();
         self.budget.spend(now);
-        self.writer.statistics.pages += 1;
+        self.writer.records.statistics.pages += 1;
     }
 
     pub fn statistics(&self) -> Statistics {
-        self.writer.statistics
+        self.writer.records.statistics
     }
-}
-
-impl Writer {
-    #[inline]
-    fn write(&mut self, at: Ms, Told { router, event, .. }: Told, samples: &[Survivor]) {
-        let Self { log, thinner, statistics, kept, recurrence, .. } = self;
-        match event {
-            Event::Delivery { summary, is_link_cold } => {
-                kept.clear();
-                kept.extend_from_slice(samples);
-                let (offered, factor) = (kept.len(), thinner.thin(router, kept));
-                recurrence.note(kept);
-                statistics.samples += kept.len() as u64;
-                statistics.thinned += (offered - kept.len()) as u64;
-                let (told_at, untold_packets) = &mut self.untold[router];
-                *untold_packets += summary.packets;
-                if !kept.is_empty() || at >= *told_at + QUIET_SUMMARY_MS {
-                    let summary =
-                        Summary { packets: std::mem::take(untold_packets), ..summary.coarser(factor) };
-                    *told_at = at;
-                    let emit = |record: &[u8]| keep(at, record, log, thinner, statistics);
-                    record::write_delivery(at, self.routers[router], summary, is_link_cold, kept, emit);
-                }
-            }
-            Event::Coverage(coverage) => self.marks.on_coverage(router, coverage),
-            Event::Grown => {
-                record::write_grown(at, self.routers[router], |it| keep(at, it, log, thinner, statistics))
-            }
-        }
-    }
-}
-
-#[inline]
-fn keep(at: Ms, record: &[u8], log: &mut Log, thinner: &mut Thinner, statistics: &mut Statistics) {
-    log.push(at, record);
-    thinner.on_written(record.len());
-    statistics.record_bytes += record.len() as u64;
 }

@@ -104,6 +104,13 @@ impl Repeats {
         }
     }
 
+    /// The largest share of the records that should have arrived by now which any owner has acknowledged.
+    pub fn best_share(&self, now: Ms, log: &Log) -> f32 {
+        let overdue = log.numbers().start..log.first_since(now - OVERDUE_MS);
+        let wanted = self.owners.iter().filter(|owner| owner.is_wanted);
+        wanted.map(|owner| owner.ack.share_of(overdue.clone())).reduce(f32::max).unwrap_or(1.0)
+    }
+
     fn are_all_behind(&self, now: Ms) -> bool {
         self.owners.iter().all(|owner| !owner.is_wanted || now < owner.behind_until)
     }

@@ -7,6 +7,7 @@ use floodwatch_relay::GuardFilter;
 use floodwatch_stream::Survivor;
 use floodwatch_stream::listing::Listed;
 use proptest::prelude::*;
+use rand::Rng as _;
 
 use crate::path::*;
 
@@ -92,6 +93,31 @@ fn spare_budget_makes_up_for_any_loss_that_it_can() {
 }
 
 #[test]
+fn under_heavy_loss_more_arrives_of_a_destination_that_recurs_and_all_rates_stay_true() {
+    let mut path = Path::new(1, 1, 10.0);
+    path.ends[0].loss = 0.9;
+    path.run(1_000_000, |rng, _| vec![syn(if rng.random_bool(0.02) { 7 } else { rng.random() })]);
+    let time = 100_000..990_000;
+    let heard_ms = path.heard_ms(0, time.clone());
+    assert!(heard_ms > 0.3 * 890_000.0, "{heard_ms}");
+    let share = |is_host| {
+        path.packets(time.clone(), |_, to| (to == 7) == is_host) / (heard_ms / 5.0) / f64::from(WEIGHT)
+    };
+    assert_near(share(true), 0.02, 0.1);
+    assert_near(share(false), 0.98, 0.1);
+}
+
+#[test]
+fn an_outage_sheds_nothing() {
+    let mut path = Path::new(1, 1, 10.0);
+    for loss in [0.0, 1.0, 0.0] {
+        path.ends[0].loss = loss;
+        path.run(10_000, steady);
+    }
+    assert!(path.samples.iter().all(|(.., it)| it.packets() == WEIGHT as f32));
+}
+
+#[test]
 fn repeats_feed_no_overload() {
     let repeats_in_10_s = |prepare: fn(&mut Path)| {
         let mut path = Path::new(1, 1, 2000.0);
@@ -117,7 +143,8 @@ fn what_is_given_up_is_not_heard_so_rates_stay_true() {
     for loss in [0.6, 0.9, 0.97] {
         let mut path = Path::new(8, 1, 60.0);
         path.ends[0].loss = loss;
-        path.run(120_000, steady);
+        // One host recurs, so no sample is shed, and only the holes can make the rate wrong.
+        path.run(120_000, |rng, _| vec![Sample { source: rng.random::<u32>().into(), ..syn(7) }]);
         let (time, heard_ms) = (5000..110_000, path.heard_ms(3, 5000..110_000));
         assert!(heard_ms < 100_000.0);
         assert_near(path.packets(time, |router, _| router == 3) / heard_ms, f64::from(WEIGHT) / 5.0, 0.05);

@@ -10,6 +10,7 @@ mod cuts;
 mod edits;
 mod ends;
 mod failovers;
+mod heavy_loss;
 mod liars;
 mod limits;
 mod maintenance;
