@@ -51,4 +51,6 @@ A link with no normal must not learn a flood, and only a tracker knows the victi
 
 Splitting the budget into fixed shares would have cut the copies of link news under heavy loss from about 25 to 8, with 1,000 lone vantages (reckoned). One bucket for both would let repeats keep it half empty. So the relay has its own, at the whole spare rate, and each page of news or runs is charged to it too.
 
-A dead or slow owner first made each sender repeat at its whole budget: overloaded judges in the rig were sent 209,031 pages where forwarding sent 17,253. An owner that is behind now gets only its holes if another keeps up, four sweeps a second after 10 s of silence, and none while its pages wait in its queue.
+A dead or slow owner first made each sender repeat at its whole budget: overloaded judges in the rig were sent 209,031 pages where forwarding sent 17,253. Now an owner gets no repeats while its pages wait in its queue, or while its judge's notes come and its acks do not. One that has been silent for 10 s gets four sweeps a second, and after a minute none if another keeps up.
+
+The first cure also spared a lossy owner, if another kept up. That owner then heard so little that it held an attack open for 4 s too long.

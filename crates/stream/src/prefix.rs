@@ -98,6 +98,12 @@ impl Prefix {
         lengths.into_iter().rfind(|&length| length > self.length)
     }
 
+    /// The /24 of an address, or in IPv6 the /48.
+    #[inline]
+    pub fn narrow_block(address: u128) -> Self {
+        Self::new(address, if Self::host(address).is_v4() { 120 } else { 48 })
+    }
+
     /// The /16 in which it begins, or in IPv6 the /32.
     #[inline]
     pub fn widest_block(self) -> Self {

@@ -179,7 +179,7 @@ impl Collector {
             }
             self.ring().on_true_time(now);
             _ = cell.with_sender(judge, |sender, owner| {
-                sender.set_is_owner(owner, !note.owns_nothing);
+                sender.on_note(owner, !note.owns_nothing);
                 Ok(())
             });
             let mut feeds = cell.feeds.lock();

@@ -129,9 +129,9 @@ impl Sender {
         self.recalls = vec![None; owners];
     }
 
-    /// A judge that says that it owns nothing of this stream is sent none of it.
-    pub fn set_is_owner(&mut self, owner: usize, is_owner: bool) {
-        self.repeats.set_is_wanted(owner, is_owner);
+    /// The judge with that place has sent a note. If it owns nothing of this stream, it is sent none of it.
+    pub fn on_note(&mut self, owner: usize, is_owner: bool) {
+        self.repeats.on_note(owner, is_owner);
     }
 
     /// So many other pages have gone to the owners within the same budget. Those go first, since they are few.

@@ -1,12 +1,11 @@
 //! Which records the spare budget sends again.
 //!
 //! While acks come, only the holes that they show are filled, so a clean path carries each record once. An owner that has
-//! lacked a record for longer than any round trip is *behind*: it is deaf or under heavy loss, and so are its acks. If all
-//! owners are behind, everything that they have not acknowledged is repeated. Either way the newest go first, since those
-//! name a flood.
+//! lacked a record for longer than any round trip is *behind*: it is deaf or under heavy loss, and so are its acks. Then
+//! all that it has not acknowledged is repeated. Either way the newest go first, since those name a flood.
 //!
-//! Repeats must not feed an overload. So an owner that is behind gets few if another keeps up or if it has long been
-//! silent, and one that says that it is busy gets none.
+//! Repeats must not feed an overload. So an owner that is busy gets none. One that is silent gets few, and in the end none
+//! if another keeps up.
 
 use std::ops::Range;
 
@@ -23,6 +22,10 @@ const OVERDUE_MS: Ms = 700;
 const LONGEST_SWEEP_MS: Ms = 250;
 /// With 95% lost each way, a budget that has room for more than those few gets an ack far more often.
 const LONG_SILENCE_MS: Ms = 10_000;
+/// No such loss keeps it silent for this long.
+const GONE_AFTER_MS: Ms = 60_000;
+/// Acks are at least as frequent as notes, so no loss is likely to let so many notes through and no ack.
+const NOTES_FOR_BUSY: u8 = 3;
 
 pub struct Repeats {
     owners: Vec<Owner>,
@@ -36,8 +39,9 @@ struct Owner {
     ack: Ack,
     /// Whether an ack has come since its last sweep.
     has_news: bool,
-    /// The first turn after its last ack, or with none, its first turn.
+    /// The first turn after its last ack or note, or with none, its first turn.
     heard_at: Option<Ms>,
+    notes_since_ack: u8,
     behind_until: Ms,
     is_wanted: bool,
     /// What it gets of the present sweep, and when it last had a part in one.
@@ -58,6 +62,7 @@ impl Repeats {
             ack: Ack::default(),
             has_news: false,
             heard_at: None,
+            notes_since_ack: 0,
             behind_until: LONG_AGO,
             is_wanted: true,
             part: Part::Nothing,
@@ -66,8 +71,10 @@ impl Repeats {
         Self { owners: vec![owner; owners], swept_from: 0, swept_at: LONG_AGO }
     }
 
-    pub fn set_is_wanted(&mut self, owner: usize, is_wanted: bool) {
-        self.owners[owner].is_wanted = is_wanted;
+    pub fn on_note(&mut self, owner: usize, is_wanted: bool) {
+        let owner = &mut self.owners[owner];
+        (owner.is_wanted, owner.heard_at) = (is_wanted, None);
+        owner.notes_since_ack = owner.notes_since_ack.saturating_add(1);
     }
 
     /// The places of those that are sent anything.
@@ -77,7 +84,7 @@ impl Repeats {
 
     pub fn on_ack(&mut self, owner: usize, ack: Ack) {
         let owner = &mut self.owners[owner];
-        (owner.ack, owner.has_news, owner.heard_at) = (ack, true, None);
+        (owner.ack, owner.has_news, owner.heard_at, owner.notes_since_ack) = (ack, true, None, 0);
     }
 
     /// `unsent` is the first record that has never been sent.
@@ -117,7 +124,8 @@ impl Repeats {
 
     /// Whether a new page should be filled up with the records before it.
     pub fn is_blind(&self, now: Ms) -> bool {
-        self.are_all_behind(now) && !self.owners.iter().all(|owner| !owner.is_wanted || owner.ack.is_busy)
+        let are_all_behind = self.are_all_behind(now);
+        self.owners.iter().any(|owner| owner.is_lossy(now, are_all_behind))
     }
 
     /// The records of the next page. `owners` is given the places of those that lack some of them.
@@ -142,15 +150,29 @@ impl Repeats {
 }
 
 impl Owner {
+    fn is_silent(&self, now: Ms) -> bool {
+        self.heard_at.is_some_and(|at| now >= at + LONG_SILENCE_MS)
+    }
+
+    /// Its last ack says so, or its judge answers while it does not.
+    fn is_busy(&self, now: Ms) -> bool {
+        (self.ack.is_busy || self.notes_since_ack >= NOTES_FOR_BUSY) && !self.is_silent(now)
+    }
+
+    /// Whether it may lack all that it has not acknowledged, and more pages would help it.
+    fn is_lossy(&self, now: Ms, are_all_behind: bool) -> bool {
+        self.is_wanted
+            && now < self.behind_until
+            && !self.is_busy(now)
+            && (are_all_behind || self.heard_at.is_none_or(|at| now < at + GONE_AFTER_MS))
+    }
+
     fn next_part(&self, now: Ms, are_all_behind: bool) -> Part {
-        let has_rested = now >= self.swept_at + LONGEST_SWEEP_MS;
-        let is_silent = self.heard_at.is_some_and(|at| now >= at + LONG_SILENCE_MS);
-        let has_new_holes = self.has_news && !self.ack.ranges.is_empty();
-        if !self.is_wanted || self.ack.is_busy && !is_silent {
-            Part::Nothing
-        } else if are_all_behind && (has_rested || !is_silent) {
+        if self.is_lossy(now, are_all_behind)
+            && (!self.is_silent(now) || now >= self.swept_at + LONGEST_SWEEP_MS)
+        {
             Part::Unacknowledged
-        } else if has_new_holes && (has_rested || now >= self.behind_until) {
+        } else if self.is_wanted && !self.is_busy(now) && self.has_news && !self.ack.ranges.is_empty() {
             Part::Holes
         } else {
             Part::Nothing

@@ -98,7 +98,7 @@ impl Shedding {
     /// Says whether its destination recurs.
     fn count(&mut self, sample: &Survivor) -> bool {
         let (host, class) = (Prefix::host(sample.destination()), sample.entry.class);
-        let narrow = Prefix::new(host.first(), if host.is_v4() { 120 } else { 48 });
+        let narrow = Prefix::narrow_block(host.first());
         let least = if is_common(class) { RECURRING_COMMON } else { RECURRING_RARE };
         let keys = [host, narrow, host.widest_block()].into_iter().zip(least);
         // Downloads flood no block, and would keep most of a calm router's samples.

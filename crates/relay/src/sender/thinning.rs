@@ -112,7 +112,7 @@ impl Thinner {
         };
         samples.retain_mut(|sample| {
             let host = Prefix::host(sample.destination());
-            let narrow = Prefix::new(host.first(), if host.is_v4() { 120 } else { 48 });
+            let narrow = Prefix::narrow_block(host.first());
             for (level, key) in [host, narrow, host.widest_block()].into_iter().enumerate() {
                 let digest = digester.of(key);
                 let count = counts.loudest[level][digest as usize % SLOTS].vote((digest >> 32) as u32);

@@ -122,7 +122,7 @@ fn repeats_feed_no_overload() {
     let repeats_in_10_s = |prepare: fn(&mut Path)| {
         let mut path = Path::new(1, 1, 2000.0);
         prepare(&mut path);
-        path.run(11_000, steady);
+        path.run(61_000, steady);
         let before = path.ends[0].sender.statistics().repeated_pages;
         path.run(10_000, steady);
         path.ends[0].sender.statistics().repeated_pages - before
@@ -134,6 +134,11 @@ fn repeats_feed_no_overload() {
         path.queue_ms = 300;
     };
     assert_eq!(repeats_in_10_s(when_busy), 0);
+    let when_only_its_judge_answers = |path: &mut Path| {
+        path.ends[0].loss = 1.0;
+        path.has_notes = true;
+    };
+    assert_eq!(repeats_in_10_s(when_only_its_judge_answers), 0);
     let in_an_outage = repeats_in_10_s(|path| path.ends[0].loss = 1.0);
     assert!((40..600).contains(&in_an_outage), "{in_an_outage}");
 }

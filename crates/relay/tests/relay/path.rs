@@ -56,6 +56,8 @@ pub struct Path {
     pub waited_ms: Ms,
     /// For how long each page seems to have waited in the owner's socket.
     pub queue_ms: Ms,
+    /// Whether the owner's judge sends notes, none of which is lost.
+    pub has_notes: bool,
 }
 
 pub fn vantages(routers: usize) -> Vec<VantageId> {
@@ -93,6 +95,7 @@ impl Path {
             offered: Vec::new(),
             waited_ms: 0,
             queue_ms: 0,
+            has_notes: false,
         }
     }
 
@@ -139,6 +142,7 @@ impl Path {
         }
         self.offered.extend(stream.iter().flat_map(|(_, samples)| samples).filter(|_| twin == 0));
         filter.iter_mut().for_each(|it| it.copy(&std::mem::take(&mut stream), &mut stream));
+        (self.has_notes && self.now % 250 == 0).then(|| sender.on_note(0, true));
         sender.take(mono(own), &mut stream, |_, _| {});
         sender.poll(mono(own), |Outgoing { body: page, owners, .. }| {
             if owners.contains(&0) && !self.rng.random_bool(*loss) {

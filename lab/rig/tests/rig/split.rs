@@ -237,12 +237,18 @@ pub fn large_cell(routers: usize, layout: Layout) -> Scene {
 }
 
 #[test]
-#[ignore = "it fails since the switch to the relay"]
 fn the_collectors_of_a_large_cell_name_a_flood_together_while_its_liars_hide_it() {
-    for (layout, victim) in [(Layout::Split, HOST), (Layout::Scattered, "10.1.2.0/24")] {
+    let play = |layout, victim| {
         let traffic = flood(Vector::Syn, victim, 2e7).through(100..400).during(21.0..23.0);
-        let outcome = large_cell(400, layout).with(traffic).run();
-        outcome.assert_one(victim, 21.0..21.151, 25.0..26.0);
+        large_cell(400, layout).with(traffic).run()
+    };
+    // A collector that hears the whole cell needs 160 ms for this carpet too. The relay may add two of the rig's steps.
+    let by_twins = play(Layout::Twins, "10.1.2.0/24").attacks()[0].shown.start.min(21.16);
+    for (layout, victim, by_s) in
+        [(Layout::Split, HOST, 21.151), (Layout::Scattered, "10.1.2.0/24", by_twins + 0.011)]
+    {
+        let outcome = play(layout, victim);
+        outcome.assert_one(victim, 21.0..by_s, 25.0..26.0);
         assert_peak(&outcome, 2e7, 0.25);
     }
 }
