@@ -44,7 +44,7 @@ SYN floods through 16 routers with f = 1, after 30 s of learning. Each cell has 
 | lone, relayed, 1,000 | 18%, 5.7 s | 98%, 3.06 s | 100%, 0.34 s |
 | lone, relayed, 10,000 | 0% | **8%**, 8.8 s | 100%, 1.61 s |
 
-**The known cost is worse than the model said.** It gave busy split collectors 20% at 10 samples a second, and calm ones and lone vantages 100%. Its rule named every flood of 3 samples a second, where the real tracker names 18% after 30 s of learning. With a large fleet's budget a record is sent only a few times, so at 95% loss a flood of 10 arrives as one of 3 or fewer. Forwarding was not measured at those budgets. Repeating first the samples whose destination recurs has not been tried, and would need pages that are not one run of numbers.
+**The known cost is worse than the model said.** It gave busy split collectors 20% at 10 samples a second, and calm ones and lone vantages 100%. Its rule named every flood of 3 samples a second, where the real tracker names 18% after 30 s of learning. With a large fleet's budget a record is sent only a few times, so at 95% loss a flood of 10 arrives as one of 3 or fewer. Forwarding was not measured at those budgets. [Repeating more of the samples whose destination recurs](repeats-under-heavy-loss.md) was built later.
 
 ## What a sample costs
 
@@ -85,7 +85,7 @@ The tracker is less repeatable than was assumed. Among twins, a carpet's peak be
 | For whom | One series of pages for all owners, sealed once. | A dead owner makes its senders use their spare budget towards it for as long as it is dead. No back-off was built: at 95% loss, a lone vantage of 10,000 gets an ack only every 40 s. |
 | Order | Samples pass at once, and only marks wait for holes. | In order, 95% loss would delay every alarm by 3 s. |
 | What a hole means | Its time is unheard for all of that sender's routers, shifted by each one's lag. Rates stay within 5% at 60 to 97% loss. | Counters for each router are exact, but level routers could not share a mark. |
-| Watermarks | Rounded down to 100 ms, and reaching 4 s back. Routers with equal stretches share a record: 1,000 level ones take under 400 bytes a second. | One for each router and tick is 300 bytes a second each. Ends are shown up to 0.2 s later than behind twins. |
+| Watermarks | Rounded down to 100 ms, and reaching 12 s back. Routers with equal stretches share a record: 1,000 level ones take under 400 bytes a second. | One for each router and tick is 300 bytes a second each. Ends are shown up to 0.2 s later than behind twins. |
 | A prefix's own limits | They travel with the samples whose weight they change. | If the owner looked them up, an edit would make downloads weigh up to 16 times too much until both ends had it. |
 | Counts for thinning | A majority vote in each of 128 slots, for each router. It never counts a key too high. | In a count-min sketch, a spray raises every counter, and thins the thin flood. Counts shared among routers let a liar thin the honest samples of a victim. |
 | Twins | One is read, and the other's last 3.5 s are kept. A sample waited 175 ms at most for the change. | Letting the first to deliver win each slot of time needs no buffer. But it favours the twin whose dice kept more, so it inflates rates. |
