@@ -70,7 +70,7 @@ A restart lost it, and the narrow prefixes of a range ended in mid-flood. The ha
 
 Such a carpet needed twice its floor, since each router's seven busiest hosts were a quarter of its few samples. A host is now left out only if it has three times an even share, beyond chance. 65,000 SYNs a second on a /24 are named, where 85,000 were needed. The seven neighbours of the busy host still have no name. They have 3% of the flood, and must triple their area.
 
-A warm tracker also named a /24 in four pieces around a service, although its carpet was several times that service's SYNs. The quiet half needs ten samples, and the whole some thirty, so the half won by a few hundredths of a second. A quiet part now waits for up to half a second while its block has six times its usual samples since the part began.
+A warm tracker also named a /24 in four pieces around a service, although its carpet was several times that service's SYNs. The quiet half needs ten samples, and the whole some thirty, so the half won by a few hundredths of a second. A quiet part now waits for up to half a second while its block has six times its usual samples since the part began. Of 60 such carpets at five rates, 55 are named whole, where 31 were.
 
 ## A walk that stays in pieces
 

@@ -327,12 +327,13 @@ fn widely_spread_traffic_hides_no_narrow_carpet() {
 }
 
 #[test]
-fn a_carpet_that_far_outgrows_a_busy_host_in_it_is_not_named_in_pieces() {
-    let (hosts, carpets) = (prefixes(12, "2.9"), prefixes(12, "2.0/24"));
-    let traffic =
-        hosts.iter().zip(&carpets).flat_map(|(host, to)| [service(Role::Web, host, 3e5), syn(to, 4e5)]);
-    for scene in scenes(34.0) {
-        run(&scene.sampling(0..8, 2048).checked_every(999), traffic.clone())
-            .assert_victims(carpets.iter().map(String::as_str));
+fn a_carpet_that_far_outgrows_the_busy_hosts_in_it_is_seldom_named_in_pieces() {
+    let (hosts, carpets) = (prefixes(12, "2.0/28"), prefixes(12, "2.0/24"));
+    let traffic = hosts.iter().zip(&carpets).zip(0..).flat_map(|((hosts, to), place)| {
+        [service(Role::Web, hosts, 2e6), syn(to, 1.5e6).during(36.5 + 0.07 * f64::from(place)..41.0)]
+    });
+    for scene in scenes(41.0) {
+        let outcome = run(&scene.sampling(0..8, 2048).checked_every(999), traffic.clone());
+        assert!(carpets.iter().filter(|it| outcome.victims().contains(&net(it))).count() >= 10, "{outcome}");
     }
 }
