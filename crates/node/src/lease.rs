@@ -35,6 +35,8 @@ pub(crate) struct Grounds {
     /// and of that which is in its present one.
     waiting_since: Option<Mono>,
     in_round_since: Option<Mono>,
+    /// Since when every cell has been calm.
+    calm_since: Option<Mono>,
 }
 
 impl Grounds {
@@ -62,6 +64,7 @@ impl Grounds {
 
     pub(crate) fn tick(&mut self, state: &RegionState, time: Time) {
         self.links.expire(time);
+        self.calm_since = self.links.calm_lease(time).ok().map(|_| self.calm_since.unwrap_or(time.mono));
         if state.key_of(None).is_none() {
             self.links.forget_hits();
         }
@@ -112,7 +115,9 @@ impl Grounds {
                 None => calm.map_err(explain)?,
             }
         } else if self.owed_since().is_some() {
-            let grace = self.recording_grace(time, in_touch_since);
+            // The grace only carries a clear on. Calm that returns together with a flood must not bring one back.
+            let was_calm = self.calm_since.is_some_and(|since| Some(since) < self.owed_since());
+            let grace = self.recording_grace(time, in_touch_since).filter(|_| was_calm);
             calm.ok().min(grace).filter(|&until| until > time.latest).ok_or(Reason::AlarmPending)?
         } else {
             calm.map_err(explain)?

@@ -143,3 +143,17 @@ fn paused_senders_do_not_learn_a_flood_that_is_too_old_for_their_live_pages() {
         assert!((attack.peak.pps as f64 / pps - 1.0).abs() < 0.12, "{outcome}");
     }
 }
+
+/// Its owners have missed the onset, so its attack waits a moment for better word.
+#[test]
+fn a_flood_that_began_in_a_silence_never_reads_clear_after_it() {
+    for (layout, seed) in [Layout::Lone, Layout::Split, Layout::Twins]
+        .into_iter()
+        .flat_map(|it| [1, 2, 3].map(|seed| (it, seed)))
+    {
+        let back_s = 35.0 + 0.017 * seed as f64;
+        let scene = Scene::new(38.0).layout(layout).seed(seed).with(crate::split::narrow_flood());
+        let outcome = scene.fault(29.0..back_s, Fault::Silence(0..8)).run();
+        assert_eq!(outcome.clear_s(31.2..38.0), 0.0, "{outcome}");
+    }
+}
