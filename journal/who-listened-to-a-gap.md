@@ -29,6 +29,10 @@ Two mistakes on the way, each found by the sweep:
 
 An owner that had not been listening has also missed the onset. Its run now waits up to 200 ms for its twin's, as late word does. On real processes, a collector that woke just as the quorum returned had parted floods that way.
 
+That wait showed a false clear of 0.09 s in relayed cells. A region may read clear for half a second after a flood is heard of, so that no onset blinks unknown. But that also held where the region had been unknown, and its links' calm came back together with the flood. A collector's calm waits for the ledger's alarm, and an owner's in a judge did not. The grace now needs calm from before the flood was heard of.
+
+The fold's rules for a judge that found a flood only afterwards went with forwarding. They were for a returning judge that was sent a few merged samples. An owner now gets all or says how few, and the rule above covers it.
+
 ## Last sights
 
 With each size, a tracker tells its outbox how long the run has lasted. The file notes when a flood goes missing, with its last sight, and when it goes on again. A restored run that was going on is dated half a second before the last frame, or at most a second after the newest sight of any run if the trackers had stood still.

@@ -81,14 +81,9 @@ pub(super) fn sure_last_sight(held: &HeldRun, senders: &Senders) -> UnixMs {
     }
 }
 
-pub(super) fn is_forwarded(run: &Run) -> bool {
-    matches!(run.id.by.owner, Owner::Judge(_)) && run.victim.is_some()
-}
-
-/// Whether a judge confirmed the run only well after that time. One that has been away is sent some of the samples that
-/// it missed. It may take so few for a thin flood, and then needs many seconds of calm to see an end.
-pub(super) fn is_found_after(run: &Run, time: UnixMs) -> bool {
-    is_forwarded(run) && !run.is_slow && time + DATING_ERROR < run.confirmed_at
+/// Whether its owner found it in the samples that senders had kept for a gap. Each such replay is a series of its own.
+pub(super) fn is_replayed(run: &Run) -> bool {
+    matches!(run.id.by.owner, Owner::Judge(_)) && run.id.series().1 > 0
 }
 
 impl Extent {
@@ -115,12 +110,6 @@ impl Extent {
         // A tracker that answers a handover was given the baseline, so it is as warm as the run.
         let may_end =
             |other: &Run| run.is_cold() || !other.is_cold() || matches!(other.state, RunState::Absent { .. });
-        if run.is_active()
-            && is_found_after(run, run.last_seen_at)
-            && let Some(calm) = first_calm(run, all, run.last_seen_at + DATING_ERROR, may_end)
-        {
-            return over(run.last_seen_at, calm.until);
-        }
         let speaks_for_it = |other: &Run| other.is_group_calm || senders.may_yet_object_for(held).is_none();
         let calm = first_calm(run, all, likely_until + CALM_MARGIN, |it| may_end(it) && speaks_for_it(it));
         // An owner that heard calm after it, for whichever vector, was listening. So no silence joins it to later floods.
@@ -149,10 +138,6 @@ impl Extent {
                 let presumed =
                     calm.map(|calm| calm.until).into_iter().chain(closes_at).fold(presumed, UnixMs::min);
                 unfinished(sure_until, presumed.max(sure_until + JOIN_WITHIN), standing)
-            }
-            // A judge tells the end of its silence only roughly, and a tape may show the flood until then.
-            (None, Some(calm)) if is_forwarded(run) && !run.is_active() => {
-                over(likely_until, calm.until.min(silence_until))
             }
             (None, Some(calm)) => over(
                 calm.from.clamp(likely_until - DATING_ERROR, likely_until),

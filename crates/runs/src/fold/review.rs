@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use floodwatch_model::attack::{Basis, SILENCE_HOLDS};
 use floodwatch_model::ids::GroupId;
-use floodwatch_model::run::{Period, Run, RunId, RunState};
+use floodwatch_model::run::{Owner, Period, Run, RunId, RunState};
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, TICK, UnixMs};
 use floodwatch_record::folded::{Admission, HeldRun, Listener, Position, Progress, Victim};
 use floodwatch_record::{Begin, Profile};
@@ -17,8 +17,7 @@ use serde::Serialize;
 
 use super::informed::{better_calm, outweighed_until};
 use super::leg::{
-    CALM_MARGIN, Extent, JOIN_WITHIN, LONGEST_CALM, Standing, is_forwarded, is_found_after, needs_handover,
-    sure_last_sight,
+    CALM_MARGIN, Extent, JOIN_WITHIN, LONGEST_CALM, Standing, is_replayed, needs_handover, sure_last_sight,
 };
 use super::lulls::{LONGEST_LULL, Lulls, has_missed_its_onset, listener, longest_lull};
 use super::nesting::Recorded;
@@ -33,7 +32,8 @@ const FRESH_FOR: Duration = CALM_BEFORE_CLEAR;
 /// How long late word of an end waits for that of the other owners, who come back at about the same time. Each
 /// has then repeated all of its batches twice.
 const GATHER_FOR: Duration = REPEAT_AFTER.saturating_mul(2);
-const GATHER_TAPES_FOR: Duration = Duration::from_secs(3);
+/// The same for a replay, which begins only when a server has a quorum.
+const GATHER_REPLAYS_FOR: Duration = Duration::from_secs(3);
 /// How long a flood on whole links waits for a victim that may explain it.
 const EXPLAINED_WITHIN: Duration = Duration::from_secs(1);
 /// How long late word of a flood that goes on waits for theirs, which may show that it began earlier.
@@ -287,8 +287,7 @@ impl<'a> Review<'a> {
         } else if matches!(extent.standing, Standing::Followed { .. }) {
             // Its owner will either close it, or show that the flood has outlasted the ended attack. A judge
             // that still sees a flood finds no calm, so nothing else need hold a clear back for it.
-            let may_go_on = self.victim.is_some() && !is_found_after(&held.run, held.run.last_seen_at);
-            if may_go_on { self.await_evidence() } else { self.review_in(REVIEW_EVERY) }
+            if self.victim.is_some() { self.await_evidence() } else { self.review_in(REVIEW_EVERY) }
         }
     }
 
@@ -300,9 +299,8 @@ impl<'a> Review<'a> {
 
     /// No timer runs while the members' clocks disagree, so no alarm waits then.
     fn has_heard_onsets(&mut self, stretch: &Stretch) -> bool {
-        // A judge has waited for its senders' tapes already.
-        let is_played = |run: &Run| is_forwarded(run) && !run.is_active();
-        let is_late = |run: &Run| run.confirmed_at + FRESH_FOR < self.now.at && !is_played(run);
+        // A replay has waited for all senders already.
+        let is_late = |run: &Run| run.confirmed_at + FRESH_FOR < self.now.at && !is_replayed(run);
         // An owner that has just woken or started dates a flood by that. Its twin may know better.
         let is_known = |run: &Run| !is_late(run) && !has_missed_its_onset(run);
         stretch.runs.iter().all(|&place| is_known(&self.runs[place].run))
@@ -402,15 +400,18 @@ impl<'a> Review<'a> {
         due_at + LEASE >= self.now.at || self.wait_for(wait)
     }
 
-    /// Senders deliver their tapes only to a server with a quorum. Those may show calm in a silence that joins two runs.
+    /// A replay of the senders' rings may show calm in a silence that joins two of a judge's runs.
     fn gathering_for(&self, stretch: &Stretch) -> Duration {
         let mut until = stretch.extent.flooded.from;
         let has_silence = stretch.runs.iter().any(|&place| {
             let (flooded, before) = (self.extent(place).flooded, until);
             until = until.max(flooded.until);
-            is_forwarded(&self.runs[place].run) && before + JOIN_WITHIN < flooded.from
+            let run = &self.runs[place].run;
+            matches!(run.id.by.owner, Owner::Judge(_))
+                && run.victim.is_some()
+                && before + JOIN_WITHIN < flooded.from
         });
-        if has_silence { GATHER_TAPES_FOR } else { GATHER_FOR }
+        if has_silence { GATHER_REPLAYS_FOR } else { GATHER_FOR }
     }
 
     fn open(&mut self, stretch: &Stretch) {

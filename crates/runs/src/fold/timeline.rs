@@ -10,7 +10,7 @@ use floodwatch_model::time::{TICK, UnixMs};
 use floodwatch_record::Span;
 use floodwatch_record::folded::{EndedAttack, HeldRun};
 
-use super::leg::{Extent, JOIN_WITHIN, Standing, end_error, is_found_after};
+use super::leg::{Extent, JOIN_WITHIN, Standing, end_error};
 use super::lulls::Lulls;
 use crate::DATING_ERROR;
 
@@ -134,16 +134,10 @@ impl Timeline {
                         Extent::over(Period { from, until: period.from }, period.from, UnixMs(0)),
                     );
                 }
-                // A run that was found in the calm after an attack counts again only from a later sight.
-                let is_echo = !calm.is_zero()
-                    && is_found_after(run, period.until)
-                    && self.ended.iter().any(|own| own.period == period);
-                if (if is_echo { run.last_seen_at } else { extent.sure_until })
-                    <= period.until + end_error(run)
-                {
+                if extent.sure_until <= period.until + end_error(run) {
                     return false;
                 }
-                extent.flooded.from = if is_echo { run.last_seen_at.min(until) } else { period.until };
+                extent.flooded.from = period.until;
                 start_error = error_at(period.until).max(JOIN_WITHIN);
                 if let Some(back_at) = lulls.back_after(cover.calm()).filter(|_| !calm.is_zero()) {
                     if extent.sure_until < back_at {

@@ -452,40 +452,6 @@ fn a_run_that_is_dated_back_into_an_earlier_pulse_makes_no_attack_of_the_gap() {
     assert_eq!(bench.dates(victim), [(0, Some(3000)), (6500, None)]);
 }
 
-/// It is told of the flood before or after the attack's end, and keeps its run open into the next pulse.
-#[test]
-fn a_judge_that_finds_a_flood_only_afterwards_delays_no_end_or_clear_and_dates_no_later_attack() {
-    for (found_ms, is_alone) in [(4500, false), (5500, false), (5500, true)] {
-        let (mut bench, victim) = (Bench::new(), "10.0.0.1/32");
-        let first = bench.begin(0, 0, victim, 1000);
-        let echo = Run {
-            first_seen_at: date(2000),
-            last_seen_at: date(3000),
-            confirmed_at: date(found_ms),
-            end_delay_ms: 9000,
-            ..bench.draft(JUDGE, 0, victim, 10)
-        };
-        for now_ms in [4500, 5000, 5500] {
-            bench.until(now_ms);
-            match now_ms {
-                5000 => bench.close(&first),
-                _ if now_ms == found_ms => _ = bench.put(echo.clone()),
-                _ => {}
-            }
-        }
-        bench.until(6000);
-        assert_eq!((bench.dates(victim), bench.ledger.folds().waiting()), (vec![(0, Some(3000))], 0));
-        bench.until(9000);
-        if !is_alone {
-            bench.begin(0, 0, victim, 1000);
-        }
-        bench.until(9500);
-        bench.put(Run { last_seen_at: date(9500), sizes: first.sizes, ..echo });
-        bench.until(12_000);
-        assert_eq!(bench.dates(victim), [(0, Some(3000)), (if is_alone { 9500 } else { 9000 }, None)]);
-    }
-}
-
 /// 200 hosts a second get a flood of 1 s.
 #[test]
 fn a_campaign_explains_its_flood_on_whole_links_however_many_of_its_attacks_have_ended() {
