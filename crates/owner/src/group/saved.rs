@@ -17,6 +17,8 @@ use super::{Group, SourceName};
 use crate::groups::redate;
 
 const SAVE_EVERY: Duration = Duration::from_secs(5);
+/// Each router's first baselines are saved soon. A restart without them would learn a flood that has just begun.
+const SAVE_WHILE_COLD_EVERY: Duration = Duration::from_secs(1);
 /// About a millisecond.
 const SLICES_IN_A_TURN: usize = 4;
 /// A shorter gap is replayed even if another owner has heard it, since that one may have heard it badly.
@@ -67,8 +69,8 @@ impl Saved {
 #[derive(Default)]
 pub(super) struct Saver {
     due: Mono,
-    /// Whether the tracker was nearly warm, and warm, when the last copy began.
-    warmth: (bool, bool),
+    /// Whether the tracker was warm when the last copy began.
+    is_warm: bool,
     /// With where it goes on.
     copy: Option<(Snapshot, Option<Cursor>)>,
     latest: Option<Saved>,
@@ -82,10 +84,8 @@ impl Saver {
     }
 
     fn copy(&mut self, now: Mono, tracker: &Tracker) -> Option<(Snapshot, bool)> {
-        // Its first baselines are saved at once, and again as soon as a replay can use them.
-        let warmth = (tracker.is_nearly_warm(), tracker.is_warm());
-        if self.copy.is_none() && (now >= self.due || warmth != self.warmth) {
-            self.warmth = warmth;
+        if self.copy.is_none() && now >= self.due {
+            self.is_warm = tracker.is_warm();
             self.copy = Some(tracker.begin_snapshot());
         }
         let (snapshot, next) = self.copy.as_mut()?;
@@ -93,8 +93,8 @@ impl Saver {
             *next = next.and_then(|first| tracker.continue_snapshot(snapshot, first));
         }
         let (snapshot, _) = self.copy.take_if(|(_, next)| next.is_none())?;
-        self.due = now + SAVE_EVERY;
-        Some((snapshot, self.warmth.1))
+        self.due = now + if self.is_warm { SAVE_EVERY } else { SAVE_WHILE_COLD_EVERY };
+        Some((snapshot, self.is_warm))
     }
 }
 

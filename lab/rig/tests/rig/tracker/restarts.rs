@@ -205,12 +205,13 @@ fn after_an_early_restart(scene: Scene, from_s: f64, at_s: f64) -> Outcome {
 }
 
 #[test]
-#[ignore = "it fails since the switch to the relay"]
 fn a_restart_just_before_a_first_start_is_warm_keeps_what_was_known_to_be_quiet() {
     for scene in layouts(60.0) {
         for (from_s, at_s) in [(13.0, 15.5), (13.0, 17.0), (13.0, 14.0), (13.0, 10.5), (8.0, 12.0)] {
             let named_s = from_s..f64::max(from_s, at_s) + 2.0;
-            after_an_early_restart(scene.clone(), from_s, at_s).assert_one(HOST, named_s, 52.0..53.0);
+            // A relayed cell's tracker is in the server.
+            let scene = scene.clone().fault(at_s..at_s + 0.3, Fault::Kill(Servers(0..1)));
+            after_an_early_restart(scene, from_s, at_s).assert_one(HOST, named_s, 52.0..53.0);
         }
     }
 }
