@@ -14,19 +14,23 @@ use crate::world::World;
 /// The calm that a tracker must have seen before it can tell every kind of flood from a service.
 pub(crate) const PAST: Duration = Duration::from_secs(20);
 
-/// With no disk, a ring holds a sixteenth of its size. That is some minutes of a router's samples.
-const RING_BYTES_EACH: u64 = 4 << 20;
+/// With no disk, a ring holds a sixteenth of its size. That is some minutes of its samples.
+pub(crate) fn ring_bytes(cell: &CellPlan) -> u64 {
+    (4 << 20) * cell.routers.len() as u64
+}
 
 pub(crate) struct Common<'a> {
     pub world: &'a World,
     pub topology: &'a Topology,
     pub secret: &'a FleetSecret,
     pub budget: Budget,
+    /// False while the past is played, which no owner should recall.
+    pub has_rings: bool,
 }
 
 impl<'a> Common<'a> {
     pub fn new(world: &'a World, topology: &'a Topology, secret: &'a FleetSecret) -> Self {
-        Self { world, topology, secret, budget: topology.budget() }
+        Self { world, topology, secret, budget: topology.budget(), has_rings: true }
     }
 
     pub fn plan(&self, key: SenderKey, cell: CellPlan) -> Plan {
@@ -37,7 +41,7 @@ impl<'a> Common<'a> {
             tolerance: self.topology.tolerance(),
             prefixes: self.topology.prefixes().clone(),
             tunnel_ends: Arc::default(),
-            ring_bytes: Some(RING_BYTES_EACH * cell.routers.len() as u64),
+            ring_bytes: Some(if self.has_rings { ring_bytes(&cell) } else { 0 }),
             threads: Default::default(),
             cells: vec![cell],
             lockstep_seed: None,

@@ -93,8 +93,8 @@ impl Crew {
         self.stations.iter_mut().for_each(Station::weigh_apart);
     }
 
-    pub fn set_budget(&mut self, time: UnixMs, budget: Budget) {
-        self.stations.iter_mut().for_each(|station| station.set_budget(time, budget));
+    pub fn end_past(&mut self, time: UnixMs, budget: Budget) {
+        self.stations.iter_mut().for_each(|station| station.end_past(time, budget));
     }
 
     /// Plays the slots that end at `time`. The servers have had the cell's pages for as long as it was `heard`.

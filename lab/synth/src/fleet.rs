@@ -68,13 +68,14 @@ impl Fleet {
         clock: impl Fn() -> UnixMs,
     ) -> Self {
         // Nobody hears their past, so they write as few pages of it as they can.
-        let common = Common { budget: Budget::from(0), ..Common::new(world, topology, secret) };
+        let common =
+            Common { budget: Budget::from(0), has_rings: false, ..Common::new(world, topology, secret) };
         let mut fleet = Self::of(&common, vantages, clock() - PAST);
         while fleet.next <= clock() {
             fleet.heard_from = fleet.next;
             fleet.step(fleet.next, |_| {});
         }
-        fleet.crews.iter_mut().for_each(|crew| crew.set_budget(fleet.next, topology.budget()));
+        fleet.crews.iter_mut().for_each(|crew| crew.end_past(fleet.next, topology.budget()));
         fleet
     }
 

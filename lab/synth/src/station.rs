@@ -14,7 +14,7 @@ use floodwatch_model::wire::budget::Budget;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use crate::common::{Common, Datagram, true_clocks};
+use crate::common::{Common, Datagram, ring_bytes, true_clocks};
 use crate::draw::{Purpose, stream};
 use crate::feed::{self, Feed, Slot};
 use crate::layout::Seats;
@@ -160,8 +160,8 @@ impl Station {
         }
     }
 
-    pub fn set_budget(&mut self, time: UnixMs, budget: Budget) {
-        self.plan.budget = budget;
+    pub fn end_past(&mut self, time: UnixMs, budget: Budget) {
+        (self.plan.budget, self.plan.ring_bytes) = (budget, Some(ring_bytes(&self.plan.cells[0])));
         self.senders.revise(self.clocks.at(time).mono, &self.plan);
     }
 

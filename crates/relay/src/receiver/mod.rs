@@ -12,6 +12,8 @@ mod losses;
 mod router;
 mod succession;
 
+use std::collections::BTreeMap;
+
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::Mono;
 use floodwatch_model::wire::DropReason;
@@ -51,6 +53,8 @@ pub struct Receiver {
     routers: Vec<Router>,
     /// In the same order.
     vantages: Vec<VantageId>,
+    /// Each set of senders that hear the same routers, with the number of those.
+    teams: Vec<(Vec<usize>, usize)>,
     liars: usize,
     output: Output,
     gaps: Gaps,
@@ -91,8 +95,13 @@ impl Receiver {
             feeds.iter().enumerate().for_each(|(place, feed)| group[feed.router].twins.push((sender, place)));
             Inflow::new(feeds, source.pages_per_s)
         };
+        let (inflows, mut teams) = (sources.iter().enumerate().map(&mut inflow).collect(), BTreeMap::new());
+        for router in &group {
+            *teams.entry(Vec::from_iter(router.twins.iter().map(|&(sender, _)| sender))).or_default() += 1;
+        }
         Self {
-            inflows: sources.iter().enumerate().map(&mut inflow).collect(),
+            inflows,
+            teams: teams.into_iter().collect(),
             routers: group,
             vantages: routers.to_vec(),
             liars,
@@ -367,11 +376,16 @@ impl Receiver {
 
     /// Until when more routers than may lie have been heard. An alarm's lease counts from it.
     pub fn heard_until(&self) -> Mono {
-        let newest = |router: &Router| router.twins.iter().map(|it| self.inflows[it.0].heard_until).max();
-        mono(
-            floodwatch_rule::trim::honest_most(self.routers.iter().filter_map(newest), self.liars)
-                .unwrap_or(0),
-        )
+        let newest = |(senders, routers): &(Vec<usize>, usize)| {
+            Some((senders.iter().map(|&it| self.inflows[it].heard_until).max()?, *routers))
+        };
+        let (mut teams, mut heard) = (Vec::from_iter(self.teams.iter().filter_map(newest)), 0);
+        teams.sort_unstable();
+        let is_over = |&(_, routers): &(Ms, usize)| {
+            heard += routers;
+            heard > self.liars
+        };
+        mono(teams.into_iter().rfind(is_over).map_or(0, |(until, _)| until))
     }
 }
 

@@ -4,10 +4,9 @@
 //! *surplus*, which is expected of that router alone. So a liar poisons only its own evidence, and a service through
 //! one router is still no rise there. At most f routers gain a surplus in a slot at once.
 
-use std::collections::BTreeMap;
-
 use floodwatch_model::shape::Class;
 use floodwatch_rule::trim::honest_most;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::areas::Grid;
@@ -56,17 +55,17 @@ impl Slot {
 }
 
 #[derive(Clone, Default)]
-pub struct Surpluses(pub BTreeMap<(RouterIndex, Slot), Level>);
+pub struct Surpluses(pub FxHashMap<(RouterIndex, Slot), Level>);
 
 impl Surpluses {
     /// The most that the router usually has in the slot.
     pub fn of(&self, router: RouterIndex, slot: Slot) -> f32 {
-        self.sum(router, slot, slot)
+        self.sum(router, [slot], slot.grid().map_or(Slot::AnyLength, Slot::AnyArea))
     }
 
     /// The same in a part of a block.
     pub fn pps_in(&self, router: RouterIndex, grid: Grid, block: Prefix, part: Prefix) -> f32 {
-        self.sum(router, Slot::of_area(grid, block, part.first()), Slot::of_area(grid, block, part.last()))
+        self.sum(router, grid.areas_of(block, part).map(|area| Slot::Area(grid, area)), Slot::AnyArea(grid))
     }
 
     /// Whether the sample's area is busy at its own router.
@@ -74,10 +73,9 @@ impl Surpluses {
         self.of(entry.router, Slot::of_area(grid, block, entry.destination)) >= SELDOM_PER_S * entry.weight
     }
 
-    fn sum(&self, router: RouterIndex, first: Slot, last: Slot) -> f32 {
-        let of_any = self.0.get(&(router, first.grid().map_or(Slot::AnyLength, Slot::AnyArea)));
-        let levels = self.0.range((router, first)..=(router, last)).map(|(_, level)| level);
-        levels.chain(of_any).fold(0.0, |sum, level| sum + level.usual())
+    fn sum(&self, router: RouterIndex, slots: impl IntoIterator<Item = Slot>, any: Slot) -> f32 {
+        let levels = slots.into_iter().chain([any]).filter_map(|slot| self.0.get(&(router, slot)));
+        levels.fold(0.0, |sum, level| sum + level.usual())
     }
 
     pub fn level(&mut self, router: RouterIndex, slot: Slot) -> &mut Level {

@@ -59,7 +59,9 @@ impl Baseline {
         let most_pps = selector.classes.iter().map(|class| key.most_pps_in(selector.victim, class, routers));
         let share =
             if selector.victim == key.prefix { 1.0 } else { (most_pps.sum::<f32>() / usual_pps).min(1.0) };
-        let surplus_pps = |router| key.surplus_pps_in(selector.victim, selector.classes.iter(), router);
+        let surplus_pps = |router| {
+            selector.classes.iter().map(|it| key.surplus_pps_in(selector.victim, it)(router)).sum::<f32>()
+        };
         Self {
             rows: recent
                 .rows

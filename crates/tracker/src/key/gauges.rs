@@ -8,7 +8,7 @@ use floodwatch_model::shape::{CLASSES, Class, Size};
 
 use super::router_table::RouterTable;
 use crate::baseline::Baselines;
-use crate::baseline::areas::{AREAS, AreaSet};
+use crate::baseline::areas::{AREAS, AreaSet, Grid};
 use crate::baseline::surplus::Surpluses;
 use crate::intake::Entry;
 use crate::prefix::Prefix;
@@ -207,6 +207,15 @@ impl Gauges {
         };
         let grids = self.grids.iter().filter(move |it| it.quiet.grid.class == class);
         grids.filter_map(risen).filter(|areas| areas.count() > 0)
+    }
+
+    /// The baseline of each area that has a gauge of its own, and zero for the others.
+    pub fn busy_areas_pps(&self, grid: Grid) -> [f32; AREAS] {
+        let own = self.grids.iter().find(|it| it.quiet.grid == grid);
+        let pps = |area| {
+            own.filter(|it| !it.quiet.has_area(area))?.of_each.as_ref().map(|each| each[area].baseline_pps)
+        };
+        std::array::from_fn(|area| pps(area).unwrap_or(0.0))
     }
 
     fn set_areas(&mut self, block: Prefix, baselines: &Baselines, routers: &Routers, policy: SamplingPolicy) {

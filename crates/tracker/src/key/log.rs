@@ -6,6 +6,9 @@ use crate::room::MemoryQuota;
 use crate::routers::RouterIndex;
 use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms, PROMPT_MS};
 
+/// A log with so many prompt samples counts them by router. Liars alone can fill one, and it is then weighed often.
+const LONG_LOG: usize = 4096;
+
 /// Both lists are in the order of arrival.
 #[derive(Default)]
 #[repr(C)]
@@ -13,6 +16,29 @@ pub struct Log {
     /// These are also in the order of time, to within [`PROMPT_MS`].
     prompt: Ring,
     late: Option<Box<Ring>>,
+    /// None unless the log is long.
+    counts: Option<Box<RouterCounts>>,
+}
+
+#[derive(Default)]
+struct RouterCounts {
+    samples: Vec<u32>,
+    /// How many have any.
+    routers: usize,
+}
+
+impl RouterCounts {
+    fn add(&mut self, router: RouterIndex) {
+        let place = usize::from(router);
+        self.samples.resize(self.samples.len().max(place + 1), 0);
+        self.routers += usize::from(self.samples[place] == 0);
+        self.samples[place] += 1;
+    }
+
+    fn remove(&mut self, router: RouterIndex) {
+        self.samples[usize::from(router)] -= 1;
+        self.routers -= usize::from(self.samples[usize::from(router)] == 0);
+    }
 }
 
 impl Log {
@@ -31,7 +57,26 @@ impl Log {
     pub fn push(&mut self, entry: Entry, is_late: bool, room: &mut MemoryQuota) {
         room.hold_entry(entry.router);
         let ring = if is_late { self.late.get_or_insert_default() } else { &mut self.prompt };
-        ring.insert(ring.len(), entry);
+        ring.push(entry);
+        if self.prompt.len() >= LONG_LOG {
+            self.count(entry.router);
+        }
+    }
+
+    fn count(&mut self, router: RouterIndex) {
+        match &mut self.counts {
+            Some(counts) => counts.add(router),
+            None => {
+                let mut counts = Box::<RouterCounts>::default();
+                self.iter().for_each(|entry| counts.add(entry.router));
+                self.counts = Some(counts);
+            }
+        }
+    }
+
+    /// How many routers have samples in it. None unless it is long.
+    pub fn routers(&self) -> Option<usize> {
+        self.counts.as_ref().map(|counts| counts.routers)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Entry> + Clone {
@@ -83,9 +128,14 @@ impl Log {
 
     /// Looks at so many of the first prompt samples, and at all late ones.
     fn take_among(&mut self, prompt: usize, room: &mut MemoryQuota, mut take: impl FnMut(&Entry) -> bool) {
-        let mut take = |entry: &Entry| take(entry).then(|| room.release_entry(entry.router)).is_some();
+        let mut release = |router| {
+            room.release_entry(router);
+            self.counts.iter_mut().for_each(|counts| counts.remove(router));
+        };
+        let mut take = |entry: &Entry| take(entry).then(|| release(entry.router)).is_some();
         self.prompt.take(prompt, &mut take);
         self.late.iter_mut().for_each(|late| late.take(late.len(), &mut take));
         self.late.take_if(|late| late.is_empty());
+        self.counts.take_if(|_| self.prompt.len() < LONG_LOG);
     }
 }

@@ -202,16 +202,10 @@ impl Key {
         (shared + pps / row.level.usual().max(1.0)).min(1.0)
     }
 
-    /// What one router has of some classes in a part of a block, beyond [`Self::most_pps_in`].
-    pub fn surplus_pps_in(
-        &self,
-        part: Prefix,
-        classes: impl Iterator<Item = Class>,
-        router: RouterIndex,
-    ) -> f32 {
-        let Baselines { areas, surpluses, .. } = &self.baselines;
-        let grids = classes.map(|class| areas.most_pps(self.prefix, part, class).1);
-        grids.map(|grid| surpluses.pps_in(router, grid, self.prefix, part)).sum()
+    /// Gives what a router has of a class in a part of a block, beyond [`Self::most_pps_in`].
+    pub fn surplus_pps_in(&self, part: Prefix, class: Class) -> impl Fn(RouterIndex) -> f32 {
+        let (_, grid) = self.baselines.areas.most_pps(self.prefix, part, class);
+        move |router| self.baselines.surpluses.pps_in(router, grid, self.prefix, part)
     }
 
     /// The most packets a second of a class that a part of a block usually has.
@@ -235,7 +229,7 @@ impl Key {
                 self.gauges.baseline_per_s(class) * self.policy().thinned(class, routers.typical_weight);
             let share = if most_pps > 0.0 { (most_pps / sure_pps).min(1.0) } else { 0.0 };
             for Row { router, level, .. } in baselines.rows.iter_mut().filter(|row| row.class == class) {
-                let surplus_pps = self.surplus_pps_in(part, [class].into_iter(), *router);
+                let surplus_pps = self.surplus_pps_in(part, class)(*router);
                 *level = level.times((share + surplus_pps / level.usual().max(1.0)).min(1.0));
                 for grid in Grid::all(class, part).filter(|_| surplus_pps > 0.0) {
                     *baselines.surpluses.level(*router, Slot::AnyArea(grid)) = Level::standing(surplus_pps);

@@ -65,7 +65,7 @@ impl Ring {
     }
 
     #[inline]
-    pub fn insert(&mut self, place: usize, entry: Entry) {
+    pub fn push(&mut self, entry: Entry) {
         let Entry { span_ms, lead_ms, router, length, source, source_port, destination_port, .. } = entry;
         let [_, _, network @ ..] = entry.destination.to_le_bytes();
         if self.is_empty() {
@@ -73,7 +73,7 @@ impl Ring {
         }
         if network != self.network || self.networks.is_some() {
             let so_far = || Box::new(vec![self.network; self.packed.len()].into());
-            insert(self.networks.get_or_insert_with(so_far), place, network);
+            push(self.networks.get_or_insert_with(so_far), network);
         }
         let (at, host) = (entry.at as u32, entry.destination as u16);
         let weight_and_class = entry.weight.to_bits() & !CLASS_MASK | entry.class as u32;
@@ -89,7 +89,7 @@ impl Ring {
             source_port,
             destination_port,
         };
-        insert(&mut self.packed, place, packed);
+        push(&mut self.packed, packed);
         self.latest_at = self.latest_at.max(entry.at);
     }
 
@@ -131,8 +131,12 @@ impl Ring {
         self.range(0..self.len())
     }
 
+    #[inline]
     pub fn range(&self, places: Range<usize>) -> impl DoubleEndedIterator<Item = Entry> + Clone {
-        places.map(|place| self.get(place))
+        places.map(
+            #[inline(always)]
+            |place| self.get(place),
+        )
     }
 
     /// Takes out those that `take` accepts among the first `count`. The others keep their order.
@@ -152,11 +156,11 @@ impl Ring {
 
 /// A ring comes to touch all of its memory, so it grows by a quarter and does not double.
 #[inline]
-fn insert<T>(ring: &mut VecDeque<T>, place: usize, item: T) {
+fn push<T>(ring: &mut VecDeque<T>, item: T) {
     if ring.len() == ring.capacity() {
         ring.reserve_exact(ring.len() / 4 + (2 * ring.len()).clamp(4, 16));
     }
-    if place == ring.len() { ring.push_back(item) } else { ring.insert(place, item) }
+    ring.push_back(item);
 }
 
 fn remove<T>(ring: &mut VecDeque<T>, places: Range<usize>) {
@@ -182,8 +186,7 @@ fn it_gives_back_what_it_was_given_across_networks_and_a_wrap_of_the_time() {
         destination_port: place + 6,
     };
     let mut ring = Ring::default();
-    (0..100).filter(|&place| place != 50).for_each(|place| ring.insert(ring.len(), entry(place)));
-    ring.insert(50, entry(50));
+    (0..100).for_each(|place| ring.push(entry(place)));
     ring.take(70, |entry| entry.span_ms % 3 == 0);
     let expected = (0..100).filter(|&place| place >= 70 || place % 3 != 0).map(entry);
     assert_eq!(Vec::from_iter(ring.iter()), Vec::from_iter(expected));

@@ -7,6 +7,7 @@ use floodwatch_rule::tiers::{self, Demand, FLOOR};
 use floodwatch_rule::trim::{excess_of_each, trimmed};
 
 use super::Weighing;
+use super::ramps::KnownHalves;
 use super::window::{RouterSamples, Window};
 use crate::baseline::{Row, doubt_per_s};
 use crate::intake::Entry;
@@ -63,6 +64,8 @@ pub struct Evidence<'a> {
     pub shared_credit: f32,
     /// Whether [a constant](Self::with_least_baseline) stands in for all that has been learned.
     pub has_least_baseline: bool,
+    /// Shared by those that differ only in their routers, and are judged with the same trust.
+    pub known_halves: Option<&'a KnownHalves>,
 }
 
 /// How far the routers are trusted.
@@ -85,6 +88,7 @@ impl<'a> Evidence<'a> {
             shared_expected: 0.0,
             shared_credit: 0.0,
             has_least_baseline: false,
+            known_halves: None,
         };
         let share = match sieve.shape() {
             Shape::OneSize(_, length) | Shape::Spray(length) => {
@@ -123,9 +127,14 @@ impl<'a> Evidence<'a> {
                 * self.window.weight_of(self.class(), weighing.routers.typical_weight);
         let share = (most_pps * self.window.seconds() / usual_packets.max(0.0)).min(1.0);
         self.shared_expected = doubt + share * (self.shared_expected - doubt);
-        for router in &mut self.routers {
-            let surplus_in = |&part: &Prefix| key.surplus_pps_in(part, drawn_on.clone(), router.own.index);
-            let surplus = parts.iter().map(surplus_in).sum::<f32>() * self.window.seconds();
+        let surpluses_in =
+            |&part: &Prefix| Vec::from_iter(drawn_on.clone().map(|it| key.surplus_pps_in(part, it)));
+        let surpluses = Vec::from_iter(parts.iter().map(surpluses_in));
+        // No surplus can raise what a router expects.
+        for router in self.routers.iter_mut().filter(|it| it.expected != 0.0) {
+            let of_parts =
+                surpluses.iter().map(|each| each.iter().map(|of| of(router.own.index)).sum::<f32>());
+            let surplus = of_parts.sum::<f32>() * self.window.seconds();
             router.expected = router.expected.min(share * router.expected + surplus / router.weight);
         }
         self
@@ -145,11 +154,11 @@ impl<'a> Evidence<'a> {
             Sorted::Explains(each) if policy.can_flood(entry.class) => entry.weight * each,
             _ => 0.0,
         };
+        let surpluses = Class::ALL.map(|class| key.surplus_pps_in(self.victim, class));
         let of_router = |router: &RouterEvidence| match self.samples_inside(router, explains) {
             0.0 => 0.0,
             samples => {
-                let surplus_pps =
-                    |class| key.surplus_pps_in(self.victim, [class].into_iter(), router.own.index);
+                let surplus_pps = |class: Class| surpluses[class as usize](router.own.index);
                 (samples - usual_packets(&surplus_pps) / router.weight).max(0.0)
             }
         };

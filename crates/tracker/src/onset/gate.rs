@@ -16,7 +16,7 @@ use crate::group::Group;
 use crate::intake::Entry;
 use crate::prefix::Prefix;
 use crate::sampling::floor_seconds;
-use crate::thresholds::{COLD_BLOCK_SHARE, RECENT_MS, RISE};
+use crate::thresholds::{COLD_BLOCK_SHARE, DRAIN_BASELINES, RECENT_MS, RISE};
 use crate::time::{WINDOWS_MS, seconds};
 
 /// One figure for each window, the shortest first.
@@ -51,10 +51,11 @@ impl Totals {
     }
 }
 
-/// The samples of one class in each area of a block whose quiet areas have filled their gauge.
+/// The samples of one class in each area of a block, some of whose areas have filled their gauges.
 struct AreaCounts {
-    quiet: AreaSet,
+    risen: AreaSet,
     samples: ByWindow<[f32; AREAS]>,
+    packets: ByWindow<[f32; AREAS]>,
 }
 
 impl Weighing<'_> {
@@ -64,8 +65,12 @@ impl Weighing<'_> {
         let has_baseline = self.is_warm();
         let (mut totals, mut recent, mut loud) =
             (Totals::default(), ClassSet::default(), LoudSamples::default());
-        let quiet = key.rise.classes.iter().flat_map(|class| key.gauges.risen_areas(now, class));
-        let mut areas = Vec::from_iter(quiet.map(|quiet| AreaCounts { quiet, samples: Default::default() }));
+        let risen = key.rise.classes.iter().flat_map(|class| key.gauges.risen_areas(now, class));
+        let mut areas = Vec::from_iter(risen.map(|risen| AreaCounts {
+            risen,
+            samples: Default::default(),
+            packets: Default::default(),
+        }));
         let indices =
             |group: &Group| Vec::from_iter(group.guarding().iter().filter_map(|&it| routers.index_of(it)));
         let mut guards = Vec::from_iter(terms.groups.iter().map(|group| (indices(group), Totals::default())));
@@ -75,10 +80,11 @@ impl Weighing<'_> {
             for (_, totals) in guards.iter_mut().filter(|(own, _)| own.contains(&entry.router)) {
                 totals.add(band, &entry);
             }
-            for counts in areas.iter_mut().filter(|it| with_tails(it.quiet.grid.class).contains(&entry.class))
+            for counts in areas.iter_mut().filter(|it| with_tails(it.risen.grid.class).contains(&entry.class))
             {
-                counts.samples[band]
-                    [usize::from(counts.quiet.grid.area_of(key.prefix, entry.destination))] += 1.0;
+                let area = usize::from(counts.risen.grid.area_of(key.prefix, entry.destination));
+                counts.samples[band][area] += 1.0;
+                counts.packets[band][area] += entry.weight;
             }
             loud.add(self, &entry, band);
             if age <= RECENT_MS {
@@ -90,7 +96,7 @@ impl Weighing<'_> {
             let all = if key.is_cold_block(routers) { samples(&Class::ALL) } else { 0.0 };
             let (usual_of_loud, length_s) = (loud.usual(window), seconds(WINDOWS_MS[window]));
             let has_risen = |&class: &Class| {
-                let mut own_areas = areas.iter().filter(|it| it.quiet.grid.class == class);
+                let mut own_areas = areas.iter().filter(|it| it.risen.grid.class == class);
                 let doubled = match has_baseline && !own_areas.any(|it| self.could_hold_a_carpet(it, window))
                 {
                     true => 2.0 * key.gauges.baseline_per_s(class) * length_s + usual_of_loud[class as usize],
@@ -117,12 +123,24 @@ impl Weighing<'_> {
         terms.groups.iter().zip(&guards).map(of_group).collect()
     }
 
-    /// A carpet that is lost in its block's baseline lies in one quiet prefix. The baseline there is at least the doubt.
-    fn could_hold_a_carpet(&self, AreaCounts { quiet, samples }: &AreaCounts, window: usize) -> bool {
-        let each = std::array::from_fn(|area| samples[..=window].iter().map(|band| band[area]).sum());
-        let demands = shapes_of(quiet.grid.class).map(Demand::of);
+    /// A carpet that is lost in its block's baseline lies in one prefix of risen areas. The baseline there is at least the
+    /// doubt. One turn's samples fill the gauge of a busy area, so that must also have doubled in the window.
+    fn could_hold_a_carpet(
+        &self,
+        AreaCounts { risen, samples, packets }: &AreaCounts,
+        window: usize,
+    ) -> bool {
+        let sum = |bands: &ByWindow<[f32; AREAS]>, area: usize| {
+            bands[..=window].iter().map(|band| band[area]).sum::<f32>()
+        };
+        let usual_pps = self.key.gauges.busy_areas_pps(risen.grid);
+        let has_doubled = |area: usize| {
+            sum(packets, area) >= DRAIN_BASELINES * usual_pps[area] * seconds(WINDOWS_MS[window])
+        };
+        let each = std::array::from_fn(|area| if has_doubled(area) { sum(samples, area) } else { 0.0 });
+        let demands = shapes_of(risen.grid.class).map(Demand::of);
         let fewest = demands.map(|it| it.for_suspicion().unwrap_or(it).samples).fold(f32::INFINITY, f32::min);
-        quiet.most_in_one_prefix(each) >= fewest.max(RISE * self.doubt_per_s() * seconds(WINDOWS_MS[window]))
+        risen.most_in_one_prefix(each) >= fewest.max(RISE * self.doubt_per_s() * seconds(WINDOWS_MS[window]))
     }
 
     /// Nothing is left of f samples without the f loudest routers, so only the search for unconfirmed floods can use

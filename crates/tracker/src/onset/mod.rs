@@ -143,19 +143,21 @@ impl Weighing<'_> {
             && self.key.claims.iter().all(|claim| claim.is_exclusive() || claim.role != Role::Volume)
     }
 
-    /// Routers that are too few to confirm anything can fill the long windows, but short ones then say all there is.
+    /// Whether its log is long, though its routers are too few to confirm anything.
+    fn is_filled_by_few(&self) -> bool {
+        let are_few = |routers| self.terms.groups.iter().all(|group| routers <= group.liars(self.routers));
+        self.key.log.routers().is_some_and(are_few)
+    }
+
+    /// Few routers can fill the long windows, but short ones then say all there is.
     fn telling_windows(&self, windows: usize) -> usize {
         let log = &self.key.log;
-        if windows <= 2 || log.len() < 4 * PLENTY_SAMPLES || !log.late().is_empty() {
+        if !self.is_filled_by_few() || !log.late().is_empty() {
             return windows;
         }
-        let liars = self.terms.groups.iter().map(|group| group.liars(self.routers)).min().unwrap_or(0);
-        let mut is_showing = vec![false; self.routers.len()];
-        let mut showing =
-            log.iter().filter(|it| !std::mem::replace(&mut is_showing[usize::from(it.router)], true));
         let has_plenty =
-            |&count: &usize| log.since(self.now - WINDOWS_MS[count - 1]).count() >= PLENTY_SAMPLES;
-        if showing.nth(liars).is_some() { windows } else { (2..windows).find(has_plenty).unwrap_or(windows) }
+            |&count: &usize| log.since(self.now - WINDOWS_MS[count - 1]).nth(PLENTY_SAMPLES - 1).is_some();
+        (2..windows).find(has_plenty).unwrap_or(windows)
     }
 
     fn weigh_at(
@@ -168,7 +170,9 @@ impl Weighing<'_> {
     ) {
         let has_ceiling =
             classes != ClassSet::NEVER_LEARNED && self.seeks_volume() && self.terms.listed.has_ceiling();
-        if (classes & self.key.rise.classes).is_empty() && !has_ceiling {
+        if (classes & self.key.rise.classes).is_empty() && !has_ceiling
+            || !self.seeks_unconfirmed && self.is_filled_by_few()
+        {
             return;
         }
         let windows = self.telling_windows(windows);
@@ -278,8 +282,15 @@ fn weigh_unconfirmed(evidence: &Evidence, demand: &Demand, outcome: &mut Outcome
     if outcome.unconfirmed.is_none() {
         outcome.unconfirmed = evidence.describe(0, timing);
     }
+    let known_halves = Some(&Default::default());
     for &router in evidence.routers.iter().filter(|router| router.unexplained() >= demand.samples) {
-        let alone = || Evidence { routers: vec![router], shared_credit: 0.0, apart: Vec::new(), ..*evidence };
+        let alone = || Evidence {
+            routers: vec![router],
+            shared_credit: 0.0,
+            apart: Vec::new(),
+            known_halves,
+            ..*evidence
+        };
         if !outcome.flooded_routers.contains(&router.own.index)
             && alone().judge(Trust { loudest: 0, liars: 0 }, demand).is_flood()
         {

@@ -4,6 +4,8 @@
 //! would depend on each tracker's baseline and schedule, and twins would date it a minute apart. So it is named when
 //! the plain count of a whole longest window passes the floor, which every tracker finds at the same sample.
 
+use std::cell::OnceCell;
+
 use floodwatch_rule::poisson::difference_nats;
 use floodwatch_rule::trim::trimmed;
 use floodwatch_rule::{sieve, tiers};
@@ -17,6 +19,9 @@ use crate::thresholds::{GROWTH_NATS, RISE, SLIGHT_SHARE};
 use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
 
 const HALF_MS: Ms = LONGEST_WINDOW_MS / 2;
+
+/// The counts of each half of the longest window, for a cell and for a guard. Each takes a walk through the whole log.
+pub type KnownHalves = [OnceCell<[f32; 2]>; 2];
 
 impl Evidence<'_> {
     /// Twins that have heard different times differ in their baselines, and in how far they doubt them. So slight
@@ -92,6 +97,11 @@ impl Evidence<'_> {
 
     /// Its samples in each half of the longest window, the newer first.
     fn halves(&self, group: &Group, loudest: usize) -> [f32; 2] {
+        let count = || self.count_halves(group, loudest);
+        self.known_halves.map_or_else(count, |known| *known[usize::from(group.is_guard())].get_or_init(count))
+    }
+
+    fn count_halves(&self, group: &Group, loudest: usize) -> [f32; 2] {
         let Window { of: weighing, ends_at, .. } = *self.window;
         let mut counts = vec![[0.0; 2]; weighing.routers.len()];
         for entry in weighing.key.log.since(ends_at - LONGEST_WINDOW_MS) {

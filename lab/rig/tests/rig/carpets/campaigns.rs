@@ -27,8 +27,7 @@ fn scattered_networks_are_each_named_and_the_block_around_them_is_not() {
         ("2001:db8:100::/40", 48, 41, 3e6),
     ];
     for (block, length, count, pps) in campaigns {
-        // A lone vantage must have a few samples of a key before it forwards it.
-        for scene in layouts(28.0).take(if pps >= 3e6 { 3 } else { 1 }) {
+        for scene in layouts(28.0) {
             let outcome = play(&scene.sampling(0..8, 4096), block, length, count, pps);
             assert_eq!(named(&outcome, block, length, 25.0), count, "{block} at {pps}: {outcome}");
         }
