@@ -38,6 +38,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [the-senders-ring](the-senders-ring.md) | The sender's ring, and the tapes of 0.7.0 |
 | [the-streams-clock](the-streams-clock.md) | The tracker runs on its stream's clock |
 | [the-switch-to-the-relay](the-switch-to-the-relay.md) | What is left of the switch to the relay |
+| [the-test-of-equal-records](the-test-of-equal-records.md) | The test of equal records, made exact |
 | [the-trackers-layout](the-trackers-layout.md) | The tracker's layout |
 | [what-a-restart-forgets](what-a-restart-forgets.md) | What a restart forgets |
 | [what-real-routers-export](what-real-routers-export.md) | What real routers export, where the standards leave room |
