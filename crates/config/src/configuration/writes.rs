@@ -74,7 +74,10 @@ impl Writes {
         let from_hubs = nets.filter(|&net| self.prefixes_from_hubs.get(net).is_some());
         next.prefixes_from_hubs =
             self.prefixes_from_hubs.patched(&from_hubs.map(|net| (net, None)).collect());
-        next.marks.highest_stamp = next.marks.highest_stamp.max(write.stamp);
+        // A revision that writes no row must have a digest that follows from its file, for a restore to recognise that.
+        if !rows.is_empty() {
+            next.marks.highest_stamp = next.marks.highest_stamp.max(write.stamp);
+        }
         next
     }
 
@@ -124,6 +127,7 @@ impl Writes {
         self.marks.file = write.version;
         if replaces_all_rows {
             self.marks.everything = write;
+            self.marks.highest_stamp = self.marks.highest_stamp.max(write.stamp);
             (self.prefixes_from_hubs, self.routers_from_hubs) = Default::default();
         }
         self
