@@ -288,3 +288,18 @@ fn a_hub_waits_for_the_long_list_of_an_attacks_routes_while_its_zone_answers() {
         })
     });
 }
+
+#[test]
+fn a_file_that_fits_one_request_goes_through_a_hub_though_its_rows_are_longer_as_json() {
+    let (fleet, customer) = (Fleet::start(), "c".repeat(60));
+    let rows = (0..70_000)
+        .map(|k| format!("10.{}.{}.{}/32,{customer},9000,90000000\n", k >> 16, k >> 8 & 255, k & 255));
+    let text = format!("prefix,customer,floor_pps,floor_bps\n{}", String::from_iter(rows));
+    wait_for("the check", || {
+        let request =
+            fleet.http.post(format!("{}/v1/admin/prefixes?dry_run=true", HUBS[0])).bearer_auth(&fleet.token);
+        let answer = request.header("content-type", "text/csv").body(text.clone()).send().unwrap();
+        assert!(!answer.status().is_client_error(), "{}", answer.text().unwrap());
+        answer.status() == 200
+    });
+}

@@ -21,7 +21,7 @@ use floodwatch_model::listed::Edited;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::UnixMs;
 use floodwatch_server::shared::{
-    Answer, EditOptions, ROUTERS_MOVED, ROW_STAMP, Refusal, edit_request, read_edit,
+    Answer, EditOptions, MAX_EDIT_BYTES, ROUTERS_MOVED, ROW_STAMP, Refusal, edit_request, read_edit,
 };
 use floodwatch_setup::{EditRequest, Home, Homes, Shares};
 
@@ -77,14 +77,15 @@ async fn edit(hub: &Hub, options: EditOptions, parts: Parts, body: Body, split: 
     let homes = Arc::new(hub.homes(&reading.view)?);
     let currency = async || hub.currency(&parts, &reading, &homes).await;
     let (own, headers) = (homes.clone(), parts.headers.clone());
-    let (shares, unread_columns) = match read_edit(body, move |text| split(&own, &headers, text)).await {
-        Err(why) if currency().await.contains(&Currency::Outdated) => {
-            return Err(Refusal::unavailable(format!(
-                "by this hub's old copy of a zone, {why}. Ask another"
-            )));
-        }
-        read => read?,
-    };
+    let (shares, unread_columns) =
+        match read_edit(body, MAX_EDIT_BYTES, move |text| split(&own, &headers, text)).await {
+            Err(why) if currency().await.contains(&Currency::Outdated) => {
+                return Err(Refusal::unavailable(format!(
+                    "by this hub's old copy of a zone, {why}. Ask another"
+                )));
+            }
+            read => read?,
+        };
     let is_allowed = options.base.is_some() || options.dry_run;
     let copies = Vec::from_iter(hub.all_zones().into_iter().filter_map(|zone| hub.known(zone)));
     let shares = hub.compute(move || (is_allowed || only_adds_new_rows(&shares, &copies)).then_some(shares));

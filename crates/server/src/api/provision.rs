@@ -28,6 +28,8 @@ pub const ROW_STAMP: HeaderName = HeaderName::from_static("floodwatch-row-stamp"
 pub const ROUTERS_MOVED: HeaderName = HeaderName::from_static("floodwatch-routers-moved");
 /// Some 100,000 rows.
 pub const MAX_BODY_BYTES: usize = 8 << 20;
+/// A hub passes a CSV file on as JSON, in which every row has the names of its columns.
+const MAX_BYTES_FROM_A_HUB: usize = 8 * MAX_BODY_BYTES;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -127,9 +129,10 @@ pub fn request(
 /// `read` runs off the API's threads.
 pub async fn read_body<T: Send + 'static>(
     body: Body,
+    most_bytes: usize,
     read: impl FnOnce(&str) -> Result<T> + Send + 'static,
 ) -> Answer<T> {
-    let body = large_body(body, MAX_BODY_BYTES).await?;
+    let body = large_body(body, most_bytes).await?;
     let read = move || read(str::from_utf8(&body).context("send UTF-8")?.trim_start_matches('\u{feff}'));
     spawn_blocking(read).await.expect("a panic aborts").map_err(Refusal::bad_row)
 }
@@ -142,7 +145,8 @@ async fn edit(
     body: Body,
     read: impl FnOnce(&str) -> Result<(Edit, Vec<String>)> + Send + 'static,
 ) -> Answer<Json<Edited>> {
-    let (edit, unread_columns) = read_body(body, read).await?;
+    let (edit, unread_columns) =
+        read_body(body, if by_hub.is_some() { MAX_BYTES_FROM_A_HUB } else { MAX_BODY_BYTES }, read).await?;
     permit.caller()?;
     let (removed, may_blank) = (edit.removed_prefixes(), options.replace.unwrap_or(true));
     let request = Request {
