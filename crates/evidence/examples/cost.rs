@@ -95,7 +95,8 @@ fn play(hosts: u32, carpets: u8, flooded: f64) -> [f64; 2] {
         let began = Instant::now();
         if from >= due {
             let now = Now { wall: UnixMs(from.0.as_millis() as u64), mono: from };
-            due = from + publisher.poll(now, &cell, |(), _| {});
+            publisher.gather(now, &cell);
+            due = from + publisher.until_next_batch(from);
             times[1] += began.elapsed();
         }
         let (began, mut recorder) = (Instant::now(), cell.0.borrow_mut());

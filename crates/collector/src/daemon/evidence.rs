@@ -17,15 +17,14 @@ use nix::time::{ClockId, clock_gettime};
 use super::clock;
 use super::plan::{CellPlan, Plan};
 use super::revision::Revision;
-use super::shared::Shared;
+use super::shared::{Cells, Shared};
 use super::uplink::socket_towards;
 
 /// So that junk cannot keep the thread from its work.
 const REQUESTS_AT_ONCE: usize = 256;
-/// The thread takes one part in so many of a core at most, since a collector with one core needs that for detection.
+/// Gathering takes one part in so many of a core at most, and so does answering. A collector with one core needs the rest
+/// for detection.
 const CORE_PARTS: u32 = 10;
-/// It may be this far ahead of that, so that a reader seldom waits for it to rest.
-const AHEAD: Duration = Duration::from_millis(500);
 const LEAST_REST: Duration = Duration::from_millis(1);
 
 struct Publishing {
@@ -41,13 +40,20 @@ pub(super) fn start(shared: Arc<Shared>) -> io::Result<()> {
     let publisher = Publisher::new(clock::now().mono, setup_of(&plan), rand::random());
     let mut own = Publishing { publisher, plan, servers: BTreeMap::new() };
     let run = move || {
-        let (mut used, mut paid_at) = (cpu_time(), Instant::now());
+        let mut gather_at = Instant::now();
         loop {
-            own.read_requests();
-            let pause = own.publish(&shared);
-            let (before, now) = (std::mem::replace(&mut used, cpu_time()), Instant::now());
-            paid_at = paid_at.max(now) + CORE_PARTS * used.saturating_sub(before);
-            let rest = paid_at.duration_since(now + AHEAD).max(LEAST_REST);
+            let ((), reading) = timed(|| own.read_requests());
+            let cells = shared.cells_for_long();
+            if Instant::now() >= gather_at {
+                let ((), work) = timed(|| own.publisher.gather(clock::now(), &*cells.collector));
+                gather_at = Instant::now() + (CORE_PARTS - 1) * work;
+            }
+            let (backlog, answering) = timed(|| own.answer(&cells));
+            drop(cells);
+            let until_gathering = gather_at.duration_since(Instant::now());
+            let pause =
+                backlog.unwrap_or(own.publisher.until_next_batch(clock::now().mono).max(until_gathering));
+            let rest = ((CORE_PARTS - 1) * (reading + answering)).max(LEAST_REST);
             thread::sleep(rest);
             let sockets =
                 own.servers.values().map(|(socket, _)| PollFd::new(socket.as_fd(), PollFlags::POLLIN));
@@ -57,8 +63,12 @@ pub(super) fn start(shared: Arc<Shared>) -> io::Result<()> {
     thread::Builder::new().name("evidence".into()).spawn(run).map(drop::<thread::JoinHandle<()>>)
 }
 
-fn cpu_time() -> Duration {
-    clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).expect("Linux has this clock").into()
+/// With the CPU time that it took. By the wall clock, a thread that waits for a busy core would seem to work.
+fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
+    let used =
+        || Duration::from(clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).expect("Linux has this clock"));
+    let (before, done) = (used(), work());
+    (done, used().saturating_sub(before))
 }
 
 impl Publishing {
@@ -77,11 +87,10 @@ impl Publishing {
         }
     }
 
-    fn publish(&mut self, shared: &Shared) -> Duration {
-        let cells = shared.cells_for_long();
+    fn answer(&mut self, cells: &Cells) -> Option<Duration> {
         self.follow(&cells.revision);
         let (Self { publisher, plan, servers }, now) = (self, clock::now());
-        publisher.poll(now, &*cells.collector, |server, items| {
+        publisher.answer(now, &*cells.collector, |server, items| {
             let (socket, sequence) = servers.get_mut(server).expect("the publisher was given these servers");
             *sequence = sequence.wrapping_add(1);
             let header = sealed::header(Kind::Evidence, now.wall, *sequence);

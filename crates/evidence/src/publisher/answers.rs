@@ -28,6 +28,8 @@ const MOST_QUESTIONS: usize = 128;
 const ITEMS_AHEAD: usize = 32;
 /// While readers keep asking, one datagram in so many is for the archive.
 const ARCHIVE_TURN: usize = 4;
+/// Otherwise the archive leaves so many in the bucket, which is a whole profile in IPv4.
+const KEPT_FOR_READERS: u32 = 56;
 
 /// What the decoders have lately said. Asking one takes locks that the reading threads need.
 #[derive(Default)]
@@ -84,8 +86,10 @@ impl Answers {
             self.lanes.iter_mut().for_each(|lane| lane.fill(&mut answer));
             let [plain, urgent] = &mut self.lanes;
             self.turn += 1;
-            let is_plain =
-                urgent.items.is_empty() || self.turn.is_multiple_of(ARCHIVE_TURN) && !plain.items.is_empty();
+            let is_plain = match urgent.items.is_empty() {
+                true => self.bucket.has_more_than(KEPT_FOR_READERS, now),
+                false => self.turn.is_multiple_of(ARCHIVE_TURN) && !plain.items.is_empty(),
+            };
             let page = next_page(if is_plain { &mut plain.items } else { &mut urgent.items });
             if page.is_empty() && now < self.greet_at {
                 break;

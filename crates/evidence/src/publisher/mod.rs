@@ -110,13 +110,8 @@ impl<Server: Clone + Ord> Publisher<Server> {
         }
     }
 
-    /// Call it after any request, and otherwise after the pause that it returns.
-    pub fn poll(
-        &mut self,
-        now: Now,
-        routers: &impl Routers,
-        mut send: impl FnMut(&Server, Vec<Item>),
-    ) -> Duration {
+    /// Deals the recorders' samples to the watches, if that is due. It may be put off, and the recorders then copy fewer.
+    pub fn gather(&mut self, now: Now, routers: &impl Routers) {
         if now.mono.since(self.tidied_at) >= TIDY_EVERY {
             (self.tidied_at, self.known) = (now.mono, KnownRouters::default());
             self.watches.tidy(now.mono, &mut self.rng);
@@ -124,6 +119,15 @@ impl<Server: Clone + Ord> Publisher<Server> {
         if self.until_next_batch(now.mono).is_zero() {
             self.take_batches(now, routers);
         }
+    }
+
+    /// Call it after any request, and after any [`Self::gather`]. It returns a pause if it has more to send.
+    pub fn answer(
+        &mut self,
+        now: Now,
+        routers: &impl Routers,
+        mut send: impl FnMut(&Server, Vec<Item>),
+    ) -> Option<Duration> {
         let Self { setup, servers, watches, known, rng, .. } = self;
         let started = now.wall - now.mono.since(self.started_at);
         let (until, count) = (now.wall - now.mono.since(self.taken_at.unwrap_or(now.mono)), servers.len());
@@ -141,11 +145,10 @@ impl<Server: Clone + Ord> Publisher<Server> {
         for (server, own) in servers.iter_mut() {
             own.send(now.mono, (setup, count), &mut answer, |page| send(server, page));
         }
-        let has_backlog = self.servers.values().any(Answers::has_backlog);
-        self.until_next_batch(now.mono).min(if has_backlog { BUSY_PAUSE } else { TAKE_EVERY })
+        self.servers.values().any(Answers::has_backlog).then_some(BUSY_PAUSE)
     }
 
-    fn until_next_batch(&self, now: Mono) -> Duration {
+    pub fn until_next_batch(&self, now: Mono) -> Duration {
         let is_awaited = self.watches.has_new() || self.servers.values().any(Answers::has_urgent_question);
         let gap =
             if is_awaited { SOONEST + LATER_FOR_A_WATCH * self.watches.len() as u32 } else { TAKE_EVERY };

@@ -256,7 +256,9 @@ impl Bench {
         self.server.poll(now, |to, page| requests.push((to, page)));
         for (&sender, own) in self.senders.iter_mut().filter(|(_, own)| now.mono >= own.due) {
             let mut pages = Vec::new();
-            own.due = now.mono + own.publisher.poll(now, &own.decoders, |(), page| pages.push(page));
+            own.publisher.gather(now, &own.decoders);
+            let pause = own.publisher.answer(now, &own.decoders, |(), page| pages.push(page));
+            own.due = now.mono + pause.unwrap_or(own.publisher.until_next_batch(now.mono));
             own.pages_sent += pages.len();
             for mut page in pages.into_iter().filter(|_| !self.rng.random_bool(self.loss)) {
                 (own.lie)(&mut page);

@@ -153,6 +153,18 @@ fn a_profile_covers_the_whole_attack_through_loss_and_restarts_of_its_server_and
 }
 
 #[test]
+fn a_reader_gets_a_whole_profile_at_once_while_the_archive_takes_all_of_the_budget() {
+    let mut bench = Bench::new();
+    let victims = Vec::from_iter((0..100).map(|k| format!("10.1.0.{k}")));
+    let attacks = Vec::from_iter(victims.iter().map(|victim| bench.begin(victim, &[1, 2])));
+    victims.iter().for_each(|victim| bench.play(&[1, 2], 200, syn(victim, 80)));
+    bench.run(7.0);
+    let asked_at = bench.now.mono;
+    assert!(bench.read(&attacks[99]).samples > 500 && bench.saved.len() < 50);
+    assert!(bench.now.mono.since(asked_at).as_millis() <= 80, "{:?}", bench.now.mono.since(asked_at));
+}
+
+#[test]
 fn each_of_ten_thousand_attacks_gets_a_profile_within_the_budget_and_a_reader_does_not_wait_for_them() {
     let mut bench = Bench::new();
     let victim = |k: u32| format!("10.1.{}.{}", k / 256, k % 256);
