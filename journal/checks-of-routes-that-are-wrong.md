@@ -11,3 +11,7 @@ The check waits for `announced` at a passive neighbor to which no router ever co
 ## A small flood keeps a blackhole
 
 The check wants a held blackhole to go while its victim has a new flood below the threshold. But a blackhole that upstream routers obey leaves just such a residue of a large flood, so that size shows nothing. The manual counts the hold-down from the last attack, and the reference model requires it. The price is that repeated small floods keep a victim blackholed until an operator releases it.
+
+## A confirmation with nothing proposed
+
+The random check of routes counts an attack as confirmed once the command exits 0. Since 0.8 a confirmation approves only what is proposed, so two of its first 115 rounds missed a blackhole: the controller was paused, or the attack was released. A copy that goes by the order's `approves` passed 359 rounds on three fresh seeds, with holds of 3 s.

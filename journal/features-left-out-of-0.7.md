@@ -11,6 +11,8 @@ Runs were built together with six features. Release 0.7.0 ships runs because cla
 | 5 | Remove customers' tokens and reports | The role `customer`, its page, and `report` |
 | any | Remove moving a region between zones | `[move]` and `init --adopt` |
 
+[Profiles](profiles.md) are back in 0.8, in the crate `evidence` and by a new design, so that commit can no longer be reverted as it is.
+
 The second to fifth need the first, and the fourth needs the third. They were removed in another order, so expect conflicts. The third, fourth and last change stored formats, and the first and fourth the wire, so each needs new version numbers.
 
 The first, second, fourth and fifth were taken out by reverting their own commits, and keeping the later fixes where those conflicted. Afterwards the help texts of all 67 commands differed from 0.6.0's only by the roster's column `lone_vantage_at`, which is a fix.
