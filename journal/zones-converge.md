@@ -51,3 +51,16 @@ Ranges of numbers hold only while a hub reaches neither some zone nor another hu
 ## Maintenance
 
 The first plan was to mirror the windows of a router's home. A router that moved just after a cut would then have made a stale window the truth. So each write has a stamp from its own zone, and all spread.
+
+## Checks
+
+- `lab/hubs/tests/hub/forwarded_orders.rs` holds three zones against one ledger, where each order may reach only one zone and any message may come late.
+- `tests/zones/convergence.rs` does the same on real processes, with rows, routers and maintenance. It passed 32 fresh histories with some 4,200 tries. The machine was overloaded, so only one try in seven was acknowledged. With wrong keys in every zone it fails. It looks only once all is healed, so it cannot see a route that is wrong for a moment.
+- A deployment of 0.7.0 with a missed release got it by the changelog's steps. Its hubs served their old copies before any server was up. Forwarding went on through a rotation.
+- A zone that had missed 60,000 rows had them, with its own guards, some 5 s after its start. If a large change takes a zone over 2 s, the hubs also forward it, which doubles that zone's work.
+
+**A regression.** Every revision at first raised the highest stamp, so its digest no longer followed from its file, and a restore from a backup with no configuration refused the right file.
+
+## What did not help: a hub's cost for each order
+
+With 1,500 to 9,000 orders, a hub took 15 to 30 ms of CPU for each further one, before forwarding and in a release build. It now joins only the orders that stand, and the others on demand. In an unoptimised build, one run each, that gave 20 against 17 ms for the first 1,500 orders, and 36 against 45 ms for the next. That is within the noise, and no release build was timed. Each change still copies all of a zone's orders, and all that stand. A cure must reuse the last list.
