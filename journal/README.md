@@ -37,7 +37,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [the-relay](the-relay.md) | The relay |
 | [the-senders-ring](the-senders-ring.md) | The sender's ring, and the tapes of 0.7.0 |
 | [the-streams-clock](the-streams-clock.md) | The tracker runs on its stream's clock |
-| [the-switch-to-the-relay](the-switch-to-the-relay.md) | What is left of the switch to the relay |
+| [the-switch-to-the-relay](the-switch-to-the-relay.md) | The switch to the relay, and the owners in the servers |
 | [the-test-of-equal-records](the-test-of-equal-records.md) | The test of equal records, made exact |
 | [the-trackers-layout](the-trackers-layout.md) | The tracker's layout |
 | [what-a-restart-forgets](what-a-restart-forgets.md) | What a restart forgets |

@@ -1,6 +1,6 @@
 # The relay
 
-A sender relays its samples, and decides nothing. The crate `relay` is complete and the rig runs it. The daemons still forward: [the-switch-to-the-relay](the-switch-to-the-relay.md) has the steps that are left.
+A sender relays its samples, and decides nothing. [The switch](the-switch-to-the-relay.md) says how the servers came to run it, and where forwarding ended.
 
 ## The problem
 

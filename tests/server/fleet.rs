@@ -84,10 +84,12 @@ impl Fleet {
                             let note = Note::read(answer.open(key).unwrap()).unwrap();
                             shared.told_to_relearn_by.extend(note.relearn.map(|_| judge));
                         }
-                        _ = vantage.on_answer(now, 0, &buffer[..len]);
+                        let place = judges.iter().position(|&it| it == judge).unwrap();
+                        _ = vantage.on_answer(now, place, &buffer[..len]);
                     }
-                    vantage
-                        .poll(now, |_, page| judges.iter().for_each(|judge| _ = socket.send_to(page, judge)));
+                    vantage.poll(now, |to: &[usize], page: &[u8]| {
+                        to.iter().for_each(|&judge| _ = socket.send_to(page, judges[judge]))
+                    });
                 }
                 drop(shared);
                 from = to;

@@ -9,6 +9,7 @@ mod loss;
 mod names;
 mod orders;
 mod output;
+mod owners;
 mod past;
 mod reports;
 mod security;

@@ -68,7 +68,7 @@ pub fn collector(topology: &Topology, key: SenderKey, number: u32) -> Collector 
         roster: VANTAGES as usize,
         routers: vec![VantageId(number)],
         exports: vec![Default::default()],
-        judges: vec![0],
+        judges: (0..topology.servers().len()).collect(),
     };
     let plan = Plan {
         version: topology.version(),

@@ -163,36 +163,3 @@ impl Group {
         }
     }
 }
-
-#[test]
-fn the_stored_form_is_read_back_unless_it_is_damaged() {
-    use floodwatch_model::groups::Tolerance;
-    use floodwatch_model::keys::Sender;
-    use floodwatch_model::run::TrackerNews;
-    use floodwatch_tracker::{Roster, Settings};
-
-    let (cell, vantage, period) =
-        (CellId([7; 8]), VantageId(4), Period { from: UnixMs(1), until: UnixMs(2) });
-    let tracker = Tracker::new(Settings {
-        cell,
-        roster: Roster { routers: vec![vantage], tolerance: Tolerance { share: 0.0, most: None } },
-        prefixes: Arc::default(),
-        memory_bytes: 1 << 20,
-        seed: 1,
-        clock: TrackerNews::clock(),
-    });
-    let saved = Saved {
-        cell: Some(cell),
-        dates: vec![(vantage, UnixMs(3))],
-        is_warm: true,
-        whole: vec![((cell, Sender::Vantage(vantage)), period)],
-        watched: Some(period),
-        snapshot: tracker.snapshot().into(),
-    };
-    let mut bytes = saved.to_bytes();
-    let read = Saved::from_bytes(&bytes).unwrap();
-    assert_eq!((read.to_bytes(), read.whole), (bytes.clone(), saved.whole));
-    assert_eq!(Saved::from_bytes(&bytes[..bytes.len() - 1]), None);
-    bytes[5] ^= 1;
-    assert_eq!(Saved::from_bytes(&bytes), None);
-}
