@@ -70,3 +70,20 @@ The last row is wider than before. The ledger knows of an active run only that i
 
 Of the same 20,000, none is lost. One joins (119143: the better owner goes deaf in a gap of 3.4 s, just before the flood returns), and two are too large (102800, 108427).
 102800 needs no fault: a run that has changed often tells of a fall only after its back-off, and another vector's run was added to it meanwhile. 114998 is late word of an earlier onset.
+
+## On real processes
+
+Whole cells ran for 300 s a seed, with about 520 floods and 35 faults each, on a machine with three to seven times as much work as cores.
+
+| build | seeds | clean | breaches |
+|---|---|---|---|
+| Before | 7 | 1 | 11 ends that the checker puts down to a crash of all collectors, 7 parted floods, 2 alarms a moment before their victim's name, and 4 other wrong details |
+| With these cures | 5 | 4 | 4 peaks under half, in one seed, within 3 s and in two regions. That looks like a stall of the routers' sender, but was not traced |
+
+## The simulator after the switch to the relay
+
+With the real detector, seeds 1882 and 100018 read unknown for 10 to 50 ms too long at their start. A region's first verdict had waited out the log's rest of 200 ms, which it no longer does.
+
+Three seeds still fail. In 7011566 and 100347 a flood of the first second gets no name. The simulator warms only the senders, so the owners are cold, where forwarding had its baselines in the senders. Two cures failed:
+giving the servers the baselines of a warm-up made their owners hold floods for a replay that the simulator never makes, and giving them as another group's changed nothing for those two seeds. It needs the servers' recalls.
+In 7000412 the only member's clock is stepped, and a lease follows that clock. By reading, an owner's stamp is now made from its server's clock, and no longer from its senders' stamps.

@@ -126,7 +126,7 @@ pub(crate) struct Offer {
 pub(crate) struct OfferedEntry {
     pub bytes: Bytes,
     pub begins: u32,
-    /// Whether it ends an attack, or brings its end nearer.
+    /// Whether a clear may wait for it: it ends an attack, brings its end nearer, or is a region's first verdict.
     pub is_closing: bool,
 }
 
@@ -137,7 +137,7 @@ impl From<Entry> for OfferedEntry {
             VictimEdit::Removed => true,
             VictimEdit::Changed { put, .. } => put.iter().any(|held| !held.run.is_active()),
         };
-        let is_closing = entry.verdict().is_some_and(|record| !record.ended.is_empty())
+        let is_closing = entry.verdict().is_some_and(|record| !record.ended.is_empty() || record.seq == 1)
             || matches!(&entry, Entry::Folded(fold) if fold.victims.iter().any(|(_, edit)| closes(edit)));
         Self { bytes: entry.encode().into(), begins, is_closing }
     }
