@@ -140,9 +140,10 @@ impl Sender {
         self.budget.forgive_debt(now);
     }
 
-    /// From now on it tells each watermark at once, and to the millisecond. Routers then seldom share a record.
+    /// From now on it tells each delivery and watermark at once, and to the millisecond. Routers then seldom share a record.
     pub fn stop_rounding(&mut self) {
         self.writer.marks.stop_rounding();
+        self.writer.quiet_ms = 0;
     }
 
     /// Empties `stream` into records. `spool` is given each page for the ring, with the time of its last record.

@@ -18,6 +18,8 @@ pub struct Writer {
     pub routers: Vec<VantageId>,
     /// For each router, in the ring and in the log.
     untold: Vec<[Untold; 2]>,
+    /// A delivery with no kept sample is written only if its router has had none written for this long.
+    pub quiet_ms: Ms,
     pub recurrence: Recurrence,
     pub shedding: Shedding,
     pub marks: Marks,
@@ -46,6 +48,7 @@ impl Writer {
         let thinner = Thinner::new(bytes_per_s, routers.len(), seed);
         Self {
             untold: vec![[Untold { told_at: LONG_AGO, packets: 0.0 }; 2]; routers.len()],
+            quiet_ms: QUIET_SUMMARY_MS,
             recurrence: Recurrence::new(seed),
             shedding: Shedding::new(routers.len(), seed),
             marks: Marks::new(bytes_per_s, routers.len()),
@@ -93,7 +96,7 @@ impl Writer {
         records.statistics.samples += kept.len() as u64;
         records.statistics.thinned += (offered - kept.len()) as u64;
         let write = |untold: &mut Untold, summary, kept: &[Survivor], emit: &mut dyn FnMut(&[u8])| {
-            let summary = untold.tell(at, summary, kept);
+            let summary = untold.tell(at, self.quiet_ms, summary, kept);
             summary
                 .into_iter()
                 .for_each(|it| record::write_delivery(at, vantage, it, is_link_cold, kept, &mut *emit));
@@ -133,9 +136,9 @@ impl Records {
 impl Untold {
     /// The summary to write, unless the delivery can be left out.
     #[inline]
-    fn tell(&mut self, at: Ms, summary: Summary, samples: &[Survivor]) -> Option<Summary> {
+    fn tell(&mut self, at: Ms, quiet_ms: Ms, summary: Summary, samples: &[Survivor]) -> Option<Summary> {
         self.packets += summary.packets;
-        (!samples.is_empty() || at >= self.told_at + QUIET_SUMMARY_MS).then(|| {
+        (!samples.is_empty() || at >= self.told_at + quiet_ms).then(|| {
             self.told_at = at;
             Summary { packets: std::mem::take(&mut self.packets), ..summary }
         })

@@ -44,7 +44,7 @@ pub fn find<'a>(block: &Evidence<'a>, demand: &Demand, outcome: &mut Outcome) ->
     division.undecided.into_iter().for_each(|open| outcome.undecided.get_or_insert_default().extend(open));
 
     let class = sieve::classes(block.shape())[0];
-    let quiet_areas = Vec::from_iter(key.gauges.risen_areas(window.of.now, class));
+    let quiet_areas = Vec::from_iter(window.risen_areas(class));
     // While the whole block stands out, its own names are the better ones.
     let stands = |it: &Evidence| it.stands(Trust { loudest: window.liars, liars: window.liars }, demand);
     if quiet_areas.is_empty() || stands(block) || division.carpets.iter().any(stands) {

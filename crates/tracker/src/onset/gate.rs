@@ -10,6 +10,7 @@ use floodwatch_rule::tiers::{self, Demand};
 use super::Weighing;
 use super::anchor::Anchor;
 use super::loud::LoudSamples;
+use super::window::Window;
 use crate::baseline::areas::{AREAS, AreaSet};
 use crate::classes::ClassSet;
 use crate::group::Group;
@@ -17,7 +18,7 @@ use crate::intake::Entry;
 use crate::prefix::Prefix;
 use crate::sampling::floor_seconds;
 use crate::thresholds::{COLD_BLOCK_SHARE, DRAIN_BASELINES, RECENT_MS, RISE};
-use crate::time::{WINDOWS_MS, seconds};
+use crate::time::{Ms, WINDOWS_MS, seconds};
 
 /// One figure for each window, the shortest first.
 type ByWindow<T> = [T; WINDOWS_MS.len()];
@@ -134,9 +135,8 @@ impl Weighing<'_> {
             bands[..=window].iter().map(|band| band[area]).sum::<f32>()
         };
         let usual_pps = self.key.gauges.busy_areas_pps(risen.grid);
-        let has_doubled = |area: usize| {
-            sum(packets, area) >= DRAIN_BASELINES * usual_pps[area] * seconds(WINDOWS_MS[window])
-        };
+        let has_doubled =
+            |area: usize| sum(packets, area) >= doubled_packets(usual_pps[area], WINDOWS_MS[window]);
         let each = std::array::from_fn(|area| if has_doubled(area) { sum(samples, area) } else { 0.0 });
         let demands = shapes_of(risen.grid.class).map(Demand::of);
         let fewest = demands.map(|it| it.for_suspicion().unwrap_or(it).samples).fold(f32::INFINITY, f32::min);
@@ -161,6 +161,31 @@ impl Weighing<'_> {
         };
         shapes_of(class).any(outgrows)
     }
+}
+
+impl Window<'_> {
+    /// The areas of each grid in which the class has risen. A cell's busy area must have doubled in this window.
+    pub(super) fn risen_areas(&self, class: Class) -> impl Iterator<Item = AreaSet> {
+        let Weighing { now, key, .. } = *self.of;
+        let doubled = move |risen: AreaSet| {
+            let mut lacking =
+                key.gauges.busy_areas_pps(risen.grid).map(|pps| doubled_packets(pps, self.length_ms));
+            if self.group.is_guard() || lacking == [0.0; AREAS] {
+                return risen;
+            }
+            for entry in self.routers.iter().flat_map(|own| own.entries) {
+                if with_tails(class).contains(&entry.class) {
+                    lacking[usize::from(risen.grid.area_of(key.prefix, entry.destination))] -= entry.weight;
+                }
+            }
+            AreaSet::of(risen.grid, |area| risen.has_area(area) && lacking[area] <= 0.0)
+        };
+        key.gauges.risen_areas(now, class).map(doubled).filter(|areas| areas.count() > 0)
+    }
+}
+
+fn doubled_packets(usual_pps: f32, length_ms: Ms) -> f32 {
+    DRAIN_BASELINES * usual_pps * seconds(length_ms)
 }
 
 /// Later fragments are weighed with the packets that they follow.

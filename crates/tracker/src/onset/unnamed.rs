@@ -30,8 +30,8 @@ pub struct UnnamedBlock {
 impl Evidence<'_> {
     /// A block can pass as a whole, or in all the areas together that lie beside its busy ones.
     pub fn as_unnamed_block(&self, demand: &Demand) -> Option<UnnamedBlock> {
-        let Weighing { now, key, .. } = *self.window.of;
-        let risen = key.gauges.risen_areas(now, sieve::classes(self.shape())[0]);
+        let Weighing { key, .. } = *self.window.of;
+        let risen = self.window.risen_areas(sieve::classes(self.shape())[0]);
         let quiet = risen.filter(|areas| areas.grid.depth == 0);
         // Most rises fail even with all their hosts, which is far cheaper to tell.
         let whole =
