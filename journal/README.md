@@ -34,6 +34,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [repeats-under-heavy-loss](repeats-under-heavy-loss.md) | Repeats under heavy loss |
 | [reports-through-two-hubs](reports-through-two-hubs.md) | A controller's reports through two hubs |
 | [the-cost-of-a-cold-tracker](the-cost-of-a-cold-tracker.md) | The cost of a cold tracker |
+| [the-end-of-forwarding](the-end-of-forwarding.md) | The end of forwarding, and what its owners cost |
 | [the-relay](the-relay.md) | The relay |
 | [the-senders-ring](the-senders-ring.md) | The sender's ring, and the tapes of 0.7.0 |
 | [the-streams-clock](the-streams-clock.md) | The tracker runs on its stream's clock |

@@ -8,7 +8,7 @@ A forwarding sender thins a block's samples before any judge knows that it needs
 
 ## Both paths on the same traffic
 
-`cargo run --release -p floodwatch-rig --example relay` prints these. Forwarding can only be given the rig's own budget, that of a small fleet. The other rows give each router the budget that it would have in a fleet of that size.
+`cargo run --release -p floodwatch-rig --example relay` prints these, and at `2b6370da` the rows of forwarding too. Forwarding can only be given the rig's own budget, that of a small fleet. The other rows give each router the budget that it would have in a fleet of that size.
 
 | of 96 carpets of 1 s | forwarded | relayed, at any of these budgets |
 |---|---|---|
@@ -61,6 +61,8 @@ SYN floods through 16 routers with f = 1, after 30 s of learning. Each cell has 
 An IPv4 sample takes 14 bytes, and the head of its delivery about 12. So the spike's 23 bytes hold at two samples in a datagram. These figures are from before a page gave 20 more bytes to the head of a recall.
 
 ## The test of equal records
+
+This was its first form. [It has since been made exact](the-test-of-equal-records.md).
 
 `rig gate relay` plays one scene to twins, and to split, scattered or lone senders that relay. Scenes have pulses, ramps, campaigns and carpets with hosts in them, half have liars, half a guard, and a quarter two cells. Victims, vectors and the number of entrances must be equal, dates within 0.25 s, and peaks within 15%.
 
