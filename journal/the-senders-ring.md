@@ -43,6 +43,12 @@ Eight routers that sample one packet in 2,048, three servers, an optimised test 
 
 Each of those runs also listed the last 1.5 s before the owners' start as unwatched. The ring lacked the page that was still filling, and the sender said that it had no more. A recall that reaches the ring's end now has that page spooled first.
 
+## Baselines when a cell is split
+
+A forwarding collector had a warm tracker, so a cell kept its baselines when its routers moved. After the switch each such move was a cold start, in the judges or in the collector, and that is how a cell gets new collectors. Now a new owner also takes the deposits that collectors have left with its server, and a collector that hears a whole cell is offered what its judges' owners have saved. A relaying collector deposits only its links. Those must not count as a router's newest baselines, or its tracker would refuse the older ones that have its destinations.
+
+On real processes, a cell of eight routers was split and joined again, and a UDP flood of 82,000 packets a second came 4 s after each move. Before, neither was recorded. Now both are, with dates within 0.3 s.
+
 ## Cold links
 
 A link with no normal must not learn a flood, and only a tracker knows the victims. Three ways were weighed. Not learning while any attack is open never ends in a busy region. Sending the victims to the sender does not fit a campaign into a datagram. So a delivery says that its link is cold, the owner counts that link's packets to victims, and its acks name the routers with over a quarter. If all acks of a lesson are lost while a note arrives, the link still learns the flood.

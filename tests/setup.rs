@@ -291,6 +291,15 @@ fn an_update_says_all_that_it_removes() {
 }
 
 #[test]
+fn check_says_what_the_guards_that_span_cells_relay() {
+    let dir = with_lists();
+    run(dir.path(), &format!("{WITH_COLLECTORS} --max-liars 1")).unwrap();
+    let said = run(dir.path(), "check site").unwrap();
+    assert!(said.contains("Guards that span cells in eu: 1, on 1 of the prefixes"), "{said}");
+    assert!(said.contains("from 3 routers") && !said.contains("cells in us"), "{said}");
+}
+
+#[test]
 fn check_says_what_the_liars_cost_and_whom_it_trusts_alone() {
     let dir = deployment("--vantages 100");
     let prefixes =

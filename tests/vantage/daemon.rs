@@ -98,6 +98,32 @@ impl Rig {
     }
 }
 
+impl Rig {
+    /// Whether the pages that it recalls of that time have the flood's victim.
+    fn recalls_the_flood(&self, from: UnixMs, until: UnixMs) -> bool {
+        let (mut cursor, mut has_victim, buffer) = (0, false, &mut [0; wire::MAX_LEN]);
+        wait_for("the end of a recall", || {
+            while let Ok((len, vantage)) = self.judge.recv_from(buffer) {
+                let page = Envelope::parse(&buffer[..len]).unwrap();
+                if page.header.kind == Kind::Links {
+                    let write = |it: &mut [u8]| postcard::to_slice(&(from, until, cursor), it).unwrap().len();
+                    let header = Header { kind: Kind::Recall, ..page.header };
+                    self.judge.send_to(header.seal(&self.key, &mut [0; _], write), vantage).unwrap();
+                } else if page.header.kind == Kind::Recalled {
+                    let ((_, answered, step, _), records): ((u16, u64, u64, UnixMs), _) =
+                        postcard::take_from_bytes(page.open(&self.key).unwrap()).unwrap();
+                    has_victim |= records.windows(4).any(|it| it == [203, 0, 113, 7]);
+                    cursor += if answered == cursor { step } else { 0 };
+                    if records.is_empty() && answered == cursor {
+                        return Some(has_victim);
+                    }
+                }
+            }
+            None
+        })
+    }
+}
+
 fn start(dir: &TempDir) -> (Process, SocketAddr) {
     let mut command = floodwatch(dir.path(), "vantage --config lone.toml --sflow 127.0.0.1:0");
     let mut vantage = Process::start(command.stderr(Stdio::piped()));
@@ -162,6 +188,28 @@ fn a_restart_in_mid_flood_does_not_learn_the_flood() {
     assert!(rig.vantage.stop());
     (rig.vantage, rig.sflow) = start(&rig.dir);
     assert!(!is_calm(&rig.play_until(Traffic::Flood, "a vote", votes)));
+}
+
+#[test]
+fn a_flood_is_recalled_after_a_restart_or_from_memory_if_the_ring_cannot_be_written() {
+    for has_disk in [true, false] {
+        let (mut rig, began) = (Rig::new(), UnixMs::from(SystemTime::now()));
+        if !has_disk {
+            assert!(rig.vantage.stop());
+            let ring = rig.dir.path().join("lone.baseline.ring");
+            _ = std::fs::remove_dir_all(&ring);
+            std::fs::write(ring, "no folder").unwrap();
+            (rig.vantage, rig.sflow) = start(&rig.dir);
+        }
+        let calm_until = rig.play_until(Traffic::Calm, "a calm report", is_calm).end - 2 * LEASE;
+        let flooded_until = rig.play_until(Traffic::Flood, "a witness", is_witness).end;
+        if has_disk {
+            assert!(rig.vantage.stop());
+            (rig.vantage, rig.sflow) = start(&rig.dir);
+        }
+        assert!(!rig.recalls_the_flood(began, calm_until));
+        assert!(rig.recalls_the_flood(began, flooded_until));
+    }
 }
 
 #[test]

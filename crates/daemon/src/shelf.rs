@@ -1,6 +1,6 @@
 //! Collectors leave their baselines with the servers, for any collector that starts, returns or gains routers.
 //!
-//! They travel as the texts of [`parts`](crate::parts) do. A server reads only their heading.
+//! They travel as the texts of [`parts`](crate::parts) do. A server files them by their heading.
 
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::UnixMs;
@@ -28,6 +28,14 @@ pub struct Heading {
 pub struct Label {
     pub learned_until: UnixMs,
     pub text: Summary,
+}
+
+/// Each of the `routers` has the date of its baselines.
+pub fn deposit_of(routers: &[(VantageId, UnixMs)], baselines: &impl Serialize) -> (Heading, Blob) {
+    let (routers, dates): (_, Vec<_>) = routers.iter().copied().unzip();
+    let heading = Heading::new(dates.into_iter().max().unwrap_or_default(), routers);
+    let deposit = Blob::encode(&(&heading, baselines));
+    (heading, deposit)
 }
 
 impl Heading {

@@ -11,12 +11,14 @@
 //! replays what it has missed, and saves its baselines.
 
 mod baselines;
+mod deposit;
 mod group;
 mod groups;
 mod owner;
 mod reporter;
 mod telemetry;
 
+pub use deposit::{Baselines, Normals};
 pub use group::saved::Saved;
 pub use group::{Setup, SourceName};
 pub use groups::{Groups, Outcome, Progress};

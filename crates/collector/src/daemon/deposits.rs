@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use floodwatch_daemon::shelf::{Heading, MAX_DEPOSIT_BYTES};
+use floodwatch_daemon::shelf::{Heading, MAX_DEPOSIT_BYTES, deposit_of};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_tables::Blob;
@@ -75,7 +75,9 @@ pub(super) async fn keep_leaving(shared: Arc<Shared>) -> Result<()> {
     loop {
         sleep(pause).await;
         pause = LAST_PAUSE.min(2 * pause);
-        let make = |it: &Collector| it.deposits(clock::now().mono).iter().map(deposit).collect::<Vec<_>>();
+        let make = |it: &Collector| {
+            it.deposits(clock::now().mono).iter().map(|it| deposit_of(&it.routers, it).1).collect::<Vec<_>>()
+        };
         let mut deposits = with(&shared, make).await?;
         let (plan, judges) = judges(&shared.revision.read());
         for large in deposits.extract_if(.., |deposit| deposit.bytes().len() > MAX_DEPOSIT_BYTES as usize) {
@@ -93,11 +95,6 @@ async fn leave(judge: SocketAddr, plan: &Plan, deposits: &[Blob]) -> Result<()> 
         fetcher.leave(deposit).await?;
     }
     Ok(())
-}
-
-fn deposit(baselines: &Baselines) -> Blob {
-    let (routers, dates): (_, Vec<_>) = baselines.routers.iter().copied().unzip();
-    Blob::encode(&(Heading::new(dates.into_iter().max().unwrap_or_default(), routers), baselines))
 }
 
 pub(super) fn judges(revision: &Revision) -> (Arc<Plan>, Vec<SocketAddr>) {

@@ -135,7 +135,10 @@ impl RingFiles {
                 }
                 let file =
                     File::options().write(true).create(true).truncate(offset == 0).open(self.path(number))?;
-                file.write_all_at(&bytes, offset)?;
+                // The ring takes a segment with no write to have no file.
+                let is_new = offset == 0;
+                file.write_all_at(&bytes, offset)
+                    .inspect_err(|_| _ = is_new.then(|| fs::remove_file(self.path(number))))?;
                 self.unsynced.insert(number);
                 with_ring(&|ring| ring.on_written(number, done));
             }

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use floodwatch_flow::Habits;
 use floodwatch_migrate::baselines as migrate;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_model::wire::spells::SpellsPage;
+use floodwatch_owner::{Baselines, Normals};
 use floodwatch_runs::MachineBoot;
 use floodwatch_score::Baseline;
 use floodwatch_tracker::Snapshot;
@@ -17,24 +17,6 @@ use serde::{Deserialize, Serialize};
 use super::Collector;
 use super::cell::TrackedCell;
 use super::weigher::Weigher;
-
-/// What one sender has learned of one cell.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Baselines {
-    pub cell: CellId,
-    /// Each of its routers, and how new that which it knows of the router is.
-    pub routers: Vec<(VantageId, UnixMs)>,
-    pub(crate) normals: Normals,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Normals {
-    pub(crate) links: Vec<(VantageId, Baseline)>,
-    pub(crate) habits: Vec<(VantageId, Habits)>,
-    /// The bytes of a tracker's [`Snapshot`].
-    #[serde(with = "serde_bytes")]
-    pub(crate) destinations: Option<Vec<u8>>,
-}
 
 impl From<migrate::State> for Saved {
     fn from(migrate::State { at, cells, templates, .. }: migrate::State) -> Self {
@@ -52,13 +34,6 @@ impl From<migrate::State> for Saved {
             Baselines { cell: CellId::default(), routers, normals }
         };
         Self { at, baselines: cells.into_iter().map(baselines).collect(), templates, spells: Vec::new() }
-    }
-}
-
-impl Normals {
-    /// Baselines that cannot be read are learned afresh.
-    fn snapshot(&self) -> Option<Snapshot> {
-        Snapshot::from_bytes(self.destinations.as_ref()?).ok()
     }
 }
 
@@ -216,12 +191,14 @@ impl TrackedCell {
     /// Gives the routers that take them.
     pub fn offer(&self, date: UnixMs, offered: &Baselines) -> BTreeSet<VantageId> {
         let mut weigher = self.weigher.as_ref().map(Mutex::lock);
-        let taken = match &mut weigher {
+        let taken = match weigher.as_mut().filter(|_| offered.normals.destinations.is_some()) {
             Some(weigher) => weigher.owner.offer(&offered.routers, || offered.normals.snapshot()),
+            // Links alone must not count as a router's baselines, or its tracker would refuse older ones.
             None => {
                 let lacking = BTreeSet::from_iter(self.feeds.lock().links.lacking());
                 offered
-                    .routers
+                    .normals
+                    .links
                     .iter()
                     .map(|&(vantage, _)| vantage)
                     .filter(|it| lacking.contains(it))

@@ -38,6 +38,7 @@ use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::wire::note::Note;
 use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_model::wire::{DropReason, Envelope, Kind};
+pub use floodwatch_owner::{Baselines, Normals};
 use floodwatch_relay::{Ring, Statistics};
 use floodwatch_runs::MachineBoot;
 use floodwatch_score::Counts;
@@ -47,7 +48,7 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 
-pub use self::baselines::{Baselines, Normals, Saved, are_enough_answers};
+pub use self::baselines::{Saved, are_enough_answers};
 use self::cell::TrackedCell;
 pub use self::exporter::Arrival;
 use self::meter::Meter;

@@ -39,6 +39,7 @@ pub struct Bench {
     pub loss: f64,
     /// Whether every page but those of links is lost too.
     pub loses_runs: bool,
+    pub loses_samples: bool,
     /// How many routers a flood comes through, and its TCP flags.
     pub entrances: usize,
     pub flags: u8,
@@ -180,6 +181,7 @@ impl Bench {
             rng: SmallRng::seed_from_u64(1),
             loss: 0.0,
             loses_runs: false,
+            loses_samples: false,
             entrances: usize::MAX,
             flags: Sample::SYN,
             protocol: Sample::TCP,
@@ -258,8 +260,10 @@ impl Bench {
         let (now, first) = (self.now, self.sent.len());
         self.collector.poll(now, |_, datagram| self.sent.push(datagram.to_vec()));
         for datagram in &self.sent[first..] {
-            let is_of_links = Envelope::parse(datagram).unwrap().header.kind == Kind::Links;
-            if self.rng.random_bool(self.loss) || (self.loses_runs && !is_of_links) {
+            let kind = Envelope::parse(datagram).unwrap().header.kind;
+            let is_lost =
+                self.loses_runs && kind != Kind::Links || self.loses_samples && kind == Kind::Relayed;
+            if self.rng.random_bool(self.loss) || is_lost {
                 continue;
             }
             for judges in [&mut self.judges].into_iter().chain(&mut self.last_judges) {

@@ -46,3 +46,20 @@ fn the_relay_and_the_links_share_one_budget() {
         }
     }
 }
+
+#[test]
+fn the_runs_of_a_region_that_it_has_left_are_delivered_while_it_only_relays() {
+    let mut bench = Bench::narrow();
+    bench.play(20, 0);
+    bench.loses_runs = true;
+    bench.play(3, 1);
+    let mut plan = bench.plan.clone();
+    (plan.cells[0].region, plan.cells[0].roster) = ("r1".parse().ok(), 41);
+    bench.collector.revise(bench.now.mono, &plan);
+    assert_eq!(bench.collector.held_runs(), 1);
+    bench.loses_runs = false;
+    // The bench's judges still take the cell for whole, and would refuse its samples.
+    bench.loses_samples = true;
+    bench.play(5, 0);
+    assert_eq!((bench.ledger.runs.is_empty(), bench.collector.held_runs()), (false, 0));
+}

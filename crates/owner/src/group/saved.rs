@@ -39,7 +39,7 @@ pub struct Saved {
     /// The last unbroken time for which it has watched its routers. An idle server tells the ledger that only once a minute.
     pub(super) watched: Option<Period>,
     #[serde(serialize_with = "write_snapshot", deserialize_with = "read_snapshot")]
-    snapshot: Arc<Snapshot>,
+    pub(crate) snapshot: Arc<Snapshot>,
 }
 
 fn write_snapshot<S: Serializer>(snapshot: &Snapshot, to: S) -> Result<S::Ok, S::Error> {
@@ -51,6 +51,11 @@ fn read_snapshot<'a, D: Deserializer<'a>>(from: D) -> Result<Arc<Snapshot>, D::E
 }
 
 impl Saved {
+    pub(crate) fn of_baselines(cell: CellId, dates: Vec<(VantageId, UnixMs)>, snapshot: Snapshot) -> Self {
+        let (whole, watched) = Default::default();
+        Self { cell: Some(cell), dates, is_warm: true, whole, watched, snapshot: snapshot.into() }
+    }
+
     /// A version, the rest, and the hash of both.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut bytes = postcard::to_extend(self, vec![VERSION]).expect("all of it can be encoded");

@@ -33,6 +33,9 @@ const UNWRITTEN_PART: u64 = 16;
 /// A segment that was read stays in memory for this long after the last recall, and so many at most.
 const CACHED_FOR: Duration = Duration::from_secs(5);
 const MOST_CACHED: usize = 256;
+/// No owner recalls more than a day, and a segment fills in far less than another. So the addresses of a cell that is no
+/// longer relayed do not stay for ever.
+const LONGEST_KEPT: Duration = Duration::from_secs(2 * 86_400);
 /// A cursor has its segment's number above these bits, and the place of the next page in them.
 const PLACE_BITS: u32 = 16;
 /// Stands for a clock that gives dates.
@@ -129,6 +132,11 @@ impl Ring {
     /// A judge has answered, which it does only if the wall clock agrees with its own.
     pub fn on_true_time(&mut self, now: Now) {
         self.dates.on_true_time(now);
+        if let Some((&number, Segment { heading: Some(oldest), .. })) = self.segments.first_key_value()
+            && now.wall.since(self.dates.date(*oldest, oldest.from)) > LONGEST_KEPT
+        {
+            self.remove(number);
+        }
     }
 
     /// Takes what a [`crate::Sender`] has spooled, with the time of its last record.
@@ -219,11 +227,13 @@ impl Ring {
             bytes += segment.bytes.max(SEGMENT_BYTES.start);
             gone.extend((bytes > most).then_some(number));
         }
-        for number in gone {
-            // With no shell to do the chores, no segment has a file.
-            let has_file = |it: &Segment| it.written.is_none_or(|written| written.bytes > 0);
-            self.deleted.extend(self.segments.remove(&number).filter(has_file).map(|_| number));
-        }
+        gone.into_iter().for_each(|number| self.remove(number));
+    }
+
+    fn remove(&mut self, number: u64) {
+        // With no shell to do the chores, no segment has a file.
+        let has_file = |it: &Segment| it.written.is_none_or(|written| written.bytes > 0);
+        self.deleted.extend(self.segments.remove(&number).filter(has_file).map(|_| number));
     }
 
     /// None once the files are in step. A write is given again until it is done.

@@ -1,8 +1,11 @@
 use floodwatch_model::names::VantageId;
+use floodwatch_model::shape::Class;
 use floodwatch_stream::time::mono;
 
 use super::*;
+use crate::page::Head;
 use crate::recall::{Recall, Recalled};
+use crate::record::{self, Record};
 use crate::{Sender, SenderSettings};
 
 const CELL: CellId = CellId([1; 8]);
@@ -184,4 +187,48 @@ fn a_recall_is_also_given_the_page_that_is_still_filling() {
         dates.push(postcard::take_from_bytes::<Recalled>(answer).unwrap().0.date.0 - ORIGIN)
     });
     assert_eq!(dates, [1100, 1600, 3000]);
+}
+
+#[test]
+fn pages_of_over_two_days_ago_are_deleted() {
+    let mut machine = Machine::new(ORIGIN);
+    machine.run(20);
+    for (hours, files) in [(47, 6), (2, 0)] {
+        machine.now = machine.now + Duration::from_secs(hours * 3600);
+        (0..10).for_each(|_| machine.ring.on_true_time(machine.now));
+        machine.do_chores();
+        assert_eq!(machine.files.len(), files);
+    }
+}
+
+/// A lone vantage wrote it. Its router samples one packet in 2,048, and had SYNs to 10.4.4.4 from 29 to 33 s.
+#[test]
+fn a_segment_of_format_1_opens_whole() {
+    let (zero_ms, mut machine) = (1_799_556_290_988, Machine::new(ORIGIN));
+    machine.files.insert(2, include_bytes!("../../tests/fixtures/v1.ring").to_vec());
+    machine.restart(2);
+    let (mut flood, mut marks) = (Vec::new(), 0);
+    for _ in 0..2 {
+        _ = machine.ring.read(mono(0), (CellId::default(), UnixMs(0)..UnixMs(ORIGIN)), 0, |_, date, page| {
+            let (head, mut records) = Head::read(page).unwrap();
+            while let Some(bytes) = record::split_off(&mut records) {
+                match Record::read(bytes, date.0 as Ms - zero_ms - record::age_ms(bytes, head.sent_at()))
+                    .unwrap()
+                {
+                    Record::Delivery { samples, .. } => flood
+                        .extend(samples.map(|it| it.entry).filter(|it| it.destination as u32 == 0x0a04_0404)),
+                    Record::Mark { routers, .. } => marks += routers.count(),
+                    _ => {}
+                }
+            }
+            ControlFlow::Continue(())
+        });
+        machine.do_chores();
+    }
+    assert!(flood.len() == 206 && marks > 50, "{} samples and {marks} marks", flood.len());
+    assert!(
+        flood
+            .iter()
+            .all(|it| (it.class, it.weight) == (Class::Syn, 2048.0) && (29_000..33_200).contains(&it.at))
+    );
 }

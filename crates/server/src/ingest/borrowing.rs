@@ -5,9 +5,10 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use floodwatch_daemon::shelf::Heading;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::UnixMs;
-use floodwatch_owner::Saved;
+use floodwatch_owner::{Baselines, Saved};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -26,9 +27,17 @@ pub async fn keep_borrowing(ingest: Arc<Ingest>, rota: Rota) {
             let (own, asked) = (ingest.clone(), Vec::from_iter(lacking.iter().map(|&(vantage, _)| vantage)));
             // A router may have moved here from another of this server's regions.
             let mut held = ingest.0.baselines.newer_than(&lacking);
+            // Or a collector may have heard its whole cell until now.
+            let deposits = ingest.0.parts.shelf.lock().newer_than(&lacking);
             if let Some(borrowed) = borrow(&rota, lacking).await {
                 held.extend(borrowed);
-                _ = spawn_blocking(move || own.on_baselines(&asked, &held)).await;
+                let left = deposits
+                    .into_iter()
+                    .filter_map(|it| it.decode::<(Heading, Baselines)>().ok()?.1.for_owner());
+                _ = spawn_blocking(move || {
+                    own.on_baselines(&asked, &Vec::from_iter(held.into_iter().chain(left)))
+                })
+                .await;
             }
         }
     }

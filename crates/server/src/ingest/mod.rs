@@ -74,7 +74,7 @@ impl Ingest {
             .with_context(|| format!("cannot listen for reports on {address}"))?;
         port.stamp_arrivals()?;
         let port = Arc::new(port);
-        let parts = Parts::start(config, port.clone(), metrics.senders_behind.clone())?;
+        let parts = Parts::start(config, port.clone(), baselines.clone(), metrics.senders_behind.clone())?;
         let judges = RwLock::new(Judges::new(config, baselines.all()));
         // Half the cores stay free for verdicts, and for the kernel's share of the work.
         let readers = (thread::available_parallelism()?.get() / 2).clamp(1, sorter::TURNS);

@@ -12,7 +12,7 @@ use std::{io, thread};
 
 use floodwatch_config::ServerConfig;
 use floodwatch_daemon::parts::{Answer, Edition, Offer, Question, Summary};
-use floodwatch_daemon::shelf::{LABELS_PER_PAGE, Label};
+use floodwatch_daemon::shelf::{LABELS_PER_PAGE, Label, deposit_of};
 use floodwatch_model::groups::PrefixList;
 use floodwatch_model::keys::{Sender, SenderKey};
 use floodwatch_model::time::LEASE;
@@ -25,6 +25,7 @@ use ipnet::IpNet;
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::metrics::gauge::Gauge;
 
+use super::Baselines;
 use super::shelf::Shelf;
 use super::texts::Texts;
 use super::uptake::{Uptake, judged_by};
@@ -37,6 +38,7 @@ const MOST_QUEUED_EACH: u32 = 64;
 const COUNT_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Parts {
+    pub shelf: Arc<Mutex<Shelf>>,
     catalogue: RwLock<Arc<Catalogue>>,
     queued: Mutex<HashMap<Sender, u32>>,
     queue: SyncSender<Asked>,
@@ -71,12 +73,18 @@ struct Catalogue {
 struct Answerer {
     lists: Arc<Mutex<Lists>>,
     texts: Texts,
-    shelf: Shelf,
+    shelf: Arc<Mutex<Shelf>>,
+    owners: Arc<Baselines>,
 }
 
 impl Parts {
     /// `behind` counts the senders that run with an earlier revision.
-    pub fn start(config: &ServerConfig, port: Arc<Port>, behind: Gauge) -> io::Result<Arc<Self>> {
+    pub fn start(
+        config: &ServerConfig,
+        port: Arc<Port>,
+        owners: Arc<Baselines>,
+        behind: Gauge,
+    ) -> io::Result<Arc<Self>> {
         let (queue, questions) = mpsc::sync_channel(QUEUE);
         let mut uptake = Uptake::new(behind);
         uptake.set_senders(Instant::now(), judged_by(&config.topology, &config.name));
@@ -90,9 +98,10 @@ impl Parts {
             uptake,
             confirmed: None.into(),
             evidence: OnceLock::new(),
+            shelf: Mutex::new(Shelf::open(&config.data_dir)?).into(),
         });
-        let (own, shelf) = (parts.clone(), Shelf::open(&config.data_dir)?);
-        thread::Builder::new().name("parts".into()).spawn(move || own.serve(&questions, &port, shelf))?;
+        let own = parts.clone();
+        thread::Builder::new().name("parts".into()).spawn(move || own.serve(&questions, &port, owners))?;
         Ok(parts)
     }
 
@@ -151,9 +160,14 @@ impl Parts {
         }
     }
 
-    fn serve(&self, questions: &Receiver<Asked>, port: &Port, shelf: Shelf) {
+    fn serve(&self, questions: &Receiver<Asked>, port: &Port, owners: Arc<Baselines>) {
         let mut counted = Instant::now();
-        let mut answerer = Answerer { lists: self.lists.clone(), texts: Texts::default(), shelf };
+        let mut answerer = Answerer {
+            lists: self.lists.clone(),
+            texts: Texts::default(),
+            shelf: self.shelf.clone(),
+            owners,
+        };
         loop {
             if let Ok(asked) = questions.recv_timeout(COUNT_EVERY) {
                 let Asked { question, key, sequence, origin, .. } = &asked;
@@ -218,16 +232,33 @@ impl Answerer {
             Question::Labels { page } => {
                 let collector = topology.collectors().iter().find(|it| Sender::Collector(it.id) == sender)?;
                 let own: HashSet<_> = collector.vantages.iter().collect();
-                let held = self.shelf.newest_of(|it| own.contains(&it)).skip(page as usize * LABELS_PER_PAGE);
-                let labels = held.take(LABELS_PER_PAGE).map(|(heading, deposit)| Label {
-                    learned_until: heading.learned_until,
-                    text: self.texts.offer(Some(sender), deposit),
-                });
+                let mut held = Vec::from_iter(self.shelf.lock().newest_of(|it| own.contains(&it)).cloned());
+                // The judges may have owned a cell that it now hears whole.
+                let cells = topology.vantages_by_cell(collector).into_iter();
+                let whole =
+                    cells.filter(|(cell, routers)| routers.len() == topology.cells()[*cell].roster.len());
+                let routers =
+                    Vec::from_iter(whole.flat_map(|(_, routers)| routers).map(|it| (it, Default::default())));
+                let owned = self.owners.newer_than(&routers);
+                held.extend(
+                    owned
+                        .iter()
+                        .filter_map(floodwatch_owner::Baselines::of_owner)
+                        .map(|it| deposit_of(&it.routers, &it)),
+                );
+                let labels = held.iter().skip(page as usize * LABELS_PER_PAGE).take(LABELS_PER_PAGE).map(
+                    |(heading, deposit)| Label {
+                        learned_until: heading.learned_until,
+                        text: self.texts.offer(Some(sender), deposit),
+                    },
+                );
                 Some(Answer::Labels(labels.collect()))
             }
             Question::Leave { of, number, ref piece } => {
                 let Sender::Collector(from) = sender else { return None };
-                self.shelf.on_piece(from, of, (number, piece.clone()), |it| topology.place_of(it).is_some());
+                self.shelf
+                    .lock()
+                    .on_piece(from, of, (number, piece.clone()), |it| topology.place_of(it).is_some());
                 Some(Answer::Taken)
             }
             _ if !catalogue.is_offered.load(Relaxed) => None,

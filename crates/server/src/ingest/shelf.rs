@@ -80,6 +80,22 @@ impl Shelf {
         })
     }
 
+    /// Those that are newer than this date, for any of these routers.
+    pub fn newer_than(&self, known: &[(VantageId, UnixMs)]) -> Vec<Blob> {
+        let known = HashMap::<_, _>::from_iter(known.iter().copied());
+        let is_newer = |heading: &Heading| {
+            heading
+                .routers
+                .iter()
+                .any(|router| known.get(router).is_some_and(|&it| heading.learned_until > it))
+        };
+        self.deposits
+            .iter()
+            .filter(|(heading, _)| is_newer(heading))
+            .map(|(_, deposit)| deposit.clone())
+            .collect()
+    }
+
     fn insert(&mut self, deposit: Blob) {
         let Some(mut heading) = Heading::of(&deposit) else { return };
         // A clock that was once ahead must not keep later deposits out.

@@ -55,13 +55,15 @@ impl Server {
 }
 
 pub(super) fn on_errand(shell: &mut Shell, from: Machine, errand: Errand) {
-    let shelf = &mut shell.disk.files::<Files>().shelf;
+    let Files { shelf, baselines: saved, .. } = shell.disk.files();
     match errand {
         Errand::Leave(baselines) => shelf.extend(baselines.iter().map(|it| ((from, it.cell), it.clone()))),
         Errand::Ask(asked) => {
             let is_asked_for =
                 |it: &&Baselines| it.routers.iter().any(|(vantage, _)| asked.contains(vantage));
-            let held = shelf.values().filter(is_asked_for).cloned().collect();
+            let owned =
+                Vec::from_iter(saved.values().filter(|it| it.is_warm).filter_map(Baselines::of_owner));
+            let held = shelf.values().chain(&owned).filter(is_asked_for).cloned().collect();
             shell.tell(from, Errand::Answer { asked, held });
         }
         Errand::Answer { .. } => unreachable!("only servers answer"),

@@ -17,6 +17,7 @@ pub(super) struct Weigher {
     addresses: BTreeMap<Sender, Machine>,
     /// The pages so far have used its time until then.
     spent_until: Mono,
+    next_look: Mono,
 }
 
 fn pages_per_s(shell: &Shell) -> f64 {
@@ -44,9 +45,23 @@ impl Weigher {
 }
 
 impl Server {
+    /// An owner that is new takes what collectors have left of its routers.
+    fn take_deposits(&mut self, shell: &mut Shell, now: Now) {
+        if now.mono < self.weigher.next_look {
+            return;
+        }
+        self.weigher.next_look = now.mono + Duration::from_millis(500);
+        for owners in self.judges.regions().iter().filter_map(|judge| judge.owners()) {
+            let asked = Vec::from_iter(owners.lacking_baselines(now).into_iter().map(|(vantage, _)| vantage));
+            let left = shell.disk.files::<Files>().shelf.values().filter(|_| !asked.is_empty());
+            owners.on_baselines(now, &asked, &Vec::from_iter(left.filter_map(|it| it.for_owner())));
+        }
+    }
+
     pub(super) fn weigh(&mut self, shell: &mut Shell) {
         let now = self.judges_clock(shell.now);
         self.weigher.deliver(shell, now);
+        self.take_deposits(shell, now);
         for judge in self.judges.regions() {
             let mut has_work = pages_per_s(shell) > 0.0;
             while let Some(owners) = judge.owners().filter(|_| has_work) {

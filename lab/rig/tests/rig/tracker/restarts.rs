@@ -228,3 +228,13 @@ fn so_does_a_crash_as_soon_as_that_is_known() {
 fn known_bug_a_crash_in_the_first_seven_seconds_learns_a_flood_that_has_just_begun() {
     after_an_early_restart(scene(60.0).checked_every(199), 6.0, 6.8).assert_victims([HOST]);
 }
+
+#[test]
+fn a_cell_that_is_split_or_becomes_whole_keeps_its_baselines() {
+    let moves = [(Layout::Single, 4..8, 1), (Layout::Split, 0..8, 0)];
+    for (layout, routers, collector) in moves {
+        let scene = scene(60.0).layout(layout).checked_every(199).with(gre_hub(OTHER, 1e5));
+        let scene = scene.change(42.0, Change::Move { routers, collectors: vec![collector] });
+        run(scene.with(spray(HOST, 1e5, 44.0..55.0))).assert_one(HOST, 44.0..45.5, 57.0..58.5);
+    }
+}
