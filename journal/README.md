@@ -31,6 +31,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [who-listened-to-a-gap](who-listened-to-a-gap.md) | Gaps between pulses, last sights, and another flood's vector |
 | [judging-owners-by-what-they-heard](judging-owners-by-what-they-heard.md) | Judging an owner by what it heard |
 | [orders-are-confirmed-by-reports](orders-are-confirmed-by-reports.md) | An order is done when a controller's report says so |
+| [profiles](profiles.md) | Profiles: servers ask, and senders answer with a whole sample |
 | [repeats-under-heavy-loss](repeats-under-heavy-loss.md) | Repeats under heavy loss |
 | [reports-through-two-hubs](reports-through-two-hubs.md) | A controller's reports through two hubs |
 | [the-cost-of-a-cold-tracker](the-cost-of-a-cold-tracker.md) | The cost of a cold tracker |
