@@ -71,6 +71,9 @@ The last row is wider than before. The ledger knows of an active run only that i
 Of the same 20,000, none is lost. One joins (119143: the better owner goes deaf in a gap of 3.4 s, just before the flood returns), and two are too large (102800, 108427).
 102800 needs no fault: a run that has changed often tells of a fall only after its back-off, and another vector's run was added to it meanwhile. 114998 is late word of an earlier onset.
 
+Of 20,000 fresh ones, from 300000, two lose the last 1 to 2 s of a thin flood (309889, 311677): its only owner crashes, and tells of it after the attack has ended. One is too large.
+Of 10,000 fresh ordinary ones, 306451 showed a loss of my own: a run's later pause was taken to reach back to a calm that had been heard only after a silence. That is mended.
+
 ## On real processes
 
 Whole cells ran for 300 s a seed, with about 520 floods and 35 faults each, on a machine with three to seven times as much work as cores.

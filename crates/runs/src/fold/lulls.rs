@@ -68,7 +68,9 @@ impl Lulls {
     /// When the flood came back after that calm, if the time between was heard and the run may have spanned it.
     pub(super) fn back_after(&self, calm: Period) -> Option<UnixMs> {
         [&self.before_runs, &self.before_attacks].into_iter().find_map(|lulls| {
-            let unbroken = lulls.iter().filter(|lull| lull.from <= calm.until + CALM_MARGIN);
+            // A calm in which the flood came back was heard only later, after a silence.
+            let heard_until = |lull: &Period| if lull.until < calm.until { calm.from } else { calm.until };
+            let unbroken = lulls.iter().filter(|lull| lull.from <= heard_until(lull) + CALM_MARGIN);
             unbroken
                 .map(|lull| lull.until)
                 .filter(|&at| calm.from < at && at <= calm.until + self.longest)

@@ -36,6 +36,7 @@ fn no_history_with_thinned_owners_breaks_a_promise() {
 fn nor_do_the_histories_that_once_did() {
     let seeds = [100710, 101217, 101300, 101782, 104924, 106410, 109081, 115309, 117308, 118949];
     assert_all_hold(seeds.into_par_iter().map(|seed| with_thinned_owners(Script::random(seed, 3))));
+    check(&Script::random(306451, 6)).unwrap();
 }
 
 #[test]
