@@ -60,3 +60,5 @@ Splitting the budget into fixed shares would have cut the copies of link news un
 A dead or slow owner first made each sender repeat at its whole budget: overloaded judges in the rig were sent 209,031 pages where forwarding sent 17,253. Now an owner gets no repeats while its pages wait in its queue, or while its judge's notes come and its acks do not. One that has been silent for 10 s gets four sweeps a second, and after a minute none if another keeps up.
 
 The first cure also spared a lossy owner, if another kept up. That owner then heard so little that it held an attack open for 4 s too long.
+
+Sparing a busy owner also showed a false clear. When its samples resumed, the first page had too few to name a flood that had begun meanwhile, and the region read clear for a moment. Blind repeats had hidden that. After a silence, a sender's calm now counts only once its holes are filled, or after 0.4 s.

@@ -21,7 +21,9 @@ fn an_owner_that_has_lost_its_baselines_borrows_them_and_a_flood_that_no_server_
     let mut cluster = Cluster::running();
     let fleet = Fleet::start(&cluster);
     cluster.wait_until_reading(Status::Clear);
-    wait_for("warm baselines on disk", || SERVERS.all(|it| saved(&cluster, it).is_some_and(|it| it.is_warm)));
+    wait_for("warm baselines on disk", || {
+        SERVERS.into_iter().all(|it| saved(&cluster, it).is_some_and(|it| it.is_warm))
+    });
     SERVERS.for_each(|server| cluster.kill(server));
     fs::remove_dir_all(cluster.path("data/s2/owners")).unwrap();
     fleet.flood(true);

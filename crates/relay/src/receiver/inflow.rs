@@ -1,6 +1,7 @@
 //! What an owner knows of one sender: its clock, its budget, and the records that wait.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::Mono;
@@ -9,6 +10,7 @@ use floodwatch_stream::time::{LONG_AGO, Ms};
 
 use super::arrivals::Arrivals;
 use super::cold_links::ColdLinks;
+use super::{DEAF_AFTER_MS, REPAIR_MS};
 use crate::bucket::Bucket;
 use crate::log::Log;
 use crate::page::{Ack, Head};
@@ -32,6 +34,8 @@ pub struct Inflow {
     /// The time of its newest record, and the mean step in which that moves.
     pub heard_until: Ms,
     step_ms: f32,
+    /// The last long time of which no record had come when a later one did.
+    silence: Range<Ms>,
     boot: Option<u64>,
     /// What to add to the sender's clock, and when its newest page was written.
     offset_ms: Ms,
@@ -65,6 +69,7 @@ impl Inflow {
             standby: Log::new(crate::log_bytes(pages_per_s)),
             heard_until: LONG_AGO,
             step_ms: 0.0,
+            silence: LONG_AGO..LONG_AGO,
             boot: None,
             offset_ms: 0,
             written_at: LONG_AGO,
@@ -127,10 +132,20 @@ impl Inflow {
     }
 
     pub fn on_heard(&mut self, until: Ms) {
+        if until > self.heard_until + DEAF_AFTER_MS {
+            self.silence = self.heard_until..until;
+        }
         if until > self.heard_until {
             self.step_ms += ((until - self.heard_until).min(1000) as f32 - self.step_ms) / 16.0;
             self.heard_until = until;
         }
+    }
+
+    /// Until when its calm can count. The first pages after a silence have too few samples to show a flood that began
+    /// in it, so they count only once the repeats have come, or have had their time.
+    pub fn vouches_until(&self) -> Ms {
+        let awaits_repeats = self.arrivals.has_holes() && self.heard_until < self.silence.end + REPAIR_MS;
+        if awaits_repeats { self.silence.start } else { self.heard_until }
     }
 
     /// How far a twin may be behind this sender by chance.

@@ -316,9 +316,9 @@ impl Receiver {
         self.routers.iter().zip(self.vantages.iter().copied()).filter(is_awaited).map(|(_, it)| it).collect()
     }
 
-    /// The time of each source's newest record.
+    /// The time of each source's newest record, or of its last before a silence whose repeats are awaited.
     pub fn sources_heard_until(&self) -> impl Iterator<Item = Mono> {
-        self.inflows.iter().map(|inflow| mono(inflow.heard_until.max(0)))
+        self.inflows.iter().map(|inflow| mono(inflow.vouches_until().max(0)))
     }
 
     /// Whether each is heard, and its budget.
