@@ -62,3 +62,20 @@ A dead or slow owner first made each sender repeat at its whole budget: overload
 The first cure also spared a lossy owner, if another kept up. That owner then heard so little that it held an attack open for 4 s too long.
 
 Sparing a busy owner also showed a false clear. When its samples resumed, the first page had too few to name a flood that had begun meanwhile, and the region read clear for a moment. Blind repeats had hidden that. After a silence, a sender's calm now counts only once its holes are filled, or after 0.4 s.
+
+## What a sender costs
+
+Eight routers and three servers on loopback, once each and side by side, on a very busy machine. 0.7.0 is a release build, and the relay an optimised test build, which counts against it. Each figure is the share of one core that all senders took, and then all servers. The flood adds 1,000 samples a second at each router.
+
+| | calm | in a flood |
+|---|---|---|
+| Lone vantages with 100 samples a second: 0.7.0 | 9.3%, 13.7% | 13.6%, 16.5% |
+| The same, relayed | 10.6%, 16.9% | 12.5%, 17.5% |
+| Two collectors with 1,000 for each router: 0.7.0 | 3.6%, 12.3% | 9.0%, 20.5% |
+| The same, relayed | 3.7%, 15.6% | 4.9%, 19.7% |
+
+At these rates a sender's cost is its wake-ups, so losing the tracker saves nothing in calm. In the flood, the lone vantages' loopback carried 3.1 MB a second where it had 0.9, exports included.
+
+## Not done
+
+A collector with an empty disk still holds its early exports only in memory, so a restart in the same outage loses them. That time is listed as unwatched. They could go into the ring, but those from before a reboot have no monotonic time to be played at. A collector that hears its whole cell keeps no ring, since that would write to disk all the time for the sake of one crash.
