@@ -60,3 +60,7 @@ Twelve scenes of lone vantages and split cells on real processes all give the ri
 |---|---|---|---|---|
 | Just after the switch | 480 | 38 | 0 | 21, and an alarm with no victim |
 | With the cures | 559 | 34 | 0 | 2 peaks under half, both while the machine itself stalled |
+
+Runs with many outages of all servers, on a machine that others kept busy, did worse than 0.7.0: 24 wrong details in 153 floods against 8, and one pulse lost. Replays ended 4 to 8 s after the servers' start, so the 3 s hold ran out first. The rig's replays take no CPU, and never showed that. Why they are so slow is not measured. A replay weighs the gap, up to 5 s since the last save, and 13.5 s around those, and all three owners do so at once from one sender's budget.
+
+So a flood that was there when the gap ended, and an end, now wait up to 10 s. The calm that ends an attack which the owner has never seen waits up to 30 s, even at a cold owner, and alarms on whole links wait with the floods. **That gain is not shown.** The one run with it had a load of 100 to 300 on 32 cores: replays took up to 30 s, and 553 floods had 20 wrong details, where the same seed had had 14. None was lost. The next things to try are a shorter lead-in, one owner that replays for all, and a fold that lets an attack's onset move.

@@ -228,7 +228,7 @@ impl Groups {
             let looked =
                 group.looked_until().map(|(name, until)| (name, Mono(until.0.saturating_sub(day()))));
             looked_until[usize::from(cell.is_none())].extend(looked);
-            *has_victims_to_come |= group.has_victims_to_come(now.mono);
+            *has_victims_to_come |= group.has_victims_to_come();
             unnamed.extend(cell.zip(group.owner.unnamed_block()));
             if group.owner.hears_any_router() {
                 let is_settled = group.owner.is_warm() || group.owner.has_newest_baselines(now.mono);

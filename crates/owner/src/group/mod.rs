@@ -195,7 +195,12 @@ impl Group {
                 other => others.push(other),
             }
         }
-        findings.reports.extend(self.hold.pass(now, &self.awaited(now), runs).into_iter().map(Report::Run));
+        findings.reports.extend(
+            self.hold
+                .pass(self.owner.clock().date(now), &self.awaited(now), runs)
+                .into_iter()
+                .map(Report::Run),
+        );
         findings.append(Findings { reports: others, watched });
         if let Some((size, given_at)) = self.last_size.as_mut().filter(|(_, at)| now.since(*at) >= SIZE_EVERY)
         {
@@ -277,8 +282,8 @@ impl Group {
     }
 
     /// Whether it may have found floods that it has not given out.
-    pub fn has_victims_to_come(&self, now: Mono) -> bool {
-        self.hold.holds_all(now) && !self.hold.is_empty() || self.owner.is_behind()
+    pub fn has_victims_to_come(&self) -> bool {
+        self.hold.has_victims_to_come || self.owner.is_behind()
     }
 
     /// For each source, until when all that it has relayed has been weighed, and every flood given out.
