@@ -31,7 +31,7 @@ The rig kept one time for each group, and lost a gap at a revision, at a restart
 
 | symptom | cause | cure |
 |---|---|---|
-| A deaf owner's attack was shown 0.7 to 1.3 s too long | Its clock stands still while it waits for repeats, so its runs stayed active | It reports them as unheard as soon as it waits |
+| A deaf owner's attack was shown 0.7 to 1.3 s too long | Its clock stands still while it waits for repeats, so its runs stayed active | It reports them as unheard as soon as it waits, and again while it is deaf. Without the second, its last samples revived a run 3.5 s later, which could join two pulses |
 | After a server's death, an end was shown 4 s late | Only forwarding's trackers said that they had heard their whole group calm, which is what lets the fold stop waiting | Every tracker says it |
 | An owner that heard 3 routers of 8 joined floods that were 8 s apart. The first guess was the fold's comparison of owners | Only forwarding's trackers gave up a run when they heard too little of their group | Every tracker does. At first that delayed a whole cell's end by 0.2 s when three routers fell silent, so it now waits a second longer than an ordinary end takes |
 | After a pause of 3 s of all senders, an alarm came 0.9 s late | The rig gave an owner one turn in each step, so a backlog took a second | The rig goes on while there is work, as the daemon does |

@@ -172,8 +172,12 @@ impl Group {
         let now = at.mono;
         match self.receiver.poll(now) {
             Some(stream) => {
+                let has_samples = stream.samples() > 0;
                 self.owner.take(stream);
-                self.turn(now);
+                // A deaf owner tests its last samples only once it has given up the time after them, and finds old floods.
+                if !self.turn(now) && !has_samples && self.receiver.is_deaf() {
+                    self.lapse();
+                }
             }
             // The owner's clock stands still, so it could neither end its runs nor find them unheard.
             None => self.lapse(),

@@ -242,6 +242,11 @@ impl Receiver {
         (!self.is_waiting()).then_some(&mut self.output.stream)
     }
 
+    /// Whether it has waited in vain to hear more routers than may lie.
+    pub fn is_deaf(&self) -> bool {
+        matches!(self.hearing, Hearing::Deaf)
+    }
+
     /// Whether the last poll gave nothing.
     pub fn is_waiting(&self) -> bool {
         matches!(self.hearing, Hearing::Waiting { .. })
