@@ -50,6 +50,8 @@ The method was `floodwatch evaluate` and the generator's example `play` under `p
 
 That no run changes is argued from the code, and was not replayed. For a calm cell of 1,250 routers with 312,000 samples a second, an evaluation of 55 s took 33.5 s before the areas had gauges, and 45.5 s with them. Hashed surpluses and the generator's empty rings together made that 38.2 s, and the areas' gate 35.5 s. Holding the division and the search for unnamed blocks to the same test then took a sparse cell from 5.7 to 4.9 s, and gained nothing on the dense one.
 
+**That gate was not enough.** It held an area's packets against twice the area's own level. But a level leaves much of the f largest routers' traffic to their surpluses, so calm packets could double it for good. On real processes, one weighing of a calm /32 of IPv6 then took so long that its tracker never vouched for calm: of 8 whole cells on six cores, 2 and 6 were still unknown after two minutes in two drills. Virtual time showed nothing, since weighing takes no time there. An area's *samples* are now held against its share of what the block's own gate asks. Both drills then became clear, and held every promise. A part of a block with no more samples than f routers could have is not divided either, unless unconfirmed floods are sought.
+
 **A wrong guess** was that liars cost most. They did at first, but a calm cell costs as much while its baselines are young:
 
 | cores spent weighing, by a tracker's age | 0–15 s | 15–30 s | 30–45 s |
@@ -63,4 +65,4 @@ That no run changes is argued from the code, and was not replayed. For a calm ce
 - **A sparse cell is still over the gate of 3 µs a sample.** Weighing alone takes 3 to 5, and 8 to 10 while it is young. Nearly all of that is in weighings that also search for unconfirmed floods. That search has a rest that follows its work, but a weighing of all four windows ignores it, and a young popular block has five of those a second. Heeding the rest there is the next thing to try. It changes when such floods are listed.
 - **A large cell has three owners.** The design allows two.
 - **Lone liars are dear to play and to hear.** A fifth of the drill with 20 ms between machines took 5.3 busy cores: 1.7 in the generator, which sent 125,000 datagrams a second, and 3.6 in the servers. A forgery always has a recurring destination, so its pages never gather. Hurrying only a new recurrence would halve those pages.
-- **An overloaded owner may not recover.** On six shared cores, two drills never became clear in 120 s. A key that waits learns nothing, and so stays young, but that cause was not confirmed.
+- **An overloaded owner may not recover.** A turn of over 0.5 s makes samples late, and late samples have all windows weighed and searched, which makes the next turn as long. That cycle was read in the code and not confirmed. Only its usual trigger was removed.

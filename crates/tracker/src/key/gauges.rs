@@ -209,13 +209,12 @@ impl Gauges {
         grids.filter_map(risen).filter(|areas| areas.count() > 0)
     }
 
-    /// The baseline of each area that has a gauge of its own, and zero for the others.
-    pub fn busy_areas_pps(&self, grid: Grid) -> [f32; AREAS] {
+    /// Each busy area's share of its block's baseline. It is zero for a quiet one, and for one with no gauge.
+    pub fn busy_shares(&self, grid: Grid) -> [f32; AREAS] {
         let own = self.grids.iter().find(|it| it.quiet.grid == grid);
-        let pps = |area| {
-            own.filter(|it| !it.quiet.has_area(area))?.of_each.as_ref().map(|each| each[area].baseline_pps)
-        };
-        std::array::from_fn(|area| pps(area).unwrap_or(0.0))
+        let Some(GridGauges { quiet, of_each: Some(each), .. }) = own else { return [0.0; AREAS] };
+        let all_pps = each.iter().map(|it| it.baseline_pps).sum::<f32>().max(f32::MIN_POSITIVE);
+        std::array::from_fn(|area| if quiet.has_area(area) { 0.0 } else { each[area].baseline_pps / all_pps })
     }
 
     fn set_areas(&mut self, block: Prefix, baselines: &Baselines, routers: &Routers, policy: SamplingPolicy) {

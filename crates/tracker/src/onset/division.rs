@@ -51,7 +51,9 @@ pub fn find<'a>(block: &Evidence<'a>, demand: &Demand, outcome: &mut Outcome) ->
         return division.carpets;
     }
     let hits = hits(block);
-    let has_enough = |part| names::within(&hits, part).len() as f32 >= demand.samples;
+    // Each router that is left out takes a sample with it at least.
+    let least = demand.samples + if window.of.seeks_unconfirmed { 0.0 } else { window.liars as f32 };
+    let has_enough = |part| names::within(&hits, part).len() as f32 >= least;
     let parts = AreaSet::prefixes(&quiet_areas, key.prefix, has_enough);
     let carpets =
         Vec::from_iter(parts.into_iter().flat_map(|it| divide(&part_of(block, it), demand).carpets));

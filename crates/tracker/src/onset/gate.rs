@@ -17,7 +17,7 @@ use crate::group::Group;
 use crate::intake::Entry;
 use crate::prefix::Prefix;
 use crate::sampling::floor_seconds;
-use crate::thresholds::{COLD_BLOCK_SHARE, DRAIN_BASELINES, RECENT_MS, RISE};
+use crate::thresholds::{COLD_BLOCK_SHARE, RECENT_MS, RISE};
 use crate::time::{Ms, WINDOWS_MS, seconds};
 
 /// One figure for each window, the shortest first.
@@ -56,7 +56,6 @@ impl Totals {
 struct AreaCounts {
     risen: AreaSet,
     samples: ByWindow<[f32; AREAS]>,
-    packets: ByWindow<[f32; AREAS]>,
 }
 
 impl Weighing<'_> {
@@ -67,11 +66,7 @@ impl Weighing<'_> {
         let (mut totals, mut recent, mut loud) =
             (Totals::default(), ClassSet::default(), LoudSamples::default());
         let risen = key.rise.classes.iter().flat_map(|class| key.gauges.risen_areas(now, class));
-        let mut areas = Vec::from_iter(risen.map(|risen| AreaCounts {
-            risen,
-            samples: Default::default(),
-            packets: Default::default(),
-        }));
+        let mut areas = Vec::from_iter(risen.map(|risen| AreaCounts { risen, samples: Default::default() }));
         let indices =
             |group: &Group| Vec::from_iter(group.guarding().iter().filter_map(|&it| routers.index_of(it)));
         let mut guards = Vec::from_iter(terms.groups.iter().map(|group| (indices(group), Totals::default())));
@@ -85,7 +80,6 @@ impl Weighing<'_> {
             {
                 let area = usize::from(counts.risen.grid.area_of(key.prefix, entry.destination));
                 counts.samples[band][area] += 1.0;
-                counts.packets[band][area] += entry.weight;
             }
             loud.add(self, &entry, band);
             if age <= RECENT_MS {
@@ -98,11 +92,9 @@ impl Weighing<'_> {
             let (usual_of_loud, length_s) = (loud.usual(window), seconds(WINDOWS_MS[window]));
             let has_risen = |&class: &Class| {
                 let mut own_areas = areas.iter().filter(|it| it.risen.grid.class == class);
-                let doubled = match has_baseline && !own_areas.any(|it| self.could_hold_a_carpet(it, window))
-                {
-                    true => 2.0 * key.gauges.baseline_per_s(class) * length_s + usual_of_loud[class as usize],
-                    false => 0.0,
-                };
+                let doubled = self.doubled_samples(class, WINDOWS_MS[window]) + usual_of_loud[class as usize];
+                let mut has_carpet = || own_areas.any(|it| self.could_hold_a_carpet(it, window, doubled));
+                let doubled = if has_baseline && !has_carpet() { doubled } else { 0.0 };
                 let least = key.policy().least_rise(class) + doubled + 2.0 * self.doubt_per_s() * length_s;
                 samples(with_tails(class)) >= least.max(COLD_BLOCK_SHARE * all)
                     && totals.sum(window, with_tails(class), |it| it.floor_s)
@@ -128,19 +120,30 @@ impl Weighing<'_> {
     /// doubt. One turn's samples fill the gauge of a busy area, so that must also have doubled in the window.
     fn could_hold_a_carpet(
         &self,
-        AreaCounts { risen, samples, packets }: &AreaCounts,
+        AreaCounts { risen, samples }: &AreaCounts,
         window: usize,
+        doubled: f32,
     ) -> bool {
-        let sum = |bands: &ByWindow<[f32; AREAS]>, area: usize| {
-            bands[..=window].iter().map(|band| band[area]).sum::<f32>()
-        };
-        let usual_pps = self.key.gauges.busy_areas_pps(risen.grid);
-        let has_doubled =
-            |area: usize| sum(packets, area) >= doubled_packets(usual_pps[area], WINDOWS_MS[window]);
-        let each = std::array::from_fn(|area| if has_doubled(area) { sum(samples, area) } else { 0.0 });
+        let each = std::array::from_fn(|area| samples[..=window].iter().map(|band| band[area]).sum());
+        let risen = self.without_calm_areas(*risen, &each, doubled);
         let demands = shapes_of(risen.grid.class).map(Demand::of);
         let fewest = demands.map(|it| it.for_suspicion().unwrap_or(it).samples).fold(f32::INFINITY, f32::min);
         risen.most_in_one_prefix(each) >= fewest.max(RISE * self.doubt_per_s() * seconds(WINDOWS_MS[window]))
+    }
+
+    /// Twice what the class usually has in that time, without its loud routers.
+    fn doubled_samples(&self, class: Class, length_ms: Ms) -> f32 {
+        2.0 * self.key.gauges.baseline_per_s(class) * seconds(length_ms)
+    }
+
+    /// A busy area stays if it has its share of the class's `doubled` samples. Its own level lacks much of the largest
+    /// routers' traffic, so calm packets can double that.
+    fn without_calm_areas(&self, risen: AreaSet, samples: &[f32; AREAS], doubled: f32) -> AreaSet {
+        let (shares, least_rise) =
+            (self.key.gauges.busy_shares(risen.grid), self.key.policy().least_rise(risen.grid.class));
+        let has_doubled =
+            |area: usize| shares[area] == 0.0 || samples[area] >= shares[area] * doubled + least_rise;
+        AreaSet::of(risen.grid, |area| risen.has_area(area) && has_doubled(area))
     }
 
     /// Nothing is left of f samples without the f loudest routers, so only the search for unconfirmed floods can use
@@ -168,24 +171,20 @@ impl Window<'_> {
     pub(super) fn risen_areas(&self, class: Class) -> impl Iterator<Item = AreaSet> {
         let Weighing { now, key, .. } = *self.of;
         let doubled = move |risen: AreaSet| {
-            let mut lacking =
-                key.gauges.busy_areas_pps(risen.grid).map(|pps| doubled_packets(pps, self.length_ms));
-            if self.group.is_guard() || lacking == [0.0; AREAS] {
+            if self.group.is_guard() {
                 return risen;
             }
+            let mut samples = [0.0; AREAS];
             for entry in self.routers.iter().flat_map(|own| own.entries) {
                 if with_tails(class).contains(&entry.class) {
-                    lacking[usize::from(risen.grid.area_of(key.prefix, entry.destination))] -= entry.weight;
+                    samples[usize::from(risen.grid.area_of(key.prefix, entry.destination))] +=
+                        self.strides[entry.class as usize] as f32;
                 }
             }
-            AreaSet::of(risen.grid, |area| risen.has_area(area) && lacking[area] <= 0.0)
+            self.of.without_calm_areas(risen, &samples, self.of.doubled_samples(class, self.length_ms))
         };
         key.gauges.risen_areas(now, class).map(doubled).filter(|areas| areas.count() > 0)
     }
-}
-
-fn doubled_packets(usual_pps: f32, length_ms: Ms) -> f32 {
-    DRAIN_BASELINES * usual_pps * seconds(length_ms)
 }
 
 /// Later fragments are weighed with the packets that they follow.
