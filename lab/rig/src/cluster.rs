@@ -309,6 +309,7 @@ fn config(deployment: &Deployment, revision: u64) -> Config {
         overloads: Vec::new(),
         pages_per_router_s: deployment.pages_per_router_s,
         lockstep_seed: deployment.lockstep.map(|it| it.seed),
+        shards: deployment.shards,
     }
 }
 

@@ -31,6 +31,8 @@ pub struct Deployment {
     pub lockstep: Option<Lockstep>,
     /// The pages a second that each router adds to its sender's budget, as in a larger fleet. None is this fleet's own.
     pub pages_per_router_s: Option<f64>,
+    /// Of each tracker in a collector, which has one for each core.
+    pub shards: usize,
 }
 
 /// Takes away the chance by which two layouts' owners would differ. Each then gets the same samples and watermarks, in
@@ -127,6 +129,7 @@ impl Deployment {
             rtt_ms: scenario.network.rtt_ms,
             lockstep: None,
             pages_per_router_s: None,
+            shards: 1,
         }
     }
 

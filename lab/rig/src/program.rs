@@ -63,6 +63,7 @@ pub(crate) struct Config {
     pub overloads: Vec<(Machines, f64)>,
     pub pages_per_router_s: Option<f64>,
     pub lockstep_seed: Option<u64>,
+    pub shards: usize,
 }
 
 /// One sender's part of one cell.

@@ -45,6 +45,7 @@ pub struct Scene {
     layout: Option<Layout>,
     listings: Option<Vec<Listing>>,
     pages_per_router_s: Option<f64>,
+    shards: usize,
     lockstep: Option<Lockstep>,
     plot: Plot,
     checked_every: u32,
@@ -86,6 +87,7 @@ impl Scene {
             layout: None,
             listings: None,
             pages_per_router_s: None,
+            shards: 1,
             lockstep: None,
             plot: Plot::default(),
             checked_every: 1,
@@ -163,6 +165,11 @@ impl Scene {
     /// As in [`Deployment::pages_per_router_s`].
     pub fn budget(self, pages_per_router_s: Option<f64>) -> Self {
         Self { pages_per_router_s, ..self }
+    }
+
+    /// As in [`Deployment::shards`].
+    pub fn shards(self, shards: usize) -> Self {
+        Self { shards, ..self }
     }
 
     /// It also takes the delay out of the network, and the limit off the senders' budget.
@@ -266,6 +273,7 @@ impl Scene {
         let mut deployment = Deployment {
             pages_per_router_s: self.pages_per_router_s,
             lockstep: self.lockstep,
+            shards: self.shards,
             ..Deployment::of(&self.scenario, carrier)
         };
         if let Some(layout) = self.layout {

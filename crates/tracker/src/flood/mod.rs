@@ -80,7 +80,7 @@ pub struct Facts {
     /// Its samples up to here have waited in an overfull log, which may have kept none for seconds.
     pub gappy_until: Ms,
     /// The mean length of its packets when it was last seen, in bits.
-    packet_bits: f32,
+    pub packet_bits: f32,
     policy: SamplingPolicy,
     /// One for each track.
     groups: Vec<Group>,

@@ -1,6 +1,5 @@
 //! Hands an open carpet's samples on, once they have been [reviewed](crate::carpets::open).
 
-use floodwatch_model::attack::Rate;
 use floodwatch_rule::tiers;
 
 use super::table::KeyId;
@@ -117,16 +116,16 @@ impl Shard {
         own.chain(self.edges.fringes_in(now, key, listed.length)).collect()
     }
 
-    /// An open carpet at the edge of its /16 or /32 is one side of whatever touches it there.
+    /// An open carpet at the edge of its /16 or /32 is one side of whatever touches it there. That goes for one
+    /// that was handed over and has no size yet, or two sides would each wait for the other's notice.
     pub(super) fn tell_beyond_edges(&mut self, Context { now, listings, .. }: Context, id: FloodId) {
         let flood = &self.floods[id];
         let (victim, shape) = (flood.victim(), flood.facts.shape);
         if flood.facts.kind.role == Role::Shaped
             && beyond_edges(victim, 0).next().is_some()
-            && let Some(Rate { pps: pps @ 1.., bps }) = flood.last_size().map(|it| it.size.sure)
             && let Some(terms) = listings.terms(victim)
         {
-            let side = Side { victim, shape, packet_bits: bps as f32 / pps as f32 };
+            let side = Side { victim, shape, packet_bits: flood.facts.packet_bits };
             self.edges.tell(now, side, (terms.listed.length, &terms.limits), fringes_of(flood));
         }
     }

@@ -119,7 +119,7 @@ fn plan(sender: Sender, config: &Config) -> Plan {
         tolerance: topology.tolerance(),
         prefixes: topology.prefixes().clone(),
         tunnel_ends: config.tunnel_ends.clone(),
-        threads: Default::default(),
+        threads: floodwatch_collector::tracking::Threads { count: config.shards, spread: None },
         ring_bytes: None,
         lockstep_seed: config.lockstep_seed,
         cells: shares.into_iter().map(cell).collect(),

@@ -135,6 +135,7 @@ fn deployment(options: &Options) -> Result<Deployment> {
         tunnel_ends: Vec::new(),
         rtt_ms: 0.0,
         lockstep: None,
+        shards: 1,
         pages_per_router_s: None,
     };
     deployment.topology(1)?;

@@ -225,6 +225,14 @@ fn a_carpet_on_a_slash_12_is_named_though_it_is_under_the_floor_of_each_slash_16
     }
 }
 
+/// Each /16 has 33,000 packets a second without the loudest router, and half of its floor is 30,000.
+#[test]
+#[should_panic = "has no name"]
+fn known_bug_a_slash_12_with_ten_times_the_floor_of_a_slash_16_is_named_only_in_part() {
+    let carpet = syn("11.16.0.0/12", 6e5).bytes(60..=60).during(WARM..50.0);
+    assert_covered(&run(&scene(50.0).listing([listing("11.0.0.0/8")]), [carpet]), "11.16.0.0/12", 45..50);
+}
+
 fn among_web_servers(layout: Layout, carpet: &str, pps: f64) -> Outcome {
     run(
         &scene(50.0).layout(layout),

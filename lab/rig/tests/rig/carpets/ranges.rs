@@ -237,8 +237,8 @@ fn wide_rows() -> [Listing; 2] {
 fn a_range_across_the_edge_of_a_slash_16_is_held_against_one_limit() {
     for (scene, kind) in scenes(70.0).flat_map(|it| [SHORT_SYNS, (surge, 4e5)].map(|kind| (it.clone(), kind)))
     {
-        for shares in [[0.8, 0.8], [0.8, 2.0]] {
-            let outcome = across_edges(scene.clone().listing(wide_rows()), kind, shares);
+        for (shares, shards) in [([0.8, 0.8], 1), ([0.8, 0.8], 4), ([0.8, 2.0], 1)] {
+            let outcome = across_edges(scene.clone().shards(shards).listing(wide_rows()), kind, shares);
             SIDES.as_flattened().iter().for_each(|side| assert_covered(&outcome, side, 45..60));
             assert_eq!(still_open(outcome.assert_victims(SIDES.concat())), [], "{outcome}");
         }
@@ -263,6 +263,28 @@ fn a_restart_ends_no_prefix_that_has_only_a_share_of_its_ranges_limit() {
         let outcome = run(&scene.fault(48.0..48.5, Fault::Kill(Collectors(0..1))), floods);
         all().for_each(|(to, _)| assert_covered(&outcome, &to, 42..70));
     }
+}
+
+/// An open attack needs three quarters of its ceiling, so neither side lasts without the other.
+#[test]
+fn nor_does_it_end_the_sides_of_an_edge() {
+    let sides = SIDES[0];
+    for (scene, shards) in scenes(70.0).flat_map(|it| [1, 4].map(|shards| (it.clone(), shards))) {
+        let scene =
+            scene.shards(shards).listing(wide_rows()).fault(48.0..48.5, Fault::Kill(Collectors(0..1)));
+        let outcome = run(&scene, sides.map(|to| surge(to, 6e5).during(WARM..70.0)));
+        sides.iter().for_each(|side| assert_covered(&outcome, side, 42..70));
+    }
+}
+
+/// The service has other ports and lengths, and three quarters of its own ceiling.
+#[test]
+#[should_panic = "the victims are not"]
+fn known_bug_a_new_service_across_an_edge_from_a_carpet_is_named_with_it() {
+    let [flooded, beside] = SIDES[0];
+    let traffic =
+        [surge(flooded, 3e6).during(WARM..50.0), service(Role::DnsServer, beside, 6e5).during(34.0..50.0)];
+    run(&scene(50.0).sampling(0..8, 4096).listing(wide_rows()), traffic).assert_victims([flooded]);
 }
 
 #[test]
