@@ -3,10 +3,12 @@
 //! The first seconds of a carpet that hops give the same samples as a few short carpets, and a range of addresses may
 //! fill no prefix. A wide name would divert innocent addresses, and calm would be false. So the tracker says neither.
 
+use std::cmp::Reverse;
+
 use floodwatch_rule::poisson::by_chance;
 use floodwatch_rule::sieve;
 use floodwatch_rule::tiers::{self, Demand};
-use floodwatch_rule::trim::trimmed;
+use floodwatch_rule::trim::{honest_most, trimmed};
 use rustc_hash::FxHashMap;
 
 use super::evidence::{Evidence, Trust};
@@ -19,12 +21,24 @@ use crate::baseline::areas::AreaSet;
 use crate::intake::Entry;
 use crate::key::naming::Fringe;
 use crate::prefix::Prefix;
-use crate::thresholds::{FEWEST_ADDRESSES, RISE};
+use crate::thresholds::{BURST_MS, FEWEST_ADDRESSES, RISE};
+use crate::time::{Ms, seconds};
+
+/// A busy host may have twice the default ceiling.
+const MOST_CEILINGS: f32 = 2.0;
 
 pub struct UnnamedBlock {
     pub flood: Finding,
     /// As [`division::ranges_in`] gives them.
     pub ranges: Vec<Fringe>,
+}
+
+/// One router's samples of a host.
+struct Visit {
+    /// In seconds at a host's ceiling.
+    ceiling_s: f32,
+    from: Ms,
+    until: Ms,
 }
 
 impl Evidence<'_> {
@@ -63,7 +77,7 @@ impl Evidence<'_> {
         let (window, mut busiest) = (self.window, self.busiest_hosts());
         // Any number of servers may each stay under their ceiling.
         if tiers::is_service(self.shape()) {
-            busiest.extend(division::hosts_in(self).iter().map(|host| host.first()));
+            busiest.extend(self.servers());
         }
         busiest.sort_unstable();
         let rest_of = |router| {
@@ -90,6 +104,36 @@ impl Evidence<'_> {
         let (rest, timing) = rest.passes(demand)?;
         let flood = rest.describe(window.liars, timing)?;
         Some(UnnamedBlock { flood, ranges: division::ranges_in(&rest, parts, timing) })
+    }
+
+    /// The scattered hosts that are under their ceiling while they get traffic. A flood that hops from host to host is
+    /// under it only on average. Their samples and their time are counted without the f routers that show the most.
+    fn servers(&self) -> impl Iterator<Item = u128> + use<> {
+        let Window { of: Weighing { terms, .. }, liars, .. } = *self.window;
+        let ceiling = tiers::ceiling(Prefix::host(self.victim.first()).into(), &terms.limits);
+        let mut hosts =
+            FxHashMap::from_iter(division::hosts_in(self).iter().map(|it| (it.first(), Vec::new())));
+        for router in &self.routers {
+            let mut visits = FxHashMap::<u128, Visit>::default();
+            for entry in self.shaped(router).filter(|it| hosts.contains_key(&it.destination)) {
+                let visit = visits.entry(entry.destination).or_insert(Visit {
+                    ceiling_s: 0.0,
+                    from: entry.at,
+                    until: entry.at,
+                });
+                visit.ceiling_s += f32::max(entry.weight / ceiling.pps, entry.bits() / ceiling.bps);
+                visit.from = visit.from.min(entry.at - Ms::from(entry.span_ms));
+                visit.until = visit.until.max(entry.at);
+            }
+            visits.into_iter().for_each(|(host, visit)| hosts.entry(host).or_default().push(visit));
+        }
+        let is_server = move |visits: &[Visit]| {
+            let from = honest_most(visits.iter().map(|it| Reverse(it.from)), liars);
+            let until = honest_most(visits.iter().map(|it| it.until), liars);
+            let lasted_ms = from.zip(until).map_or(0, |(Reverse(from), until)| until - from).max(BURST_MS);
+            trimmed(visits.iter().map(|it| it.ceiling_s), liars) < MOST_CEILINGS * seconds(lasted_ms)
+        };
+        hosts.into_iter().filter_map(move |(host, visits)| is_server(&visits).then_some(host))
     }
 
     fn passes(mut self, demand: &Demand) -> Option<(Self, Timing)> {

@@ -88,3 +88,17 @@ fn nor_can_dozens_of_servers_that_start_together_under_their_ceilings() {
         assert_eq!(outcome.history.unconfirmed, [].into(), "{count} of {pps}");
     }
 }
+
+/// Each host has 15 times its ceiling for 50 ms, and is under it in every window.
+#[test]
+fn a_flood_that_hops_from_host_to_host_does_not_pass_for_servers() {
+    let hops = (0..300_u32).map(|hop| {
+        let (place, at_s) =
+            ((hop * hop + 7 * hop).wrapping_mul(0x9e37_79b1) >> 16, WARM + f64::from(hop) * 0.05);
+        surge(&address(1, place).to_string(), 6e6).during(at_s..at_s + 0.05)
+    });
+    for scene in wide_links(45.0) {
+        let outcome = run(&scene, hops.clone());
+        assert_eq!(outcome.clear_s(34.0..45.0), 0.0, "{outcome}");
+    }
+}
