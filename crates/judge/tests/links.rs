@@ -493,6 +493,16 @@ fn a_failover_is_clear_if_more_links_than_may_lie_have_lost_its_traffic() {
 }
 
 #[test]
+#[should_panic(expected = "the liar has forced a clear")]
+fn known_bug_a_liars_fall_lets_that_of_one_large_link_hide_a_flood() {
+    let fallen = LinkReport::Voting { anomalous: 0, scores: 0, rises: [Rise::new(1e6, false), Rise::NONE] };
+    let mut court = Court::with_one_liar();
+    court.hear(0..100, CALM).hear(0..9, risen(Axis::Packets, Rise::new(2e5, false))).hear(9..10, fallen);
+    assert_eq!(court.ruling(), None);
+    assert_eq!(court.hear(99..100, fallen).ruling(), None, "the liar has forced a clear");
+}
+
+#[test]
 fn a_rise_through_a_cells_largest_links_is_never_clear_even_before_their_normals_are_known() {
     for pps in [1e6, 5e6] {
         let mut court = Court::of(12, Tolerance { most: Some(1), ..QUARTER });

@@ -172,7 +172,7 @@ impl Link {
 
     /// What has made it a witness.
     pub fn rises(&self) -> [Rise; 2] {
-        self.excess.rises(self.full_axes(), self.limits.normal_pps)
+        self.excess.rises(self.confirmation.confirmed, self.limits.normal_pps)
     }
 
     fn begin_to_watch(&mut self) {
@@ -235,9 +235,9 @@ impl Link {
         } else {
             let (anomalous, full) = (self.confirmation.confirmed, self.full_axes());
             let rises = match self.fall.pps(all_of(self.limits.normal_pps), self.weight) {
-                _ if full != 0 => self.rises(),
-                Some(pps) if anomalous == 0 => [Rise::new(pps, false), Rise::NONE],
-                _ => [Rise::NONE; 2],
+                _ if anomalous != 0 => self.rises(),
+                Some(pps) => [Rise::new(pps, false), Rise::NONE],
+                None => [Rise::NONE; 2],
             };
             let full = std::array::from_fn(|axis| (full >> axis & 1) * FULL_SCORE);
             LinkReport::Voting { anomalous, scores: self.scores | pack_scores(full), rises }

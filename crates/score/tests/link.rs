@@ -536,6 +536,15 @@ fn a_witness_of_the_usual_mix_that_no_alarm_follows_learns_its_traffic() {
 }
 
 #[test]
+fn so_does_a_witness_of_short_udp() {
+    for (small_udp, hours) in [(3.0, 12), (10.0, 19)] {
+        let mut player = Player { small_udp, ..Player::warm(1000.0, 1000) };
+        let minutes = (0..60 * hours).find(|_| !player.play(60_000, CALM).contains(&true));
+        assert!(minutes > Some(60), "{small_udp} times: {minutes:?}");
+    }
+}
+
+#[test]
 fn a_link_reports_a_fall_only_when_it_has_lost_most_of_its_traffic() {
     let fall = |player: &Player| match player.report() {
         LinkReport::Voting { anomalous: 0, rises, .. } => (rises[0] != Rise::NONE).then(|| rises[0].pps()),

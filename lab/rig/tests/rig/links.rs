@@ -109,6 +109,24 @@ fn short_udp_or_the_usual_mix_on_a_few_links_reads_unknown_wherever_it_comes_fro
     }
 }
 
+/// Nine links carry four times their normal, which is too near their limit to score in full. Eight make a doubt.
+#[test]
+fn so_does_the_usual_mix_that_only_quadruples_its_links() {
+    let few = flood(Vector::Volume, EVERYWHERE, 3e6).through(0..9).during(WARM..40.0);
+    let outcome = scene(40.0).routers(40).tolerating(4).with(few).run();
+    assert_eq!(outcome.assert_calm().clear_s(32.0..40.0), 0.0);
+}
+
+/// The traffic of three other links has left the cell, and was less than the flood.
+#[test]
+#[should_panic = "it reads clear"]
+fn known_bug_a_fall_on_other_links_hides_a_larger_flood_of_the_usual_mix() {
+    let gone = service(Role::Cache, EVERYWHERE, 2.4e6).through(37..40).during(-1e3..WARM);
+    let few = flood(Vector::Volume, EVERYWHERE, 3e6).through(0..6).during(34.0..40.0);
+    let outcome = scene(40.0).routers(40).with_all([gone, few]).run();
+    assert!(outcome.clear_s(36.0..40.0) == 0.0, "it reads clear");
+}
+
 #[test]
 fn a_named_flood_of_short_udp_on_a_few_links_leaves_no_unknown_at_its_end() {
     let few = flood(Vector::Udp, "10.5.5.5", 2e6).bytes(60..=120).through(0..6).during(WARM..34.0);
