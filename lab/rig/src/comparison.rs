@@ -3,6 +3,8 @@
 //! As a rule each tracker has its own dice, and takes its turns at its own times. So dates and sizes are held
 //! only to what that can change.
 
+use std::collections::BTreeSet;
+
 use crate::{Attack, Outcome};
 
 /// A few samples of the thinnest flood that is named in under a second.
@@ -26,6 +28,8 @@ impl Outcome {
                 it.vectors.clone(),
                 it.basis,
                 it.routers,
+                BTreeSet::from_iter(it.entrances.clone()),
+                BTreeSet::from_iter(it.source_ports.clone()),
                 one_cell.then_some(it.dated.start),
                 it.dated.end,
                 it.peak,
