@@ -41,6 +41,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [the-streams-clock](the-streams-clock.md) | The tracker runs on its stream's clock |
 | [the-switch-to-the-relay](the-switch-to-the-relay.md) | The switch to the relay, and the owners in the servers |
 | [the-test-of-equal-records](the-test-of-equal-records.md) | The test of equal records, made exact |
+| [a-review-of-the-switchs-tests](a-review-of-the-switchs-tests.md) | A review of the changed tests, three false clears, and six proposed limits |
 | [the-trackers-layout](the-trackers-layout.md) | The tracker's layout |
 | [what-a-restart-forgets](what-a-restart-forgets.md) | What a restart forgets |
 | [what-real-routers-export](what-real-routers-export.md) | What real routers export, where the standards leave room |
