@@ -218,3 +218,12 @@ Besides the [drill's checks](drill.md#the-checks-and-faults-of-06), the simulato
 - **Sockets, threads, TLS, HTTP and load.** Computing takes no virtual time. Drills cover these.
 - **Large cells, sampling and weak floods,** which the rig covers.
 - **The servers' side of `apply`,** which the simulator imitates, and backups, `recover` and upgrades. `tests/runbooks` plays those on real processes.
+
+## After the switch to the relay
+
+Three seeds with the real detector failed, for two reasons.
+
+**Cold owners (7011566, 100347).** The senders used to hold the victims' baselines, and the warm-up taught those. Now the servers' owners hold them, and they started cold, so an early flood got no name. That was the simulator's fault. The warm-up's owners now keep what they save, and the run's owners borrow it as they would from another server. Their recalls reach the senders too, though these two seeds pass without that.
+A first attempt gave the baselines as a file on disk, with no cell so that no replay would be awaited. No cell means the guards' owner, so the cell's never took them. Owners in the simulator still keep no file of their own.
+
+**A lease from a stepped clock (7000412).** That was the product's fault. A server admitted pages by its own right clock, and then took the time of the only ledger member, which was 5 s fast. Its owner dated "heard until" by the new clock, so the alarm was valid for 5 s too long. The judge now caps that date by the newest stamp that more routers than may lie have reached, as forwarding did.

@@ -72,6 +72,8 @@ struct SourceState {
     /// The same for its relayed pages, of which the owners take no more than its own budget.
     relayed: Window,
     most_relayed_per_second: u32,
+    /// The stamp of the last relayed page that was admitted.
+    relayed_at: UnixMs,
     /// Its vantages that are in maintenance, and where the next note starts among them.
     out: BTreeSet<VantageId>,
     out_from: VantageId,
@@ -93,6 +95,7 @@ impl RegionJudge {
                 * wire::links::pages(&source.vantages).len() as u32,
             relayed: Window::default(),
             most_relayed_per_second: 3 * assignment.budget.spare_per_s(&source.vantages) as u32,
+            relayed_at: UnixMs(0),
             out: BTreeSet::new(),
             out_from: VantageId::default(),
             levels_from: 0,

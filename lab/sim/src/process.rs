@@ -13,6 +13,7 @@ use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::runs::{News, ReceiptPage};
 use floodwatch_model::wire::{Kind, MAX_LEN};
 use floodwatch_node::{Feed, Node};
+use floodwatch_owner::Saved;
 use ipnet::IpNet;
 
 use crate::script;
@@ -35,6 +36,8 @@ pub struct Process {
     pub detection: Detection,
     /// The floods that real trackers have told it of since the checkers last asked, each with its last sight.
     pub sights: Vec<(RegionName, Option<IpNet>, UnixMs)>,
+    /// What its real owners can borrow from the other servers.
+    baselines: Arc<[Saved]>,
     /// The way back to each real collector.
     replies: BTreeMap<Owner, Reply>,
     /// When the monotonic clock read zero, by a majority's clocks. The judges go by it.
@@ -44,8 +47,9 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn new(node: Node, me: &ServerName, is_scripted: bool) -> Self {
-        let detection = if is_scripted {
+    /// With no `baselines` its judges are scripted.
+    pub fn new(node: Node, me: &ServerName, baselines: Option<Arc<[Saved]>>) -> Self {
+        let detection = if baselines.is_none() {
             let mut judges = script::Judges::default();
             judges.configure(node.topology(), me);
             Detection::Scripted(judges)
@@ -53,7 +57,8 @@ impl Process {
             Detection::Real(Judges::new(node.topology(), me, &SECRET))
         };
         let (feed, sights, replies, origin, views_due, poll_due) = Default::default();
-        Self { node, feed, detection, sights, replies, origin, views_due, poll_due }
+        let baselines = baselines.unwrap_or_default();
+        Self { node, feed, detection, sights, baselines, replies, origin, views_due, poll_due }
     }
 
     /// None with the real judges, which cannot be copied.
@@ -61,7 +66,8 @@ impl Process {
         let Detection::Scripted(judges) = &self.detection else { return None };
         let (node, feed, detection) =
             (self.node.clone(), self.feed.clone(), Detection::Scripted(judges.clone()));
-        Some(Self { node, feed, detection, sights: Vec::new(), replies: BTreeMap::new(), ..*self })
+        let (sights, baselines, replies) = Default::default();
+        Some(Self { node, feed, detection, sights, baselines, replies, ..*self })
     }
 
     /// Only scripted seeds apply revisions to a running server.
@@ -146,10 +152,17 @@ impl Process {
     }
 
     /// Only the checks are told the `true_time`.
-    pub fn poll_judges(&mut self, own: Now, true_time: UnixMs) -> Vec<Output> {
+    pub fn poll_judges(&mut self, own: Now, true_time: UnixMs, mut recall: impl FnMut(&[u8])) -> Vec<Output> {
         let (now, mut outputs) = (self.judges_clock(own), Vec::new());
         if let Detection::Real(judges) = &mut self.detection {
-            for news in judges.regions().iter_mut().filter_map(|judge| judge.poll_trackers(now)) {
+            for judge in judges.regions() {
+                if let Some(owners) = judge.owners() {
+                    let lacking = Vec::from_iter(owners.lacking_baselines(now).iter().map(|&(it, _)| it));
+                    if !lacking.is_empty() {
+                        owners.on_baselines(now, &lacking, &self.baselines);
+                    }
+                }
+                let Some(news) = judge.poll_trackers(now, |_, bytes| recall(bytes)) else { continue };
                 let date = |seen| true_time - TrackerNews::clock().date(now.mono).since(seen);
                 self.sights.extend(sights(&news.region, &news.runs, date));
                 self.node.on_tracked(own, news);

@@ -3,11 +3,14 @@
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
+use floodwatch_model::keys::Sender;
 use floodwatch_model::run::{Boot, TrackerNews};
 use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
+use floodwatch_model::topology::Cell;
 use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_model::wire::{DropReason, Kind};
 use floodwatch_owner::{Outcome, Progress, Saved};
+use floodwatch_rule::trim::honest_most;
 use rustc_hash::FxBuildHasher;
 
 use super::{MAX_CLOCK_SKEW, RegionJudge};
@@ -78,6 +81,7 @@ impl RegionJudge {
         let arrived = arrived.max(written);
         let state = &mut self.sources[place];
         state.relayed.admit(arrived, header, state.most_relayed_per_second)?;
+        state.relayed_at = header.stamp;
         let source = (self.assignment.cell_ids[source.cell], source.sender);
         if self.owning.owners.is_none() {
             let region = self.assignment.region.clone();
@@ -127,11 +131,28 @@ impl RegionJudge {
 
     /// Gives what the server's node must be told, before this judge's next finding.
     pub fn on_turn(&mut self, now: Now, turn: OwnersTurn) -> Option<TrackerNews> {
-        let Outcome { news, unconfirmed, progress, .. } = turn.outcome;
+        let Outcome { mut news, unconfirmed, progress, .. } = turn.outcome;
+        // The owners date their news by this server's clock, which may have been stepped since it admitted the pages.
+        if !news.sizes.is_empty() {
+            news.stamp = news.stamp.min(self.relayed_until());
+        }
         self.owning.progress = progress;
         self.unconfirmed.add(now, TrackerNews::clock().date(now.mono), unconfirmed);
         self.owning.lease.renew(&news);
         (!(news.runs.is_empty() && news.sizes.is_empty() && news.watched.is_empty())).then_some(news)
+    }
+
+    /// The newest stamp that more of a cell's routers have reached than may lie. So no liar can renew a lease.
+    fn relayed_until(&self) -> UnixMs {
+        let Assignment { sources, cells, tolerance, .. } = &self.assignment;
+        let mut stamps = vec![Vec::new(); cells.len()];
+        for (source, state) in sources.iter().zip(&self.sources) {
+            stamps[source.cell].extend(std::iter::repeat_n(state.relayed_at, source.vantages.len()));
+        }
+        let honest = |(stamps, cell): (Vec<_>, &Cell)| {
+            honest_most(stamps.into_iter(), tolerance.liars(cell.roster.len()))
+        };
+        stamps.into_iter().zip(cells).filter_map(honest).max().unwrap_or_default()
     }
 
     /// Call it with each [`Self::poll`]. It gives the active runs as unheard if the owners have had no turn for a lease,
@@ -144,9 +165,9 @@ impl RegionJudge {
         lapsed.or_else(|| self.weigh_spells(now))
     }
 
-    /// For a shell with one thread that replays nothing: [`Self::poll_runs`], or else a turn of the owners.
-    pub fn poll_trackers(&mut self, now: Now) -> Option<TrackerNews> {
-        self.poll_runs(now.mono).or_else(|| self.on_turn(now, self.owners()?.weigh(now, |_, _| {})))
+    /// For a shell with one thread: [`Self::poll_runs`], or else a turn of the owners, as [`Owners::weigh`].
+    pub fn poll_trackers(&mut self, now: Now, send: impl FnMut(Sender, &[u8])) -> Option<TrackerNews> {
+        self.poll_runs(now.mono).or_else(|| self.on_turn(now, self.owners()?.weigh(now, send)))
     }
 
     /// Takes up the floods that have no live owner, as far as their groups are decided here.

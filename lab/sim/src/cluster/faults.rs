@@ -47,7 +47,7 @@ impl Cluster {
         if let Some(Sabotage::Planted(bug)) = self.sabotage {
             node.plant(bug);
         }
-        machine.process = Some(Process::new(node, &machine.name, self.plan.script.is_some()));
+        machine.process = Some(Process::new(node, &machine.name, self.sites.baselines()));
         machine.deluded = None;
         self.resume(server);
     }

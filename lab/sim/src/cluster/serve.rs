@@ -117,7 +117,9 @@ impl Cluster {
         let stamp = tracing::enabled!(tracing::Level::TRACE).then(|| self.stamp(server));
         let is_owed = self.most_clocks_are_right() && !self.is_removed(server);
         let process = self.machines[server].process.as_mut()?;
-        let (outputs, is_ready) = (process.poll_judges(now, unix_ms(self.now)), process.node.is_ready(now));
+        let outputs =
+            process.poll_judges(now, unix_ms(self.now), |recall| self.sites.on_note(server, recall));
+        let is_ready = process.node.is_ready(now);
         for (region, victim, seen) in process.sights.drain(..).filter(|_| is_owed) {
             self.insider.on_told(self.now, server, &region, [(victim, seen)]);
         }
