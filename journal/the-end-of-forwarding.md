@@ -63,6 +63,7 @@ That no run changes is argued from the code, and was not replayed. For a calm ce
 ## What is left
 
 - **A sparse cell is still over the gate of 3 µs a sample.** Weighing alone takes 3 to 5, and 8 to 10 while it is young. Nearly all of that is in weighings that also search for unconfirmed floods. That search has a rest that follows its work, but a weighing of all four windows ignores it, and a young popular block has five of those a second. Heeding the rest there is the next thing to try. It changes when such floods are listed.
+- **Split cells do not fit six busy cores.** Two of 1,250 routers, with 400,000 samples a second, became clear in two drills of five. The last, with all of these cures, did not. The full `split-starved.toml` and `split-drowning.toml` have not been played to their end.
 - **A large cell has three owners.** The design allows two.
 - **Lone liars are dear to play and to hear.** A fifth of the drill with 20 ms between machines took 5.3 busy cores: 1.7 in the generator, which sent 125,000 datagrams a second, and 3.6 in the servers. A forgery always has a recurring destination, so its pages never gather. Hurrying only a new recurrence would halve those pages.
 - **An overloaded owner may not recover.** A turn of over 0.5 s makes samples late, and late samples have all windows weighed and searched, which makes the next turn as long. That cycle was read in the code and not confirmed. Only its usual trigger was removed.

@@ -44,6 +44,6 @@ These are weaknesses of the tracker, and were not traced. Production gains nothi
 
 Each scene is played once to twins and once relayed. Victims, vectors, basis, the number of entrances, both dates and both peaks must be **equal**. The one exception is the start of an attack in two cells, which keeps the old tolerance of 0.25 s. It is dated by the runs that reach the ledger first, and a collector's take another way than a server's. A third play has the relay's real waits and rounding, and must miss or invent no flood, and read no false clear.
 
-Of 1,000 scenes with 5,033 attacks, 996 are equal. In the other four, one peak differs by under 0.01%. No flood of 4,975 was missed or invented out of step.
+Of seeds 1 to 1,000, four at first differed in one peak, by under 0.01%. A sender merges the summaries of deliveries with no kept sample, which moves a router's load a little. In lockstep it now tells of each. **All 1,000 scenes are then equal, with 5,033 attacks.** Out of step, no flood of 4,975 was missed or invented.
 
 **What it does not show.** Out of step, about one scene in twenty differs from twins by an entrance or by over 15% of a peak. Twins with other dice differed from each other in 19 of 300.
