@@ -38,6 +38,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [the-cost-of-a-cold-tracker](the-cost-of-a-cold-tracker.md) | The cost of a cold tracker |
 | [the-end-of-forwarding](the-end-of-forwarding.md) | The end of forwarding, and what its owners cost |
 | [the-relay](the-relay.md) | The relay |
+| [the-relay-under-faults](the-relay-under-faults.md) | An independent record of split cells and lone vantages under faults, and of their upgrade |
 | [the-senders-ring](the-senders-ring.md) | The sender's ring, and the tapes of 0.7.0 |
 | [the-streams-clock](the-streams-clock.md) | The tracker runs on its stream's clock |
 | [the-switch-to-the-relay](the-switch-to-the-relay.md) | The switch to the relay, and the owners in the servers |
