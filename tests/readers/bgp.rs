@@ -489,6 +489,9 @@ fn the_blackhole_of_an_output_that_is_given_up_yields_to_a_diversion() {
     let (_daemons, controller) = ((lab.bird(), lab.exabgp()), lab.bench.controller("state"));
     lab.bench.write("rules.toml", &(lab.bench.read("rules.toml") + discard));
     signal(&controller, Signal::SIGHUP);
+    // An order that the old rules refuse stays refused.
+    lab.bench
+        .until("it has read its rules", || lab.bench.read("state.err").contains("new rules are in force"));
     let order = serde_json::json!({"id": 1, "kind": "blackhole", "prefix": A, "by": "noc", "given_ms": 1, "up_to": {}});
     lab.bench.cluster.world().orders = vec![order];
     lab.until_the_states_are(&["announced"]);

@@ -108,8 +108,12 @@ fn changes_go_to_every_zone_and_a_token_that_one_has_revoked_is_refused() {
     fleet.run("token add . alice --role operator", 0);
     fleet.insist("apply .");
     fleet.insist("maintenance start 4,9 --for 1h --config tokens/alice.toml");
-    assert_eq!(column(&fleet.list(HUBS[0], "/v1/maintenance")["windows"], "vantages"), "4 9");
-    assert_eq!(column(&fleet.list(US, "/v1/maintenance")["windows"], "by"), "alice");
+    // The oldest window comes first, and either zone may have made its own first.
+    let windows = column(&fleet.list(HUBS[0], "/v1/maintenance")["windows"], "vantages");
+    assert!(["4 9", "9 4"].contains(&&*windows), "{windows}");
+    // The other zone's window may have been forwarded by now.
+    let by = column(&fleet.list(US, "/v1/maintenance")["windows"], "by");
+    assert!(["alice", "alice alice"].contains(&&*by), "{by}");
     assert!(fleet.run("prefixes add 192.0.2.0/24 --config tokens/alice.toml", 2).contains("403"));
 
     fleet.insist("prefixes add 192.0.2.0/24 customer=new vantages=1-2");

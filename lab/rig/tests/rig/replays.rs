@@ -321,11 +321,11 @@ fn widen_a_carpet_just_before_its_judges_return(from_s: f64) {
     let scene = Scene::new(60.0).servers(1).with(block).with(wider);
     for outcome in outcomes(scene.fault(28.0..44.0, Fault::Kill(Servers(0..1)))) {
         assert_dates(&outcome, "10.7.7.7", &[[42.0, 52.0]]);
-        // Each of the two attacks has its own dates, so they meet only as nearly as those are right.
+        // The known bug below leaves one short hole between the two attacks.
         let spans = outcome.flooded("10.7.4.4");
         let holes_s = spans.windows(2).map(|pair| pair[1].start - pair[0].end);
         let errors_s = [spans[0].start - from_s, spans[spans.len() - 1].end - 52.0];
-        assert!(holes_s.chain(errors_s).all(|it| it.abs() < 0.5), "{outcome}");
+        assert!(spans.len() <= 2 && holes_s.chain(errors_s).all(|it| it.abs() < 0.5), "{outcome}");
     }
 }
 
