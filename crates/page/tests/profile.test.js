@@ -32,7 +32,8 @@ function apply() {
 
 test("an attack shows what it is made of, what its rules match, and what routers drop", limit, async () => {
   site.floods.add({ vector: "web", victim: flood.victim, routers: site.routers, samples: 25 });
-  await page.addInitScript((token) => sessionStorage.setItem("token", token), site.readToken);
+  // The script also runs on the browser's own error page, which has no storage.
+  await page.addInitScript((token) => location.protocol.startsWith("http") && sessionStorage.setItem("token", token), site.readToken);
   while (!(await page.goto(site.proxied).catch(() => undefined))?.ok()) await sleep(200);
   await reads(page, "ams", "clear");
   copyFileSync(new URL("../../../tests/fixtures/guards/table.mrt", import.meta.url), join(site.dir, "site/table.mrt"));
