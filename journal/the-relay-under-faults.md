@@ -49,3 +49,14 @@ The causes are guesses from the records.
 The first two seeds had about 50 peaks of under half while a sender got no replies. A run with only that fault had none: the starved routers had dropped their own samples. They now get their own share of the cores, and the least size follows what they really sent. The table keeps the counts from before that change, which took 987950 from 4 breaches to 2.
 
 One run showed a lease without a quorum. Its two paused servers had been woken 9 s early: the shell that started the run ended, and the kernel sent SIGHUP and SIGCONT to its orphaned process group. Both logs show the signal. Runs now start in a session of their own.
+
+## After the last fixes
+
+The same checker ran on the release build of 293e4278, with one fresh seed of 300 s in each layout.
+
+| layout | seed | floods | faults | lost, falsely clear or false | other breaches |
+|---|---|---|---|---|---|
+| split cells | 245359 | 527 | 28 | 0 | A false vector, and a flood in two parts |
+| lone vantages | 430654 | 541 | 27 | 0 | Two floods in two parts, and an alarm of no length just before a name |
+
+A second reader found the checker's least size for lone vantages too loose: a vantage that is deaf for a moment counts as zero for the whole flood. It should take the best share that was heard over any second.
