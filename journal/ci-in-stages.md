@@ -30,3 +30,7 @@ I took all ignored tests for ones that need root and mostly wait. Two are the ri
 ## Result
 
 On 32 cores and from a clean clone, the first stage took 355 s, of which the last 164 were the release build alone. In the second, the tests of real processes ended after 261 s, the page's after 421 and the rig's after 430. The ignored storm took 8.5 to 12 minutes and ended last, so it now starts as soon as the tests are built.
+
+## The drills run alone
+
+With the relay, five steps of real processes on 16 cores reached a load of 180 to 400. In two runs of three, four or five drill tests then failed, with generators up to 250 ms behind and collectors that waited for a core for half of their time. So the drills now run before the other tests, and each of the other steps starts six tests at a time. No drill was changed. That a starved drill reports false clears and late attacks, and not only unknown, has not been traced.
