@@ -17,7 +17,7 @@ The first column is by reading: that code was not run again. The price of the ne
 
 ## What a sample costs
 
-`cargo run --release -p floodwatch-evidence --example cost` plays 6 million samples a second of 1,250 routers, with no decoding and no answers.
+`cargo run --release -p floodwatch-evidence --example evidence_cost` plays 6 million samples a second of 1,250 routers, with no decoding and no answers.
 
 These are the lowest and highest of three runs, in nanoseconds of wall time for each sample, on a machine at a load of 200. At a load of 100, one run gave 1.2 with no attack, 4.4 with one, and 24 with 10,000 that had most samples.
 

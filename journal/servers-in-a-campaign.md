@@ -8,7 +8,7 @@ With 100,000 open attacks a checkpoint has 22 MB and takes 220 to 240 ms. It the
 ## The roofline
 
 A region has one verdict in each tick. For 100,000 victims within 5 s, of which the samples take 2, a verdict must hold some 1,700, and a whole round must fit 50 ms.
-That leaves 30 µs for each victim, on a path that cannot be split: fold, commit, apply. `cargo run -p floodwatch-runs --example cost 100000 1 16` gave these on a busy core:
+That leaves 30 µs for each victim, on a path that cannot be split: fold, commit, apply. `cargo run -p floodwatch-runs --example runs_cost 100000 1 16` gave these on a busy core:
 
 | for each victim | begin | end |
 |---|---|---|

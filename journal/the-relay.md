@@ -48,7 +48,7 @@ SYN floods through 16 routers with f = 1, after 30 s of learning. Each cell has 
 
 ## What a sample costs
 
-`cargo run --release -p floodwatch-relay --example cost`, once, on a machine at a load of 100. Bytes are of whole datagrams, with marks. Times include the authentication, and leave out the intake and the sockets.
+`cargo run --release -p floodwatch-relay --example relay_cost`, once, on a machine at a load of 100. Bytes are of whole datagrams, with marks. Times include the authentication, and leave out the intake and the sockets.
 
 | traffic | bytes | ns to send | to spool | to receive |
 |---|---|---|---|---|

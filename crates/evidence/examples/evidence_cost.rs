@@ -1,6 +1,6 @@
 //! What evidence costs a collector for each sample: in the threads that read, and in its own.
 //!
-//! `cargo run --release -p floodwatch-evidence --example cost` plays 6 million samples a second of 1,250 routers.
+//! `cargo run --release -p floodwatch-evidence --example evidence_cost` plays 6 million samples a second of 1,250 routers.
 
 use std::cell::RefCell;
 use std::time::{Duration, Instant};

@@ -1,6 +1,6 @@
 //! Times one tracker on a busy cell, in calm and then in a campaign. Time is virtual, and only the tracker is timed.
 //!
-//! `cargo run --release -p floodwatch-tracker --example cost -- ROUTERS SAMPLES_A_SECOND VICTIMS`
+//! `cargo run --release -p floodwatch-tracker --example tracker_cost -- ROUTERS SAMPLES_A_SECOND VICTIMS`
 //!
 //! Calm traffic has a web's mix. Half of it goes evenly to 16 million addresses, and half to a million hosts whose
 //! shares fall with their rank. Each victim gets 50 samples of SYNs a second, through 16 routers, up to a million

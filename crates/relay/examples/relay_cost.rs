@@ -1,6 +1,6 @@
 //! What a relayed sample costs at each end, in time and in bytes. Sealing and opening each datagram count too.
 //!
-//! `cargo run --release -p floodwatch-relay --example cost`
+//! `cargo run --release -p floodwatch-relay --example relay_cost`
 
 use std::time::{Duration, Instant};
 

@@ -1,4 +1,4 @@
-//! Times the scorer on a carrier's links: `cargo run --release -p floodwatch-score --example cost`.
+//! Times the scorer on a carrier's links: `cargo run --release -p floodwatch-score --example score_cost`.
 
 use std::hint::black_box;
 use std::time::{Duration, Instant};
