@@ -10,7 +10,6 @@
 //! here bears on a verdict, and all of it may be lost or late. Only [`archive`] does I/O.
 
 pub mod archive;
-pub mod header;
 pub mod pcap;
 pub mod profile;
 pub mod publisher;
@@ -18,3 +17,5 @@ pub mod subscriber;
 pub mod summary;
 mod thinning;
 pub mod wire;
+
+pub use floodwatch_model::header;

@@ -6,7 +6,6 @@
 
 use std::borrow::{Borrow, BorrowMut};
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
 
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::Period;
@@ -15,7 +14,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
 
-use crate::header::{Header, network_of, packets};
+use crate::header::{Header, packets};
 use crate::thinning::thin;
 use crate::wire::PROFILE_HEADERS;
 
@@ -122,14 +121,7 @@ impl Profile {
     /// Cuts each source down to its /24 or /48, and likewise the hosts of a carpet.
     pub fn mask(&mut self) {
         let victim_length = self.victim_length;
-        let masked = |address: IpAddr, least: u8| {
-            IpNet::new(address, network_of(address).prefix_len().max(least))
-                .map_or(address, |it| it.network())
-        };
-        for header in self.headers_mut() {
-            (header.source, header.destination) =
-                (masked(header.source, 0), masked(header.destination, victim_length));
-        }
+        self.headers_mut().for_each(|header| header.mask(victim_length));
     }
 }
 

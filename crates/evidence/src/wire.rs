@@ -30,6 +30,9 @@ pub const WATCH_LEASE: Duration = Duration::from_secs(120);
 pub const DATE_MARGIN: Duration = Duration::from_millis(250);
 /// So a share is right to within 3 points, 19 times in 20.
 pub const PROFILE_HEADERS: usize = 1024;
+/// What a sender gives of a victim's present traffic, and of its calm. A service with 1% of that has some 8 headers.
+pub const RECENT_HEADERS: usize = 300;
+pub const CALM_HEADERS: usize = 840;
 /// Several pieces fill a datagram, so small answers can share one.
 pub const PIECE_HEADERS: usize = 6;
 /// So many datagrams can be saved up, which is enough for a whole profile in IPv6.
@@ -97,12 +100,25 @@ pub struct Question {
     pub is_urgent: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Subject {
     /// The flood from its beginning.
     Whole,
     /// The flood's last seconds.
     Latest,
+    /// All that the victim gets now, flood or not.
+    Recent,
+    /// All that the victim got before the attack.
+    Calm,
+}
+
+impl Subject {
+    /// In an answer about a victim's traffic, a header weighs the packets that it stands for in this long.
+    pub const RATE_PERIOD: Duration = Duration::from_hours(1);
+
+    pub fn is_traffic(self) -> bool {
+        matches!(self, Self::Recent | Self::Calm)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ pub mod flowspec;
 pub mod former;
 pub mod groups;
 pub mod growth;
+pub mod header;
 pub mod ids;
 pub mod keys;
 pub mod link;

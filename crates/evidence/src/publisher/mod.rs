@@ -3,6 +3,7 @@
 mod answers;
 mod past;
 mod recorder;
+mod traffic;
 mod victims;
 mod watches;
 
@@ -19,6 +20,7 @@ use rustc_hash::FxHashMap;
 use self::answers::{Answers, KnownRouters};
 use self::past::{Past, Pick};
 pub use self::recorder::{Batch, Orders, Recorder};
+use self::traffic::Traffic;
 pub use self::victims::Victims;
 use self::watches::Watches;
 use crate::wire::{AttackKey, DATE_MARGIN, Item, Question, REACH, Request};
@@ -59,6 +61,7 @@ pub struct Publisher<Server> {
     setup: Setup,
     servers: BTreeMap<Server, Answers>,
     watches: Watches,
+    traffic: Traffic,
     past: Past,
     known: KnownRouters,
     started_at: Mono,
@@ -75,6 +78,7 @@ impl<Server: Clone + Ord> Publisher<Server> {
             setup,
             servers: BTreeMap::new(),
             watches: Watches::default(),
+            traffic: Traffic::default(),
             past: Past::default(),
             known: KnownRouters::default(),
             started_at: now,
@@ -101,6 +105,8 @@ impl<Server: Clone + Ord> Publisher<Server> {
 
     pub fn on_request(&mut self, now: Mono, server: &Server, request: Request) {
         let Some(answers) = self.servers.get_mut(server) else { return };
+        let (Request::Watch(watch) | Request::Ask(watch, _)) = &request;
+        self.traffic.on_watch(now, watch);
         match request {
             Request::Watch(watch) => self.watches.renew(now, watch),
             Request::Ask(watch, question) => {
@@ -115,6 +121,7 @@ impl<Server: Clone + Ord> Publisher<Server> {
         if now.mono.since(self.tidied_at) >= TIDY_EVERY {
             (self.tidied_at, self.known) = (now.mono, KnownRouters::default());
             self.watches.tidy(now.mono, &mut self.rng);
+            self.traffic.tidy(now.mono);
         }
         if self.until_next_batch(now.mono).is_zero() {
             self.take_batches(now, routers);
@@ -128,19 +135,19 @@ impl<Server: Clone + Ord> Publisher<Server> {
         routers: &impl Routers,
         mut send: impl FnMut(&Server, Vec<Item>),
     ) -> Option<Duration> {
-        let Self { setup, servers, watches, known, rng, .. } = self;
+        let Self { setup, servers, watches, traffic, known, rng, .. } = self;
         let started = now.wall - now.mono.since(self.started_at);
         let (until, count) = (now.wall - now.mono.since(self.taken_at.unwrap_or(now.mono)), servers.len());
         let mut answer = |attack: &AttackKey, question: Question| {
             let remembered = now.wall - now.mono.since(watches.made_at(attack).unwrap_or(now.mono)) - REACH;
             let period = Period { from: started.max(remembered).max(attack.began - DATE_MARGIN), until };
-            Some(answers::items_of(
-                question,
-                period,
-                watches.headers(attack, question.subject)?,
-                (routers, known),
-                rng,
-            ))
+            let headers = match question.subject.is_traffic() {
+                true => {
+                    traffic.headers(now, (attack, question.subject), question.most_headers.into(), rng)?
+                }
+                false => watches.headers(attack, question.subject)?,
+            };
+            Some(answers::items_of(question, period, headers, (routers, known), rng))
         };
         for (server, own) in servers.iter_mut() {
             own.send(now.mono, (setup, count), &mut answer, |page| send(server, page));
@@ -162,11 +169,12 @@ impl<Server: Clone + Ord> Publisher<Server> {
             routers.take_batches(now.mono, &Orders { picks_per_s, victims: self.watches.victims() });
         (self.taken_at, self.busy_recorders) =
             (Some(now.mono), batches.iter().filter(|batch| !batch.picks.is_empty()).count());
-        let Self { setup, watches, past, rng, .. } = self;
+        let Self { setup, watches, traffic, past, rng, .. } = self;
         let present = past.present(now.mono, cells, rng);
         present.extend(batches.iter().flat_map(|it| &it.picks).filter_map(|it| Pick::of(now, it, rng)));
         let hits =
             Vec::from_iter(batches.iter().flat_map(|it| &it.hits).filter_map(|it| Pick::of(now, it, rng)));
         watches.take(now, setup, (past, &hits), rng);
+        traffic.take(now, (past, &hits), rng);
     }
 }

@@ -75,6 +75,13 @@ impl Past {
         });
     }
 
+    /// How far back it remembers.
+    pub fn reach(&self, now: Mono) -> Duration {
+        self.seconds
+            .front()
+            .map_or(Duration::ZERO, |&(second, _)| now.since(Mono(Duration::from_secs(second))))
+    }
+
     /// The picks that have arrived within that long, or up to a second more.
     pub fn picks_within(&self, now: Mono, age: Duration) -> impl Iterator<Item = &Pick> {
         let first = now.0.saturating_sub(age).as_secs();

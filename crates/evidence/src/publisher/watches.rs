@@ -174,9 +174,7 @@ impl Watches {
             |(rank, it): &(usize, &Header)| *rank < FEWEST_LATEST || newest.since(it.at_ms) <= LATEST;
         own.has_past.then(|| match subject {
             Subject::Whole => own.whole.clone(),
-            Subject::Latest => {
-                own.latest.iter().rev().enumerate().filter(is_latest).map(|(_, it)| *it).collect()
-            }
+            _ => own.latest.iter().rev().enumerate().filter(is_latest).map(|(_, it)| *it).collect(),
         })
     }
 }

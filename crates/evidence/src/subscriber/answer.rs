@@ -10,7 +10,7 @@ use floodwatch_model::time::UnixMs;
 
 use super::Senders;
 use crate::header::Header;
-use crate::profile::Profile;
+use crate::profile::{Profile, RouterSet};
 use crate::wire::{DATE_MARGIN, MOST_NAMES, PIECE_HEADERS, Piece, Question, Watch};
 
 /// More packets than any router forwards in a day. No sum of such weights overflows.
@@ -53,14 +53,13 @@ impl Answer {
         self.whole.is_some_and(|(count, _)| self.pieces.len() == count)
     }
 
-    /// The pieces that have come stand for those that are lost.
-    pub fn profile(&self, now: UnixMs, sender: Sender, senders: &Senders) -> Profile {
-        let Some((count, period)) = self.whole else { return Profile::default() };
-        let (victim, first) = (self.watch.victim, self.watch.attack.began - DATE_MARGIN);
-        let in_time = |at: UnixMs| at.min(now).max(first);
+    /// Those that are the sender's to give. The pieces that have come stand for those that are lost.
+    pub fn headers(&self, now: UnixMs, sender: Sender, senders: &Senders) -> Vec<(RouterSet, Header)> {
+        let Some((count, _)) = self.whole else { return Vec::new() };
         // Another customer's prefix may lie inside a carpet.
         let customer = |net| senders.topology.prefixes().longest(net).map(|row| &row.customer);
-        let (own, factor) = (customer(victim), count as f32 / self.pieces.len() as f32);
+        let (victim, factor) = (self.watch.victim, count as f32 / self.pieces.len() as f32);
+        let own = customer(victim);
         let admit = |header: &Header| {
             let set = senders.set_of(sender, header.vantage)?;
             let is_sound = victim.contains(&header.destination)
@@ -68,11 +67,19 @@ impl Answer {
                 && (1.0..=MOST_WEIGHT).contains(&header.weight);
             is_sound.then_some((
                 set,
-                Header { at_ms: in_time(header.at_ms), weight: header.weight * factor, ..*header },
+                Header { at_ms: header.at_ms.min(now), weight: header.weight * factor, ..*header },
             ))
         };
+        self.pieces.values().flatten().filter_map(admit).collect()
+    }
+
+    pub fn profile(&self, now: UnixMs, sender: Sender, senders: &Senders) -> Profile {
+        let Some((_, period)) = self.whole else { return Profile::default() };
+        let in_time = |at: UnixMs| at.min(now).max(self.watch.attack.began - DATE_MARGIN);
         let period = Period { from: in_time(period.from), until: in_time(period.until.max(period.from)) };
-        let mut profile = Profile::new(victim, period, self.pieces.values().flatten().filter_map(admit));
+        let mut headers = self.headers(now, sender, senders);
+        headers.iter_mut().for_each(|(_, header)| header.at_ms = in_time(header.at_ms));
+        let mut profile = Profile::new(self.watch.victim, period, headers);
         profile.interface_names = self.names.clone();
         profile.interface_names.retain(|&(vantage, _), _| senders.set_of(sender, vantage).is_some());
         profile

@@ -17,7 +17,7 @@ use crate::wire::{
 
 /// So many questions may be open at once for the archive, and for readers.
 const MOST_PLAIN: usize = 64;
-const MOST_URGENT: usize = 16;
+const MOST_URGENT: usize = 32;
 /// An answer is given up after this long without progress, and the time of a few datagrams.
 const PATIENCE: Duration = Duration::from_secs(1);
 const TRIES: u8 = 3;
@@ -84,12 +84,14 @@ impl Link {
         (fetch.watch, fetch.most_headers) = (watch.clone(), most_headers);
     }
 
-    /// For a reader. It is left out if too many are under way.
-    pub fn ask(&mut self, now: Mono, watch: &Arc<Watch>, subject: Subject, most_headers: u16) {
-        if self.count_awaited(true) < MOST_URGENT && self.requests.len() < 2 * REQUESTS_AHEAD {
+    /// For a reader. It is left out, and false is returned, if too many are under way.
+    pub fn ask(&mut self, now: Mono, watch: &Arc<Watch>, subject: Subject, most_headers: u16) -> bool {
+        let has_room = self.count_awaited(true) < MOST_URGENT && self.requests.len() < 2 * REQUESTS_AHEAD;
+        if has_room {
             let request = self.question(now, watch.clone(), (subject, most_headers, true), TRIES);
             self.requests.push_front(request);
         }
+        has_room
     }
 
     fn count_awaited(&self, is_urgent: bool) -> usize {

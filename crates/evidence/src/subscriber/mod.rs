@@ -7,6 +7,7 @@ mod answer;
 mod link;
 mod queue;
 mod senders;
+mod traffic;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -76,14 +77,15 @@ pub struct Subscriber {
     open: HashMap<AttackId, Watched>,
     links: BTreeMap<Sender, Link>,
     read: HashMap<AttackKey, Read>,
+    traffic: HashMap<(AttackKey, Subject), traffic::Asked>,
     unsaved: Queue<Profile>,
     reviewed_at: Mono,
 }
 
 impl Subscriber {
     pub fn new(senders: Arc<Senders>, keeps: bool) -> Self {
-        let (open, links, read, unsaved, reviewed_at) = Default::default();
-        Self { senders, keeps, open, links, read, unsaved, reviewed_at }
+        let (open, links, read, traffic, unsaved, reviewed_at) = Default::default();
+        Self { senders, keeps, open, links, read, traffic, unsaved, reviewed_at }
     }
 
     pub fn reconfigure(&mut self, senders: Arc<Senders>, keeps: bool) {
@@ -183,7 +185,9 @@ impl Subscriber {
     fn awaited_by_readers<'a>(&'a self, attack: &'a AttackKey) -> impl Iterator<Item = (Sender, &'a Answer)> {
         let senders = self.read.get(attack).into_iter().flat_map(|read| &read.senders);
         let links = senders.filter_map(|sender| self.links.get_key_value(sender));
-        links.flat_map(move |(&sender, link)| link.urgent_answers(attack).map(move |answer| (sender, answer)))
+        let all = links
+            .flat_map(move |(&sender, link)| link.urgent_answers(attack).map(move |answer| (sender, answer)));
+        all.filter(|(_, answer)| !answer.question.subject.is_traffic())
     }
 
     pub fn is_answered(&self, attack: &AttackKey) -> bool {
@@ -216,6 +220,9 @@ impl Subscriber {
     }
 
     fn take(&mut self, now: Now, sender: Sender, answer: &Answer) {
+        if answer.question.subject.is_traffic() {
+            return self.take_traffic(now, sender, answer);
+        }
         let (attack, profile) = (&answer.watch.attack, answer.profile(now.wall, sender, &self.senders));
         if answer.question.is_urgent {
             self.read
@@ -269,6 +276,7 @@ impl Subscriber {
         let servers = self.senders.topology.servers().len();
         self.links.retain(|_, link| !link.is_idle() || link.is_up(now.mono, servers));
         self.read.retain(|_, read| now.mono.since(read.asked_at) < 10 * READ_FOR);
+        self.traffic.retain(|_, asked| now.mono.since(asked.at) < 2 * READ_FOR);
     }
 
     /// The profile that has waited longest for the disk.
@@ -281,7 +289,7 @@ impl Reading {
     fn add(&mut self, subject: Subject, profile: Profile) {
         match subject {
             Subject::Whole => self.whole.merge(profile),
-            Subject::Latest => self.latest.merge(profile),
+            _ => self.latest.merge(profile),
         }
     }
 }

@@ -5,3 +5,4 @@ mod bench;
 mod liars;
 mod pcap;
 mod profiles;
+mod traffic;

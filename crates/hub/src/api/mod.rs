@@ -118,6 +118,7 @@ impl Hub {
             .route("/v1/base", get(base::present))
             .route("/zones/{zone}/v1/base", get(one_zone::pass_on))
             .route_layer(map_request(no_parameters))
+            .route("/v1/attacks/{id}/headers", get(attacks::from_its_zone))
             .route("/v1/attacks/{id}/sizes", get(attacks::sizes))
             .route("/v1/regions/{region}/verdicts", get(regions::verdicts))
             .route("/v1/stream", get(stream::stream))

@@ -51,6 +51,14 @@ impl Match {
         self.longer_than.or(self.shorter_than).map(|_| shortest..=longest)
     }
 
+    pub fn with_lengths(self, lengths: RangeInclusive<u16>) -> Self {
+        Self {
+            longer_than: lengths.start().checked_sub(1),
+            shorter_than: lengths.end().checked_add(1),
+            ..self
+        }
+    }
+
     /// Refuses a match that no packet can pass.
     pub fn check(self) -> Result<(), &'static str> {
         let has_ports = self.source_port.or(self.destination_port).is_some();

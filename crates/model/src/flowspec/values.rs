@@ -124,7 +124,7 @@ pub struct FlagTest {
 }
 
 impl TcpFlags {
-    const NAMED: [(Self, &str); 5] = [
+    pub const NAMED: [(Self, &str); 5] = [
         (Self::Syn, "syn"),
         (Self::SynAck, "syn-ack"),
         (Self::Ack, "ack"),
@@ -149,6 +149,10 @@ impl TcpFlags {
             Self::Only(set) => (set, Self::ALL & !set, &[]),
         };
         std::iter::once(set).chain(further.iter().copied()).map(move |set| FlagTest { set, unset })
+    }
+
+    pub fn matches(self, flags: u8) -> bool {
+        self.tests().any(|FlagTest { set, unset }| flags & (set | unset) == set)
     }
 }
 

@@ -18,6 +18,7 @@ pub mod error;
 pub mod events;
 pub mod forwarding;
 pub mod growth;
+mod headers;
 pub mod maintenance;
 mod metered;
 mod openapi;
@@ -175,6 +176,7 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route("/v1/regions/{region}/verdicts", get(regions::verdicts))
         .route("/v1/stream", get(stream::stream))
         .route("/v1/attacks", get(attacks::list))
+        .route("/v1/attacks/{id}/headers", get(headers::headers))
         .route("/v1/growth", get(growth::list))
         .route("/v1/unconfirmed", get(unconfirmed::list))
         .route("/v1/vantages", get(vantages::list))

@@ -6,8 +6,8 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
 use super::{
-    admin, apply, attacks, base, changes, diversions, growth, maintenance, orders, prefixes, profile,
-    provision, regions, release, reports, sizes, state, stream, unconfirmed, vantages,
+    admin, apply, attacks, base, changes, diversions, growth, headers, maintenance, orders, prefixes,
+    profile, provision, regions, release, reports, sizes, state, stream, unconfirmed, vantages,
 };
 
 #[derive(OpenApi)]
@@ -25,6 +25,7 @@ use super::{
         sizes::sizes,
         profile::profile,
         profile::samples,
+        headers::headers,
         unconfirmed::list,
         vantages::list,
         vantages::coverage,

@@ -108,7 +108,7 @@ impl Api {
         Ok(last)
     }
 
-    async fn attack_by_id(&self, id: &AttackId) -> Answer<Attack> {
+    pub(super) async fn attack_by_id(&self, id: &AttackId) -> Answer<Attack> {
         self.attack(&*self.open_attacks(Some(id.region.clone())).await?, id).await
     }
 

@@ -6,6 +6,7 @@
 mod asns;
 mod copying;
 mod port;
+mod traffic;
 mod upkeep;
 
 use std::sync::Arc;

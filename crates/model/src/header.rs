@@ -1,20 +1,23 @@
 //! One sampled packet of a flood, as it is sent and stored.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv6Addr};
 
-use floodwatch_model::flowspec::{Match, Ports, TcpFlags};
-use floodwatch_model::names::VantageId;
-use floodwatch_model::sample::Sample;
-use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::flowspec::{Match, Ports, TcpFlags};
+use crate::names::VantageId;
+use crate::sample::Sample;
+use crate::time::UnixMs;
 
 /// What a [`Sample`]'s length has beyond the IP packet: an Ethernet header and a checksum.
 const FRAMING_BYTES: u16 = 18;
 const TCP_FLAGS: u8 = Sample::FIN | Sample::SYN | Sample::RST | Sample::PSH | Sample::ACK;
 
 /// One sampled packet, or one record of a flow cache. Files hold it, so any change is a new format of the archive.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Header {
     pub at_ms: UnixMs,
     /// How many packets it stands for.
@@ -22,9 +25,11 @@ pub struct Header {
     pub vantage: VantageId,
     /// The interface that it came in by, or zero.
     pub ifindex: u32,
+    #[schema(value_type = String)]
     pub source: IpAddr,
     /// The source's autonomous system, or zero.
     pub asn: u32,
+    #[schema(value_type = String)]
     pub destination: IpAddr,
     pub protocol: u8,
     /// Both ports are zero where the packet has none.
@@ -41,14 +46,44 @@ pub struct Header {
     pub is_merged: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
 pub enum Fragment {
     First,
     /// Any fragment without ports. So the first fragment of a protocol that has none is among these.
     Later,
 }
 
+/// The answer to `GET /v1/attacks/ID/headers`. Each weight is in packets a second.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct AttackHeaders {
+    /// By the name of a cell, or of one of the victim's guards, such as `guard 1`.
+    pub groups: BTreeMap<String, GroupHeaders>,
+}
+
+/// What the routers of one cell or guard have sampled of a victim's traffic.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct GroupHeaders {
+    /// How many of those routers may lie.
+    pub liars: usize,
+    /// Packets of the attack's vectors, from the last half second, or from up to 8 s where they are few.
+    pub flood: Vec<Header>,
+    /// The victim's other packets of that time.
+    pub other: Vec<Header>,
+    /// The victim's packets of the ten minutes before the attack, outside earlier attacks.
+    pub calm: Vec<Header>,
+}
+
+impl AttackHeaders {
+    pub fn all_mut(&mut self) -> impl Iterator<Item = &mut Header> {
+        self.groups.values_mut().flat_map(|own| [&mut own.flood, &mut own.other, &mut own.calm]).flatten()
+    }
+}
+
 impl Header {
+    /// A `length` of this stands for any up to it.
+    pub const PADDED_LENGTH: u16 = 46;
+
     pub fn of(sample: &Sample, vantage: VantageId, at_ms: UnixMs) -> Self {
         let address = |bits| Ipv6Addr::from_bits(bits).to_canonical();
         let has = |flag: u8| sample.flags & flag != 0;
@@ -76,29 +111,66 @@ impl Header {
         }
     }
 
+    /// The sample as detection saw it, as far as its class depends on that.
+    pub fn to_sample(&self) -> Sample {
+        let is_guessed = self.protocol == Sample::TCP && self.has_ports();
+        let tcp_flags = self.tcp_flags.unwrap_or((Sample::GUESSED | Sample::ACK) * u8::from(is_guessed));
+        Sample {
+            destination: Sample::destination_of(self.destination),
+            length: self.length.saturating_add(FRAMING_BYTES),
+            source_port: self.source_port,
+            destination_port: self.destination_port,
+            protocol: self.protocol,
+            flags: tcp_flags | (Sample::FRAGMENT * u8::from(self.fragment.is_some())),
+            has_merged_flags: self.is_merged,
+            ..Sample::default()
+        }
+    }
+
+    /// Cuts the source down to its /24 or /48, and likewise the host in a carpet of that length.
+    pub fn mask(&mut self, victim_length: u8) {
+        let masked = |address: IpAddr, least: u8| {
+            IpNet::new(address, network_of(address).prefix_len().max(least))
+                .map_or(address, |it| it.network())
+        };
+        (self.source, self.destination) = (masked(self.source, 0), masked(self.destination, victim_length));
+    }
+
     pub fn has_ports(&self) -> bool {
         matches!(self.protocol, Sample::TCP | Sample::UDP) && self.fragment != Some(Fragment::Later)
     }
 
     /// Whether a Flowspec rule matches it. None if that depends on a field which no sample or this export has.
     pub fn is_matched_by(&self, destination: IpNet, rule: Match) -> Option<bool> {
+        if destination.contains(&self.destination) { self.passes(rule) } else { Some(false) }
+    }
+
+    /// The same, whatever its destination.
+    #[inline]
+    pub fn passes(&self, rule: Match) -> Option<bool> {
+        let shortest = if self.length == Self::PADDED_LENGTH { 0 } else { self.length };
         let has_port = |ports: Option<Ports>, port| {
             ports.is_none_or(|it| self.has_ports() && it.range().contains(&port))
         };
         let has_flags = |wanted: TcpFlags| match self.tcp_flags {
-            Some(flags) => Some(wanted.tests().any(|it| flags & it.set == it.set && flags & it.unset == 0)),
+            Some(flags) => Some(wanted.matches(flags)),
             None => (!self.has_ports()).then_some(false),
         };
-        let passes = destination.contains(&self.destination)
-            && rule.source.is_none_or(|source| source.contains(&self.source))
+        let passes = rule.source.is_none_or(|source| source.contains(&self.source))
             && rule.protocol.is_none_or(|own| own.number(self.destination) == self.protocol)
             && (!rule.fragment || self.fragment == Some(Fragment::Later))
             && (!rule.first_fragment || self.fragment == Some(Fragment::First))
             && has_port(rule.source_port, self.source_port)
             && has_port(rule.destination_port, self.destination_port)
-            && rule.lengths().is_none_or(|lengths| lengths.contains(&self.length));
+            && rule
+                .lengths()
+                .is_none_or(|lengths| *lengths.start() <= self.length && shortest <= *lengths.end());
+        let hangs_on_padding =
+            || rule.lengths().is_some_and(|it| !it.contains(&shortest) || !it.contains(&self.length));
         match passes {
-            true if rule.icmp_type.is_some() => None,
+            true if rule.icmp_type.is_some() || hangs_on_padding() => {
+                rule.tcp_flags.and_then(has_flags).filter(|&has_them| !has_them)
+            }
             true => rule.tcp_flags.map_or(Some(true), has_flags),
             false => Some(false),
         }
