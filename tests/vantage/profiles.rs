@@ -51,7 +51,10 @@ fn a_profile_from_lone_vantages_outlasts_them_and_each_servers_files_in_turn() {
     });
     let is_whole = |server| {
         let profile = get(server, &format!("attacks/{id}/profile"));
-        profile["interfaces"].as_array().is_some_and(|all| all.len() == 4)
+        let steps = get(server, &format!("attacks/{id}/effect"));
+        steps["offered_bps"][1].as_u64() > Some(0)
+            && steps["discarded_bps"][1] == 0
+            && profile["interfaces"].as_array().is_some_and(|all| all.len() == 4)
             && profile["tcp_flags"] == serde_json::json!([{"flags": "syn", "share": 1.0}])
     };
     wait_for("the profile", || is_whole(1));

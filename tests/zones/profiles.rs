@@ -22,6 +22,13 @@ fn a_hub_gives_each_regions_profile_and_samples_and_says_when_its_zone_is_out_of
             found == routers
         });
     }
+    let offered = || fleet.list(HUBS[0], &format!("/v1/attacks/{id}/effect"))["offered_bps"][1].as_u64();
+    assert!(eventually("its effect", offered) > 0);
+    assert_eq!(
+        column(&fleet.list(HUBS[0], &format!("/v1/passing?attacks=nyc-999-1,{id}"))["attacks"], "id"),
+        id
+    );
+    assert_eq!(fleet.get(HUBS[0], "/v1/passing?attacks=nyc").0, 400);
     assert!(fleet.insist(&format!("attacks {id} --pcap flood.pcap")).contains("443 (100%)"));
     assert!(std::fs::read(fleet.path("flood.pcap")).unwrap().windows(4).any(|it| it == [203, 0, 113, 9]));
     assert_eq!(fleet.get(HUBS[0], "/v1/attacks/nyc-999-1/profile").1["code"], "no-attack");

@@ -70,7 +70,8 @@ fn watch(place: u32, victim: IpNet) -> Request {
 
 fn play(hosts: u32, carpets: u8, flooded: f64) -> [f64; 2] {
     let (cell, mut rng) = (Cell(None.into()), SmallRng::seed_from_u64(1));
-    let setup = Setup { pages_per_s: 1024.0, cells: 1, regions: Default::default() };
+    let setup =
+        Setup { pages_per_s: 1024.0, cells: 1, regions: Default::default(), prefixes: Default::default() };
     let mut publisher = Publisher::new(Mono::default(), setup, 1);
     publisher.set_servers([()]);
     let net = |address: u32, length| IpNet::new_assert(address.to_be_bytes().into(), length);

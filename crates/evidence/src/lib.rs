@@ -1,4 +1,4 @@
-//! What operators want to know beside the verdicts: what a flood is made of.
+//! What operators want to know beside the verdicts: what a flood is made of, and how much of it the routers drop.
 //!
 //! ```text
 //! decoder --picks--> publisher <--watches, questions-- subscriber --> archive <--> other members' archives
@@ -10,9 +10,12 @@
 //! here bears on a verdict, and all of it may be lost or late. Only [`archive`] does I/O.
 
 pub mod archive;
+pub mod effect;
 pub mod pcap;
 pub mod profile;
 pub mod publisher;
+pub mod rates;
+pub mod series;
 pub mod subscriber;
 pub mod summary;
 mod thinning;

@@ -7,6 +7,7 @@
 use std::borrow::{Borrow, BorrowMut};
 use std::collections::{BTreeMap, BTreeSet};
 
+use floodwatch_model::groups::{PrefixList, Terms};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::Period;
 use ipnet::IpNet;
@@ -15,11 +16,39 @@ use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
 
 use crate::header::{Header, packets};
+use crate::series::Series;
 use crate::thinning::thin;
 use crate::wire::PROFILE_HEADERS;
 
 /// A part's rank rises by one when its worth does by 1.6%.
 const RANKS_PER_E: f64 = 64.0;
+/// The entrances show where a flood comes in, so they stand unless the guard has seen this many times as much.
+const GUARD_LEAD: f64 = 1.5;
+
+/// A victim's guard sees again what has come in through the other routers, so only one of the two sides is counted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Side {
+    Entering,
+    Guard,
+}
+
+impl Side {
+    /// `terms` are the victim's.
+    pub fn of(vantage: VantageId, terms: Option<&Terms>) -> Self {
+        if terms.is_some_and(|terms| terms.is_guard(vantage)) { Self::Guard } else { Self::Entering }
+    }
+
+    pub fn of_routers(victim: Option<IpNet>, prefixes: &PrefixList) -> impl Fn(VantageId) -> Self {
+        let row = victim.and_then(|victim| prefixes.longest(victim));
+        move |vantage| Self::of(vantage, row.map(|row| &*row.value))
+    }
+
+    /// From the sizes of all the flood's parts.
+    pub fn counted(sizes: impl Iterator<Item = (Self, f64)>) -> Self {
+        let lead = sizes.map(|(side, size)| if side == Self::Guard { size } else { -GUARD_LEAD * size });
+        if lead.sum::<f64>() > 0.0 { Self::Guard } else { Self::Entering }
+    }
+}
 
 /// The routers that send to the same collectors, named by the lowest of them. A lone vantage is a set by itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,6 +61,7 @@ pub struct Profile {
     parts: BTreeMap<RouterSet, Part>,
     /// By router and ifIndex, where the router exports them.
     pub interface_names: BTreeMap<(VantageId, u32), String>,
+    pub series: BTreeMap<(RouterSet, Side), Series>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -72,11 +102,11 @@ impl Profile {
         headers.into_iter().for_each(|(set, header)| by_set.entry(set).or_default().push(header));
         let part = |(set, headers): (_, Vec<_>)| (set, Part { rank: rank_of(&headers), period, headers });
         let parts = by_set.into_iter().map(part).collect();
-        Self { victim_length: victim.prefix_len(), parts, interface_names: BTreeMap::new() }
+        Self { victim_length: victim.prefix_len(), parts, ..Self::default() }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.parts.is_empty()
+        self.parts.is_empty() && self.series.is_empty()
     }
 
     pub fn headers(&self) -> impl Iterator<Item = &Header> {
@@ -89,13 +119,23 @@ impl Profile {
 
     /// A merge has at least the ranks of both its profiles.
     pub fn rank(&self) -> u64 {
-        self.parts.values().map(|part| u64::from(part.rank)).sum()
+        self.parts
+            .values()
+            .map(|part| u64::from(part.rank))
+            .chain(self.series.values().map(Series::known_s))
+            .sum()
     }
 
     /// Merging the same profile again adds nothing.
     pub fn merge(&mut self, other: Self) {
         self.victim_length = self.victim_length.max(other.victim_length);
         self.interface_names.extend(other.interface_names);
+        for (key, series) in other.series {
+            match self.series.get_mut(&key) {
+                Some(own) => own.merge(series),
+                None => _ = self.series.insert(key, series),
+            }
+        }
         for (set, part) in other.parts {
             match self.parts.get_mut(&set) {
                 Some(own) => own.merge(part),

@@ -12,23 +12,20 @@ use floodwatch_model::topology::Topology;
 use ipnet::IpNet;
 
 use crate::header::{Header, network_of, packets};
-use crate::profile::Profile;
+use crate::profile::{Profile, Side};
 use crate::wire::DATE_MARGIN;
 
 const MOST_ROWS: usize = 32;
 /// The first length of each bin. All that fills an MTU of 1,500 is in one.
 const LENGTH_BINS: [u16; 10] = [0, 64, 128, 256, 512, 768, 1024, 1280, 1400, 1501];
-/// The entrances show where a flood comes in, so they stand unless the guard has seen this many times as much.
-const GUARD_LEAD: f64 = 1.5;
 
 /// The attack's headers, the oldest first. A packet that passes both an entrance and the victim's guard counts once.
 pub fn flood_of(profile: &Profile, attack: &Attack, topology: &Topology) -> Vec<Header> {
-    let row = attack.victim.and_then(|victim| topology.prefixes().longest(victim));
-    let in_time =
-        profile.headers().filter(|it| attack.ended_ms.is_none_or(|at| it.at_ms <= at + DATE_MARGIN));
-    let (guarded, entering): (Vec<Header>, Vec<Header>) =
-        in_time.partition(|it| row.is_some_and(|row| row.is_guard(it.vantage)));
-    let mut flood = if packets(&guarded) > GUARD_LEAD * packets(&entering) { guarded } else { entering };
+    let side_of = Side::of_routers(attack.victim, topology.prefixes());
+    let is_in_time = |it: &&Header| attack.ended_ms.is_none_or(|at| it.at_ms <= at + DATE_MARGIN);
+    let mut flood = Vec::from_iter(profile.headers().filter(is_in_time).copied());
+    let side = Side::counted(flood.iter().map(|it| (side_of(it.vantage), it.weight.into())));
+    flood.retain(|header| side_of(header.vantage) == side);
     flood.sort_by_key(|header| header.at_ms);
     flood
 }

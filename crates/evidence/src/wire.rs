@@ -17,6 +17,9 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use crate::header::Header;
+use crate::profile::{RouterSet, Side};
+use crate::rates::RouterRate;
+use crate::series::Series;
 
 /// What a datagram has room for, beside its header, its encryption and the length of its list.
 const PAGE_BYTES: usize = 1320;
@@ -35,6 +38,12 @@ pub const RECENT_HEADERS: usize = 300;
 pub const CALM_HEADERS: usize = 840;
 /// Several pieces fill a datagram, so small answers can share one.
 pub const PIECE_HEADERS: usize = 6;
+/// So many of each fit a datagram.
+pub const STEPS_IN_ITEM: usize = 220;
+pub const RATES_IN_ITEM: usize = 36;
+pub const ROUTERS_IN_REQUEST: usize = 256;
+/// An answer has the rates of so many routers at most.
+pub const MOST_RATES: usize = 2048;
 /// So many datagrams can be saved up, which is enough for a whole profile in IPv6.
 pub const BURST_PAGES: u32 = 80;
 /// An answer names so many of its interfaces at most.
@@ -88,6 +97,8 @@ pub enum Request {
     Watch(Watch),
     /// It sets up or renews that watch too.
     Ask(Watch, Question),
+    /// Sum these routers apart from others. Only a collector whose routers have different twins is told that.
+    Set(RouterSet, Vec<VantageId>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,12 +111,16 @@ pub struct Question {
     pub is_urgent: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Subject {
-    /// The flood from its beginning.
+    /// The flood from its beginning. For the archive, its steps come with it.
     Whole,
     /// The flood's last seconds.
     Latest,
+    /// What was offered and discarded, step by step.
+    Steps,
+    /// What each router has lately offered and discarded.
+    Rates,
     /// All that the victim gets now, flood or not.
     Recent,
     /// All that the victim got before the attack.
@@ -116,7 +131,18 @@ impl Subject {
     /// In an answer about a victim's traffic, a header weighs the packets that it stands for in this long.
     pub const RATE_PERIOD: Duration = Duration::from_hours(1);
 
-    pub fn is_traffic(self) -> bool {
+    /// How many headers a reader gets. Even an answer with none has a piece.
+    pub(crate) fn headers(self) -> usize {
+        match self {
+            Self::Whole => PROFILE_HEADERS,
+            Self::Latest => PROFILE_HEADERS / 4,
+            Self::Steps | Self::Rates => 1,
+            Self::Recent => RECENT_HEADERS,
+            Self::Calm => CALM_HEADERS,
+        }
+    }
+
+    pub(crate) fn is_traffic(self) -> bool {
         matches!(self, Self::Recent | Self::Calm)
     }
 }
@@ -131,6 +157,20 @@ pub enum Item {
         name: String,
     },
     Piece(Piece),
+    /// These go before that question's pieces too.
+    Steps(u64, Stretch),
+    Rates(u64, Vec<RouterRate>),
+}
+
+/// Some of the steps of one set of routers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stretch {
+    /// Any router of the set.
+    pub router: VantageId,
+    pub side: Side,
+    /// How many steps come before these.
+    pub first: u16,
+    pub series: Series,
 }
 
 /// An answer's headers are shuffled, so any of its pieces are a fair sample of all. An empty answer has one piece.

@@ -4,6 +4,7 @@ pub mod attack;
 pub mod base;
 mod calendar;
 pub mod controller_report;
+pub mod effect;
 pub mod export;
 pub mod finding;
 pub mod flowspec;

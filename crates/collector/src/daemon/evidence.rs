@@ -125,6 +125,7 @@ fn setup_of(plan: &Plan) -> Setup {
     Setup {
         pages_per_s: pages_per_s(plan.budget, plan.cells.iter().map(|cell| cell.routers.len()).sum()),
         cells: plan.cells.len(),
+        prefixes: plan.prefixes.clone(),
         regions: plan.cells.iter().filter(|_| has_several).flat_map(regions_of).collect(),
     }
 }

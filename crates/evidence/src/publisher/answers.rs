@@ -6,18 +6,21 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::Period;
-use floodwatch_model::time::Mono;
+use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_relay::bucket::Bucket;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::meter::Meter;
 use super::{Routers, Setup};
-use crate::header::Header;
+use crate::header::{Header, packets};
+use crate::rates::{Marks, RouterRate};
+use crate::series::Series;
 use crate::thinning::thin;
 use crate::wire::{
-    AttackKey, BURST_PAGES, Item, MOST_NAMES, PIECE_HEADERS, PROFILE_HEADERS, Piece, Question,
-    greeting_period, next_page,
+    AttackKey, BURST_PAGES, Item, MOST_NAMES, PIECE_HEADERS, PROFILE_HEADERS, Piece, Question, RATES_IN_ITEM,
+    STEPS_IN_ITEM, Stretch, Watch, greeting_period, next_page,
 };
 
 /// No more leave at once, so that they cannot fill a socket that link reports and runs need.
@@ -36,6 +39,12 @@ const KEPT_FOR_READERS: u32 = 56;
 pub(super) struct KnownRouters {
     marks_discards: FxHashMap<VantageId, bool>,
     names: FxHashMap<(VantageId, u32), Option<String>>,
+}
+
+impl KnownRouters {
+    fn marks_discards(&mut self, routers: &impl Routers, vantage: VantageId) -> bool {
+        *self.marks_discards.entry(vantage).or_insert_with(|| routers.marks_discards(vantage))
+    }
 }
 
 #[derive(Default)]
@@ -113,6 +122,43 @@ impl Lane {
     }
 }
 
+/// `flood` has headers of all of it.
+pub(super) fn items_of_steps(
+    question: u64,
+    period: Period,
+    (watch, meter, flood): (&Watch, &mut Meter, &[Header]),
+    (routers, known): (&impl Routers, &mut KnownRouters),
+) -> Vec<Item> {
+    let has_marks =
+        2.0 * packets(flood.iter().filter(|it| known.marks_discards(routers, it.vantage))) > packets(flood);
+    let mut items = Vec::new();
+    for (router, side, all) in meter.series(period, (watch.attack.began, watch.ended), has_marks) {
+        for (steps, first) in all.steps.chunks(STEPS_IN_ITEM).zip((0..).step_by(STEPS_IN_ITEM)) {
+            let series = Series { steps: steps.into(), ..all };
+            items.push(Item::Steps(question, Stretch { router, side, first, series }));
+        }
+    }
+    items
+}
+
+pub(super) fn items_of_rates(
+    question: u64,
+    batch_at: UnixMs,
+    (meter, have_marked): (&Meter, &FxHashSet<VantageId>),
+    (routers, known): (&impl Routers, &mut KnownRouters),
+) -> Vec<Item> {
+    let (since, rates) = meter.rates(batch_at).unwrap_or_default();
+    let rates = Vec::from_iter(rates.into_iter().map(|(vantage, per_second)| {
+        let marks = match have_marked.contains(&vantage) {
+            true => Marks::Seen,
+            false if known.marks_discards(routers, vantage) => Marks::Unseen,
+            false => Marks::Impossible,
+        };
+        RouterRate { vantage, per_second, marks, since }
+    }));
+    rates.chunks(RATES_IN_ITEM).map(|some| Item::Rates(question, some.into())).collect()
+}
+
 pub(super) fn items_of(
     question: Question,
     period: Period,
@@ -125,7 +171,7 @@ pub(super) fn items_of(
     let (mut items, mut named) = (Vec::new(), BTreeSet::new());
     for Header { vantage, ifindex, is_discarded, .. } in &mut headers {
         let (vantage, ifindex) = (*vantage, *ifindex);
-        if *known.marks_discards.entry(vantage).or_insert_with(|| routers.marks_discards(vantage)) {
+        if known.marks_discards(routers, vantage) {
             is_discarded.get_or_insert(false);
         }
         // The shuffle tends to put the busiest interfaces first.

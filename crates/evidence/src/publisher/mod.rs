@@ -1,6 +1,7 @@
 //! A sender's half: it remembers a sample of its traffic, and gives each server what that one asks for.
 
 mod answers;
+mod meter;
 mod past;
 mod recorder;
 mod traffic;
@@ -8,14 +9,16 @@ mod victims;
 mod watches;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use floodwatch_model::groups::PrefixList;
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::Period;
 use floodwatch_model::time::{Mono, Now};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::answers::{Answers, KnownRouters};
 use self::past::{Past, Pick};
@@ -23,7 +26,7 @@ pub use self::recorder::{Batch, Orders, Recorder};
 use self::traffic::Traffic;
 pub use self::victims::Victims;
 use self::watches::Watches;
-use crate::wire::{AttackKey, DATE_MARGIN, Item, Question, REACH, Request};
+use crate::wire::{AttackKey, DATE_MARGIN, Item, Question, REACH, Request, Subject};
 
 /// How many samples a second are picked for each cell.
 const PICKS_PER_S: f32 = 4096.0;
@@ -37,12 +40,13 @@ const BUSY_PAUSE: Duration = Duration::from_millis(5);
 const TIDY_EVERY: Duration = Duration::from_secs(1);
 
 /// A sender's part of the configuration.
-#[derive(Clone, PartialEq)]
+#[derive(Clone)]
 pub struct Setup {
     pub pages_per_s: f64,
     pub cells: usize,
     /// Each router's, at a sender that has several. A victim has an attack in each.
     pub regions: FxHashMap<VantageId, RegionName>,
+    pub prefixes: Arc<PrefixList>,
 }
 
 /// The sender's decoders.
@@ -64,6 +68,8 @@ pub struct Publisher<Server> {
     traffic: Traffic,
     past: Past,
     known: KnownRouters,
+    /// The routers that have marked a drop, on any traffic.
+    have_marked: FxHashSet<VantageId>,
     started_at: Mono,
     taken_at: Option<Mono>,
     tidied_at: Mono,
@@ -81,6 +87,7 @@ impl<Server: Clone + Ord> Publisher<Server> {
             traffic: Traffic::default(),
             past: Past::default(),
             known: KnownRouters::default(),
+            have_marked: FxHashSet::default(),
             started_at: now,
             taken_at: None,
             tidied_at: now,
@@ -105,10 +112,12 @@ impl<Server: Clone + Ord> Publisher<Server> {
 
     pub fn on_request(&mut self, now: Mono, server: &Server, request: Request) {
         let Some(answers) = self.servers.get_mut(server) else { return };
-        let (Request::Watch(watch) | Request::Ask(watch, _)) = &request;
-        self.traffic.on_watch(now, watch);
+        if let Request::Watch(watch) | Request::Ask(watch, _) = &request {
+            self.traffic.on_watch(now, watch);
+        }
         match request {
             Request::Watch(watch) => self.watches.renew(now, watch),
+            Request::Set(set, routers) => self.watches.sets.extend(routers.into_iter().map(|it| (it, set))),
             Request::Ask(watch, question) => {
                 answers.on_question(watch.attack.clone(), question);
                 self.watches.renew(now, watch);
@@ -135,19 +144,32 @@ impl<Server: Clone + Ord> Publisher<Server> {
         routers: &impl Routers,
         mut send: impl FnMut(&Server, Vec<Item>),
     ) -> Option<Duration> {
-        let Self { setup, servers, watches, traffic, known, rng, .. } = self;
+        let Self { setup, servers, watches, traffic, known, have_marked, rng, .. } = self;
         let started = now.wall - now.mono.since(self.started_at);
         let (until, count) = (now.wall - now.mono.since(self.taken_at.unwrap_or(now.mono)), servers.len());
         let mut answer = |attack: &AttackKey, question: Question| {
             let remembered = now.wall - now.mono.since(watches.made_at(attack).unwrap_or(now.mono)) - REACH;
             let period = Period { from: started.max(remembered).max(attack.began - DATE_MARGIN), until };
-            let headers = match question.subject.is_traffic() {
-                true => {
-                    traffic.headers(now, (attack, question.subject), question.most_headers.into(), rng)?
+            let Question { number, subject, most_headers, is_urgent } = question;
+            let headers = match subject {
+                Subject::Recent | Subject::Calm => {
+                    traffic.headers(now, (attack, subject), most_headers.into(), rng)?
                 }
-                false => watches.headers(attack, question.subject)?,
+                Subject::Whole | Subject::Latest | Subject::Steps | Subject::Rates => {
+                    watches.headers(attack, subject)?
+                }
             };
-            Some(answers::items_of(question, period, headers, (routers, known), rng))
+            let mut items = match (watches.metered(attack), subject, is_urgent) {
+                (Some(metered), Subject::Steps, _) | (Some(metered), Subject::Whole, false) => {
+                    answers::items_of_steps(number, period, metered, (routers, known))
+                }
+                (Some((_, meter, _)), Subject::Rates, _) => {
+                    answers::items_of_rates(number, until, (meter, have_marked), (routers, known))
+                }
+                _ => Vec::new(),
+            };
+            items.extend(answers::items_of(question, period, headers, (routers, known), rng));
+            Some(items)
         };
         for (server, own) in servers.iter_mut() {
             own.send(now.mono, (setup, count), &mut answer, |page| send(server, page));
@@ -169,11 +191,15 @@ impl<Server: Clone + Ord> Publisher<Server> {
             routers.take_batches(now.mono, &Orders { picks_per_s, victims: self.watches.victims() });
         (self.taken_at, self.busy_recorders) =
             (Some(now.mono), batches.iter().filter(|batch| !batch.picks.is_empty()).count());
-        let Self { setup, watches, traffic, past, rng, .. } = self;
+        let Self { setup, watches, traffic, past, have_marked, rng, .. } = self;
         let present = past.present(now.mono, cells, rng);
+        let former = present.len();
         present.extend(batches.iter().flat_map(|it| &it.picks).filter_map(|it| Pick::of(now, it, rng)));
         let hits =
             Vec::from_iter(batches.iter().flat_map(|it| &it.hits).filter_map(|it| Pick::of(now, it, rng)));
+        have_marked.extend(
+            present[former..].iter().chain(&hits).filter(|it| it.is_discarded()).map(|it| it.vantage),
+        );
         watches.take(now, setup, (past, &hits), rng);
         traffic.take(now, (past, &hits), rng);
     }

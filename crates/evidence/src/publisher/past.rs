@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use floodwatch_model::names::VantageId;
+use floodwatch_model::run::Period;
 use floodwatch_model::sample::Sample;
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use rand::Rng;
@@ -25,21 +26,40 @@ pub(super) struct Pick {
     pub vantage: VantageId,
     pub at_ms: UnixMs,
     /// How many samples it stands for.
-    factor: f32,
+    pub factor: f32,
+    /// How far a cached flow reaches before and after `at_ms`.
+    span_ms: [u32; 2],
 }
 
 impl Pick {
     /// A cached flow is dated anywhere in its span. None for a frame that is not IP.
     pub fn of(now: Now, copied: &Copied, rng: &mut SmallRng) -> Option<Self> {
         let &Copied { sample, vantage, chance, at, cached_for } = copied;
-        let age = now.mono.since(at) + cached_for.map_or(Duration::ZERO, |span| span.mul_f32(rng.random()));
-        let pick = Self { sample, vantage, at_ms: now.wall - age, factor: chance.recip() };
+        let span_ms = cached_for.map_or([0; 2], |span| {
+            let span_ms = span.min(REACH).as_millis() as u32;
+            let before = rng.random_range(0..=span_ms);
+            [before, span_ms - before]
+        });
+        let age = now.mono.since(at) + Duration::from_millis(span_ms[1].into());
+        let pick = Self { sample, vantage, at_ms: now.wall - age, factor: chance.recip(), span_ms };
         (sample.destination != 0 && sample.weight > 0).then_some(pick)
     }
 
+    pub fn packets(&self) -> f32 {
+        self.sample.weight as f32 * self.factor
+    }
+
+    pub fn span(&self) -> Period {
+        let [before, after] = self.span_ms.map(|ms| Duration::from_millis(ms.into()));
+        Period { from: self.at_ms - before, until: self.at_ms + after }
+    }
+
+    pub fn is_discarded(&self) -> bool {
+        self.sample.flags & Sample::DISCARDED != 0
+    }
+
     pub fn header(&self) -> Header {
-        let header = Header::of(&self.sample, self.vantage, self.at_ms);
-        Header { weight: header.weight * self.factor, ..header }
+        Header { weight: self.packets(), ..Header::of(&self.sample, self.vantage, self.at_ms) }
     }
 }
 

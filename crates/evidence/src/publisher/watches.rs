@@ -4,17 +4,21 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use floodwatch_model::groups::Terms;
+use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{Mono, Now};
 use floodwatch_tracker::FloodTest;
 use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
 
 use super::Setup;
+use super::meter::Meter;
 use super::past::{Past, Pick};
 use super::victims::Victims;
 use crate::header::Header;
+use crate::profile::{RouterSet, Side};
 use crate::thinning::thin;
-use crate::wire::{AttackKey, DATE_MARGIN, PROFILE_HEADERS, Subject, WATCH_LEASE, Watch};
+use crate::wire::{AttackKey, DATE_MARGIN, MOST_RATES, PROFILE_HEADERS, Subject, WATCH_LEASE, Watch};
 
 const MOST_WATCHES: usize = 1 << 15;
 /// The watches share this many headers, and the detailed ones as many again as 128 profiles have. Each holds up to twice
@@ -26,10 +30,19 @@ const LATEST: Duration = Duration::from_secs(2);
 const FEWEST_LATEST: usize = 8;
 /// A server renews a watch well within this.
 const DETAILED_FOR: Duration = Duration::from_secs(45);
+/// A flood's steps from before its watch are known if one sample in so many was picked, or if each second has so many.
+const FINE_PICKS: f32 = 4.0;
+const ENOUGH_PICKS_PER_S: f32 = 8.0;
+/// Of the reflectors that a flood has had in its time.
+const MOST_PORTS: usize = 256;
+/// A watch keeps the rates of so many routers for each header that it may keep.
+const ROUTERS_FOR_HEADER: usize = 4;
 
 struct Watching {
     watch: Watch,
     test: FloodTest,
+    /// It takes the place of `test` at the next batch, once the past has been searched for what it adds.
+    next_test: Option<FloodTest>,
     made_at: Mono,
     renewed_at: Mono,
     detailed_until: Mono,
@@ -38,6 +51,11 @@ struct Watching {
     whole: Vec<Header>,
     /// In the order of their arrival.
     latest: VecDeque<Header>,
+    meter: Meter,
+    /// Those of its victim's row in the prefix list.
+    terms: Option<Arc<Terms>>,
+    /// How many picks its first search has found.
+    found: usize,
 }
 
 pub(super) struct Watches {
@@ -45,8 +63,10 @@ pub(super) struct Watches {
     places: FxHashMap<AttackKey, usize>,
     /// Those of the open attacks. None if it must be made again.
     victims: Option<Arc<Victims>>,
-    /// How many lack their past.
+    /// How many have a next test.
     new: usize,
+    /// As the servers have told them.
+    pub sets: FxHashMap<VantageId, RouterSet>,
     /// How many headers a plain and a detailed watch keep.
     keep: [usize; 2],
 }
@@ -58,6 +78,7 @@ impl Default for Watches {
             places: FxHashMap::default(),
             victims: None,
             new: 0,
+            sets: FxHashMap::default(),
             keep: [PROFILE_HEADERS; 2],
         }
     }
@@ -79,15 +100,26 @@ impl Watches {
             self.victims.take_if(|_| own.watch.ended.is_none() && watch.ended.is_some());
             own.watch.ended = watch.ended.or(own.watch.ended);
             (own.renewed_at, own.detailed_until) = (now, own.detailed_until.max(detailed_until));
-            own.test.add(watch.vectors, &watch.source_ports);
+            let Watch { vectors, source_ports, .. } = &mut own.watch;
+            let before = (*vectors, source_ports.len());
+            *vectors |= watch.vectors;
+            let added =
+                Vec::from_iter(watch.source_ports.into_iter().filter(|it| !source_ports.contains(it)));
+            source_ports.extend(added);
+            source_ports.truncate(MOST_PORTS);
+            if before != (*vectors, source_ports.len()) {
+                (own.next_test, self.new) = (Some(test_of(&own.watch)), self.new + 1);
+            }
         } else if self.list.len() < MOST_WATCHES {
-            let mut test = FloodTest::new(watch.victim);
-            test.add(watch.vectors, &watch.source_ports);
             self.places.insert(watch.attack.clone(), self.list.len());
             let (whole, latest) = Default::default();
             self.list.push(Watching {
+                test: FloodTest::new(watch.victim),
+                next_test: Some(test_of(&watch)),
+                meter: Meter::new(watch.attack.began),
+                terms: None,
+                found: 0,
                 watch,
-                test,
                 made_at: now,
                 renewed_at: now,
                 detailed_until,
@@ -136,8 +168,11 @@ impl Watches {
         for hit in hits {
             for place in victims.around(hit.sample.destination) {
                 let own = &mut self.list[place];
-                if own.has_past {
-                    own.add(now.mono, setup, hit, self.keep, rng);
+                if own.test.selects(&hit.sample)
+                    && own.add(now.mono, (setup, &self.sets), hit, self.keep, rng)
+                {
+                    let most = ROUTERS_FOR_HEADER * own.keep(now.mono, self.keep);
+                    own.meter.add_to_rates(hit, most.min(MOST_RATES));
                 }
             }
         }
@@ -145,19 +180,48 @@ impl Watches {
             self.share_memory(now.mono);
             self.search(now, setup, past, rng);
         }
+        self.list.iter_mut().filter(|own| own.watch.ended.is_none()).for_each(|own| own.meter.turn(now.wall));
     }
 
+    /// A new vector has been there for a moment by the time that a server names it, so it is searched for too.
     fn search(&mut self, now: Now, setup: &Setup, past: &Past, rng: &mut SmallRng) {
-        let new = self.list.iter().enumerate().filter(|(_, own)| !own.has_past);
+        for own in self.list.iter_mut().filter(|own| own.next_test.is_some()) {
+            own.terms = setup.prefixes.longest(own.watch.victim).map(|row| row.value.clone());
+        }
+        let new = self.list.iter().enumerate().filter(|(_, own)| own.next_test.is_some());
         let first = new.clone().map(|(_, own)| own.watch.attack.began).min().unwrap_or(now.wall);
         let victims = Victims::from_iter(new.map(|(place, own)| (place, own.watch.victim)));
         let picks = past.picks_within(now.mono, now.wall.since(first) + DATE_MARGIN);
-        for pick in picks.filter(|pick| victims.suspect(pick.sample.destination).is_some()) {
+        let (mut picked, mut sampled) = (0.0, 0.0);
+        for pick in picks {
+            (picked, sampled) = (picked + 1.0, sampled + pick.factor);
+            if victims.suspect(pick.sample.destination).is_none() {
+                continue;
+            }
             for place in victims.around(pick.sample.destination) {
-                self.list[place].add(now.mono, setup, pick, self.keep, rng);
+                let own = &mut self.list[place];
+                let is_new = own.next_test.as_ref().is_some_and(|next| next.selects(&pick.sample));
+                if is_new && !own.test.selects(&pick.sample) {
+                    own.found += usize::from(own.add(now.mono, (setup, &self.sets), pick, self.keep, rng));
+                }
             }
         }
-        self.list.iter_mut().for_each(|own| own.has_past = true);
+        for own in &mut self.list {
+            let Some(test) = own.next_test.take() else { continue };
+            let missed = own.watch.ended.unwrap_or(now.wall).since(own.watch.attack.began);
+            let is_coarse = sampled > FINE_PICKS * picked
+                && (own.found as f32) < ENOUGH_PICKS_PER_S * missed.as_secs_f32();
+            if !own.has_past && is_coarse {
+                own.meter.known_from = now.wall;
+            }
+            (own.test, own.has_past) = (test, true);
+        }
+    }
+
+    /// With its meter, and headers of all of its flood.
+    pub fn metered(&mut self, attack: &AttackKey) -> Option<(&Watch, &mut Meter, &[Header])> {
+        let own = &mut self.list[*self.places.get(attack)?];
+        Some((&own.watch, &mut own.meter, &own.whole))
     }
 
     pub fn made_at(&self, attack: &AttackKey) -> Option<Mono> {
@@ -174,28 +238,57 @@ impl Watches {
             |(rank, it): &(usize, &Header)| *rank < FEWEST_LATEST || newest.since(it.at_ms) <= LATEST;
         own.has_past.then(|| match subject {
             Subject::Whole => own.whole.clone(),
-            _ => own.latest.iter().rev().enumerate().filter(is_latest).map(|(_, it)| *it).collect(),
+            Subject::Latest => {
+                own.latest.iter().rev().enumerate().filter(is_latest).map(|(_, it)| *it).collect()
+            }
+            _ => Vec::new(),
         })
     }
 }
 
+fn test_of(watch: &Watch) -> FloodTest {
+    let mut test = FloodTest::new(watch.victim);
+    test.add(watch.vectors, &watch.source_ports);
+    test
+}
+
 impl Watching {
-    fn add(&mut self, now: Mono, setup: &Setup, pick: &Pick, keep: [usize; 2], rng: &mut SmallRng) {
+    /// Takes a sample of one of its vectors, and returns whether it is of the attack's time and region.
+    fn add(
+        &mut self,
+        now: Mono,
+        (setup, sets): (&Setup, &FxHashMap<VantageId, RouterSet>),
+        pick: &Pick,
+        keep: [usize; 2],
+        rng: &mut SmallRng,
+    ) -> bool {
         let Watch { attack, ended, .. } = &self.watch;
-        if pick.at_ms + DATE_MARGIN >= attack.began
-            && ended.is_none_or(|ended| pick.at_ms <= ended + DATE_MARGIN)
-            && self.test.selects(&pick.sample)
-            && setup.regions.get(&pick.vantage).is_none_or(|region| *region == attack.id.region)
+        let is_inside = |from, until| {
+            until + DATE_MARGIN >= attack.began && ended.is_none_or(|it| from <= it + DATE_MARGIN)
+        };
+        let (span, has_date_inside) = (pick.span(), is_inside(pick.at_ms, pick.at_ms));
+        if !is_inside(span.from, span.until)
+            || setup.regions.get(&pick.vantage).is_some_and(|it| *it != attack.id.region)
         {
+            return false;
+        }
+        let side = Side::of(pick.vantage, self.terms.as_deref());
+        self.meter.add_to_steps((sets.get(&pick.vantage).copied(), side), pick);
+        if has_date_inside {
             let header = pick.header();
             self.whole.push(header);
             self.latest.push_back(header);
             self.bound(now, keep, rng);
         }
+        true
+    }
+
+    fn keep(&self, now: Mono, keep: [usize; 2]) -> usize {
+        keep[usize::from(now < self.detailed_until)]
     }
 
     fn bound(&mut self, now: Mono, keep: [usize; 2], rng: &mut SmallRng) {
-        let keep = keep[usize::from(now < self.detailed_until)];
+        let keep = self.keep(now, keep);
         if self.whole.len() >= 2 * keep {
             thin(&mut self.whole, keep, rng);
             self.whole.shrink_to(2 * keep);

@@ -10,11 +10,17 @@ use floodwatch_model::time::UnixMs;
 
 use super::Senders;
 use crate::header::Header;
-use crate::profile::{Profile, RouterSet};
-use crate::wire::{DATE_MARGIN, MOST_NAMES, PIECE_HEADERS, Piece, Question, Watch};
+use crate::profile::{Profile, RouterSet, Side};
+use crate::rates::RouterRate;
+use crate::series::{MOST_STEPS, Series, origin_of, step_s_at};
+use crate::wire::{
+    DATE_MARGIN, MOST_NAMES, MOST_RATES, PIECE_HEADERS, Piece, Question, STEPS_IN_ITEM, Stretch, Watch,
+};
 
 /// More packets than any router forwards in a day. No sum of such weights overflows.
 const MOST_WEIGHT: f32 = 1e15;
+/// Enough for a collector with forty sets of routers.
+const MOST_STRETCHES: usize = 128;
 
 pub(super) struct Answer {
     pub watch: Arc<Watch>,
@@ -23,17 +29,30 @@ pub(super) struct Answer {
     whole: Option<(usize, Period)>,
     pieces: BTreeMap<u8, Vec<Header>>,
     names: BTreeMap<(VantageId, u32), String>,
+    stretches: Vec<Stretch>,
+    rates: Vec<RouterRate>,
 }
 
 impl Answer {
     pub fn new(watch: Arc<Watch>, question: Question) -> Self {
-        Self { watch, question, whole: None, pieces: BTreeMap::new(), names: BTreeMap::new() }
+        let (pieces, names, stretches, rates) = Default::default();
+        Self { watch, question, whole: None, pieces, names, stretches, rates }
     }
 
     pub fn on_name(&mut self, interface: (VantageId, u32), name: String) {
         if self.names.len() < MOST_NAMES && check_label(&name).is_ok() {
             self.names.insert(interface, name);
         }
+    }
+
+    pub fn on_stretch(&mut self, stretch: Stretch) {
+        if self.stretches.len() < MOST_STRETCHES && stretch.series.steps.len() <= STEPS_IN_ITEM {
+            self.stretches.push(stretch);
+        }
+    }
+
+    pub fn on_rates(&mut self, rates: Vec<RouterRate>) {
+        self.rates.extend(rates.into_iter().take(MOST_RATES - self.rates.len()));
     }
 
     /// Returns whether it is new.
@@ -82,6 +101,37 @@ impl Answer {
         let mut profile = Profile::new(self.watch.victim, period, headers);
         profile.interface_names = self.names.clone();
         profile.interface_names.retain(|&(vantage, _), _| senders.set_of(sender, vantage).is_some());
+        profile.series = self.series(now, sender, senders);
         profile
+    }
+
+    /// Steps may be no longer than the attack's age makes them, since the longest set those of the whole chart.
+    fn series(&self, now: UnixMs, sender: Sender, senders: &Senders) -> BTreeMap<(RouterSet, Side), Series> {
+        let (age, mut lanes) = (now.since(origin_of(self.watch.attack.began)), BTreeMap::<_, Series>::new());
+        for Stretch { router, side, first, series: Series { step_s, steps, has_marks } } in &self.stretches {
+            let Some(set) = senders.set_of(sender, *router) else { continue };
+            if step_s.is_power_of_two() && *step_s <= step_s_at(age) {
+                let begun = (age.as_secs() / u64::from(*step_s)) as usize + 1;
+                let steps = std::iter::repeat_n(None, usize::from(*first)).chain(steps.iter().copied());
+                let steps = steps.take(begun.min(MOST_STEPS)).collect();
+                let series = Series { step_s: *step_s, steps, has_marks: *has_marks };
+                lanes
+                    .entry((set, *side, *router))
+                    .and_modify(|own| own.merge(series.clone()))
+                    .or_insert(series);
+            }
+        }
+        // A sender may still sum apart some routers that are one set by now.
+        let mut all = BTreeMap::<_, Series>::new();
+        for ((set, side, _), series) in lanes {
+            all.entry((set, side)).and_modify(|own| own.add(series.clone())).or_insert(series);
+        }
+        all
+    }
+
+    pub fn rates(&self, now: UnixMs, sender: Sender, senders: &Senders) -> impl Iterator<Item = RouterRate> {
+        let is_sound =
+            move |it: &&RouterRate| senders.set_of(sender, it.vantage).is_some() && it.per_second.is_sound();
+        self.rates.iter().filter(is_sound).map(move |&rate| RouterRate { since: rate.since.min(now), ..rate })
     }
 }

@@ -17,9 +17,11 @@ use crate::wire::{
 
 /// So many questions may be open at once for the archive, and for readers.
 const MOST_PLAIN: usize = 64;
-const MOST_URGENT: usize = 32;
+const MOST_URGENT: usize = 64;
 /// An answer is given up after this long without progress, and the time of a few datagrams.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// A collector that has restarted has forgotten its sets.
+const TELL_SETS_EVERY: Duration = Duration::from_secs(2);
 const TRIES: u8 = 3;
 const PAGES_AT_ONCE: u32 = 32;
 /// More than a datagram holds.
@@ -43,6 +45,7 @@ pub(super) struct Link {
     pages_per_s: f64,
     bucket: Bucket,
     heard_at: Option<Mono>,
+    tell_sets_at: Mono,
     watches: Queue<(Arc<Watch>, Mono)>,
     fetches: Queue<Fetch>,
     /// What leaves next.
@@ -55,9 +58,19 @@ pub(super) struct Link {
 impl Link {
     /// Numbers begin with the time, so no answer to a former run's question is taken for one to this run's.
     pub fn new(now: UnixMs, pages_per_s: f64) -> Self {
-        let (heard_at, watches, fetches, requests, awaited) = Default::default();
+        let (heard_at, tell_sets_at, watches, fetches, requests, awaited) = Default::default();
         let bucket = Bucket::new(pages_per_s, BURST_PAGES);
-        Self { pages_per_s, bucket, heard_at, watches, fetches, requests, awaited, last_number: now.0 << 1 }
+        Self {
+            pages_per_s,
+            bucket,
+            heard_at,
+            tell_sets_at,
+            watches,
+            fetches,
+            requests,
+            awaited,
+            last_number: now.0 << 1,
+        }
     }
 
     pub fn set_budget(&mut self, pages_per_s: f64) {
@@ -78,20 +91,25 @@ impl Link {
         self.watches.entry(&watch.attack, || (watch.clone(), now)).0 = watch.clone();
     }
 
+    pub fn tell_sets(&mut self, now: Mono, requests: impl Iterator<Item = Request>) {
+        if now >= self.tell_sets_at && self.requests.len() < 2 * REQUESTS_AHEAD {
+            self.tell_sets_at = now + TELL_SETS_EVERY;
+            self.requests.extend(requests);
+        }
+    }
+
     pub fn fetch(&mut self, now: Mono, watch: &Arc<Watch>, most_headers: u16) {
         let new = || Fetch { watch: watch.clone(), most_headers, queued_at: now, tries: 0 };
         let fetch = self.fetches.entry(&watch.attack, new);
         (fetch.watch, fetch.most_headers) = (watch.clone(), most_headers);
     }
 
-    /// For a reader. It is left out, and false is returned, if too many are under way.
-    pub fn ask(&mut self, now: Mono, watch: &Arc<Watch>, subject: Subject, most_headers: u16) -> bool {
-        let has_room = self.count_awaited(true) < MOST_URGENT && self.requests.len() < 2 * REQUESTS_AHEAD;
-        if has_room {
+    /// For a reader. It is left out if too many are under way.
+    pub fn ask(&mut self, now: Mono, watch: &Arc<Watch>, subject: Subject, most_headers: u16) {
+        if self.count_awaited(true) < MOST_URGENT && self.requests.len() < 2 * REQUESTS_AHEAD {
             let request = self.question(now, watch.clone(), (subject, most_headers, true), TRIES);
             self.requests.push_front(request);
         }
-        has_room
     }
 
     fn count_awaited(&self, is_urgent: bool) -> usize {
@@ -127,6 +145,16 @@ impl Link {
                 Item::Interface { question, vantage, ifindex, name } => {
                     if let Some(own) = self.awaited.get_mut(&question) {
                         own.answer.on_name((vantage, ifindex), name);
+                    }
+                }
+                Item::Steps(question, stretch) => {
+                    if let Some(own) = self.awaited.get_mut(&question) {
+                        own.answer.on_stretch(stretch);
+                    }
+                }
+                Item::Rates(question, rates) => {
+                    if let Some(own) = self.awaited.get_mut(&question) {
+                        own.answer.on_rates(rates);
                     }
                 }
                 Item::Piece(piece) => {

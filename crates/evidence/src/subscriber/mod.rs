@@ -6,6 +6,7 @@
 mod answer;
 mod link;
 mod queue;
+mod reads;
 mod senders;
 mod traffic;
 
@@ -22,9 +23,12 @@ use floodwatch_model::time::{Mono, Now, UnixMs};
 use self::answer::Answer;
 use self::link::Link;
 use self::queue::Queue;
+use self::reads::Read;
+pub use self::reads::{Progress, Reading};
 pub use self::senders::Senders;
+pub use self::traffic::traffic_of;
 use crate::profile::Profile;
-use crate::wire::{AttackKey, Item, PROFILE_HEADERS, REACH, Request, Subject, Watch};
+use crate::wire::{AttackKey, Item, REACH, Request, Subject, Watch};
 
 /// So many of the largest attacks are sampled in detail, and so is any that somebody reads.
 const LARGEST: usize = 64;
@@ -40,9 +44,6 @@ const FETCH_PAUSES: [Duration; 2] = [Duration::from_secs(4), Duration::from_mins
 const UNLISTED_FOR: Duration = Duration::from_secs(30);
 /// Nothing more is fetched while so many profiles wait for the disk.
 const MOST_UNSAVED: usize = 1024;
-/// The readers of one attack share its answers for this long.
-const READ_FOR: Duration = Duration::from_millis(500);
-const MOST_READ: usize = 256;
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 const BUSY_PAUSE: Duration = Duration::from_millis(50);
 
@@ -56,36 +57,21 @@ struct Watched {
     fetch_at: Mono,
 }
 
-/// What the senders have told a reader.
-#[derive(Clone, Debug, Default)]
-pub struct Reading {
-    pub whole: Profile,
-    /// The flood's last seconds. It is empty once the attack has ended.
-    pub latest: Profile,
-}
-
-struct Read {
-    asked_at: Mono,
-    senders: BTreeSet<Sender>,
-    reading: Reading,
-}
-
 pub struct Subscriber {
     senders: Arc<Senders>,
     /// Whether this server keeps profiles. One that does not asks only for its readers.
     keeps: bool,
     open: HashMap<AttackId, Watched>,
     links: BTreeMap<Sender, Link>,
-    read: HashMap<AttackKey, Read>,
-    traffic: HashMap<(AttackKey, Subject), traffic::Asked>,
+    reads: BTreeMap<Subject, HashMap<AttackKey, Read>>,
     unsaved: Queue<Profile>,
     reviewed_at: Mono,
 }
 
 impl Subscriber {
     pub fn new(senders: Arc<Senders>, keeps: bool) -> Self {
-        let (open, links, read, traffic, unsaved, reviewed_at) = Default::default();
-        Self { senders, keeps, open, links, read, traffic, unsaved, reviewed_at }
+        let (open, links, reads, unsaved, reviewed_at) = Default::default();
+        Self { senders, keeps, open, links, reads, unsaved, reviewed_at }
     }
 
     pub fn reconfigure(&mut self, senders: Arc<Senders>, keeps: bool) {
@@ -120,7 +106,7 @@ impl Subscriber {
         for &sender in &senders {
             let link = link_to(&mut self.links, &self.senders, now, sender);
             link.tell(now.mono, &watch);
-            link.fetch(now.mono, &watch, headers_each(&senders));
+            link.fetch(now.mono, &watch, headers_each(Subject::Whole, &senders));
         }
         true
     }
@@ -158,52 +144,6 @@ impl Subscriber {
         }
     }
 
-    /// Asks the senders on a reader's behalf, unless that has just been done. Call [`Self::poll`] next.
-    pub fn on_reader(&mut self, now: Now, attack: &Attack) {
-        let Some(watch) = Watch::of(attack, true).map(Arc::new) else { return };
-        let is_asked =
-            |read: &Read| now.mono.since(read.asked_at) < READ_FOR || !self.is_answered(&watch.attack);
-        if self.read.get(&watch.attack).map_or(self.read.len() >= MOST_READ, is_asked) {
-            return;
-        }
-        let mut senders = self.senders.hearing(&attack.entrances);
-        senders.extend(self.open.get(&attack.id).into_iter().flat_map(|own| &own.senders));
-        let (most, servers) = (headers_each(&senders), self.senders.topology.servers().len());
-        for sender in &senders {
-            if let Some(link) = self.links.get_mut(sender).filter(|link| link.is_up(now.mono, servers)) {
-                link.ask(now.mono, &watch, Subject::Whole, most);
-                if attack.ended_ms.is_none() {
-                    link.ask(now.mono, &watch, Subject::Latest, most / 4);
-                }
-            }
-        }
-        let whole = self.read.remove(&watch.attack).map(|read| read.reading.whole).unwrap_or_default();
-        let reading = Reading { whole, latest: Profile::default() };
-        self.read.insert(watch.attack.clone(), Read { asked_at: now.mono, senders, reading });
-    }
-
-    fn awaited_by_readers<'a>(&'a self, attack: &'a AttackKey) -> impl Iterator<Item = (Sender, &'a Answer)> {
-        let senders = self.read.get(attack).into_iter().flat_map(|read| &read.senders);
-        let links = senders.filter_map(|sender| self.links.get_key_value(sender));
-        let all = links
-            .flat_map(move |(&sender, link)| link.urgent_answers(attack).map(move |answer| (sender, answer)));
-        all.filter(|(_, answer)| !answer.question.subject.is_traffic())
-    }
-
-    pub fn is_answered(&self, attack: &AttackKey) -> bool {
-        self.awaited_by_readers(attack).next().is_none()
-    }
-
-    /// All that is known of an attack and may not be in the archive, with the answers that have come only in part.
-    pub fn reading(&self, now: Now, attack: &AttackKey) -> Reading {
-        let mut reading = self.read.get(attack).map(|read| read.reading.clone()).unwrap_or_default();
-        reading.whole.merge(self.unsaved.get(attack).cloned().unwrap_or_default());
-        for (sender, answer) in self.awaited_by_readers(attack) {
-            reading.add(answer.question.subject, answer.profile(now.wall, sender, &self.senders));
-        }
-        reading
-    }
-
     /// Returns whether a reader's answer is now complete.
     pub fn on_items(
         &mut self,
@@ -214,23 +154,19 @@ impl Subscriber {
     ) -> bool {
         let link = link_to(&mut self.links, &self.senders, now, sender);
         let answers = link.on_items(now.mono, items);
+        link.tell_sets(now.mono, self.senders.requests_of_sets(sender));
         link.send(now.mono, self.unsaved.len() < MOST_UNSAVED, |page| send(sender, page));
         answers.iter().for_each(|answer| self.take(now, sender, answer));
         answers.iter().any(|answer| answer.question.is_urgent)
     }
 
     fn take(&mut self, now: Now, sender: Sender, answer: &Answer) {
-        if answer.question.subject.is_traffic() {
-            return self.take_traffic(now, sender, answer);
-        }
-        let (attack, profile) = (&answer.watch.attack, answer.profile(now.wall, sender, &self.senders));
         if answer.question.is_urgent {
-            self.read
-                .get_mut(attack)
-                .into_iter()
-                .for_each(|it| it.reading.add(answer.question.subject, profile.clone()));
-        } else if !profile.is_empty() {
-            self.unsaved.entry(attack, Profile::default).merge(profile);
+            return self.take_for_readers(now, sender, answer);
+        }
+        let profile = answer.profile(now.wall, sender, &self.senders);
+        if !profile.is_empty() {
+            self.unsaved.entry(&answer.watch.attack, Profile::default).merge(profile);
         }
     }
 
@@ -257,7 +193,7 @@ impl Subscriber {
             for &sender in &own.senders {
                 let link = link_to(&mut self.links, &self.senders, now, sender);
                 match is_fetched {
-                    true => link.fetch(now.mono, &own.watch, headers_each(&own.senders)),
+                    true => link.fetch(now.mono, &own.watch, headers_each(Subject::Whole, &own.senders)),
                     false => link.tell(now.mono, &own.watch),
                 }
             }
@@ -275,22 +211,12 @@ impl Subscriber {
         Vec::from_iter(partial).iter().for_each(|(sender, answer)| self.take(now, *sender, answer));
         let servers = self.senders.topology.servers().len();
         self.links.retain(|_, link| !link.is_idle() || link.is_up(now.mono, servers));
-        self.read.retain(|_, read| now.mono.since(read.asked_at) < 10 * READ_FOR);
-        self.traffic.retain(|_, asked| now.mono.since(asked.at) < 2 * READ_FOR);
+        self.forget_reads(now.mono);
     }
 
     /// The profile that has waited longest for the disk.
     pub fn take_unsaved(&mut self) -> Option<(AttackKey, Profile)> {
         self.unsaved.pop()
-    }
-}
-
-impl Reading {
-    fn add(&mut self, subject: Subject, profile: Profile) {
-        match subject {
-            Subject::Whole => self.whole.merge(profile),
-            _ => self.latest.merge(profile),
-        }
     }
 }
 
@@ -304,6 +230,6 @@ fn link_to<'a>(
 }
 
 /// Twins report the same routers, and lone vantages each their own.
-fn headers_each(senders: &BTreeSet<Sender>) -> u16 {
-    (2 * PROFILE_HEADERS / senders.len().max(2)) as u16
+fn headers_each(subject: Subject, senders: &BTreeSet<Sender>) -> u16 {
+    (2 * subject.headers()).div_ceil(senders.len().max(2)) as u16
 }

@@ -9,15 +9,16 @@ use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::budget::Budget;
 
 use crate::profile::RouterSet;
-use crate::wire::pages_per_s;
+use crate::wire::{ROUTERS_IN_REQUEST, Request, pages_per_s};
 
 pub struct Senders {
-    pub(super) topology: Arc<Topology>,
+    pub(crate) topology: Arc<Topology>,
     budget: Budget,
     /// Of each router that is no lone vantage.
     collectors: HashMap<VantageId, (RouterSet, Arc<[CollectorId]>)>,
     /// How many routers each has.
     sizes: HashMap<CollectorId, usize>,
+    sets: HashMap<CollectorId, BTreeMap<RouterSet, Vec<VantageId>>>,
 }
 
 impl Senders {
@@ -31,9 +32,16 @@ impl Senders {
         let in_set = |(vantage, own): (VantageId, Vec<CollectorId>)| {
             (vantage, sets.entry(own).or_insert_with_key(|own| (RouterSet(vantage), own[..].into())).clone())
         };
+        let collectors: HashMap<_, _> = HashMap::from_iter(by_router.into_iter().map(in_set));
+        let sets = topology.collectors().iter().map(|collector| {
+            let mut own = BTreeMap::<_, Vec<_>>::new();
+            collector.vantages.iter().for_each(|it| own.entry(collectors[it].0).or_default().push(*it));
+            (collector.id, own)
+        });
         Self {
             budget: topology.budget(),
-            collectors: by_router.into_iter().map(in_set).collect(),
+            sets: sets.collect(),
+            collectors,
             sizes: topology.collectors().iter().map(|it| (it.id, it.vantages.len())).collect(),
             topology,
         }
@@ -55,6 +63,26 @@ impl Senders {
             }
         }
         senders
+    }
+
+    pub(crate) fn set_around(&self, vantage: VantageId) -> RouterSet {
+        self.collectors.get(&vantage).map_or(RouterSet(vantage), |(set, _)| *set)
+    }
+
+    pub(super) fn sets_of(&self, sender: Sender) -> impl Iterator<Item = RouterSet> {
+        let (lone, sets) = match sender {
+            Sender::Vantage(own) => (Some(RouterSet(own)), None),
+            Sender::Collector(id) => (None, self.sets.get(&id)),
+        };
+        lone.into_iter().chain(sets.into_iter().flat_map(BTreeMap::keys).copied())
+    }
+
+    /// They tell a collector its sets, if it has several.
+    pub(super) fn requests_of_sets(&self, sender: Sender) -> impl Iterator<Item = Request> {
+        let sets = if let Sender::Collector(id) = sender { self.sets.get(&id) } else { None };
+        sets.filter(|sets| sets.len() > 1).into_iter().flatten().flat_map(|(&set, routers)| {
+            routers.chunks(ROUTERS_IN_REQUEST).map(move |some| Request::Set(set, some.into()))
+        })
     }
 
     /// None unless the router is that sender's to report.

@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 
 use floodwatch_evidence::archive::{Archive, Limits, Progress};
 use floodwatch_evidence::header::{Header, packets};
-use floodwatch_evidence::profile::{Profile, RouterSet};
+use floodwatch_evidence::profile::{Profile, RouterSet, Side};
+use floodwatch_evidence::series::{Series, Step};
 use floodwatch_evidence::wire::AttackKey;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::Period;
@@ -32,6 +33,8 @@ fn profile_of(victim: &str, router: u32, count: usize) -> Profile {
     let mut profile =
         Profile::new(victim.parse().unwrap(), Period { from: UnixMs(0), until: UnixMs(9) }, headers);
     profile.interface_names.insert((VantageId(router), 7), "et-7".into());
+    let series = Series { step_s: 1, steps: vec![None, Some(Step::new(8e9, 6e9))], has_marks: true };
+    profile.series.insert((RouterSet(VantageId(router)), Side::Entering), series);
     profile
 }
 

@@ -10,9 +10,9 @@ use floodwatch_config::{ClusterFile, parse_toml};
 use floodwatch_evidence::header::Header;
 use floodwatch_evidence::profile::Profile;
 use floodwatch_evidence::publisher::{Batch, Orders, Publisher, Recorder, Routers, Setup};
-use floodwatch_evidence::subscriber::{Reading, Senders, Subscriber};
+use floodwatch_evidence::subscriber::{Progress, Reading, Senders, Subscriber};
 use floodwatch_evidence::summary::{flood_of, summary};
-use floodwatch_evidence::wire::{AttackKey, Item, Request};
+use floodwatch_evidence::wire::{AttackKey, Item, Request, Subject};
 use floodwatch_model::attack::Attack;
 use floodwatch_model::groups::{Listing, PrefixList, prefix_or_address};
 use floodwatch_model::keys::{CollectorId, Sender};
@@ -71,6 +71,9 @@ pub struct Bench {
     pub saved: BTreeMap<AttackKey, Profile>,
     /// Of the datagrams each way.
     pub loss: f64,
+    /// Routers export what they have cached once in so long, if it is set.
+    pub cache_timeout: Option<Duration>,
+    delivered_at: Mono,
     verdicts: u64,
     rng: SmallRng,
 }
@@ -114,12 +117,29 @@ impl Station {
             Sender::Collector(CollectorId(id)) => [1..=2, 1..=5, 3..=5][id as usize - 1].clone(),
             Sender::Vantage(VantageId(own)) => own..=own,
         };
-        let setup = Setup { pages_per_s: PAGES_PER_S as f64, cells: 1, regions: Default::default() };
+        let setup = Setup {
+            pages_per_s: PAGES_PER_S as f64,
+            cells: 1,
+            regions: Default::default(),
+            prefixes: prefixes(),
+        };
         let mut publisher = Publisher::new(now, setup, routers.clone().sum::<u32>().into());
         publisher.set_servers([()]);
         let decoders = Decoders { routers: routers.map(VantageId).collect(), recorder: None.into() };
         Self { decoders, publisher, due: now, pages_sent: 0, requests: Vec::new(), lie: Box::new(|_| {}) }
     }
+}
+
+fn prefixes() -> Arc<PrefixList> {
+    let listing = |(net, customer, guard): (&str, &str, &[u32])| Listing {
+        net: net.parse().unwrap(),
+        customer: Some(customer.into()),
+        guards: vec![guard.iter().copied().map(VantageId).collect()],
+        limits: Default::default(),
+    };
+    let listings =
+        [("10.0.0.0/8", "acme", &[][..]), ("10.9.9.128/25", "bank", &[]), ("203.0.113.0/24", "shop", &[5])];
+    Arc::new(PrefixList::new(listings.map(listing).into()).unwrap())
 }
 
 pub fn address(text: &str) -> u128 {
@@ -152,18 +172,7 @@ pub fn assert_near(found: impl Into<f64>, wanted: f64, share: f64) {
 impl Bench {
     /// Every sender has been heard.
     pub fn new() -> Self {
-        let listing = |(net, customer, guard): (&str, &str, &[u32])| Listing {
-            net: net.parse().unwrap(),
-            customer: Some(customer.into()),
-            guards: vec![guard.iter().copied().map(VantageId).collect()],
-            limits: Default::default(),
-        };
-        let listings = [
-            ("10.0.0.0/8", "acme", &[][..]),
-            ("10.9.9.128/25", "bank", &[]),
-            ("203.0.113.0/24", "shop", &[5]),
-        ];
-        let prefixes = Arc::new(PrefixList::new(listings.map(listing).into()).unwrap());
+        let prefixes = prefixes();
         let topology = Arc::new(ClusterFile { prefixes, ..parse_toml(CLUSTER).unwrap() }.topology().unwrap());
         let now = Now { wall: UnixMs(1_800_000_009_000), mono: Mono(Duration::from_secs(1000)) };
         let mut bench = Self {
@@ -177,6 +186,8 @@ impl Bench {
             open: Vec::new(),
             saved: BTreeMap::new(),
             loss: 0.0,
+            cache_timeout: None,
+            delivered_at: now.mono,
             verdicts: 0,
             rng: SmallRng::seed_from_u64(1),
         };
@@ -220,9 +231,10 @@ impl Bench {
 
     pub fn run(&mut self, seconds: f64) {
         for _ in 0..Duration::from_secs_f64(seconds).div_duration_f64(TICK).round() as u32 {
-            let from = self.now.mono;
-            self.now = Now { wall: self.now.wall + TICK, mono: from + TICK };
-            self.deliver(from);
+            self.now = Now { wall: self.now.wall + TICK, mono: self.now.mono + TICK };
+            if self.now.mono.since(self.delivered_at) >= self.cache_timeout.unwrap_or(TICK) {
+                self.deliver();
+            }
             if self.now.wall.0.is_multiple_of(500) {
                 self.server.on_open_attacks(self.now, &self.open);
             }
@@ -235,16 +247,17 @@ impl Bench {
         }
     }
 
-    fn deliver(&mut self, from: Mono) {
+    fn deliver(&mut self) {
+        let from = std::mem::replace(&mut self.delivered_at, self.now.mono);
+        let (span, is_slow) = (self.now.mono.since(from), self.cache_timeout.is_some());
         for Stream { routers, per_s, sample } in &self.streams {
             for &router in routers {
-                let count = (f64::from(*per_s) * TICK.as_secs_f64() + self.rng.random::<f64>()) as usize;
+                let count = (f64::from(*per_s) * span.as_secs_f64() + self.rng.random::<f64>()) as usize;
                 let samples = &Vec::from_iter((0..count).map(|_| sample(&mut self.rng)));
                 for Decoders { routers, recorder } in self.senders.values().map(|it| &it.decoders) {
                     let place = routers.iter().position(|it| it.0 == router);
                     if let Some((place, recorder)) = place.zip(recorder.borrow_mut().as_mut()) {
-                        recorder
-                            .record(place, &Delivery { from, to: self.now.mono, samples, is_slow: false });
+                        recorder.record(place, &Delivery { from, to: self.now.mono, samples, is_slow });
                     }
                 }
             }
@@ -275,21 +288,25 @@ impl Bench {
 
     /// As a reader gets it.
     pub fn reading(&mut self, attack: &Attack) -> Reading {
+        self.ask(attack, &[Subject::Whole, Subject::Latest])
+    }
+
+    pub fn ask(&mut self, attack: &Attack, subjects: &[Subject]) -> Reading {
         let key = AttackKey::of(attack);
-        self.server.on_reader(self.now, attack);
+        self.server.on_reader(self.now, attack, subjects);
         for _ in 0..20 {
-            if !self.server.is_answered(&key) {
+            if self.server.progress(&key, subjects) != Progress::Answered {
                 self.run(TICK.as_secs_f64());
             }
         }
-        let mut reading = self.server.reading(self.now, &key);
+        let mut reading = self.server.reading(self.now, &key, subjects);
         reading.whole.merge(self.saved.get(&key).cloned().unwrap_or_default());
         reading.whole.thin();
         reading
     }
 
     pub fn read(&mut self, attack: &Attack) -> AttackProfile {
-        let Reading { whole, latest } = self.reading(attack);
+        let Reading { whole, latest, .. } = self.reading(attack);
         summary((&whole, &latest), attack, &self.topology, None)
     }
 

@@ -2,6 +2,7 @@
 
 mod archive;
 mod bench;
+mod effect;
 mod liars;
 mod pcap;
 mod profiles;

@@ -93,7 +93,7 @@ fn what_is_matched_and_discarded_is_of_the_last_seconds_and_unknown_if_the_expor
     bench.play(&[1], 300, Sample { flags: Sample::SYN | Sample::DISCARDED, ..syn(VICTIM, 443) });
     bench.play(&[2], 100, syn(VICTIM, 80));
     bench.run(3.0);
-    let Reading { whole, latest } = bench.reading(&attack);
+    let Reading { whole, latest, .. } = bench.reading(&attack);
     let with = |prefix: &str, rule: &str| {
         let rules = [(prefix.parse().unwrap(), rule.parse::<Rule>().unwrap().filter)];
         summary((&whole, &latest), &attack, &bench.topology, Some(&rules))

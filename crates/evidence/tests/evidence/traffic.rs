@@ -1,4 +1,5 @@
 use floodwatch_evidence::header::{AttackHeaders, Header, packets};
+use floodwatch_evidence::subscriber::{Progress, traffic_of};
 use floodwatch_evidence::wire::{AttackKey, Subject};
 use floodwatch_model::attack::Attack;
 use floodwatch_model::sample::Sample;
@@ -10,13 +11,19 @@ const SUBJECTS: [Subject; 2] = [Subject::Recent, Subject::Calm];
 
 /// With how many ticks of 20 ms the reader has waited.
 fn read(bench: &mut Bench, attack: &Attack) -> (AttackHeaders, usize) {
-    SUBJECTS.into_iter().for_each(|subject| bench.server.ask_for_traffic(bench.now, attack, subject));
+    let key = AttackKey::of(attack);
+    bench.server.on_reader(bench.now, attack, &SUBJECTS);
+    let is_covered = |bench: &Bench| bench.server.progress(&key, &SUBJECTS) >= Progress::Covered;
     let ticks = (1..20).find(|_| {
+        // A twin gets one more tick.
+        let was_covered = is_covered(bench);
         bench.run(0.02);
-        let wait = |subject| bench.server.traffic_wait(bench.now.mono, &AttackKey::of(attack), subject);
-        SUBJECTS.into_iter().all(|subject| wait(subject).is_some_and(|left| left.is_zero()))
+        was_covered || bench.server.progress(&key, &SUBJECTS) == Progress::Answered
     });
-    (bench.server.traffic(bench.now, attack, true), ticks.unwrap_or(20))
+    (
+        traffic_of(bench.server.reading(bench.now, &key, &SUBJECTS), attack, &bench.topology),
+        ticks.unwrap_or(20),
+    )
 }
 
 fn samples_per_s<'a>(headers: impl IntoIterator<Item = &'a Header>) -> f64 {

@@ -12,6 +12,7 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use floodwatch_client::clock;
 use floodwatch_model::base::Base;
+use floodwatch_model::effect::Passing;
 use floodwatch_model::names::{RegionName, ZoneName};
 use floodwatch_model::status::{VantagePage, VantageStatus};
 use floodwatch_model::unconfirmed::{NO_VICTIM, UnconfirmedFlood, UnconfirmedPage};
@@ -129,6 +130,14 @@ pub async fn coverage(State(hub): State<Arc<Hub>>, parts: Parts) -> Result<Respo
         coverage.extend(page.map_or_else(unheard, |page: Page| page.coverage));
     }
     Ok(listed(json!({"coverage": coverage}), &missed))
+}
+
+/// Each zone leaves out the attacks that it does not have.
+pub async fn passing(State(hub): State<Arc<Hub>>, parts: Parts) -> Result<Response, Response> {
+    let Gathered { answers, missed } =
+        hub.gather(hub.all_zones(), &Request::of_caller(&parts, Bytes::new())).await?;
+    let pages = answers.into_iter().filter_map(|(_, page): (_, Option<Passing>)| page);
+    Ok(listed(Passing { attacks: pages.flat_map(|page| page.attacks).collect() }, &missed))
 }
 
 /// A page's `next` is a rank, which means the same in every zone.

@@ -14,6 +14,7 @@ pub mod connection;
 mod controllers;
 mod distant;
 mod diversions;
+mod effect;
 pub mod error;
 pub mod events;
 pub mod forwarding;
@@ -167,6 +168,8 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route("/v1/attacks/{id}/sizes", get(sizes::sizes))
         .route("/v1/attacks/{id}/profile", get(profile::profile))
         .route("/v1/attacks/{id}/samples.pcap", get(profile::samples))
+        .route("/v1/attacks/{id}/effect", get(effect::effect))
+        .route("/v1/passing", get(effect::passing))
         .route("/v1/coverage", get(vantages::coverage))
         .route("/v1/cluster", get(state::cluster))
         .route("/v1/maintenance", get(maintenance::list))

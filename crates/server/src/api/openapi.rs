@@ -6,7 +6,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
 use super::{
-    admin, apply, attacks, base, changes, diversions, growth, headers, maintenance, orders, prefixes,
+    admin, apply, attacks, base, changes, diversions, effect, growth, headers, maintenance, orders, prefixes,
     profile, provision, regions, release, reports, sizes, state, stream, unconfirmed, vantages,
 };
 
@@ -26,6 +26,8 @@ use super::{
         profile::profile,
         profile::samples,
         headers::headers,
+        effect::effect,
+        effect::passing,
         unconfirmed::list,
         vantages::list,
         vantages::coverage,

@@ -11,9 +11,10 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use floodwatch_evidence::pcap;
 use floodwatch_evidence::summary::{flood_of, summary};
+use floodwatch_evidence::wire::Subject;
 use floodwatch_model::attack::{Attack, AttackId};
 use floodwatch_model::flowspec::{Match, Rule};
-use floodwatch_model::mitigation::Diversion;
+use floodwatch_model::mitigation::{Diversion, DiversionState};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::profile::AttackProfile;
 use ipnet::IpNet;
@@ -39,9 +40,13 @@ type Id = Result<Path<AttackId>, PathRejection>;
 ))]
 pub async fn profile(State(api): State<Arc<Api>>, id: Id) -> Answer<Json<AttackProfile>> {
     let attack = api.attack_by_id(&id?.0).await?;
-    let (reading, rules) = tokio::join!(api.profiles.read(&api.peers, &attack), api.rules_for(&attack));
-    let (config, rules) = (api.revisions.config(), rules?);
+    let (reading, routes) = tokio::join!(
+        api.profiles.read(&api.peers, &attack, &[Subject::Whole, Subject::Latest]),
+        api.routes_for(&attack, attack.ended_ms.is_some())
+    );
+    let (config, routes) = (api.revisions.config(), routes?);
     api.compute(move || {
+        let rules = routes.as_deref().map(rules_among);
         Json(summary((&reading.whole, &reading.latest), &attack, &config.topology, rules.as_deref()))
     })
     .await
@@ -55,7 +60,8 @@ pub async fn profile(State(api): State<Arc<Api>>, id: Id) -> Answer<Json<AttackP
 ))]
 pub async fn samples(State(api): State<Arc<Api>>, id: Id) -> Answer<Response> {
     let attack = api.attack_by_id(&id?.0).await?;
-    let (reading, config) = (api.profiles.read(&api.peers, &attack).await, api.revisions.config());
+    let (reading, config) =
+        (api.profiles.read(&api.peers, &attack, &[Subject::Whole]).await, api.revisions.config());
     let headers = [
         (header::CONTENT_TYPE, "application/vnd.tcpdump.pcap".to_owned()),
         (header::CONTENT_DISPOSITION, format!("attachment; filename=\"{}.pcap\"", attack.id)),
@@ -112,21 +118,30 @@ impl Api {
         self.attack(&*self.open_attacks(Some(id.region.clone())).await?, id).await
     }
 
-    /// The Flowspec rules that are in force for an open attack, or ever were for one that has ended. None if that is not
-    /// known, since no controller has reported.
-    async fn rules_for(&self, attack: &Attack) -> Answer<Option<Vec<(IpNet, Match)>>> {
+    /// The routes and rules that have been sent for an attack and still stand, and with `past` those that were withdrawn
+    /// too. None if that is not known, since no controller has reported.
+    pub(super) async fn routes_for(
+        &self,
+        attack: &Attack,
+        past: bool,
+    ) -> Answer<Option<Vec<Arc<Diversion>>>> {
         let heard = self.controllers.heard.lock().clone();
-        let past =
-            if attack.ended_ms.is_some() { self.past_routes(attack, &heard).await? } else { Vec::new() };
+        let mut routes = if past { self.past_routes(attack, &heard).await? } else { Vec::new() };
         let attack = attack.clone();
         self.compute(move || {
             let listed = heard.values().flat_map(|heard| heard.list.rows()).map(|row| &row.diversion);
-            let in_force = listed.filter(|row| row.state.is_in_force() && was_for(row, &attack));
-            let rule =
-                |row: &Arc<Diversion>| Some((row.prefix, row.rule.as_ref()?.parse::<Rule>().ok()?.filter));
-            let rules = BTreeSet::from_iter(in_force.chain(&past).filter_map(rule));
-            (!heard.is_empty() || !past.is_empty()).then(|| rules.into_iter().collect())
+            let stands =
+                |row: &&Arc<Diversion>| row.since_ms.is_some() && row.state != DiversionState::Withdrawn;
+            routes.extend(listed.filter(stands).filter(|row| was_for(row, &attack)).cloned());
+            (!heard.is_empty() || !routes.is_empty()).then_some(routes)
         })
         .await
     }
+}
+
+/// The Flowspec rules that are in force, or have been.
+fn rules_among(routes: &[Arc<Diversion>]) -> Vec<(IpNet, Match)> {
+    let sent = routes.iter().filter(|row| row.state.is_in_force() || row.state == DiversionState::Withdrawn);
+    let rule = |row: &Arc<Diversion>| Some((row.prefix, row.rule.as_ref()?.parse::<Rule>().ok()?.filter));
+    BTreeSet::from_iter(sent.filter_map(rule)).into_iter().collect()
 }

@@ -16,14 +16,14 @@ use std::time::Duration;
 use floodwatch_config::ServerConfig;
 use floodwatch_evidence::archive::Archive;
 use floodwatch_evidence::profile::Profile;
-use floodwatch_evidence::subscriber::{Reading, Senders, Subscriber};
-use floodwatch_evidence::wire::{AttackKey, REACH, WATCH_LEASE};
+use floodwatch_evidence::subscriber::{Progress, Reading, Senders, Subscriber};
+use floodwatch_evidence::wire::{AttackKey, REACH, Subject, WATCH_LEASE};
 use floodwatch_model::attack::Attack;
 use floodwatch_model::time::Now;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use self::asns::Asns;
 pub use self::port::{Event, Inlet};
@@ -36,6 +36,8 @@ use crate::rota::Rota;
 const QUEUE: usize = 4096;
 /// How long a reader waits for the senders. A hub gives up on its zone after 1.2 s.
 const ANSWER_WAIT: Duration = Duration::from_millis(400);
+/// And how long for a second collector of the same routers, which may be dead, or may have run for longer.
+const TWIN_WAIT: Duration = Duration::from_millis(10);
 const FOLLOW_EVERY: Duration = Duration::from_millis(250);
 /// So many requests at once may take a thread, or an errand.
 const TURNS: usize = 2;
@@ -148,7 +150,12 @@ impl Profiles {
     }
 
     /// What is on file here or at a peer, and what the senders have now.
-    pub async fn read(self: &Arc<Self>, peers: &Peers, attack: &Attack) -> Reading {
+    pub async fn read(
+        self: &Arc<Self>,
+        peers: &Peers,
+        attack: &Attack,
+        subjects: &'static [Subject],
+    ) -> Reading {
         let (key, config, now) = (AttackKey::of(attack), self.config(), self.clock.now().wall);
         let limits = upkeep::limits(&config, now, &self.disk);
         if attack.victim.is_none() || attack.began_ms < limits.since {
@@ -161,10 +168,15 @@ impl Profiles {
         let is_held = attack.ended_ms.is_none_or(|ended| now.since(ended) < held_for);
         // A member that watches an attack has what its peers have, but for a moment.
         let may_lack = filed.is_empty() && (attack.ended_ms.is_some() || !keeps(&config));
-        let (copy, mut reading) = tokio::join!(
+        // The first subject is of the whole attack, and the others of the present.
+        let subjects = if attack.ended_ms.is_some() { &subjects[..1] } else { subjects };
+        let (copy, readings) = tokio::join!(
             async { if may_lack { self.ask_members(peers, &key).await } else { None } },
-            async { if is_held { self.ask_senders(attack).await } else { Reading::default() } },
+            async {
+                if is_held { self.ask_senders([attack.clone()].into(), subjects).await } else { Vec::new() }
+            },
         );
+        let mut reading = readings.into_iter().next().unwrap_or_default();
         self.blocking(move |own| {
             own.add_asns(&mut reading.whole);
             filed.merge(copy.unwrap_or_default());
@@ -173,26 +185,43 @@ impl Profiles {
             if limits.masks {
                 filed.mask();
             }
-            Reading { whole: filed, ..reading }
+            reading.whole = filed;
+            reading
         })
         .await
     }
 
-    async fn ask_senders(self: &Arc<Self>, attack: &Attack) -> Reading {
-        let (key, attack) = (Arc::new(AttackKey::of(attack)), attack.clone());
-        self.with_subscriber(move |it, now| it.on_reader(now, &attack)).await;
+    /// A reading for each attack.
+    pub async fn ask_senders(
+        self: &Arc<Self>,
+        attacks: Arc<[Attack]>,
+        subjects: &'static [Subject],
+    ) -> Vec<Reading> {
+        let keys: Arc<[AttackKey]> = attacks.iter().map(AttackKey::of).collect();
+        self.with_subscriber(move |it, now| attacks.iter().for_each(|own| it.on_reader(now, own, subjects)))
+            .await;
         self.inlet.wake();
-        let answers = async {
-            loop {
-                let (news, key) = (self.answered.notified(), key.clone());
-                if self.with_subscriber(move |it, _| it.is_answered(&key)).await {
-                    return;
-                }
-                news.await;
+        let mut deadline = Instant::now() + ANSWER_WAIT;
+        loop {
+            let (news, keys) = (self.answered.notified(), keys.clone());
+            match self
+                .with_subscriber(move |it, _| keys.iter().map(|key| it.progress(key, subjects)).min())
+                .await
+            {
+                Some(Progress::Waiting) => {}
+                Some(Progress::Covered) => deadline = deadline.min(Instant::now() + TWIN_WAIT),
+                Some(Progress::Answered) | None => break,
             }
-        };
-        _ = timeout(ANSWER_WAIT, answers).await;
-        self.with_subscriber(move |it, now| it.reading(now, &key)).await
+            if Instant::now() >= deadline || timeout_at(deadline, news).await.is_err() {
+                break;
+            }
+        }
+        self.with_subscriber(move |it, now| keys.iter().map(|key| it.reading(now, key, subjects)).collect())
+            .await
+    }
+
+    pub fn senders(&self) -> Arc<Senders> {
+        self.inlet.senders()
     }
 
     fn add_asns(&self, profile: &mut Profile) {

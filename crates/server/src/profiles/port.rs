@@ -48,6 +48,10 @@ impl Inlet {
         let _former = std::mem::replace(&mut self.allowances.lock().senders, senders);
     }
 
+    pub(super) fn senders(&self) -> Arc<Senders> {
+        self.allowances.lock().senders.clone()
+    }
+
     /// Never waits.
     pub fn queue(&self, key: SenderKey, origin: Origin, datagram: &[u8]) -> Result<(), DropReason> {
         self.allowances.lock().spend(Instant::now(), key.sender)?;

@@ -1,0 +1,199 @@
+//! Questions that a reader waits for. The readers of one attack share their answers for a moment.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwatch_model::attack::Attack;
+use floodwatch_model::keys::Sender;
+use floodwatch_model::names::VantageId;
+use floodwatch_model::time::{Mono, Now, UnixMs};
+
+use super::answer::Answer;
+use super::{MOST_SENDERS, Senders, Subscriber, headers_each};
+use crate::header::Header;
+use crate::profile::{Profile, RouterSet};
+use crate::rates::RouterRate;
+use crate::wire::{AttackKey, Subject, Watch};
+
+const SHARED_FOR: Duration = Duration::from_millis(500);
+/// A controller that waits for a flood's first samples asks again at once.
+const TRAFFIC_SHARED_FOR: Duration = Duration::from_millis(20);
+/// No reader waits longer.
+const KEPT_FOR: Duration = Duration::from_secs(2);
+/// For each subject, so that a script which reads every profile holds up no controller.
+const MOST_READ: usize = 256;
+
+/// What the senders have told a reader.
+#[derive(Clone, Debug, Default)]
+pub struct Reading {
+    pub whole: Profile,
+    /// The flood's last seconds. It is empty once the attack has ended.
+    pub latest: Profile,
+    pub rates: BTreeMap<VantageId, RouterRate>,
+    /// Of [`Subject::Recent`] and [`Subject::Calm`].
+    pub(super) traffic: BTreeMap<Subject, BTreeMap<RouterSet, Vec<Header>>>,
+}
+
+/// How far the senders have come with a reader's questions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Progress {
+    Waiting,
+    /// Only twins of those that have answered are missing, and may be dead.
+    Covered,
+    Answered,
+}
+
+pub(super) struct Read {
+    asked_at: Mono,
+    senders: BTreeSet<Sender>,
+    answered: BTreeSet<RouterSet>,
+    reading: Reading,
+}
+
+impl Subscriber {
+    /// Asks the senders on a reader's behalf, unless that has just been done. Call [`Self::poll`] next.
+    pub fn on_reader(&mut self, now: Now, attack: &Attack, subjects: &[Subject]) {
+        // A controller asks about all attacks' rates in turn, which must not take the detail from the largest.
+        let Some(watch) = Watch::of(attack, subjects != [Subject::Rates]).map(Arc::new) else { return };
+        for &subject in subjects {
+            let is_waiting =
+                !subject.is_traffic() && self.progress(&watch.attack, &[subject]) == Progress::Waiting;
+            let shared_for = if subject.is_traffic() { TRAFFIC_SHARED_FOR } else { SHARED_FOR };
+            let reads = self.reads.entry(subject).or_default();
+            let is_asked = |read: &Read| now.mono.since(read.asked_at) < shared_for || is_waiting;
+            if reads.get(&watch.attack).map_or(reads.len() >= MOST_READ, is_asked) {
+                continue;
+            }
+            let senders = self.senders_for(now.mono, attack, subject);
+            for sender in &senders {
+                // Each collector has a few routers' calm traffic to itself, which a rule must spare however many there are.
+                let most = match sender {
+                    Sender::Collector(_) if subject.is_traffic() => subject.headers() as u16,
+                    _ => headers_each(subject, &senders),
+                };
+                self.links
+                    .get_mut(sender)
+                    .into_iter()
+                    .for_each(|link| link.ask(now.mono, &watch, subject, most));
+            }
+            let reads = self.reads.entry(subject).or_default();
+            let whole = reads.remove(&watch.attack).map(|read| read.reading.whole).unwrap_or_default();
+            let (reading, answered) = (Reading { whole, ..Reading::default() }, BTreeSet::new());
+            let read = Read { asked_at: now.mono, senders, answered, reading };
+            reads.insert(watch.attack.clone(), read);
+        }
+    }
+
+    /// Those that are up. A rule applies at every router, so a victim's traffic is asked of the whole region.
+    fn senders_for(&self, now: Mono, attack: &Attack, subject: Subject) -> BTreeSet<Sender> {
+        let (topology, mut senders) = (&self.senders.topology, BTreeSet::new());
+        let watching = self.open.get(&attack.id).into_iter().flat_map(|own| own.senders.iter().copied());
+        let cells = topology.cells_of(&attack.region).filter(|_| subject.is_traffic());
+        let others =
+            cells.flat_map(|cell| &cell.roster).flat_map(|seat| self.senders.hearing(&[seat.vantage]));
+        for sender in self.senders.hearing(&attack.entrances).into_iter().chain(watching).chain(others) {
+            if senders.len() == MOST_SENDERS {
+                break;
+            }
+            let link = self.links.get(&sender).filter(|link| link.is_up(now, topology.servers().len()));
+            senders.extend(link.map(|_| sender));
+        }
+        senders
+    }
+
+    fn read(&self, attack: &AttackKey, subject: Subject) -> Option<&Read> {
+        self.reads.get(&subject)?.get(attack)
+    }
+
+    fn awaited<'a>(
+        &'a self,
+        attack: &'a AttackKey,
+        subject: Subject,
+    ) -> impl Iterator<Item = (Sender, &'a Answer)> {
+        let senders = self.read(attack, subject).into_iter().flat_map(|read| &read.senders);
+        let links = senders.filter_map(|sender| self.links.get_key_value(sender));
+        let answers =
+            links.flat_map(move |(&sender, link)| link.urgent_answers(attack).map(move |it| (sender, it)));
+        answers.filter(move |(_, answer)| answer.question.subject == subject)
+    }
+
+    pub fn progress(&self, attack: &AttackKey, subjects: &[Subject]) -> Progress {
+        let each = subjects.iter().flat_map(|&subject| {
+            self.awaited(attack, subject).map(move |(sender, _)| {
+                let is_answered =
+                    |set| self.read(attack, subject).is_some_and(|it| it.answered.contains(&set));
+                if self.senders.sets_of(sender).all(is_answered) {
+                    Progress::Covered
+                } else {
+                    Progress::Waiting
+                }
+            })
+        });
+        each.min().unwrap_or(Progress::Answered)
+    }
+
+    /// All that is known of an attack and may not be in the archive, with the answers that have come only in part.
+    pub fn reading(&self, now: Now, attack: &AttackKey, subjects: &[Subject]) -> Reading {
+        let mut all =
+            Reading { whole: self.unsaved.get(attack).cloned().unwrap_or_default(), ..Reading::default() };
+        for &subject in subjects {
+            all.merge(self.read(attack, subject).map(|read| read.reading.clone()).unwrap_or_default());
+            for (sender, answer) in self.awaited(attack, subject) {
+                all.merge(Reading::of(now.wall, sender, answer, &self.senders));
+            }
+        }
+        all
+    }
+
+    pub(super) fn take_for_readers(&mut self, now: Now, sender: Sender, answer: &Answer) {
+        let reads = self.reads.get_mut(&answer.question.subject);
+        if let Some(read) = reads.and_then(|reads| reads.get_mut(&answer.watch.attack)) {
+            read.reading.merge(Reading::of(now.wall, sender, answer, &self.senders));
+            read.answered.extend(self.senders.sets_of(sender));
+        }
+    }
+
+    pub(super) fn forget_reads(&mut self, now: Mono) {
+        self.reads.values_mut().for_each(|reads| reads.retain(|_, read| now.since(read.asked_at) < KEPT_FOR));
+    }
+}
+
+impl Reading {
+    fn of(now: UnixMs, sender: Sender, answer: &Answer, senders: &Senders) -> Self {
+        let (subject, mut reading) = (answer.question.subject, Self::default());
+        match subject {
+            Subject::Whole | Subject::Steps => reading.whole = answer.profile(now, sender, senders),
+            Subject::Latest => reading.latest = answer.profile(now, sender, senders),
+            Subject::Rates => {
+                reading.rates.extend(answer.rates(now, sender, senders).map(|it| (it.vantage, it)))
+            }
+            Subject::Recent | Subject::Calm => {
+                let by_set = reading.traffic.entry(subject).or_default();
+                for (set, header) in answer.headers(now, sender, senders) {
+                    by_set.entry(set).or_default().push(header);
+                }
+            }
+        }
+        reading
+    }
+
+    /// Twins report the same packets, so of their rates and their traffic only the one with more samples counts.
+    fn merge(&mut self, other: Self) {
+        self.whole.merge(other.whole);
+        self.latest.merge(other.latest);
+        for (subject, by_set) in other.traffic {
+            for (set, headers) in by_set {
+                let own = self.traffic.entry(subject).or_default().entry(set).or_default();
+                if headers.len() > own.len() {
+                    *own = headers;
+                }
+            }
+        }
+        for (vantage, other) in other.rates {
+            let own = self.rates.entry(vantage).or_insert(other);
+            let better = if other.per_second.samples > own.per_second.samples { other } else { *own };
+            *own = RouterRate { marks: own.marks.max(other.marks), ..better };
+        }
+    }
+}

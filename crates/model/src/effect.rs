@@ -1,0 +1,103 @@
+//! What mitigation has done to a flood.
+
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+use utoipa::ToSchema;
+
+use crate::attack::AttackId;
+use crate::mitigation::{Action, Diversion, DiversionState};
+use crate::names::VantageId;
+use crate::time::UnixMs;
+
+/// The answer to `GET /v1/attacks/ID/effect`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Effect {
+    /// When the first step starts.
+    pub from_ms: UnixMs,
+    /// 1,000 at first. It doubles whenever an attack outlasts 640 steps.
+    pub step_ms: u64,
+    /// The flood's traffic in each step, as the plain sum of its routers' samples. Null where that is not known.
+    pub offered_bps: Vec<Option<u64>>,
+    /// The part of it that the routers marked as dropped. Also null if most of their exports cannot say.
+    pub discarded_bps: Vec<Option<u64>>,
+    /// The entrances that deliver the flood now while others drop it, the largest first.
+    pub leaking: Vec<Leak>,
+    /// Each change of its routes and rules, the oldest first.
+    pub actions: Vec<RouteChange>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Leak {
+    pub vantage: VantageId,
+    /// The router's name in the roster.
+    pub router: Option<String>,
+    /// What it does not mark as dropped.
+    pub bps: u64,
+    /// Why it may be dropping the flood all the same. Null for a router that is known to mark its drops.
+    pub note: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RouteChange {
+    pub at_ms: UnixMs,
+    pub action: Action,
+    #[schema(value_type = String)]
+    pub prefix: IpNet,
+    /// What a Flowspec rule matches and does, in words.
+    pub rule: Option<String>,
+    /// `announced` or `withdrawn`, and `sending` until the output has acknowledged it.
+    pub state: DiversionState,
+    /// Who ordered or confirmed the route. Null if a policy acted by itself.
+    #[schema(value_type = Option<String>)]
+    pub by: Option<SmolStr>,
+    /// Why it was withdrawn.
+    pub reason: Option<String>,
+    #[schema(value_type = String)]
+    pub controller: SmolStr,
+    #[schema(value_type = Option<String>)]
+    pub output: Option<SmolStr>,
+}
+
+impl RouteChange {
+    /// A route that was never sent has none.
+    pub fn of(route: &Diversion) -> impl Iterator<Item = Self> {
+        use DiversionState::{Announced, Sending, Withdrawn};
+        let first = if route.state == Sending { Sending } else { Announced };
+        let withdrawn = route.withdrawn_ms.filter(|_| route.state == Withdrawn);
+        [(route.since_ms, first), (withdrawn, Withdrawn)].into_iter().filter_map(|(at, state)| {
+            Some(Self {
+                at_ms: at?,
+                action: route.action,
+                prefix: route.prefix,
+                rule: route.rule.clone(),
+                state,
+                by: route.by.clone(),
+                reason: route.reason.clone().filter(|_| state == Withdrawn),
+                controller: route.controller.clone(),
+                output: route.output.clone(),
+            })
+        })
+    }
+}
+
+/// The answer to `GET /v1/passing`. It has a row for each attack that was named and is open.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Passing {
+    pub attacks: Vec<Passage>,
+}
+
+impl Passing {
+    /// In one request.
+    pub const MOST_ATTACKS: usize = 32;
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Passage {
+    pub id: AttackId,
+    /// Whether a third of the flood passes routers that are known to mark drops, without the f worst. Null if that is
+    /// not known.
+    pub passes: Option<bool>,
+    /// It rests on traffic from then until now. So it says nothing of a rule that was announced later.
+    pub since_ms: UnixMs,
+}
