@@ -1,5 +1,6 @@
 //! This crate's subcommands.
 
+use std::net::Ipv4Addr;
 use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -74,7 +75,7 @@ pub enum Part {
         #[arg(long, value_name = "N", default_value = "20", value_parser = seconds)]
         linger_s: Duration,
     },
-    /// Run routers, which export to the collectors on this host until they are killed
+    /// Run routers, which export to the collectors until they are killed
     #[command(hide = true)]
     Routers {
         #[command(flatten)]
@@ -82,6 +83,9 @@ pub enum Part {
         /// Which, numbered from 0 [default: all]
         #[arg(long, value_name = "FIRST-LAST", value_parser = range)]
         range: Option<Range<usize>>,
+        /// Send from this address, to collectors on other hosts [default: each router's own, on loopback]
+        #[arg(long, value_name = "IP")]
+        from: Option<Ipv4Addr>,
     },
     /// Run readers, and record what they are told
     Readers {
@@ -143,11 +147,11 @@ fn run_part(part: Part) -> Result<ExitCode> {
                 range => finish(vantages::start(&shared, range, per_process.get(), linger_s)?)?,
             }
         }
-        Part::Routers { shared, range } => {
+        Part::Routers { shared, range, from } => {
             let stage = Stage::open(&shared.dir)?;
             let script = stage.script().context("the scenario has no [routers]")?;
             let range = within(range, script.carrier.routers.len(), "routers")?;
-            routers::run(&shared, &stage, script, range)?;
+            routers::run(&shared, &stage, script, range, from)?;
         }
         Part::Readers { shared, range, settle_s } => {
             let (stage, t0) = (Stage::open(&shared.dir)?, shared.known_t0()?);

@@ -39,11 +39,19 @@ pub fn start(shared: &Shared, carrier: &Carrier) -> Result<Vec<Child>> {
 }
 
 /// Writes a record at the scenario's end, and then goes on with calm traffic.
-pub fn run(shared: &Shared, stage: &Stage, script: Arc<Script>, range: Range<usize>) -> Result<()> {
+pub fn run(
+    shared: &Shared,
+    stage: &Stage,
+    script: Arc<Script>,
+    range: Range<usize>,
+    from: Option<Ipv4Addr>,
+) -> Result<()> {
     let mut exports = Exports {
         player: Player::new(script.clone(), range.clone()),
         started: clock::now(),
-        socket: UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).context("cannot open a socket for the routers")?,
+        socket: UdpSocket::bind((from.unwrap_or(Ipv4Addr::LOCALHOST), 0))
+            .context("cannot open a socket for the routers")?,
+        from,
         collectors: stage.collectors().iter().map(|collector| collector.address).collect(),
         script,
         tally: Generated::default(),
@@ -79,6 +87,8 @@ struct Exports {
     player: Player,
     started: UnixUs,
     socket: UdpSocket,
+    /// The source address that all routers share, if they do.
+    from: Option<Ipv4Addr>,
     collectors: Vec<SocketAddr>,
     tally: Generated,
     lag_us: Histogram<u32>,
@@ -95,7 +105,8 @@ impl Exports {
                     clock::block_until(due);
                 }
                 for &collector in &router.collectors {
-                    match send_from(&self.socket, router.address, self.collectors[collector], bytes) {
+                    let from = self.from.unwrap_or(router.address);
+                    match send_from(&self.socket, from, self.collectors[collector], bytes) {
                         Ok(_) => self.tally.datagrams += 1,
                         Err(_) => self.tally.unsent += 1,
                     }
