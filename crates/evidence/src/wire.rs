@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use floodwatch_model::attack::{Attack, AttackId};
+use floodwatch_model::flowspec::Match;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Period, VectorSet};
 use floodwatch_model::time::UnixMs;
@@ -111,7 +112,7 @@ pub struct Question {
     pub is_urgent: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Subject {
     /// The flood from its beginning. For the archive, its steps come with it.
     Whole,
@@ -125,6 +126,22 @@ pub enum Subject {
     Recent,
     /// All that the victim got before the attack.
     Calm,
+    /// What a rule on a prefix around the victim would have matched before the attack.
+    Matched(IpNet, #[serde(with = "in_words")] Match),
+}
+
+/// A match leaves out the fields that are not set, which a format without names cannot read back.
+mod in_words {
+    use floodwatch_model::flowspec::{Match, Rule};
+    use serde::{Deserialize, Deserializer, Serializer, de};
+
+    pub fn serialize<S: Serializer>(&filter: &Match, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_str(&Rule { filter, rate_bps: None })
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Match, D::Error> {
+        String::deserialize(from)?.parse().map(|rule: Rule| rule.filter).map_err(de::Error::custom)
+    }
 }
 
 impl Subject {
@@ -138,12 +155,12 @@ impl Subject {
             Self::Latest => PROFILE_HEADERS / 4,
             Self::Steps | Self::Rates => 1,
             Self::Recent => RECENT_HEADERS,
-            Self::Calm => CALM_HEADERS,
+            Self::Calm | Self::Matched(..) => CALM_HEADERS,
         }
     }
 
     pub(crate) fn is_traffic(self) -> bool {
-        matches!(self, Self::Recent | Self::Calm)
+        matches!(self, Self::Recent | Self::Calm | Self::Matched(..))
     }
 }
 

@@ -144,7 +144,7 @@ impl<Server: Clone + Ord> Publisher<Server> {
         routers: &impl Routers,
         mut send: impl FnMut(&Server, Vec<Item>),
     ) -> Option<Duration> {
-        let Self { setup, servers, watches, traffic, known, have_marked, rng, .. } = self;
+        let Self { setup, servers, watches, traffic, past, known, have_marked, rng, .. } = self;
         let started = now.wall - now.mono.since(self.started_at);
         let (until, count) = (now.wall - now.mono.since(self.taken_at.unwrap_or(now.mono)), servers.len());
         let mut answer = |attack: &AttackKey, question: Question| {
@@ -154,6 +154,9 @@ impl<Server: Clone + Ord> Publisher<Server> {
             let headers = match subject {
                 Subject::Recent | Subject::Calm => {
                     traffic.headers(now, (attack, subject), most_headers.into(), rng)?
+                }
+                Subject::Matched(prefix, filter) => {
+                    traffic.matched(now, past, attack.began, (prefix, filter), rng)
                 }
                 Subject::Whole | Subject::Latest | Subject::Steps | Subject::Rates => {
                     watches.headers(attack, subject)?

@@ -5,8 +5,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use floodwatch_model::flowspec::Match;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::Period;
+use floodwatch_model::sample::Sample;
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use ipnet::IpNet;
 use rand::rngs::SmallRng;
@@ -116,7 +118,8 @@ impl Traffic {
     fn search(&mut self, now: Now, past: &Past, rng: &mut SmallRng) {
         let new = self.list.iter().map(|(_, own)| own).enumerate().filter(|(_, own)| own.calm.is_none());
         let index = Victims::from_iter(new.clone().map(|(place, own)| (place, own.victim)));
-        let mut calms = BTreeMap::from_iter(new.map(|(place, own)| (place, self.calm_of(own, now))));
+        let mut calms =
+            BTreeMap::from_iter(new.map(|(place, own)| (place, self.calm_of(own.victim, own.began, now))));
         let picks = past.picks_within(now.mono, REACH);
         for pick in picks.filter(|pick| index.suspect(pick.sample.destination).is_some()) {
             let (header, age) = (pick.header(), now.wall.since(pick.at_ms));
@@ -133,15 +136,41 @@ impl Traffic {
         }
     }
 
-    fn calm_of(&self, own: &VictimTraffic, now: Now) -> Calm {
-        let overlaps = |other: IpNet| other.contains(&own.victim) || own.victim.contains(&other);
+    fn calm_of(&self, victim: IpNet, began: UnixMs, now: Now) -> Calm {
+        let overlaps = |other: IpNet| other.contains(&victim) || victim.contains(&other);
         let floods = self.floods.iter().filter(|(_, flood)| overlaps(flood.victim)).map(|(key, flood)| {
             let until = flood.ended.unwrap_or(now.wall) + CALM_MARGIN;
             (flood.victim, Period { from: key.began - CALM_MARGIN, until })
         });
-        let until = own.began - CALM_MARGIN;
-        let floods = floods.filter(|(_, period)| period.from < until).collect();
-        Calm { victim: own.victim, until, floods, headers: Vec::new() }
+        let until = began - CALM_MARGIN;
+        let floods = Vec::from_iter(floods.filter(|(_, period)| period.from < until));
+        let index = floods.iter().map(|&(victim, _)| victim).enumerate().collect();
+        Calm { victim, until, floods, index, headers: Vec::new() }
+    }
+
+    /// One header stands for all that each router has had for each address, so that a busy service hides no quiet one.
+    pub fn matched(
+        &self,
+        now: Now,
+        past: &Past,
+        began: UnixMs,
+        (prefix, filter): (IpNet, Match),
+        rng: &mut SmallRng,
+    ) -> Vec<Header> {
+        let (mut calm, mut found) = (self.calm_of(prefix, began, now), BTreeMap::<_, Header>::new());
+        let inside = Sample::destination_of(prefix.network())..=Sample::destination_of(prefix.broadcast());
+        let picks =
+            past.picks_within(now.mono, REACH).filter(|pick| inside.contains(&pick.sample.destination));
+        for header in picks.map(Pick::header) {
+            if header.is_matched_by(prefix, filter) != Some(false) && calm.holds(&header) {
+                found
+                    .entry((header.destination, header.vantage))
+                    .and_modify(|own| own.weight += header.weight)
+                    .or_insert(header);
+            }
+        }
+        calm.headers = found.into_values().collect();
+        calm.into_rates(now.wall - past.reach(now.mono), rng)
     }
 
     /// At most `most`, each weighted by the packets an hour that it stands for. None until the past has been searched.
@@ -198,15 +227,19 @@ struct Calm {
     until: UnixMs,
     /// The earlier attacks on its addresses.
     floods: Vec<(IpNet, Period)>,
+    index: Victims,
     headers: Vec<Header>,
 }
 
 impl Calm {
+    fn holds(&self, header: &Header) -> bool {
+        let mut floods =
+            self.index.around(Sample::destination_of(header.destination)).map(|place| self.floods[place].1);
+        header.at_ms < self.until && !floods.any(|it| (it.from..=it.until).contains(&header.at_ms))
+    }
+
     fn add(&mut self, header: Header, rng: &mut SmallRng) {
-        let is_flooded = |(victim, period): &(IpNet, Period)| {
-            (period.from..=period.until).contains(&header.at_ms) && victim.contains(&header.destination)
-        };
-        if header.at_ms < self.until && !self.floods.iter().any(is_flooded) {
+        if self.holds(&header) {
             self.headers.push(header);
         }
         if self.headers.len() >= 8 * CALM_HEADERS {

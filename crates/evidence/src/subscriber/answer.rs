@@ -14,7 +14,8 @@ use crate::profile::{Profile, RouterSet, Side};
 use crate::rates::RouterRate;
 use crate::series::{MOST_STEPS, Series, origin_of, step_s_at};
 use crate::wire::{
-    DATE_MARGIN, MOST_NAMES, MOST_RATES, PIECE_HEADERS, Piece, Question, STEPS_IN_ITEM, Stretch, Watch,
+    DATE_MARGIN, MOST_NAMES, MOST_RATES, PIECE_HEADERS, Piece, Question, STEPS_IN_ITEM, Stretch, Subject,
+    Watch,
 };
 
 /// More packets than any router forwards in a day. No sum of such weights overflows.
@@ -77,8 +78,9 @@ impl Answer {
         let Some((count, _)) = self.whole else { return Vec::new() };
         // Another customer's prefix may lie inside a carpet.
         let customer = |net| senders.topology.prefixes().longest(net).map(|row| &row.customer);
-        let (victim, factor) = (self.watch.victim, count as f32 / self.pieces.len() as f32);
-        let own = customer(victim);
+        let victim =
+            if let Subject::Matched(prefix, _) = self.question.subject { prefix } else { self.watch.victim };
+        let (own, factor) = (customer(victim), count as f32 / self.pieces.len() as f32);
         let admit = |header: &Header| {
             let set = senders.set_of(sender, header.vantage)?;
             let is_sound = victim.contains(&header.destination)

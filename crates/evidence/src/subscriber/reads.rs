@@ -23,6 +23,8 @@ const TRAFFIC_SHARED_FOR: Duration = Duration::from_millis(20);
 const KEPT_FOR: Duration = Duration::from_secs(2);
 /// For each subject, so that a script which reads every profile holds up no controller.
 const MOST_READ: usize = 256;
+/// Each rule that is tried on a prefix is a subject, and makes the senders search all that they remember.
+const MOST_TRIED: usize = 64;
 
 /// What the senders have told a reader.
 #[derive(Clone, Debug, Default)]
@@ -31,7 +33,7 @@ pub struct Reading {
     /// The flood's last seconds. It is empty once the attack has ended.
     pub latest: Profile,
     pub rates: BTreeMap<VantageId, RouterRate>,
-    /// Of [`Subject::Recent`] and [`Subject::Calm`].
+    /// Of the subjects that are more than the flood.
     pub(super) traffic: BTreeMap<Subject, BTreeMap<RouterSet, Vec<Header>>>,
 }
 
@@ -57,6 +59,10 @@ impl Subscriber {
         // A controller asks about all attacks' rates in turn, which must not take the detail from the largest.
         let Some(watch) = Watch::of(attack, subjects != [Subject::Rates]).map(Arc::new) else { return };
         for &subject in subjects {
+            let is_tried = |subject: &&Subject| matches!(subject, Subject::Matched(..));
+            if is_tried(&&subject) && self.reads.keys().filter(is_tried).count() >= MOST_TRIED {
+                continue;
+            }
             let is_waiting =
                 !subject.is_traffic() && self.progress(&watch.attack, &[subject]) == Progress::Waiting;
             let shared_for = if subject.is_traffic() { TRAFFIC_SHARED_FOR } else { SHARED_FOR };
@@ -156,6 +162,7 @@ impl Subscriber {
 
     pub(super) fn forget_reads(&mut self, now: Mono) {
         self.reads.values_mut().for_each(|reads| reads.retain(|_, read| now.since(read.asked_at) < KEPT_FOR));
+        self.reads.retain(|_, reads| !reads.is_empty());
     }
 }
 
@@ -168,7 +175,7 @@ impl Reading {
             Subject::Rates => {
                 reading.rates.extend(answer.rates(now, sender, senders).map(|it| (it.vantage, it)))
             }
-            Subject::Recent | Subject::Calm => {
+            Subject::Recent | Subject::Calm | Subject::Matched(..) => {
                 let by_set = reading.traffic.entry(subject).or_default();
                 for (set, header) in answer.headers(now, sender, senders) {
                     by_set.entry(set).or_default().push(header);

@@ -36,7 +36,7 @@ pub fn traffic_of(reading: Reading, attack: &Attack, topology: &Topology) -> Att
             let Some((name, size)) = group_of(header.vantage) else { continue };
             let liars = topology.tolerance().liars(size);
             let group = groups.entry(name).or_insert_with(|| GroupHeaders { liars, ..Default::default() });
-            match subject == Subject::Calm {
+            match subject != Subject::Recent {
                 true => group.calm.push(header),
                 false if test.selects(&header.to_sample()) => group.flood.push(header),
                 false => group.other.push(header),

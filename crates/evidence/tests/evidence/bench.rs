@@ -281,6 +281,7 @@ impl Bench {
         for (to, page) in requests.into_iter().filter(|_| !self.rng.random_bool(self.loss)) {
             let Some(own) = self.senders.get_mut(&to) else { continue };
             own.requests.extend(page.iter().cloned());
+            let page: Vec<Request> = postcard::from_bytes(&postcard::to_stdvec(&page).unwrap()).unwrap();
             page.into_iter().for_each(|request| own.publisher.on_request(now.mono, &(), request));
             own.due = now.mono;
         }

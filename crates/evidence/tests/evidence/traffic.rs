@@ -2,6 +2,7 @@ use floodwatch_evidence::header::{AttackHeaders, Header, packets};
 use floodwatch_evidence::subscriber::{Progress, traffic_of};
 use floodwatch_evidence::wire::{AttackKey, Subject};
 use floodwatch_model::attack::Attack;
+use floodwatch_model::flowspec::Rule;
 use floodwatch_model::sample::Sample;
 
 use crate::bench::{Bench, WEIGHT, assert_near, collector, download, syn};
@@ -84,4 +85,28 @@ fn a_loud_router_leaves_a_thin_flood_its_samples_and_a_guard_is_a_group() {
     let (headers, _) = read(&mut bench, &attack);
     assert!(headers.groups["c0"].flood.iter().filter(|header| header.destination_port == 80).count() >= 10);
     assert_eq!((headers.groups["guard 1"].liars, headers.groups["guard 1"].flood.is_empty()), (0, false));
+}
+
+#[test]
+fn a_rule_on_a_prefix_is_tried_on_the_calm_of_each_address_however_quiet() {
+    let mut bench = Bench::new();
+    let snmp = |to| Sample { protocol: Sample::UDP, flags: 0, source_port: 161, ..download(to) };
+    bench.play(&[1, 2], 500, download("10.0.1.1"));
+    bench.play(&[1, 2], 500, snmp("10.0.2.2"));
+    bench.play(&[3, 6], 1, snmp("10.0.3.3"));
+    bench.play(&[1, 2], 50, snmp("10.1.0.1"));
+    bench.run(10.0);
+    bench.begin("10.0.4.4", &[1, 2]);
+    bench.play(&[1, 2], 100, snmp("10.0.4.4"));
+    bench.run(5.0);
+    let attack = bench.begin(VICTIM, &[1, 2]);
+    bench.play(&[1, 2], 100, snmp("10.0.5.5"));
+    bench.run(2.0);
+    let rule: Rule = "discard udp from port 161".parse().unwrap();
+    let reading = bench.ask(&attack, &[Subject::Matched("10.0.0.0/16".parse().unwrap(), rule.filter)]);
+    let calm = &traffic_of(reading, &attack, &bench.topology).groups["c0"].calm;
+    let mut found = Vec::from_iter(calm.iter().map(|it| format!("{} at {}", it.destination, it.vantage)));
+    found.sort();
+    assert_eq!(found, ["10.0.2.2 at 1", "10.0.2.2 at 2", "10.0.3.3 at 3", "10.0.3.3 at 6"]);
+    assert_near(samples_per_s(calm), 1000.0, 0.2);
 }

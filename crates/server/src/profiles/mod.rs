@@ -150,12 +150,7 @@ impl Profiles {
     }
 
     /// What is on file here or at a peer, and what the senders have now.
-    pub async fn read(
-        self: &Arc<Self>,
-        peers: &Peers,
-        attack: &Attack,
-        subjects: &'static [Subject],
-    ) -> Reading {
+    pub async fn read(self: &Arc<Self>, peers: &Peers, attack: &Attack, subjects: &[Subject]) -> Reading {
         let (key, config, now) = (AttackKey::of(attack), self.config(), self.clock.now().wall);
         let limits = upkeep::limits(&config, now, &self.disk);
         if attack.victim.is_none() || attack.began_ms < limits.since {
@@ -192,20 +187,19 @@ impl Profiles {
     }
 
     /// A reading for each attack.
-    pub async fn ask_senders(
-        self: &Arc<Self>,
-        attacks: Arc<[Attack]>,
-        subjects: &'static [Subject],
-    ) -> Vec<Reading> {
-        let keys: Arc<[AttackKey]> = attacks.iter().map(AttackKey::of).collect();
-        self.with_subscriber(move |it, now| attacks.iter().for_each(|own| it.on_reader(now, own, subjects)))
-            .await;
+    pub async fn ask_senders(self: &Arc<Self>, attacks: Arc<[Attack]>, subjects: &[Subject]) -> Vec<Reading> {
+        let asked = Arc::new((Vec::from_iter(attacks.iter().map(AttackKey::of)), subjects.to_vec()));
+        let own = asked.clone();
+        self.with_subscriber(move |it, now| {
+            attacks.iter().for_each(|attack| it.on_reader(now, attack, &own.1))
+        })
+        .await;
         self.inlet.wake();
         let mut deadline = Instant::now() + ANSWER_WAIT;
         loop {
-            let (news, keys) = (self.answered.notified(), keys.clone());
+            let (news, own) = (self.answered.notified(), asked.clone());
             match self
-                .with_subscriber(move |it, _| keys.iter().map(|key| it.progress(key, subjects)).min())
+                .with_subscriber(move |it, _| own.0.iter().map(|key| it.progress(key, &own.1)).min())
                 .await
             {
                 Some(Progress::Waiting) => {}
@@ -216,8 +210,10 @@ impl Profiles {
                 break;
             }
         }
-        self.with_subscriber(move |it, now| keys.iter().map(|key| it.reading(now, key, subjects)).collect())
-            .await
+        self.with_subscriber(move |it, now| {
+            asked.0.iter().map(|key| it.reading(now, key, &asked.1)).collect()
+        })
+        .await
     }
 
     pub fn senders(&self) -> Arc<Senders> {

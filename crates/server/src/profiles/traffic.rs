@@ -10,14 +10,13 @@ use floodwatch_model::attack::Attack;
 use super::Profiles;
 
 impl Profiles {
-    pub async fn traffic(self: &Arc<Self>, attack: Attack, has_calm: bool) -> AttackHeaders {
+    pub async fn traffic(self: &Arc<Self>, attack: Attack, subjects: &[Subject]) -> AttackHeaders {
         let config = self.config();
         let Some(victim) =
             attack.victim.filter(|_| attack.ended_ms.is_none() && config.cluster.profiles.days > 0)
         else {
             return AttackHeaders::default();
         };
-        let subjects: &[_] = if has_calm { &[Subject::Recent, Subject::Calm] } else { &[Subject::Recent] };
         let reading = self.ask_senders([attack.clone()].into(), subjects).await.remove(0);
         let own = config.clone();
         let mut headers = self.blocking(move |_| traffic_of(reading, &attack, &own.topology)).await;
