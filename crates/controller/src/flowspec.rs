@@ -2,15 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use floodwatch_mining::ordinary::{LONGEST_DNS, LONGEST_LATER_FRAGMENT, LONGEST_NTP};
 use floodwatch_model::attack::{REFLECTORS, Vector};
 use floodwatch_routes::{Match, Protocol, TcpFlags};
-
-/// Resolvers ask for answers of at most 1,232 bytes, which is 1,280 with the IPv6 and UDP headers.
-const LONGEST_ORDINARY_DNS: u16 = 1_280;
-/// Time is told in 76 bytes, or in some 280 with NTS. An answer to `monlist` has 468.
-const LONGEST_ORDINARY_NTP: u16 = 300;
-/// A tunnel that overflows the MTU makes two fragments, and even halves have under 850 bytes each.
-const LONGEST_ORDINARY_LATER_FRAGMENT: u16 = 900;
 
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Cover {
@@ -22,8 +16,7 @@ pub struct Cover {
 /// Unless `is_broad`, it takes only the rules that leave a victim's ordinary traffic alone.
 pub fn cover(vectors: &[Vector], source_ports: &[u16], is_broad: bool) -> Cover {
     let mut cover = Cover::default();
-    let fragments =
-        Match { longer_than: (!is_broad).then_some(LONGEST_ORDINARY_LATER_FRAGMENT), ..udp_fragments() };
+    let fragments = Match { longer_than: (!is_broad).then_some(LONGEST_LATER_FRAGMENT), ..udp_fragments() };
     for &vector in vectors {
         let mut matches = narrow(vector, fragments);
         // A flood's answers can be as short as ordinary ones, and its fragments of any length and protocol.
@@ -40,8 +33,8 @@ pub fn cover(vectors: &[Vector], source_ports: &[u16], is_broad: bool) -> Cover 
 fn narrow(vector: Vector, fragments: Match) -> Vec<Match> {
     let longer_than = match vector {
         Vector::Fragment => return vec![fragments],
-        Vector::Dns => Some(LONGEST_ORDINARY_DNS),
-        Vector::Ntp => Some(LONGEST_ORDINARY_NTP),
+        Vector::Dns => Some(LONGEST_DNS),
+        Vector::Ntp => Some(LONGEST_NTP),
         _ => None,
     };
     let port = REFLECTORS.iter().find(|(_, reflector)| *reflector == vector).map(|&(port, _)| port);

@@ -12,6 +12,7 @@ mod event;
 mod exabgp;
 mod flowspec;
 mod listing;
+mod mining;
 mod notify;
 mod output;
 mod plan;

@@ -34,6 +34,11 @@ pub enum Treatment {
     Divert,
     Blackhole,
     Flowspec(Rule),
+    /// All the rules that an adaptive policy finds for one attack. It is proposed and confirmed, but never announced.
+    /// It is spelt as a rule whose match is `adaptive`.
+    Adaptive {
+        rate_bps: Option<u64>,
+    },
 }
 
 impl Treatment {
@@ -42,23 +47,39 @@ impl Treatment {
         match (action, rule) {
             (Action::Divert, None) => Ok(Self::Divert),
             (Action::Blackhole, None) => Ok(Self::Blackhole),
-            (Action::Flowspec, Some(words)) => words.parse().map(Self::Flowspec),
+            (Action::Flowspec, Some(words)) => Self::of_rule(words),
             _ => Err("flowspec needs a rule, and no other action takes one"),
         }
+    }
+
+    fn of_rule(words: &str) -> Result<Self, &'static str> {
+        let rate_bps = match Vec::from_iter(words.split_whitespace())[..] {
+            ["discard", "adaptive"] => None,
+            ["limit", "adaptive", "to", rate, "bit/s"] => {
+                Some(rate.parse().or(Err("the rate is not a whole number"))?)
+            }
+            _ => return words.parse().map(Self::Flowspec),
+        };
+        Ok(Self::Adaptive { rate_bps })
+    }
+
+    /// The `rule` of its row.
+    pub fn listed_rule(self) -> Option<String> {
+        (self.action() == Action::Flowspec).then(|| self.to_string())
     }
 
     pub fn action(self) -> Action {
         match self {
             Self::Divert => Action::Divert,
             Self::Blackhole => Action::Blackhole,
-            Self::Flowspec(_) => Action::Flowspec,
+            Self::Flowspec(_) | Self::Adaptive { .. } => Action::Flowspec,
         }
     }
 
     pub fn rule(self) -> Option<Rule> {
         match self {
             Self::Flowspec(rule) => Some(rule),
-            Self::Divert | Self::Blackhole => None,
+            Self::Divert | Self::Blackhole | Self::Adaptive { .. } => None,
         }
     }
 
@@ -74,9 +95,11 @@ impl Treatment {
 
 impl fmt::Display for Treatment {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.rule() {
-            Some(rule) => rule.fmt(f),
-            None => self.action().fmt(f),
+        match self {
+            Self::Flowspec(rule) => rule.fmt(f),
+            Self::Adaptive { rate_bps: None } => f.write_str("discard adaptive"),
+            Self::Adaptive { rate_bps: Some(rate) } => write!(f, "limit adaptive to {rate} bit/s"),
+            Self::Divert | Self::Blackhole => self.action().fmt(f),
         }
     }
 }
@@ -88,7 +111,7 @@ impl FromStr for Treatment {
         match text.trim() {
             "divert" => Ok(Self::Divert),
             "blackhole" => Ok(Self::Blackhole),
-            words => words.parse().map(Self::Flowspec),
+            words => Self::of_rule(words),
         }
     }
 }
@@ -133,13 +156,13 @@ impl TryFrom<ListedRoute> for ExactRoute {
 
 impl From<ExactRoute> for ListedRoute {
     fn from(ExactRoute { prefix, treatment }: ExactRoute) -> Self {
-        Self { prefix, action: treatment.action(), rule: treatment.rule().map(|rule| rule.to_string()) }
+        Self { prefix, action: treatment.action(), rule: treatment.listed_rule() }
     }
 }
 
 impl fmt::Display for ExactRoute {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.treatment.rule() {
+        match self.treatment.listed_rule() {
             Some(rule) => write!(f, "filter {}: {rule}", self.prefix),
             None => write!(f, "{} {}", self.treatment, self.prefix),
         }

@@ -40,6 +40,7 @@ use self::shared_list::SharedList;
 use self::speakers::Speakers;
 use self::status::{Reporter, Status};
 use crate::event::News;
+use crate::mining::Outcome;
 use crate::notify::{self, Channels, Notifications};
 use crate::output::Mention;
 use crate::plan::{Outgoing, Plan};
@@ -99,6 +100,7 @@ struct Controller {
     /// When it last did the work that a backlog puts off.
     caught_up_at: Instant,
     reports: JoinSet<()>,
+    mining: JoinSet<Outcome>,
     /// Why the last reload was refused.
     bad_rules: Option<String>,
 }
@@ -173,6 +175,7 @@ pub async fn run(settings: Settings) -> Result<()> {
         list: Arc::default(),
         caught_up_at: Instant::now(),
         reports: JoinSet::new(),
+        mining: JoinSet::new(),
         bad_rules: None,
     };
     let outcome = controller.run(&mut signals).await;
@@ -208,8 +211,10 @@ impl Controller {
         let (mut wake, mut tick, mut pulse) = (Instant::now(), Instant::now(), Pulse::default());
         loop {
             let (mut input, mut outcome, mut notice, mut signal, mut saved) = (None, None, None, None, None);
+            let mut mined = None;
             tokio::select! {
                 next = self.intake.next() => input = Some(next),
+                Some(next) = self.mining.join_next() => mined = Some(next.expect("a panic aborts")),
                 Some(next) = self.outputs.next() => outcome = Some(next),
                 next = self.speakers.next() => notice = Some(next),
                 Some(next) = self.memory.saved() => saved = Some(next),
@@ -219,6 +224,7 @@ impl Controller {
             }
             self.plan.set_time(clock::now());
             saved.into_iter().for_each(|facts| self.plan.on_saved(facts));
+            mined.into_iter().for_each(|outcome| self.plan.on_mined(outcome));
             match signal {
                 Some(Signal::Stop) => return Ok(()),
                 Some(Signal::Reload) => self.reload(),
@@ -253,6 +259,9 @@ impl Controller {
                 (self.intake.review(&mut self.plan), self.do_routes_go_first());
             let has_more = has_more | self.intake.give_sizes(&mut self.plan, do_routes_go_first);
             self.act()?;
+            for job in self.plan.start_mining() {
+                self.mining.spawn(job.run(self.intake.client.clone()));
+            }
             if Instant::now() >= tick {
                 tick = Instant::now() + TICK;
                 if matches!(self.memory, Memory::Disk { .. }) && self.speakers.has_unlinked_speaker() {

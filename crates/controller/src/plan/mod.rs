@@ -4,6 +4,7 @@
 //! start, the plan finds out from the ledger what its state folder cannot tell (`recovery`).
 
 mod inputs;
+mod mining;
 mod outlets;
 mod recovery;
 mod reported;
@@ -24,6 +25,7 @@ use crate::delivery::{Delivery, Link, Outlet, Stage, Told, Trail};
 use crate::effects::Effects;
 use crate::event::{Ending, MAX_VICTIMS_NAMED, News};
 use crate::listing::ReportedRoute;
+use crate::mining::Schedule;
 use crate::planner::{Change, Planner, Reason, Settled, Source};
 use crate::rules::{Customers, Rules, Speaker, Verdicts};
 use crate::state::{Fact, Phase, Victim};
@@ -63,6 +65,7 @@ pub struct Plan {
     /// Until then a replayed attack may be waiting for its end, and its verdict must not pass its route.
     history_from: Mono,
     holds_ran_at: Option<Mono>,
+    mining: Schedule,
     tickets: u64,
     effects: Effects,
 }
@@ -101,6 +104,7 @@ impl Plan {
         }
         self.planner.set_rules(rules, &renamed, &Reason::own("the rules have changed"), &mut self.effects);
         self.alert_all();
+        self.schedule_all_mining();
         self.withdraw_forbidden();
         self.review_stranded();
         self.save_rules();
@@ -115,6 +119,7 @@ impl Plan {
             self.customers = customers;
             let reason = Reason::own("the prefix list has changed");
             self.planner.set_rules(rules, &BTreeMap::new(), &reason, &mut self.effects);
+            self.schedule_all_mining();
             self.save_rules();
         }
     }
@@ -154,6 +159,7 @@ impl Plan {
             outlet.register.set_desired(target, desired, reason, &mut self.effects);
         }
         self.alert(&victims);
+        self.schedule_mining(&victims);
     }
 
     fn alert<'a>(&mut self, victims: impl IntoIterator<Item = &'a Victim> + Copy) {
@@ -222,7 +228,7 @@ impl Plan {
             }
             None => outlet.next_timer(),
         };
-        self.outlets.values().filter_map(timer).min()
+        self.outlets.values().filter_map(timer).chain(self.mining.next_read()).min()
     }
 
     /// What has changed since the last call. Save it before the deliveries that came with it are made, if that is quick.

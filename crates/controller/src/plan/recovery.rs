@@ -148,6 +148,7 @@ impl Plan {
             behind_since: Some(now.mono),
             history_from: now.mono,
             holds_ran_at: None,
+            mining: Default::default(),
             tickets: 0,
             // The facts so far only repeat the state.
             effects: Effects { facts: Vec::new(), facts_with_rules: Some(0), ..effects },
@@ -205,6 +206,7 @@ impl Plan {
             }
         }
         self.alert_all();
+        self.schedule_all_mining();
         for alerts in self.outlets.values_mut().filter_map(|outlet| outlet.alerts.as_mut()) {
             alerts.presume_posted(self.effects.now.wall);
         }
@@ -346,6 +348,7 @@ impl Plan {
         if self.stage == Stage::Reading {
             let reported = self.recovery.reported.as_mut().map(std::mem::take).unwrap_or_default();
             self.planner.forget_missed_confirmations();
+            self.keep_mined(reported.values().map(|last| &last.route));
             self.planner.review_saved_grants(
                 self.cluster_now().unwrap_or(self.effects.now.wall),
                 &reported,

@@ -14,7 +14,7 @@ use super::request::Reason;
 use super::steps::{Case, Note, Step};
 use crate::event::{Ending, Measure, Target};
 use crate::rules::{Lengths, Profile};
-use crate::state::{AttackState, Grant};
+use crate::state::{AttackState, Grant, Mining};
 
 #[derive(Debug, Default)]
 pub struct Earned {
@@ -63,10 +63,11 @@ impl Case<'_> {
         self.earned_if(releases, false)
     }
 
-    /// As if it had reached every size, and a person had confirmed every proposal.
+    /// As if it had reached every size, its mined rules had fallen short, and a person had confirmed every proposal.
     pub fn earned_at_worst(self, releases: &[&Order]) -> Earned {
         let peak = Rate { pps: u64::MAX, bps: u64::MAX };
-        Case { attack: &AttackState { peak, reported_peak: peak, ..self.attack.clone() }, ..self }
+        let mining = Mining { falls_short: true, stopped: BTreeSet::new(), ..self.attack.mining.clone() };
+        Case { attack: &AttackState { peak, reported_peak: peak, mining, ..self.attack.clone() }, ..self }
             .earned_if(releases, true)
     }
 
@@ -171,7 +172,7 @@ impl StepRoutes<'_> {
     }
 
     fn is_approved(&self, prefix: IpNet) -> bool {
-        self.case.attack.confirmation.as_ref().is_some_and(|given| given.approves(self.step.on(prefix)))
+        self.case.attack.confirmation.as_ref().is_some_and(|given| given.approves(self.step.proposal(prefix)))
     }
 
     fn propose(&mut self, prefix: IpNet, role: Role, why: String) {
@@ -179,7 +180,7 @@ impl StepRoutes<'_> {
         if self.is_all_approved {
             self.earn(route, role, true);
         } else if !self.note_release(route) {
-            self.note(Note::on(route, DiversionState::Proposed, why));
+            self.note(Note::on(self.step.proposal(prefix), DiversionState::Proposed, why));
         }
     }
 

@@ -191,8 +191,7 @@ pub fn is_fully_watched(status: &RegionStatus) -> bool {
 }
 
 fn plain_hold(victim: &Victim, state: &VictimState, rules: &Rules) -> Duration {
-    let policies = Case { victim, attack: &state.latest, rules }.policies();
-    policies.map(|policy| policy.hold().unwrap_or(rules.hold)).max().unwrap_or(rules.hold)
+    Case { victim, attack: &state.latest, rules }.hold()
 }
 
 pub fn stretched_hold(victim: &Victim, state: &VictimState, rules: &Rules) -> Duration {

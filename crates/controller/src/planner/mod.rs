@@ -9,6 +9,7 @@ mod blocks;
 mod confirmations;
 mod desired;
 mod earned;
+mod filtering;
 mod grants;
 mod holds;
 mod orders;

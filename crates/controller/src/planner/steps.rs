@@ -3,16 +3,16 @@
 //! Each attack earns its own actions, and each address gets only what its own policies allow.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use floodwatch_client::words;
 use floodwatch_model::mitigation::{Action, DiversionState};
-use floodwatch_model::route::ExactRoute;
+use floodwatch_model::route::{ExactRoute, Treatment};
 use floodwatch_routes::Match;
 use ipnet::IpNet;
 use smol_str::SmolStr;
 
+use super::filtering::Filtering;
 use crate::event::{Measure, Target, exact};
-use crate::flowspec;
 use crate::rules::{Lengths, Policy, Profile, Rules, Size, Zone, halves, overlaps};
 use crate::state::{AttackState, Confirmation, Grant, Victim};
 
@@ -29,13 +29,7 @@ pub struct Note {
 
 impl Note {
     pub fn on(ExactRoute { prefix, treatment }: ExactRoute, state: DiversionState, why: String) -> Self {
-        Self {
-            action: treatment.action(),
-            state,
-            why,
-            prefix,
-            rule: treatment.rule().map(|rule| rule.to_string()),
-        }
+        Self { action: treatment.action(), state, why, prefix, rule: treatment.listed_rule() }
     }
 
     pub fn refusal(action: Action, prefix: IpNet, why: impl ToString) -> Self {
@@ -49,14 +43,16 @@ pub(super) struct Step {
     pub measure: Measure,
     /// None for a route.
     filter: Option<Match>,
+    /// Whether it is a rule of an adaptive policy. A person confirms those all together.
+    is_adaptive: bool,
     /// Why a person must confirm it.
     pub doubt: Option<String>,
     pub is_standby: bool,
 }
 
 /// Why a policy takes a step.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Need {
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Need {
     Plain,
     /// For a rule that drops ordinary traffic too.
     Broad,
@@ -67,6 +63,14 @@ enum Need {
 impl Step {
     pub fn on(&self, prefix: IpNet) -> ExactRoute {
         exact(Target { prefix, filter: self.filter }, self.measure)
+    }
+
+    /// What a person must approve for it.
+    pub fn proposal(&self, prefix: IpNet) -> ExactRoute {
+        match self.is_adaptive {
+            true => ExactRoute { prefix, treatment: Treatment::Adaptive { rate_bps: self.measure.rate_bps } },
+            false => self.on(prefix),
+        }
     }
 }
 
@@ -83,6 +87,24 @@ impl<'a> Case<'a> {
     pub fn policies(self) -> impl Iterator<Item = &'a Policy> {
         let all = self.zones(self.victim.net).into_iter().flat_map(|zone| zone.policies());
         all.filter(move |policy| self.victim.is_confirmed || policy.unconfirmed)
+    }
+
+    /// The longest that its policies have.
+    pub fn hold(self) -> Duration {
+        self.policies()
+            .map(|policy| policy.hold().unwrap_or(self.rules.hold))
+            .max()
+            .unwrap_or(self.rules.hold)
+    }
+
+    /// Whether rules are mined for it.
+    pub fn is_adaptive(self) -> bool {
+        self.victim.is_confirmed && self.policies().any(|policy| policy.adaptive && self.applies(policy))
+    }
+
+    fn applies(self, policy: &Policy) -> bool {
+        let size = if policy.size == Size::Sure { self.attack.peak } else { self.attack.reported_peak };
+        (self.victim.is_confirmed || policy.unconfirmed) && policy.is_reached_by(size)
     }
 
     pub(super) fn zones(self, net: IpNet) -> Vec<Zone<'a>> {
@@ -123,6 +145,7 @@ impl<'a> Case<'a> {
             let step = |(action, _)| Step {
                 measure: Measure::plain(action),
                 filter: None,
+                is_adaptive: false,
                 doubt: None,
                 is_standby: false,
             };
@@ -145,12 +168,8 @@ impl<'a> Case<'a> {
 
     fn steps_by_policy(self, zone: &Zone, profile: &Profile, notes: &mut BTreeSet<Note>) -> Vec<Step> {
         let Self { victim, attack, .. } = self;
-        let applies = |policy: &&Policy| {
-            let size = if policy.size == Size::Sure { attack.peak } else { attack.reported_peak };
-            (victim.is_confirmed || policy.unconfirmed) && policy.is_reached_by(size)
-        };
         let mut steps = Vec::new();
-        for policy in zone.policies().filter(applies) {
+        for policy in zone.policies().filter(|policy| self.applies(policy)) {
             let mut ask = |asked, filter: Option<Match>, need: Need| {
                 let Some((action, _)) = profile.does(asked) else { return };
                 let measure = Measure { action, rate_bps: filter.and(policy.rate_bps()) };
@@ -161,34 +180,20 @@ impl<'a> Case<'a> {
                     false => self.doubt(policy, action, need == Need::Broad || action == Action::Blackhole),
                 };
                 let is_standby = is_fallback && !attack.unfiltered.iter().any(|&net| overlaps(net, zone.net));
-                steps.push(Step { measure, filter, doubt, is_standby });
+                let is_adaptive = policy.adaptive && filter.is_some() && need != Need::Broad;
+                steps.push(Step { measure, filter, is_adaptive, doubt, is_standby });
             };
             match policy.action() {
                 None => {}
                 Some(action @ Action::Flowspec) => {
-                    let narrow = flowspec::cover(&attack.vectors, &attack.source_ports, false).matches;
-                    let mut cover = flowspec::cover(&attack.vectors, &attack.source_ports, policy.broad);
-                    let is_covered = cover.missed.is_empty() && !cover.matches.is_empty();
-                    match policy.otherwise {
-                        Some(otherwise) if is_covered => ask(otherwise, None, Need::Fallback),
-                        Some(otherwise) => ask(otherwise, None, Need::Plain),
-                        None if is_covered => {}
-                        None => {
-                            let missed = words::mix(&cover.missed);
-                            let why = format!("a rule for all of {missed} would drop ordinary traffic too");
-                            notes.insert(Note::refusal(action, victim.net, why));
-                        }
+                    let Filtering { rules, shortfall } = Filtering::of(policy, attack);
+                    match (policy.otherwise, shortfall) {
+                        (Some(otherwise), None) => ask(otherwise, None, Need::Fallback),
+                        (Some(otherwise), Some(_)) => ask(otherwise, None, Need::Plain),
+                        (None, None) => {}
+                        (None, Some(why)) => _ = notes.insert(Note::refusal(action, victim.net, why)),
                     }
-                    if !policy.is_reached_by(attack.peak) {
-                        cover.matches.extend(&narrow);
-                    }
-                    for filter in cover.matches {
-                        ask(
-                            action,
-                            Some(filter),
-                            if narrow.contains(&filter) { Need::Plain } else { Need::Broad },
-                        );
-                    }
+                    rules.into_iter().for_each(|(filter, need)| ask(action, Some(filter), need));
                 }
                 Some(action) => ask(action, None, Need::Plain),
             }
@@ -274,7 +279,13 @@ impl<'a> Case<'a> {
                 && self.zones(route).iter().all(|zone| self.bears(zone, step, &rules.profiles[output], true))
         };
         let mut staying = Vec::<ExactRoute>::new();
-        for route in attack.confirmation.iter().flat_map(Confirmation::newest_first) {
+        for approved in attack.confirmation.iter().flat_map(Confirmation::newest_first) {
+            let route = match approved.treatment {
+                Treatment::Adaptive { rate_bps } if step.is_adaptive => {
+                    Step { measure: Measure { rate_bps, ..step.measure }, ..step.clone() }.on(approved.prefix)
+                }
+                _ => approved,
+            };
             if overlaps(route.prefix, prefix)
                 && overlaps(route.prefix, self.victim.net)
                 && route.treatment.is_like(step.on(prefix).treatment)

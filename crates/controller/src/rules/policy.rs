@@ -39,6 +39,7 @@ pub struct Policy {
     pub unconfirmed: bool,
     hold_s: Option<f64>,
     rate_bps: Option<f64>,
+    pub adaptive: bool,
     pub broad: bool,
     pub otherwise: Option<Action>,
 }
@@ -106,10 +107,10 @@ impl Policy {
             "rate_bps must be from 1e5 to 1e12"
         );
         self.hold_s.map(hold).transpose()?;
-        let filters = self.rate_bps.is_some() || self.broad || self.otherwise.is_some();
+        let filters = self.rate_bps.is_some() || self.adaptive || self.broad || self.otherwise.is_some();
         ensure!(
             !filters || self.action == Choice::Flowspec,
-            "rate_bps, broad and otherwise are for flowspec"
+            "rate_bps, adaptive, broad and otherwise are for flowspec"
         );
         ensure!(self.otherwise != Some(Action::Flowspec), "otherwise must be divert or blackhole");
         if self.unconfirmed {

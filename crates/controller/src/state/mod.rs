@@ -3,6 +3,7 @@
 mod confirmation;
 mod facts;
 mod journal;
+mod mining;
 mod victim;
 
 use std::fs::{self, File, TryLockError};
@@ -16,6 +17,7 @@ use floodwatch_model::mitigation::Action;
 pub use self::confirmation::Confirmation;
 pub use self::facts::{Alerted, Calm, Fact, MOST_PAST, MOST_UNHEARD, Mark, SavedRules, Sent, State};
 pub use self::journal::{Journal, Progress};
+pub use self::mining::Mining;
 pub use self::victim::{AttackState, Grant, Phase, Victim, VictimState, larger};
 use crate::rules::Rules;
 

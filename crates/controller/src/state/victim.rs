@@ -12,7 +12,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use super::Confirmation;
+use super::{Confirmation, Mining};
 use crate::event::{Cause, Target};
 
 /// A victim in one region. An unconfirmed flood is kept apart, so that it never passes for an attack.
@@ -65,6 +65,8 @@ pub struct AttackState {
     /// The epoch of the verdict that ended it.
     pub ended: Option<Epoch>,
     pub confirmation: Option<Confirmation>,
+    #[serde(default, skip_serializing_if = "Mining::is_blank")]
+    pub mining: Mining,
     /// The prefixes for which a budget has no room for all of its Flowspec rules.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unfiltered: BTreeSet<IpNet>,
@@ -152,6 +154,7 @@ impl AttackState {
             is_of_old_ledger: false,
             ended: None,
             confirmation: None,
+            mining: Mining::default(),
             unfiltered: BTreeSet::new(),
             grants: BTreeSet::new(),
             suspected: BTreeSet::new(),

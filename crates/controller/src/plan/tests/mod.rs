@@ -1,4 +1,5 @@
 mod absences;
+mod adaptive;
 mod alerts;
 mod approvals;
 mod budgets;

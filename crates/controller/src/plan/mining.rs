@@ -1,0 +1,125 @@
+//! Starts the reads of the attacks that have an adaptive policy, and hands the planner what they find.
+
+use floodwatch_mining::{MAX_RULES, spares_ordinary};
+
+use super::Plan;
+use crate::delivery::Stage;
+use crate::event::Route;
+use crate::flowspec;
+use crate::mining::{Candidate, Job, Outcome};
+use crate::planner::Case;
+use crate::state::{AttackState, Mining, Phase, Victim};
+
+/// A few milliseconds of planning.
+const UNREAD_AT_ONCE: usize = 512;
+
+impl Plan {
+    /// Call it for each victim that has changed, and for all when the rules have.
+    pub(super) fn schedule_mining<'a>(&mut self, victims: impl IntoIterator<Item = &'a Victim>) {
+        for victim in victims {
+            let candidate = self.mined_attack(victim).and_then(|attack| {
+                let (vectors, mining) = (vector_count(attack), &attack.mining);
+                let is_covered =
+                    flowspec::cover(&attack.vectors, &attack.source_ports, false).missed.is_empty();
+                Some(Candidate {
+                    attack: attack.id.clone()?,
+                    bps: attack.peak.bps,
+                    vectors,
+                    is_read: mining.is_unread || mining.vectors_read == vectors,
+                    needs_mining: !is_covered || !mining.stopped.is_empty(),
+                })
+            });
+            self.mining.set(victim, candidate, self.effects.now.mono);
+        }
+    }
+
+    pub(super) fn schedule_all_mining(&mut self) {
+        self.schedule_mining(&Vec::from_iter(self.planner.victims().attacked()));
+    }
+
+    fn mined_attack(&self, victim: &Victim) -> Option<&AttackState> {
+        let rules =
+            Some(self.rules()).filter(|rules| rules.policies.written().iter().any(|own| own.adaptive))?;
+        let attack = &self.planner.victims().get(victim).filter(|state| state.phase == Phase::Open)?.latest;
+        (!attack.is_of_old_ledger && Case { victim, attack, rules }.is_adaptive()).then_some(attack)
+    }
+
+    /// Call it right after [`Self::poll`]. Each job's outcome must be given to [`Self::on_mined`].
+    pub fn start_mining(&mut self) -> Vec<Job> {
+        let now = self.effects.now.mono;
+        // Nobody would see those vectors return.
+        for victim in self.mining.review(now) {
+            self.planner.edit_mining(&victim, |mining| mining.stopped.clear());
+        }
+        // While the cluster cannot be heard, nothing is known of any flood.
+        for victim in self.mining.take_overdue(now, UNREAD_AT_ONCE) {
+            if self.stage == Stage::Current && self.planner.holds.is_running(&victim.region) {
+                self.planner.edit_mining(&victim, |mining| mining.is_unread = true);
+            }
+        }
+        let mut jobs = Vec::new();
+        while let Some(read) = self.mining.start_read(now) {
+            let victim = &read.victim;
+            let attack = self.mined_attack(victim).expect("the schedule has followed the planner");
+            let case = Case { victim, attack, rules: self.rules() };
+            jobs.push(Job {
+                attack: attack.id.clone().expect("a candidate has an id"),
+                vectors: vector_count(attack),
+                fixed: flowspec::cover(&attack.vectors, &attack.source_ports, false)
+                    .matches
+                    .into_iter()
+                    .collect(),
+                ordered: Vec::new(),
+                mining: attack.mining.clone(),
+                maturity: read.maturity,
+                // A flow cache can be silent about a flood for minutes.
+                hold: (read.is_followed && !attack.is_slow).then(|| case.hold()),
+                memory: read.memory,
+                began: now,
+                victim: read.victim,
+            });
+        }
+        jobs
+    }
+
+    pub fn on_mined(&mut self, outcome: Outcome) {
+        let has_lasted = self.mining.on_read(&outcome, self.effects.now.mono);
+        let Some((has_lasted, finding)) = has_lasted.zip(outcome.finding) else { return };
+        self.planner.edit_mining(&outcome.job.victim, |mining| {
+            // It would undo the rules that a start has taken over meanwhile.
+            if mining.rules == outcome.job.mining.rules {
+                *mining = Mining { falls_short: mining.falls_short || has_lasted, ..finding.mining };
+            }
+        });
+    }
+
+    /// The last run's rules for attacks that are still open stay, even if its folder is lost. They may be hiding the floods.
+    pub(super) fn keep_mined<'a>(&mut self, reported: impl Iterator<Item = &'a Route>) {
+        for Route { target, attacks, .. } in reported {
+            let Some(filter) = target.filter else { continue };
+            let was_mined_for = |victim: &Victim| {
+                let attack = self
+                    .mined_attack(victim)
+                    .filter(|own| attacks.iter().any(|id| own.id.as_ref() == Some(id)))?;
+                let is_fixed = |is_broad| {
+                    flowspec::cover(&attack.vectors, &attack.source_ports, is_broad).matches.contains(&filter)
+                };
+                let is_broad = is_fixed(true) && !spares_ordinary(filter, victim.net.addr().is_ipv6());
+                (!is_fixed(false) && !is_broad).then(|| (victim.clone(), vector_count(attack)))
+            };
+            let served = self.planner.victims().overlapping(target.prefix).filter_map(was_mined_for);
+            for (victim, vectors) in Vec::from_iter(served) {
+                self.planner.edit_mining(&victim, |mining| {
+                    if mining.rules.len() < MAX_RULES && !mining.rules.contains(&filter) {
+                        mining.rules.push(filter);
+                        mining.vectors_read = vectors;
+                    }
+                });
+            }
+        }
+    }
+}
+
+fn vector_count(attack: &AttackState) -> usize {
+    attack.vectors.len() + attack.source_ports.len()
+}

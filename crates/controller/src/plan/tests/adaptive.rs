@@ -1,0 +1,169 @@
+//! Policies that mine their rules. The miner's own tests have the floods' shapes and the liars.
+
+use std::time::Duration;
+
+use floodwatch_model::attack::{AttackId, Vector};
+use floodwatch_model::header::{AttackHeaders, GroupHeaders, Header};
+use floodwatch_model::mitigation::DiversionState::{Proposed, Refused};
+use floodwatch_model::mitigation::OrderKind::Confirm;
+use floodwatch_model::names::VantageId;
+use floodwatch_model::sample::Sample;
+
+use super::A;
+use super::rig::{Rig, STEP};
+use crate::mining::Outcome;
+
+const HOST: &str = "10.0.1.7";
+const POLICY: &str = "[[policy]]\naction = 'flowspec'\nadaptive = true\notherwise = 'divert'";
+const NTP_RULE: &str = "10.0.1.7/32 discard udp from port 123 over 300 bytes";
+const FRAGMENTS_RULE: &str = "10.0.1.7/32 discard udp fragments over 900 bytes";
+const SYN_RULE: &str = "10.0.1.7/32 discard tcp syn under 47 bytes";
+
+/// A protocol, a source port or None for any, and the length of the frame.
+type Packet = (u8, Option<u16>, u16);
+const BARE_SYN: Packet = (Sample::TCP, None, 64);
+/// Nothing tells it from a client's.
+const PERFECT_SYN: Packet = (Sample::TCP, None, 78);
+const NTP: Packet = (Sample::UDP, Some(123), 486);
+
+/// What four routers sample of a flood. They obey the rules in force, and mark what they drop.
+fn samples(rig: &Rig, flood: &[Packet]) -> AttackHeaders {
+    let header = |(number, &(protocol, port, length)): (u16, &Packet)| {
+        let (source_port, flags) =
+            (port.unwrap_or(1_024 + 300 * number), Sample::SYN * u8::from(port.is_none()));
+        let destination = Sample::destination_of(HOST.parse().unwrap());
+        let plain = Sample { destination, destination_port: 443, weight: 1_000, ..Sample::default() };
+        let sample = Sample { protocol, source_port, length, flags, ..plain };
+        let header = Header::of(&sample, VantageId(u32::from(number / 50)), rig.now.wall);
+        let mut filters = rig.in_force.keys().filter_map(|target| target.filter);
+        Header { is_discarded: Some(filters.any(|filter| header.passes(filter) == Some(true))), ..header }
+    };
+    let flood = (0..200).zip(flood.iter().cycle()).map(header).collect();
+    AttackHeaders { groups: [("c0".into(), GroupHeaders { liars: 1, flood, ..Default::default() })].into() }
+}
+
+/// Answers each read at once, and has it take that much CPU time. Returns the attacks that were read.
+fn play_at_cost(rig: &mut Rig, ms: u32, flood: &[Packet], cpu_time: Duration) -> Vec<AttackId> {
+    let mut read = Vec::new();
+    for _ in 0..ms / STEP.as_millis() as u32 {
+        for job in rig.plan.start_mining() {
+            read.push(job.attack.clone());
+            rig.plan.on_mined(Outcome { cpu_time, ..job.finish(samples(rig, flood)) });
+        }
+        rig.leap(STEP);
+    }
+    read
+}
+
+fn play(rig: &mut Rig, ms: u32, flood: &[Packet]) {
+    play_at_cost(rig, ms, flood, Duration::ZERO);
+}
+
+fn add_vector(rig: &mut Rig, id: &AttackId, vector: Vector) {
+    rig.open.get_mut(id).unwrap().vectors.push(vector);
+    rig.list_open_attacks();
+    rig.settle();
+}
+
+#[test]
+fn fixed_rules_come_at_once_and_rules_follow_each_vector_as_it_begins_stops_and_returns() {
+    let mut rig = Rig::new(POLICY);
+    let id = rig.begin_with("r0", HOST, |began| began.vectors = vec![Vector::Ntp]);
+    rig.has(&[NTP_RULE, FRAGMENTS_RULE]);
+    play(&mut rig, 2_000, &[NTP]);
+    rig.has(&[NTP_RULE, FRAGMENTS_RULE]);
+    add_vector(&mut rig, &id, Vector::Syn);
+    play(&mut rig, 100, &[BARE_SYN]);
+    rig.has(&[SYN_RULE, NTP_RULE, FRAGMENTS_RULE]);
+    // The flood has had no fragments for the hold of 10 s.
+    play(&mut rig, 9_000, &[BARE_SYN]);
+    rig.has(&[SYN_RULE, NTP_RULE]);
+    play(&mut rig, 2_000, &[BARE_SYN]);
+    rig.has(&[SYN_RULE]);
+    play(&mut rig, 500, &[NTP]);
+    rig.has(&[SYN_RULE, NTP_RULE]);
+    rig.end(&id);
+    rig.wait(9);
+    rig.has(&[SYN_RULE, NTP_RULE]);
+    rig.wait(2);
+    rig.has(&[]);
+    assert_eq!(rig.count("divert"), 0);
+}
+
+#[test]
+fn a_mined_rule_outlasts_restarts_and_samples_that_stop_coming() {
+    let mut rig = Rig::new(POLICY);
+    rig.begin(HOST);
+    play(&mut rig, 2_000, &[BARE_SYN]);
+    for step in [Rig::settle, Rig::restart, Rig::restart_empty] {
+        step(&mut rig);
+        play(&mut rig, 30_000, &[]);
+        rig.has(&[SYN_RULE]);
+    }
+    assert_eq!(rig.count("unfilter"), 0);
+}
+
+#[test]
+fn a_flood_that_no_rule_can_match_gets_the_other_action_after_three_seconds() {
+    let mut rig = Rig::new(POLICY);
+    rig.begin(HOST);
+    play(&mut rig, 2_900, &[BARE_SYN, PERFECT_SYN]);
+    rig.has(&[SYN_RULE]);
+    play(&mut rig, 600, &[BARE_SYN, PERFECT_SYN]);
+    rig.has(&[A, SYN_RULE]);
+}
+
+#[test]
+fn without_samples_it_does_what_a_fixed_policy_would_unless_the_region_is_unknown() {
+    let mut rig = Rig::new(POLICY);
+    rig.begin_with("r0", "10.0.2.7", |began| began.vectors = vec![Vector::Memcached]);
+    let fixed = rig.in_force.len();
+    rig.begin(HOST);
+    rig.unknown.insert("r0");
+    play(&mut rig, 10_000, &[]);
+    assert_eq!(rig.in_force.len(), fixed);
+    rig.unknown.clear();
+    play(&mut rig, 3_500, &[]);
+    assert_eq!((rig.in_force.len(), rig.count("divert")), (fixed + 1, 1));
+    rig.reload("[[policy]]\naction = 'flowspec'\nadaptive = true");
+    assert_eq!(rig.reasons(Refused), ["no samples of syn have been read, so no rule has been mined"]);
+}
+
+#[test]
+fn a_person_confirms_all_of_an_attacks_rules_at_once_but_not_another_rate() {
+    let policy = "[[policy]]\naction = 'flowspec'\nadaptive = true\nconfirm = true";
+    let mut rig = Rig::new(policy);
+    let id = rig.begin_with("r0", HOST, |began| began.vectors = vec![Vector::Ntp]);
+    let proposals = |rig: &Rig| {
+        let rows = rig.plan.diversions().into_iter().filter(|row| row.state == Proposed);
+        Vec::from_iter(rows.filter_map(|row| row.rule.clone()))
+    };
+    rig.has(&[]);
+    assert_eq!(proposals(&rig), ["discard adaptive"]);
+    rig.order(Confirm, &id.to_string());
+    play(&mut rig, 500, &[NTP, BARE_SYN]);
+    rig.has(&[SYN_RULE, NTP_RULE, FRAGMENTS_RULE]);
+    assert_eq!(proposals(&rig), [""; 0]);
+    rig.reload(&format!("{policy}\nrate_bps = 1e6"));
+    rig.has(&[SYN_RULE, NTP_RULE, FRAGMENTS_RULE]);
+    assert_eq!(proposals(&rig), ["limit adaptive to 1000000 bit/s"]);
+}
+
+#[test]
+fn ten_thousand_attacks_take_a_quarter_of_a_core_and_a_large_new_one_is_read_at_once() {
+    let mut rig = Rig::new("[[policy]]\naction = 'flowspec'\nadaptive = true");
+    rig.checks_invariants = false;
+    rig.is_up = false;
+    for host in 0..10_000 {
+        rig.begin(&format!("10.1.{}.{}", host / 250, host % 250));
+    }
+    rig.restart();
+    for ms in [1, 30] {
+        let read = play_at_cost(&mut rig, 30_000, &[BARE_SYN], Duration::from_millis(ms));
+        assert!(read.len() as u64 * ms.max(8) <= 32_000 / 4, "{} reads of {ms} ms", read.len());
+        let visited = std::collections::BTreeSet::from_iter(read).len();
+        assert!(visited >= if ms == 1 { 60 } else { 8 }, "{visited}");
+    }
+    let large = rig.begin_with("r0", HOST, |began| began.bps *= 10);
+    assert!(play_at_cost(&mut rig, 100, &[BARE_SYN], Duration::ZERO).contains(&large));
+}

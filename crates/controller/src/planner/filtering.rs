@@ -1,0 +1,60 @@
+//! What a Flowspec policy asks for: its fixed and its mined rules, and whether those are enough.
+
+use std::collections::BTreeMap;
+
+use floodwatch_client::words;
+use floodwatch_model::flowspec::Match;
+
+use super::Planner;
+use super::request::Reason;
+use super::steps::Need;
+use crate::flowspec;
+use crate::rules::Policy;
+use crate::state::{AttackState, Mining, Victim};
+
+pub(super) struct Filtering {
+    pub rules: BTreeMap<Match, Need>,
+    /// Why they do not stop the flood.
+    pub shortfall: Option<String>,
+}
+
+impl Filtering {
+    /// An adaptive policy whose mining fails does all that it would have done without it, and no more.
+    pub fn of(policy: &Policy, attack: &AttackState) -> Self {
+        let AttackState { vectors, source_ports, mining, .. } = attack;
+        let relies_on_mining = policy.adaptive && !mining.falls_short && !mining.is_unread;
+        let narrow = flowspec::cover(vectors, source_ports, false).matches;
+        let mut cover = flowspec::cover(vectors, source_ports, policy.broad && !relies_on_mining);
+        let is_covered = relies_on_mining || (cover.missed.is_empty() && !cover.matches.is_empty());
+        let shortfall = (!is_covered).then(|| {
+            let missed = words::mix(&cover.missed);
+            match policy.adaptive && !mining.falls_short {
+                true => format!("no samples of {missed} have been read, so no rule has been mined"),
+                false => format!("a rule for all of {missed} would drop ordinary traffic too"),
+            }
+        });
+        if !policy.is_reached_by(attack.peak) {
+            cover.matches.extend(&narrow);
+        }
+        let need = |filter| if narrow.contains(&filter) { Need::Plain } else { Need::Broad };
+        let mut rules = BTreeMap::from_iter(cover.matches.into_iter().map(|filter| (filter, need(filter))));
+        if policy.adaptive {
+            rules.retain(|filter, _| !mining.stopped.contains(filter));
+            rules.extend(mining.rules.iter().map(|&filter| (filter, Need::Plain)));
+        }
+        Self { rules, shortfall }
+    }
+}
+
+impl Planner {
+    pub fn edit_mining(&mut self, victim: &Victim, change: impl FnOnce(&mut Mining)) {
+        let Some(known) = self.victims.get(victim).map(|state| &state.latest.mining) else { return };
+        let mut mining = known.clone();
+        change(&mut mining);
+        if mining != *known {
+            self.edit(victim, |state| state.latest.mining = mining);
+            let reason = Reason::own("the flood's samples no longer call for it");
+            self.undecided.entry(victim.clone()).or_default().get_or_insert(reason);
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! What a set of rules must spare.
+
+use floodwatch_model::flowspec::Match;
+
+use crate::fields::{Field, Span};
+use crate::ordinary;
+use crate::traffic::{Point, Traffic, same_group, same_router, smallest};
+
+/// Rules may match 1% of the victim's traffic. Half of that is left for what the samples happen to miss.
+const MOST_CALM_MATCHED: f64 = 0.005;
+/// Among so many calm samples, one is expected of a kind that makes up that 1%.
+const SAMPLES_FOR_ONE_SIGHT: f64 = 100.0;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Caution {
+    /// Whether rules spare ordinary traffic of any kind too.
+    pub spares_ordinary: bool,
+    /// The share of the calm samples' packets that they may match.
+    allowance: f64,
+    /// How many routers' calm samples do not count: those of which they match most.
+    overruled: usize,
+}
+
+/// For each of [`Field::ALL`], values that a rule can leave out to spare something.
+pub type Obstacle = [Span; 3];
+
+impl Caution {
+    pub const UTMOST: Self = Self { spares_ordinary: true, allowance: 0.0, overruled: 0 };
+
+    /// Ever bolder ones. A service may enter by one honest router, so as few are overruled as will do.
+    pub fn ladder(traffic: &Traffic) -> impl Iterator<Item = Self> {
+        let groups = traffic.calm.chunk_by(same_group);
+        let liars = groups.map(|own| traffic.liars[own[0].group]).sum::<usize>();
+        let counts =
+            std::iter::successors(Some(0), move |&count| (count < liars).then(|| liars.min(2 * count + 1)));
+        let bolder = counts.flat_map(|overruled| {
+            let sparing = Self { spares_ordinary: true, allowance: MOST_CALM_MATCHED, overruled };
+            [Some(sparing), Self::by_calm_alone(traffic, overruled)]
+        });
+        std::iter::once(Self::UTMOST).chain(bolder.flatten().filter(|_| !traffic.calm.is_empty()))
+    }
+
+    /// None unless a hundredth of the victim's traffic would have shown at an honest router that is not overruled.
+    fn by_calm_alone(traffic: &Traffic, overruled: usize) -> Option<Self> {
+        // A record of several packets shows neither their lengths nor their flags.
+        let mut counts = traffic.sure(&traffic.calm, |own| f64::from(!own.header.is_merged));
+        let [honest, heard] = [0, overruled].map(|more| smallest(&mut counts, more).iter().sum::<f64>());
+        // Each overruled router may be honest, and have had one true sight. One more is left to chance.
+        let allowance = (MOST_CALM_MATCHED - (overruled + 1) as f64 / honest).max(0.0);
+        // Those that are overruled are chosen for having the sights, so any few routers could have had them all.
+        let is_known = heard >= SAMPLES_FOR_ONE_SIGHT * (2 + overruled) as f64;
+        is_known.then_some(Self { spares_ordinary: false, allowance, overruled })
+    }
+
+    /// It still overrules as many routers.
+    pub fn without_risk(self) -> Self {
+        Self { overruled: self.overruled, ..Self::UTMOST }
+    }
+
+    /// Whether old rules may stay. Liars must not be able to have one withdrawn.
+    pub fn lets_stand(self, traffic: &Traffic, rules: &[Match]) -> bool {
+        Self { allowance: MOST_CALM_MATCHED, overruled: traffic.liars.iter().sum(), ..self }
+            .victims(traffic, rules)
+            .is_empty()
+    }
+
+    /// Whether the rule matches over 1% of the calm, whatever f routers say.
+    pub fn forbids(traffic: &Traffic, rule: Match) -> bool {
+        let overruled = traffic.liars.iter().sum();
+        let lenient = Self { allowance: 2.0 * MOST_CALM_MATCHED, overruled, ..Self::UTMOST };
+        !lenient.victims(traffic, &[rule]).is_empty()
+    }
+
+    /// What forbids adding `rule` to the `others`.
+    pub fn obstacle(self, traffic: &Traffic, others: &[Match], rule: Match) -> Option<Obstacle> {
+        if self.spares_ordinary
+            && let Some(kind) = ordinary::harmed_by(rule, traffic.is_ipv6)
+        {
+            return Some(Field::ALL.map(|field| field.span(kind)));
+        }
+        let mut victims = self.victims(traffic, &[&[rule], others].concat());
+        victims.first()?;
+        victims.retain(|own| may_match(rule, own));
+        Some(Field::ALL.map(|field| {
+            let median = weighted_median(&victims, field);
+            let common = &traffic.common_values[field as usize];
+            let is_common = common.sure.contains(&median)
+                || (common.doubtful == Some(median) && self.overruled < traffic.most_liars());
+            if is_common { field.exactly(median) } else { field.cell(median) }
+        }))
+    }
+
+    /// The calm samples that count against the rules, or none if they are within the allowance.
+    fn victims<'a>(self, traffic: &'a Traffic, rules: &[Match]) -> Vec<&'a Point> {
+        let matched =
+            Vec::from_iter(traffic.calm.iter().filter(|own| rules.iter().any(|&rule| may_match(rule, own))));
+        let pps = |points: &[&Point]| points.iter().map(|own| own.pps()).sum::<f64>();
+        let mut routers =
+            Vec::from_iter(matched.chunk_by(|a, b| same_router(a, b)).map(|own| (pps(own), own)));
+        routers.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let (mut left, mut left_in_group) = (self.overruled, traffic.liars.clone());
+        routers.retain(|(_, own)| {
+            let in_group = &mut left_in_group[own[0].group];
+            let overruled = left.min(*in_group).min(1);
+            (left, *in_group) = (left - overruled, *in_group - overruled);
+            overruled == 0
+        });
+        let counted = Vec::from_iter(routers.iter().flat_map(|(_, own)| *own).copied());
+        if counted.is_empty() {
+            return counted;
+        }
+        // Liars could dilute the share with calm traffic that no rule matches.
+        let exceeds = |size: fn(&Point) -> f64| {
+            let whole = smallest(&mut traffic.sure(&traffic.calm, size), self.overruled).iter().sum::<f64>();
+            counted.iter().map(|own| size(own)).sum::<f64>() > self.allowance * whole
+        };
+        // A busy router's few samples may miss by chance what the quiet routers' many have shown.
+        let is_too_much = exceeds(Point::pps) || (!self.spares_ordinary && exceeds(|_| 1.0));
+        if is_too_much { counted } else { Vec::new() }
+    }
+}
+
+/// By weight, since a liar that is not overruled has no more of that than an honest router, but may have more samples.
+fn weighted_median(points: &[&Point], field: Field) -> u16 {
+    let mut values =
+        Vec::from_iter(points.iter().map(|own| (field.value(&own.header).unwrap_or(0), own.pps())));
+    values.sort_by_key(|&(value, _)| value);
+    let mut half = values.iter().map(|(_, pps)| pps).sum::<f64>() / 2.0;
+    let is_middle = |&(_, pps): &(u16, f64)| {
+        half -= pps;
+        half <= 0.0
+    };
+    values.into_iter().find(is_middle).map_or(0, |(value, _)| value)
+}
+
+/// A packet whose flags the export does not give may have had any.
+fn may_match(rule: Match, point: &Point) -> bool {
+    point.header.passes(rule) != Some(false)
+}

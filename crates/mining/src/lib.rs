@@ -1,0 +1,85 @@
+//! Mines Flowspec rules that match a flood and spare its victim's own traffic. It does no I/O and reads no clock.
+//!
+//! The `traffic` is each router's sampled headers, from now and from before the flood. The `search` finds the rule that
+//! matches most of the flood, under a `caution` that says what must be spared: the calm headers and, where those are too
+//! few, `ordinary` traffic of any kind. Rules are added greedily, and `sightings` tells when a rule's vector has stopped.
+//! `journal/mining-rules.md` has the measurements.
+//!
+//! Any f routers of a cell or guard may make up all that they show. So a rule gains only what it matches without those
+//! that are loudest, and is narrowed to the values that more routers show. Up to f routers whose calm headers forbid it
+//! are overruled.
+
+mod caution;
+mod fields;
+pub mod ordinary;
+mod search;
+mod sightings;
+mod traffic;
+
+use floodwatch_model::flowspec::Match;
+
+use self::caution::Caution;
+use self::fields::contains;
+pub use self::ordinary::spares_ordinary;
+pub use self::sightings::Sightings;
+pub use self::traffic::Traffic;
+
+/// For one attack, beside its fixed rules.
+pub const MAX_RULES: usize = 8;
+/// A bolder set of rules is taken only if it matches this much more of the flood.
+const PRICE_OF_BOLDNESS: f64 = 0.02;
+/// Settled rules change only to match this much more, beyond the noise of sampling.
+const PRICE_OF_CHANGE: f64 = 0.03;
+
+/// How readily the rules in force are changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Maturity {
+    /// They rest on a flood's first few samples.
+    Provisional,
+    Settled,
+}
+
+/// The mined rules that should follow those `in_force`. Both lists have the newest first.
+///
+/// A rule whose flood is gone stays while there is room, since routers that sample after they filter hide what it drops.
+pub fn mine(traffic: &Traffic, in_force: &[Match], maturity: Maturity) -> Vec<Match> {
+    let least_gain = match maturity {
+        Maturity::Provisional => search::LEAST_SHARE,
+        Maturity::Settled => PRICE_OF_CHANGE + traffic.noise_of(PRICE_OF_CHANGE),
+    };
+    // A rule may have been mined before all of the calm had been read.
+    let in_force = &Vec::from_iter(in_force.iter().copied().filter(|&rule| !Caution::forbids(traffic, rule)));
+    let unmatched = traffic.unmatched_share(in_force);
+    if unmatched < least_gain {
+        return in_force.to_vec();
+    }
+    let (caution, fresh) = most_cautious_cover(traffic);
+    let standing = |rule| in_force.iter().find(|&&old| contains(old, rule)).copied().unwrap_or(rule);
+    let mut rules = Vec::new();
+    for rule in fresh.iter().flat_map(|&rule| [standing(rule), rule]).chain(in_force.iter().copied()) {
+        let is_needed = rules.len() < MAX_RULES && !rules.iter().any(|&other| contains(other, rule));
+        let all = Vec::from_iter(rules.iter().chain(&fresh).chain([&rule]).copied());
+        if is_needed && (fresh.contains(&rule) || caution.lets_stand(traffic, &all)) {
+            rules.push(rule);
+        }
+    }
+    if unmatched - traffic.unmatched_share(&rules) >= least_gain { rules } else { in_force.to_vec() }
+}
+
+fn most_cautious_cover(traffic: &Traffic) -> (Caution, Vec<Match>) {
+    let (mut best, mut least_unmatched) = ((Caution::UTMOST, Vec::new()), f64::INFINITY);
+    for caution in Caution::ladder(traffic) {
+        if least_unmatched <= PRICE_OF_BOLDNESS {
+            break;
+        }
+        let rules = search::cover(traffic, caution);
+        // Each rule fits its samples a little better than it fits the flood.
+        let overfit = (rules.len() * (traffic.most_liars() + 1)) as f64 / traffic.flood_count.max(1.0);
+        let unmatched =
+            traffic.unmatched_share(&rules) + overfit.min(PRICE_OF_BOLDNESS * rules.len() as f64 / 2.0);
+        if unmatched + PRICE_OF_BOLDNESS < least_unmatched {
+            (best, least_unmatched) = ((caution, rules), unmatched);
+        }
+    }
+    best
+}

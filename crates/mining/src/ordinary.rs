@@ -1,0 +1,102 @@
+//! The traffic that any host may have. Rules spare it unless the victim is known not to have it.
+
+use std::sync::LazyLock;
+
+use floodwatch_model::flowspec::Match;
+use floodwatch_model::flowspec::Protocol::{Gre, Icmp, Other, Tcp, Udp};
+use floodwatch_model::flowspec::TcpFlags::{self, Only};
+use floodwatch_model::sample::Sample;
+
+use crate::fields::Field::{self, DestinationPort, Length, SourcePort};
+use crate::fields::{ANY, Span, flag_set, overlap};
+
+/// Resolvers ask for answers of at most 1,232 bytes, which is 1,280 with the IPv6 and UDP headers.
+pub const LONGEST_DNS: u16 = 1_280;
+/// A shorter answer has no room for a record.
+const SHORTEST_DNS: u16 = 57;
+/// Time is told in 76 bytes, or in some 280 with NTS. An answer to `monlist` has 468.
+pub const LONGEST_NTP: u16 = 300;
+/// A tunnel that overflows the MTU makes two fragments, and even halves have under 850 bytes each.
+pub const LONGEST_LATER_FRAGMENT: u16 = 900;
+/// Every current TCP stack opens with more options than its segment size, and so with over 46 bytes in IPv4.
+const HANDSHAKE_LENGTHS: Span = 47..=84;
+const CLIENT_PORTS: Span = 1_024..=u16::MAX;
+/// QUIC, IKE, OpenVPN, STUN, IPsec behind a NAT, SIP and WireGuard.
+const SERVER_PORTS: [u16; 7] = [443, 500, 1_194, 3_478, 4_500, 5_060, 51_820];
+/// IP in IP, IPv6 in IP, ESP, AH and SCTP.
+const OTHER_PROTOCOLS: [u8; 5] = [4, 41, 50, 51, 132];
+/// A rule may match this much of each kind.
+const MOST_MATCHED: f64 = 0.01;
+
+struct Kind {
+    packets: Match,
+    /// The fields in which its packets are spread evenly. In any other, they may all have any one value.
+    spread: &'static [Field],
+}
+
+/// For IPv4 and for IPv6.
+static KINDS: LazyLock<[Vec<Kind>; 2]> = LazyLock::new(|| [kinds(false), kinds(true)]);
+
+fn kinds(is_ipv6: bool) -> Vec<Kind> {
+    let of = |protocol, from: Span, to: Span, lengths: Span| {
+        let all = Match { protocol: Some(protocol), ..Match::default() }.with_lengths(lengths);
+        DestinationPort.with(SourcePort.with(all, from), to)
+    };
+    let tcp = |flags, from, to, lengths| Match { tcp_flags: Some(flags), ..of(Tcp, from, to, lengths) };
+    let kind = |packets, spread| Kind { packets, spread };
+    // "Packet too big" is as short as a ping, or quotes all that fits the least MTU. G.711 sends 160 bytes in each packet.
+    let (too_big, voice) = if is_ipv6 { (1_280, 220) } else { (576, 200) };
+    let mut kinds = vec![
+        kind(tcp(TcpFlags::Ack, ANY, ANY, ANY), &[]),
+        kind(tcp(Only(Sample::SYN), CLIENT_PORTS, ANY, HANDSHAKE_LENGTHS), &[SourcePort]),
+        kind(tcp(Only(Sample::SYN | Sample::ACK), ANY, CLIENT_PORTS, HANDSHAKE_LENGTHS), &[DestinationPort]),
+        kind(tcp(Only(Sample::RST), ANY, ANY, ANY), &[SourcePort]),
+        kind(tcp(Only(Sample::RST | Sample::ACK), ANY, ANY, ANY), &[SourcePort]),
+        kind(of(Udp, CLIENT_PORTS, ANY, 0..=1_500), &[SourcePort, Length]),
+        kind(of(Udp, CLIENT_PORTS, 443..=443, ANY), &[SourcePort]),
+        kind(of(Udp, CLIENT_PORTS, 53..=53, 0..=200), &[SourcePort]),
+        kind(of(Udp, CLIENT_PORTS, 123..=123, 0..=LONGEST_NTP), &[SourcePort]),
+        kind(of(Udp, CLIENT_PORTS, CLIENT_PORTS, voice..=voice), &[SourcePort]),
+        kind(of(Udp, 53..=53, CLIENT_PORTS, SHORTEST_DNS..=LONGEST_DNS), &[DestinationPort]),
+        kind(of(Udp, 123..=123, ANY, 0..=LONGEST_NTP), &[]),
+        kind(Match { fragment: true, ..of(Udp, ANY, ANY, 0..=LONGEST_LATER_FRAGMENT) }, &[]),
+        kind(of(Icmp, ANY, ANY, 0..=128), &[]),
+        kind(of(Icmp, ANY, ANY, too_big..=too_big), &[]),
+        kind(of(Gre, ANY, ANY, ANY), &[]),
+    ];
+    for port in SERVER_PORTS {
+        kinds.push(kind(of(Udp, port..=port, CLIENT_PORTS, ANY), &[DestinationPort]));
+        kinds.push(kind(of(Udp, port..=port, port..=port, ANY), &[]));
+    }
+    kinds.extend(OTHER_PROTOCOLS.map(|number| kind(of(Other(number), ANY, ANY, ANY), &[])));
+    kinds
+}
+
+impl Kind {
+    fn is_harmed_by(&self, rule: Match) -> bool {
+        let needs_head = |own: Match| {
+            own.first_fragment
+                || own.tcp_flags.is_some()
+                || own.source_port.or(own.destination_port).is_some()
+        };
+        let share = |field: &Field| {
+            let whole = field.span(self.packets);
+            let share = overlap(&whole, &field.span(rule)).len() as f64 / whole.len() as f64;
+            if self.spread.contains(field) { share } else { share.ceil() }
+        };
+        rule.protocol == self.packets.protocol
+            && !(rule.fragment && needs_head(self.packets) || self.packets.fragment && needs_head(rule))
+            && Field::ALL.iter().map(share).product::<f64>() > MOST_MATCHED
+            && flag_set(rule.tcp_flags) & flag_set(self.packets.tcp_flags) != 0
+    }
+}
+
+/// Whether the rule matches at most 1% of each kind of traffic that any host may have.
+pub fn spares_ordinary(rule: Match, is_ipv6: bool) -> bool {
+    rule.protocol.is_some() && harmed_by(rule, is_ipv6).is_none()
+}
+
+/// The packets of a kind that the rule does not spare.
+pub(crate) fn harmed_by(rule: Match, is_ipv6: bool) -> Option<Match> {
+    KINDS[usize::from(is_ipv6)].iter().find(|kind| kind.is_harmed_by(rule)).map(|kind| kind.packets)
+}

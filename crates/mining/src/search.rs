@@ -1,0 +1,184 @@
+//! Finds the rule that matches most of the flood and spares what it must.
+//!
+//! It is the branch and bound of Eckstein and others, "The maximum box problem" (2002): take the box that holds most, and
+//! if it holds an obstacle, replace it by the boxes beside that. It departs from the paper in three ways. Each box is first
+//! narrowed to what over f routers show in it. The flood's commonest values are branches too, since a rule for one value
+//! spares traffic that is spread over all. And the search ends after a fixed number of steps.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodwatch_model::flowspec::{Match, Protocol, TcpFlags};
+use floodwatch_model::header::Fragment;
+
+use crate::MAX_RULES;
+use crate::caution::{Caution, Obstacle};
+use crate::fields::{Field, LENGTH_GRID, Span, contains};
+use crate::traffic::{FEWEST_SAMPLES, Point, Traffic, recurring, same_group, same_router};
+
+/// A rule must add this share of what the rules before it match.
+pub const LEAST_SHARE: f64 = 0.005;
+const COMMONEST_VALUES: usize = 3;
+/// Only a flood that looks like its victim's own traffic takes so many for one rule.
+const MOST_SPLITS: usize = 200;
+
+struct Search<'a> {
+    traffic: &'a Traffic,
+    caution: Caution,
+    rules: Vec<Match>,
+    least_load: f64,
+    /// Each box with the samples that only it would match, by their sure load. Positive floats sort as their bits do.
+    queue: BTreeMap<(u64, Reverse<Match>), Vec<&'a Point>>,
+    seen: BTreeSet<Match>,
+}
+
+/// The rule that matches most comes first.
+pub fn cover(traffic: &Traffic, caution: Caution) -> Vec<Match> {
+    let (rules, queue, seen) = Default::default();
+    let mut search = Search { traffic, caution, rules, least_load: 0.0, queue, seen };
+    for _ in 0..2 * MAX_RULES {
+        let Some(rule) = (search.rules.len() < MAX_RULES).then(|| search.best_rule()).flatten() else {
+            break;
+        };
+        let rule = simplified(traffic, caution, rule);
+        search.rules.retain(|&earlier| !contains(rule, earlier));
+        search.rules.push(rule);
+    }
+    search.rules
+}
+
+impl<'a> Search<'a> {
+    fn best_rule(&mut self) -> Option<Match> {
+        let (matched, unmatched): (Vec<_>, Vec<_>) =
+            self.traffic.flood.iter().partition(|own| own.is_matched_by(&self.rules));
+        self.least_load = LEAST_SHARE * (self.traffic.fixed_load + self.traffic.sure_load(matched));
+        (self.queue, self.seen) = Default::default();
+        for protocol in BTreeSet::from_iter(unmatched.iter().map(|own| own.header.protocol)) {
+            self.offer(Match { protocol: Some(protocol.into()), ..Match::default() }, &unmatched);
+        }
+        let mut splits = 0;
+        while splits < MOST_SPLITS {
+            let ((_, Reverse(rule)), points) = self.queue.pop_last()?;
+            let narrowed = self.narrowed(rule, &points);
+            if narrowed != rule {
+                self.offer(narrowed, &points);
+                continue;
+            }
+            let Some(obstacle) = self.obstacle(rule, &points) else { return Some(rule) };
+            for branch in self.branches(rule, &points, &obstacle) {
+                self.offer(branch, &points);
+            }
+            splits += 1;
+        }
+        None
+    }
+
+    fn offer(&mut self, rule: Match, among: &[&'a Point]) {
+        if rule.check().is_ok() && self.seen.insert(rule) {
+            let points = Vec::from_iter(among.iter().copied().filter(|own| own.is_matched_by(&[rule])));
+            let load = self.traffic.sure_load(points.iter().copied());
+            if load >= self.least_load && self.traffic.sure_count(points.iter().copied()) >= FEWEST_SAMPLES {
+                self.queue.insert((load.to_bits(), Reverse(rule)), points);
+            }
+        }
+    }
+
+    /// A transfer that begins during a flood is new too. So ordinary traffic is dropped only if detection has named it.
+    fn obstacle(&self, rule: Match, points: &[&Point]) -> Option<Obstacle> {
+        let rate =
+            |is_named| self.traffic.sure_load(points.iter().copied().filter(|own| own.is_named == is_named));
+        let mut caution = self.caution;
+        caution.spares_ordinary |= rate(false) > LEAST_SHARE * rate(true);
+        caution.obstacle(self.traffic, &self.rules, rule)
+    }
+
+    /// Leaves out whatever no more than f routers show.
+    fn narrowed(&self, mut rule: Match, points: &[&Point]) -> Match {
+        let is_shown = |test: &dyn Fn(&Point) -> bool| {
+            self.traffic.sure_count(points.iter().copied().filter(|own| test(own))) > 0.0
+        };
+        let mut sorts = sorts_of(rule, points).into_iter();
+        rule = sorts.find(|sort| !is_shown(&|own| !own.is_matched_by(&[*sort]))).unwrap_or(rule);
+        for field in
+            Field::ALL.into_iter().filter(|field| !is_shown(&|own| field.value(&own.header).is_none()))
+        {
+            let narrower = self.shown_span(field, points).and_then(|span| field.narrow(rule, &span));
+            rule = narrower.filter(|own| own.check().is_ok()).unwrap_or(rule);
+        }
+        rule
+    }
+
+    /// From the lowest value that over f routers reach, to the highest.
+    fn shown_span(&self, field: Field, points: &[&Point]) -> Option<Span> {
+        let ends_in = |group: &[&Point]| {
+            let ends = group.chunk_by(|a, b| same_router(a, b)).filter_map(|own| {
+                let values = own.iter().filter_map(|point| field.value(&point.header));
+                values.clone().min().zip(values.max().map(Reverse))
+            });
+            let (mut lows, mut highs): (Vec<_>, Vec<_>) = ends.unzip();
+            lows.sort_unstable();
+            highs.sort_unstable();
+            let liars = self.traffic.liars[group[0].group];
+            lows.get(liars).zip(highs.get(liars)).map(|(&low, &Reverse(high))| [low, high])
+        };
+        let ends = Vec::from_iter(points.chunk_by(|a, b| same_group(a, b)).filter_map(ends_in).flatten());
+        let (&low, &high) = ends.iter().min().zip(ends.iter().max())?;
+        Some(if low == high { field.exactly(low) } else { field.cells(low, high) })
+    }
+
+    fn branches(&self, rule: Match, points: &[&Point], obstacle: &Obstacle) -> Vec<Match> {
+        let mut branches = sorts_of(rule, points);
+        for (field, gap) in Field::ALL.into_iter().zip(obstacle) {
+            branches.extend(field.split(rule, gap));
+            let alike = recurring(points.iter().copied(), field);
+            let mut rates = Vec::from_iter(alike.map(|(value, own)| (self.traffic.sure_load(own), value)));
+            rates.sort_by(|a, b| b.0.total_cmp(&a.0));
+            let commonest = rates.into_iter().take(COMMONEST_VALUES);
+            branches.extend(commonest.filter_map(|(_, value)| field.narrow(rule, &field.exactly(value))));
+        }
+        branches
+    }
+}
+
+/// The rule narrowed to each sort of packet among `points`, by TCP flags or as fragments. The narrowest come first.
+fn sorts_of(rule: Match, points: &[&Point]) -> Vec<Match> {
+    let exact = BTreeSet::from_iter(points.iter().filter_map(|own| own.header.tcp_flags));
+    let flags = exact.into_iter().map(TcpFlags::Only).chain(TcpFlags::NAMED.map(|(flags, _)| flags));
+    let mut sorts = Vec::from_iter(flags.map(|flags| Match { tcp_flags: Some(flags), ..rule }));
+    // Only ports tell a header's first fragments from its later ones.
+    if matches!(rule.protocol, Some(Protocol::Tcp | Protocol::Udp)) {
+        let has = |fragment| points.iter().any(|own| own.header.fragment == Some(fragment));
+        sorts.extend(has(Fragment::Later).then_some(Match { fragment: true, ..rule }));
+        sorts.extend(has(Fragment::First).then_some(Match { first_fragment: true, ..rule }));
+    }
+    sorts.retain(|&sort| sort != rule && sort.check().is_ok() && contains(rule, sort));
+    sorts
+}
+
+/// Widens each test as far as that harms nothing, so that the rule still fits when the flood moves to another port or length.
+fn simplified(traffic: &Traffic, caution: Caution, rule: Match) -> Match {
+    // Each has its widest choice first.
+    let steps: [fn(Match) -> Vec<Match>; 6] = [
+        |rule| vec![Match { destination_port: None, ..rule }],
+        |rule| vec![Match { first_fragment: false, ..rule }],
+        |rule| {
+            [0].iter()
+                .chain(LENGTH_GRID.iter().rev())
+                .map(|&end| Match { shorter_than: (end > 0).then_some(end), ..rule })
+                .collect()
+        },
+        |rule| LENGTH_GRID.map(|first| Match { longer_than: first.checked_sub(1), ..rule }).into(),
+        |rule| {
+            [None]
+                .into_iter()
+                .chain(TcpFlags::NAMED.map(|(own, _)| Some(own)))
+                .map(|tcp_flags| Match { tcp_flags, ..rule })
+                .collect()
+        },
+        |rule| vec![Match { source_port: rule.source_port.filter(|own| own.first == own.last), ..rule }],
+    ];
+    let is_harmless = |rule| caution.without_risk().obstacle(traffic, &[], rule).is_none();
+    steps.into_iter().fold(rule, |rule, step| {
+        step(rule).into_iter().find(|&wider| contains(wider, rule) && is_harmless(wider)).unwrap_or(rule)
+    })
+}

@@ -1,0 +1,270 @@
+//! A victim's headers as rates, and sums of them that f routers cannot raise.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use floodwatch_model::flowspec::Match;
+use floodwatch_model::header::{AttackHeaders, Header};
+use floodwatch_model::shape::Class;
+
+use crate::fields::Field;
+
+/// Traffic at one router is the victim's own while it is under this many times what it was.
+const ORDINARY_GROWTH: f64 = 3.0;
+/// Fewer samples may be alike by chance.
+pub(crate) const FEWEST_SAMPLES: f64 = 3.0;
+/// Rules that match less of a flood have not mitigated it.
+const ENOUGH_MATCHED: f64 = 0.9;
+/// A difference counts from this many standard deviations of the sampling.
+const SIGNIFICANCE: f64 = 2.0;
+/// A flood harms by its packets as well as by its bits. So each packet counts as this many bytes, and its own.
+const BYTES_FOR_A_PACKET: f64 = 200.0;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Point {
+    /// The place of its router's cell or guard.
+    pub group: usize,
+    pub header: Header,
+    /// Whether it is of a vector that detection has named.
+    pub is_named: bool,
+}
+
+/// Each list is sorted by group and router.
+pub struct Traffic {
+    /// By the groups' places.
+    pub(crate) liars: Vec<usize>,
+    pub(crate) is_ipv6: bool,
+    pub(crate) recent: Vec<Point>,
+    /// Those of `recent` that their own router's calm traffic does not explain.
+    pub(crate) risen: Vec<Point>,
+    /// Those of `risen` that the fixed rules leave.
+    pub(crate) flood: Vec<Point>,
+    /// The sure load of the others.
+    pub(crate) fixed_load: f64,
+    /// The sure count of `risen`.
+    pub(crate) flood_count: f64,
+    pub(crate) calm: Vec<Point>,
+    /// For each field, the calm traffic's values right beside which a rule may end.
+    pub(crate) common_values: [CommonValues; 3],
+}
+
+impl Traffic {
+    /// Rules are mined only for what the `fixed` ones do not match.
+    pub fn new(headers: &AttackHeaders, fixed: &[Match]) -> Self {
+        let (mut recent, mut calm) = (Vec::new(), Vec::new());
+        for (group, own) in headers.groups.values().enumerate() {
+            let points = |headers: &[Header], is_named| {
+                let sound = headers.iter().filter(|header| header.weight > 0.0 && header.weight.is_finite());
+                Vec::from_iter(sound.map(|&header| Point { group, header, is_named }))
+            };
+            recent.extend([points(&own.flood, true), points(&own.other, false)].concat());
+            calm.extend(points(&own.calm, false));
+        }
+        for points in [&mut recent, &mut calm] {
+            points.sort_by_key(Point::router);
+        }
+        let calm_at = |router| {
+            let first = calm.partition_point(|own| own.router() < router);
+            &calm[first..calm.partition_point(|own| own.router() <= router)]
+        };
+        let risen = recent.chunk_by(same_router).flat_map(|own| unexplained(own, calm_at(own[0].router())));
+        let risen = Vec::from_iter(risen);
+        let (covered, flood): (Vec<Point>, _) = risen.iter().partition(|own| own.is_matched_by(fixed));
+        let mut traffic = Self {
+            liars: headers.groups.values().map(|group| group.liars).collect(),
+            is_ipv6: recent.first().is_some_and(|own| own.header.destination.is_ipv6()),
+            recent,
+            risen,
+            flood,
+            fixed_load: 0.0,
+            flood_count: 0.0,
+            calm,
+            common_values: Default::default(),
+        };
+        (traffic.fixed_load, traffic.flood_count) =
+            (traffic.sure_load(&covered), traffic.sure_count(&traffic.risen));
+        traffic.common_values = Field::ALL.map(|field| traffic.common_values(field));
+        traffic
+    }
+
+    /// Whether some router that cannot be lying has sent samples.
+    pub fn is_heard(&self) -> bool {
+        self.sure_count(&self.recent) > 0.0
+    }
+
+    /// Whether the rule matches a part of the flood, whatever f routers say.
+    pub fn needs(&self, rule: Match) -> bool {
+        self.sure_count(self.risen.iter().filter(|own| own.is_matched_by(&[rule]))) >= FEWEST_SAMPLES
+    }
+
+    /// Whether a flood is seen, and these and the fixed rules match nine tenths of it.
+    pub fn is_covered_by(&self, rules: &[Match]) -> bool {
+        self.flood_count >= FEWEST_SAMPLES && self.unmatched_share(rules) <= 1.0 - ENOUGH_MATCHED
+    }
+
+    /// Whether over a tenth of the named vectors passes the rules, whatever f routers say. The victim's own traffic of
+    /// the same classes is taken to go on as it was.
+    pub fn falls_short(&self, rules: &[Match]) -> bool {
+        let class = |point: &Point| Class::of(&point.header.to_sample());
+        let named = BTreeSet::from_iter(self.recent.iter().filter(|own| own.is_named).map(class));
+        let calm = self.calm.iter().map(|own| (-1.0, named.contains(&class(own)), own));
+        let mut groups = BTreeMap::<usize, BTreeMap<_, (f64, f64)>>::new();
+        for (sign, is_named, point) in self.recent.iter().map(|own| (1.0, own.is_named, own)).chain(calm) {
+            let excess = match point.is_matched_by(rules) {
+                true => (ENOUGH_MATCHED - 1.0) * point.load(),
+                false => ENOUGH_MATCHED * f64::from(is_named) * point.load(),
+            };
+            let (sum, variance) = groups.entry(point.group).or_default().entry(point.router()).or_default();
+            (*sum, *variance) = (*sum + sign * excess, *variance + excess * excess);
+        }
+        let (mut excess, mut variance) = (0.0, 0.0);
+        for (group, routers) in groups {
+            let (liars, (mut sums, mut variances)) =
+                (self.liars[group], routers.into_values().unzip::<_, _, Vec<_>, Vec<_>>());
+            sums.sort_by(|a, b| b.total_cmp(a));
+            // Liars can claim a flood that passes, or hide one behind a flood that is matched.
+            excess += sums.iter().skip(liars).take(sums.len().saturating_sub(2 * liars).max(1)).sum::<f64>();
+            variance += smallest(&mut variances, liars).iter().sum::<f64>();
+        }
+        excess > SIGNIFICANCE * variance.sqrt()
+    }
+
+    pub(crate) fn most_liars(&self) -> usize {
+        self.liars.iter().copied().max().unwrap_or(0)
+    }
+
+    /// The sum of `value` at each router, without the f largest of each group. The points must be in their lists' order.
+    pub(crate) fn sure<'a>(
+        &self,
+        points: impl IntoIterator<Item = &'a Point>,
+        value: impl Fn(&Point) -> f64,
+    ) -> Vec<f64> {
+        let (mut sums, mut group_start, mut points) = (Vec::new(), 0, points.into_iter().peekable());
+        while let Some(first) = points.next() {
+            let others = std::iter::from_fn(|| points.next_if(|own| same_router(own, first)));
+            sums.push(value(first) + others.map(&value).sum::<f64>());
+            if points.peek().is_none_or(|next| !same_group(next, first)) {
+                group_start += smallest(&mut sums[group_start..], self.liars[first.group]).len();
+                sums.truncate(group_start);
+            }
+        }
+        sums
+    }
+
+    pub(crate) fn sure_load<'a>(&self, points: impl IntoIterator<Item = &'a Point>) -> f64 {
+        self.sure(points, Point::load).iter().sum()
+    }
+
+    pub(crate) fn sure_count<'a>(&self, points: impl IntoIterator<Item = &'a Point>) -> f64 {
+        self.sure(points, |_| 1.0).iter().sum()
+    }
+
+    /// Each part is trimmed by itself, so what only liars show is in neither.
+    pub(crate) fn unmatched_share(&self, rules: &[Match]) -> f64 {
+        let (matched, unmatched): (Vec<_>, Vec<_>) =
+            self.flood.iter().partition(|own| own.is_matched_by(rules));
+        let (matched, unmatched) = (self.fixed_load + self.sure_load(matched), self.sure_load(unmatched));
+        if unmatched > 0.0 { unmatched / (matched + unmatched) } else { 0.0 }
+    }
+
+    /// By how much chance may raise such a share of the flood's samples.
+    pub(crate) fn noise_of(&self, share: f64) -> f64 {
+        SIGNIFICANCE * (share / self.flood_count.max(1.0)).sqrt()
+    }
+
+    fn common_values(&self, field: Field) -> CommonValues {
+        let (sure, others): (Vec<_>, Vec<_>) = recurring(&self.calm, field)
+            .partition(|(_, own)| self.sure_count(own.iter().copied()) >= FEWEST_SAMPLES);
+        let pps = |(_, points): &(u16, Vec<&Point>)| points.iter().map(|own| own.pps()).sum::<f64>();
+        let doubtful = others.into_iter().max_by(|a, b| pps(a).total_cmp(&pps(b))).map(|(value, _)| value);
+        CommonValues { sure: sure.into_iter().map(|(value, _)| value).collect(), doubtful }
+    }
+}
+
+impl Point {
+    fn router(&self) -> (usize, u32) {
+        (self.group, self.header.vantage.0)
+    }
+
+    pub fn pps(&self) -> f64 {
+        self.header.weight.into()
+    }
+
+    pub fn load(&self) -> f64 {
+        self.pps() * (f64::from(self.header.length) + BYTES_FOR_A_PACKET)
+    }
+
+    pub fn is_matched_by(&self, rules: &[Match]) -> bool {
+        rules.iter().any(|&rule| self.header.passes(rule) == Some(true))
+    }
+}
+
+pub(crate) fn same_router(one: &Point, other: &Point) -> bool {
+    one.router() == other.router()
+}
+
+pub(crate) fn same_group(one: &Point, other: &Point) -> bool {
+    one.group == other.group
+}
+
+/// A packet is explained if its class has not risen at one of its ports. With ports that do not recur, it is enough that
+/// the class has not risen. Without this, a liar that echoed one honest router's own traffic would make a flood of it.
+fn unexplained(recent: &[Point], calm: &[Point]) -> Vec<Point> {
+    #[derive(Default)]
+    struct Service {
+        room_pps: f64,
+        recent_samples: usize,
+    }
+    let keys = |Point { header, .. }: &Point| {
+        let class = Class::of(&header.to_sample());
+        [
+            (class, None, None),
+            (class, Some(header.source_port), None),
+            (class, None, Some(header.destination_port)),
+        ]
+    };
+    let mut services = HashMap::<_, Service>::new();
+    for (points, factor, samples) in [(calm, ORDINARY_GROWTH, 0), (recent, -1.0, 1)] {
+        for (point, key) in points.iter().flat_map(|point| keys(point).map(|key| (point, key))) {
+            let service = services.entry(key).or_default();
+            service.room_pps += factor * point.pps();
+            service.recent_samples += samples;
+        }
+    }
+    let has_risen = |point: &&Point| {
+        let [class, ports @ ..] = keys(point).map(|key| &services[&key]);
+        ports.iter().all(|own| own.room_pps < 0.0)
+            && (class.room_pps < 0.0 || ports.iter().any(|own| own.recent_samples > 1))
+    };
+    recent.iter().filter(has_risen).copied().collect()
+}
+
+/// The values of one field that the calm traffic has often.
+#[derive(Default)]
+pub(crate) struct CommonValues {
+    /// Those that recur without f routers.
+    pub sure: Vec<u16>,
+    /// The heaviest other that recurs, for a service that enters by one router. With more values of their own, liars could
+    /// fit rules into the gaps between honest samples.
+    pub doubtful: Option<u16>,
+}
+
+/// Each value that several points have, with those points in their order.
+pub(crate) fn recurring<'a>(
+    points: impl IntoIterator<Item = &'a Point>,
+    field: Field,
+) -> impl Iterator<Item = (u16, Vec<&'a Point>)> {
+    let mut valued =
+        Vec::from_iter(points.into_iter().filter_map(|own| Some((field.value(&own.header)?, own))));
+    valued.sort_by_key(|&(value, _)| value);
+    let alike = valued.chunk_by(|a, b| a.0 == b.0).filter(|own| own.len() as f64 >= FEWEST_SAMPLES);
+    Vec::from_iter(alike.map(|own| (own[0].0, own.iter().map(|&(_, point)| point).collect()))).into_iter()
+}
+
+/// Moves all but the `largest` values to the front, and returns them.
+pub(crate) fn smallest(values: &mut [f64], largest: usize) -> &[f64] {
+    let kept = values.len().saturating_sub(largest);
+    if kept < values.len() {
+        values.select_nth_unstable_by(kept, f64::total_cmp);
+    }
+    &values[..kept]
+}
