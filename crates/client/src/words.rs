@@ -23,6 +23,10 @@ pub fn size(pps: u64, bps: u64) -> String {
     }
 }
 
+pub fn bit_rate(bps: u64) -> String {
+    format!("{}bit/s", scaled(bps))
+}
+
 /// The reported size, with the sure one beside it if that is a quarter lower or more.
 pub fn both_sizes(Size { sure, reported }: Size) -> String {
     let differs = sure.bps < reported.bps && sure.bps <= reported.bps / 4 * 3;

@@ -62,6 +62,14 @@ interface Sizes {
   entrances: Entrance[];
 }
 
+interface Effect {
+  from_ms: number;
+  step_ms: number;
+  offered_bps: (number | null)[];
+  discarded_bps: (number | null)[];
+  leaking: { vantage: number; router: string | null; bps: number; note: string | null }[];
+}
+
 interface AttackProfile {
   samples: number;
   sources: { prefix: string; share: number }[];

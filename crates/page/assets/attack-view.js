@@ -4,6 +4,7 @@ import { regionLinks, sizeNow, upTo } from "./attack-list.js";
 import { now } from "./clock.js";
 import { Refusal } from "./cluster.js";
 import { byId, el, table } from "./dom.js";
+import { EffectSection } from "./effect.js";
 import { diversionTable } from "./mitigation-view.js";
 import { extent, newestReports } from "./mitigation.js";
 import { orderButton } from "./order.js";
@@ -29,6 +30,7 @@ export class AttackView {
   /** @type {Sizes | undefined} */
   #sizes;
   #profile = new ProfileSection();
+  #effect = new EffectSection();
   #error = "";
   #poll = new Poll();
   #floor;
@@ -72,7 +74,7 @@ export class AttackView {
     const keepIfFuller = (sizes) => (this.#sizes = !this.#sizes || known(sizes) >= known(this.#sizes) ? sizes : this.#sizes);
     // No poll waits for a server that is out of reach.
     if (!this.#error) cluster.getEach(`/v1/attacks/${id}/sizes`, SERVERS_FOR_SIZES, keepIfFuller);
-    if (!this.#error && this.#attack?.victim) this.#profile.poll(cluster, this.#attack);
+    if (!this.#error && this.#attack?.victim) for (const { evidence } of [this.#effect, this.#profile]) evidence.poll(cluster, this.#attack);
     await this.#poll.rest(this.#error ? undefined : 1);
   }
 
@@ -122,7 +124,8 @@ export class AttackView {
       el("div", {}, Boolean(this.#elsewhere?.length) && el("p", { class: "quiet" }, `The charts and entrances are those of ${attack.region} alone.`)),
       el("div", { class: "pair" }, ...this.#charts(attack, done)),
       el("section", { id: "mitigation-now" }, mitigation && el("h3", {}, "Mitigation now"), mitigation),
-      // Its height changes by itself, so it comes after the buttons that release a route.
+      // Their heights change by themselves, so they come after the buttons that release a route.
+      this.#effect.draw(attack, this.#isLive),
       this.#profile.draw(attack, this.#isLive),
       el(
         "div",
@@ -203,16 +206,17 @@ export class AttackView {
   #charts(attack, { diversions, past }) {
     const sizes = this.#sizes;
     if (!attack.victim || !sizes) return [];
-    if (!sizes.pps.length) {
+    // The calm that it took to end the attack is no part of it.
+    const steps = Math.ceil(((attack.ended_ms ?? Infinity) - sizes.from_ms) / sizes.step_ms) + 1;
+    const [bps, pps] = sizes.pps.length ? [sizes.reported_bps, sizes.reported_pps].map((values) => ({ ...sizes, values: values.slice(0, steps) })) : [];
+    const bits = this.#effect.chart((bps?.values.length ?? 0) * (bps?.step_ms ?? 0)) ?? bps;
+    if (!bits) {
       const why = attack.ended_ms === null ? "The chart starts in a moment." : "No server in reach holds this attack's chart. Its times and peak are kept for good.";
       return [el("p", { class: "quiet" }, why)];
     }
-    // The calm that it took to end the attack is no part of it.
-    const steps = Math.ceil(((attack.ended_ms ?? Infinity) - sizes.from_ms) / sizes.step_ms) + 1;
-    const shown = { ...sizes, pps: sizes.reported_pps.slice(0, steps), bps: sizes.reported_bps.slice(0, steps) };
     const marks = [...diversions, ...past].flatMap(({ since_ms }) => since_ms ?? []);
     const width = chartWidth(byId("view-body"));
-    return /** @type {const} */ (["bps", "pps"]).map((key) => sizeChart(shown, key, marks, width));
+    return [sizeChart(bits, "bps", marks, width), pps && sizeChart(pps, "pps", marks, width)];
   }
 
   /** @param {Attack} attack */

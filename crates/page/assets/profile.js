@@ -1,38 +1,17 @@
 // What a flood is made of.
 
-import { now } from "./clock.js";
 import { el } from "./dom.js";
+import { Evidence } from "./evidence.js";
 import * as words from "./words.js";
 
 const ROWS = 6;
-const ENDED_PAUSE_MS = 10_000;
 /** @type {Record<number, string>} */
 const PROTOCOLS = { 1: "ICMP", 6: "TCP", 17: "UDP", 47: "GRE", 58: "ICMPv6" };
 
-/** @param {number} share */
-const percent = (share) => `${(100 * share).toFixed(share > 0 && share < 0.095 ? 1 : 0)}%`;
-
 export class ProfileSection {
-  /** @type {AttackProfile | undefined} */
-  #profile;
-  #isAsking = false;
-  #askAt = 0;
-  #hasFailed = false;
+  /** @type {Evidence<AttackProfile>} */
+  evidence = new Evidence("profile", ({ samples }) => !samples);
   #hasDownloadFailed = false;
-
-  /**
-   * Nothing else on the page waits for it.
-   * @param {import("./cluster.js").Cluster} cluster
-   * @param {Attack} attack
-   */
-  async poll(cluster, { id, ended_ms }) {
-    if (this.#isAsking || now().mono < this.#askAt) return;
-    this.#isAsking = true;
-    /** @type {AttackProfile | undefined} */
-    const profile = await cluster.get(`/v1/attacks/${encodeURIComponent(id)}/profile`);
-    [this.#profile, this.#hasFailed, this.#isAsking] = [profile ?? this.#profile, !profile, false];
-    this.#askAt = ended_ms !== null && profile?.samples ? now().mono + ENDED_PAUSE_MS : 0;
-  }
 
   /**
    * @param {import("./cluster.js").Cluster} cluster
@@ -49,17 +28,17 @@ export class ProfileSection {
    * @param {boolean} isLive
    */
   draw({ victim, ended_ms }, isLive) {
-    const profile = this.#profile;
+    const { answer: profile, hasFailed } = this.evidence;
     /** @param {...import("./dom.js").Child} parts */
     const section = (...parts) => el("section", { id: "profile" }, parts.length > 0 && el("h3", {}, "What it is made of"), ...parts);
     /** @param {string} text */
     const remark = (text) => section(el("p", { class: "quiet" }, text));
     if (!victim) return section();
-    if (!profile) return this.#hasFailed ? remark("No server says just now. Trying again.") : section();
+    if (!profile) return hasFailed ? remark("No server says just now. Trying again.") : section();
     if (!profile.samples) return remark(ended_ms === null ? "No sample has come yet." : "No server holds a sample of this attack.");
-    const isCurrent = ended_ms !== null || (isLive && !this.#hasFailed);
+    const isCurrent = ended_ms !== null || (isLive && !hasFailed);
     /** @param {string} name @param {number | null} share */
-    const fact = (name, share) => el("div", { "data-key": name }, el("dt", {}, name), el("dd", {}, !isCurrent ? "?" : share === null ? "Not known" : percent(share)));
+    const fact = (name, share) => el("div", { "data-key": name }, el("dt", {}, name), el("dd", {}, !isCurrent ? "?" : share === null ? "Not known" : words.percent(share)));
     return section(
       el(
         "p",
@@ -96,6 +75,6 @@ function lists(profile) {
  * @param {(row: Row) => string} name
  */
 function list(title, rows, name) {
-  const items = rows.slice(0, ROWS).map((row) => el("li", {}, el("span", {}, name(row)), el("meter", { value: row.share, "aria-hidden": "true" }), el("span", {}, percent(row.share))));
+  const items = rows.slice(0, ROWS).map((row) => el("li", {}, el("span", {}, name(row)), el("meter", { value: row.share, "aria-hidden": "true" }), el("span", {}, words.percent(row.share))));
   return items.length > 0 && el("div", { "data-key": title }, el("h4", {}, title), el("ul", {}, ...items));
 }

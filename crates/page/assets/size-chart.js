@@ -25,13 +25,13 @@ document.addEventListener("keydown", (event) => {
 });
 
 /**
- * @param {Pick<Sizes, "from_ms" | "step_ms" | "pps" | "bps">} sizes
+ * @param {{from_ms: number, step_ms: number, values: (number | null)[], dropped?: (number | null)[]}} sizes `dropped` is a part of `values`
  * @param {"bps" | "pps"} key
  * @param {number[]} marks when routes and rules were sent
  * @param {number} width in pixels, so that its text is never scaled
  */
 export function sizeChart(sizes, key, marks, width) {
-  const { from_ms, step_ms, [key]: values } = sizes;
+  const { from_ms, step_ms, values, dropped } = sizes;
   const [title, unit] = key === "bps" ? ["Bits a second", "bit/s"] : ["Packets a second", "pps"];
   const span = values.length * step_ms;
   const highest = Math.max(1, ...values.map((value) => value ?? 0));
@@ -41,11 +41,15 @@ export function sizeChart(sizes, key, marks, width) {
   const x = (at) => Math.round(10 * (LEFT + ((at - from_ms) / span) * (width - LEFT - RIGHT))) / 10;
   /** @param {number} value */
   const y = (value) => Math.round(10 * (TOP + (1 - value / ceiling) * (HEIGHT - TOP - BOTTOM))) / 10;
-  const steps = values.flatMap((value, k) => (value === null ? [] : { value, k, at: from_ms + k * step_ms }));
-  const outline = steps.map(({ value, k, at }) => {
-    const [starts, ends] = [(values[k - 1] ?? null) === null, (values[k + 1] ?? null) === null];
-    return `${starts ? `M${x(at)} ${y(0)}` : ""}V${y(value)}H${x(at + step_ms)}${ends ? `V${y(0)}` : ""}`;
-  });
+  /** @param {(number | null)[]} all */
+  const known = (all) => all.flatMap((value, k) => (value === null ? [] : { value, k, at: from_ms + k * step_ms }));
+  /** @param {(number | null)[]} all */
+  const outline = (all) =>
+    known(all).map(({ value, k, at }) => {
+      const [starts, ends] = [(all[k - 1] ?? null) === null, (all[k + 1] ?? null) === null];
+      return `${starts ? `M${x(at)} ${y(0)}` : ""}V${y(value)}H${x(at + step_ms)}${ends ? `V${y(0)}` : ""}`;
+    });
+  const steps = known(values);
   const grid = [0, ceiling / 2, ceiling].flatMap((value) => [
     el("line", { x1: LEFT, x2: width - RIGHT, y1: y(value), y2: y(value) }),
     el("text", { x: LEFT - 6, y: y(value) + 4 }, words.rate(value, "").trim()),
@@ -58,21 +62,32 @@ export function sizeChart(sizes, key, marks, width) {
     times.push(el("text", { class: "time", x: x(at), y: HEIGHT - 4 }, label));
   }
   const sent = [...new Set(marks.filter((at) => at >= from_ms && at <= from_ms + span).map(x))];
-  const readouts = steps.map(({ value, at }) => {
+  const readouts = steps.map(({ value, k, at }) => {
     const box = { x: x(at), y: 0, width: x(at + step_ms) - x(at), height: y(0) };
-    return el("rect", { ...box, "data-at": at, class: at === chosen ? "chosen" : "" }, el("title", {}, `${words.date(at)}: ${words.rate(value, unit)}`));
+    const part = dropped?.[k] ?? null;
+    const text = `${words.date(at)}: ${words.rate(value, unit)}${part === null ? "" : `, of which ${words.rate(part, unit)} dropped`}`;
+    return el("rect", { ...box, "data-at": at, class: at === chosen ? "chosen" : "" }, el("title", {}, text));
   });
   const told = el("span", { "aria-live": "polite" }, readouts[steps.findIndex(({ at }) => at === chosen)]?.textContent);
   return el(
     "figure",
     { class: "sizes" },
-    el("figcaption", {}, el("span", {}, title), told, sent.length > 0 && el("span", { class: "mark" }, "┊ mitigation sent")),
+    el(
+      "figcaption",
+      {},
+      el("span", {}, title),
+      told,
+      dropped && el("span", { class: "value" }, "━ offered"),
+      dropped && el("span", { class: "dropped" }, "■ dropped"),
+      sent.length > 0 && el("span", { class: "mark" }, "┊ mitigation sent"),
+    ),
     el(
       "svg",
       { viewBox: `0 0 ${width} ${HEIGHT}`, role: "img", tabindex: 0, "aria-label": `${title}, up to ${words.rate(highest, unit)}` },
       ...grid,
       ...times,
-      el("path", { class: "value", d: outline.join("") }),
+      el("path", { class: "dropped", d: outline(dropped ?? []).join("") }),
+      el("path", { class: "value", d: outline(values).join("") }),
       el("path", { class: "mark", d: sent.map((at) => `M${at} ${TOP}V${y(0)}`).join("") }),
       ...readouts,
     ),

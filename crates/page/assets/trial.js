@@ -45,9 +45,10 @@ function showTrial({ listen, exporters, ignored_datagrams: ignored, traffic }) {
 /** @param {Trial["traffic"]} traffic */
 function charts({ from_ms, step_ms, pps, bps }) {
   const before = Array(Math.max(0, LEAST_STEPS - pps.length)).fill(null);
-  const padded = { from_ms: from_ms - before.length * step_ms, step_ms, pps: [...before, ...pps], bps: [...before, ...bps] };
+  /** @param {(number | null)[]} values */
+  const padded = (values) => ({ from_ms: from_ms - before.length * step_ms, step_ms, values: [...before, ...values] });
   const width = chartWidth(byId("trial-body"));
-  return /** @type {const} */ (["bps", "pps"]).map((key) => sizeChart(padded, key, [], width));
+  return [sizeChart(padded(bps), "bps", [], width), sizeChart(padded(pps), "pps", [], width)];
 }
 
 /** @param {TrialExporter} exporter */

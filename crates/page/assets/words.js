@@ -42,6 +42,9 @@ export function rate(rate, unit) {
   return `${Number((rate / 1000 ** power).toPrecision(3))} ${["", "k", "M", "G", "T"][power]}${unit}`;
 }
 
+/** @param {number} share */
+export const percent = (share) => `${(100 * share).toFixed(share > 0 && share < 0.095 ? 1 : 0)}%`;
+
 /**
  * @param {string[]} items
  * @param {number} most

@@ -21,6 +21,8 @@ pub fn asset(path: &str) -> Option<Asset> {
         "/clock.js" => (SCRIPT, include_str!("../assets/clock.js")),
         "/cluster.js" => (SCRIPT, include_str!("../assets/cluster.js")),
         "/dom.js" => (SCRIPT, include_str!("../assets/dom.js")),
+        "/effect.js" => (SCRIPT, include_str!("../assets/effect.js")),
+        "/evidence.js" => (SCRIPT, include_str!("../assets/evidence.js")),
         "/header.js" => (SCRIPT, include_str!("../assets/header.js")),
         "/losses.js" => (SCRIPT, include_str!("../assets/losses.js")),
         "/main.js" => (SCRIPT, include_str!("../assets/main.js")),

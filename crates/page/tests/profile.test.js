@@ -1,4 +1,4 @@
-// An attack's profile, on the page and in the commands, from a real deployment. The tests follow each other.
+// An attack's profile and the effect of its rules, on the page and in the commands, from a real deployment. The tests follow each other.
 
 import assert from "node:assert/strict";
 import { appendFileSync, copyFileSync, readFileSync, readdirSync, writeFileSync } from "node:fs";
@@ -59,6 +59,26 @@ test("an attack shows what it is made of, what its rules match, and what routers
   await page.setViewportSize({ width: 1280, height: 720 });
 });
 
+test("its chart shows what is offered and dropped, and the router that leaks is named", limit, async () => {
+  const leak = { ...flood, routers: flood.routers.slice(2), isDiscarded: false };
+  flood.routers = flood.routers.slice(0, 2);
+  site.floods.add(leak);
+  await page.locator("#effect tr", { hasText: /edge3\.ams[\d.]+ Gbit\/s$/ }).waitFor();
+  await page.locator("#effect .advisory", { hasText: "1 router still delivers" }).waitFor();
+  await shows("Dropped", /Gbit\/s \(6\d%\)/);
+  await page.locator(".sizes rect title", { hasText: /: [45].* Gbit\/s, of which [23].* Gbit\/s dropped/ }).first().waitFor({ state: "attached" });
+  assert.ok(await page.locator(".sizes path.dropped").first().evaluate((path) => path.getBBox().height > 50));
+  await page.setViewportSize({ width: 360, height: 700 });
+  await page.waitForFunction(() => [...document.querySelectorAll("#view figure svg")].every((chart) => chart.viewBox.baseVal.width < 360));
+  await assertFitsAPhone(page);
+  await page.setViewportSize({ width: 1280, height: 720 });
+  assert.match(floodwatch(`attacks ${id}`), /^LEAKING .*\nedge3\.ams +3 +[\d.]+ Gbit\/s\n\n.*\n\S+ +announced +flowspec 10\.0\.0\.77\/32 \(discard udp/m);
+  assert.equal(JSON.parse(floodwatch(`attacks ${id} --effect --json`)).leaking[0].vantage, 3);
+  flood.routers = site.routers.slice(0, 3);
+  site.floods.delete(leak);
+  await page.locator("#effect .advisory").waitFor({ state: "detached" });
+});
+
 test("Wireshark reads its samples", limit, async () => {
   const [download] = await Promise.all([page.waitForEvent("download"), page.getByRole("button", { name: "Download the pcap" }).click()]);
   assert.equal(download.suggestedFilename(), `${id}.pcap`);
@@ -94,6 +114,8 @@ test("the profile outlasts the attack, its collector and a server's files, until
   while (!(await page.goto(`${site.direct}#/attack/${id}`).catch(() => undefined))?.ok()) await sleep(200);
   await shows("Source ASNs", "AS64502100%");
   await shows("Matched by rules", "100%");
+  await shows("Offered", /on average[\d.]+ Gbit/);
+  await page.locator(".sizes figcaption", { hasText: "dropped" }).waitFor();
   const path = join(site.dir, "site/cluster.toml");
   writeFileSync(path, readFileSync(path, "utf8").replace("days = 90", "days = 0"));
   apply();

@@ -14,7 +14,7 @@ use floodwatch_model::time::UnixMs;
 use futures_util::future::join_all;
 use serde_json::Value;
 
-use super::{ClusterArgs, csv, profile, times, write_json_line};
+use super::{ClusterArgs, csv, effect, profile, times, write_json_line};
 use crate::table::{self, Names};
 use crate::{Client, clock, words};
 
@@ -24,12 +24,15 @@ const DEFAULT_LIMIT: usize = 100;
 #[derive(clap::Args)]
 #[group(id = "attacks")]
 pub struct Args {
-    /// Only this attack, with its entrances and what it is made of
+    /// Only this attack, with its entrances, what mitigation has achieved, and what it is made of
     #[arg(conflicts_with_all = ["all", "limit", "before", "search"])]
     id: Option<AttackId>,
     /// Print only what that attack is made of
     #[arg(long, requires = "id", conflicts_with = "csv")]
     profile: bool,
+    /// Print only what routers were offered and dropped of that attack, and all that was done about it
+    #[arg(long, requires = "id", conflicts_with_all = ["csv", "profile"])]
+    effect: bool,
     /// Also write that attack's sampled headers to this file
     #[arg(long, value_name = "FILE", requires = "id")]
     pcap: Option<PathBuf>,
@@ -80,6 +83,7 @@ pub(super) struct Search {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let (client, mut out) = (args.cluster.client()?, BufWriter::new(io::stdout()));
     let profile_path = |id: &AttackId| format!("/v1/attacks/{id}/profile");
+    let effect_path = |id: &AttackId| format!("/v1/attacks/{id}/effect");
     if let Some((id, file)) = args.id.as_ref().zip(args.pcap.as_ref()) {
         let pcap = client.download(&format!("/v1/attacks/{id}/samples.pcap")).await?;
         std::fs::write(file, pcap).with_context(|| format!("cannot write {}", file.display()))?;
@@ -88,6 +92,15 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         match args.json {
             true => write_json_line(&mut out, &client.fetch::<Value>(&path).await?)?,
             false => write!(out, "{}", profile::in_words(&client.fetch(&path).await?))?,
+        }
+        return Ok(out.flush()?);
+    }
+    if let Some(id) = args.id.as_ref().filter(|_| args.effect) {
+        if args.json {
+            write_json_line(&mut out, &client.fetch::<Value>(&effect_path(id)).await?)?;
+        } else {
+            let is_open = client.fetch::<Attack>(&format!("/v1/attacks/{id}")).await?.ended_ms.is_none();
+            write!(out, "{}", effect::in_words(&client.fetch(&effect_path(id)).await?, is_open, usize::MAX))?;
         }
         return Ok(out.flush()?);
     }
@@ -135,7 +148,16 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if let (Some(_), [attack]) = (&args.id, &attacks[..]) {
         write!(out, "\n{}", details(attack, &names))?;
         if attack.victim.is_some() {
-            match client.fetch(&profile_path(&attack.id)).await {
+            let (paths, is_open) =
+                ([effect_path(&attack.id), profile_path(&attack.id)], attack.ended_ms.is_none());
+            let (done, made_of) = tokio::join!(client.fetch(&paths[0]), client.fetch(&paths[1]));
+            match done {
+                Ok(own) => {
+                    write!(out, "\n{}", effect::in_words(&own, is_open, effect::CHANGES_WITH_AN_ATTACK))?
+                }
+                Err(why) => eprintln!("warning: the effect of mitigation cannot be read: {why}"),
+            }
+            match made_of {
                 Ok(own) => write!(out, "\n{}", profile::in_words(&own))?,
                 Err(why) => eprintln!("warning: the attack's profile cannot be read: {why}"),
             }

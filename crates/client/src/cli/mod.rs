@@ -8,6 +8,7 @@ mod cluster;
 mod configuration;
 mod csv;
 mod diversions;
+mod effect;
 mod history;
 mod losses;
 mod maintenance;

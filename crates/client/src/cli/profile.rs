@@ -42,7 +42,7 @@ fn largest<T>(rows: &[T], row: impl Fn(&T) -> (String, f64)) -> String {
     floodwatch_model::names::list(shown.map(|(name, share)| format!("{name} ({})", percent(share))))
 }
 
-fn percent(share: f64) -> String {
+pub(super) fn percent(share: f64) -> String {
     format!("{:.*}%", usize::from(share > 0.0 && share < 0.095), 100.0 * share)
 }
 
