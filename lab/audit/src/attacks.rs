@@ -9,7 +9,7 @@ use floodwatch_model::time::LEASE;
 use floodwatch_synth::fits;
 use ipnet::IpNet;
 
-use crate::report::Promise::{self, Described, NoFalseAlarm, NoFalseClear, Progress};
+use crate::report::Promise::{self, Deadline, Described, NoFalseAlarm, NoFalseClear, Progress};
 use crate::time::{Span, UnixUs, stretched};
 use crate::truth::{RECOVERY, Truth, Victim, spans_of};
 
@@ -62,9 +62,14 @@ pub fn review(attacks: &[Attack], truth: &Truth) -> Review {
         let mut flaw =
             |promise, what: &str| review.flaws.push(Flaw { promise, attack: place, what: what.into() });
         let Some(&cause) = causes.first() else {
-            let is_stale =
-                fitting.iter().any(|&k| victims[k].span.extended(RECOVERY * 10).contains(attack.shown));
-            flaw(NoFalseAlarm, if is_stale { "began after its flood" } else { "had no flood" });
+            let of_any = |holds: &dyn Fn(&Victim) -> bool| fitting.iter().any(|&k| holds(&victims[k]));
+            if of_any(&|victim| is_only_late(victim, attack, truth)) {
+                flaw(Deadline, "was recorded after its flood");
+            } else if of_any(&|victim| victim.span.extended(RECOVERY * 10).contains(attack.shown)) {
+                flaw(NoFalseAlarm, "began after its flood");
+            } else {
+                flaw(NoFalseAlarm, "had no flood");
+            }
             continue;
         };
         let fitting: Vec<_> = fitting.iter().map(|&k| &victims[k]).collect();
@@ -101,6 +106,17 @@ fn explains(victim: &Victim, attack: &Attack, truth: &Truth) -> bool {
     let was_never_open = attack.ended == Some(attack.shown);
     let faults = truth.faulty.iter().filter(|_| was_never_open).map(|fault| fault.extended(RECOVERY));
     lasting.contains(shown) || is_dated && stretched(lasting, truth.excuses().chain(faults)).contains(shown)
+}
+
+/// Whether an attack that `explains` refuses is still true. Either the traffic or an outage's end came late, or it
+/// has the flood's date and was never open, so that nobody can have acted on it.
+fn is_only_late(victim: &Victim, attack: &Attack, truth: &Truth) -> bool {
+    let sent = Victim { span: victim.span.extended(truth.traffic_lag), ..victim.clone() };
+    let on_time = attack.shown - truth.fault_lag - truth.traffic_lag;
+    let is_dated = Span { start: sent.span.start - LEASE, ..sent.span }.contains(attack.began);
+    explains(&sent, attack, truth)
+        || is_dated && victim.span.start <= attack.shown && attack.ended == Some(attack.shown)
+        || is_dated && explains(victim, &Attack { shown: on_time, ..attack.clone() }, truth)
 }
 
 /// One flood may run into the next, and silence ends nothing.

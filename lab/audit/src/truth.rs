@@ -76,6 +76,10 @@ pub struct Truth {
     pub vantage_skew: Duration,
     /// How far apart two readers' clocks may be. Zero on one machine.
     pub reader_skew: Duration,
+    /// The longest that traffic was sent after its time, and that a fault began or ended after its time. What the
+    /// cluster was really given is no wrong answer, so the safety checks allow for these. The deadlines do not.
+    pub traffic_lag: Duration,
+    pub fault_lag: Duration,
     /// How long a reader may lack a status unblamed. A server without a quorum may be the first to pass
     /// on a verdict, and the reader then waits for its other server. Only a very short run needs this.
     pub handover: Duration,

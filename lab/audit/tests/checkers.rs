@@ -315,6 +315,28 @@ fn an_attack_may_be_recorded_late_only_after_an_outage_and_dated_to_its_flood() 
 }
 
 #[test]
+fn what_the_drill_itself_did_late_breaks_deadlines_and_is_no_wrong_answer() {
+    let late_alarm = |promises, began_ms: u64, lag_s| {
+        breaks(promises, |run| {
+            *run = Run::showing(&[(12_080, Ruling::Attack), (14_200, Ruling::Clear)]);
+            run.rewrite(2, |alarm| alarm.began[0].began_ms = UnixMs(T0 + began_ms));
+            run.truth.floods[0].expect = Expect::Eventually;
+            run.truth.outages.push(span(1_000, 6_000));
+            run.truth.fault_lag = Duration::from_secs(lag_s);
+        });
+    };
+    late_alarm(&[Deadline, Progress], ONSET, 6);
+    late_alarm(&[NoFalseAlarm, Progress], ONSET, 1);
+    late_alarm(&[NoFalseAlarm, Progress], 12_000, 6);
+    for (lag_ms, promises) in [(1_000, &[][..]), (500, &[NoFalseClear])] {
+        breaks(promises, |run| {
+            run.truth.blind.push((region(), span(10_000, 12_000)));
+            run.truth.fault_lag = Duration::from_millis(lag_ms);
+        });
+    }
+}
+
+#[test]
 fn verdicts_must_tell_one_story_of_each_attack() {
     breaks(&[Records], |run| run.rewrite(3, |clear| clear.ended.push(end(2, 2, 7_000))));
     breaks(&[Records], |run| run.rewrite(3, |clear| clear.ended[0].peak_pps = 499));

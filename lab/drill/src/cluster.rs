@@ -73,6 +73,10 @@ pub struct Cluster {
     collectors_plan: Plan,
     /// The earliest that t0 may be.
     warm: UnixUs,
+    /// Until when the plans have been carried out.
+    played_until: UnixUs,
+    /// The longest that a fault has begun or ended after its time.
+    pub fault_lag: Duration,
     _ports: Vec<Ports>,
     _folder: File,
 }
@@ -122,6 +126,8 @@ impl Cluster {
                 None => vantages::start(&Shared::at(dir), 0..scenario.fleet.vantages, per_process, FOR_EVER)?,
             },
             warm: clock::now() + Duration::from_secs_f64(carrier.map_or(0.0, |it| it.table.warm_up_s)),
+            played_until: UnixUs(0),
+            fault_lag: Duration::ZERO,
             collectors_plan: Plan::default(),
             client: stage.client()?,
             admin_file: stage.deployment.dir().join("admin.toml"),
@@ -203,12 +209,16 @@ impl Cluster {
             self.collectors
                 .iter_mut()
                 .try_for_each(|collector| collector.follow(&self.collectors_plan, now))?;
+            let faults = plan.faults.iter().chain(&self.collectors_plan.faults);
+            let edges = faults.flat_map(|fault| [fault.span.start, fault.span.end]);
+            let before = std::mem::replace(&mut self.played_until, now);
+            if let Some(first) = edges.clone().filter(|&edge| before < edge && edge <= now).min() {
+                self.fault_lag = self.fault_lag.max(clock::now().since(first));
+            }
             children::have_finished(&mut self.vantages)?;
             if now >= end {
                 return Ok(());
             }
-            let faults = plan.faults.iter().chain(&self.collectors_plan.faults);
-            let edges = faults.flat_map(|fault| [fault.span.start, fault.span.end]);
             clock::sleep_until(edges.filter(|&edge| edge > now).fold(end.min(now + WATCH), UnixUs::min))
                 .await;
         }

@@ -12,6 +12,7 @@ use crate::children::{self, Child};
 use crate::cluster::{Cluster, until_interrupted};
 use crate::daemon::Daemon;
 use crate::options::{Shared, seconds};
+use crate::records::{Part, RecordFile};
 use crate::summary::{Conditions, Summary};
 use crate::usage::Usage;
 use crate::{clock, junk, prepare, readers, records, vantages};
@@ -91,6 +92,7 @@ async fn play(cluster: &mut Cluster, dir: &Path, scenario: &Scenario, options: &
     while !children::have_finished(&mut parts)? || records::find(&shared.records())?.len() < expected {
         cluster.play_until(clock::now() + WAIT).await?;
     }
+    RecordFile { t0, part: Part::FaultLag(cluster.fault_lag) }.write(&shared.records(), "faults")?;
     let mut summary = Summary::judge(&cluster.stage, &[shared.records()], &Conditions::default())?;
     summary.servers = after.into_iter().zip(before).map(|(after, before)| after.since(before)).collect();
     summary.collectors = summary.servers.split_off(fleet.servers);

@@ -1,6 +1,7 @@
 //! What each part leaves for the judge: one file in `records/`, when it is done.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use floodwatch_audit::{Record, UnixUs};
@@ -20,6 +21,8 @@ pub enum Part {
     Readers(Record),
     Vantages(Generated),
     Junk(Junked),
+    /// The longest that a fault began or ended after its time.
+    FaultLag(Duration),
 }
 
 /// What one or more vantage processes did from t0 to the scenario's end.

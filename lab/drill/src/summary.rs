@@ -43,6 +43,7 @@ pub struct Summary {
     pub servers: Vec<Usage>,
     pub collectors: Vec<Usage>,
     generator: Generated,
+    fault_lag_ms: f64,
     junk: Junked,
     #[serde(flatten)]
     report: Report,
@@ -51,7 +52,7 @@ pub struct Summary {
 impl Summary {
     /// `paths` are records, or folders of them.
     pub fn judge(stage: &Stage, paths: &[PathBuf], conditions: &Conditions) -> Result<Self> {
-        let (mut t0, mut record) = (None, Record::default());
+        let (mut t0, mut record, mut fault_lag) = (None, Record::default(), Duration::ZERO);
         let (mut generator, mut junk) = (Generated::default(), Junked::default());
         for path in paths.iter().map(|path| records::find(path)).collect::<Result<Vec<_>>>()?.concat() {
             let (file, path) = (RecordFile::read(&path)?, path.display());
@@ -60,11 +61,13 @@ impl Summary {
                 Part::Readers(part) => ensure!(record.merge(part), "{path} is damaged, or repeats a reader"),
                 Part::Vantages(part) => generator.add(part),
                 Part::Junk(part) => junk.add(part),
+                Part::FaultLag(lag) => fault_lag = lag,
             }
         }
         let t0 = t0.context("there are no records")?;
         ensure!(record.has_histories(), "the record of reader 0, which holds the histories, is missing");
-        let report = audit(&record, &truth(stage, t0, conditions));
+        let traffic_lag = Duration::try_from_secs_f64(generator.lag_max_ms / 1e3).unwrap_or_default();
+        let report = audit(&record, &Truth { traffic_lag, fault_lag, ..truth(stage, t0, conditions) });
         Ok(Self {
             held: report.broken.is_empty(),
             duration_s: stage.scenario().duration_s,
@@ -74,6 +77,7 @@ impl Summary {
             servers: Vec::new(),
             collectors: Vec::new(),
             generator,
+            fault_lag_ms: fault_lag.as_secs_f64() * 1e3,
             junk,
             report,
         })
@@ -128,6 +132,9 @@ impl fmt::Display for Summary {
         }
         if generator.processes > 0 {
             generator.describe(f, *duration_s)?;
+        }
+        if self.fault_lag_ms > NOTABLE_LAG_MS {
+            writeln!(f, "fault lag       max {:.1} ms", self.fault_lag_ms)?;
         }
         if junk.planned > 0 {
             let share = junk.sent as f64 / junk.planned as f64 * 1e2;

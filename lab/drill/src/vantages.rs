@@ -2,7 +2,7 @@
 //!
 //! It also plays their side of the network: delay, and the loss of all that goes to a deaf server.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::ops::Range;
@@ -139,6 +139,19 @@ struct Page {
     bytes: Arc<[u8]>,
 }
 
+/// The servers' answers that have arrived, in order, each with its time and its server.
+#[derive(Default)]
+struct Answers(VecDeque<(UnixMs, usize, Vec<u8>)>);
+
+impl Answers {
+    /// A fleet that is behind must not hear from its own future. A receipt tells the servers' time, so its senders
+    /// would take their clocks for slow, and date their floods later by the lag.
+    fn take_until(&mut self, fleets_time: UnixMs) -> Vec<(usize, Vec<u8>)> {
+        let due = self.0.partition_point(|(arrived, ..)| *arrived <= fleets_time);
+        self.0.drain(..due).map(|(_, server, bytes)| (server, bytes)).collect()
+    }
+}
+
 struct Player {
     fleet: Fleet,
     network: Mutex<Network>,
@@ -152,8 +165,7 @@ struct Network {
     last_page: Arc<[u8]>,
     /// Whether the next arrival is sooner than the sending thread knows.
     has_new_first: bool,
-    /// Those that have arrived, and are yet to be heeded.
-    notes: Vec<(usize, Vec<u8>)>,
+    notes: Answers,
     delay: Duration,
     plan: Plan,
     tally: Generated,
@@ -172,7 +184,7 @@ impl Player {
             travelling: BTreeMap::new(),
             last_page: Arc::default(),
             has_new_first: false,
-            notes: Vec::new(),
+            notes: Answers::default(),
             delay: stage.added_delay(),
             plan: Plan::default(),
             tally: Generated::default(),
@@ -210,7 +222,7 @@ impl Player {
                     continue;
                 }
                 lock().take_notes(now);
-                let notes = std::mem::take(&mut lock().notes);
+                let notes = lock().notes.take_until(self.fleet.next_due());
                 notes.iter().for_each(|(server, note)| self.fleet.on_note(*server, note));
                 self.fleet.step(self.fleet.next_due(), |page| lock().post(page));
                 if std::mem::take(&mut lock().has_new_first) {
@@ -262,7 +274,7 @@ impl Network {
                 Travelling::Page { server, page } if is_free(server, DEAFENS) => pages.push(page),
                 Travelling::Note { server, bytes } if is_free(server, &[Action::Isolate]) => {
                     self.tally.notes += 1;
-                    self.notes.push((server, bytes));
+                    self.notes.0.push_back((due, server, bytes));
                 }
                 _ => {}
             }
@@ -291,6 +303,14 @@ fn deliver<'a>(lock: impl Fn() -> MutexGuard<'a, Network>, wires: &[Wire], now: 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_fleet_that_is_behind_hears_no_answer_before_its_time() {
+        let mut answers = Answers([(UnixMs(1000), 0, vec![1]), (UnixMs(5000), 1, vec![2])].into());
+        assert_eq!(answers.take_until(UnixMs(1200)), [(0, vec![1])]);
+        assert_eq!(answers.take_until(UnixMs(4999)), []);
+        assert_eq!(answers.take_until(UnixMs(5000)), [(1, vec![2])]);
+    }
 
     #[test]
     fn large_collectors_never_share_a_process_and_small_senders_do() {

@@ -12,6 +12,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use floodwatch_audit::UnixUs;
 use floodwatch_client::Client;
 use floodwatch_config::{ClusterFile, HubFile, read_toml, write_toml};
 use floodwatch_routers::Carrier;
@@ -81,6 +82,8 @@ impl Cluster {
             collectors,
             vantages: others,
             plan,
+            played_until: UnixUs(0),
+            fault_lag: Duration::ZERO,
             collectors_plan: Plan::default(),
             warm: clock::now() + Duration::from_secs_f64(carrier.table.warm_up_s),
             _ports: ports.into_iter().chain(inlets).chain(hubs).collect(),
