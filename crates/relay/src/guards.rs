@@ -22,11 +22,11 @@ struct SpanningPrefixes {
 }
 
 impl GuardFilter {
-    /// None if no guard of the list spans this cell and another. `cell` must be sorted, and `seed` secret.
-    pub fn new(list: Arc<PrefixList>, cell: Vec<VantageId>, seed: u64) -> Option<Self> {
+    /// None if no guard of the list spans this cell and another. `cell` must be sorted.
+    pub fn new(list: Arc<PrefixList>, cell: Vec<VantageId>) -> Option<Self> {
         let prefixes = SpanningPrefixes { list, cell };
         let is_needed = prefixes.list.values().flat_map(|terms| &terms.guards).any(|it| prefixes.spans(it));
-        is_needed.then(|| Self { prefixes, cache: ListingCache::new(seed), passed: Vec::new() })
+        is_needed.then(|| Self { prefixes, cache: ListingCache::default(), passed: Vec::new() })
     }
 
     /// Adds the samples that pass to `copy`, with all watermarks and each router's whole load.

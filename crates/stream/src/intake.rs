@@ -11,7 +11,7 @@ use floodwatch_model::shape::{Class, FULL_SEGMENT};
 use floodwatch_rule::survey::Header;
 
 use crate::chance::{Dice, mix};
-use crate::listing::{Listed, ListingCache};
+use crate::listing::{Listed, ListingCache, changes};
 use crate::sampling::{Breadth, SamplingPolicy};
 use crate::time::{Ms, millis};
 
@@ -232,7 +232,7 @@ impl Intake {
     pub fn new(list: Arc<PrefixList>, seed: u64) -> Self {
         Self {
             list,
-            listings: ListingCache::new(seed),
+            listings: ListingCache::default(),
             dice: Dice { state: seed },
             is_in_lockstep: false,
             protections: Vec::new(),
@@ -241,8 +241,10 @@ impl Intake {
 
     /// Call it before the tracker is given them, so that a new prefix misses none of the samples that it learns from.
     pub fn set_prefixes(&mut self, list: Arc<PrefixList>) {
-        self.list = list;
-        self.listings.forget(Default::default());
+        let former = std::mem::replace(&mut self.list, list);
+        if !self.listings.is_empty() {
+            changes(&former, &self.list).into_iter().for_each(|prefix| self.listings.forget(prefix));
+        }
     }
 
     /// For each sample of the last delivery.

@@ -12,6 +12,7 @@
 pub mod chance;
 pub mod intake;
 pub mod listing;
+mod listing_cache;
 mod playback;
 pub mod prefix;
 mod queue;

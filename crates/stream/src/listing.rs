@@ -1,19 +1,13 @@
-//! What each sample needs to know of the list of protected prefixes, and a cache of that.
-
-use std::ops::RangeInclusive;
+//! What each sample needs to know of the list of protected prefixes.
 
 use floodwatch_model::groups::{Guard, Limits, PrefixList};
-use floodwatch_model::sample::Protection;
 use floodwatch_model::shape::Size;
 use floodwatch_rule::tiers::{self, CEILING, FLOOR};
-use rustc_hash::FxHashMap;
 
-use crate::chance::{Digest, Digester};
+pub use crate::listing_cache::ListingCache;
 use crate::prefix::Prefix;
 use crate::sampling::{Breadth, SamplingPolicy};
 
-/// How many blocks have their listing at hand. A search among a million prefixes costs ten times as much.
-const CACHED_BLOCKS: usize = 100_000;
 /// No limit counts as lower than this share of the default, or every single sample would pick a key.
 const LEAST_FINENESS: f32 = 1e-3;
 
@@ -88,80 +82,9 @@ impl Lookup for PrefixList {
     }
 }
 
-/// The listing of a whole block.
-#[derive(Clone, Copy)]
-enum BlockListing {
-    Whole(Listed),
-    Unprotected(Protection),
-    /// Its addresses differ. Its parts of this length are looked up next.
-    Divided(u8),
-}
-
-/// Remembers what one [`Lookup`] has said.
-pub struct ListingCache {
-    /// A block is in here only if a wider one is divided, so for most lists it fits the processor's cache.
-    blocks: FxHashMap<Digest, BlockListing>,
-    digester: Digester,
-}
-
-impl ListingCache {
-    /// `seed` must be secret.
-    pub fn new(seed: u64) -> Self {
-        Self { blocks: FxHashMap::default(), digester: Digester { seed } }
-    }
-
-    /// Call it for each prefix whose row has changed.
-    pub fn forget(&mut self, prefix: Prefix) {
-        let lengths = cached_lengths(prefix.first());
-        match prefix.length() >= *lengths.end() {
-            true => lengths
-                .for_each(|it| _ = self.blocks.remove(&self.digester.of(Prefix::new(prefix.first(), it)))),
-            false => self.blocks = FxHashMap::default(),
-        }
-    }
-
-    /// The address's listing, or why it has none.
-    #[inline(always)]
-    pub fn get(&mut self, lookup: &impl Lookup, address: u128) -> Result<Listed, Protection> {
-        let mut length = *cached_lengths(address).start();
-        while length < 128 {
-            let block = Prefix::new(address, length);
-            let known = self.blocks.get(&self.digester.of(block)).copied();
-            match known.unwrap_or_else(|| self.look_up(lookup, block)) {
-                BlockListing::Whole(listed) => return Ok(listed),
-                BlockListing::Unprotected(why) => return Err(why),
-                BlockListing::Divided(next) => length = next,
-            }
-        }
-        listing(lookup, Prefix::host(address))
-    }
-
-    #[cold]
-    fn look_up(&mut self, lookup: &impl Lookup, block: Prefix) -> BlockListing {
-        let narrowest = *cached_lengths(block.first()).end();
-        let mut parts = lookup.list().within(block.into()).map(|row| Prefix::from(row.net));
-        let listing = match parts.find(|&part| part != block) {
-            Some(_) if block.length() == narrowest => BlockListing::Divided(128),
-            Some(part) => BlockListing::Divided(part.length().next_multiple_of(4).min(narrowest)),
-            None => listing(lookup, block).map_or_else(BlockListing::Unprotected, BlockListing::Whole),
-        };
-        if self.blocks.len() >= CACHED_BLOCKS {
-            self.blocks.clear();
-        }
-        self.blocks.insert(self.digester.of(block), listing);
-        listing
-    }
-}
-
-fn listing(lookup: &impl Lookup, prefix: Prefix) -> Result<Listed, Protection> {
-    lookup.listed(prefix).ok_or_else(|| {
-        let is_exempt = lookup.list().longest(prefix.into()).is_some_and(|row| row.limits.is_exempt);
-        if is_exempt { Protection::Exempt } else { Protection::Unlisted }
-    })
-}
-
-/// From the /16 to the /24, or in IPv6 from the /32 to the /48.
-#[inline]
-fn cached_lengths(address: u128) -> RangeInclusive<u8> {
-    if Prefix::host(address).is_v4() { 112..=120 } else { 32..=48 }
+/// The prefixes whose rows differ in `next`.
+pub fn changes(list: &PrefixList, next: &PrefixList) -> Vec<Prefix> {
+    let rows = list.diff(next).into_iter().map(|difference| difference.net.into());
+    // An empty list protects everything.
+    rows.chain((list.is_empty() != next.is_empty()).then(Prefix::default)).collect()
 }

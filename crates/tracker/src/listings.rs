@@ -77,9 +77,7 @@ impl Listings {
 
     /// The prefixes whose rows differ in `next`.
     pub fn changes(&self, next: &Self) -> Vec<Prefix> {
-        let rows = self.list.diff(&next.list).into_iter().map(|difference| difference.net.into());
-        // An empty list protects everything.
-        rows.chain((self.list.is_empty() != next.list.is_empty()).then(Prefix::default)).collect()
+        floodwatch_stream::listing::changes(&self.list, &next.list)
     }
 
     /// An exempt prefix is not.

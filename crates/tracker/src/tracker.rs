@@ -119,7 +119,7 @@ impl Tracker {
         let listings = Listings { list: prefixes, decided: Decided::Cell };
         let mut tracker = Self {
             intake: Intake::new(listings.list.clone(), seed),
-            listed: ListingCache::new(seed),
+            listed: ListingCache::default(),
             cell: Cell {
                 id: cell,
                 now: 0,

@@ -58,7 +58,7 @@ impl TrackedCell {
 
 impl Collector {
     fn filter_by(&self, cell: &TrackedCell, prefixes: &Arc<PrefixList>) {
-        let filter = || GuardFilter::new(prefixes.clone(), cell.plan.routers.clone(), self.draw_seed());
+        let filter = || GuardFilter::new(prefixes.clone(), cell.plan.routers.clone());
         let guards = cell.weigher.is_some().then(filter).flatten();
         cell.feeds.lock().set_guards(guards);
     }

@@ -207,8 +207,8 @@ fn a_filter_passes_only_the_prefixes_of_guards_that_span_cells() {
     ];
     let mut path = Path::new(2, 1, 200.0);
     let list = std::sync::Arc::new(PrefixList::new(rows).unwrap());
-    assert!(GuardFilter::new(list.clone(), vantages(4), 1).is_none());
-    path.ends[0].filter = GuardFilter::new(list, vantages(2), 1);
+    assert!(GuardFilter::new(list.clone(), vantages(4)).is_none());
+    path.ends[0].filter = GuardFilter::new(list, vantages(2));
     path.run(1000, |_, _| (1..5).map(|block| syn(block << 24)).collect());
     path.idle(400);
     assert_eq!((path.samples.len(), path.packets(0..1000, |_, to| to != 2 << 24)), (400, 0.0));
