@@ -27,5 +27,5 @@ pub use habits::Habits;
 pub use headers::TunnelEnds;
 pub use health::{Counters, Description, Format, Refused};
 pub use prefetch::prefetch;
-pub use router::{Router, agent_of};
+pub use router::{Router, agent_of, is_netflow};
 pub use scratch::Scratch;

@@ -32,6 +32,11 @@ pub fn agent_of(datagram: &[u8]) -> Option<IpAddr> {
     sflow::Datagram::open(datagram).ok().map(|datagram| datagram.agent.to_canonical())
 }
 
+#[inline]
+pub fn is_netflow(datagram: &[u8]) -> bool {
+    netflow::Message::begins(datagram)
+}
+
 /// Turns one router's datagrams into deliveries, at once.
 pub struct Router {
     settings: Settings,
@@ -135,18 +140,10 @@ impl Router {
         self.checked_clock = clock;
     }
 
-    /// Asks for the state that this datagram will need. Call it a datagram or two ahead.
+    /// Asks for the state that NetFlow and IPFIX need beyond the router itself. Call it a datagram or two ahead.
     #[inline]
-    pub fn prefetch(&self, datagram: &[u8]) {
-        prefetch(&self.now);
-        prefetch(&self.quality);
-        prefetch(&self.background);
-        prefetch(&self.evenness);
-        prefetch(&self.counters);
-        match netflow::Message::begins(datagram) {
-            true => self.netflow.as_deref().into_iter().for_each(prefetch),
-            false => prefetch(&self.sflow),
-        }
+    pub fn prefetch_netflow(&self) {
+        self.netflow.as_deref().into_iter().for_each(prefetch);
     }
 
     /// Takes a datagram that arrived at `now`, from that UDP port. An error may follow a delivery of its good samples.
@@ -183,7 +180,7 @@ impl Router {
         bytes: &[u8],
         scratch: &mut Scratch,
     ) -> (Option<Range<Micros>>, Result<(), Refused>) {
-        let is_netflow = netflow::Message::begins(bytes);
+        let is_netflow = is_netflow(bytes);
         self.now = self.now.max(now);
         scratch.samples.clear();
         scratch.flows.clear();

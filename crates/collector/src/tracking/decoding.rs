@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use floodwatch_evidence::publisher::Recorder;
-use floodwatch_flow::{Refused, Scratch};
+use floodwatch_flow::{Refused, Scratch, is_netflow, prefetch};
 use floodwatch_model::sample::Delivery;
 use floodwatch_model::time::{Mono, Now};
 use floodwatch_score::Counts;
@@ -15,8 +15,8 @@ use floodwatch_stream::{Event, Intake, Stream};
 use super::exporter::{Arrival, SharedExporter};
 use crate::links::LinkNews;
 
-/// A router's state is fetched from memory while this many datagrams before its own are read.
-const AHEAD: usize = 4;
+/// A router's state is fetched from memory in two steps, each of this many datagrams.
+const AHEAD: usize = 2;
 
 pub(super) struct Decoding {
     exporters: Arc<[SharedExporter]>,
@@ -62,10 +62,9 @@ impl Decoding {
         scratch: &mut Scratch,
         mut on_new: impl FnMut(usize),
     ) {
-        arrivals.iter().for_each(|arrival| self.exporters[arrival.router].prefetch_lock());
-        arrivals.iter().take(AHEAD).for_each(|next| self.prefetch(next));
+        (0..2 * AHEAD).for_each(|place| self.prefetch(arrivals, place));
         for (place, arrival) in arrivals.iter().enumerate() {
-            arrivals.get(place + AHEAD).into_iter().for_each(|next| self.prefetch(next));
+            self.prefetch(arrivals, place + 2 * AHEAD);
             if let Some(due) = missed_tick {
                 let push =
                     |at, coverage| self.harvest.stream.push(arrival.router, at, Event::Coverage(coverage));
@@ -77,8 +76,13 @@ impl Decoding {
         }
     }
 
-    fn prefetch(&self, arrival: &Arrival) {
-        self.exporters[arrival.router].lock().prefetch(arrival.bytes);
+    /// It goes in two steps, since only a router's own state says where that of its NetFlow is.
+    #[inline]
+    fn prefetch(&self, arrivals: &[Arrival], place: usize) {
+        arrivals.get(place).into_iter().for_each(|it| prefetch(&self.exporters[it.router]));
+        if let Some(sooner) = arrivals.get(place.wrapping_sub(AHEAD)).filter(|it| is_netflow(it.bytes)) {
+            self.exporters[sooner.router].lock().decoder.prefetch_netflow();
+        }
     }
 
     /// False for a copy of an earlier datagram, and for one beyond its router's share.

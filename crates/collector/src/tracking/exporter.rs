@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use floodwatch_flow::{Router, prefetch};
+use floodwatch_flow::Router;
 use floodwatch_model::link::Abstention;
 use floodwatch_model::sample::Coverage;
 use floodwatch_model::time::{Mono, TICK};
@@ -34,20 +34,14 @@ pub struct Arrival<'a> {
 }
 
 /// Its lock is taken last, and for one datagram at a time.
-#[repr(C, align(64))]
+#[repr(align(64))]
 pub(super) struct SharedExporter {
-    start: (),
     exporter: Mutex<Exporter>,
 }
 
 impl SharedExporter {
     pub fn new(exporter: Exporter) -> Self {
-        Self { start: (), exporter: exporter.into() }
-    }
-
-    #[inline]
-    pub fn prefetch_lock(&self) {
-        prefetch(&self.start);
+        Self { exporter: exporter.into() }
     }
 
     #[inline]
@@ -79,11 +73,6 @@ impl Exporter {
     pub fn succeed(&mut self, before: &mut Self) {
         std::mem::swap(self, before);
         std::mem::swap(&mut self.share, &mut before.share);
-    }
-
-    pub fn prefetch(&self, datagram: &[u8]) {
-        prefetch(&self.share);
-        self.decoder.prefetch(datagram);
     }
 
     /// Whether a datagram is to be decoded. The decoder counts those that are not by the gap in their numbers, and

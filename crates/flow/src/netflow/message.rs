@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::template::FIRST_ID;
 use crate::health::{Format, Refused};
+use crate::timing::Fingerprint;
 
 pub const V5_RECORD_BYTES: usize = 48;
 
@@ -122,14 +123,14 @@ impl<'a> Message<'a> {
 
     /// Tells a copy of this datagram from another, also where an exporter does not number them. Never zero.
     #[inline]
-    pub(super) fn fingerprint(&self) -> u32 {
+    pub(super) fn fingerprint(&self) -> Fingerprint {
         let length = self.body.len();
         let ends = [&self.body[..length.min(32)], &self.body[length.saturating_sub(32)..]];
         let words = ends.into_iter().flat_map(|end| end.as_chunks().0).map(|&it| u32::from_ne_bytes(it));
         let seed = self.sequence.wrapping_mul(0x9e37_79b1)
             ^ self.unix_s
             ^ self.uptime_ms.unwrap_or(0).rotate_left(16);
-        words.fold(seed, |sum, word| sum.rotate_left(5).wrapping_add(word)) | 1 << 31
+        Fingerprint::of(self.sequence, seed, words)
     }
 }
 

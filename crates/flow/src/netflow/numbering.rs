@@ -4,14 +4,12 @@
 
 use super::message::Message;
 use crate::health::Format;
-use crate::timing::{Fingerprints, Micros};
+use crate::timing::{Fingerprint, Fingerprints, Micros};
 
 /// Numbers show loss once so many datagrams in a row have followed each other.
 const PROOF: u8 = 8;
 /// A number that falls back by more datagrams than this has been reset.
 const MOST_OVERTAKEN: f32 = 4096.0;
-/// Every datagram is compared with so many before it.
-const NEWEST: u32 = 8;
 
 #[derive(Default)]
 pub struct Numbering {
@@ -41,13 +39,13 @@ pub struct Step {
 impl Numbering {
     /// Only a datagram whose number has fallen back is worth the search for an older original.
     #[inline]
-    pub fn has_seen(&self, now: Micros, message: &Message, fingerprint: u32) -> bool {
-        (0..NEWEST).any(|age| self.fingerprints.has_at(self.datagrams.wrapping_sub(age), fingerprint))
+    pub fn has_seen(&self, now: Micros, message: &Message, fingerprint: Fingerprint) -> bool {
+        self.fingerprints.has_newest(fingerprint)
             || (self.is_behind(message) && self.fingerprints.has_recent(now, fingerprint))
     }
 
     #[inline]
-    pub fn remember(&mut self, now: Micros, message: &Message, fingerprint: u32) {
+    pub fn remember(&mut self, now: Micros, message: &Message, fingerprint: Fingerprint) {
         self.datagrams = self.datagrams.wrapping_add(1);
         self.fingerprints.put(now, self.datagrams, fingerprint, self.is_behind(message));
     }

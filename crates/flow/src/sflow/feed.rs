@@ -71,7 +71,7 @@ impl Feed {
         let datagram = Datagram::open(bytes)?;
         let stream = self.streams.of(now, &datagram)?;
         let departure = stream.clock.departure(now, datagram.uptime_ms);
-        let (lost, own_past) = match stream.numbers.admit(now, datagram.sequence, datagram.fingerprint()) {
+        let (lost, own_past) = match stream.numbers.admit(now, datagram.fingerprint()) {
             Arrival::Duplicate => return Err(Refused::Duplicate),
             Arrival::Next(lost) => (Some(lost), None),
             late => match (late, stream.pace.fill_outage(now, &departure)) {

@@ -6,7 +6,7 @@ use floodwatch_model::sample::Sample;
 
 use crate::headers::{self, Link, Reading, TCP_FLAGS, TunnelEnds};
 use crate::health::Refused;
-use crate::timing::Stamp;
+use crate::timing::{Fingerprint, Stamp};
 
 // The upper 20 bits of a format name a vendor, so these match only the standard's own.
 const FLOW_SAMPLE: u32 = 1;
@@ -109,10 +109,10 @@ impl<'a> Datagram<'a> {
 
     /// Tells a copy of this datagram from another with the same number, by its first sample's counts.
     #[inline]
-    pub(super) fn fingerprint(&self) -> u32 {
+    pub(super) fn fingerprint(&self) -> Fingerprint {
         let first: [u32; 8] = Xdr(self.samples).words().unwrap_or_default();
         let seed = self.sequence ^ self.uptime_ms.rotate_left(16);
-        first.into_iter().fold(seed, |sum, word| sum.rotate_left(5).wrapping_add(word)) | 1 << 31
+        Fingerprint::of(self.sequence, seed, first)
     }
 
     /// A bad sample is the error, but spoils no other.

@@ -13,7 +13,7 @@ use std::time::Duration;
 use floodwatch_model::time::Mono;
 
 pub use self::clock::{Departure, ExportClock};
-pub use self::fingerprints::Fingerprints;
+pub use self::fingerprints::{Fingerprint, Fingerprints};
 pub use self::holes::{Holes, Stamp};
 pub use self::lag::{ClockMark, LONGEST, SPARE};
 pub use self::numbers::{Arrival, Numbers};

@@ -2,7 +2,7 @@
 //!
 //! They only set an upper bound, since numbers also skip, jump and arrive out of order.
 
-use super::{Fingerprints, Micros};
+use super::{Fingerprint, Fingerprints, Micros};
 
 /// A number further behind or ahead than this does not show by itself that the same process sent it.
 const MAX_BEHIND: i32 = 32;
@@ -52,17 +52,18 @@ impl Numbers {
     }
 
     #[inline]
-    pub fn has_seen(&self, now: Micros, fingerprint: u32) -> bool {
+    pub fn has_seen(&self, now: Micros, fingerprint: Fingerprint) -> bool {
         self.fingerprints.has_recent(now, fingerprint)
     }
 
     /// Whether it has sent the same bytes, even if it may have begun again since.
-    pub fn has_ever_seen(&self, fingerprint: u32) -> bool {
+    pub fn has_ever_seen(&self, fingerprint: Fingerprint) -> bool {
         self.fingerprints.has_older(fingerprint)
     }
 
     #[inline]
-    pub fn admit(&mut self, now: Micros, number: u32, fingerprint: u32) -> Arrival {
+    pub fn admit(&mut self, now: Micros, fingerprint: Fingerprint) -> Arrival {
+        let number = fingerprint.number;
         let step = number.wrapping_sub(self.highest).cast_signed();
         if step <= 0 && self.fingerprints.has_at(number, fingerprint)
             || step < -MAX_BEHIND && self.has_seen(now, fingerprint)
@@ -102,11 +103,14 @@ mod tests {
     #[test]
     fn a_copy_is_known_for_as_long_as_its_number_fits_the_sender() {
         let mut numbers = Numbers::new(1);
-        (1..=100).for_each(|number| _ = numbers.admit(0, number, number));
+        (1..=100).for_each(|number| _ = numbers.admit(0, Fingerprint { number, digest: number }));
         let fitting: Vec<_> = (1..=100).filter(|&number| numbers.distance(number).is_some()).collect();
         assert_eq!(fitting.len(), 32);
         for number in fitting {
-            assert!(matches!(numbers.admit(0, number, number), Arrival::Duplicate), "{number}");
+            assert!(
+                matches!(numbers.admit(0, Fingerprint { number, digest: number }), Arrival::Duplicate),
+                "{number}"
+            );
         }
     }
 }
