@@ -3,7 +3,7 @@
 //! A mirror port with no session, or samples from the wrong ports, look just like an idle link. Such a port still
 //! gets what a switch sends to every port, and a stray packet now and then.
 
-use std::net::IpAddr;
+use std::net::{Ipv4Addr, Ipv6Addr};
 
 use floodwatch_model::sample::Sample;
 use floodwatch_model::time::Mono;
@@ -35,12 +35,13 @@ impl Proof {
 /// The packets to addresses that a router would forward to, counted until they are proof.
 #[inline]
 pub(crate) fn routed(samples: &[Sample]) -> f32 {
-    let is_routed = |address| match address {
-        IpAddr::V4(it) => !(it.is_multicast() || it.is_broadcast() || it.is_link_local()),
-        IpAddr::V6(it) => !(it.is_multicast() || it.is_unicast_link_local()),
+    let is_routed = |address: u128| match (Ipv6Addr::from_bits(address), Ipv4Addr::from_bits(address as u32))
+    {
+        (_, it) if address >> 32 == 0xffff => !(it.is_multicast() || it.is_broadcast() || it.is_link_local()),
+        (it, _) => !(address == 0 || it.is_multicast() || it.is_unicast_link_local()),
     };
     let mut packets = 0.0;
-    for sample in samples.iter().filter(|it| it.address().is_some_and(is_routed)) {
+    for sample in samples.iter().filter(|it| is_routed(it.destination)) {
         packets += sample.weight as f32;
         if packets >= PACKETS {
             break;

@@ -147,7 +147,8 @@ fn main() {
             order.shuffle(&mut rng);
             let start = Instant::now();
             for (&router, (bytes, _)) in order.iter().zip(variants.iter().cycle()) {
-                routers[router].prefetch(bytes);
+                floodwatch_flow::prefetch(&routers[router]);
+                routers[router].prefetch_netflow();
                 routers[router]
                     .on_datagram(now, 0, bytes, &mut scratch, |delivery| _ = black_box(delivery))
                     .expect("a valid datagram");

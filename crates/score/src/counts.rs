@@ -1,8 +1,10 @@
 //! Samples, added up by axis.
 
+use std::hint::select_unpredictable;
+
 use floodwatch_model::link::{AXES, Axis};
 use floodwatch_model::sample::{Protection, Sample};
-use floodwatch_model::shape::Class;
+use floodwatch_model::shape::{CLASSES, Class};
 
 /// UDP below this length carries no video, and amplifies nothing.
 const SMALL_BYTES: u16 = 200;
@@ -39,44 +41,44 @@ impl Block {
 
     #[inline]
     fn of(address: u128, protection: Protection) -> Self {
-        match address >> 32 {
-            _ if protection != Protection::Protected => Self::UNPROTECTED,
-            0xffff => Self((address >> 16) as u16),
-            _ => Self((((address >> 96) as u32).wrapping_mul(0x9e37_79b1) >> 16) as u16),
-        }
+        let of_ipv6 = (((address >> 96) as u32).wrapping_mul(0x9e37_79b1) >> 16) as u16;
+        let digest = select_unpredictable(address >> 32 == 0xffff, (address >> 16) as u16, of_ipv6);
+        select_unpredictable(protection == Protection::Protected, Self(digest), Self::UNPROTECTED)
     }
 
     #[inline]
     pub fn repeats(self, before: Self) -> bool {
-        self == before && self != Self::UNPROTECTED
+        (self == before) & (self != Self::UNPROTECTED)
     }
 }
 
 impl Counts {
     pub fn of(samples: &[Sample]) -> Self {
-        Self::of_listed(samples.iter().map(|sample| (sample, Protection::Protected)))
+        Self::of_listed(samples.iter().map(|sample| (sample, (Class::of(sample), Protection::Protected))))
     }
 
-    #[inline]
-    pub fn of_listed<'a>(samples: impl ExactSizeIterator<Item = (&'a Sample, Protection)>) -> Self {
-        let (count, mut packets, mut exempt) = (samples.len(), [0u64; AXES], [0u64; AXES]);
+    #[inline(always)]
+    pub fn of_listed<'a>(samples: impl ExactSizeIterator<Item = (&'a Sample, (Class, Protection))>) -> Self {
+        // Signed sums become floats in one instruction.
+        let (count, mut packets, mut exempt) = (samples.len(), [0_i64; AXES], None);
         let mut aims = [Aim::default(); AXES];
-        for (sample, protection) in samples {
-            let axis = axis_of(sample);
-            packets[axis as usize] += u64::from(sample.weight);
-            let aim = &mut aims[axis as usize];
+        for (sample, (class, protection)) in samples {
+            let axis = axis_of(sample, class) as usize;
+            packets[axis] += i64::from(sample.weight);
+            let aim = &mut aims[axis];
             if protection == Protection::Exempt {
-                exempt[axis as usize] += u64::from(sample.weight);
+                exempt.get_or_insert([0_i64; AXES])[axis] += i64::from(sample.weight);
             } else if let Some(samples) = aim.samples.checked_add(1) {
                 let last = Block::of(sample.destination, protection);
                 *aim = Aim { samples, repeats: aim.repeats + u16::from(last.repeats(aim.last)), last };
             }
         }
-        let [packets, exempt] = [packets, exempt].map(|mut packets| {
-            packets[Axis::Packets as usize] = packets.iter().sum();
-            packets.map(|count| count as f32)
-        });
-        Self { samples: count as f32, packets, exempt, aims }
+        Self {
+            samples: count as f32,
+            packets: with_total(packets),
+            exempt: exempt.map_or([0.0; _], with_total),
+            aims,
+        }
     }
 
     pub fn on(&self, axis: Axis) -> f32 {
@@ -84,22 +86,47 @@ impl Counts {
     }
 }
 
-/// Each axis gathers some of the classes that victims are judged by. `Packets` is for the rest.
-#[inline]
-fn axis_of(sample: &Sample) -> Axis {
-    match Class::of(sample) {
-        _ if sample.flags & Sample::FRAGMENT != 0 => Axis::Fragment,
-        Class::Syn => Axis::Syn,
-        Class::SynAck => Axis::SynAck,
-        Class::Rst => Axis::Rst,
-        Class::OddFlags if sample.flags & Sample::RST != 0 => Axis::Rst,
-        Class::OddFlags if sample.flags & Sample::SYN != 0 => Axis::Syn,
-        Class::Icmp => Axis::Icmp,
-        Class::Amplified if sample.length >= SMALL_BYTES => Axis::Reflected,
-        Class::Amplified => Axis::SmallUdp,
-        Class::Service | Class::Udp if sample.length < SMALL_BYTES && sample.destination_port != QUIC => {
-            Axis::SmallUdp
-        }
-        _ => Axis::Packets,
-    }
+#[inline(always)]
+fn with_total(packets: [i64; AXES]) -> [f32; AXES] {
+    let mut floats = [packets.iter().sum::<i64>() as f32; AXES];
+    (1..AXES).for_each(|axis| floats[axis] = packets[axis] as f32);
+    floats
 }
+
+/// It reads a table, since a link's mix of packets defeats branch prediction.
+#[inline(always)]
+fn axis_of(sample: &Sample, class: Class) -> Axis {
+    let flags = sample.flags & (Sample::SYN | Sample::RST | Sample::FRAGMENT);
+    let traits = flags
+        | (IS_SMALL * u8::from(sample.length < SMALL_BYTES))
+        | (TO_QUIC * u8::from(sample.destination_port == QUIC));
+    AXIS_OF[class as usize][usize::from(traits)]
+}
+
+// In the places of flags that decide no axis.
+const IS_SMALL: u8 = Sample::FIN;
+const TO_QUIC: u8 = Sample::PSH;
+const TRAITS: usize = 2 * Sample::FRAGMENT as usize;
+
+/// Each axis gathers some of the classes that victims are judged by. `Packets` is for the rest.
+static AXIS_OF: [[Axis; TRAITS]; CLASSES] = {
+    let (mut axes, mut place) = ([[Axis::Packets; _]; _], 0);
+    while place < CLASSES * TRAITS {
+        let traits = (place % TRAITS) as u8;
+        axes[place / TRAITS][place % TRAITS] = match Class::ALL[place / TRAITS] {
+            _ if traits & Sample::FRAGMENT != 0 => Axis::Fragment,
+            Class::Syn => Axis::Syn,
+            Class::SynAck => Axis::SynAck,
+            Class::Rst => Axis::Rst,
+            Class::OddFlags if traits & Sample::RST != 0 => Axis::Rst,
+            Class::OddFlags if traits & Sample::SYN != 0 => Axis::Syn,
+            Class::Icmp => Axis::Icmp,
+            Class::Amplified if traits & IS_SMALL == 0 => Axis::Reflected,
+            Class::Amplified => Axis::SmallUdp,
+            Class::Service | Class::Udp if traits & (IS_SMALL | TO_QUIC) == IS_SMALL => Axis::SmallUdp,
+            _ => Axis::Packets,
+        };
+        place += 1;
+    }
+    axes
+};

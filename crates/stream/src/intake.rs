@@ -12,6 +12,7 @@ use floodwatch_rule::survey::Header;
 
 use crate::chance::{Dice, mix};
 use crate::listing::{Listed, ListingCache, changes};
+use crate::listing_cache::Listing;
 use crate::sampling::{Breadth, SamplingPolicy};
 use crate::time::{Ms, millis};
 
@@ -157,7 +158,7 @@ impl Survivor {
     #[inline]
     fn weight_for(&self, breadth: Breadth) -> f32 {
         let thinned = self.thinned_weight(breadth);
-        if self.roll * thinned < self.entry.weight { thinned * self.scale } else { 0.0 }
+        if outlasts(self.roll, self.entry.weight, thinned) { thinned * self.scale } else { 0.0 }
     }
 
     #[inline]
@@ -217,6 +218,15 @@ pub struct Observation {
     pub is_slow: bool,
 }
 
+#[derive(Clone, Copy, Default)]
+struct Pick {
+    /// In its run.
+    place: u32,
+    roll: f32,
+    fineness: f32,
+    ceiling_weight: f32,
+}
+
 pub struct Intake {
     list: Arc<PrefixList>,
     listings: ListingCache,
@@ -224,7 +234,11 @@ pub struct Intake {
     /// Whether each delivery sets the dice by its own times. Any intake with the same clock then keeps the same of its
     /// samples, whatever else it hears. It is for comparing two layouts' records, and off so that the dice are secret.
     pub is_in_lockstep: bool,
-    protections: Vec<Protection>,
+    /// Begins with those of the `delivered` samples.
+    kinds: Vec<(Class, Protection)>,
+    delivered: usize,
+    /// Begins with the samples of the present run that outlast the thinning.
+    picks: Vec<Pick>,
 }
 
 impl Intake {
@@ -235,7 +249,9 @@ impl Intake {
             listings: ListingCache::default(),
             dice: Dice { state: seed },
             is_in_lockstep: false,
-            protections: Vec::new(),
+            kinds: Vec::new(),
+            delivered: 0,
+            picks: Vec::new(),
         }
     }
 
@@ -248,65 +264,90 @@ impl Intake {
     }
 
     /// For each sample of the last delivery.
-    pub fn protections(&self) -> &[Protection] {
-        &self.protections
+    pub fn kinds(&self) -> &[(Class, Protection)] {
+        &self.kinds[..self.delivered]
     }
 
     /// Adds the samples that any key has a use for.
     #[inline]
     pub fn thin(&mut self, delivery: &Delivery, out: &mut Vec<Survivor>) {
-        self.protections.clear();
+        let &Delivery { from, to, samples, is_slow } = delivery;
         if self.is_in_lockstep {
-            self.dice.state = mix(delivery.from.0.as_nanos() as u64, !delivery.to.0.as_nanos() as u64);
+            self.dice.state = mix(from.0.as_nanos() as u64, !to.0.as_nanos() as u64);
         }
-        let until = millis(delivery.to);
-        let span_ms = (until - millis(delivery.from)).max(0);
-        let is_spread = delivery.is_slow || span_ms > LONGEST_DATAGRAM_MS;
+        if self.kinds.len() < samples.len() {
+            self.kinds.resize(samples.len(), (Class::Other, Protection::Unlisted));
+            self.picks.resize(samples.len(), Pick::default());
+        }
+        self.delivered = 0;
+        let until = millis(to);
+        let span_ms = (until - millis(from)).max(0);
+        let is_spread = is_slow || span_ms > LONGEST_DATAGRAM_MS;
         // The copies of one cached flow share the whole span. A datagram's samples all do.
-        for run in delivery.samples.chunk_by(|one, next| !delivery.is_slow || one == next) {
+        while let rest @ [first, ..] = &samples[self.delivered..] {
+            let run = if is_slow { &rest[..rest.iter().take_while(|it| *it == first).count()] } else { rest };
             let apart_ms = span_ms as f32 / run.len() as f32;
             let phase = if is_spread { self.dice.roll() } else { 0.5 };
-            for (place, sample) in run.iter().enumerate() {
-                let Some(mut kept) = self.keep(sample, delivery.is_slow) else { continue };
-                let (entry, lead_ms) =
-                    (&mut kept.entry, (((run.len() - place) as f32 - phase) * apart_ms) as Ms);
-                (entry.at, entry.span_ms, entry.lead_ms) =
+            let (picked, kinds) = (self.pick(run, is_slow), &self.kinds[self.delivered..]);
+            out.extend(self.picks[..picked].iter().map(|&Pick { place, roll, fineness, ceiling_weight }| {
+                let (sample, (class, _)) = (&run[place as usize], kinds[place as usize]);
+                let lead_ms = (((run.len() as u32 - place) as f32 - phase) * apart_ms) as Ms;
+                let (at, span_ms, lead_ms) =
                     if is_spread { (until - lead_ms, 0, 0) } else { (until, span_ms as u16, lead_ms as u16) };
-                out.push(kept);
-            }
+                let entry = Entry {
+                    destination: sample.destination,
+                    at,
+                    span_ms,
+                    lead_ms,
+                    router: 0,
+                    weight: sample.weight as f32,
+                    class,
+                    length: sample.length,
+                    source: (sample.source_digest().wrapping_mul(0x9e37_79b1) >> 16) as u16,
+                    source_port: sample.source_port,
+                    destination_port: sample.destination_port,
+                };
+                Survivor { entry, roll, fineness, ceiling_weight, scale: 1.0 }
+            }));
+            self.delivered += run.len();
         }
     }
 
-    /// None if the sample is thinned out, or is not for a protected address. The rest is not dated yet.
-    #[inline]
-    fn keep(&mut self, sample: &Sample, is_slow: bool) -> Option<Survivor> {
-        let listing = if sample.destination == 0 {
-            Err(Protection::Unlisted)
-        } else {
-            self.listings.get(&*self.list, sample.destination)
-        };
-        self.protections.push(listing.err().unwrap_or(Protection::Protected));
-        let listed = listing.ok()?;
-        let (fineness, ceiling_weight) = (listed.fineness, listed.ceiling_weight());
-        let entry = Entry {
-            destination: sample.destination,
-            at: 0,
-            span_ms: 0,
-            lead_ms: 0,
-            router: 0,
-            weight: sample.weight as f32,
-            class: if is_slow { class_of_flow(sample) } else { Class::of(sample) },
-            length: sample.length,
-            source: (sample.source_digest().wrapping_mul(0x9e37_79b1) >> 16) as u16,
-            source_port: sample.source_port,
-            destination_port: sample.destination_port,
-        };
-        Some(Survivor { entry, roll: self.dice.roll(), fineness, ceiling_weight, scale: 1.0 })
-            .filter(|kept| kept.packets() > 0.0)
+    /// Classifies the run's samples, and gives how many are for protected addresses and outlast the thinning. Chance
+    /// decides that, so nothing branches on it.
+    #[inline(always)]
+    fn pick(&mut self, run: &[Sample], is_slow: bool) -> usize {
+        let Self { list, listings, dice, kinds, picks, delivered, .. } = self;
+        let mut picked = 0;
+        for ((place, sample), kind) in (0..).zip(run).zip(&mut kinds[*delivered..]) {
+            let class = if is_slow { class_of_flow(sample) } else { Class::of(sample) };
+            let Listing { listed, ceiling_weight } = match sample.destination {
+                0 => &Listing { listed: Err(Protection::Unlisted), ceiling_weight: 0.0 },
+                address => listings.listing(&**list, address),
+            };
+            *kind = (class, listed.err().unwrap_or(Protection::Protected));
+            let (&Ok(Listed { fineness, .. }), &ceiling_weight) = (listed, ceiling_weight) else { continue };
+            let (policy, roll) =
+                (SamplingPolicy { breadth: Breadth::Host, fineness, ceiling_weight }, dice.roll());
+            picks[picked] = Pick { place, roll, fineness, ceiling_weight };
+            picked += usize::from(outlasts(
+                roll,
+                sample.weight as f32,
+                policy.thinned(class, sample.weight as f32),
+            ));
+        }
+        picked
     }
 }
 
+/// Whether a sample stays when it is thinned from one weight to another.
+#[inline(always)]
+fn outlasts(roll: f32, weight: f32, thinned: f32) -> bool {
+    roll * thinned < weight
+}
+
 /// One push among a flow's full segments marks its whole record, so there it says nothing.
+#[inline(never)]
 fn class_of_flow(flow: &Sample) -> Class {
     let is_bulk = flow.length >= FULL_SEGMENT && flow.flags & Sample::SYN == 0;
     Class::of(&Sample { flags: if is_bulk { flow.flags & !Sample::PSH } else { flow.flags }, ..*flow })

@@ -80,6 +80,13 @@ static POLICIES: [ClassPolicy; Class::ALL.len()] = {
     policies
 };
 
+/// Only downloads are capped by a ceiling's weight.
+static LEAST_CAPS: [f32; Class::ALL.len()] = {
+    let mut caps = [f32::INFINITY; _];
+    (caps[Download as usize], caps[Quic as usize]) = (0.0, 0.0);
+    caps
+};
+
 /// Whether calm traffic has so much of the class that its samples are thinned even for a host.
 #[inline]
 pub fn is_common(class: Class) -> bool {
@@ -101,10 +108,10 @@ impl SamplingPolicy {
     #[inline]
     pub fn thinned(self, class: Class, weight: f32) -> f32 {
         let Thinning { up_to_weight, most_factor } = POLICIES[class as usize].thinning[self.breadth as usize];
-        let weight = weight.max(FINEST_WEIGHT);
-        let thinned = (weight * most_factor).min(up_to_weight * self.fineness);
-        let is_capped = self.breadth == Breadth::Host && matches!(class, Download | Quic);
-        thinned.min(if is_capped { self.ceiling_weight } else { thinned }).max(weight)
+        let weight = larger(weight, FINEST_WEIGHT);
+        let thinned = smaller(weight * most_factor, up_to_weight * self.fineness);
+        let cap = larger(self.ceiling_weight, LEAST_CAPS[class as usize]);
+        larger(if self.breadth == Breadth::Host { smaller(thinned, cap) } else { thinned }, weight)
     }
 
     /// How much one sample is of the count at which a key is picked to be followed.
@@ -149,6 +156,17 @@ impl SamplingPolicy {
     pub fn can_flood(self, class: Class) -> bool {
         class != Download && (class != Quic || self.breadth == Breadth::Host)
     }
+}
+
+/// Weights are never NaN, so this takes one instruction where [`f32::min`] takes five.
+#[inline(always)]
+fn smaller(one: f32, other: f32) -> f32 {
+    if other < one { other } else { one }
+}
+
+#[inline(always)]
+fn larger(one: f32, other: f32) -> f32 {
+    if other > one { other } else { one }
 }
 
 /// For how long a host at the default floor takes to receive what a sample stands for.

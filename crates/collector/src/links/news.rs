@@ -2,6 +2,7 @@
 
 use floodwatch_model::link::Axis;
 use floodwatch_model::sample::{Delivery, Protection};
+use floodwatch_model::shape::Class;
 use floodwatch_model::time::Mono;
 use floodwatch_score::Counts;
 
@@ -25,17 +26,17 @@ pub(crate) enum LinkNews {
 
 impl LinkNews {
     /// `counts` are of all the packets in the delivery's time, if its samples describe only some.
-    #[inline]
+    #[inline(always)]
     pub fn of(
         &Delivery { from, to, samples, is_slow }: &Delivery,
         counts: Option<&Counts>,
-        protections: &[Protection],
+        kinds: &[(Class, Protection)],
     ) -> Self {
         match counts {
             _ if is_slow => Self::Cached,
             Some(&counts) => Self::Traffic { from, to, counts, routed: counts.on(Axis::Packets) },
             None => {
-                let counts = Counts::of_listed(samples.iter().zip(protections.iter().copied()));
+                let counts = Counts::of_listed(samples.iter().zip(kinds.iter().copied()));
                 Self::Traffic { from, to, counts, routed: proof::routed(samples) }
             }
         }

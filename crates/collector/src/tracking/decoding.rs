@@ -39,7 +39,7 @@ impl Harvest {
     #[inline]
     fn add(&mut self, router: usize, arrived: Mono, delivery: &Delivery, counts: Option<&Counts>) {
         self.stream.push_delivery(&mut self.intake, router, arrived, delivery);
-        self.news.push((router, LinkNews::of(delivery, counts, self.intake.protections())));
+        self.news.push((router, LinkNews::of(delivery, counts, self.intake.kinds())));
         self.recorder.iter_mut().for_each(|it| it.record(router, delivery));
     }
 }

@@ -4,6 +4,8 @@ use floodwatch_model::sample::Sample;
 
 pub const TCP_FLAGS: u8 = Sample::FIN | Sample::SYN | Sample::RST | Sample::PSH | Sample::ACK;
 const TCP_FLAGS_AT: usize = 13;
+/// A sample needs no more of what follows the IP header.
+pub const TRANSPORT_BYTES: usize = TCP_FLAGS_AT + 1;
 const SCTP: u8 = 132;
 
 const HOP_BY_HOP: u8 = 0;
@@ -33,17 +35,17 @@ impl<'a> Packet<'a> {
     #[inline(always)]
     pub fn read(bytes: &'a [u8]) -> Option<Self> {
         match bytes.first()? {
-            0x45..=0x4f => Self::v4(bytes),
+            first @ 0x45..=0x4f => Self::v4_with_payload_at(usize::from(first & 0xf) * 4, bytes),
             0x60..=0x6f => Self::v6(bytes),
             _ => None,
         }
     }
 
     #[inline(always)]
-    pub fn v4(bytes: &'a [u8]) -> Option<Self> {
+    pub fn v4_with_payload_at(offset: usize, bytes: &'a [u8]) -> Option<Self> {
         let header: &[u8; 20] = bytes.first_chunk()?;
         let fragment = u16_at(header, 6)?;
-        let payload = bytes.get(usize::from(header[0] & 0xf) * 4..).unwrap_or_default();
+        let payload = bytes.get(offset..).unwrap_or_default();
         Some(Self {
             bytes,
             source: Sample::ipv4(u32::from_be_bytes(*header[12..].first_chunk()?)),
@@ -55,10 +57,25 @@ impl<'a> Packet<'a> {
         })
     }
 
+    /// As if it had no extension header.
     #[inline(always)]
-    pub fn v6(bytes: &'a [u8]) -> Option<Self> {
-        let (header, mut rest) = bytes.split_first_chunk::<40>()?;
-        let (mut protocol, mut is_fragment, mut is_first) = (header[6], false, true);
+    pub fn v6_alone(bytes: &'a [u8]) -> Option<Self> {
+        let (header, rest) = bytes.split_first_chunk::<40>()?;
+        Some(Self {
+            bytes,
+            source: u128::from_be_bytes(*header[8..].first_chunk()?),
+            destination: Sample::ipv6_destination(u128::from_be_bytes(*header[24..].first_chunk()?)),
+            length: 40 + u32::from(u16_at(header, 4)?),
+            protocol: header[6],
+            is_fragment: false,
+            payload: Some(rest),
+        })
+    }
+
+    fn v6(bytes: &'a [u8]) -> Option<Self> {
+        let packet = Self::v6_alone(bytes)?;
+        let (mut protocol, mut rest, mut is_fragment, mut is_first) =
+            (packet.protocol, packet.payload?, false, true);
         while let (true, Some(&[next, size])) = (is_first, rest.first_chunk()) {
             let skip = match protocol {
                 HOP_BY_HOP | ROUTING | DESTINATION_OPTIONS => 8 + 8 * usize::from(size),
@@ -72,15 +89,7 @@ impl<'a> Packet<'a> {
             };
             (protocol, rest) = (next, rest.get(skip..).unwrap_or_default());
         }
-        Some(Self {
-            bytes,
-            source: u128::from_be_bytes(*header[8..].first_chunk()?),
-            destination: Sample::ipv6_destination(u128::from_be_bytes(*header[24..].first_chunk()?)),
-            length: 40 + u32::from(u16_at(header, 4)?),
-            protocol,
-            is_fragment,
-            payload: is_first.then_some(rest),
-        })
+        Some(Self { protocol, is_fragment, payload: is_first.then_some(rest), ..packet })
     }
 
     /// Whether this is an IP header beyond chance, where nothing before it said so. `cut` bytes of the frame
@@ -123,6 +132,13 @@ impl<'a> Packet<'a> {
 #[inline(always)]
 pub fn u16_at(bytes: &[u8], offset: usize) -> Option<u16> {
     Some(u16::from_be_bytes(*bytes.get(offset..)?.first_chunk()?))
+}
+
+#[inline(always)]
+pub fn is_extension(protocol: u8) -> bool {
+    const ALL: u64 =
+        1 << HOP_BY_HOP | 1 << ROUTING | 1 << FRAGMENT | 1 << AUTHENTICATION | 1 << DESTINATION_OPTIONS;
+    ALL >> protocol.min(63) & 1 != 0
 }
 
 #[inline(always)]

@@ -2,8 +2,8 @@
 
 use super::ip::{Packet, u16_at};
 
-const IPV4: u16 = 0x0800;
-const IPV6: u16 = 0x86dd;
+pub const IPV4: u16 = 0x0800;
+pub const IPV6: u16 = 0x86dd;
 
 /// Pseudowires inside pseudowires. Each is read in up to two ways, so this bounds the work.
 const MAX_NESTING: u8 = 2;

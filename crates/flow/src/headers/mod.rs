@@ -8,7 +8,7 @@ mod tunnel;
 
 use floodwatch_model::sample::Sample;
 
-use self::ip::{Packet, u16_at};
+use self::ip::{Packet, TRANSPORT_BYTES, is_extension, u16_at};
 pub(crate) use self::ip::{TCP_FLAGS, has_ports};
 pub use self::link::Link;
 use self::link::find_ip;
@@ -60,24 +60,32 @@ pub(crate) fn framed(ip_length: u64) -> u16 {
 /// Reads the first bytes of a frame of `length`, from whose end `stripped` bytes of checksum were taken.
 #[inline(always)]
 pub fn read(link: Link, bytes: &[u8], length: u32, stripped: u32, tunnels: &TunnelEnds) -> Reading {
-    // The common frames of each family get their own copy of the steps, with all else out of line.
+    let common = read_common(bytes, length).filter(|_| link == Link::Ethernet);
+    common.unwrap_or_else(|| read_any(link, bytes, length, stripped, tunnels))
+}
+
+/// Most Ethernet frames have at most one tag, no IP option or extension, and no tunnel. Each family's is cut to a fixed
+/// length, so that its copy of the steps checks no bound. `None` leaves a frame to [`read`].
+#[inline(always)]
+pub(crate) fn read_common(bytes: &[u8], length: u32) -> Option<Reading> {
     let tags = if u16_at(bytes, 12) == Some(0x8100) { 4 } else { 0 };
-    let reading =
-        match bytes.get(12 + tags..).and_then(<[u8]>::split_first_chunk).filter(|_| link == Link::Ethernet) {
-            Some(([0x08, 0x00], ip @ [0x45, ..])) => {
-                Packet::v4(ip).and_then(|packet| plain(packet, length, tunnels))
-            }
-            Some(([0x86, 0xdd], ip @ [0x60..=0x6f, ..])) => {
-                Packet::v6(ip).and_then(|packet| plain(packet, length, tunnels))
-            }
-            _ => None,
-        };
-    reading.unwrap_or_else(|| read_any(link, bytes, length, stripped, tunnels))
+    let (&kind, ip) = bytes.get(12 + tags..)?.split_first_chunk()?;
+    match u16::from_be_bytes(kind) {
+        link::IPV4 => {
+            let ip = ip.first_chunk::<{ 20 + TRANSPORT_BYTES }>().filter(|ip| ip[0] == 0x45)?;
+            plain(Packet::v4_with_payload_at(20, ip)?, length)
+        }
+        link::IPV6 => {
+            let ip = ip.first_chunk::<{ 40 + TRANSPORT_BYTES }>();
+            plain(Packet::v6_alone(ip.filter(|ip| ip[0] >> 4 == 6 && !is_extension(ip[6]))?)?, length)
+        }
+        _ => None,
+    }
 }
 
 #[inline(always)]
-fn plain(packet: Packet, length: u32, tunnels: &TunnelEnds) -> Option<Reading> {
-    if length < packet.length || tunnels.carries(&packet) {
+fn plain(packet: Packet, length: u32) -> Option<Reading> {
+    if length < packet.length || packet.payload.is_none() || tunnel::is_of_a_tunnel(&packet) {
         return None;
     }
     let (sample, is_whole) = packet.sample();

@@ -34,6 +34,16 @@ const VXLAN: u16 = 4789;
 const LINUX_VXLAN: u16 = 8472;
 const GENEVE: u16 = 6081;
 const MPLS_IN_UDP: u16 = 6635;
+/// Each is at the place of its lowest bits, so one comparison finds it. A search would branch on whether a port is high.
+static TUNNEL_PORTS: [u16; 8] = {
+    let (ports, mut table, mut place) = ([VXLAN, LINUX_VXLAN, GENEVE, MPLS_IN_UDP], [VXLAN; _], 1);
+    while place < ports.len() {
+        assert!(table[ports[place] as usize % 8] == VXLAN && ports[place] % 8 != VXLAN % 8);
+        table[ports[place] as usize % 8] = ports[place];
+        place += 1;
+    }
+    table
+};
 
 /// The addresses at which the network's own tunnels begin and end: loopbacks, VTEPs and SRv6 locators.
 #[derive(Clone, Debug, Default)]
@@ -113,7 +123,7 @@ impl TunnelEnds {
     }
 
     #[inline(always)]
-    pub(super) fn carries(&self, packet: &Packet) -> bool {
+    fn carries(&self, packet: &Packet) -> bool {
         self.joins(packet.source, packet.destination, packet.protocol, port_of(packet))
     }
 
@@ -135,6 +145,12 @@ fn contains(ranges: &Ranges, address: u128) -> bool {
     ranges[..after].last().is_some_and(|range| address <= range.1)
 }
 
+/// Whether it is a tunnel's, between any two ends.
+#[inline(always)]
+pub(super) fn is_of_a_tunnel(packet: &Packet) -> bool {
+    is_tunnel(packet.protocol, port_of(packet))
+}
+
 #[inline(always)]
 fn port_of(packet: &Packet) -> u16 {
     packet.payload.and_then(|payload| u16_at(payload, 2)).unwrap_or(0)
@@ -142,8 +158,8 @@ fn port_of(packet: &Packet) -> u16 {
 
 #[inline(always)]
 fn is_tunnel(protocol: u8, port: u16) -> bool {
-    // The tests that seldom hold come first, since a link's mix of TCP and UDP defeats branch prediction.
-    (matches!(port, VXLAN | LINUX_VXLAN | GENEVE | MPLS_IN_UDP) && protocol == Sample::UDP)
+    // The test that seldom holds comes first, since a link's mix of TCP and UDP defeats branch prediction.
+    (TUNNEL_PORTS[usize::from(port) % TUNNEL_PORTS.len()] == port && protocol == Sample::UDP)
         || IS_TUNNEL[usize::from(protocol)]
 }
 

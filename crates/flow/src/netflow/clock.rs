@@ -92,7 +92,8 @@ impl Clock {
         let Some(unit) = unit else { return Times::default() };
         let is_given =
             |field| fields.has(field) && (values[field] != 0 || unit == TimeUnit::MicrosBeforeExport);
-        let [start, end] = [Field::Start, Field::End].map(|field| is_given(field).then(|| values[field]));
+        let given = |field| is_given(field).then(|| values[field]);
+        let (start, end) = (given(Field::Start), given(Field::End));
         let Some(newest) = end.or(start) else { return Times::default() };
         let ages = self.ages_ms(now, export, unit, [start.unwrap_or(newest), newest]);
         if let (Some(start), Some(end)) = (start, end)

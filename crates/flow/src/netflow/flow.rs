@@ -171,11 +171,14 @@ impl Flow {
     /// Whether it must have waited in a cache, though its times may give it no duration. An exporter that scales its
     /// samples up has large counts too, but only multiples of its rate. So none is only a little off the count `before` it.
     /// One that has backed off doubles its counts.
+    #[inline(always)]
     pub(super) fn shows_cache(&self, rate: Option<u32>, before: u64) -> bool {
-        let is_unscaled = rate
-            .is_some_and(|rate| !self.packets.is_multiple_of(rate.into()) && !self.packets.is_power_of_two())
-            || before > 0 && (1..GATHERED_SAMPLES / 2).contains(&self.packets.abs_diff(before));
-        let has_gathered = self.packets >= GATHERED_SAMPLES && is_unscaled;
+        let is_unscaled = || {
+            rate.is_some_and(|rate| {
+                !self.packets.is_multiple_of(rate.into()) && !self.packets.is_power_of_two()
+            }) || before > 0 && (1..GATHERED_SAMPLES / 2).contains(&self.packets.abs_diff(before))
+        };
+        let has_gathered = self.packets >= GATHERED_SAMPLES && is_unscaled();
         self.ages_ms.is_some_and(|[_, end]| end > FRESH_MS) || (rate > Some(1) && has_gathered)
     }
 

@@ -21,6 +21,8 @@ const DECODED_ETHERNET: u32 = 2;
 const DECODED_IPV4: u32 = 3;
 const DECODED_IPV6: u32 = 4;
 const GATEWAY: u32 = 1003;
+/// The protocol of a raw header.
+const ETHERNET: u32 = 1;
 /// The format of an output port that is really a reason for discarding the packet.
 const DISCARDED: u32 = 1;
 
@@ -123,12 +125,8 @@ impl<'a> Datagram<'a> {
             let (format, sample) = samples.tagged().ok_or(Refused::Malformed)?;
             match format {
                 FLOW_SAMPLE | EXPANDED_FLOW_SAMPLE => {
-                    match flow_sample(sample, format == EXPANDED_FLOW_SAMPLE, tunnels) {
-                        // Hosts send samples of their applications' requests in the same form.
-                        Some(flow) if flow.reading.length == 0 => {}
-                        Some(flow) => each(Record::Flow(flow)),
-                        None => is_sound = false,
-                    }
+                    is_sound &=
+                        flow_sample(sample, format == EXPANDED_FLOW_SAMPLE, tunnels, &mut each).is_some();
                 }
                 COUNTER_SAMPLE | EXPANDED_COUNTER_SAMPLE => {
                     match counter_sample(sample, format == EXPANDED_COUNTER_SAMPLE) {
@@ -146,7 +144,12 @@ impl<'a> Datagram<'a> {
 
 /// The expanded form has two words for the sampler and for each of the two ports, where the plain one has one.
 #[inline(always)]
-fn flow_sample(mut xdr: Xdr, is_expanded: bool, tunnels: &TunnelEnds) -> Option<FlowSample> {
+fn flow_sample<'a>(
+    mut xdr: Xdr,
+    is_expanded: bool,
+    tunnels: &TunnelEnds,
+    each: &mut impl FnMut(Record<'a>),
+) -> Option<()> {
     let [sequence, sampler, rate, pool, drops, in_format, input, out_format, output, records] = if is_expanded
     {
         let [sequence, kind, index, rate, pool, drops, in_format, input, out_format, output, n] =
@@ -165,22 +168,41 @@ fn flow_sample(mut xdr: Xdr, is_expanded: bool, tunnels: &TunnelEnds) -> Option<
             _ => {}
         }
     }
+    let [input, output] = [input * u32::from(in_format == 0), output * u32::from(out_format == 0)];
+    let (origin, counts) = (Origin { sampler, rate, input, output }, Counts { sequence, pool, drops });
+    let flow = |mut reading: Reading| {
+        reading.sample.flags |= Sample::DISCARDED * u8::from(out_format == DISCARDED);
+        reading.sample =
+            Sample { source_as, input_interface: input, output_interface: output, ..reading.sample };
+        Record::Flow(FlowSample { reading, origin, counts })
+    };
+    // The two ways do not meet again, or a common sample would be copied through memory as the others are.
+    match header.and_then(common_reading) {
+        Some(reading) => each(flow(reading)),
+        None => {
+            // Hosts send samples of their applications' requests in the same form.
+            if let reading @ Reading { length: 1.., .. } = any_reading(header, all, records, tunnels)? {
+                each(flow(reading));
+            }
+        }
+    }
+    Some(())
+}
+
+#[inline(always)]
+fn common_reading(mut header: Xdr) -> Option<Reading> {
+    let [ETHERNET, length @ (1..), _, kept] = header.words()? else { return None };
+    headers::read_common(header.0.get(..kept as usize)?, length)
+}
+
+#[inline(never)]
+fn any_reading(header: Option<Xdr>, all: Xdr, records: u32, tunnels: &TunnelEnds) -> Option<Reading> {
     let mut reading = Reading::default();
     if let Some(mut header) = header {
         let [protocol, length, stripped, kept] = header.words()?;
         reading = headers::read(link(protocol), header.0.get(..kept as usize)?, length, stripped, tunnels);
     }
-    if !reading.is_whole {
-        reading = filled_in(reading, all, records, tunnels)?;
-    }
-    reading.sample.flags |= Sample::DISCARDED * u8::from(out_format == DISCARDED);
-    let [input, output] = [input * u32::from(in_format == 0), output * u32::from(out_format == 0)];
-    reading.sample = Sample { source_as, input_interface: input, output_interface: output, ..reading.sample };
-    Some(FlowSample {
-        reading,
-        origin: Origin { sampler, rate, input, output },
-        counts: Counts { sequence, pool, drops },
-    })
+    if reading.is_whole { Some(reading) } else { filled_in(reading, all, records, tunnels) }
 }
 
 /// A gateway record begins with the next hop, the router's own AS, and the source's.
@@ -190,7 +212,6 @@ fn source_as_of(mut gateway: Xdr) -> Option<u32> {
 }
 
 /// Takes from the agent's own decoding what the raw header lacks.
-#[inline(never)]
 fn filled_in(mut reading: Reading, mut xdr: Xdr, records: u32, tunnels: &TunnelEnds) -> Option<Reading> {
     // The inside of one of the network's own tunnels was cut off, and the agent would name its end.
     let is_tunnel = reading.sample.destination == 0 && reading.sample.protocol != 0;
@@ -264,13 +285,9 @@ fn counter_sample(mut xdr: Xdr<'_>, is_expanded: bool) -> Option<Option<(PortCou
     )
 }
 
-#[inline]
 fn link(header_protocol: u32) -> Link {
-    if header_protocol == 1 {
-        return Link::Ethernet;
-    }
-    std::hint::cold_path();
     match header_protocol {
+        ETHERNET => Link::Ethernet,
         7 | 14 => Link::Ppp,
         11 | 12 => Link::Ip,
         13 => Link::Mpls,
