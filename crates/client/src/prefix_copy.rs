@@ -39,6 +39,10 @@ impl PrefixCopy {
         true
     }
 
+    pub fn prefixes(&self) -> impl Iterator<Item = IpNet> {
+        self.rows.keys().copied()
+    }
+
     /// The rows of the customers that are wanted, and every row inside those.
     pub fn select(&self, is_wanted: impl Fn(&str) -> bool) -> Vec<Listed> {
         let (mut selected, mut outermost) = (Vec::new(), None::<IpNet>);

@@ -30,6 +30,15 @@ pub fn cover(vectors: &[Vector], source_ports: &[u16], is_broad: bool) -> Cover 
     cover
 }
 
+/// Whether it is the rule for later fragments, and none of the vectors has answers too long for one packet. Detection
+/// counts any fragments beside a reflector's answers as that reflector's, so the rule is still worth a spare place.
+pub fn is_spare(filter: Match, vectors: &[Vector]) -> bool {
+    use Vector::{Chargen, Cldap, Dns, Fragment, Mdns, Snmp, WsDiscovery};
+    let is_fragmented =
+        |vector| matches!(vector, Fragment | Chargen | Cldap | Dns | Mdns | Snmp | WsDiscovery);
+    filter.fragment && !vectors.iter().copied().any(is_fragmented)
+}
+
 fn narrow(vector: Vector, fragments: Match) -> Vec<Match> {
     let longer_than = match vector {
         Vector::Fragment => return vec![fragments],

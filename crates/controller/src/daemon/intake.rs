@@ -24,6 +24,7 @@ use super::reported::{Identity, LastRun, last_run, read_seniors};
 use crate::listing::{Seniors, Twin};
 use crate::plan::Plan;
 use crate::planner::{Clocks, is_watched};
+use crate::rules::Rows;
 use crate::sizes::Sizes;
 
 /// A few milliseconds of planning.
@@ -47,7 +48,7 @@ pub enum Input {
     Seniors(Seniors, Option<Vec<Twin>>),
     Proof(Clocks, Option<Statuses>),
     /// The copy comes back, with what the policies need of it if it has changed, and when a read that worked began.
-    Prefixes(PrefixCopy, Option<Vec<Listed>>, Option<UnixMs>),
+    Prefixes(PrefixCopy, Option<(Vec<Listed>, Rows)>, Option<UnixMs>),
     History((RegionName, u64), Result<VerdictPage, Error>),
     /// A client with a new token, or None if the old one works after all.
     Access(Result<Option<Client>>),
@@ -227,8 +228,8 @@ impl Intake {
                 self.prefixes = Some(copy);
                 self.prefixes_due =
                     Instant::now() + read_at.map_or(PAUSE_AFTER_FAILED_READ, |_| PREFIXES_EVERY);
-                if let Some(prefixes) = selected {
-                    plan.on_prefixes(prefixes);
+                if let Some((prefixes, rows)) = selected {
+                    plan.on_prefixes(prefixes, rows);
                     self.misnamed = plan.misnamed();
                     self.misnamed.iter().for_each(|words| tracing::warn!("{words}"));
                 }
@@ -377,7 +378,7 @@ impl Intake {
                 Input::History(asked, page)
             });
         }
-        if plan.rules().policies.name_customers()
+        if plan.rules().policies.need_list()
             && let Some(mut copy) = self.prefixes.take()
         {
             let (client, is_named) = (self.client.clone(), plan.rules().policies.customer_filter());
@@ -387,7 +388,8 @@ impl Intake {
                 sleep(pause).await;
                 match copy.refresh(&client).await {
                     Ok(true) => {
-                        let select = move || (copy.select(is_named), copy);
+                        let select =
+                            move || ((copy.select(is_named), Rows::new(copy.prefixes().collect())), copy);
                         let (selected, copy) = spawn_blocking(select).await.expect("a panic aborts");
                         Input::Prefixes(copy, Some(selected), read_at)
                     }

@@ -93,6 +93,10 @@ impl Entry {
         sent.is_some_and(|sent| actions.any(|action| action == sent.route.measure.action))
     }
 
+    pub fn is_withdrawal_begun(&self) -> bool {
+        self.sent.as_ref().is_some_and(|sent| sent.ending.is_some())
+    }
+
     pub fn announceable(&self, stage: Stage) -> Option<&Wanted> {
         self.desired.wanted.as_ref().filter(|wanted| stage.permits(wanted))
     }

@@ -189,7 +189,7 @@ impl Link {
         let mut batches = Vec::new();
         let mut touched = Vec::new();
         for outlet in outlets.iter_mut() {
-            let batch = outlet.start_batch(is_paced, effects);
+            let batch = outlet.start_batch(is_snapshot, is_paced, effects);
             let (table, peering) = (self.announced.entry(outlet.name.clone()).or_default(), peering(outlet));
             for news in &batch {
                 match news {

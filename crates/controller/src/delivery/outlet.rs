@@ -189,18 +189,24 @@ impl Outlet {
     }
 
     /// For an output that is sent tables: starts all its jobs, or all that its pace allows.
-    pub fn start_batch(&mut self, is_paced: bool, effects: &mut Effects) -> Vec<News> {
+    ///
+    /// A peer is sent a batch's withdrawals first. So a difference that announces anything withdraws only what must make
+    /// room for that, and a route that replaces others is in force before they go.
+    pub fn start_batch(&mut self, is_snapshot: bool, is_paced: bool, effects: &mut Effects) -> Vec<News> {
         let (now, pace) = (effects.now.mono, self.profile.pace);
         // Another output of the same peer may have taken over its budget, and must find the room free.
         let used = self.register.used();
-        let is_paced =
-            is_paced && used.routes <= self.profile.max_routes && used.rules <= self.profile.max_rules;
-        let mut batch = Vec::new();
+        let fits = used.routes <= self.profile.max_routes && used.rules <= self.profile.max_rules;
+        let is_paced = is_paced && fits;
+        let (mut batch, mut has_announced) = (Vec::new(), false);
         while !is_paced || self.pacer.next_at(pace, BURST) <= now {
-            let Some(event) = BATCHED.into_iter().find_map(|urgency| self.register.start(urgency, effects))
-            else {
+            self.register.fill_places(effects);
+            let can_wait = |urgency| urgency == Urgency::Withdraw && has_announced && fits && !is_snapshot;
+            let mut urgencies = BATCHED.into_iter().filter(|&urgency| !can_wait(urgency));
+            let Some(event) = urgencies.find_map(|urgency| self.register.start(urgency, effects)) else {
                 break;
             };
+            has_announced |= matches!(event.news, News::Announce(_));
             batch.push(event.news);
             if is_paced {
                 self.pacer.on_sent(pace, now);

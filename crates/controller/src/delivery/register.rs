@@ -57,6 +57,7 @@ pub struct Register {
 #[derive(Debug, Default)]
 struct Places {
     count: usize,
+    /// At an output that is sent tables, a place is free once its withdrawal is under way, since that arrives first.
     used: usize,
     queued: usize,
     waiting: BTreeSet<(Rank, Reverse<Target>)>,
@@ -469,7 +470,7 @@ impl Register {
         let is_announceable = entry.announceable(self.stage).is_some();
         if !entry.is_leaving(self.stage) {
             // Its withdrawal was tried, and it is wanted again.
-            if is_announceable && entry.sent.as_ref().is_some_and(|sent| sent.ending.is_some()) {
+            if is_announceable && entry.is_withdrawal_begun() {
                 entry.place(effects.now.wall);
             }
         } else if let Receipt::Untouched = entry.receipt {
@@ -523,13 +524,14 @@ impl Register {
             let waiting = entry.announceable(self.stage).map(|wanted| (wanted.rank, Reverse(target)));
             return set(&mut places.waiting, waiting, is_in);
         }
-        count(&mut places.used, true);
+        let has_left = self.repeat.is_none() && entry.flight != Flight::None && entry.is_withdrawal_begun();
+        count(&mut places.used, !has_left);
         let is_carried = self.repeat.is_some() || self.carried.contains(&target.family());
         count(&mut self.uncarried, !is_carried);
         set(&mut self.deferring, entry.waits_for_senior.then_some(target), is_in);
         set(&mut places.evicted, (entry.tenure == Tenure::Evicted).then_some(target), is_in);
         if entry.is_leaving(self.stage) {
-            count(&mut places.freeing, entry.retry.is_none());
+            count(&mut places.freeing, entry.retry.is_none() && !has_left);
         } else if rank.is_none_or(|rank| rank.class <= Class::Held) {
             set(&mut places.evictable, Some((rank, target)).filter(|_| self.stage != Stage::Starting), is_in);
         }

@@ -27,7 +27,7 @@ use crate::event::{Ending, MAX_VICTIMS_NAMED, News};
 use crate::listing::ReportedRoute;
 use crate::mining::Schedule;
 use crate::planner::{Change, Planner, Reason, Settled, Source};
-use crate::rules::{Customers, Rules, Speaker, Verdicts};
+use crate::rules::{Customers, Rows, Rules, Speaker, Verdicts};
 use crate::state::{Fact, Phase, Victim};
 
 #[derive(Debug)]
@@ -94,6 +94,7 @@ impl Plan {
         self.settle();
         rules.policies.set_list(&self.customers);
         rules.policies.list_read_at = self.rules().policies.list_read_at;
+        rules.rows.clone_from(&self.rules().rows);
         let added = self.added_outputs(&rules);
         let renamed = self.replace_outlets(&rules);
         for victim in self.planner.victims().select(|_, _| !added.is_empty() || !renamed.is_empty()) {
@@ -110,8 +111,9 @@ impl Plan {
         self.save_rules();
     }
 
-    /// The cluster's prefix list.
-    pub fn on_prefixes(&mut self, prefixes: Vec<Listed>) {
+    /// The cluster's prefix list: the rows that the policies' customers need, and the prefixes of all.
+    pub fn on_prefixes(&mut self, prefixes: Vec<Listed>, rows: Rows) {
+        self.planner.set_rows(rows);
         let customers = self.rules().policies.select(prefixes);
         if customers != self.customers {
             let mut rules = self.rules().clone();

@@ -14,7 +14,7 @@ use super::Plan;
 use crate::delivery::{Delivery, Failure, Link, Outlet, Stage};
 use crate::event::News;
 use crate::planner::{Desired, Reason};
-use crate::rules::{Destination, EVERY_NEIGHBOR, Lengths, Rules, Speaker};
+use crate::rules::{Destination, EVERY_NEIGHBOR, Rules, Speaker};
 use crate::state::Fact;
 
 impl Plan {
@@ -142,8 +142,7 @@ impl Plan {
         let bounds = &self.planner.rules().bounds;
         for outlet in self.outlets.values_mut().filter(|_| self.stage != Stage::Current) {
             for target in outlet.register.targets() {
-                let is_within =
-                    bounds.prefixes(target.prefix, Lengths::HOST).is_ok_and(|own| own == [target.prefix]);
+                let is_within = bounds.permits(target.prefix);
                 let action = outlet.register.sent(target).map(|sent| sent.route.measure.action);
                 if action.is_some_and(|action| !is_within || !outlet.profile.actions.contains_key(&action)) {
                     outlet.register.disclaim(target, &mut self.effects);

@@ -186,12 +186,15 @@ impl Tables {
         }
     }
 
-    pub fn regrants(&self) -> Vec<Regrant> {
-        self.outputs.values().flat_map(|output| output.table.regrants()).collect()
+    /// Gathers one kind of regrants from all tables.
+    pub fn regrants(&self, of: fn(&Table) -> Vec<Regrant>) -> Vec<Regrant> {
+        self.outputs.values().flat_map(|output| of(&output.table)).collect()
     }
 
-    pub fn merges(&self) -> Vec<Regrant> {
-        self.outputs.values().flat_map(|output| output.table.merges()).collect()
+    /// The grants of the merged rules that can serve those of the requests which have no place yet.
+    pub fn merged_for(&self, requests: &[Request]) -> Vec<Grant> {
+        let unplaced = requests.iter().filter(|own| own.standing == Standing::Asks { is_granted: false });
+        unplaced.filter_map(|own| self.outputs[&own.output].table.merged_for(own)).collect()
     }
 
     /// The prefixes of the Flowspec rules that `source` asks for in vain.
@@ -200,6 +203,7 @@ impl Tables {
             self.requests.get(source).into_iter().flatten().filter(|own| own.route.target.filter.is_some());
         let is_queued = |own: &&Request| {
             matches!(own.standing, Standing::Asks { .. })
+                && own.rank.class != Class::Spare
                 && !self.outputs[&own.output].table.is_placed(own.route.target)
         };
         rules.filter(is_queued).map(|own| own.route.target.prefix).collect()

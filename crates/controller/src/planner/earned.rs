@@ -11,7 +11,7 @@ use smol_str::SmolStr;
 
 use super::orders::is_released_by;
 use super::request::Reason;
-use super::steps::{Case, Note, Step};
+use super::steps::{Case, Need, Note, Step};
 use crate::event::{Ending, Measure, Target};
 use crate::rules::{Lengths, Profile};
 use crate::state::{AttackState, Grant, Mining};
@@ -39,7 +39,7 @@ pub struct Earning {
     pub role: Role,
 }
 
-/// What a route is for, at an output that adapts its diversions' lengths. At any other, each is `Plain`.
+/// How a route or a rule is fitted to its budget. At an output with fixed lengths, each diversion is `Plain`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
     Plain,
@@ -49,6 +49,10 @@ pub enum Role {
     Merged,
     /// A block inside a wider diversion.
     MoreSpecific,
+    /// A rule that can be merged with like ones inside this prefix.
+    Mergeable(IpNet),
+    /// A rule against packets that the flood probably lacks.
+    Spare,
 }
 
 impl Earning {
@@ -133,12 +137,15 @@ impl StepRoutes<'_> {
                 .then(|| once_confirmed.iter().copied().find(|own| own.contains(&prefix)));
             let proposed = wider.flatten().unwrap_or(prefix);
             if self.is_approved(proposed) {
-                self.earn(step.on(proposed), Role::Plain, true);
+                let role = if step.need == Need::Spare { Role::Spare } else { Role::Plain };
+                self.earn(step.on(proposed), role, true);
             } else if let Some(why) = doubt {
                 for route in case.approved_instead(step, proposed, self.output) {
                     self.earn(route, Role::Plain, true);
                 }
                 self.propose(proposed, Role::Plain, why);
+            } else if action == Action::Flowspec {
+                self.earn(step.on(prefix), self.role_of_rule(prefix), false);
             } else {
                 let block = block_length
                     .filter(|&length| length <= prefix.prefix_len())
@@ -160,6 +167,25 @@ impl StepRoutes<'_> {
                     None => self.earn(step.on(block), Role::MoreSpecific, step.doubt.is_some()),
                 }
             }
+        }
+    }
+
+    /// A merged rule covers addresses that have no flood, so it must be one that spares their traffic. They would also
+    /// share a rate limit with the flood.
+    fn role_of_rule(&self, prefix: IpNet) -> Role {
+        let Self { case, step, releases, .. } = *self;
+        let route = step.on(prefix);
+        let releases_merged = |order: &&Order| {
+            order.only.is_some_and(|only| only.is_like(route.treatment))
+                && order.prefix.is_some_and(|released| released.contains(&prefix))
+        };
+        match step.need {
+            Need::Spare => Role::Spare,
+            Need::Plain if step.measure.rate_bps.is_none() && !releases.iter().any(releases_merged) => {
+                let rule = Target { prefix, filter: route.treatment.filter() };
+                case.rules.merge_limit(rule).map_or(Role::Plain, Role::Mergeable)
+            }
+            _ => Role::Plain,
         }
     }
 

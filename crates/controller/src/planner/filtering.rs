@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use floodwatch_client::words;
+use floodwatch_mining::spares_ordinary;
 use floodwatch_model::flowspec::Match;
 
 use super::Planner;
@@ -20,7 +21,7 @@ pub(super) struct Filtering {
 
 impl Filtering {
     /// An adaptive policy whose mining fails does all that it would have done without it, and no more.
-    pub fn of(policy: &Policy, attack: &AttackState) -> Self {
+    pub fn of(policy: &Policy, victim: &Victim, attack: &AttackState) -> Self {
         let AttackState { vectors, source_ports, mining, .. } = attack;
         let relies_on_mining = policy.adaptive && !mining.falls_short && !mining.is_unread;
         let narrow = flowspec::cover(vectors, source_ports, false).matches;
@@ -36,11 +37,17 @@ impl Filtering {
         if !policy.is_reached_by(attack.peak) {
             cover.matches.extend(&narrow);
         }
-        let need = |filter| if narrow.contains(&filter) { Need::Plain } else { Need::Broad };
+        let need = |filter| match narrow.contains(&filter) {
+            true if flowspec::is_spare(filter, vectors) => Need::Spare,
+            true => Need::Plain,
+            false => Need::Broad,
+        };
         let mut rules = BTreeMap::from_iter(cover.matches.into_iter().map(|filter| (filter, need(filter))));
         if policy.adaptive {
             rules.retain(|filter, _| !mining.stopped.contains(filter));
-            rules.extend(mining.rules.iter().map(|&filter| (filter, Need::Plain)));
+            let is_ipv6 = victim.net.addr().is_ipv6();
+            let need = |filter| if spares_ordinary(filter, is_ipv6) { Need::Plain } else { Need::Tailored };
+            rules.extend(mining.rules.iter().map(|&filter| (filter, need(filter))));
         }
         Self { rules, shortfall }
     }

@@ -61,24 +61,34 @@ pub fn decide(
             (decision.notes, decision.has_fallback) = (notes, has_fallback);
         }
 
-        let asker = Asker { victim, latest: &latest, attack, is_open };
+        let asker = Asker { victim, latest: &latest, attack, is_open, rules };
+        let merged = Vec::from_iter(earnings.iter().map(|earning| merged_rule(earning, &attack.grants)));
+        let is_merged_at = |output: &SmolStr| {
+            earnings.iter().zip(&merged).any(|(earning, rule)| earning.output == *output && rule.is_some())
+        };
         let mut counted = Vec::new();
-        for earning in &earnings {
-            let is_granted = attack.grants.contains(&earning.grant());
+        for (earning, &merged) in earnings.iter().zip(&merged) {
+            let is_granted = merged.is_some() || attack.grants.contains(&earning.grant());
             let is_needed = match earning.role {
                 Role::Within(block) if block != earning.target.prefix => {
                     !attack.grants.contains(&Grant { target: Target::route(block), ..earning.grant() })
                 }
                 Role::Merged => is_granted,
+                Role::Spare => !is_merged_at(&earning.output),
                 _ => true,
             };
             if !is_needed || (is_asking && earning.is_standby) {
                 continue;
             }
-            if is_asking && !earning.needs_prefix_list {
-                counted.push(asker.request(earning, earning.target, Standing::Asks { is_granted }));
-            } else {
-                counted.extend(asker.within(earning, &attack.grants, Standing::Keeps { is_held: !is_open }));
+            let standing = match is_asking && !earning.needs_prefix_list {
+                true => Standing::Asks { is_granted },
+                false => Standing::Keeps { is_held: !is_open },
+            };
+            match (merged, standing) {
+                (None, Standing::Asks { .. }) => {
+                    counted.push(asker.request(earning, earning.target, standing))
+                }
+                _ => counted.extend(asker.within(earning, &attack.grants, standing)),
             }
         }
         let suspect =
@@ -103,6 +113,15 @@ pub fn decide(
     mark_partial(&mut requests, rules);
     state.earlier.retain(|attack| !attack.is_spent());
     Decision { requests, ..decision }
+}
+
+/// The wider rule among `grants` that stands for this one, if the rules still permit that.
+fn merged_rule(earning: &Earning, grants: &BTreeSet<Grant>) -> Option<Target> {
+    let Earning { output, target, role: Role::Mergeable(limit), .. } = earning else { return None };
+    let alike = grants.iter().filter(|grant| (&grant.output, grant.target.filter) == (output, target.filter));
+    alike
+        .map(|grant| grant.target)
+        .find(|wide| wide != target && wide.prefix.contains(&target.prefix) && limit.contains(&wide.prefix))
 }
 
 /// If it is a diversion whose length is adapted, that of its blocks.
@@ -148,7 +167,7 @@ fn mark_partial(requests: &mut [Request], rules: &Rules) {
 /// All that a controller with these rules can have announced for the attack, by output.
 pub fn possible_routes(victim: &Victim, attack: &AttackState, rules: &Rules) -> Vec<(SmolStr, Route)> {
     let earned = Case { victim, attack, rules }.earned_at_worst(&[]);
-    let asker = Asker { victim, latest: attack, attack, is_open: false };
+    let asker = Asker { victim, latest: attack, attack, is_open: false, rules };
     let route = |earning: &Earning| {
         asker.request(earning, earning.target, Standing::Suspects { is_earned: false }).route
     };
@@ -161,6 +180,7 @@ struct Asker<'a> {
     latest: &'a AttackState,
     attack: &'a AttackState,
     is_open: bool,
+    rules: &'a Rules,
 }
 
 impl Asker<'_> {
@@ -168,6 +188,9 @@ impl Asker<'_> {
     /// blackhole into new ones.
     fn within(&self, earning: &Earning, grants: &BTreeSet<Grant>, standing: Standing) -> Vec<Request> {
         let Earning { output, target, measure, .. } = earning;
+        if let Some(merged) = merged_rule(earning, grants) {
+            return vec![Request { is_merged: true, ..self.request(earning, merged, standing) }];
+        }
         if grants.contains(&earning.grant()) {
             return vec![self.request(earning, *target, standing)];
         }
@@ -190,7 +213,7 @@ impl Asker<'_> {
     }
 
     fn request(&self, earning: &Earning, target: Target, standing: Standing) -> Request {
-        let Self { victim, latest, attack, is_open } = *self;
+        let Self { victim, latest, attack, is_open, rules } = *self;
         let class = match (victim.is_confirmed, is_open) {
             (false, _) => Class::Unconfirmed,
             (true, false) => Class::Held,
@@ -205,13 +228,14 @@ impl Asker<'_> {
             by: earning.confirmed_by.clone().filter(|_| !matches!(standing, Standing::Suspects { .. })),
         };
         let rank = match earning.role {
-            Role::MoreSpecific => {
-                Rank { class: Class::MoreSpecific, weight: if is_open { latest.peak.bps } else { 0 } }
+            Role::MoreSpecific | Role::Spare => {
+                Rank { class: Class::Spare, weight: if is_open { latest.peak.bps } else { 0 } }
             }
             _ => Rank { class, weight: latest.peak.bps },
         };
         let block = match earning.role {
-            Role::Plain => None,
+            Role::Plain | Role::Spare => None,
+            Role::Mergeable(limit) => rules.rows.is_some().then_some(limit),
             // A hold announces nothing new, so only a host that is under attack is merged.
             Role::Within(block) => Some(block)
                 .filter(|&block| block == target.prefix || matches!(standing, Standing::Asks { .. })),
@@ -228,7 +252,7 @@ impl Asker<'_> {
                 *is_held = true;
             }
             if !latest.vectors.iter().any(|vector| attack.vectors.contains(vector)) {
-                request.rank.class = class.min(Class::Held);
+                request.rank.class = rank.class.min(Class::Held);
             }
         }
         request

@@ -37,11 +37,11 @@ pub use self::orders::{Orders, ordered_route, routes_of};
 pub use self::request::{Class, Desired, Ground, Rank, Reason, Source, Wanted};
 pub use self::steps::Case;
 use self::steps::Note;
-use self::table::Regrant;
+use self::table::{Fate, Regrant, Table};
 pub use self::victims::{Awaited, Victims, Wait};
 use crate::effects::Effects;
 use crate::event::{Cause, Ending, Target};
-use crate::rules::{Rules, overlaps};
+use crate::rules::{Rows, Rules, overlaps};
 use crate::state::{AttackState, Calm, Fact, Victim, VictimState};
 
 #[derive(Debug)]
@@ -121,6 +121,27 @@ impl Planner {
         let old = mem::replace(&mut self.tables, desired(&self.victims, &self.orders, &self.rules));
         self.tables.succeed(old, renamed, reason);
         self.review_all(effects);
+    }
+
+    /// A row that comes or goes bears only on the rules inside the row around it.
+    pub fn set_rows(&mut self, rows: Rows) {
+        let affected = match self.rules.rows.replace(rows.clone()) {
+            None => self.victims.select(|_, _| true),
+            Some(old) => {
+                let around = |changed: IpNet| {
+                    let wider = changed.supernet().and_then(|wider| rows.around(wider).next_back());
+                    wider.map_or(changed, |(&row, ())| row)
+                };
+                let areas = BTreeSet::from_iter(old.differences(&rows).map(around));
+                areas.into_iter().flat_map(|area| self.victims.overlapping(area).cloned()).collect()
+            }
+        };
+        for victim in affected {
+            self.undecided
+                .entry(victim)
+                .or_default()
+                .get_or_insert(Reason::own("the prefix list has changed"));
+        }
     }
 
     /// The rules have the prefix list as it was at `time`.
@@ -214,20 +235,24 @@ impl Planner {
 
     /// Brings the tables and the grants up to date with the inputs so far.
     pub fn settle(&mut self, effects: &mut Effects) -> Settled {
+        let merged = || Some(Reason::own("it was merged into a wider route"));
+        let mut with_fallback = BTreeSet::new();
         loop {
-            let mut with_fallback = Vec::new();
             for (victim, reason) in mem::take(&mut self.undecided) {
                 if self.decide(&victim, reason, effects) {
-                    with_fallback.push(victim);
+                    with_fallback.insert(victim);
                 }
             }
             self.tables.admit();
-            self.regrant(self.tables.regrants(), None);
-            with_fallback.into_iter().for_each(|victim| self.note_unfiltered(victim));
-            if self.undecided.is_empty() {
-                self.regrant(self.tables.merges(), Some(Reason::own("it was merged into a wider route")));
-            }
-            if self.undecided.is_empty() {
+            // Each step waits until those before it have nothing left to do. So no victim gets its `otherwise` while its
+            // rules could still be merged.
+            let has_more = self.regrant(Table::regrants, None)
+                || self.regrant(Table::rule_merges, merged())
+                || self
+                    .regrant(Table::partings, Some(Reason::own("its victims' own rules fit the budget now")))
+                || self.note_unfiltered(mem::take(&mut with_fallback))
+                || self.regrant(Table::route_merges, merged());
+            if !has_more {
                 break;
             }
         }
@@ -238,31 +263,39 @@ impl Planner {
         Settled { changes: self.tables.take_changes(), victims, unseen: mem::take(&mut self.unseen) }
     }
 
-    /// `reason` explains any request that a victim drops for it.
-    fn regrant(&mut self, mut regrants: Vec<Regrant>, reason: Option<Reason>) {
+    /// `reason` explains any request that a victim drops for it. Returns whether any victim must decide again.
+    fn regrant(&mut self, of: fn(&Table) -> Vec<Regrant>, reason: Option<Reason>) -> bool {
+        let mut regrants = self.tables.regrants(of);
         regrants.sort_by(|a, b| a.victim.cmp(&b.victim));
         for own in regrants.chunk_by(|a, b| a.victim == b.victim) {
             self.edit(&own[0].victim, |state| {
-                for Regrant { grant, is_granted, .. } in own {
-                    if *is_granted { state.grant(grant.clone()) } else { state.revoke(grant) }
+                for Regrant { grant, fate, .. } in own {
+                    match *fate {
+                        Fate::Made => state.grant(grant.clone()),
+                        Fate::Revoked => state.revoke(grant),
+                        Fate::MergedInto(prefix) => state.merge(grant, prefix),
+                    }
                 }
             });
             if let Some(known @ None) = self.undecided.get_mut(&own[0].victim) {
                 known.clone_from(&reason);
             }
         }
+        !self.undecided.is_empty()
     }
 
     /// A policy's `otherwise` acts for as long as a budget has no room for the victim's rules.
-    fn note_unfiltered(&mut self, victim: Victim) {
-        let unfiltered = self.tables.unfiltered(&Source::Victim(victim.clone()));
-        if self.victims.get(&victim).is_some_and(|state| state.latest.unfiltered != unfiltered) {
-            self.edit(&victim, |state| state.latest.unfiltered = unfiltered);
-            self.undecided
-                .entry(victim)
-                .or_default()
-                .get_or_insert(Reason::own("its rules fit the budget now"));
+    /// Returns whether any victim must decide again.
+    fn note_unfiltered(&mut self, victims: BTreeSet<Victim>) -> bool {
+        for victim in victims {
+            let unfiltered = self.tables.unfiltered(&Source::Victim(victim.clone()));
+            if self.victims.get(&victim).is_some_and(|state| state.latest.unfiltered != unfiltered) {
+                self.edit(&victim, |state| state.latest.unfiltered = unfiltered);
+                let reason = self.undecided.entry(victim).or_default();
+                reason.get_or_insert(Reason::own("its rules fit the budget now"));
+            }
         }
+        !self.undecided.is_empty()
     }
 
     /// Returns whether what the victim asks for depends on whether its rules fit.
@@ -276,7 +309,12 @@ impl Planner {
         let is_acting = self.victims.is_acting(victim);
         let was_released = self.lapsed.take_grants(victim, &mut state);
         let reason = reason.or(was_released.then(|| Reason::own("an order released it meanwhile")));
-        let decision = grants::decide(victim, &mut state, is_acting, &self.rules, &self.orders);
+        let mut decision = grants::decide(victim, &mut state, is_acting, &self.rules, &self.orders);
+        let merged = self.tables.merged_for(&decision.requests);
+        if !merged.is_empty() {
+            merged.into_iter().for_each(|grant| state.grant(grant));
+            decision = grants::decide(victim, &mut state, is_acting, &self.rules, &self.orders);
+        }
         let reason = reason.map(|reason| match (reason.ending, decision.overruled) {
             // An older order may have taken the route away once before, so only a new one goes into a key.
             (Some(Ending::Order(first_new)), Some(own @ Reason { ending: Some(Ending::Order(id)), .. }))

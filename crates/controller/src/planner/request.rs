@@ -28,8 +28,11 @@ pub struct Request {
     pub unmatched: Option<AttackId>,
     /// Its victim's hold does not end before this.
     pub held_until: Option<UnixMs>,
-    /// The prefix whose diversion may take its place when the budget is full. It may be the route's own.
+    /// When the budget is full, a diversion of this prefix may take its place, or a like rule inside this prefix. It may
+    /// be the route's own.
     pub block: Option<IpNet>,
+    /// Whether it is for such a rule, in place of the victim's own.
+    pub is_merged: bool,
     /// Whether it diverts a wide victim, and lacks the route of some block inside that.
     pub is_partial: bool,
 }
@@ -55,6 +58,7 @@ impl Request {
             unmatched: None,
             held_until: None,
             block: None,
+            is_merged: false,
             is_partial: false,
         }
     }
@@ -93,8 +97,9 @@ pub struct Rank {
 pub enum Class {
     /// A liar can make such a flood up, so it displaces nothing.
     Unconfirmed,
-    /// A block inside a wider diversion, which would lose to a customer's own route of that block.
-    MoreSpecific,
+    /// It gets only a place that no victim needs. That is a block inside a wider diversion, which would lose to a
+    /// customer's own route of that block, or a rule against packets that the flood probably lacks.
+    Spare,
     Extension,
     Held,
     Open,

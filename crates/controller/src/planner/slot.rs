@@ -23,6 +23,8 @@ pub struct Slot {
     pub rank: Option<Rank>,
     pub is_placed: bool,
     pub membership: Option<Membership>,
+    /// The sum of the open attacks that it serves as a merged rule.
+    merged_weight: u128,
 }
 
 /// All that decides about a request, but for its weight and its age.
@@ -35,6 +37,7 @@ struct Kind {
     is_unmatched: bool,
     is_partial: bool,
     block: Option<IpNet>,
+    is_merged: bool,
 }
 
 /// The sources that have a request of one kind.
@@ -57,6 +60,7 @@ impl Kind {
             is_unmatched: request.unmatched.is_some(),
             is_partial: request.is_partial,
             block: request.block,
+            is_merged: request.is_merged,
         }
     }
 }
@@ -66,8 +70,23 @@ impl Slot {
         self.requests.is_empty()
     }
 
+    pub fn of(&self, source: &Source) -> &[Request] {
+        self.requests.get(source).map_or(&[], Vec::as_slice)
+    }
+
+    /// In a budget, a merged rule weighs as much as all its floods together.
+    pub fn weighed(&self, rank: Rank) -> Rank {
+        let sum = u64::try_from(self.merged_weight).unwrap_or(u64::MAX);
+        Rank { weight: if rank.class == Class::Open { rank.weight.max(sum) } else { rank.weight }, ..rank }
+    }
+
     /// A source has at most one request of each kind.
     pub fn set(&mut self, source: &Source, requests: Vec<Request>) {
+        let merged_weight = |requests: &[Request]| -> u128 {
+            let merged = requests.iter().filter(|own| own.is_merged && own.rank.class == Class::Open);
+            merged.map(|own| u128::from(own.rank.weight)).sum()
+        };
+        self.merged_weight = self.merged_weight + merged_weight(&requests) - merged_weight(self.of(source));
         for old in self.requests.remove(source).unwrap_or_default() {
             if let Some(group) = self.groups.get_mut(&Kind::of(&old)) {
                 group.by_weight.remove(&(old.rank.weight, source.clone()));
@@ -166,7 +185,10 @@ impl<'a> Leaders<'a> {
         let winner = self.winner()?;
         let is_held = |request: &Request| request.standing == Standing::Keeps { is_held: true };
         let ground = |request: &Request| match (request.standing, request.rank.class) {
-            (Standing::Asks { .. }, Class::Open | Class::Ordered) => Ground::Ledger,
+            // Which rules were merged depends on the order of events, which the ledger does not give back.
+            (Standing::Asks { .. }, Class::Open | Class::Ordered | Class::Spare) if !request.is_merged => {
+                Ground::Ledger
+            }
             (Standing::Asks { .. }, _) => Ground::Present,
             _ => Ground::Grant,
         };

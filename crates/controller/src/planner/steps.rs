@@ -48,12 +48,17 @@ pub(super) struct Step {
     /// Why a person must confirm it.
     pub doubt: Option<String>,
     pub is_standby: bool,
+    pub need: Need,
 }
 
 /// Why a policy takes a step.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Need {
     Plain,
+    /// For a rule against packets that the flood probably lacks.
+    Spare,
+    /// For a mined rule that spares its own victim's traffic, but perhaps not another address's.
+    Tailored,
     /// For a rule that drops ordinary traffic too.
     Broad,
     /// In case the budget has no room for the rules.
@@ -148,6 +153,7 @@ impl<'a> Case<'a> {
                 is_adaptive: false,
                 doubt: None,
                 is_standby: false,
+                need: Need::Plain,
             };
             return profile.does(Action::Divert).map(step).into_iter().collect();
         }
@@ -181,12 +187,12 @@ impl<'a> Case<'a> {
                 };
                 let is_standby = is_fallback && !attack.unfiltered.iter().any(|&net| overlaps(net, zone.net));
                 let is_adaptive = policy.adaptive && filter.is_some() && need != Need::Broad;
-                steps.push(Step { measure, filter, is_adaptive, doubt, is_standby });
+                steps.push(Step { measure, filter, is_adaptive, doubt, is_standby, need });
             };
             match policy.action() {
                 None => {}
                 Some(action @ Action::Flowspec) => {
-                    let Filtering { rules, shortfall } = Filtering::of(policy, attack);
+                    let Filtering { rules, shortfall } = Filtering::of(policy, victim, attack);
                     match (policy.otherwise, shortfall) {
                         (Some(otherwise), None) => ask(otherwise, None, Need::Fallback),
                         (Some(otherwise), Some(_)) => ask(otherwise, None, Need::Plain),
@@ -275,7 +281,7 @@ impl<'a> Case<'a> {
             };
             // An output that never had the wider route must not begin to drop more than its own lengths say.
             (grant.action == Action::Divert || attack.grants.contains(&grant))
-                && rules.bounds.prefixes(route, Lengths::HOST).is_ok_and(|pieces| pieces == [route])
+                && rules.bounds.permits(route)
                 && self.zones(route).iter().all(|zone| self.bears(zone, step, &rules.profiles[output], true))
         };
         let mut staying = Vec::<ExactRoute>::new();

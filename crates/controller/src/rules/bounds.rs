@@ -51,6 +51,13 @@ impl Bounds {
         self.allowed.prefixes()
     }
 
+    /// Whether just that prefix may be announced.
+    pub fn permits(&self, net: IpNet) -> bool {
+        net.prefix_len() >= self.shortest.of(net)
+            && self.allowed.covers(net)
+            && self.never.overlapping(net).next().is_none()
+    }
+
     /// The prefixes to announce for `victim`. It is widened to `lengths` as far as the lists permit, and every
     /// prefix overlaps it. Its length is checked before it is cut, or a default route would turn into every
     /// prefix that the network owns.

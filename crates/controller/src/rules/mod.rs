@@ -1,6 +1,7 @@
 //! The controller's file: what it may touch, its policies and its outputs.
 
 mod bounds;
+mod merge_limits;
 pub mod notify;
 mod outputs;
 mod peering;
@@ -22,11 +23,12 @@ use serde::Deserialize;
 use smol_str::SmolStr;
 
 pub use self::bounds::{Bounds, Lengths};
+pub use self::merge_limits::Rows;
 use self::notify::NotifySettings;
 use self::outputs::OutputEntry;
 pub use self::peering::{EVERY_NEIGHBOR, Peering, Speaker};
 pub use self::policy::{Customers, Policies, Policy, Size, Zone};
-pub use self::prefix_map::{PrefixMap, halves, overlaps};
+pub use self::prefix_map::{PrefixMap, around_both, halves, overlaps};
 pub use self::profile::{Budgets, Destination, Hook, Profile, SyslogTarget, Verdicts, digest};
 pub use self::values::hold;
 use self::values::{MONTH_S, check_prefixes, seconds};
@@ -78,6 +80,8 @@ impl Default for RulesFile {
 pub struct Rules {
     pub bounds: Bounds,
     pub policies: Policies,
+    /// None until the prefix list has been read. No rules are merged until then.
+    pub rows: Option<Rows>,
     /// How long a victim must be seen unharmed before its routes are withdrawn.
     pub hold: Duration,
     /// How far a flood that keeps returning can stretch that.
@@ -181,6 +185,7 @@ impl RulesFile {
         Ok(Rules {
             bounds,
             policies,
+            rows: None,
             hold: hold(self.hold_s)?,
             max_hold: seconds("max_hold_s", self.max_hold_s, 0.0, MONTH_S)?,
             repeat: seconds("repeat_s", self.repeat_s, 1.0, 3_600.0)?,

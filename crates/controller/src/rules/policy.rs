@@ -203,8 +203,9 @@ impl Policies {
         move |name| names.contains(&name.to_ascii_lowercase_smolstr())
     }
 
-    pub fn name_customers(&self) -> bool {
-        !self.by_customer.is_empty()
+    /// Only the prefix list tells whose an address is, and where a merged rule must end.
+    pub fn need_list(&self) -> bool {
+        !self.by_customer.is_empty() || self.all.iter().any(|policy| policy.action == Choice::Flowspec)
     }
 
     /// Whether it can tell the policies of every address.
@@ -261,11 +262,16 @@ impl Policies {
             && self.of_listed(victim) != customer.and_then(|name| self.of_customer(name))
     }
 
+    /// Whether the policies may differ within `net`.
+    pub fn divides(&self, net: IpNet) -> bool {
+        self.by_prefix.divides(net) || self.listed.divides(net)
+    }
+
     /// Cuts `net` wherever the policies may change. The other arguments are as for `of`.
     pub fn zones(&self, net: IpNet, victim: IpNet, customer: Option<&str>) -> Vec<Zone<'_>> {
         let (mut zones, mut uncut) = (Vec::new(), vec![net]);
         while let Some(net) = uncut.pop() {
-            match self.by_prefix.divides(net) || self.listed.divides(net) {
+            match self.divides(net) {
                 true => uncut.extend(halves(net)),
                 false => zones.push(self.of(net, victim, customer)),
             }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ipnet::IpNet;
+use itertools::{EitherOrBoth, Itertools};
 
 /// Prefixes have no host bits.
 #[derive(Clone, Debug)]
@@ -71,6 +72,12 @@ impl<T> PrefixMap<T> {
     pub fn prefixes(&self) -> impl Iterator<Item = IpNet> {
         self.items.keys().copied()
     }
+
+    /// The prefixes that only one of the two has.
+    pub fn differences(&self, other: &Self) -> impl Iterator<Item = IpNet> {
+        let pairs = self.prefixes().merge_join_by(other.prefixes(), IpNet::cmp);
+        pairs.filter(|pair| !pair.is_both()).map(EitherOrBoth::into_left)
+    }
 }
 
 impl FromIterator<IpNet> for PrefixMap<()> {
@@ -82,6 +89,12 @@ impl FromIterator<IpNet> for PrefixMap<()> {
 /// To `length`, unless it is wider already.
 pub fn widened(net: IpNet, length: u8) -> IpNet {
     IpNet::new_assert(net.addr(), net.prefix_len().min(length)).trunc()
+}
+
+/// The narrowest prefix that contains both. They must be of one family.
+pub fn around_both(a: IpNet, b: IpNet) -> IpNet {
+    let mut wider = std::iter::successors(Some(a), IpNet::supernet);
+    wider.find(|wide| wide.contains(&b)).expect("a default route contains all of its family")
 }
 
 /// Two prefixes are either nested or apart.

@@ -109,6 +109,18 @@ impl VictimState {
         }
     }
 
+    /// The same route on a wider prefix takes the place of one that is granted, or that the latest attack asks for.
+    pub fn merge(&mut self, grant: &Grant, prefix: IpNet) {
+        let merged = Grant { target: Target { prefix, ..grant.target }, ..grant.clone() };
+        for attack in &mut self.earlier {
+            if attack.grants.remove(grant) {
+                attack.grants.insert(merged.clone());
+            }
+        }
+        self.latest.grants.remove(grant);
+        self.grant(merged);
+    }
+
     /// Gives these outputs all that is granted at any. The planner then cuts that down to what each takes.
     pub fn share_grants(&mut self, outputs: &[SmolStr]) {
         for attack in self.attacks_mut() {

@@ -142,22 +142,22 @@ fn a_junior_controller_exchanges_its_choice_for_the_seniors_unless_its_own_is_tw
 #[test]
 fn a_rule_that_is_only_held_yields_to_the_same_victims_next_flood() {
     let mut rig = Rig::new("max_rules = 2\n[[policy]]\naction = 'flowspec'");
-    let ntp = rig.begin_with("r0", "10.0.1.7", |began| began.vectors = vec![Vector::Ntp]);
-    rig.end(&ntp);
-    rig.begin_with("r0", "10.0.1.7", |began| began.vectors = vec![Vector::Memcached]);
+    let cldap = rig.begin_with("r0", "10.0.1.7", |began| began.vectors = vec![Vector::Cldap]);
+    rig.end(&cldap);
+    rig.begin_with("r0", "10.0.1.7", |began| began.vectors = vec![Vector::Snmp]);
     let ports = rig.in_force.keys().filter_map(|own| own.filter.unwrap().source_port);
-    assert_eq!(Vec::from_iter(ports), [11_211.into()]);
+    assert_eq!(Vec::from_iter(ports), [161.into()]);
 }
 
 #[test]
 fn a_kept_rule_that_matches_a_part_of_the_next_flood_has_its_rank() {
     let mut rig = Rig::new("max_rules = 2\n[[policy]]\naction = 'flowspec'\nfrom_pps = 5");
-    let ntp = rig.begin_with("r0", "10.0.1.7", |began| began.vectors = vec![Vector::Ntp]);
-    rig.end(&ntp);
+    let cldap = rig.begin_with("r0", "10.0.1.7", |began| began.vectors = vec![Vector::Cldap]);
+    rig.end(&cldap);
     rig.begin_with("r0", "10.0.1.7", |began| {
-        (began.vectors, began.pps) = (vec![Vector::Syn, Vector::Ntp], 1)
+        (began.vectors, began.pps) = (vec![Vector::Syn, Vector::Cldap], 1)
     });
-    rig.begin_with("r0", "10.0.2.7", |began| (began.vectors, began.bps) = (vec![Vector::Ntp], 1));
+    rig.begin_with("r0", "10.0.2.7", |began| (began.vectors, began.bps) = (vec![Vector::Cldap], 1));
     assert!(rig.in_force.keys().map(|own| own.prefix).eq([net("10.0.1.7"); 2]));
 }
 
@@ -201,7 +201,7 @@ fn with_two_reflections(otherwise: &str) -> Rig {
     let mut rig =
         Rig::new(&format!("max_rules = 2\n[[policy]]\naction = 'flowspec'\notherwise = '{otherwise}'"));
     for host in ["10.0.1.7", "10.0.2.7"] {
-        rig.begin_with("r0", host, |began| began.vectors = vec![Vector::Ntp]);
+        rig.begin_with("r0", host, |began| began.vectors = vec![Vector::Cldap]);
     }
     rig
 }
@@ -217,7 +217,7 @@ fn a_victim_gets_its_policys_otherwise_while_its_rules_do_not_fit() {
         step(&mut rig);
         assert_eq!((routes(&rig), rig.count("divert 10.0.1.0")), (vec!["10.0.2.0/24".into()], 0));
     }
-    rig.begin_with("r0", "10.0.3.7", |began| (began.vectors, began.bps) = (vec![Vector::Ntp], 1 << 40));
+    rig.begin_with("r0", "10.0.3.7", |began| (began.vectors, began.bps) = (vec![Vector::Cldap], 1 << 40));
     assert_eq!(routes(&rig), ["10.0.1.0/24", "10.0.2.0/24"]);
     for attack in ["r0-2-1", "r0-3-1"] {
         rig.end(&attack.parse().unwrap());

@@ -8,6 +8,7 @@ mod growth;
 mod holds;
 mod lengths;
 mod limits;
+mod merging;
 mod model;
 mod policies;
 mod random;

@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 
 use floodwatch_model::attack::Vector;
 use floodwatch_model::mitigation::OrderKind;
+use ipnet::IpNet;
 use proptest::prelude::*;
 
 use super::lengths::ibgp;
 use super::rig::{Rig, net};
 use crate::delivery::Failure;
+use crate::flowspec::cover;
 
 #[derive(Clone, Debug)]
 enum Step {
@@ -59,7 +61,8 @@ fn play(rig: &mut Rig, step: Step) {
                 Some(id) => rig.end(&id),
                 None => {
                     _ = rig.begin_with(region, &victim, |began| {
-                        (began.bps, began.vectors) = (1 << size, vec![Vector::Ntp])
+                        (began.bps, began.vectors) =
+                            (1 << size, vec![[Vector::Cldap, Vector::Ntp][size as usize % 2]])
                     })
                 }
             }
@@ -108,7 +111,7 @@ proptest! {
         }
         rig.wait(8);
         let routes = rig.open.values().map(|attack| attack.victim.unwrap());
-        let attacked: BTreeSet<_> = routes.map(|victim| ipnet::IpNet::new_assert(victim.addr(), 24).trunc()).collect();
+        let attacked: BTreeSet<_> = routes.map(|victim| IpNet::new_assert(victim.addr(), 24).trunc()).collect();
         prop_assert!(rig.in_force.keys().all(|target| attacked.contains(&target.prefix)));
         prop_assert_eq!(rig.in_force.len(), attacked.len().min(budget));
 
@@ -124,12 +127,20 @@ proptest! {
         steps in prop::collection::vec(prop_oneof![5 => step(), 1 => (10..13_u8, 1..9_u64).prop_map(|(v, s)| Step::Toggle("r0", v, s))], 0..60),
         budget in 1..9_usize,
         filters: bool,
+        rows in prop::sample::subsequence(vec![("10.0.0.0/21", "a"), ("10.0.2.0/23", "b")], 0..=2),
     ) {
         let policy = if filters { "[[policy]]\naction = 'flowspec'\notherwise = 'divert'" } else { "" };
         let mut rig = Rig::new(&ibgp(&format!("hold_s = 2\nmax_hold_s = 4\nmax_routes = {budget}\nmax_rules = 3\n{policy}")));
+        rig.list(&rows);
         for step in steps {
             play(&mut rig, step);
             prop_assert!(rig.in_force.keys().filter(|own| own.filter.is_none()).count() <= budget);
+            let rules = Vec::from_iter(rig.in_force.keys().filter(|own| own.filter.is_some()));
+            let is_in_one_row = |rule: IpNet| {
+                let covers = |row: &(&str, &str)| rule.contains(&net(row.0)) && rule != net(row.0);
+                rule.prefix_len() >= 23 || !rows.iter().any(covers) && rows.iter().any(|row| net(row.0).contains(&rule))
+            };
+            prop_assert!(rules.len() <= 3 && rules.iter().all(|own| is_in_one_row(own.prefix)));
         }
         (rig.unknown, rig.orders) = Default::default();
         if !rig.is_up {
@@ -137,12 +148,15 @@ proptest! {
         }
         rig.wait(8);
         let victims = BTreeSet::from_iter(rig.open.values().map(|attack| attack.victim.unwrap()));
-        let blocks = victims.iter().map(|own| ipnet::IpNet::new_assert(own.addr(), own.prefix_len().min(24)).trunc());
+        let blocks = victims.iter().map(|own| IpNet::new_assert(own.addr(), own.prefix_len().min(24)).trunc());
         if BTreeSet::from_iter(blocks).len() <= budget {
-            for victim in &victims {
+            for attack in rig.open.values() {
+                let victim = &attack.victim.unwrap();
                 let is_diverted = rig.in_force.keys().any(|own| own.filter.is_none() && own.prefix.contains(victim));
-                let rules = rig.in_force.keys().filter(|own| own.filter.is_some() && own.prefix == *victim);
-                prop_assert!(is_diverted || rules.count() == 2, "{victim} in {:?}", rig.in_force.keys());
+                let mut needed = cover(&attack.vectors, &[], false).matches;
+                needed.retain(|rule| !rule.fragment || attack.vectors == [Vector::Cldap]);
+                let has = |rule| rig.in_force.keys().any(|own| own.filter == Some(rule) && own.prefix.contains(victim));
+                prop_assert!(is_diverted || needed.into_iter().all(has), "{victim} in {:?}", rig.in_force.keys());
             }
         }
         prop_assert!(rig.in_force.keys().all(|own| victims.iter().any(|&victim| crate::rules::overlaps(victim, own.prefix))));

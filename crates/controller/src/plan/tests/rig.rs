@@ -21,7 +21,7 @@ use crate::delivery::{Delivery, Failure};
 use crate::event::{Alert, Measure, News, Sync, Target, rule};
 use crate::listing::{ReportedRoute, Senior, Seniors};
 use crate::plan::{Outgoing, Plan};
-use crate::rules::{Rules, Speaker};
+use crate::rules::{Rows, Rules, Speaker};
 use crate::state::{Fact, State};
 
 pub const COMMAND: &str = "[output.out]\nkind = 'command'\nprogram = 'x'\n";
@@ -389,7 +389,8 @@ impl Rig {
     pub fn settle(&mut self) {
         self.read_orders();
         if let Some(prefixes) = &self.prefixes {
-            self.plan.on_prefixes(prefixes.clone());
+            self.plan
+                .on_prefixes(prefixes.clone(), Rows::new(prefixes.iter().map(|row| row.prefix).collect()));
             // Verdicts that come at one moment are dated ahead of the clock.
             self.plan.on_prefixes_read(
                 self.ledger

@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use floodwatch_routes::{Family, Notice, Session, SessionState, Tables, Update};
+use floodwatch_routes::{Change, Family, Notice, Session, SessionState, Tables, Update};
 
 #[derive(Default)]
 pub struct FakeSpeaker {
@@ -16,6 +16,7 @@ pub struct FakeSpeaker {
     /// The most routes that any peer has had at one time, and how many have been withdrawn.
     pub most_routes: usize,
     pub withdrawals: usize,
+    pub differences: Vec<Vec<Change>>,
     is_connected: bool,
     last_number: Option<u64>,
     sent_number: Option<u64>,
@@ -62,6 +63,9 @@ impl FakeSpeaker {
     fn obey(&mut self, update: Update) {
         let number = update.number();
         assert!(update.follows(self.last_number.replace(number)));
+        if let Update::Difference { changes, .. } = &update {
+            self.differences.push(changes.clone());
+        }
         let steps = match update {
             Update::Difference { changes, .. } => changes
                 .into_iter()

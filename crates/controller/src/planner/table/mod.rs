@@ -1,5 +1,7 @@
 //! One output's table: which request wins each target, and which targets fit the budgets.
 
+mod merging;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -8,6 +10,7 @@ use floodwatch_model::mitigation::Action;
 use foldhash::HashMap;
 use ipnet::IpNet;
 
+use self::merging::MergedRules;
 use super::blocks::{Blocks, Membership};
 use super::request::{Class, Desired, Rank, Reason, Request, Source};
 use super::slot::Slot;
@@ -21,7 +24,7 @@ pub struct Table {
     /// The prefixes of the slots that are for routes.
     routes: BTreeSet<IpNet>,
     budgets: Budgets<Budget>,
-    blocks: Blocks,
+    merged: MergedRules,
     /// What a senior controller has at the same receiver. It only settles ties that the ranks leave open.
     senior: BTreeSet<Target>,
     /// The targets that may read differently now, each with the reason for any request that it lost.
@@ -33,6 +36,7 @@ struct Budget {
     places: usize,
     placed: BTreeSet<Priority>,
     queued: BTreeSet<Priority>,
+    blocks: Blocks,
 }
 
 /// Of one victim's rules, the one that is sent first has the highest priority.
@@ -52,18 +56,33 @@ impl Priority {
         match self.rank.class {
             class if class != placed.rank.class => class > placed.rank.class,
             // A withdrawal lets a flood through, so an attack yields only to one of twice its size.
-            Class::Open | Class::MoreSpecific => self.rank.weight / 2 > placed.rank.weight,
+            Class::Open | Class::Spare => self.rank.weight / 2 > placed.rank.weight,
             Class::Ordered | Class::Extension => self > placed,
             Class::Held | Class::Unconfirmed => false,
         }
     }
 }
 
-/// A grant to make or to take back.
+/// What becomes of a victim's grant.
 pub struct Regrant {
     pub victim: Victim,
     pub grant: Grant,
-    pub is_granted: bool,
+    pub fate: Fate,
+}
+
+#[derive(Clone, Copy)]
+pub enum Fate {
+    Made,
+    Revoked,
+    MergedInto(IpNet),
+}
+
+impl Regrant {
+    /// None for an order, which needs no grant.
+    fn of(source: &Source, request: &Request, fate: Fate) -> Option<Self> {
+        let Source::Victim(victim) = source else { return None };
+        Some(Self { victim: victim.clone(), grant: request.grant(), fate })
+    }
 }
 
 impl Table {
@@ -73,7 +92,7 @@ impl Table {
             slots: HashMap::default(),
             routes: BTreeSet::new(),
             budgets,
-            blocks: Blocks::default(),
+            merged: MergedRules::default(),
             senior: BTreeSet::new(),
             changed: BTreeMap::new(),
         }
@@ -85,6 +104,7 @@ impl Table {
             self.routes.extend(target.filter.is_none().then_some(target.prefix));
             Slot::default()
         });
+        self.merged.count_demand(slot.of(source), &requests);
         slot.set(source, requests);
         let known = self.changed.entry(target).or_default();
         *known = reason.cloned().or(known.take());
@@ -95,10 +115,11 @@ impl Table {
         for target in Vec::from_iter(self.changed.keys().copied()) {
             self.refile(target);
         }
-        let mut moves = Vec::new();
-        for budget in self.budgets.iter_mut() {
-            moves.extend(std::iter::from_fn(|| budget.move_one()));
-        }
+        let Budgets { routes, rules } = &mut self.budgets;
+        // While merging can make room, no victim loses a rule.
+        let can_merge = rules.blocks.best_first().next().is_some();
+        let mut moves = Vec::from_iter(std::iter::from_fn(|| routes.move_one(false)));
+        moves.extend(std::iter::from_fn(|| rules.move_one(can_merge)));
         self.take_moves(moves);
         let moves = self.follow_senior();
         self.take_moves(moves);
@@ -154,12 +175,17 @@ impl Table {
         }
         let leaders = slot.leaders();
         let block;
-        (slot.rank, block) = (leaders.rank(), leaders.block());
+        (slot.rank, block) = (leaders.rank().map(|rank| slot.weighed(rank)), leaders.block());
         // Only a grant makes an incumbent, so that a table which is built afresh has the same ones.
         let is_incumbent = slot.select(Request::is_granted).next().is_some();
         slot.is_placed = is_incumbent;
-        let membership = block.map(|block| Membership { block, is_placed: is_incumbent });
-        self.blocks.refile(target.prefix, mem::replace(&mut slot.membership, membership), membership);
+        let membership = block.map(|prefix| Membership {
+            block: Target { prefix, ..target },
+            is_placed: is_incumbent,
+            is_open: slot.rank.is_some_and(|rank| rank.class == Class::Open),
+        });
+        budget.blocks.refile(target.prefix, mem::replace(&mut slot.membership, membership), membership);
+        self.merged.refile(target, slot);
         if let Some(rank) = slot.rank {
             budget.list(slot.is_placed).insert(Priority::new(rank, target));
         }
@@ -183,42 +209,8 @@ impl Table {
                 slot.is_placed && (is_blackholed || request.action() != Action::Blackhole)
             };
             for (source, request) in slot.select(|own| own.counts() && is_admitted(own) != own.is_granted()) {
-                if let Source::Victim(victim) = source {
-                    let (victim, is_granted) = (victim.clone(), is_admitted(request));
-                    regrants.push(Regrant { victim, grant: request.grant(), is_granted });
-                }
-            }
-        }
-        regrants
-    }
-
-    /// Moves hosts' grants to their blocks, for as many blocks as it takes to fit the open attacks that are queued.
-    /// Call it only when there are no other regrants.
-    pub fn merges(&self) -> Vec<Regrant> {
-        let mut queue = self
-            .budgets
-            .routes
-            .queued
-            .iter()
-            .rev()
-            .take_while(|own| own.rank.class >= Class::Open)
-            .peekable();
-        let mut regrants = Vec::new();
-        for saving in self.blocks.best_first() {
-            if queue.peek().is_none() {
-                break;
-            }
-            let block = Target::route(saving.block);
-            if self.has_request(block, |own| own.counts() && own.action() == Action::Blackhole) {
-                continue;
-            }
-            queue.nth(saving.places - 1);
-            let hosts = self.blocks.hosts_of(saving.block).map(|host| &self.slots[&Target::route(host)]);
-            for (source, request) in hosts.flat_map(|slot| slot.select(Request::counts)) {
-                let (Source::Victim(victim), Some(own_block)) = (source, request.block) else { continue };
-                let merged = Grant { target: Target::route(own_block), ..request.grant() };
-                let regrant = |(grant, is_granted)| Regrant { victim: victim.clone(), grant, is_granted };
-                regrants.extend([(request.grant(), false), (merged, true)].map(regrant));
+                let fate = if is_admitted(request) { Fate::Made } else { Fate::Revoked };
+                regrants.extend(Regrant::of(source, request, fate));
             }
         }
         regrants
@@ -277,10 +269,13 @@ impl Budget {
         is_stable
     }
 
-    /// Returns what it has moved, and whether that has a place now.
-    fn move_one(&mut self) -> Option<(Priority, bool)> {
+    /// Returns what it has moved, and whether that has a place now. If it `can_merge`, only a spare place is taken away.
+    fn move_one(&mut self, can_merge: bool) -> Option<(Priority, bool)> {
         let contest = self.queued.last().zip(self.placed.first());
-        let is_outranked = contest.is_some_and(|(queued, placed)| queued.displaces(*placed));
+        let is_outranked = contest.is_some_and(|(queued, placed)| {
+            let awaits_merge = can_merge && queued.rank.class >= Class::Open;
+            queued.displaces(*placed) && (!awaits_merge || placed.rank.class == Class::Spare)
+        });
         let (moved, is_placed) = if self.placed.len() < self.places {
             (self.queued.pop_last()?, true)
         } else if self.placed.len() > self.places || is_outranked {
