@@ -271,6 +271,27 @@ fn flowspec_rules_pass_validation_and_match_the_vectors() {
 
 #[test]
 #[ignore = "needs exabgp and bird2"]
+fn an_operators_rule_reaches_the_router_with_all_of_its_tests() {
+    let lab = Lab::new("flowspec = {}");
+    let _running = (lab.bird(), lab.exabgp(), lab.bench.controller("state"));
+    let order = |id, rule| serde_json::json!({"id": id, "kind": "filter", "prefix": A, "by": "noc", "given_ms": 1, "up_to": {}, "rule": rule});
+    lab.bench.cluster.world().orders = vec![
+        order(1, "discard tcp only-psh-ack from port 1024-2047 to port 443 of 100-200 bytes"),
+        order(2, "discard icmp type 8 from 192.0.2.0/24"),
+        order(3, "discard all"),
+    ];
+    let flags = "0x0/0x1 && 0x0/0x2 && 0x0/0x4 && !0x0/0x8 && !0x0/0x10";
+    lab.until_the_rules_are(&[
+        &format!("dst {A}; proto 6; dport 443; sport 1024..2047; tcp flags {flags}; length > 99 && < 201"),
+        &format!("dst {A}; src 192.0.2.0/24; proto 1; icmp type 8"),
+        &format!("dst {A}"),
+    ]);
+    lab.bench.cluster.world().orders.clear();
+    lab.until_the_rules_are(&[]);
+}
+
+#[test]
+#[ignore = "needs exabgp and bird2"]
 fn a_host_is_blackholed_with_its_own_attributes_and_can_reach_an_upstream() {
     let lab = Lab::new(
         "neighbor = '127.0.0.1'

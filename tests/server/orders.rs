@@ -185,6 +185,11 @@ fn syslog_has_each_order_and_who_withdrew_a_route_and_the_customer_after_a_resta
     hears(json!({"event": "divert", "prefix": PREFIX, "by": "kim"}));
     order(&cluster, "release --all --by noor --json");
     hears(json!({"event": "release", "prefix": PREFIX, "by": "noor", "order": 4}));
+    let tried = order(&cluster, &format!("filter {PREFIX} --protocol udp --source-port 123 --dry-run"));
+    assert!(tried.contains("discard udp from port 123"), "{tried}");
+    order(&cluster, &format!("filter {PREFIX} --protocol udp --source-port 123 --by kim"));
+    hears(json!({"event": "order", "id": 5, "kind": "filter", "rule": "discard udp from port 123"}));
+    hears(json!({"event": "filter", "prefix": PREFIX, "by": "kim"}));
     fleet.flood(false);
     hears(json!({"event": "ended", "customer": "acme"}));
 }
@@ -239,6 +244,11 @@ fn an_order_that_is_sent_to_every_server_counts_once_and_a_bad_one_not_at_all() 
         (json!({"kind": "divert"}), 400),
         (json!({"kind": "divert", "prefix": "0.0.0.0/0"}), 400),
         (json!({"kind": "divert", "prefix": "192.0.2.1/24"}), 400),
+        (json!({"kind": "filter", "prefix": PREFIX}), 400),
+        (json!({"kind": "filter", "prefix": PREFIX, "rule": "discard adaptive"}), 400),
+        (json!({"kind": "filter", "prefix": PREFIX, "rule": "limit udp to 8 bit/s"}), 400),
+        (json!({"kind": "filter", "prefix": PREFIX, "rule": "discard udp from 2001:db8::/32"}), 400),
+        (json!({"kind": "divert", "prefix": PREFIX, "rule": "discard udp"}), 400),
         (json!({"kind": "pause", "prefix": PREFIX}), 400),
         (json!({"kind": "pause", "note": "a\nb"}), 400),
         (json!({"kind": "pause", "for": 5}), 400),

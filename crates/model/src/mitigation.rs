@@ -11,6 +11,7 @@ use smol_str::SmolStr;
 use utoipa::ToSchema;
 
 use crate::attack::AttackId;
+use crate::flowspec::Rule;
 use crate::names::{RegionName, ZoneName};
 pub use crate::route::Action;
 use crate::route::{ExactRoute, ListedRoute, Treatment};
@@ -40,6 +41,15 @@ pub enum OrderKind {
     /// Withdraw everything, and let no policy act.
     Pause,
     Resume,
+    /// Announce a Flowspec `rule` for `prefix`, attacked or not.
+    Filter,
+}
+
+impl OrderKind {
+    /// Whether it asks for a route or rule of its own.
+    pub fn announces(self) -> bool {
+        matches!(self, Self::Divert | Self::Blackhole | Self::Filter)
+    }
 }
 
 /// The body of `POST /v1/admin/orders`.
@@ -51,7 +61,7 @@ pub struct NewOrder {
     #[schema(value_type = Option<String>)]
     pub prefix: Option<IpNet>,
     pub attack: Option<AttackId>,
-    /// How long it stands. By default a diversion or blackhole until it is released, and a release or pause an hour.
+    /// How long it stands. By default a diversion, blackhole or filter until it is released, and a release or pause an hour.
     pub for_s: Option<u32>,
     /// Who gives it.
     pub by: Option<String>,
@@ -66,9 +76,20 @@ pub struct NewOrder {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub only: Option<Treatment>,
+    /// For a filter: its rule in words, such as `discard udp from port 123 over 300 bytes`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub rule: Option<Rule>,
     /// For a confirmation: the routes that it approves. By default, those that are proposed when it arrives.
     #[schema(value_type = Option<Vec<ListedRoute>>)]
     pub proposals: Option<BTreeSet<ExactRoute>>,
+}
+
+impl NewOrder {
+    /// The one route or rule that it is about, if it names one.
+    pub fn named_route(&self) -> Option<Treatment> {
+        self.only.or(self.rule.map(Treatment::Flowspec))
+    }
 }
 
 /// The answer to `POST /v1/admin/orders/key`.
@@ -104,7 +125,7 @@ pub struct Order {
     /// The last diversion that has replaced this blackhole for good, wherever diversions of its prefix are accepted.
     #[serde(default)]
     pub replaced_by: Option<u64>,
-    /// The parts of this diversion or blackhole that have been released since.
+    /// The parts of this diversion, blackhole or filter that have been released since.
     #[serde(default)]
     #[schema(value_type = Vec<String>)]
     pub released: Vec<IpNet>,
@@ -115,6 +136,10 @@ pub struct Order {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub only: Option<Treatment>,
+    /// A filter's rule, in words.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub rule: Option<Rule>,
     /// What a confirmation approves. Absent for other orders, and for those that were given before 0.7.0.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub approves: Option<Approval>,

@@ -5,9 +5,9 @@
 
 use ipnet::IpNet;
 
-use crate::mitigation::OrderKind::{Blackhole, Divert, Pause, Release, Resume};
+use crate::mitigation::OrderKind::{Blackhole, Divert, Filter, Pause, Release, Resume};
 use crate::mitigation::{Order, OrderKind};
-use crate::route::Treatment;
+use crate::route::{ExactRoute, Treatment};
 use crate::time::UnixMs;
 
 const MOST_RELEASED_PIECES: usize = 256;
@@ -17,6 +17,7 @@ const MOST_RELEASED_PIECES: usize = 256;
 pub struct OrderTerms {
     kind: OrderKind,
     prefix: Option<IpNet>,
+    /// The one route that a release takes, or a filter's rule.
     only: Option<Treatment>,
     until: UnixMs,
 }
@@ -44,11 +45,17 @@ impl OrderTerms {
 
     pub fn effect_on(self, earlier: Self) -> Option<Effect> {
         let (is_same, both) = (self.prefix == earlier.prefix, self.prefix.zip(earlier.prefix));
+        let is_its_filter = earlier.kind == Filter
+            && self.only.zip(earlier.only).is_some_and(|(own, rule)| own.is_like(rule));
+        if self.kind == Filter {
+            return (is_same && is_its_filter).then_some(Effect::Ends);
+        }
         if let Some(only) = self.only {
-            let is_its_order = matches!(
-                (only, earlier.kind),
-                (Treatment::Divert, Divert) | (Treatment::Blackhole, Blackhole)
-            );
+            let is_its_order = is_its_filter
+                || matches!(
+                    (only, earlier.kind),
+                    (Treatment::Divert, Divert) | (Treatment::Blackhole, Blackhole)
+                );
             return match is_same {
                 true => (is_its_order || earlier.only == self.only).then_some(Effect::Ends),
                 false => (is_its_order && both?.1.contains(&both?.0)).then_some(Effect::Releases(both?.0)),
@@ -60,9 +67,13 @@ impl OrderTerms {
             (Blackhole, Divert) if is_same => Some(Effect::Covers),
             (Divert, Divert) | (Blackhole, Blackhole) if is_same => Some(Effect::Ends),
             (Release, Release) if (!is_same || earlier.only.is_some()) && self.until < earlier.until => None,
-            (Release, Divert | Blackhole | Release) if both?.0.contains(&both?.1) => Some(Effect::Ends),
-            (Release, Divert | Blackhole) if both?.1.contains(&both?.0) => self.prefix.map(Effect::Releases),
-            (Pause, Divert | Blackhole | Pause) | (Resume, Pause) => Some(Effect::Ends),
+            (Release, Divert | Blackhole | Filter | Release) if both?.0.contains(&both?.1) => {
+                Some(Effect::Ends)
+            }
+            (Release, Divert | Blackhole | Filter) if both?.1.contains(&both?.0) => {
+                self.prefix.map(Effect::Releases)
+            }
+            (Pause, Divert | Blackhole | Filter | Pause) | (Resume, Pause) => Some(Effect::Ends),
             _ => None,
         }
     }
@@ -90,14 +101,31 @@ impl Order {
         self.id < id || self.arrived_after.contains(&id)
     }
 
+    /// What a diversion, blackhole or filter asks for.
+    pub fn route(&self) -> Option<ExactRoute> {
+        let treatment = match self.kind {
+            Divert => Treatment::Divert,
+            Blackhole => Treatment::Blackhole,
+            Filter => Treatment::Flowspec(self.rule?),
+            _ => return None,
+        };
+        Some(ExactRoute { prefix: self.prefix?.trunc(), treatment })
+    }
+
+    /// The one route or rule that it is about, if it names one.
+    pub fn named_route(&self) -> Option<Treatment> {
+        self.only.or(self.rule.map(Treatment::Flowspec))
+    }
+
     /// Whether it says just what `other` does, and so can only take its place.
     pub fn repeats(&self, other: &Self) -> bool {
-        (self.kind, self.prefix, self.only) == (other.kind, other.prefix, other.only)
+        (self.kind, self.prefix, self.named_route()) == (other.kind, other.prefix, other.named_route())
     }
 
     /// What `later` does to it.
     pub fn effect_of(&self, later: &Self) -> Option<Effect> {
-        let terms = |order: &Self| OrderTerms::new(order.kind, order.prefix, order.only, order.expires_ms);
+        let terms =
+            |order: &Self| OrderTerms::new(order.kind, order.prefix, order.named_route(), order.expires_ms);
         terms(later).effect_on(terms(self))
     }
 

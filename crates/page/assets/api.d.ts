@@ -164,10 +164,12 @@ type OrderKind = "divert" | "blackhole" | "release" | "confirm" | "acknowledge" 
 
 interface Order {
   id: number;
-  kind: OrderKind;
+  kind: OrderKind | "filter";
   prefix: string | null;
   /** The one route of that prefix which a release names: its rule, or else its action. */
   only?: string;
+  /** A filter's rule, in words. */
+  rule?: string;
   attack: string | null;
   by: string;
   note: string | null;

@@ -23,9 +23,9 @@ const KINDS = {
     verb: "Withdraw everything",
     lasts: "1 h",
     timeLabel: "Let no policy act for",
-    effect: "Withdraws every route and rule of every customer. Manual diversions and blackholes end for good: they return neither after this time nor on Resume.",
+    effect: "Withdraws every route and rule of every customer. Manual diversions, blackholes and filters end for good: they return neither after this time nor on Resume.",
   },
-  resume: { verb: "Resume", effect: "The policies act again. The manual diversions and blackholes that were withdrawn do not return: order them anew." },
+  resume: { verb: "Resume", effect: "The policies act again. The manual diversions, blackholes and filters that were withdrawn do not return: order them anew." },
 };
 const RELEASE_OF_ONE = "Withdraws just this route or rule, also for attacks that go on. The prefix keeps its others. A manual route does not return.";
 const SPANS_S = [900, 3600, 4 * 3600, 24 * 3600];

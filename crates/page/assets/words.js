@@ -99,7 +99,7 @@ export function mitigation({ action, state, reason }) {
 }
 
 /** @param {Order} order */
-export function order({ kind, prefix, only, attack, note }) {
+export function order({ kind, prefix, only, rule, attack, note }) {
   const what = kind === "acknowledge" ? "Acknowledged" : kind === "confirm" ? "Confirmed" : `Ordered: ${kind}`;
-  return `${what}${prefix && !attack ? ` ${prefix}` : ""}${only ? `, only ${only}` : ""}${note ? ` (“${note}”)` : ""}`;
+  return `${what}${prefix && !attack ? ` ${prefix}` : ""}${only ? `, only ${only}` : ""}${rule ? `, ${rule}` : ""}${note ? ` (“${note}”)` : ""}`;
 }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use floodwatch_model::attack::AttackId;
-use floodwatch_model::mitigation::OrderKind::{Blackhole, Confirm, Divert, Pause, Resume};
+use floodwatch_model::mitigation::OrderKind::{Confirm, Filter, Pause, Resume};
 use floodwatch_model::mitigation::{Approval, Order, OrderKind, OrderPage};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::order_rule::{Effect, OrderTerms, add_released};
@@ -22,7 +22,7 @@ use crate::stored_order::StoredOrder;
 
 /// How many of the last orders the state holds, beside those that stand. The log keeps all.
 const MOST_KEPT: usize = 4_000;
-/// How many prefixes may be diverted or blackholed by order. Controllers read the whole list several times a second.
+/// How many prefixes may be diverted or blackholed by order, together with the filters. Controllers read the whole list several times a second.
 pub const MOST_ROUTES: usize = 1_000;
 /// How many prefixes may be released, and how many open attacks confirmed, or acknowledged.
 pub const MOST_STANDING: usize = 4_000;
@@ -43,6 +43,7 @@ pub struct Given {
     pub at: UnixMs,
     pub expires: Option<UnixMs>,
     pub up_to: BTreeMap<RegionName, u64>,
+    /// The one route that a release takes, or a filter's rule.
     pub only: Option<Treatment>,
     pub approves: Option<Approval>,
     /// Whether it is a release from before 0.7.0, which ends every release inside its prefix. It keeps that rule, so that
@@ -358,7 +359,7 @@ impl Orders {
 
 impl Given {
     pub fn is_route(&self) -> bool {
-        matches!(self.kind, Divert | Blackhole)
+        self.kind.announces()
     }
 
     fn until(&self) -> UnixMs {
@@ -447,7 +448,8 @@ impl Kept {
             replaced_by,
             released,
             up_to,
-            only,
+            only: only.filter(|_| kind != Filter),
+            rule: only.filter(|_| kind == Filter).and_then(Treatment::rule),
             approves,
             refused: Vec::new(),
             arrived_after: self.stamped.iter().flat_map(|it| it.arrived_after.clone()).collect(),

@@ -41,6 +41,7 @@ enum Kind {
     Release,
     Confirm(Approval),
     ReleaseOnly(Treatment),
+    Filter(Option<Treatment>),
 }
 
 impl From<Given> for StoredOrder {
@@ -56,6 +57,7 @@ impl From<Given> for StoredOrder {
             OrderKind::Acknowledge => Kind::Acknowledge,
             OrderKind::Pause => Kind::Pause,
             OrderKind::Resume => Kind::Resume,
+            OrderKind::Filter => Kind::Filter(only),
         };
         Self { nonce, kind, prefix, attack, by, note, at, expires, up_to }
     }
@@ -64,7 +66,11 @@ impl From<Given> for StoredOrder {
 impl From<StoredOrder> for Given {
     fn from(StoredOrder { nonce, kind, prefix, attack, by, note, at, expires, up_to }: StoredOrder) -> Self {
         let is_old_release = matches!(kind, Kind::ReleaseFormat5);
-        let only = if let Kind::ReleaseOnly(only) = kind { Some(only) } else { None };
+        let only = match kind {
+            Kind::ReleaseOnly(only) => Some(only),
+            Kind::Filter(rule) => rule,
+            _ => None,
+        };
         let (kind, approves) = match kind {
             Kind::Divert => (OrderKind::Divert, None),
             Kind::Blackhole => (OrderKind::Blackhole, None),
@@ -73,6 +79,7 @@ impl From<StoredOrder> for Given {
             Kind::Acknowledge => (OrderKind::Acknowledge, None),
             Kind::Pause => (OrderKind::Pause, None),
             Kind::Resume => (OrderKind::Resume, None),
+            Kind::Filter(_) => (OrderKind::Filter, None),
             Kind::Confirm(approval) | Kind::ConfirmFormat6(approval, _) => {
                 (OrderKind::Confirm, Some(approval))
             }

@@ -264,6 +264,26 @@ fn a_release_of_one_route_ends_only_its_own_order_and_its_own_repeats() {
 }
 
 #[test]
+fn a_filter_ends_only_that_of_its_prefix_and_match_and_a_release_ends_one_or_all() {
+    let mut log = Log::new();
+    let plain = log.give(Divert, NET, None);
+    for (nonce, kind, rule, standing) in [
+        (101, OrderKind::Filter, "discard udp", &[1, 2][..]),
+        (102, OrderKind::Filter, "discard gre", &[1, 2, 3]),
+        (103, OrderKind::Filter, "limit udp to 1000000 bit/s", &[1, 3, 4]),
+        (104, Release, "discard udp", &[1, 3, 5]),
+        (105, OrderKind::Filter, "discard udp", &[1, 3, 5, 6]),
+        (106, Release, "", &[7]),
+    ] {
+        let entry =
+            Entry::Order(Given { nonce: [nonce; 16], kind, only: rule.parse().ok(), ..plain.clone() });
+        assert_eq!(Entry::decode(&entry.encode()).as_ref(), Ok(&entry));
+        log.state.apply(&entry);
+        assert_eq!(log.standing(3_000)[0], standing);
+    }
+}
+
+#[test]
 fn a_short_release_ends_a_longer_one_only_of_its_own_prefix_or_in_an_older_log() {
     for (prefix, is_old, stands) in [(NET, false, true), (NET, true, false), ("10.0.1.1/32", false, false)] {
         let mut log = Log::new();

@@ -42,7 +42,7 @@ impl PastRow {
             PastAction::Order(past) => {
                 let order = &past.order;
                 let ends = past.ended_ms.into_iter().chain(order.expires_ms).min();
-                let lasts = matches!(order.kind, OrderKind::Pause | OrderKind::Divert | OrderKind::Blackhole);
+                let lasts = order.kind == OrderKind::Pause || order.kind.announces();
                 let until = ends.filter(|_| lasts).unwrap_or(order.given_ms).max(order.given_ms);
                 (order.given_ms, until, order.prefix, order.attack.as_slice())
             }

@@ -93,7 +93,7 @@ pub(super) fn orders(orders: &[Order]) -> String {
     let row = |order: &Order| {
         let subject = order.attack.as_ref().map(ToString::to_string).or(order.prefix.map(|p| p.to_string()));
         let missed = (!order.missed.is_empty()).then(|| format!("NOT IN ZONE {}", list(&order.missed)));
-        let only = order.only.map(|only| format!("only {only}"));
+        let only = order.only.map(|only| format!("only {only}")).or(order.rule.map(|rule| rule.to_string()));
         [
             order.id.to_string(),
             word(&order.kind),

@@ -87,7 +87,8 @@ fn losses(Preview { of: preview, missed }: &Preview, prefix: Option<IpNet>) -> V
     let others = preview.withdrawn.iter().filter(|route| Some(route.prefix) != prefix);
     let (mut manual, mut routes) = (Vec::new(), Vec::new());
     for route in others {
-        let line = format!("{} {}", word(&route.action), route.prefix);
+        let rule = route.rule.as_ref().filter(|_| route.attacks.is_empty()).map(|rule| format!(" ({rule})"));
+        let line = format!("{} {}{}", word(&route.action), route.prefix, rule.unwrap_or_default());
         match &route.by {
             Some(by) if route.attacks.is_empty() => manual.push(format!("{line}, from {by}, for good")),
             Some(by) => routes.push(format!("{line}, from {by}")),

@@ -9,6 +9,7 @@ mod configuration;
 mod csv;
 mod diversions;
 mod effect;
+mod filter;
 mod history;
 mod losses;
 mod maintenance;

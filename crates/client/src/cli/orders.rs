@@ -6,13 +6,14 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_model::attack::AttackId;
+use floodwatch_model::flowspec::Match;
 use floodwatch_model::groups::prefix_or_address;
 use floodwatch_model::mitigation::{NewOrder, Order, OrderKind};
 use floodwatch_model::route::Treatment;
 use ipnet::IpNet;
 
 use super::admin::in_turn;
-use super::{ClusterArgs, diversions, losses, outcome, proposals, write_json_line};
+use super::{ClusterArgs, diversions, filter, losses, outcome, proposals, write_json_line};
 use crate::Client;
 
 #[derive(clap::Subcommand)]
@@ -34,6 +35,32 @@ Examples:
         blackhole: bool,
         /// Do not ask before a blackhole that is wider than a /24 or /48
         #[arg(long, requires = "blackhole")]
+        yes: bool,
+        /// Such as 90s, 30m, 2h or 7d [default: until it is released]
+        #[arg(long = "for", value_name = "TIME", value_parser = seconds)]
+        for_s: Option<u32>,
+        #[command(flatten)]
+        giver: Giver,
+    },
+    /// Order every controller to announce a Flowspec rule (needs an operator's token)
+    #[command(after_help = "\
+It first shows how much of the open floods, and of their victims' calm traffic, the rule would match. At a terminal it
+then asks. It exits as `divert` does.
+
+Examples:
+  floodwatch filter --config reader.toml 203.0.113.77 --protocol udp --length 1400-1500 --dry-run
+  floodwatch filter --config admin.toml 203.0.113.77 --protocol udp --source-port 123 --for 1h")]
+    Filter {
+        /// A prefix or an address
+        #[arg(value_parser = prefix)]
+        prefix: IpNet,
+        #[command(flatten)]
+        rule: filter::Args,
+        /// Only show what the rule would match
+        #[arg(long)]
+        dry_run: bool,
+        /// Do not ask
+        #[arg(long)]
         yes: bool,
         /// Such as 90s, 30m, 2h or 7d [default: until it is released]
         #[arg(long = "for", value_name = "TIME", value_parser = seconds)]
@@ -133,7 +160,7 @@ impl Giver {
 }
 
 pub async fn run(command: Command) -> Result<ExitCode> {
-    let (mut up_to, mut only, mut proposals) = (None, None, None);
+    let (mut up_to, mut only, mut rule, mut proposals) = (None, None, None, None);
     let (kind, prefix, attack, for_s, giver) = match command {
         Command::Diversions(args) => return diversions::run(args).await.map(|()| ExitCode::SUCCESS),
         Command::Divert { prefix, blackhole, yes, for_s, giver } => {
@@ -147,6 +174,23 @@ pub async fn run(command: Command) -> Result<ExitCode> {
                 for_s,
                 giver,
             )
+        }
+        Command::Filter { prefix, rule: args, dry_run, yes, for_s, giver } => {
+            let (client, own) = (giver.cluster.client()?, *rule.insert(args.rule(prefix)?));
+            if dry_run {
+                return filter::print_preview(&client, prefix, own, giver.json)
+                    .await
+                    .map(|()| ExitCode::SUCCESS);
+            }
+            let asks = !yes && giver.is_a_person();
+            if !giver.json {
+                write!(io::stderr(), "{}", filter::warning(&client, prefix, own).await)?;
+            }
+            if own.filter == Match::default() && !yes && !asks {
+                confirm_width(prefix, false)?;
+            }
+            ensure!(!asks || agrees("Announce it?")?, "nothing was ordered");
+            (OrderKind::Filter, Some(prefix), None, for_s, giver)
         }
         Command::Release { prefix, all, only: route, yes, for_s, giver } => {
             only = route;
@@ -163,7 +207,8 @@ pub async fn run(command: Command) -> Result<ExitCode> {
     };
     let (client, by) = (giver.cluster.client()?, giver.by.filter(|by| !by.is_empty()));
     let key = giver.key;
-    let order = NewOrder { kind, prefix, attack, for_s, by, note: giver.note, key, up_to, only, proposals };
+    let order =
+        NewOrder { kind, prefix, attack, for_s, by, note: giver.note, key, up_to, only, rule, proposals };
     let order = give(&client, order).await?;
     if giver.json {
         write_json_line(&mut io::stdout(), &order)?;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use floodwatch_model::mitigation::{
-    Action, ControllerStatus, Diversion, DiversionPage, DiversionState, Order, OrderKind, OutputStatus,
+    ControllerStatus, Diversion, DiversionPage, DiversionState, Order, OutputStatus,
 };
 use tokio::time::sleep;
 
@@ -96,14 +96,8 @@ fn is_settled(page: &DiversionPage) -> bool {
 
 /// A controller that has not answered may yet obey it.
 fn is_refused(order: &Order, page: &DiversionPage) -> bool {
-    let action = match order.kind {
-        OrderKind::Divert => Action::Divert,
-        OrderKind::Blackhole => Action::Blackhole,
-        _ => return false,
-    };
-    let is_for_it = |row: &&Arc<Diversion>| {
-        Some(row.prefix) == order.prefix && row.action == action && row.by.as_ref() == Some(&order.by)
-    };
+    let Some(route) = order.route() else { return false };
+    let is_for_it = |row: &&Arc<Diversion>| row.route() == Some(route) && row.by.as_ref() == Some(&order.by);
     let rows = || page.diversions.iter().chain(&page.waiting).filter(is_for_it);
     !page.controllers.is_empty()
         && page.controllers.iter().all(|own| has_order(own) && rows().any(|row| row.controller == own.name))

@@ -143,21 +143,22 @@ fn json_lines(verdict: &Verdict, customers: &ByAttack) -> Vec<(bool, String)> {
 }
 
 fn order_json(
-    Order { id, kind, prefix, attack, by, note, given_ms, expires_ms, only, .. }: &Order,
+    Order { id, kind, prefix, attack, by, note, given_ms, expires_ms, only, rule, .. }: &Order,
 ) -> String {
-    json!({"event": "order", "id": id, "kind": kind, "prefix": prefix, "only": only, "attack": attack, "by": by, "note": note,
+    json!({"event": "order", "id": id, "kind": kind, "prefix": prefix, "only": only, "rule": rule, "attack": attack, "by": by, "note": note,
         "given_ms": given_ms, "expires_ms": expires_ms})
     .to_string()
 }
 
 fn order_words(
-    Order { id, kind, prefix, attack, by, note, given_ms, expires_ms, only, .. }: &Order,
+    Order { id, kind, prefix, attack, by, note, given_ms, expires_ms, only, rule, .. }: &Order,
 ) -> String {
     let parts = [
         Some(format!("{:.3} order {id}: {}", words::timestamp(*given_ms), words::word(kind))),
         attack.as_ref().map(|attack| format!(" {attack} on")),
         prefix.map(|prefix| format!(" {prefix}")),
         only.as_ref().map(|only| format!(" (only {only})")),
+        rule.map(|rule| format!(" ({rule})")),
         Some(format!(", by {by}")),
         expires_ms.map(|end| format!(", until {:.0}", words::timestamp(end))),
         note.as_ref().map(|note| format!(": {note}")),

@@ -69,7 +69,7 @@ impl Plan {
                     .matches
                     .into_iter()
                     .collect(),
-                ordered: Vec::new(),
+                ordered: self.planner.orders().filters_around(victim.net, self.rules()),
                 mining: attack.mining.clone(),
                 maturity: read.maturity,
                 // A flow cache can be silent about a flood for minutes.

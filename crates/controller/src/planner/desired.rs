@@ -101,7 +101,7 @@ impl Tables {
         for request in old {
             self.ordered.retain_at(request.route.target.prefix, |other| other != request);
         }
-        for request in new {
+        for request in new.iter().filter(|request| request.route.target.filter.is_none()) {
             self.ordered.push(request.route.target.prefix, request.clone());
         }
         for prefix in BTreeSet::from_iter(old.iter().chain(new).map(|request| request.route.target.prefix)) {

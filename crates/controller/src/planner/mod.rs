@@ -224,8 +224,9 @@ impl Planner {
     fn obey(&mut self, prefix: IpNet, reason: Option<&Reason>, effects: &mut Effects) {
         let decision = self.orders.decide(prefix, &self.rules);
         self.tables.set(Source::Order(prefix), decision.requests, reason);
-        let refusal = decision.refusal.map(|(note, by)| Diversion { by: Some(by), ..row(note, effects) });
-        effects.listing.set_notes(Source::Order(prefix), refusal.into_iter().collect());
+        let refusals =
+            decision.refusals.into_iter().map(|(note, by)| Diversion { by: Some(by), ..row(note, effects) });
+        effects.listing.set_notes(Source::Order(prefix), refusals.collect());
     }
 
     /// `targets` are what a senior controller has at the receiver of this output.

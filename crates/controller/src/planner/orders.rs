@@ -1,8 +1,9 @@
 //! The operators' orders that stand, and what they ask for.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use floodwatch_model::flowspec::Match;
 use floodwatch_model::mitigation::{Action, Order, OrderKind};
 use floodwatch_model::route::ExactRoute;
 use floodwatch_model::time::LEASE;
@@ -28,8 +29,8 @@ pub struct Orders {
 #[derive(Debug, Default)]
 pub struct OrderDecision {
     pub requests: Vec<Request>,
-    /// Why the rules refuse a newer order, or a part of this one, and who gave that.
-    pub refusal: Option<(Note, SmolStr)>,
+    /// Why the rules refuse a newer order, or a part of one that counts, and who gave that.
+    pub refusals: Vec<(Note, SmolStr)>,
 }
 
 impl Orders {
@@ -117,7 +118,7 @@ impl Orders {
         self.all.binary_search_by_key(&id, |order| order.id).is_ok()
     }
 
-    /// The prefixes that an order diverts or blackholes.
+    /// The prefixes that an order diverts, blackholes or filters.
     pub fn prefixes(&self) -> BTreeSet<IpNet> {
         self.all.iter().filter_map(ordered_route).map(|(prefix, _)| prefix).collect()
     }
@@ -130,20 +131,31 @@ impl Orders {
         self.by_prefix.overlapping(net).flatten()
     }
 
-    /// Of the prefix's orders, the newest that the rules accept counts. When that ends, an earlier diversion
-    /// resumes, but a blackhole that a diversion has replaced does not.
+    /// A prefix can have one ordered route, and one ordered rule for each match.
     pub fn decide(&self, prefix: IpNet, rules: &Rules) -> OrderDecision {
-        let mut decision = OrderDecision::default();
-        let oldest = self.of(prefix).find(|order| ordered_route(order).is_some()).map_or(0, |order| order.id);
-        let rank = Rank { class: Class::Ordered, weight: u64::MAX - oldest };
-        for order in self.of(prefix).rev() {
+        let (mut decision, mut rivals) = (OrderDecision::default(), BTreeMap::<_, Vec<_>>::new());
+        for order in self.of(prefix).filter(|order| order.kind.announces()) {
+            rivals.entry(order.rule.map(|rule| rule.filter)).or_default().push(order);
+        }
+        rivals.values().for_each(|orders| self.choose(prefix, orders, rules, &mut decision));
+        decision
+    }
+
+    /// The newest of the `rivals` that the rules accept counts. When that ends, an earlier diversion resumes, but a
+    /// blackhole that a diversion has replaced does not.
+    fn choose(&self, prefix: IpNet, rivals: &[&Order], rules: &Rules, decision: &mut OrderDecision) {
+        let rank = Rank { class: Class::Ordered, weight: u64::MAX - rivals[0].id };
+        let mut refused = None;
+        for &order in rivals.iter().rev() {
             let Some((_, action)) = ordered_route(order) else { continue };
             if order.ended_by.is_some() || self.gives_way(order, rules) {
                 continue;
             }
             let mut routes = routes_of(order, action, rules);
             if let Some(&part) = left_out(prefix, &routes).first() {
-                decision.refusal.get_or_insert_with(|| (refusal(part, action, rules), order.by.clone()));
+                let rule = order.rule.map(|rule| rule.to_string());
+                refused
+                    .get_or_insert_with(|| (Note { rule, ..refusal(part, action, rules) }, order.by.clone()));
             }
             if routes.is_empty() {
                 continue;
@@ -156,10 +168,18 @@ impl Orders {
             });
             let standing = Standing::Asks { is_granted: false };
             let request = |(output, route)| Request::new(output, route, rank, standing);
-            decision.requests = routes.into_iter().map(request).collect();
+            decision.requests.extend(routes.into_iter().map(request));
             break;
         }
-        decision
+        decision.refusals.extend(refused);
+    }
+
+    /// The matches of the filters that apply to all of `victim`.
+    pub fn filters_around(&self, victim: IpNet, rules: &Rules) -> Vec<Match> {
+        let requests =
+            self.by_prefix.around(victim).flat_map(|(&prefix, _)| self.decide(prefix, rules).requests);
+        let targets = requests.map(|request| request.route.target).filter(|own| own.prefix.contains(&victim));
+        targets.filter_map(|target| target.filter).collect()
     }
 
     /// The pauses, and the releases that were given with this attack in view and not taken back since. The newest
@@ -245,13 +265,9 @@ fn takes(release: &Order, route: ExactRoute) -> bool {
     })
 }
 
-/// The prefix and the action of an order to divert or to blackhole.
+/// The prefix and the action of an order to divert, to blackhole or to filter.
 pub fn ordered_route(order: &Order) -> Option<(IpNet, Action)> {
-    match order.kind {
-        OrderKind::Divert => Some((order.prefix?.trunc(), Action::Divert)),
-        OrderKind::Blackhole => Some((order.prefix?.trunc(), Action::Blackhole)),
-        _ => None,
-    }
+    order.route().map(|route| (route.prefix, route.treatment.action()))
 }
 
 /// The routes that carry out an order, by output. An order names its prefix and its action, so neither is changed.
@@ -260,8 +276,8 @@ pub fn routes_of(order: &Order, action: Action, rules: &Rules) -> Vec<(SmolStr, 
     let pieces =
         Vec::from_iter(pieces.into_iter().flatten().flat_map(|piece| outside(piece, &order.refused)));
     let route = |&prefix: &IpNet| Route {
-        target: Target::route(prefix),
-        measure: Measure::plain(action),
+        target: Target { prefix, filter: order.rule.map(|rule| rule.filter) },
+        measure: Measure { action, rate_bps: order.rule.and_then(|rule| rule.rate_bps) },
         cause: Cause::of_order(order.id, order.given_ms),
         attacks: Vec::new(),
         customer: None,
@@ -294,6 +310,7 @@ fn refusal(prefix: IpNet, action: Action, rules: &Rules) -> Note {
     match rules.bounds.prefixes(prefix, Lengths::HOST) {
         Err(refusal) if is_taken => Note::refusal(action, prefix, refusal),
         Ok(_) if is_taken => Note::refusal(action, prefix, "the rules refused it when it was given"),
+        _ if action == Action::Flowspec => Note::refusal(action, prefix, "no output takes Flowspec rules"),
         _ => Note::refusal(action, prefix, format!("no output can {action}")),
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_model::attack::Rate;
+use floodwatch_model::flowspec::Rule;
 use floodwatch_model::listed::Listed;
 use floodwatch_model::mitigation::Action;
 use floodwatch_model::time::UnixMs;
@@ -101,9 +102,8 @@ impl Policy {
         for (key, size) in [("from_pps", self.from_pps), ("from_bps", self.from_bps)] {
             ensure!(size.is_none_or(|size| (0.0..1e16).contains(&size)), "{key} must be a size like 10e9");
         }
-        // ExaBGP takes from 9,600 to 10^12 bytes a second.
         ensure!(
-            self.rate_bps.is_none_or(|rate| (1e5..=1e12).contains(&rate)),
+            self.rate_bps.is_none_or(|rate| Rule::RATES_BPS.contains(&rate)),
             "rate_bps must be from 1e5 to 1e12"
         );
         self.hold_s.map(hold).transpose()?;

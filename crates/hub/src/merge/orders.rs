@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use floodwatch_config::MAX_ZONES;
-use floodwatch_model::mitigation::OrderKind::{Blackhole, Divert, Pause, Release};
+use floodwatch_model::mitigation::OrderKind::{Pause, Release};
 use floodwatch_model::mitigation::{NewOrder, Order};
 use floodwatch_model::names::ZoneName;
 use floodwatch_model::order_rule::add_released;
@@ -155,7 +155,7 @@ impl OrderBook {
             }
             if copies.iter().any(|(_, kept)| kept.stands) {
                 let order = copies.join();
-                routes.extend(matches!(order.kind, Divert | Blackhole | Pause).then_some(standing.len()));
+                routes.extend((order.kind == Pause || order.kind.announces()).then_some(standing.len()));
                 standing.push(order);
             }
         }

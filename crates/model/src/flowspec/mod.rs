@@ -43,6 +43,22 @@ pub struct Rule {
     pub rate_bps: Option<u64>,
 }
 
+impl Rule {
+    /// ExaBGP takes from 9,600 to 10^12 bytes a second.
+    pub const RATES_BPS: RangeInclusive<f64> = 1e5..=1e12;
+
+    /// Refuses a rule that routers cannot be given for that destination.
+    pub fn check(self, destination: IpNet) -> Result<(), &'static str> {
+        if self.rate_bps.is_some_and(|rate| !Self::RATES_BPS.contains(&(rate as f64))) {
+            Err("the rate must be from 1e5 to 1e12 bit/s")
+        } else if self.filter.source.is_some_and(|it| it.addr().is_ipv4() != destination.addr().is_ipv4()) {
+            Err("the source and the prefix must both be IPv4, or both IPv6")
+        } else {
+            self.filter.check()
+        }
+    }
+}
+
 impl Match {
     /// Of the IP packet, in bytes. None if any will do.
     pub fn lengths(self) -> Option<RangeInclusive<u16>> {

@@ -17,7 +17,7 @@ const MOST_PROPOSED: usize = 64;
 pub enum OrderError {
     #[error("there is no open attack {0}")]
     NotOpen(AttackId),
-    #[error("{MOST_ROUTES} prefixes are diverted or blackholed by order: release some first")]
+    #[error("{MOST_ROUTES} diversions, blackholes and filters stand by order: release some first")]
     TooManyRoutes,
     #[error("{MOST_STANDING} orders of this kind stand: wait for some to end, or release a wider prefix")]
     TooMany,

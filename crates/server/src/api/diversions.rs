@@ -176,7 +176,7 @@ fn bears_on(order: &Order, ended: Option<UnixMs>, attack: &Attack, until: Option
         attack.victim.is_some_and(|victim| prefix.contains(&victim) || victim.contains(&prefix))
     });
     // An earlier order that still stood explains what was done, or why nothing was.
-    let stood = matches!(order.kind, OrderKind::Pause | OrderKind::Divert | OrderKind::Blackhole)
+    let stood = (order.kind == OrderKind::Pause || order.kind.announces())
         && ended.into_iter().chain(order.expires_ms).all(|end| end > attack.began_ms);
     touches
         && (stood || order.given_ms >= attack.began_ms)

@@ -35,8 +35,8 @@ pub fn order_nonce(order: &NewOrder) -> [u8; 16] {
     FirstTry::of(order).map_or_else(of_text, |first| first.nonce)
 }
 
-fn digest(NewOrder { kind, prefix, attack, only, .. }: &NewOrder, key: &str) -> [u8; 16] {
-    let only = only.map(|only| format!(" {only}")).unwrap_or_default();
+fn digest(order @ NewOrder { kind, prefix, attack, .. }: &NewOrder, key: &str) -> [u8; 16] {
+    let only = order.named_route().map(|only| format!(" {only}")).unwrap_or_default();
     let hash = blake3::hash(format!("{kind:?} {prefix:?}{only} {attack:?} {key}").as_bytes());
     *hash.as_bytes().first_chunk().expect("a hash is longer")
 }

@@ -11,6 +11,7 @@ use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::{Extension, Json};
 use floodwatch_model::mitigation::{Approval, NewOrder, Order, OrderKey, OrderKind, OrderPage};
 use floodwatch_model::names::{RegionName, ZoneName};
+use floodwatch_model::route::Treatment;
 use floodwatch_model::time::{TICK, UnixMs};
 use floodwatch_node::OrderError;
 use floodwatch_record::Given;
@@ -254,23 +255,29 @@ fn unreadable(error: serde_json::Error) -> Refusal {
 
 /// With how long it stands.
 fn checked(by: String, order: NewOrder) -> anyhow::Result<(Given, Option<Duration>)> {
-    use OrderKind::{Acknowledge, Blackhole, Confirm, Divert, Pause, Release};
+    use OrderKind::{Acknowledge, Confirm, Filter, Pause, Release};
     use anyhow::ensure;
 
-    let (nonce, lasts) = (order_nonce(&order), order_lasts(&order));
-    let NewOrder { kind, prefix, attack, for_s, note, up_to, only, proposals, .. } = order;
+    let (nonce, lasts, named_route) = (order_nonce(&order), order_lasts(&order), order.named_route());
+    let NewOrder { kind, prefix, attack, for_s, note, up_to, only, rule, proposals, .. } = order;
     let needs = |needed| if needed { "needs" } else { "takes no" };
     let (needs_prefix, needs_attack) =
-        (matches!(kind, Divert | Blackhole | Release), matches!(kind, Confirm | Acknowledge));
+        (kind.announces() || kind == Release, matches!(kind, Confirm | Acknowledge));
     ensure!(prefix.is_some() == needs_prefix, "this kind of order {} prefix", needs(needs_prefix));
     ensure!(attack.is_some() == needs_attack, "this kind of order {} attack", needs(needs_attack));
     if let Some(prefix) = prefix {
         ensure!(prefix == prefix.trunc(), "{prefix} has host bits: did you mean {}?", prefix.trunc());
         ensure!(prefix.prefix_len() > 0 || kind == Release, "a default route cannot be ordered");
+        rule.map_or(Ok(()), |rule| rule.check(prefix)).map_err(anyhow::Error::msg)?;
     }
     ensure!(for_s.is_none() || needs_prefix || kind == Pause, "this kind of order takes no for_s");
     ensure!(up_to.is_none() || kind == Release, "this kind of order takes no up_to");
     ensure!(only.is_none() || kind == Release, "only a release takes `only`");
+    ensure!(
+        !matches!(only, Some(Treatment::Adaptive { .. })),
+        "`only` takes a route or rule, not a proposal"
+    );
+    ensure!(rule.is_some() == (kind == Filter), "this kind of order {} rule", needs(kind == Filter));
     ensure!(proposals.is_none() || kind == Confirm, "this kind of order takes no proposals");
     ensure!(for_s != Some(0), "for_s must be at least 1");
     let fits =
@@ -291,7 +298,7 @@ fn checked(by: String, order: NewOrder) -> anyhow::Result<(Given, Option<Duratio
         at,
         expires,
         up_to,
-        only,
+        only: named_route,
         approves: None,
         is_old_release: false,
     };

@@ -9,7 +9,7 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use floodwatch_model::attack::{Attack, AttackId};
 use floodwatch_model::mitigation::{
-    Action, Diversion, DiversionState, Order, OrderKind, ReleasePreview, Unprotected,
+    Diversion, DiversionState, Order, OrderKind, ReleasePreview, Unprotected,
 };
 use floodwatch_model::route::Treatment;
 use ipnet::IpNet;
@@ -104,12 +104,9 @@ fn preview_of(
         let Some(released) = released.filter(|released| !released.contains(&route.prefix)) else {
             return true;
         };
-        let is_ordered = orders.iter().any(|order| {
-            matches!(
-                (order.kind, route.action),
-                (OrderKind::Divert, Action::Divert) | (OrderKind::Blackhole, Action::Blackhole)
-            ) && order.prefix.is_some_and(|prefix| prefix == route.prefix)
-        });
+        let is_ordered = orders
+            .iter()
+            .any(|order| order.route().zip(route.route()).is_some_and(|(ordered, own)| ordered == own));
         let mut served = route.attacks.iter().filter_map(|id| victims.get(id));
         let is_earned_only_inside =
             !route.attacks.is_empty() && served.all(|victim| released.contains(victim));

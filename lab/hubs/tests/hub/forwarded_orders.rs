@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use floodwatch_model::mitigation::OrderKind::{self, Blackhole, Divert, Pause, Release, Resume};
+use floodwatch_model::mitigation::OrderKind::{self, Blackhole, Divert, Filter, Pause, Release, Resume};
 use floodwatch_model::route::Treatment;
 use floodwatch_model::time::UnixMs;
 use floodwatch_record::{Entry, Given, OrderPick};
@@ -69,10 +69,29 @@ fn draw(random: &mut SmallRng, key: u8, now: UnixMs) -> Given {
     }
 }
 
+/// The first two rules have one match, and so replace each other.
+fn as_filter(order: Given, random: &mut SmallRng) -> Given {
+    let rules = ["discard udp", "limit udp to 1000000 bit/s", "discard gre"];
+    let only = rules.choose(random).unwrap().parse().ok();
+    match order.kind {
+        Divert | Blackhole if random.random_bool(0.8) => Given { kind: Filter, only, ..order },
+        _ => Given { only: order.only.and(only), ..order },
+    }
+}
+
 /// The model is one ledger that takes each order once, by its stamp. Any message may arrive at any later time, or never.
 #[test]
 fn every_zone_ends_up_as_the_model_though_each_order_may_reach_only_one() {
-    for seed in crate::seeds(150) {
+    converge(150, draw);
+}
+
+#[test]
+fn so_it_does_with_filters() {
+    converge(60, |random, key, now| as_filter(draw(random, key, now), random));
+}
+
+fn converge(seeds: u64, draw: fn(&mut SmallRng, u8, UnixMs) -> Given) {
+    for seed in crate::seeds(seeds) {
         let (mut scene, mut random) = (Scene::new(), SmallRng::seed_from_u64(seed));
         let (mut given, mut held_back) = (Vec::new(), Vec::new());
         for key in 0..14 {

@@ -278,12 +278,21 @@ impl Rig {
 
     /// `only` is as the API takes it.
     pub fn release_only(&mut self, prefix: &str, only: &str) {
+        self.give_edited(OrderKind::Release, prefix, |order| order.only = Some(only.parse().unwrap()));
+    }
+
+    pub fn filter(&mut self, prefix: &str, rule: &str) {
+        self.give_edited(OrderKind::Filter, prefix, |order| order.rule = Some(rule.parse().unwrap()));
+    }
+
+    pub fn give_edited(&mut self, kind: OrderKind, prefix: &str, edit: impl FnOnce(&mut Order)) {
         let (mut standing, mut past) = (self.orders.clone(), self.past_orders.clone());
-        self.give(OrderKind::Release, prefix, None);
-        let release = Order { only: Some(only.parse().unwrap()), ..self.orders.pop().unwrap() };
+        self.give(kind, prefix, None);
+        let mut order = self.orders.pop().unwrap();
+        edit(&mut order);
         for orders in [&mut standing, &mut past] {
-            orders.iter_mut().for_each(|earlier| earlier.undergo(&release));
-            orders.push(release.clone());
+            orders.iter_mut().for_each(|earlier| earlier.undergo(&order));
+            orders.push(order.clone());
         }
         standing.retain(|order| order.ended_by.is_none());
         (self.orders, self.past_orders) = (standing, past);
@@ -341,6 +350,7 @@ impl Rig {
             released,
             up_to,
             only: None,
+            rule: None,
             approves,
             refused: Vec::new(),
             arrived_after: Vec::new(),

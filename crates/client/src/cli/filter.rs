@@ -1,0 +1,211 @@
+//! The rule of `floodwatch filter`, and what it would match.
+
+use std::cmp::Reverse;
+use std::io::{self, Write};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use floodwatch_model::attack::{AttackId, AttackPage};
+use floodwatch_model::flowspec::{Match, Ports, Protocol, Rule, TcpFlags};
+use floodwatch_model::groups::prefix_or_address;
+use floodwatch_model::header::{AttackHeaders, Header};
+use floodwatch_model::names::list;
+use futures_util::future::try_join_all;
+use ipnet::IpNet;
+use serde::Serialize;
+use tokio::time::timeout;
+
+use super::write_json_line;
+use crate::Client;
+
+/// The rule is tried on so many of the prefix's largest open attacks.
+const MOST_ATTACKS: usize = 8;
+/// An order waits no longer for its preview.
+const PREVIEW_WITHIN: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// tcp, udp, icmp, gre or a number
+    #[arg(long)]
+    protocol: Option<Protocol>,
+    /// The sources' prefix, or an address
+    #[arg(long, value_name = "PREFIX", value_parser = source)]
+    source: Option<IpNet>,
+    /// A port, or a range such as 1024-65535
+    #[arg(long, value_name = "PORTS")]
+    source_port: Option<Ports>,
+    /// The destination port, or a range
+    #[arg(long, value_name = "PORTS")]
+    port: Option<Ports>,
+    /// The IP packet's length, or a range
+    #[arg(long, value_name = "BYTES")]
+    length: Option<Ports>,
+    /// syn, syn-ack, ack, rst, odd, none, or exactly some flags, such as only-psh-ack
+    #[arg(long, value_name = "FLAGS")]
+    tcp_flags: Option<TcpFlags>,
+    /// Such as 8, for pings in IPv4
+    #[arg(long, value_name = "NUMBER")]
+    icmp_type: Option<u8>,
+    /// Match only non-initial fragments
+    #[arg(long)]
+    fragments: bool,
+    /// Match only initial fragments
+    #[arg(long)]
+    first_fragments: bool,
+    /// Have each router let so many bits a second through, such as 1e8 [default: discard all]
+    #[arg(long, value_name = "RATE")]
+    rate_bps: Option<f64>,
+}
+
+fn source(text: &str) -> Result<IpNet> {
+    prefix_or_address(text).context("write a prefix like 198.51.100.0/24, or an address")
+}
+
+impl Args {
+    pub fn rule(&self, prefix: IpNet) -> Result<Rule> {
+        let implied = self.tcp_flags.map(|_| Protocol::Tcp).or(self.icmp_type.map(|_| Protocol::Icmp));
+        let filter = Match {
+            protocol: self.protocol.or(implied),
+            source: self.source,
+            source_port: self.source_port,
+            destination_port: self.port,
+            tcp_flags: self.tcp_flags,
+            icmp_type: self.icmp_type,
+            fragment: self.fragments,
+            first_fragment: self.first_fragments,
+            ..Match::default()
+        };
+        let filter = self.length.map_or(filter, |lengths| filter.with_lengths(lengths.range()));
+        let rule = Rule { filter, rate_bps: self.rate_bps.map(|rate| rate as u64) };
+        ensure!(prefix == prefix.trunc(), "{prefix} has host bits: did you mean {}?", prefix.trunc());
+        rule.check(prefix).map_err(anyhow::Error::msg)?;
+        Ok(rule)
+    }
+}
+
+#[derive(Serialize)]
+struct Preview {
+    prefix: IpNet,
+    rule: Rule,
+    /// Those that it was tried on.
+    attacks: Vec<AttackId>,
+    /// None if there are no samples.
+    flood: Option<Matched>,
+    calm: Option<Matched>,
+}
+
+/// Shares of some traffic that the rule matches.
+#[derive(Debug, PartialEq, Serialize)]
+struct Matched {
+    samples: usize,
+    packets: f64,
+    bits: f64,
+    /// The packets that it may match besides. The samples lack a field that it tests.
+    unknown: f64,
+}
+
+impl Matched {
+    fn of<'a>(headers: impl Iterator<Item = &'a Header>, prefix: IpNet, filter: Match) -> Option<Self> {
+        let headers = Vec::from_iter(headers);
+        let share = |outcome, size: fn(&Header) -> f64| {
+            let matching = headers.iter().filter(|own| own.is_matched_by(prefix, filter) == outcome);
+            matching.fold(0.0, |sum, own| sum + size(own)) / headers.iter().map(|own| size(own)).sum::<f64>()
+        };
+        let packets = |own: &Header| f64::from(own.weight);
+        (!headers.is_empty()).then(|| Self {
+            samples: headers.len(),
+            packets: share(Some(true), packets),
+            bits: share(Some(true), |own| f64::from(own.weight) * f64::from(own.to_sample().length)),
+            unknown: share(None, packets),
+        })
+    }
+}
+
+impl Preview {
+    async fn read(client: &Client, prefix: IpNet, rule: Rule) -> Result<Self> {
+        let path = format!("/v1/attacks?open=true&limit=1000&prefix={prefix}");
+        let mut open = client.fetch::<AttackPage>(&path).await?.attacks;
+        open.sort_by_key(|attack| Reverse(attack.peak_bps));
+        let attacks = Vec::from_iter(open.into_iter().take(MOST_ATTACKS).map(|attack| attack.id));
+        let read = async |id| client.fetch::<AttackHeaders>(&format!("/v1/attacks/{id}/headers")).await;
+        let answers = try_join_all(attacks.iter().map(read)).await?;
+        Ok(Self::of(prefix, rule, attacks, &answers))
+    }
+
+    fn of(prefix: IpNet, rule: Rule, attacks: Vec<AttackId>, answers: &[AttackHeaders]) -> Self {
+        let groups = || answers.iter().flat_map(|answer| answer.groups.values());
+        let calm = groups().flat_map(|group| &group.calm).filter(|own| prefix.contains(&own.destination));
+        let flood = Matched::of(groups().flat_map(|group| &group.flood), prefix, rule.filter);
+        Self { prefix, rule, attacks, flood, calm: Matched::of(calm, prefix, rule.filter) }
+    }
+
+    fn words(&self) -> String {
+        let line = |matched: &Option<Matched>, what: &str| {
+            let Some(Matched { samples, packets, bits, unknown }) = matched else {
+                return format!("There are no samples of {what}.\n");
+            };
+            let [packets, bits, more] =
+                [packets, bits, unknown].map(|share| format!("{:.1}%", 100.0 * share));
+            let doubt = format!(" It may match {more} more: the samples cannot tell.");
+            let doubt = if *unknown > 0.0 { &doubt[..] } else { "" };
+            format!(
+                "It matches {packets} of the packets and {bits} of the bits of {what}, by {samples} samples.{doubt}\n"
+            )
+        };
+        let tried = match self.attacks.is_empty() {
+            true => "No attack is open there, so there are no samples to try it on.\n".into(),
+            false => {
+                line(&self.flood, &format!("the flood ({})", list(&self.attacks)))
+                    + &line(&self.calm, "the victim's calm traffic")
+            }
+        };
+        format!("The rule for {}: {}.\n{tried}", self.prefix, self.rule)
+    }
+}
+
+pub async fn print_preview(client: &Client, prefix: IpNet, rule: Rule, is_json: bool) -> Result<()> {
+    let preview = Preview::read(client, prefix, rule).await?;
+    match is_json {
+        true => Ok(write_json_line(&mut io::stdout(), &preview)?),
+        false => Ok(write!(io::stdout(), "{}", preview.words())?),
+    }
+}
+
+/// A preview that fails stops no order.
+pub async fn warning(client: &Client, prefix: IpNet, rule: Rule) -> String {
+    match timeout(PREVIEW_WITHIN, Preview::read(client, prefix, rule)).await {
+        Ok(Ok(preview)) => preview.words(),
+        _ => format!("The rule for {prefix}: {rule}.\nNo server says what it would match.\n"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwatch_model::header::GroupHeaders;
+    use floodwatch_model::sample::Sample;
+
+    use super::*;
+
+    #[test]
+    fn the_preview_weighs_packets_and_bits_and_says_what_the_samples_cannot_tell() {
+        let udp = |source_port, length, weight| {
+            let (destination, protocol) = (Sample::ipv4(0x0a00_0007), Sample::UDP);
+            let sample = Sample { destination, protocol, source_port, length, weight, ..Sample::default() };
+            Header::of(&sample, Default::default(), Default::default())
+        };
+        let flood = vec![udp(123, 500, 3), udp(53, 1_500, 1)];
+        let calm = vec![udp(123, 94, 1), udp(123, 64, 1), udp(443, 1_200, 98)];
+        let groups = [("c0".into(), GroupHeaders { flood, calm, ..Default::default() })].into();
+        let (prefix, rule) = ("10.0.0.0/24".parse().unwrap(), "discard udp from port 123 over 40 bytes");
+        let attacks = vec!["r0-1-1".parse().unwrap()];
+        assert_eq!(
+            Preview::of(prefix, rule.parse().unwrap(), attacks, &[AttackHeaders { groups }]).words(),
+            "The rule for 10.0.0.0/24: discard udp from port 123 over 40 bytes.
+It matches 75.0% of the packets and 50.0% of the bits of the flood (r0-1-1), by 2 samples.
+It matches 1.0% of the packets and 0.1% of the bits of the victim's calm traffic, by 3 samples. \
+It may match 1.0% more: the samples cannot tell.
+"
+        );
+    }
+}
