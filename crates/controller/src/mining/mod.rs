@@ -32,6 +32,8 @@ pub struct Job {
     /// How many vectors and ports the attack has.
     pub vectors: usize,
     pub fixed: Vec<Match>,
+    /// Those of them that get only spare budget. If the flood needs one, it is mined, and so gets a place of its own.
+    pub spare: Vec<Match>,
     /// The operators' own rules for all of the victim.
     pub ordered: Vec<Match>,
     pub mining: Mining,
@@ -87,7 +89,13 @@ impl Job {
         let mut mining = self.mining.clone();
         let mut fixed =
             Vec::from_iter(self.fixed.iter().copied().filter(|rule| !mining.stopped.contains(rule)));
-        let mut traffic = Some(Traffic::new(&headers, &fixed)).filter(Traffic::is_heard)?;
+        let beyond = |fixed: &[Match]| {
+            Traffic::new(
+                &headers,
+                &Vec::from_iter(fixed.iter().copied().filter(|own| !self.spare.contains(own))),
+            )
+        };
+        let mut traffic = Some(beyond(&fixed)).filter(Traffic::is_heard)?;
         if self.needs_calm() {
             self.memory.calm_read_at = Some(self.began);
         }
@@ -95,7 +103,7 @@ impl Job {
         let returned = Vec::from_iter(mining.stopped.extract_if(.., |&rule| traffic.needs(rule)));
         if !returned.is_empty() {
             fixed.extend(returned);
-            traffic = Traffic::new(&headers, &fixed);
+            traffic = beyond(&fixed);
         }
         mining.rules = mine(&traffic, &mining.rules, self.maturity);
         let all = [&fixed[..], &mining.rules].concat();

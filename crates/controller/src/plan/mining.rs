@@ -62,13 +62,12 @@ impl Plan {
             let victim = &read.victim;
             let attack = self.mined_attack(victim).expect("the schedule has followed the planner");
             let case = Case { victim, attack, rules: self.rules() };
+            let fixed = flowspec::cover(&attack.vectors, &attack.source_ports, false).matches;
             jobs.push(Job {
                 attack: attack.id.clone().expect("a candidate has an id"),
                 vectors: vector_count(attack),
-                fixed: flowspec::cover(&attack.vectors, &attack.source_ports, false)
-                    .matches
-                    .into_iter()
-                    .collect(),
+                fixed: fixed.iter().copied().collect(),
+                spare: fixed.into_iter().filter(|&own| flowspec::is_spare(own, &attack.vectors)).collect(),
                 ordered: self.planner.orders().filters_around(victim.net, self.rules()),
                 mining: attack.mining.clone(),
                 maturity: read.maturity,
