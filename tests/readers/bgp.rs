@@ -280,9 +280,9 @@ fn an_operators_rule_reaches_the_router_with_all_of_its_tests() {
         order(2, "discard icmp type 8 from 192.0.2.0/24"),
         order(3, "discard all"),
     ];
-    let flags = "0x0/0x1 && 0x0/0x2 && 0x0/0x4 && !0x0/0x8 && !0x0/0x10";
+    let flags = "!0x0/0x8 && !0x0/0x10 && 0x0/0x2 && 0x0/0x1 && 0x0/0x4";
     lab.until_the_rules_are(&[
-        &format!("dst {A}; proto 6; dport 443; sport 1024..2047; tcp flags {flags}; length > 99 && < 201"),
+        &format!("dst {A}; proto 6; dport 443; sport 1024..2047; tcp flags {flags}; length 100..200"),
         &format!("dst {A}; src 192.0.2.0/24; proto 1; icmp type 8"),
         &format!("dst {A}"),
     ]);
