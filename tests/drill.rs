@@ -351,6 +351,9 @@ fn the_demo_tells_a_flood_from_a_vpn_and_a_lie_and_leaves_nothing_at_ctrl_c() {
         "  syn on 10.8.113.77/32 (customer-8), ",
         "controller: divert 10.8.113.0/24",
         "controller: filter 10.",
+        "controller: filter 10.12.5.80/32",
+        "r3: routers DROP ",
+        " LEAKS ",
         "the new VPN at 10.4.0.10/32 was left alone",
         "UNCONFIRMED",
         "the claim on 10.20.100.9/32 was left unconfirmed",
@@ -358,6 +361,8 @@ fn the_demo_tells_a_flood_from_a_vpn_and_a_lie_and_leaves_nothing_at_ctrl_c() {
         eventually(expected, || output().contains(expected).then_some(()));
     }
     assert!(!output().contains("FALSE ALARM"), "{}", output());
+    let leaking = output().split_once("but for ").unwrap().1.split(".\n").next().unwrap().to_owned();
+    assert_eq!(output().matches(" LEAKS ").count(), output().matches(&format!("; {leaking} LEAKS ")).count());
 
     let api = format!("http://{}", output().split_once("http://").unwrap().1.split('/').next().unwrap());
     for is_up in [false, true] {

@@ -16,6 +16,7 @@ use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg};
 
 use crate::children::{self, Child};
 use crate::clock;
+use crate::demo::{RulesLog, leaking_router};
 use crate::options::Shared;
 use crate::records::{Generated, Part, RecordFile};
 use crate::stage::{RUN_POLL, Stage};
@@ -48,6 +49,7 @@ pub fn run(
 ) -> Result<()> {
     let mut exports = Exports {
         player: Player::new(script.clone(), range.clone()),
+        rules: RulesLog::in_folder(&shared.dir),
         started: clock::now(),
         socket: UdpSocket::bind((from.unwrap_or(Ipv4Addr::LOCALHOST), 0))
             .context("cannot open a socket for the routers")?,
@@ -57,19 +59,20 @@ pub fn run(
         tally: Generated::default(),
         lag_us: Histogram::new(2)?,
     };
+    exports.player.filters.ignored_by = leaking_router(&exports.script.carrier);
     let t0 = loop {
         match shared.t0() {
             Some(t0) => break t0,
-            None => exports.play_until(clock::now() + RUN_POLL),
+            None => exports.play_until(clock::now() + RUN_POLL)?,
         }
     };
     exports.player.set_t0(t0.seconds_from(exports.started));
-    exports.play_until(t0);
+    exports.play_until(t0)?;
     let cpu_s = || Usage::of(std::process::id()).cpu_s;
     exports.tally =
         Generated { vantages: range.len(), processes: 1, cpu_s: -cpu_s(), ..Generated::default() };
     exports.lag_us.reset();
-    exports.play_until(t0 + Duration::from_secs_f64(stage.scenario().duration_s));
+    exports.play_until(t0 + Duration::from_secs_f64(stage.scenario().duration_s))?;
     let generated = Generated {
         cpu_s: exports.tally.cpu_s + cpu_s(),
         lag_p99_ms: exports.lag_us.value_at_quantile(0.99) as f64 / 1e3,
@@ -78,13 +81,13 @@ pub fn run(
     };
     RecordFile { t0, part: Part::Vantages(generated) }
         .write(&shared.records(), &format!("routers-{}", range.start))?;
-    exports.play_until(UnixUs(u64::MAX));
-    Ok(())
+    exports.play_until(UnixUs(u64::MAX))
 }
 
 struct Exports {
     script: Arc<Script>,
     player: Player,
+    rules: RulesLog,
     started: UnixUs,
     socket: UdpSocket,
     /// The source address that all routers share, if they do.
@@ -95,10 +98,11 @@ struct Exports {
 }
 
 impl Exports {
-    fn play_until(&mut self, end: UnixUs) {
+    fn play_until(&mut self, end: UnixUs) -> Result<()> {
         let at = |seconds: f64| self.started + Duration::from_secs_f64(seconds);
         while at(self.player.clock_s()) < end {
             clock::block_until(at(self.player.clock_s()));
+            self.rules.follow(&mut self.player.filters)?;
             self.player.step(|Datagram { at_s, router, bytes }| {
                 let (due, router) = (at(at_s), &self.script.carrier.routers[router]);
                 if due > clock::now() + SOON {
@@ -114,6 +118,7 @@ impl Exports {
                 _ = self.lag_us.record(clock::now().since(due).as_micros() as u64);
             });
         }
+        Ok(())
     }
 }
 

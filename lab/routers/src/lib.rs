@@ -8,6 +8,7 @@ mod carrier;
 mod draw;
 mod elephants;
 mod export;
+mod filters;
 pub mod packet;
 mod player;
 mod roles;
@@ -20,6 +21,7 @@ mod vectors;
 
 pub use carrier::{BackOff, Carrier, Customer, Router};
 pub use draw::Draw;
+pub use filters::Filters;
 pub use player::{Datagram, FRAME_S, Player};
 pub use script::Script;
 pub use truth::{Event, EventKind, TrueAttack};

@@ -11,6 +11,7 @@ use rand_distr::Exp1;
 use crate::draw::{Subject, generator, hash, wander};
 use crate::elephants::Elephants;
 use crate::export::Exporter;
+use crate::filters::Filters;
 use crate::script::Script;
 use crate::stream::{Effect, Leg};
 
@@ -32,6 +33,8 @@ pub struct Datagram<'a> {
 
 /// What a router sends follows from the seed and t0, however the routers are split among players.
 pub struct Player {
+    /// Routers mark the samples that these drop. A guard sees such packets all the same.
+    pub filters: Filters,
     script: Arc<Script>,
     range: Range<usize>,
     samplers: Vec<Sampler>,
@@ -74,6 +77,7 @@ impl Player {
         Self {
             samplers: range.clone().map(sampler).collect(),
             elephants: Elephants::new(script.seed),
+            filters: Filters::default(),
             script,
             range,
             frames: 0,
@@ -216,6 +220,7 @@ impl Player {
                     Effect::Drowning { .. } => most,
                 });
                 let mut packet = leg.stream.draw(rng);
+                packet.is_discarded |= self.filters.drop_at(router, &packet);
                 if self.script.carrier.routers[router].lacks_flags {
                     packet.tcp_flags = 0;
                 }

@@ -1,5 +1,7 @@
 //! `floodwatch demo`: a drill with a live table in place of a verdict on the run.
 
+mod effects;
+mod rules_log;
 mod story;
 
 use std::collections::VecDeque;
@@ -15,6 +17,7 @@ use floodwatch_config::ClientFile;
 use floodwatch_model::attack::Attack;
 use floodwatch_synth::Scenario;
 
+pub(crate) use self::rules_log::{RulesLog, leaking_router};
 use self::story::Story;
 use crate::children::{self, Child};
 use crate::cluster::{Cluster, until_interrupted};
@@ -68,11 +71,12 @@ fn say(text: &str) -> io::Result<()> {
 
 async fn play(cluster: &mut Cluster, zones: Option<u8>) -> Result<()> {
     let fleet = cluster.stage.scenario().fleet.clone();
+    let script = cluster.stage.script().context("the demo has no routers")?;
     let zones = zones.map_or(String::new(), |zones| format!(" in {zones} zones, under 2 hubs"));
     let token = ClientFile::load(&cluster.admin_file)?.token.context("the demo has no admin token")?;
     let heading = format!(
         "Floodwatch: {} routers in {} regions send sFlow to {} collectors, which report to {} servers{zones}.\n\
-         One router in each region lies.\n\
+         One router in each region lies. They all obey the controller's rules and mark what they drop, but for {}.\n\
          The operators' page is at {}/    Orders need the token {}\n\
          Commands take --config {}\n\
          Enter a server's number, from 0 to {}, to stop or start it. Ctrl-C stops everything.\n",
@@ -80,6 +84,7 @@ async fn play(cluster: &mut Cluster, zones: Option<u8>) -> Result<()> {
         fleet.regions,
         cluster.collectors.len(),
         fleet.servers,
+        script.carrier.routers[leaking_router(&script.carrier).context("the demo has too few regions")?].name,
         cluster.client.servers()[0],
         token.expose(),
         cluster.admin_file.display(),
@@ -101,7 +106,9 @@ async fn play(cluster: &mut Cluster, zones: Option<u8>) -> Result<()> {
     let (_controller, actions) = start_controller(cluster)?;
     let typed = typed_lines();
     cluster.servers.iter_mut().for_each(|server| server.may_be_stopped = true);
-    let story = Story::new(cluster.stage.script().context("the demo has no routers")?, t0);
+    let story = Story::new(script, t0);
+    let (teller, effects) = mpsc::channel();
+    tokio::spawn(effects::keep_telling(cluster.client.clone(), teller));
     let mut screen = Screen {
         heading,
         live,
@@ -138,6 +145,7 @@ async fn play(cluster: &mut Cluster, zones: Option<u8>) -> Result<()> {
                 .skip(1)
                 .try_for_each(|action| screen.tell(format!("controller: {action}")))?;
         }
+        effects.try_iter().try_for_each(|line| screen.tell(line))?;
         for number in typed.try_iter().filter_map(|line| line.trim().parse::<usize>().ok()) {
             cluster.servers.get_mut(number).into_iter().for_each(|server| server.toggle());
         }

@@ -134,7 +134,12 @@ impl Story {
             self.told += 1;
             let Some(target) = event.target else { continue };
             let was_named = self.named.iter().any(|named| fits(named, &target));
-            self.named.retain(|named| !fits(named, &target));
+            // A further vector is an event of its own, within the same attack.
+            let mut overlapping =
+                self.script.events[self.told..].iter().take_while(|it| it.spell.start_s < event.spell.end_s);
+            if !overlapping.any(|it| it.target == Some(target)) {
+                self.named.retain(|named| !fits(named, &target));
+            }
             self.listed.remove(&target);
             lines.extend(match (&event.kind, was_named) {
                 (EventKind::Attack(_), true) => None,
