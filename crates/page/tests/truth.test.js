@@ -379,6 +379,7 @@ test("an attack's page has shared routes and those ordered by hand, and its char
   const { page, shows, go } = await start(t, { diversions, answer });
   await go("#/attack/eu-1-1");
   await shows("#mitigation-now", /acme, shared with shop.*blackholed.*noc/);
+  await shows(".sizes figcaption", "Bits a second");
   await page.locator(".sizes svg").first().focus();
   for (const [key, told] of [["ArrowLeft", "08:00:02: 3 Gbit/s"], ["Home", "08:00:00: 1 Gbit/s"], ["ArrowRight", "08:00:01: 2 Mpps"]]) {
     await page.keyboard.press(key);
