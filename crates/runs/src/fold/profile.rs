@@ -4,7 +4,6 @@
 //! same routers, so the largest counts. Cells share no packet and add up, but a guard sees the cells' packets again.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use floodwatch_model::attack::MAX_ENTRANCES;
@@ -70,13 +69,6 @@ impl<'a> Parts<'a> {
 
     /// It has all that is in `recorded`.
     pub(super) fn profile(&self, recorded: &Profile) -> Profile {
-        let known = VectorSet::from_iter(recorded.vectors.iter().copied());
-        let mut source_ports = BTreeSet::from_iter(recorded.source_ports.iter().copied());
-        for &port in self.runs().flat_map(|run| &run.source_ports) {
-            if source_ports.len() < MAX_SOURCE_PORTS {
-                source_ports.insert(port);
-            }
-        }
         let peak = self.peak(|extent| extent.sure_until).max(recorded.peaks());
         let routers = |group: &[(&Run, Extent)]| {
             group
@@ -87,14 +79,15 @@ impl<'a> Parts<'a> {
                 .unwrap_or(0)
         };
         let routers = over_groups(&self.runs, routers, u32::saturating_add, u32::max).max(recorded.routers);
-        Profile {
-            vectors: self.runs().fold(known, |all, run| all | run.vectors).iter().collect(),
-            source_ports: source_ports.into_iter().collect(),
+        let sizes = Profile {
+            vectors: recorded.vectors.clone(),
+            source_ports: recorded.source_ports.clone(),
             routers: self.runs().map(|run| run.routers).fold(routers, u32::max),
             entrances: self.entrances(&recorded.entrances),
             peak: peak.sure,
             reported_peak: Some(peak.max(Size { reported: peak.sure, ..peak }).reported),
-        }
+        };
+        with_vectors_of(sizes, self.runs())
     }
 
     /// Whether the peak would get a verdict if the followed runs were known to be flooded still. Their owners' next
@@ -181,6 +174,25 @@ impl<'a> Parts<'a> {
         entrances.sort_unstable_by_key(|&(_, pps, vantage)| (pps, vantage));
         entrances.iter().map(|&(.., vantage)| vantage).collect()
     }
+}
+
+/// Adds their vectors and source ports, which is all that a rule needs.
+pub(super) fn with_vectors_of<'a>(mut profile: Profile, runs: impl Iterator<Item = &'a Run>) -> Profile {
+    let known = VectorSet::from_iter(profile.vectors.iter().copied());
+    let mut vectors = known;
+    for run in runs {
+        vectors = vectors | run.vectors;
+        for port in &run.source_ports {
+            if profile.source_ports.len() < MAX_SOURCE_PORTS && !profile.source_ports.contains(port) {
+                profile.source_ports.push(*port);
+            }
+        }
+    }
+    profile.source_ports.sort_unstable();
+    if vectors != known {
+        profile.vectors = vectors.iter().collect();
+    }
+    profile
 }
 
 /// The size of an attack whose runs have these sizes at one moment. They must be sorted by group and owner.

@@ -21,7 +21,7 @@ use super::leg::{
 };
 use super::lulls::{LONGEST_LULL, Lulls, has_missed_its_onset, listener, longest_lull};
 use super::nesting::Recorded;
-use super::profile::{Parts, former_release};
+use super::profile::{Parts, former_release, with_vectors_of};
 use super::senders::Senders;
 use super::timeline::{Cover, FOR_EVER, Stretch, Timeline};
 use crate::outbox::REPEAT_AFTER;
@@ -34,6 +34,8 @@ const FRESH_FOR: Duration = CALM_BEFORE_CLEAR;
 const GATHER_FOR: Duration = REPEAT_AFTER.saturating_mul(2);
 /// The same for a replay, which begins only when a server has a quorum.
 const GATHER_REPLAYS_FOR: Duration = Duration::from_secs(3);
+/// A busy server replays an outage within this of the first flood that it finds afterwards.
+const REPLAY_EXPECTED_WITHIN: Duration = Duration::from_secs(15);
 /// How long a flood on whole links waits for a victim that may explain it.
 const EXPLAINED_WITHIN: Duration = Duration::from_secs(1);
 /// How long late word of a flood that goes on waits for theirs, which may show that it began earlier.
@@ -427,8 +429,8 @@ impl<'a> Review<'a> {
     fn go_on(&mut self, stretch: &Stretch, ends: bool) {
         let key = self.recorded.context.state.key_of(self.victim).expect("the stretch is of an open attack");
         let recorded = self.recorded.draft.profile(key);
-        let parts = self.parts(stretch);
         if ends {
+            let parts = self.parts(stretch);
             // With many runs, a vector may be that of one which has been let go.
             let is_other = |place: &usize| stretch.runs.len() < MAX_RUNS / 2 && !stretch.runs.contains(place);
             let others = (0..self.runs.len()).filter(is_other).map(|place| &self.runs[place].run);
@@ -436,7 +438,9 @@ impl<'a> Review<'a> {
             self.outcome.progress.attack = None;
             return self.outcome.events.push(Event::Ends(self.ending_of(stretch), profile));
         }
-        let profile = parts.profile(recorded);
+        let (sure, doubtful) = self.split_at_silence(stretch);
+        let parts = self.parts_of(sure, stretch.extent.flooded);
+        let profile = with_vectors_of(parts.profile(recorded), self.followed(doubtful));
         self.hold(stretch);
         self.let_go_of_old_runs(stretch);
         if parts.may_outgrow(&profile) {
@@ -447,6 +451,41 @@ impl<'a> Review<'a> {
             self.outcome.events.push(Event::Changes(profile));
             self.keep_joined(stretch);
         }
+    }
+
+    /// Parts the open attack's runs at the first silence of which an owner may yet tell. Those after it may be the victim's
+    /// next flood, and a recorded peak never falls. So they add no size or entrance until that word has come, or the
+    /// attack ends. A flood that goes on waits only for a replay, and not for long, since policies go by its size.
+    fn split_at_silence<'b>(&mut self, stretch: &'b Stretch) -> (&'b [usize], &'b [usize]) {
+        let recorded_until = self.outcome.progress.attack.unwrap_or(stretch.extent.flooded).until;
+        let (mut joins_until, mut may_speak, mut may_replay) = (recorded_until + JOIN_WITHIN, false, false);
+        for (count, &place) in stretch.runs.iter().enumerate() {
+            let (run, extent) = (&self.runs[place].run, self.extent(place));
+            if joins_until < extent.flooded.from && (may_speak || may_replay) {
+                let (before, after) = stretch.runs.split_at(count);
+                let Some(found_at) = self.followed(after).map(|run| run.confirmed_at).min() else {
+                    return (before, after);
+                };
+                if may_replay && self.now.at < found_at + REPLAY_EXPECTED_WITHIN {
+                    self.review_in((found_at + REPLAY_EXPECTED_WITHIN).since(self.now.at));
+                    return (before, after);
+                }
+            }
+            let is_unowned = extent.standing == Standing::Unowned;
+            may_speak |= is_unowned && run.is_active();
+            may_replay |= is_unowned && matches!(run.id.by.owner, Owner::Judge(_)) && run.victim.is_some();
+            joins_until = joins_until.max(if is_unowned {
+                extent.flooded.until + JOIN_WITHIN
+            } else {
+                extent.joins_until
+            });
+        }
+        (&stretch.runs, &[])
+    }
+
+    fn followed(&self, places: &[usize]) -> impl Iterator<Item = &'a Run> {
+        let is_followed = |&&place: &&usize| matches!(self.extent(place).standing, Standing::Followed { .. });
+        places.iter().filter(is_followed).map(|&place| &self.runs[place].run)
     }
 
     /// A verdict now says that these runs are one attack. One that began while another was still active stays a part of
@@ -530,8 +569,11 @@ impl<'a> Review<'a> {
     }
 
     fn parts(&self, stretch: &Stretch) -> Parts<'a> {
-        let runs = stretch.runs.iter().map(|&place| (&self.runs[place].run, self.extent(place)));
-        Parts::new(runs.collect(), stretch.extent.flooded)
+        self.parts_of(&stretch.runs, stretch.extent.flooded)
+    }
+
+    fn parts_of(&self, places: &[usize], flooded: Period) -> Parts<'a> {
+        Parts::new(places.iter().map(|&place| (&self.runs[place].run, self.extent(place))).collect(), flooded)
     }
 
     fn ending_of(&self, stretch: &Stretch) -> Ending {

@@ -128,11 +128,10 @@ impl Timeline {
                 break;
             } else {
                 let is_pause = run.sizes.has_pause_at(from + period.from.since(from) / 2);
-                if from + start_error < period.from && !is_pause {
-                    self.push(
-                        place,
-                        Extent::over(Period { from, until: period.from }, period.from, UnixMs(0)),
-                    );
+                let before = Period { from, until: period.from };
+                let before = if is_pause { pulses_in(run, before) } else { Some(before) };
+                if let Some(before) = before.filter(|_| from + start_error < period.from) {
+                    self.push(place, Extent::over(before, before.until, UnixMs(0)));
                 }
                 if extent.sure_until <= period.until + end_error(run) {
                     return false;
@@ -173,6 +172,15 @@ impl Timeline {
         }
         stretches
     }
+}
+
+/// From the first to the last pulse that the run's own onset or pauses set apart from whatever lies outside the period.
+fn pulses_in(run: &Run, period: Period) -> Option<Period> {
+    let edges = || run.sizes.changes().filter(|at| (period.from..period.until).contains(at));
+    let is_stop = |&at: &UnixMs| run.sizes.has_pause_at(at);
+    let returns = edges().filter(|at| !is_stop(at) && is_stop(&(*at - Duration::from_millis(1))));
+    let from = Some(run.first_seen_at).filter(|&at| at == period.from).into_iter().chain(returns).next()?;
+    edges().rfind(is_stop).filter(|&until| from < until).map(|until| Period { from, until })
 }
 
 /// An owner that was only slow to confirm a flood dates it earlier than the one that began the attack.

@@ -444,3 +444,81 @@ fn an_attack_ends_without_the_vector_of_a_pulse_that_silence_had_joined_to_it() 
     assert_eq!(bench.dates(HOST), [(0, Some(3000)), (12_000, None)]);
     assert_eq!(bench.attacks_on(HOST)[0].vectors, [Vector::Syn]);
 }
+
+/// A SYN flood is open when its judge goes deaf at 3 s. From 12 s the judge hears a DNS flood of four times the size.
+fn another_flood_follows_a_judges_gap() -> (Bench, Run) {
+    let mut bench = Bench::new();
+    let first = bench.begin(JUDGE, 0, HOST, 1000);
+    bench.until(3000);
+    let first = bench.put(Run { last_seen_at: date(3000), state: RunState::Unheard, ..first });
+    bench.until(12_000);
+    let next = Run { vectors: Vector::Dns.into(), ..bench.draft(JUDGE, 0, HOST, 4000) };
+    bench.put(next);
+    bench.tick();
+    (bench, first)
+}
+
+/// The first flood stopped at 5 s.
+fn replay(bench: &mut Bench, first: Run) {
+    let id = bench.senders[JUDGE].ids.another_series().next_id();
+    let calm = Period { from: date(5000), until: date(7000) };
+    bench.put(Run { id, last_seen_at: calm.from, state: RunState::Closed { calm }, ..first });
+}
+
+#[test]
+fn a_flood_after_a_gap_gets_its_rule_at_once_and_leaves_nothing_in_the_attack_before() {
+    let (mut bench, first) = another_flood_follows_a_judges_gap();
+    assert!(bench.attacks_on(HOST)[0].vectors.contains(&Vector::Dns));
+    bench.until(24_000);
+    replay(&mut bench, first);
+    bench.until(26_000);
+    assert_eq!(bench.dates(HOST), [(0, Some(5000)), (12_000, None)]);
+    let figures = Vec::from_iter(bench.attacks_on(HOST).iter().map(|it| (it.vectors.clone(), it.peak_pps)));
+    assert_eq!(figures, [(vec![Vector::Syn], 1000), (vec![Vector::Dns], 4000)]);
+}
+
+#[test]
+fn a_replay_that_never_comes_holds_up_a_size_for_fifteen_seconds() {
+    let (mut bench, _) = another_flood_follows_a_judges_gap();
+    bench.until(27_200);
+    assert_eq!((bench.dates(HOST), bench.attacks_on(HOST)[0].peak_pps), (vec![(0, None)], 4000));
+}
+
+#[test]
+fn a_pulse_that_is_over_gives_no_vector_to_an_attack_whose_owner_has_yet_to_speak() {
+    let mut bench = Bench::new();
+    let first = bench.begin(0, 0, HOST, 1000);
+    bench.until(2500);
+    bench.cut_all(true);
+    bench.until(5000);
+    bench.close(&first);
+    bench.until(8000);
+    let pulse = Run { vectors: Vector::Dns.into(), ..bench.draft(2, 1, HOST, 4000) };
+    bench.until(12_000);
+    bench.close(&pulse);
+    bench.senders[2].is_cut_off = false;
+    bench.until(18_000);
+    assert_eq!(bench.attacks_on(HOST)[0].vectors, [Vector::Syn]);
+    bench.cut_all(false);
+    bench.until(21_000);
+    assert_eq!(bench.dates(HOST), [(0, Some(3000)), (8000, Some(10_000))]);
+    assert_eq!(Vec::from_iter(bench.attacks_on(HOST).iter().map(|it| it.peak_pps)), [1000, 4000]);
+}
+
+#[test]
+fn a_pulse_that_a_late_replay_finds_just_before_an_ended_attack_is_recorded() {
+    let mut bench = Bench::new();
+    bench.until(1000);
+    let mut both = bench.draft(JUDGE, 0, HOST, 1000);
+    bench.until(3700);
+    let second = bench.begin(0, 0, HOST, 1000);
+    bench.until(8000);
+    bench.close(&second);
+    both.sizes.record(date(2200), Size::default());
+    both.sizes.record(date(3700), second.sizes.peak());
+    let state = RunState::Closed { calm: bench.calm() };
+    bench.until(20_000);
+    bench.put(Run { last_seen_at: date(6000), state, ..both });
+    bench.until(25_000);
+    assert_eq!(bench.dates(HOST), [(1000, Some(2200)), (3700, Some(6000))]);
+}
