@@ -238,3 +238,20 @@ fn maintenance_in_two_zones_begins_in_neither_if_its_base_is_too_old_in_one() {
     assert_eq!((status, &refusal["code"]), (409, &json!("stale-base")));
     assert_eq!(fleet.list(EU, "/v1/maintenance")["windows"], json!([]));
 }
+
+#[test]
+fn no_stamp_that_a_client_sends_to_a_zone_blocks_later_changes_at_a_hub() {
+    let fleet = Fleet::start();
+    let send = |path: &str, header: &str, stamp: u64, body: serde_json::Value| {
+        let request = fleet.http.post(format!("{EU}/v1/admin/{path}")).header(header, stamp);
+        request.bearer_auth(&fleet.token).json(&body).send().unwrap().status().as_u16()
+    };
+    let row = json!({"add": [{"prefix": "10.1.0.0/16"}]});
+    let order = json!({"kind": "blackhole", "prefix": "10.7.0.1"});
+    assert_eq!(send("prefixes", "floodwatch-row-stamp", u64::MAX >> 1, row.clone()), 400);
+    assert_eq!(send("orders", "floodwatch-order-stamp", (1 << 46) - 1, order), 400);
+    wait_for("a stamp from the far future", || {
+        send("prefixes", "floodwatch-row-stamp", 1 << 62, row.clone()) == 200
+    });
+    fleet.insist("prefixes remove 10.1.0.0/16");
+}

@@ -5,6 +5,7 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -43,6 +44,17 @@ const RANDOM_BITS: u32 = 20;
 /// A stamp that is above `last`, and not before `now`.
 pub fn next_stamp(last: u64, now: UnixMs, random: u64) -> u64 {
     last.max(now.0 << RANDOM_BITS).saturating_add(1 + random % (1 << RANDOM_BITS))
+}
+
+/// The latest time that a stamp in a request may have. No clock is so wrong. A fixed limit would not do: whoever sent a
+/// stamp just under it would leave no higher one for any later change.
+pub fn latest_stamped_time(now: UnixMs) -> UnixMs {
+    now + Duration::from_hours(24 * 365 * 100)
+}
+
+/// The time in a row's stamp.
+pub fn time_of_stamp(stamp: u64) -> UnixMs {
+    UnixMs(stamp >> RANDOM_BITS)
 }
 
 /// The answer to `GET /v1/base`.

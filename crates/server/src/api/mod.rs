@@ -56,8 +56,9 @@ use axum::middleware::{from_fn_with_state, map_request, map_response};
 use axum::response::Response;
 use axum::routing::{delete, get, post, put};
 use floodwatch_config::Role;
+use floodwatch_model::base::latest_stamped_time;
 use floodwatch_model::names::RegionName;
-use floodwatch_model::time::Now;
+use floodwatch_model::time::{Now, UnixMs};
 use floodwatch_node::{Feed, Node};
 use floodwatch_store::{Store, StoreError};
 use parking_lot::Mutex;
@@ -290,6 +291,10 @@ impl Api {
     async fn confirmed_read(&self) -> Answer<Arc<Feed>> {
         let feed = Some(self.read().await?).filter(|feed| feed.is_confirmed());
         feed.ok_or_else(Refusal::no_quorum)
+    }
+
+    async fn latest_stamped_time(&self) -> Answer<UnixMs> {
+        self.call(|node, now| latest_stamped_time(node.time(now).best)).await
     }
 
     fn searched_region(&self, asked: Option<RegionName>) -> Option<RegionName> {

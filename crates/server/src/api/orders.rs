@@ -32,7 +32,7 @@ pub const ORDER_STAMP: HeaderName = HeaderName::from_static("floodwatch-order-st
 /// When an order that is sent again ends, by this zone's time. It takes the place of `for_s`.
 pub const ORDER_EXPIRES: HeaderName = HeaderName::from_static("floodwatch-order-expires");
 /// Both are milliseconds. A hub's id of an order is 64 times its stamp, and must be exact as a JSON number.
-const LATEST_MS: u64 = 1 << 46;
+const LATEST: UnixMs = UnixMs((1 << 46) - 1);
 /// How long a release or a pause stands by default, so that a forgotten one leaves nobody unprotected.
 const RESPITE_S: u32 = 3_600;
 const COMMIT_WAIT: Duration = Duration::from_secs(3);
@@ -92,8 +92,8 @@ pub async fn give(
     let order = read_order(&body)?;
     let (shown, read) = (order.up_to.clone(), order.proposals.clone());
     let (mut given, lasts) = checked(giver(&permit.caller()?, &order), order).map_err(invalid)?;
-    let stamp = time_in(&headers, &ORDER_STAMP)?;
-    given.expires = time_in(&headers, &ORDER_EXPIRES)?.map(UnixMs);
+    let stamp = time_in(&headers, &ORDER_STAMP, api.latest_stamped_time().await?)?;
+    given.expires = time_in(&headers, &ORDER_EXPIRES, LATEST)?.map(UnixMs);
     if let Some(attack) = given.attack.as_ref().filter(|_| given.kind == OrderKind::Confirm) {
         given.approves = Some(Approval::of(match read {
             Some(routes) => routes,
@@ -232,8 +232,8 @@ pub fn order_lasts(NewOrder { kind, for_s, .. }: &NewOrder) -> Option<Duration> 
     Some(Duration::from_secs(seconds.into()))
 }
 
-fn time_in(headers: &HeaderMap, name: &HeaderName) -> Answer<Option<u64>> {
-    let time = headers.get(name).map(|it| it.to_str().ok()?.parse().ok().filter(|&ms| ms < LATEST_MS));
+fn time_in(headers: &HeaderMap, name: &HeaderName, latest: UnixMs) -> Answer<Option<u64>> {
+    let time = headers.get(name).map(|it| it.to_str().ok()?.parse().ok().filter(|&ms| ms <= latest.0.min(LATEST.0)));
     time.map(|time| time.ok_or_else(|| invalid(format!("the header {name} holds no time")))).transpose()
 }
 

@@ -8,7 +8,7 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, HeaderName, header};
 use axum::{Extension, Json};
-use floodwatch_model::base::Base;
+use floodwatch_model::base::{Base, time_of_stamp};
 use floodwatch_model::listed::Edited;
 use floodwatch_setup::{Edit, EditRequest};
 use serde::Deserialize;
@@ -67,7 +67,7 @@ pub async fn prefixes(
     body: Body,
 ) -> Answer<Json<Edited>> {
     let config = api.revisions.config();
-    let by_hub = hub_stamp(&headers)?;
+    let by_hub = hub_stamp(&api, &headers).await?;
     let read = move |text: &str| {
         let of_csv = |text: &str| EditRequest::of_prefix_file(text, |it| config.topology.seat(it).is_some());
         let (request, unread) = request(&headers, text, of_csv)?;
@@ -95,7 +95,7 @@ pub async fn routers(
     headers: HeaderMap,
     body: Body,
 ) -> Answer<Json<Edited>> {
-    let by_hub = hub_stamp(&headers)?;
+    let by_hub = hub_stamp(&api, &headers).await?;
     let read = move |text: &str| {
         let (request, unread) = request(&headers, text, EditRequest::of_roster_file)?;
         Ok((Edit::of_routers(&request)?, unread))
@@ -103,13 +103,12 @@ pub async fn routers(
     edit(&api, options?.0, permit, by_hub, body, read).await
 }
 
-fn hub_stamp(headers: &HeaderMap) -> Answer<Option<HubStamp>> {
-    let read = |text: &header::HeaderValue| {
-        let stamp = text.to_str().ok().and_then(|it| it.parse().ok()).filter(|&stamp| stamp < 1 << 63);
-        let stamp = stamp.ok_or_else(|| Refusal::bad_parameter(format!("{ROW_STAMP} holds no stamp")))?;
-        Ok(HubStamp { stamp, is_move: headers.contains_key(ROUTERS_MOVED) })
-    };
-    headers.get(ROW_STAMP).map(read).transpose()
+async fn hub_stamp(api: &Api, headers: &HeaderMap) -> Answer<Option<HubStamp>> {
+    let Some(text) = headers.get(ROW_STAMP) else { return Ok(None) };
+    let latest = api.latest_stamped_time().await?;
+    let stamp = text.to_str().ok().and_then(|it| it.parse().ok()).filter(|&it| time_of_stamp(it) <= latest);
+    let stamp = stamp.ok_or_else(|| Refusal::bad_parameter(format!("{ROW_STAMP} holds no stamp")))?;
+    Ok(Some(HubStamp { stamp, is_move: headers.contains_key(ROUTERS_MOVED) }))
 }
 
 /// The body is JSON, unless its type says that it is a CSV file of rows to add. It also gives the unread columns.
