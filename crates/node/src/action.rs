@@ -25,7 +25,7 @@ pub enum Action {
     Load { to: ServerName, range: RangeInclusive<u64> },
     /// For the file with the runs of this server's judges, which the next start reads. Nothing waits for it.
     Keep(KeptWrite),
-    /// For a scribe that the shell has [detached](crate::Node::detach_scribe).
+    /// For a [detached](crate::Node::detach_scribe) scribe, in place of any that it has not begun.
     Scribe(ScribeTask),
     /// Give it to every subscriber, in place of the last one.
     Publish(Arc<Feed>),

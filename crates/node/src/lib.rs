@@ -2,7 +2,7 @@
 //!
 //! [`Node`] combines what the judges of all servers say, proposes verdicts to the log and keeps each
 //! region's lease. What readers may be told leaves it as a [`Feed`], from which each [`Subscriber`] draws
-//! its stream. The work that grows with the number of floods is its [`Recorder`]'s and its [`Scribe`]'s.
+//! its stream. The work that grows with the number of floods is its [`Recorder`]'s.
 //! Nothing here does I/O or reads a clock.
 
 mod absent;
@@ -38,7 +38,7 @@ mod unwatched;
 mod views;
 
 pub use action::{Action, KeptWrite};
-pub use attacks::{OpenAttacks, Sort};
+pub use attacks::{Difference, OpenAttacks, Sort};
 pub use backlog::Backlog;
 pub use clock::Time;
 pub use cursor::{Cursor, CursorError};
@@ -53,7 +53,7 @@ pub use node::{Node, OrderError, REVISION_GRACE, RelearnError, Start};
 pub use planted::Bug;
 pub use quorum::Ticket;
 pub use recorder::{Outcome, Recorder, Round};
-pub use scribe::{Scribe, ScribeTask};
+pub use scribe::ScribeTask;
 pub use shipment::{Shipment, Shipper, ShipperStep};
 pub use sizes::SizesNow;
 pub use standing_orders::StandingOrders;

@@ -57,6 +57,22 @@ impl SizesNow {
         }
     }
 
+    /// The owners that are heard to follow floods.
+    pub fn senders(&self) -> BTreeSet<(&RegionName, Incarnation)> {
+        let pages =
+            self.0.iter().flat_map(|(region, own)| own.pages.iter().map(move |page| (region, page.1)));
+        pages.collect()
+    }
+
+    /// The runs whose sizes have come lately. The others have the ledger's rough ones.
+    pub fn runs(&self) -> impl Iterator<Item = (&RegionName, RunId)> {
+        self.0.iter().flat_map(|(region, own)| {
+            own.pages.iter().flat_map(move |&(_, by, ref sizes)| {
+                sizes.iter().map(move |now| (region, RunId { by, number: now.number }))
+            })
+        })
+    }
+
     /// None if no owner is heard to follow the flood.
     pub(crate) fn of(&self, region: &RegionName, victim: &VictimState) -> Option<SizeOfAttack> {
         self.0.get(region)?.of(victim)

@@ -19,7 +19,7 @@ use floodwatch_record::Entry;
 use crate::cursor::{Cursor, CursorError, Place, history_until};
 use crate::feed::{Feed, Shared};
 use crate::publisher::HEARTBEAT;
-use crate::scribe::UNREADABLE;
+use crate::recorder::UNREADABLE;
 use crate::standing_orders::StandingOrders;
 use crate::status::{self, Reason};
 

@@ -86,7 +86,7 @@ impl Entry {
         decode(bytes)
     }
 
-    /// For a state that has [forgotten its runs](crate::State::forget_runs).
+    /// For a state that is only [an outline](crate::State::to_outline).
     pub fn decode_without_runs(bytes: &[u8]) -> Result<Self, BadBytes> {
         match bytes.split_first() {
             Some((&FOLDED, fold)) => Ok(Self::Folded(Fold::outline_in(fold).ok_or(BadBytes)?.into())),

@@ -23,6 +23,6 @@ pub use orders::{Given, MOST_ROUTES, MOST_STANDING, OrderPick, OrderRank, Orders
 pub use past::{PastAction, PastActions, PastOrder};
 pub use record::{Begin, Change, End, Key, Profile, Record, Summary, attack};
 pub use region::{Head, MAX_SPANS, RegionState, Span};
-pub use state::{RECOVERED_AT, Revised, State};
+pub use state::{RECOVERED_AT, Revised, Snapshot, State};
 pub use targets::target_of;
 pub use version::{ConfigChange, ConfigVersion};

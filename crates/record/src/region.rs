@@ -8,13 +8,14 @@ use std::time::Duration;
 
 use floodwatch_model::time::{Epoch, UnixMs};
 use floodwatch_model::verdict::{MAX_TARGETS, Ruling};
+use imbl::OrdMap;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use crate::folded::verdict::BeginExtras;
 use crate::folded::{Fold, FoldState, OpenIndex};
 use crate::net_index::NetIndex;
-use crate::record::{Begin, End, Key, Record, Summary};
+use crate::record::{Begin, End, Key, Profile, Record, Summary};
 use crate::targets::target_of;
 
 /// How many ended attacks are remembered, so that a judge that was cut off does not begin them again.
@@ -26,6 +27,12 @@ pub struct Head {
     pub epoch: Epoch,
     pub status: Ruling,
     pub summary: Summary,
+}
+
+impl From<&Record> for Head {
+    fn from(record: &Record) -> Self {
+        Self { seq: record.seq, epoch: record.epoch, status: record.status, summary: record.summary.clone() }
+    }
 }
 
 /// The time for which an attack that has ended speaks.
@@ -52,7 +59,7 @@ pub(crate) struct Ends {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Core {
     head: Option<Head>,
-    open: BTreeMap<Key, Arc<Begin>>,
+    open: OrdMap<Key, Arc<Begin>>,
     spans: VecDeque<Span>,
     /// The end of the span that was last forgotten.
     horizon: UnixMs,
@@ -104,7 +111,7 @@ impl RegionState {
     }
 
     /// Each with its latest profile.
-    pub fn open(&self) -> &BTreeMap<Key, Arc<Begin>> {
+    pub fn open(&self) -> &OrdMap<Key, Arc<Begin>> {
         &self.core.open
     }
 
@@ -177,13 +184,47 @@ impl RegionState {
         self.folds.apply(fold);
     }
 
+    /// For a state that is only [an outline](crate::State::to_outline).
+    pub(crate) fn apply_outline(&mut self, fold: &Fold) {
+        self.folds.apply(fold);
+        let Some(record) = &fold.verdict else { return };
+        self.core.head = Some(record.into());
+        record.keyed_begins().for_each(|(key, begin)| self.insert_outline(key, begin));
+        for change in record.changed.iter().filter(|change| change.victim.is_none()) {
+            if let Some(begin) = self.core.open.get_mut(&change.key) {
+                Arc::make_mut(begin).profile = change.profile.clone();
+            }
+        }
+        record.ended.iter().for_each(|end| _ = self.remove(end.last.key));
+    }
+
+    /// It must have no indexes yet.
+    pub(crate) fn keep_only_outline(&mut self) {
+        self.folds.keep_only_outline();
+        for (&key, begin) in &std::mem::take(&mut self.core.open) {
+            self.insert_outline(key, begin);
+        }
+    }
+
+    /// Only an attack on whole links keeps its profile, which their judges are told of.
+    fn insert_outline(&mut self, key: Key, begin: &Begin) {
+        let profile = if begin.victim.is_none() { begin.profile.clone() } else { Profile::default() };
+        self.core.open.insert(key, Begin { customer: None, profile, ..*begin }.into());
+        self.index_victim(key, begin.victim);
+    }
+
+    /// It shares the open attacks, the runs and the ended attacks, so its cost does not grow with them.
+    pub(crate) fn without_indexes(&self) -> Self {
+        Self { core: self.core.clone(), folds: self.folds.without_indexes(), ..Self::default() }
+    }
+
     pub(crate) fn to_extras(&self) -> Vec<BeginExtras> {
         self.core.open.values().map(|begin| BeginExtras::of(begin)).collect()
     }
 
     pub(crate) fn restore_folds(&mut self, folds: FoldState, extras: Vec<BeginExtras>) {
         self.folds = folds.indexed();
-        for (begin, extras) in self.core.open.values_mut().zip(extras) {
+        for (begin, extras) in self.core.open.iter_mut().map(|(_, begin)| begin).zip(extras) {
             extras.put_into(Arc::make_mut(begin));
         }
     }
@@ -210,8 +251,7 @@ impl RegionState {
 
     /// With the head and the changes.
     fn apply_begins(&mut self, record: &Record) {
-        let Record { seq, epoch, status, .. } = *record;
-        self.core.head = Some(Head { seq, epoch, status, summary: record.summary.clone() });
+        self.core.head = Some(record.into());
         for (key, begin) in record.keyed_begins() {
             self.core.open.insert(key, Arc::new(begin.clone()));
             self.index(key, begin);
@@ -227,16 +267,21 @@ impl RegionState {
 
     fn index(&mut self, key: Key, begin: &Begin) {
         self.open_index.insert(key, begin);
-        let Some(victim) = begin.victim else {
-            // One that is over already may be recorded beside the open one, and must not take its place.
-            self.without_victim.get_or_insert(key);
-            return;
-        };
-        self.victims.insert(victim, key);
-        if self.on_target(target_of(victim)).next().is_none() {
-            self.targets.insert(key, target_of(victim));
+        self.index_victim(key, begin.victim);
+        if let Some(target) = begin.victim.map(target_of) {
+            if self.on_target(target).next().is_none() {
+                self.targets.insert(key, target);
+            }
+            self.by_target.insert((target, key));
         }
-        self.by_target.insert((target_of(victim), key));
+    }
+
+    fn index_victim(&mut self, key: Key, victim: Option<IpNet>) {
+        match victim {
+            Some(victim) => self.victims.insert(victim, key),
+            // One that is over already may be recorded beside the open one, and must not take its place.
+            None => _ = self.without_victim.get_or_insert(key),
+        }
     }
 
     /// The open attacks with this target, oldest first.
@@ -252,10 +297,16 @@ impl RegionState {
     }
 
     fn close(&mut self, key: Key) -> Option<Arc<Begin>> {
-        let begin = self.core.open.remove(&key)?;
+        let begin = self.remove(key)?;
         self.open_index.remove(key, &begin);
+        begin.victim.inspect(|&victim| self.forget_target(key, target_of(victim)));
+        Some(begin)
+    }
+
+    fn remove(&mut self, key: Key) -> Option<Arc<Begin>> {
+        let begin = self.core.open.remove(&key)?;
         match begin.victim {
-            Some(victim) => self.forget_victim(key, victim),
+            Some(victim) => self.victims.remove(victim, key),
             None if self.without_victim == Some(key) => {
                 let mut later =
                     self.core.open.range(Key { seq: self.head().map_or(0, |h| h.seq), place: 0 }..);
@@ -281,12 +332,11 @@ impl RegionState {
         }
     }
 
-    fn forget_victim(&mut self, key: Key, victim: IpNet) {
-        self.victims.remove(victim, key);
-        let target = target_of(victim);
+    fn forget_target(&mut self, key: Key, target: IpNet) {
         self.by_target.remove(&(target, key));
-        self.targets.remove(&key);
-        let oldest = self.on_target(target).next();
-        self.targets.extend(oldest.map(|oldest| (oldest, target)));
+        if self.targets.remove(&key).is_some() {
+            let oldest = self.on_target(target).next();
+            self.targets.extend(oldest.map(|oldest| (oldest, target)));
+        }
     }
 }

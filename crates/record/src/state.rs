@@ -10,8 +10,8 @@ use floodwatch_model::time::UnixMs;
 use serde::{Deserialize, Serialize};
 
 use crate::entry::{self, BadBytes, Entry, Retired, Revision};
-use crate::folded::FoldState;
 use crate::folded::verdict::BeginExtras;
+use crate::folded::{Fold, FoldState};
 use crate::maintenance::{Absences, Rescheduling, Schedule};
 use crate::orders::{Keeps, Notes, Orders, Stamped};
 use crate::past::PastActions;
@@ -38,6 +38,17 @@ pub struct State {
     maintenance_writes: BTreeMap<VantageId, Write>,
     absences: Absences,
     is_format_3: bool,
+    is_outline: bool,
+}
+
+/// A state at one moment, from which any thread can make a checkpoint.
+#[derive(Clone, Debug)]
+pub struct Snapshot(State);
+
+impl Snapshot {
+    pub fn checkpoint(&self) -> Vec<u8> {
+        self.0.checkpoint()
+    }
 }
 
 /// How the revision in force came to be.
@@ -77,8 +88,16 @@ enum Part<C, F> {
 impl State {
     pub fn apply(&mut self, entry: &Entry) {
         match entry {
+            Entry::Verdict(record) if self.is_outline => {
+                let region = self.regions.entry(record.region.clone()).or_default();
+                let fold = Fold::empty(record.region.clone(), region.folds().position());
+                region.apply_outline(&Fold { verdict: Some(record.clone()), ..fold })
+            }
             Entry::Verdict(record) => {
                 self.regions.entry(record.region.clone()).or_default().apply(record, self.is_format_3)
+            }
+            Entry::Folded(fold) if self.is_outline => {
+                self.regions.entry(fold.region.clone()).or_default().apply_outline(fold)
             }
             Entry::Folded(fold) => self.regions.entry(fold.region.clone()).or_default().apply_fold(fold),
             Entry::Order(given) if self.is_format_3 => {
@@ -212,9 +231,26 @@ impl State {
         self.regions.iter()
     }
 
-    /// Drops the held runs and the ended attacks. What is left serves statuses and orders, but no fold or checkpoint.
-    pub fn forget_runs(&mut self) {
-        self.regions.values_mut().for_each(|region| region.folds.keep_only_outline());
+    /// A state that keeps only which attacks are open, and on which victims. That serves statuses and orders, but no
+    /// fold, list or checkpoint.
+    pub fn to_outline(&self) -> Self {
+        let Snapshot(mut state) = self.snapshot();
+        state.regions.values_mut().for_each(RegionState::keep_only_outline);
+        Self { is_outline: true, ..state }
+    }
+
+    /// Its cost does not grow with the number of attacks.
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot(Self {
+            revision: self.revision.clone(),
+            touched: self.touched.clone(),
+            regions: self.regions.iter().map(|(name, it)| (name.clone(), it.without_indexes())).collect(),
+            orders: self.orders.clone(),
+            maintenance: self.maintenance.clone(),
+            maintenance_writes: self.maintenance_writes.clone(),
+            absences: self.absences.clone(),
+            ..*self
+        })
     }
 
     /// After slots were lost, the held runs and the open attacks may disagree. The next folds then look at every victim.

@@ -159,7 +159,7 @@ fn main() {
         outboxes,
         inbox: Inbox::default(),
         ledger: Ledger::default(),
-        without_runs: State::default(),
+        without_runs: State::default().to_outline(),
     };
     let calm = Period { from: date(2 * PHASE_MS - 1900), until: date(2 * PHASE_MS + 100) };
     let close =

@@ -1,4 +1,5 @@
-//! The loop that feeds the node and carries out its actions. It never waits for a disk, a peer, a reader or the recorder.
+//! The loop that feeds the node and carries out its actions. It never waits for a disk, a peer or a reader, and
+//! for the recorder only if that is far behind.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use floodwatch_config::{ServerConfig, ServerFile};
 use floodwatch_daemon::systemd::Pulse;
 use floodwatch_model::names::CellName;
 use floodwatch_model::time::{Now, TICK, UnixMs};
-use floodwatch_node::{Action, Feed, Node, Round, Ticket};
+use floodwatch_node::{Action, Feed, Node, OpenAttacks, Ticket};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until};
@@ -22,8 +23,9 @@ use crate::ingest::Ingest;
 use crate::input::Input;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
+use crate::recorder::RecorderHandle;
 use crate::revisions::Revisions;
-use crate::scribe::{Checkpoints, ScribeHandle};
+use crate::scribe::Scribe;
 use crate::wakes::Wakes;
 
 pub const QUEUE: usize = 4096;
@@ -42,7 +44,8 @@ type Call = Box<dyn FnOnce(&mut Node, Now) + Send>;
 #[derive(Clone)]
 pub struct NodeHandle {
     pub requests: mpsc::Sender<Request>,
-    pub scribe: ScribeHandle,
+    /// Empty until the server holds a ledger. They follow the feeds by one round of the recorder.
+    pub open: watch::Receiver<Option<OpenAttacks>>,
     /// Empty only before the node's first tick.
     pub feeds: watch::Receiver<Option<Arc<Feed>>>,
 }
@@ -68,9 +71,8 @@ impl NodeHandle {
 
 pub struct Driver {
     pub node: Node,
-    pub recorder: std::sync::mpsc::Sender<Round>,
-    pub scribe: ScribeHandle,
-    pub checkpoints: Checkpoints,
+    pub recorder: RecorderHandle,
+    pub scribe: Scribe,
     pub clock: Clock,
     pub cluster_clock: ClusterClock,
     pub wakes: Wakes,
@@ -99,14 +101,13 @@ impl Driver {
         let mut timer = std::pin::pin!(sleep_until(Instant::now()));
         let (mut last_round, mut due) = (Instant::now(), None);
         loop {
+            let is_free = !self.node.must_wait_for_recorder();
             tokio::select! {
-                _ = inputs.recv_many(&mut taken, QUEUE) => {}
-                _ = requests.recv_many(&mut asked, BURST) => {}
-                Ok(()) = self.checkpoints.changed() => {
-                    let newest = self.checkpoints.borrow_and_update().clone();
-                    taken.extend(newest.map(|(link, state)| Input::Checkpoint(link, state)));
-                }
-                () = &mut timer => due = None,
+                _ = inputs.recv_many(&mut taken, QUEUE), if is_free => {}
+                _ = requests.recv_many(&mut asked, BURST), if is_free => {}
+                Some(outcome) = self.recorder.outcomes.recv() => taken.push(Input::Outcome(outcome)),
+                Some((link, state)) = self.scribe.next_checkpoint() => taken.push(Input::Checkpoint(link, state)),
+                () = &mut timer, if is_free => due = None,
             }
             if std::mem::replace(&mut last_round, Instant::now()).elapsed() > TICK {
                 // The timer or a request may have come first.
@@ -126,10 +127,10 @@ impl Driver {
             asked.drain(..).for_each(|request| self.serve(request));
             // The clock is read for each action, so that a pause in between cannot stretch a lease.
             while let Some(action) = self.node.poll(self.clock.now()) {
-                self.act(action).await;
+                self.act(action);
             }
             if let Some(round) = self.node.take_round() {
-                _ = self.recorder.send(round);
+                _ = self.recorder.rounds.send(round);
             }
             self.ingest.set_held(self.node.held_batches());
             self.revisions.on_logged(&self.node);
@@ -200,12 +201,12 @@ impl Driver {
         }
     }
 
-    async fn act(&mut self, action: Action) {
+    fn act(&mut self, action: Action) {
         match action {
             Action::Send { to, message } => self.peers.send(&to, message),
             Action::Write(write) => self.disk.write(write),
             Action::Load { to, range } => self.disk.load(to, range),
-            Action::Scribe(task) => self.scribe.run(task).await,
+            Action::Scribe(task) => self.scribe.run(task),
             Action::Keep(write) => self.disk.keep(write),
             Action::Publish(feed) => self.publish(feed),
             Action::Answer { up_to, feed } => {

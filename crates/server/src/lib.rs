@@ -80,7 +80,7 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
     let (clock, cluster_clock) = (Clock::of(host.clone()), ClusterClock::default());
     let (inputs, inbox) = mpsc::channel(QUEUE);
     let (requests, asked) = mpsc::channel(QUEUE);
-    let ((scribe, scribe_thread), to_node) = (scribe::channel(), inputs.clone());
+    let (publish_open, open) = watch::channel(None);
     let (publish, feeds) = watch::channel(None);
 
     memory::keep_trimming()?;
@@ -147,7 +147,7 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
         inputs,
     )?;
     priority::wake_promptly();
-    let handle = NodeHandle { requests, scribe: scribe.clone(), feeds };
+    let handle = NodeHandle { requests, open, feeds };
     let api = api::start(
         revisions.clone(),
         peers.clone(),
@@ -195,14 +195,13 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
         node.remember(former);
         node.learn_also_from(links.peers.keys().cloned());
         let (unspent, reads, feeds) = (token.map(|_| config), VecDeque::new(), publish);
-        let checkpoints = scribe_thread.start(node.detach_scribe().expect("the node is new"))?;
+        node.detach_scribe();
         let recorder =
-            recorder::start(node.detach_recorder().expect("the node is new"), to_node, ingest.clone())?;
+            recorder::start(node.detach_recorder().expect("the node is new"), publish_open, ingest.clone())?;
         let driver = Driver {
             node,
             recorder,
-            scribe,
-            checkpoints,
+            scribe: scribe::Scribe::start()?,
             clock,
             cluster_clock,
             wakes: Wakes::open(),

@@ -3,25 +3,33 @@
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
-use floodwatch_node::{Recorder, Round};
+use floodwatch_node::{OpenAttacks, Outcome, Recorder, Round};
+use tokio::sync::watch;
 
 use crate::ingest::Ingest;
-use crate::input::Input;
 
-/// The outcomes go to `inputs`. The node has one round out at a time, so their queue needs no bound.
+/// The node has one round out at a time, so neither queue ever holds more.
+pub struct RecorderHandle {
+    pub rounds: mpsc::Sender<Round>,
+    pub outcomes: tokio::sync::mpsc::Receiver<Box<Outcome>>,
+}
+
 pub fn start(
     mut recorder: Recorder,
-    inputs: tokio::sync::mpsc::Sender<Input>,
+    open: watch::Sender<Option<OpenAttacks>>,
     ingest: Arc<Ingest>,
-) -> io::Result<mpsc::Sender<Round>> {
-    let (sender, rounds) = mpsc::channel();
+) -> io::Result<RecorderHandle> {
+    let ((rounds, taken), (done, outcomes)) = (mpsc::channel(), tokio::sync::mpsc::channel(1));
     let work = move || {
-        for round in rounds {
+        for round in taken {
             let mut outcome = recorder.run(round);
-            let receipts = outcome.take_receipts();
-            _ = inputs.blocking_send(Input::Outcome(outcome.into()));
+            let (receipts, attacks) = (outcome.take_receipts(), outcome.take_open_attacks());
+            _ = done.blocking_send(outcome.into());
             ingest.send_receipts(&receipts);
+            if attacks.is_some() {
+                open.send_replace(attacks);
+            }
         }
     };
-    thread::Builder::new().name("recorder".into()).spawn(work).map(|_| sender)
+    thread::Builder::new().name("recorder".into()).spawn(work).map(|_| RecorderHandle { rounds, outcomes })
 }

@@ -10,8 +10,8 @@ use super::recording::Need;
 use crate::action::Action;
 use crate::clock::Time;
 use crate::feed::{Shared, ShownSlot, Tail};
-use crate::recorder::{Input, OfferedEntry};
-use crate::scribe::{Scribe, ScribeTask, UNREADABLE};
+use crate::recorder::{Input, OfferedEntry, UNREADABLE};
+use crate::scribe::ScribeTask;
 use crate::standing_orders::StandingOrders;
 
 impl Node {
@@ -25,40 +25,36 @@ impl Node {
             log::Action::Load { to, range } => self.actions.push_back(Action::Load { to, range }),
             log::Action::Restore(checkpoint) => self.restore(now, &checkpoint),
             log::Action::Chosen(slot) => self.apply(now, &slot),
-            log::Action::TakeCheckpoint(_) => self.tell_scribe(ScribeTask::TakeCheckpoint),
+            log::Action::TakeCheckpoint(_) => self.recording.add(Input::CheckpointIsDue, Need::Vital),
             log::Action::ReadDone(id) => self.on_read_done(now, id),
         }
     }
 
-    /// Gives the scribe to the shell, which must pass it each [`Action::Scribe`] from then on. None if it has it already.
-    pub fn detach_scribe(&mut self) -> Option<Scribe> {
-        self.scribe.take().map(|scribe| *scribe)
+    /// From then on the shell must carry out each [`Action::Scribe`].
+    pub fn detach_scribe(&mut self) {
+        self.is_scribe_detached = true;
     }
 
     pub fn on_checkpoint(&mut self, link: Link, state: Bytes) {
         self.log.on_checkpoint(link, state);
     }
 
-    fn tell_scribe(&mut self, task: ScribeTask) {
-        match &mut self.scribe {
-            Some(scribe) => self.checkpoint = scribe.run(task).or(self.checkpoint.take()),
-            None => self.actions.push_back(Action::Scribe(task)),
+    pub(super) fn tell_scribe(&mut self, task: ScribeTask) {
+        match self.is_scribe_detached {
+            true => self.actions.push_back(Action::Scribe(task)),
+            false => self.checkpoint = Some(task.run()),
         }
     }
 
     fn restore(&mut self, now: Now, checkpoint: &Checkpoint) {
-        let old = std::mem::replace(&mut self.state, State::restore(&checkpoint.state).expect(UNREADABLE));
+        let whole = State::restore(&checkpoint.state).expect(UNREADABLE);
+        let old = std::mem::replace(&mut self.state, whole.to_outline());
         self.applied = checkpoint.link;
         self.wanted_past.on_recorded(checkpoint.link.number);
         *self.publisher.tail() = Tail::at(checkpoint.link, &self.state);
         self.show_orders();
-        self.recording.add(Input::Restored(self.state.clone().into()), Need::Vital);
-        self.tell_scribe(ScribeTask::Restore(
-            checkpoint.members.ledger,
-            checkpoint.link,
-            self.state.clone().into(),
-        ));
-        self.state.forget_runs();
+        self.recording
+            .add(Input::Restored(checkpoint.members.ledger, checkpoint.link, whole.into()), Need::Vital);
         self.recording.offers_need_slot = checkpoint.link.number;
         self.grounds.values_mut().for_each(|grounds| grounds.on_doubt(now.mono));
         if self.maintenance().number != old.maintenance().number {
@@ -92,7 +88,6 @@ impl Node {
         self.publisher.tail().push(shown);
         self.applied = slot.link();
         self.recording.add(Input::Applied(now.mono, slot.clone()), Need::Vital);
-        self.tell_scribe(ScribeTask::Apply(slot.clone()));
         if has_orders || self.publisher.tail().orders.outlives_an_attack(&self.state) {
             self.show_orders();
         }

@@ -28,6 +28,7 @@ use self::past::WantedPast;
 use self::recording::{Need, Recording};
 pub use self::revision::REVISION_GRACE;
 use crate::action::Action;
+use crate::attacks::OpenAttacks;
 use crate::clock::{Clock, Time};
 use crate::held::HeldBatches;
 use crate::lease::Grounds;
@@ -36,7 +37,6 @@ use crate::outbox::Outbox;
 use crate::publisher::Publisher;
 use crate::quorum::Quorum;
 use crate::recorder::{Input, Recorder};
-use crate::scribe::Scribe;
 use crate::sizes::SizesNow;
 use crate::views::Views;
 
@@ -72,7 +72,7 @@ pub struct Node {
     /// What the judges of each region's links were last told.
     alarms: BTreeMap<RegionName, Alarm>,
     log: Ledger,
-    /// What the slots up to `applied` add up to, without the runs.
+    /// What the slots up to `applied` add up to, in outline.
     state: State,
     applied: Link,
     held: Arc<HeldBatches>,
@@ -93,8 +93,9 @@ pub struct Node {
     /// Of each region of the configuration.
     grounds: BTreeMap<RegionName, Grounds>,
     recording: Recording,
-    /// None once the shell has it.
-    scribe: Option<Box<Scribe>>,
+    /// As the recorder last gave them.
+    open: Option<OpenAttacks>,
+    is_scribe_detached: bool,
     /// From a scribe that is still here. It waits for the next tick, as if it came from another thread.
     checkpoint: Option<(Link, Bytes)>,
     sizes: SizesNow,
@@ -127,7 +128,7 @@ impl Node {
             me,
             alarms: BTreeMap::new(),
             log: Ledger::new(setup, stored, now.mono),
-            state: State::default(),
+            state: State::default().to_outline(),
             applied: Link::default(),
             held: Arc::default(),
             wanted_version: None,
@@ -141,7 +142,8 @@ impl Node {
             in_touch_since: None,
             grounds: BTreeMap::new(),
             recording: Recording::inline(recorder),
-            scribe: Some(Box::default()),
+            open: None,
+            is_scribe_detached: false,
             checkpoint: None,
             sizes: SizesNow::default(),
             proposal_due: None,

@@ -53,9 +53,9 @@ impl Node {
         self.may_answer(now) && self.topology.version() > 0 && !self.log.is_joining()
     }
 
-    /// None until this server holds a ledger, and once its scribe is detached.
+    /// None until this server holds a ledger, or if the shell takes them from the recorder's outcomes.
     pub fn open_attacks(&self) -> Option<OpenAttacks> {
-        Some(self.scribe.as_ref()?.open_attacks()?.with_sizes(self.sizes_now()))
+        Some(self.open.clone()?.with_sizes(self.sizes_now()))
     }
 
     /// It shares them, so it takes no time.

@@ -19,6 +19,10 @@ use crate::rest::Rest;
 const MOST_WAITING: usize = 1 << 16;
 /// Peers' routine news gets only this much of that room. Their own recorders have heard it first.
 const MOST_ROUTINE_WAITING: usize = MOST_WAITING / 8;
+/// The slots and the runs of this server's own judges are never dropped. When so many bytes of them wait, the node must.
+const MOST_VITAL_BYTES: usize = 64 << 20;
+/// About what a run takes in memory, with its witnesses.
+const RUN_BYTES: usize = 1 << 10;
 /// A small fold takes less than this, and a sync about as long.
 const OFFER_AWAITED: Duration = Duration::from_millis(1);
 
@@ -40,6 +44,7 @@ pub(super) struct Recording {
     pub place: Place,
     waiting: Vec<Input>,
     waiting_items: usize,
+    vital_bytes: usize,
     is_round_due: bool,
     pub is_tick_due: bool,
     /// The recorder's last offer, while the log has taken nothing that it did not know of.
@@ -96,6 +101,11 @@ impl Recording {
             self.dropped_items += items as u64;
             return;
         }
+        self.vital_bytes += match &input {
+            Input::Applied(_, slot) => size_of::<Input>() + slot.bytes().len(),
+            Input::Tracked(_, news) => RUN_BYTES * news.runs.len(),
+            _ => 0,
+        };
         self.waiting.push(input);
         self.waiting_items += items;
         self.is_round_due |=
@@ -127,6 +137,11 @@ impl Node {
             panic!("an outcome needs a round");
         };
         self.take_outcome(now, source, outcome);
+    }
+
+    /// If so, give the node nothing more before the round's outcome. To its peers it is then a slow server.
+    pub fn must_wait_for_recorder(&self) -> bool {
+        self.recording.vital_bytes >= MOST_VITAL_BYTES && matches!(self.recording.place, Place::Busy { .. })
     }
 
     /// For how long the recorder has been busy with its round, and how many items it has had no room for.
@@ -171,7 +186,8 @@ impl Node {
             context: self.context(now, may_propose),
             inputs: std::mem::take(&mut self.recording.waiting),
         };
-        (self.recording.waiting_items, self.recording.is_round_due) = (0, false);
+        (self.recording.waiting_items, self.recording.vital_bytes) = (0, 0);
+        self.recording.is_round_due = false;
         self.grounds.values_mut().for_each(|grounds| grounds.on_round());
         let source = round.context.source;
         match &mut self.recording.place {
@@ -219,6 +235,8 @@ impl Node {
             offer,
             owed,
             held,
+            open,
+            checkpoint,
             is_stalled,
         } = outcome;
         for (peer, items) in greetings {
@@ -230,6 +248,8 @@ impl Node {
             self.send_urgent(now, source, &self.voters(), urgent_for_voters);
         }
         (self.held, self.recording.is_stalled) = (held, is_stalled);
+        self.open = open.or(self.open.take());
+        checkpoint.into_iter().for_each(|task| self.tell_scribe(task));
         if let Some(news) = tick_news {
             self.note_own_sizes(now.mono, &news.for_all);
             self.send_late_news(now);

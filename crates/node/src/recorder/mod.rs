@@ -1,7 +1,7 @@
 //! The part of a server's logic whose work grows with the number of floods: it turns news into proposals.
 //!
-//! The node hands it one [`Round`] at a time, and takes back an [`Outcome`]. It has its own copy of the ledger's state,
-//! and shares nothing else with the node. So it can run on a thread of its own, and however long a round takes, the node
+//! The node hands it one [`Round`] at a time, and takes back an [`Outcome`]. It holds the ledger's whole state,
+//! of which the node has only an outline. So it can run on a thread of its own, and however long a round takes, the node
 //! goes on voting, answering reads and granting leases.
 //!
 //! A slow round is safe for three reasons. Its messages are only late, as any message may be. Its proposal names the
@@ -13,6 +13,7 @@ mod runs;
 
 use std::sync::Arc;
 
+use floodwatch_ledger::{LedgerId, Link};
 use floodwatch_model::names::ServerName;
 use floodwatch_model::run::Boot;
 use floodwatch_model::time::{Mono, Now};
@@ -22,27 +23,38 @@ use floodwatch_record::{Entry, State};
 pub(crate) use self::round::{Context, Input, Offer, OfferedEntry, Proposing, TickNews};
 pub use self::round::{Outcome, Round};
 use self::runs::Runs;
+use crate::attacks::OpenAttacks;
+use crate::cursor::Cursor;
 use crate::held::HeldBatches;
-use crate::scribe::entries_of;
+use crate::scribe::ScribeTask;
+
+/// The chain's hashes vouch for these bytes. Skipping them would fork this server's state.
+pub(crate) const UNREADABLE: &str = "the ledger was written by a later release: upgrade this server";
 
 #[derive(Clone)]
 pub struct Recorder {
     state: State,
+    ledger: Option<LedgerId>,
+    head: Link,
     held: Arc<HeldBatches>,
     runs: Runs,
 }
 
 impl Recorder {
     pub(crate) fn new(topology: Arc<Topology>, me: &ServerName, now: Now, boot: Boot, kept: &[u8]) -> Self {
-        Self { state: State::default(), held: Arc::default(), runs: Runs::new(topology, me, now, boot, kept) }
+        let (state, ledger, head, held) = Default::default();
+        Self { state, ledger, head, held, runs: Runs::new(topology, me, now, boot, kept) }
     }
 
     /// Give it each round of [`crate::Node::take_round`], in order.
     pub fn run(&mut self, Round { inputs, context }: Round) -> Outcome {
         let mut outcome = Outcome::default();
+        let before = (self.ledger, self.head);
         for input in inputs {
             self.take(input, &context, &mut outcome);
         }
+        let ledger = self.ledger.filter(|_| before != (self.ledger, self.head));
+        outcome.open = ledger.map(|ledger| OpenAttacks::of(Cursor::after(ledger, self.head), &self.state));
         outcome.held = self.held.clone();
         self.runs.finish(&self.state, &context, &mut outcome);
         outcome
@@ -50,8 +62,20 @@ impl Recorder {
 
     fn take(&mut self, input: Input, context: &Context, outcome: &mut Outcome) {
         match input {
-            Input::Applied(now, slot) => entries_of(&slot).for_each(|entry| self.apply(now, &entry)),
-            Input::Restored(state) => (self.held, self.state) = (HeldBatches::of(&state).into(), *state),
+            Input::Applied(now, slot) => {
+                for bytes in slot.entries() {
+                    self.apply(now, &Entry::decode(bytes).expect(UNREADABLE));
+                }
+                self.ledger = slot.members().map(|members| members.ledger).or(self.ledger);
+                self.head = slot.link();
+            }
+            Input::Restored(ledger, head, state) => {
+                (self.ledger, self.head) = (Some(ledger), head);
+                (self.held, self.state) = (HeldBatches::of(&state).into(), *state);
+            }
+            Input::CheckpointIsDue => {
+                outcome.checkpoint = Some(ScribeTask(self.head, self.state.snapshot().into()))
+            }
             other => self.runs.take(&self.state, other, context, outcome),
         }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use floodwatch_ledger::{LedgerId, Slot};
+use floodwatch_ledger::{LedgerId, Link, Slot};
 use floodwatch_model::finding::Finding;
 use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_model::run::TrackerNews;
@@ -14,10 +14,12 @@ use floodwatch_model::wire::runs::{ReceiptPage, RunsPage};
 use floodwatch_record::folded::VictimEdit;
 use floodwatch_record::{Entry, State};
 
+use crate::attacks::OpenAttacks;
 use crate::clock::Time;
 use crate::held::HeldBatches;
 use crate::lease::Owed;
 use crate::message::{Item, Source};
+use crate::scribe::ScribeTask;
 
 /// All that has come for the recorder since its last round.
 #[derive(Clone, Debug)]
@@ -30,7 +32,8 @@ pub struct Round {
 #[derive(Clone, Debug)]
 pub(crate) enum Input {
     Applied(Mono, Slot),
-    Restored(Box<State>),
+    Restored(LedgerId, Link, Box<State>),
+    CheckpointIsDue,
     /// The versions from before this start, and when each was replaced.
     Remembered(Vec<(Arc<Topology>, UnixMs)>),
     Configured {
@@ -94,6 +97,9 @@ pub struct Outcome {
     pub(crate) receipts: Vec<ReceiptPage>,
     pub(crate) offer: Option<Offer>,
     pub(crate) held: Arc<HeldBatches>,
+    /// None unless the round has brought a slot.
+    pub(crate) open: Option<OpenAttacks>,
+    pub(crate) checkpoint: Option<ScribeTask>,
     pub(crate) owed: BTreeMap<RegionName, Owed>,
     /// Whether the ledger has stopped taking the runs of this server's judges.
     pub(crate) is_stalled: bool,
@@ -103,6 +109,11 @@ impl Outcome {
     /// For a shell that sends them from the recorder's thread. Any that stay come out of [`crate::Node::take_receipts`].
     pub fn take_receipts(&mut self) -> Vec<ReceiptPage> {
         std::mem::take(&mut self.receipts)
+    }
+
+    /// Likewise, in place of [`crate::Node::open_attacks`]. [`OpenAttacks::with_sizes`] adds their sizes now.
+    pub fn take_open_attacks(&mut self) -> Option<OpenAttacks> {
+        self.open.take()
     }
 }
 

@@ -74,7 +74,7 @@ impl Runs {
                 self.take_runs(state, time, page);
             }
             Input::PeersNews(time, items) => items.iter().for_each(|item| self.take_item(state, time, item)),
-            Input::Applied(..) | Input::Restored(..) => {}
+            Input::Applied(..) | Input::Restored(..) | Input::CheckpointIsDue => {}
         }
     }
 

@@ -258,7 +258,7 @@ fn a_stuck_recorder_costs_no_quorum_and_its_server_reads_no_clear_beside_a_flood
 fn stuck_scribes_delay_no_verdict_and_cost_no_lease() {
     let mut fleet = Fleet::new();
     for host in &mut fleet.hosts {
-        host.node.detach_scribe().unwrap();
+        host.node.detach_scribe();
     }
     let checkpoint = fleet.hosts[0].store.checkpoint.clone();
     (0..16_000).for_each(|number| _ = fleet.begin(0, host(number), 100_000));

@@ -1,10 +1,11 @@
 //! The attacks that ended lately. Late evidence inside one of them changes nothing.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use floodwatch_model::run::{GroupId, Owner, Period, RunId};
 use floodwatch_model::time::UnixMs;
+use imbl::Vector;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize, Serializer};
 
@@ -71,10 +72,10 @@ impl From<EndedAttack> for Stored {
 
 /// The indexes name an attack by its serial: its place in the queue, plus `forgotten`.
 #[derive(Clone, Debug, Default, Deserialize)]
-#[serde(from = "VecDeque<EndedAttack>")]
+#[serde(from = "Vector<EndedAttack>")]
 pub struct EndedAttacks {
     /// In the order in which their ends were recorded.
-    queue: VecDeque<EndedAttack>,
+    queue: Vector<EndedAttack>,
     forgotten: usize,
     by_victim_and_end: BTreeSet<(Victim, UnixMs, usize)>,
     carpets: NetIndex<usize>,
@@ -112,7 +113,7 @@ impl EndedAttacks {
     }
 
     pub(super) fn forget_oldest(&mut self, count: usize) {
-        for attack in self.queue.drain(..count.min(self.queue.len())) {
+        for attack in std::iter::from_fn(|| self.queue.pop_front()).take(count) {
             self.by_victim_and_end.remove(&(attack.victim, attack.flooded.until, self.forgotten));
             if let Some(carpet) = carpet_of(&attack) {
                 self.carpets.remove(carpet, self.forgotten);
@@ -121,9 +122,13 @@ impl EndedAttacks {
         }
     }
 
+    pub(super) fn without_indexes(&self) -> Self {
+        Self { queue: self.queue.clone(), ..Self::default() }
+    }
+
     pub(super) fn set_back(&mut self, now: UnixMs, by: Duration) {
         let mut queue = std::mem::take(&mut self.queue);
-        for attack in &mut queue {
+        for attack in queue.iter_mut() {
             attack.flooded = attack.flooded.set_back(now, by);
         }
         *self = queue.into();
@@ -134,8 +139,8 @@ fn carpet_of(attack: &EndedAttack) -> Option<IpNet> {
     attack.victim.filter(|net| net.prefix_len() < net.max_prefix_len())
 }
 
-impl From<VecDeque<EndedAttack>> for EndedAttacks {
-    fn from(queue: VecDeque<EndedAttack>) -> Self {
+impl From<Vector<EndedAttack>> for EndedAttacks {
+    fn from(queue: Vector<EndedAttack>) -> Self {
         let mut ended = Self::default();
         for attack in queue {
             ended.push(attack);

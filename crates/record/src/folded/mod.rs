@@ -10,6 +10,7 @@ pub(crate) mod verdict;
 mod watched;
 
 use std::ops::Add;
+use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_model::names::{RegionName, VantageId};
@@ -131,7 +132,7 @@ pub enum VictimEdit {
     /// Nothing is open or owed for the victim any more.
     Removed,
     Changed {
-        put: Vec<HeldRun>,
+        put: Vec<Arc<HeldRun>>,
         removed: Vec<RunId>,
         progress: Progress,
     },
@@ -140,7 +141,7 @@ pub enum VictimEdit {
 /// The runs on one victim that are part of its open attack, or may yet be part of one. Those of one group are a leg.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VictimState {
-    pub runs: Vec<HeldRun>,
+    pub runs: Vec<Arc<HeldRun>>,
     pub progress: Progress,
 }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{GroupId, Incarnation, Marks, Run, RunId};
 use floodwatch_model::time::UnixMs;
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::{EndedAttacks, Fold, Position, SenderState, Uptime, Victim, VictimEdit, VictimState, WatchLog};
@@ -17,7 +18,7 @@ use super::{EndedAttacks, Fold, Position, SenderState, Uptime, Victim, VictimEdi
 pub struct FoldState {
     position: Position,
     senders: BTreeMap<Incarnation, SenderState>,
-    victims: BTreeMap<Victim, Arc<VictimState>>,
+    victims: OrdMap<Victim, Arc<VictimState>>,
     ended: EndedAttacks,
     watched: WatchLog,
     revoked: BTreeMap<VantageId, (u64, UnixMs)>,
@@ -50,7 +51,7 @@ impl FoldState {
         self.senders.get(&sender).map(|state| state.marks).unwrap_or_default()
     }
 
-    pub fn victims(&self) -> &BTreeMap<Victim, Arc<VictimState>> {
+    pub fn victims(&self) -> &OrdMap<Victim, Arc<VictimState>> {
         &self.victims
     }
 
@@ -145,7 +146,7 @@ impl FoldState {
             for held in
                 state.runs.iter_mut().filter(|held| held.run.id == id && held.round == old.marks.round)
             {
-                held.told_at = held.told_at.max(old.current_at);
+                Arc::make_mut(held).told_at = held.told_at.max(old.current_at);
             }
             self.make_due(victim);
         }
@@ -153,6 +154,18 @@ impl FoldState {
 
     pub(crate) fn keep_only_outline(&mut self) {
         (self.victims, self.ended, self.index) = Default::default();
+    }
+
+    pub(crate) fn without_indexes(&self) -> Self {
+        Self {
+            position: self.position,
+            senders: self.senders.clone(),
+            victims: self.victims.clone(),
+            ended: self.ended.without_indexes(),
+            watched: self.watched.clone(),
+            revoked: self.revoked.clone(),
+            index: Index::default(),
+        }
     }
 
     pub(crate) fn make_all_due(&mut self) {
@@ -198,9 +211,9 @@ impl FoldState {
         for sender in self.senders.values_mut() {
             sender.current_at = redate(sender.current_at);
         }
-        for state in self.victims.values_mut().map(Arc::make_mut) {
+        for state in self.victims.iter_mut().map(|(_, state)| Arc::make_mut(state)) {
             state.progress.attack = state.progress.attack.map(|period| period.set_back(now, by));
-            for held in &mut state.runs {
+            for held in state.runs.iter_mut().map(Arc::make_mut) {
                 held.told_at = redate(held.told_at);
                 held.run.set_back(now, by);
             }
@@ -236,7 +249,7 @@ impl VictimState {
 }
 
 impl Index {
-    fn of(victims: &BTreeMap<Victim, Arc<VictimState>>) -> Self {
+    fn of(victims: &OrdMap<Victim, Arc<VictimState>>) -> Self {
         let mut index = Self::default();
         for (&victim, state) in victims {
             index.insert(victim, state);

@@ -9,6 +9,8 @@
 //! Nothing is lost by it: the poorer run counts again as soon as it is sure to have outlasted the other's calm, and
 //! from the end of that calm, unless the other [listened on](super::lulls) until the flood came back.
 
+use std::sync::Arc;
+
 use floodwatch_model::run::{Hearing, Period, Run, Weights};
 use floodwatch_model::time::UnixMs;
 use floodwatch_record::folded::{Admission, HeldRun};
@@ -23,10 +25,10 @@ use crate::DATING_ERROR;
 fn better_runs<'a>(
     context: &Context,
     run: &Run,
-    all: &'a [HeldRun],
+    all: &'a [Arc<HeldRun>],
     weight: fn(Weights) -> u64,
 ) -> impl Iterator<Item = &'a HeldRun> {
-    all.iter().filter(move |held| {
+    all.iter().map(Arc::as_ref).filter(move |held| {
         let other = &held.run;
         let is_comparable = held.admission != Admission::Refused
             && other.group == run.group
@@ -61,7 +63,7 @@ fn calm_at_its_end(run: &Run) -> Option<Period> {
 pub(super) fn better_calm(
     context: &Context,
     run: &Run,
-    all: &[HeldRun],
+    all: &[Arc<HeldRun>],
     lulls: &Lulls,
     recorded: Option<Period>,
 ) -> Option<Period> {
@@ -82,7 +84,7 @@ pub(super) fn better_calm(
 pub(super) fn outweighed_until(
     context: &Context,
     run: &Run,
-    all: &[HeldRun],
+    all: &[Arc<HeldRun>],
     senders: &Senders,
 ) -> Option<UnixMs> {
     let better = better_runs(context, run, all, |it| it.at_peak);

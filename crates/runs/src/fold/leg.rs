@@ -3,6 +3,7 @@
 //! A run is over when its owner has closed it. One that nobody follows any more is over when any owner of its group has
 //! heard calm after it, for each of its vectors, or after ten minutes. A leg has finished when all its runs are over.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_model::attack::SILENCE_HOLDS;
@@ -90,7 +91,7 @@ impl Extent {
     /// `all` are the runs on the same victim. A run whose group or prefix has been removed is over at once.
     pub(super) fn of(
         held: &HeldRun,
-        all: &[HeldRun],
+        all: &[Arc<HeldRun>],
         senders: &Senders,
         now: UnixMs,
         is_listed: bool,
@@ -166,7 +167,7 @@ impl Extent {
 }
 
 /// The calm that a warm owner heard while this cold one saw a flood.
-fn overruling_calm(run: &Run, all: &[HeldRun]) -> Option<Period> {
+fn overruling_calm(run: &Run, all: &[Arc<HeldRun>]) -> Option<Period> {
     let is_warm_twin = |other: &Run| run.is_cold() && !other.is_cold() && other.id.by != run.id.by;
     let calm = first_calm(run, all, run.first_seen_at + CALM_MARGIN, is_warm_twin)?;
     (run.calm().is_none() || calm.from < run.last_seen_at).then_some(calm)
@@ -175,7 +176,7 @@ fn overruling_calm(run: &Run, all: &[HeldRun]) -> Option<Period> {
 /// The calms in the run's group that last until `until`, each with its vectors.
 fn calms(
     run: &Run,
-    all: &[HeldRun],
+    all: &[Arc<HeldRun>],
     until: UnixMs,
     counts: impl Fn(&Run) -> bool,
 ) -> impl Iterator<Item = (Period, VectorSet)> {
@@ -185,7 +186,12 @@ fn calms(
 }
 
 /// The first calm in the run's group that lasts until `until`, and by which each of its vectors was heard calm.
-fn first_calm(run: &Run, all: &[HeldRun], until: UnixMs, counts: impl Fn(&Run) -> bool) -> Option<Period> {
+fn first_calm(
+    run: &Run,
+    all: &[Arc<HeldRun>],
+    until: UnixMs,
+    counts: impl Fn(&Run) -> bool,
+) -> Option<Period> {
     let mut calms = Vec::from_iter(calms(run, all, until, counts));
     calms.sort_by_key(|(calm, _)| calm.until);
     // Whole links are calm only if they are so in every respect.
@@ -203,7 +209,7 @@ pub(super) fn end_error(run: &Run) -> Duration {
 
 /// Whether the group's trackers must be told of this unfinished run: because nobody as warm follows its flood, or
 /// because a cold owner does, who needs its baseline.
-pub(super) fn needs_handover(held: &HeldRun, all: &[HeldRun], senders: &Senders) -> bool {
+pub(super) fn needs_handover(held: &HeldRun, all: &[Arc<HeldRun>], senders: &Senders) -> bool {
     let run = &held.run;
     let followers =
         all.iter().filter(|other| other.admission != Admission::Refused && senders.follows(other));

@@ -1,6 +1,7 @@
 //! A run spans the lulls that are too short for its owner to tell. So it is no evidence against a short gap between two
 //! floods, if another owner of its group listened to the whole gap. If none did, the run fills it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_model::run::{Period, Run};
@@ -45,7 +46,11 @@ pub(super) struct Lulls {
 }
 
 impl Lulls {
-    pub(super) fn of<'a>(run: &Run, all: &[HeldRun], ended: impl Iterator<Item = &'a EndedAttack>) -> Self {
+    pub(super) fn of<'a>(
+        run: &Run,
+        all: &[Arc<HeldRun>],
+        ended: impl Iterator<Item = &'a EndedAttack>,
+    ) -> Self {
         let heard = |Listener { group, owner, listened_ms }, until: UnixMs| {
             let from = until - Duration::from_millis(listened_ms.into());
             (group == run.group && owner != run.id.by.owner).then_some(Period { from, until })
@@ -54,7 +59,7 @@ impl Lulls {
             held.admission != Admission::Refused && (run.vectors - held.run.vectors).is_empty()
         });
         let twins = alike
-            .filter_map(|HeldRun { run, .. }| heard(listener(run, run.first_seen_at)?, run.first_seen_at));
+            .filter_map(|held| heard(listener(&held.run, held.run.first_seen_at)?, held.run.first_seen_at));
         let steps = run.sizes.changes().zip(run.sizes.changes().skip(1));
         let pauses = steps.filter(|&(from, _)| run.sizes.has_pause_at(from));
         let recorded = ended.flat_map(|attack| attack.listeners.iter().map(|&it| (it, attack.flooded.from)));

@@ -5,6 +5,7 @@
 //! victims explain. Those are recorded only for the time that the other attack does not cover.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_model::ids::GroupId;
@@ -38,8 +39,9 @@ pub(super) struct Recorded<'a> {
 impl Recorded<'_> {
     /// Whether any victim has a flood, even one that has come with this fold and waits to be recorded.
     pub(super) fn has_victims(self) -> bool {
-        let are_refused =
-            |runs: &[HeldRun]| !runs.is_empty() && runs.iter().all(|it| it.admission == Admission::Refused);
+        let are_refused = |runs: &[Arc<HeldRun>]| {
+            !runs.is_empty() && runs.iter().all(|it| it.admission == Admission::Refused)
+        };
         let edited = self
             .edits
             .iter()
@@ -76,7 +78,8 @@ impl Recorded<'_> {
         let victim = victim?;
         // An open attack's end may only be waiting for its verdict.
         let was_over = |wider: &Victim| {
-            let is_before = |held: &HeldRun| held.run.calm().is_some_and(|calm| calm.until < flooded.from);
+            let is_before =
+                |held: &Arc<HeldRun>| held.run.calm().is_some_and(|calm| calm.until < flooded.from);
             let state = self.context.folds().victims().get(wider);
             flooded.from != FOR_EVER && state.is_some_and(|state| state.runs.iter().all(is_before))
         };
@@ -98,7 +101,7 @@ impl Recorded<'_> {
     pub(super) fn covers_of_links(
         self,
         run: &Run,
-        all: &[HeldRun],
+        all: &[Arc<HeldRun>],
         open: Option<Period>,
         stopped_by: Option<UnixMs>,
     ) -> Vec<Cover> {
@@ -167,7 +170,7 @@ impl Recorded<'_> {
             return cover;
         };
         let unowned = &state.progress.handovers;
-        let is_followed = |held: &HeldRun| held.run.is_active() && !unowned.contains(&held.run.id);
+        let is_followed = |held: &Arc<HeldRun>| held.run.is_active() && !unowned.contains(&held.run.id);
         if unowned.is_empty() || state.runs.iter().any(is_followed) {
             return cover;
         }
@@ -184,7 +187,7 @@ impl Recorded<'_> {
 }
 
 /// Whether the run is a narrower name for the carpet that other owners follow with these runs.
-pub(super) fn is_alias(run: &Run, carpet_runs: &[HeldRun]) -> bool {
+pub(super) fn is_alias(run: &Run, carpet_runs: &[Arc<HeldRun>]) -> bool {
     let leg = || carpet_runs.iter().map(|held| &held.run).filter(|other| other.group == run.group);
     let is_same_flood = |other: &Run| {
         !(other.vectors & run.vectors).is_empty()
@@ -206,13 +209,13 @@ pub(super) fn is_alias(run: &Run, carpet_runs: &[HeldRun]) -> bool {
 /// Another owner must have followed the carpet at that time, and have none of the `namesakes`, the runs on that part.
 pub(super) fn is_latecomers(
     run: &Run,
-    namesakes: &[HeldRun],
-    carpet_runs: &[HeldRun],
+    namesakes: &[Arc<HeldRun>],
+    carpet_runs: &[Arc<HeldRun>],
     senders: &Senders,
 ) -> bool {
     let leg = || carpet_runs.iter().filter(|held| held.run.group == run.group);
-    let was_known = |held: &HeldRun| held.run.id.by == run.id.by && held.run.id.number < run.id.number;
-    let saw_no_part = |held: &HeldRun| {
+    let was_known = |held: &Arc<HeldRun>| held.run.id.by == run.id.by && held.run.id.number < run.id.number;
+    let saw_no_part = |held: &Arc<HeldRun>| {
         (run.vectors - held.run.vectors).is_empty()
             && held.run.first_seen_at <= run.first_seen_at + JOIN_WITHIN
             && run.first_seen_at <= sure_last_sight(held, senders) + JOIN_WITHIN

@@ -181,7 +181,7 @@ pub(super) fn with_vectors_of<'a>(mut profile: Profile, runs: impl Iterator<Item
     let known = VectorSet::from_iter(profile.vectors.iter().copied());
     let mut vectors = known;
     for run in runs {
-        vectors = vectors | run.vectors;
+        vectors |= run.vectors;
         for port in &run.source_ports {
             if profile.source_ports.len() < MAX_SOURCE_PORTS && !profile.source_ports.contains(port) {
                 profile.source_ports.push(*port);

@@ -5,6 +5,7 @@
 
 use std::borrow::Cow;
 use std::cmp::Reverse;
+use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_model::attack::{Basis, SILENCE_HOLDS};
@@ -81,7 +82,7 @@ pub(super) struct Review<'a> {
     senders: &'a Senders<'a>,
     now: Position,
     victim: Victim,
-    runs: &'a [HeldRun],
+    runs: &'a [Arc<HeldRun>],
     /// For each run. None if it says nothing of a flood.
     extents: Vec<Option<Extent>>,
     /// The runs in which a far better informed owner has heard calm, and from when each counts again.
@@ -99,7 +100,7 @@ impl<'a> Review<'a> {
         senders: &'a Senders<'a>,
         now: Position,
         victim: Victim,
-        runs: &'a [HeldRun],
+        runs: &'a [Arc<HeldRun>],
         before: &Progress,
     ) -> Outcome {
         let waiting_since = before.waiting_since.unwrap_or(now.uptime);

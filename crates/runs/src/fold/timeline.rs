@@ -3,6 +3,7 @@
 //! It is worked out anew from the held runs whenever one of them changes. So the order in which runs arrive decides
 //! nothing until a verdict is written.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_model::run::{Period, Run, RunState};
@@ -190,7 +191,7 @@ fn onset_error(run: &Run, from: UnixMs) -> Duration {
 
 impl Stretch {
     /// After an outage all runs come at once. It gets the date that it would have had from the first to be confirmed.
-    pub(super) fn dated_as_if_prompt(mut self, all: &[HeldRun]) -> Self {
+    pub(super) fn dated_as_if_prompt(mut self, all: &[Arc<HeldRun>]) -> Self {
         let runs = self.runs.iter().map(|&place| &all[place].run);
         let Some(first) = runs.clone().min_by_key(|run| (run.confirmed_at, run.first_seen_at)) else {
             return self;

@@ -1,6 +1,7 @@
 //! Goes through the victims that have news or are due, within the room of one fold.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use floodwatch_model::wire::runs::encoded_len;
 use floodwatch_record::folded::{
@@ -28,7 +29,7 @@ pub(super) struct Victims<'a> {
     pub draft: Draft<'a>,
     pub edits: Vec<(Victim, VictimEdit)>,
     /// The runs of the carpets that this fold has looked at, since another owner's name for one may follow.
-    carpets: BTreeMap<IpNet, Vec<HeldRun>>,
+    carpets: BTreeMap<IpNet, Vec<Arc<HeldRun>>>,
     groups: Groups,
     /// What is left, once room has been set aside for holding every run that has come.
     room_bytes: usize,
@@ -114,7 +115,7 @@ impl<'a> Victims<'a> {
     }
 
     /// The runs are held, and the next fold decides.
-    fn postponed(&self, runs: &[HeldRun], before: &Progress) -> Outcome {
+    fn postponed(&self, runs: &[Arc<HeldRun>], before: &Progress) -> Outcome {
         let mut progress = before.clone();
         if before.review_at.is_none_or(|at| at > self.now.uptime) {
             progress.review_at = Some(self.now.uptime);
@@ -123,23 +124,26 @@ impl<'a> Victims<'a> {
         Outcome { events: Vec::new(), keeps: vec![true; runs.len()], progress }
     }
 
-    fn merged(&mut self, before: &[HeldRun], news: Vec<HeldRun>) -> Vec<HeldRun> {
+    fn merged(&mut self, before: &[Arc<HeldRun>], news: Vec<HeldRun>) -> Vec<Arc<HeldRun>> {
         let mut runs = before.to_vec();
         for new in news {
             match runs.iter_mut().find(|held| held.run.id == new.run.id) {
-                Some(held) => *held = merge(held, new, &self.senders),
-                None => runs.push(new),
+                Some(held) => *held = merge(held, new, &self.senders).into(),
+                None => runs.push(new.into()),
             }
         }
         for place in 0..runs.len() {
             if runs[place].admission == Admission::Refused {
-                runs[place].admission = self.admission_of(&runs[place], &runs);
+                let admission = self.admission_of(&runs[place], &runs);
+                if admission != Admission::Refused {
+                    Arc::make_mut(&mut runs[place]).admission = admission;
+                }
             }
         }
         runs
     }
 
-    fn admission_of(&mut self, held: &HeldRun, namesakes: &[HeldRun]) -> Admission {
+    fn admission_of(&mut self, held: &HeldRun, namesakes: &[Arc<HeldRun>]) -> Admission {
         let (context, run) = (self.context, &held.run);
         if !(context.roster_of(run).lists(context.region, run) || context.predates_known_versions(run))
             || !admits(context, &mut self.groups, run, sure_last_sight(held, &self.senders))
@@ -188,7 +192,7 @@ impl<'a> Victims<'a> {
 }
 
 /// None if nothing has changed.
-fn edit_of(before: &VictimState, runs: &[HeldRun], outcome: &Outcome) -> Option<VictimEdit> {
+fn edit_of(before: &VictimState, runs: &[Arc<HeldRun>], outcome: &Outcome) -> Option<VictimEdit> {
     if !outcome.keeps.contains(&true) && outcome.progress.attack.is_none() {
         return (*before != VictimState::default()).then_some(VictimEdit::Removed);
     }

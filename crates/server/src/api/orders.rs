@@ -233,7 +233,8 @@ pub fn order_lasts(NewOrder { kind, for_s, .. }: &NewOrder) -> Option<Duration> 
 }
 
 fn time_in(headers: &HeaderMap, name: &HeaderName, latest: UnixMs) -> Answer<Option<u64>> {
-    let time = headers.get(name).map(|it| it.to_str().ok()?.parse().ok().filter(|&ms| ms <= latest.0.min(LATEST.0)));
+    let time =
+        headers.get(name).map(|it| it.to_str().ok()?.parse().ok().filter(|&ms| ms <= latest.0.min(LATEST.0)));
     time.map(|time| time.ok_or_else(|| invalid(format!("the header {name} holds no time")))).transpose()
 }
 
