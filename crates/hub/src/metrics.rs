@@ -67,7 +67,10 @@ impl Metrics {
     ) -> String {
         let (registry, mut text) = (self.registry.lock(), String::new());
         self.statuses.set(statuses, Some(statuses.now_ms));
-        self.attacks.set(regions, open);
+        self.attacks.set(
+            regions,
+            open.iter().map(|it| (&it.region, it.size(), it.vectors.iter().copied().collect())),
+        );
         self.attacks.show();
         self.ready.set(view.zones.iter().any(|zone| zone.trouble.is_none()).into());
         let orders = view.orders.standing_at(statuses.now_ms);

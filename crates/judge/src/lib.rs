@@ -16,7 +16,7 @@ mod unconfirmed;
 
 pub use assignment::Assignment;
 pub use authenticator::{Authenticator, Reply, Verified};
-pub use entrances::Entrances;
+pub use entrances::{AttackEntrances, Entrances};
 pub use judges::Judges;
 pub use owners::{Owners, OwnersTurn, PageQueue, RelayedPage};
 pub use region::{Output, RegionJudge, Vouched};

@@ -53,7 +53,7 @@ pub enum Sort {
 }
 
 impl OpenAttacks {
-    pub(crate) fn of(cursor: Cursor, state: &State) -> Self {
+    pub fn of(cursor: Cursor, state: &State) -> Self {
         let regions = state.regions().filter_map(|(name, state)| {
             let (attacks, runs) = (state.open().clone(), state.folds().victims().clone());
             Some((name.clone(), OpenInRegion { seq: state.head()?.seq, attacks, runs }))
@@ -133,6 +133,10 @@ impl OpenAttacks {
     /// Whether the verdict that `id` names was recorded by then.
     pub fn knows(&self, id: &AttackId) -> bool {
         self.regions.get(&id.region).is_some_and(|own| id.seq <= own.seq)
+    }
+
+    pub fn has(&self, id: &AttackId) -> bool {
+        self.regions.get(&id.region).is_some_and(|own| own.attacks.contains_key(&Key::of(id)))
     }
 
     /// None if it is not open.

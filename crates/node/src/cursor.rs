@@ -38,7 +38,7 @@ impl Cursor {
         Self { ledger, place: Place::after_slot(0), history: None }
     }
 
-    pub(crate) fn after(ledger: LedgerId, head: Link) -> Self {
+    pub fn after(ledger: LedgerId, head: Link) -> Self {
         Self { ledger, place: Place::after_slot(head.number), history: history_until(head) }
     }
 
@@ -53,6 +53,10 @@ impl Cursor {
     }
 
     /// The slot with which a stream goes on.
+    pub fn ledger(&self) -> LedgerId {
+        self.ledger
+    }
+
     pub fn slot(&self) -> u64 {
         self.place.slot
     }

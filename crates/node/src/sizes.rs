@@ -64,13 +64,10 @@ impl SizesNow {
         pages.collect()
     }
 
-    /// The runs whose sizes have come lately. The others have the ledger's rough ones.
-    pub fn runs(&self) -> impl Iterator<Item = (&RegionName, RunId)> {
-        self.0.iter().flat_map(|(region, own)| {
-            own.pages.iter().flat_map(move |&(_, by, ref sizes)| {
-                sizes.iter().map(move |now| (region, RunId { by, number: now.number }))
-            })
-        })
+    /// Of the runs whose sizes have come lately. The others have the ledger's rough ones.
+    pub fn run_numbers(&self) -> impl Iterator<Item = u64> {
+        let pages = self.0.values().flat_map(|own| &own.pages);
+        pages.flat_map(|(.., sizes)| sizes.iter()).map(|now| now.number)
     }
 
     /// None if no owner is heard to follow the flood.

@@ -1,13 +1,14 @@
 //! Everything that `/metrics` shows. `docs/api.md` lists the same names.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
 use floodwatch_config::Configuration;
-use floodwatch_model::attack::Attack;
+use floodwatch_model::attack::Vector;
 use floodwatch_model::link::Abstention;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
-use floodwatch_model::run::Size;
+use floodwatch_model::run::{Size, VectorSet};
 use floodwatch_model::status::{Status, Statuses};
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::view::{CellView, VantageState, VantageView};
@@ -100,7 +101,14 @@ pub struct AttackMetrics {
     largest_reported_bps: Labelled<Gauge>,
     by_vector: Labelled<Gauge>,
     /// Those of the last sample, which a scrape shows.
-    sampled: Mutex<(Vec<RegionName>, Vec<Attack>)>,
+    sampled: Mutex<(BTreeMap<RegionName, RegionTotals>, BTreeMap<Vector, i64>)>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct RegionTotals {
+    count: u64,
+    sum: Size,
+    largest: Size,
 }
 
 #[derive(Clone)]
@@ -319,12 +327,28 @@ impl AttackMetrics {
     }
 
     /// A server that cannot tell gives no regions, and so shows no figure in place of a wrong one.
-    pub fn set(&self, regions: &[RegionName], open: Vec<Attack>) {
-        *self.sampled.lock() = (regions.to_vec(), open);
+    pub fn set<'a>(
+        &self,
+        regions: &[RegionName],
+        open: impl IntoIterator<Item = (&'a RegionName, Size, VectorSet)>,
+    ) {
+        let mut totals = BTreeMap::from_iter(regions.iter().map(|it| (it.clone(), RegionTotals::default())));
+        let mut by_vector = BTreeMap::new();
+        for (region, size, vectors) in open {
+            if let Some(own) = totals.get_mut(region) {
+                *own = RegionTotals {
+                    count: own.count + 1,
+                    sum: own.sum + size,
+                    largest: own.largest.max(size),
+                };
+            }
+            vectors.iter().for_each(|vector| *by_vector.entry(vector).or_default() += 1);
+        }
+        *self.sampled.lock() = (totals, by_vector);
     }
 
     pub fn show(&self) {
-        let (regions, open) = &*self.sampled.lock();
+        let (totals, by_vector) = &*self.sampled.lock();
         let by_region = [
             &self.open,
             &self.pps,
@@ -335,12 +359,9 @@ impl AttackMetrics {
             &self.largest_reported_bps,
         ];
         by_region.into_iter().chain([&self.by_vector]).for_each(Family::clear);
-        for region in regions {
-            let sizes = open.iter().filter(|attack| attack.region == *region).map(Attack::size);
-            let (Size { sure, reported }, largest) =
-                (sizes.clone().sum(), sizes.clone().fold(Size::default(), Size::max));
+        for (region, &RegionTotals { count, sum: Size { sure, reported }, largest }) in totals {
             let figures = [
-                sizes.count() as u64,
+                count,
                 sure.pps,
                 sure.bps,
                 largest.sure.bps,
@@ -352,9 +373,9 @@ impl AttackMetrics {
                 get(family, &[("region", region.as_str())]).set(figure.try_into().unwrap_or(i64::MAX));
             }
         }
-        for vector in open.iter().flat_map(|attack| &attack.vectors) {
+        for (vector, &count) in by_vector {
             let name = serde_json::to_value(vector).unwrap_or_default();
-            get(&self.by_vector, &[("vector", name.as_str().unwrap_or_default())]).inc();
+            get(&self.by_vector, &[("vector", name.as_str().unwrap_or_default())]).set(count);
         }
     }
 }

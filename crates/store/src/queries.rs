@@ -90,6 +90,16 @@ impl Store {
 
     /// As it was recorded: one that is open has the sizes of its begin.
     pub fn attack(&self, id: &AttackId) -> Result<Option<Attack>> {
+        self.attack_by(&mut Reader::new(self), id)
+    }
+
+    /// As [`Self::attack`], but each verdict is decoded once for all of them.
+    pub fn attacks<'a>(&self, ids: impl IntoIterator<Item = &'a AttackId>) -> Result<Vec<Attack>> {
+        let mut reader = Reader::new(self);
+        ids.into_iter().filter_map(|id| self.attack_by(&mut reader, id).transpose()).collect()
+    }
+
+    fn attack_by(&self, reader: &mut Reader, id: &AttackId) -> Result<Option<Attack>> {
         if !self.is_indexed() {
             return Err(StoreError::Incomplete);
         }
@@ -97,7 +107,7 @@ impl Store {
             let has_holes = !self.0.index.mark.lock().holes.is_empty();
             return if has_holes { Err(StoreError::Incomplete) } else { Ok(None) };
         }
-        let (index, mut reader) = (&self.0.index, Reader::new(self));
+        let index = &self.0.index;
         let began = reader.verdict(index.verdicts(&id.region)?.row(id.seq), &id.region, id.seq)?;
         reader.attack(id, &began, index.number_of(&id.region, Key::of(id))?)
     }

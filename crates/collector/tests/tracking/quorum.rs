@@ -1,6 +1,6 @@
 //! Which routers count towards the quorum for clear, and which are suspects.
 
-use floodwatch_judge::Entrances;
+use floodwatch_judge::{AttackEntrances, Entrances};
 use floodwatch_model::attack::{Attack, AttackId, Basis, Entrance};
 use floodwatch_model::link::{Abstention, LinkReport};
 use floodwatch_model::run::{Run, Witness};
@@ -50,7 +50,7 @@ fn the_entrances_of_a_flood_are_suspects_only_if_too_few_to_confirm_it() {
         bench.play(8, 0);
         bench.play(3, 1);
         let mut known = Entrances::default();
-        bench.ledger.runs.last().into_iter().for_each(|run| known.add(&attack_of(run)));
+        bench.ledger.runs.last().into_iter().for_each(|run| known.add(&AttackEntrances::of(&attack_of(run))));
         bench.judges.regions()[0].set_entrances(known);
         bench.play(5, 1);
         let view = bench.judges.regions()[0].views(bench.now).next().unwrap();

@@ -31,7 +31,7 @@ use crate::profile::Profile;
 use crate::wire::{AttackKey, Item, REACH, Request, Subject, Watch};
 
 /// So many of the largest attacks are sampled in detail, and so is any that somebody reads.
-const LARGEST: usize = 64;
+pub const LARGEST: usize = 64;
 const MOST_WATCHED: usize = 24_000;
 /// An attack lists 32 entrances at a time, each with two collectors at most.
 const MOST_SENDERS: usize = 64;
@@ -82,12 +82,17 @@ impl Subscriber {
         (self.senders, self.keeps) = (senders, keeps);
     }
 
-    /// Call it with all open attacks, whenever a verdict has changed them.
-    pub fn on_open_attacks(&mut self, now: Now, open: &[Attack]) {
-        let mut ranked = Vec::from_iter(open);
+    /// Call it every second or so. `changed` must also have the [`LARGEST`] open attacks, and those that were so last time.
+    pub fn on_changed_attacks(&mut self, now: Now, changed: &[Attack], is_open: impl Fn(&AttackId) -> bool) {
+        let mut ranked = Vec::from_iter(changed);
         ranked.sort_by_key(|attack| Reverse(attack.peak_bps));
         ranked.into_iter().enumerate().for_each(|(rank, attack)| self.watch(now, attack, rank < LARGEST));
-        self.open.retain(|_, own| now.mono.since(own.listed_at) < UNLISTED_FOR);
+        self.open.retain(|id, own| {
+            if now.mono.since(own.listed_at) >= UNLISTED_FOR / 2 && is_open(id) {
+                own.listed_at = now.mono;
+            }
+            now.mono.since(own.listed_at) < UNLISTED_FOR
+        });
     }
 
     /// An attack that has just begun, or that has ended without having been watched.

@@ -236,7 +236,7 @@ impl Bench {
                 self.deliver();
             }
             if self.now.wall.0.is_multiple_of(500) {
-                self.server.on_open_attacks(self.now, &self.open);
+                self.server.on_changed_attacks(self.now, &self.open, |_| false);
             }
             self.exchange();
             while let Some((attack, profile)) = self.server.take_unsaved() {

@@ -240,7 +240,10 @@ fn a_stuck_recorder_costs_no_quorum_and_its_server_reads_no_clear_beside_a_flood
     fleet.begin(1, net(B), 100_000);
     fleet.play(3000);
     assert_eq!([0, 1, 2].map(|server| fleet.status(server)), [Status::Attack; 3]);
-    assert_eq!((fleet.story(), fleet.open(0).len()), (story(&["+B"]), 1));
+    assert_eq!((fleet.story(), fleet.open(2).len()), (story(&["+B"]), 1));
+    // The stuck one's list says that it is old, so no reader is given it.
+    let [old, new] = [0, 2].map(|server| fleet.hosts[server].node.open_attacks().unwrap().last_slot());
+    assert!(old < new);
 
     for _ in 0..200 {
         for (server, recorder) in recorders.iter_mut().enumerate() {

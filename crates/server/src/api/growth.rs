@@ -1,6 +1,6 @@
 //! Which open attacks have grown since a reader last asked, so that a controller's work follows changes.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use axum::Json;
@@ -35,29 +35,37 @@ impl GrowthLog {
         Self { tag: rand::random(), ledger, last_number: 0, rows, numbers, is_current: false }
     }
 
-    /// Takes all the open attacks. Their sizes are of one moment, so a flood that moves from one region to another
-    /// does not count twice.
+    /// Takes all the open attacks.
     pub fn note(&mut self, ledger: &Option<String>, open: &[Attack]) {
         if self.ledger != *ledger {
             *self = Self::new(ledger.clone());
         }
-        let mut by_victim = Vec::from_iter(open.iter().filter_map(|attack| Some((attack.victim?, attack))));
+        let ids = HashSet::<_>::from_iter(open.iter().map(|attack| &attack.id));
+        let ended = Vec::from_iter(self.numbers.keys().filter(|id| !ids.contains(id)).cloned());
+        self.update(open, &ended);
+        self.is_current = true;
+    }
+
+    /// `changed` must have all of a victim's attacks or none. Their sizes are of one moment, so a flood that moves from
+    /// one region to another does not count twice.
+    pub fn update(&mut self, changed: &[Attack], ended: &[AttackId]) {
+        for number in ended.iter().filter_map(|id| self.numbers.remove(id)) {
+            self.rows.remove(&number);
+        }
+        let mut by_victim =
+            Vec::from_iter(changed.iter().filter_map(|attack| Some((attack.victim?, attack))));
         by_victim.sort_unstable_by_key(|&(victim, _)| victim);
-        let mut ended = std::mem::replace(&mut self.numbers, HashMap::with_capacity(open.len()));
         for regions in by_victim.chunk_by(|a, b| a.0 == b.0) {
             let sizes = regions.iter().map(|(_, own)| (own.size().reported, own.basis == Basis::Guard));
             let sum = Rate::reported(sizes);
             for &(victim, attack) in regions {
-                self.note_one(victim, attack, sum, ended.remove(&attack.id));
+                self.note_one(victim, attack, sum);
             }
         }
-        for number in ended.values() {
-            self.rows.remove(number);
-        }
-        self.is_current = true;
     }
 
-    fn note_one(&mut self, victim: IpNet, attack: &Attack, sum: Rate, known: Option<u64>) {
+    fn note_one(&mut self, victim: IpNet, attack: &Attack, sum: Rate) {
+        let known = self.numbers.get(&attack.id).copied();
         let old = known.map(|number| &self.rows[&number]);
         let peak = attack.peak().sure.at_least(attack.size().sure);
         let reported_peak = attack.peak().reported.at_least(sum);
@@ -68,13 +76,12 @@ impl GrowthLog {
             peak: old.map_or(peak, |old| old.peak.at_least(peak)),
             reported_peak: old.map_or(reported_peak, |old| old.reported_peak.at_least(reported_peak)),
         };
-        let number = known.filter(|_| old == Some(&new)).unwrap_or_else(|| {
+        if old != Some(&new) {
             known.map(|number| self.rows.remove(&number));
             self.last_number += 1;
             self.rows.insert(self.last_number, new);
-            self.last_number
-        });
-        self.numbers.insert(attack.id.clone(), number);
+            self.numbers.insert(attack.id.clone(), self.last_number);
+        }
     }
 
     pub fn page(&self, mark: &str) -> GrowthPage {
@@ -108,7 +115,7 @@ pub async fn list(
 ) -> Answer<Json<GrowthPage>> {
     // The server may have become ready since the last sample.
     if !api.growth.lock().await.is_current {
-        super::sampler::sample_once(&api, None).await;
+        super::sampler::sample_once(&api).await;
     }
     let (Query(Selection { after }), log) = (query?, api.growth.lock().await);
     let page = log.is_current.then(|| Json(log.page(&after)));

@@ -10,6 +10,7 @@ use axum::extract::{Path, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use floodwatch_evidence::pcap;
+use floodwatch_evidence::subscriber::Subscriber;
 use floodwatch_evidence::summary::{flood_of, summary};
 use floodwatch_evidence::wire::Subject;
 use floodwatch_model::attack::{Attack, AttackId};
@@ -98,18 +99,19 @@ impl Api {
             let ended = verdicts.iter().flat_map(|verdict| &verdict.ended);
             let unwatched =
                 ended.filter(|it| !subscriber.on_ended(now, &it.id, it.ended_ms)).map(|it| &it.id);
+            // An older one ended at this server's start, or was left unwatched for lack of room.
+            let (short, older): (Vec<_>, Vec<_>) =
+                unwatched.partition(|id| after < id.seq + VERDICTS_AT_ONCE);
             let began = verdicts.iter().flat_map(|verdict| &verdict.began).map(|it| &it.id);
-            BTreeSet::from_iter(unwatched.chain(began.take(PROMPTLY_WATCHED)).cloned())
+            let others = older.into_iter().take(PROMPTLY_WATCHED).chain(began.take(PROMPTLY_WATCHED));
+            BTreeSet::from_iter(short.into_iter().chain(others).cloned())
         });
-        for ids in Vec::from_iter(unknown.await).chunks(VERDICTS_AT_ONCE as usize).map(<[_]>::to_vec) {
-            let find = move |store: &floodwatch_store::Store| ids.iter().map(|id| store.attack(id)).collect();
-            let attacks: Vec<Option<Attack>> = self.stored(find).await?;
-            self.profiles
-                .with_subscriber(move |subscriber, now| {
-                    attacks.iter().flatten().for_each(|it| subscriber.on_attack(now, it))
-                })
-                .await;
-        }
+        let ids = unknown.await;
+        let attacks = self.stored(move |store| store.attacks(&ids)).await?;
+        let watch = move |subscriber: &mut Subscriber, now| {
+            attacks.iter().for_each(|it| subscriber.on_attack(now, it))
+        };
+        self.profiles.with_subscriber(watch).await;
         self.profiles.inlet.wake();
         Ok(last)
     }

@@ -3,7 +3,7 @@
 //! This is telemetry: each server notes the sizes that it knows, and saves them as well as it can. It forgets the
 //! attacks that ended longest ago. The ledger keeps every attack's times and peak for good.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,10 +20,11 @@ use utoipa::ToSchema;
 
 use super::Api;
 use super::error::{Answer, Refusal};
+use super::sampler::SAMPLE_GAP;
 use crate::line_file::LineFile;
 
-/// Twice in a chart's first step, so that none is skipped.
-pub(super) const SAMPLE_GAP: Duration = Duration::from_millis(500);
+/// A chart takes some 2 KB of JSON, so a campaign's are saved over a minute or so.
+const SAVED_AT_ONCE: usize = 256;
 /// The next try writes every chart.
 const PAUSE_AFTER_FAILED_SAVE: Duration = Duration::from_secs(60);
 const FIRST_STEP_MS: u64 = 1000;
@@ -69,6 +70,8 @@ struct Series {
     step_ms: u64,
     /// The sure packets and bits a second, and then the reported ones. Not a number where nothing was noted, which `f32::max` passes over.
     points: Vec<Point>,
+    /// The size that was last noted, which stands until the next. None once the attack has ended.
+    latest: Option<Point>,
     /// The largest that has been noted or shown.
     reported_peak: Rate,
     entrances: Vec<Entrance>,
@@ -91,6 +94,7 @@ impl Series {
             from,
             step_ms: FIRST_STEP_MS,
             points: Vec::new(),
+            latest: None,
             reported_peak: Rate::default(),
             entrances: Vec::new(),
             noted: from,
@@ -105,16 +109,9 @@ impl Series {
         })
     }
 
-    /// Gives the steps up to `until` that have no point the one of `from`.
-    fn repeat(&mut self, from: UnixMs, until: UnixMs) {
-        let [first, last] =
-            [from, until].map(|at| (at.0.saturating_sub(self.from.0) / self.step_ms) as usize);
-        if let Some([point, rest @ ..]) = self.points.get_mut(first..=last) {
-            rest.iter_mut().filter(|later| later[0].is_nan()).for_each(|later| *later = *point);
-        }
-    }
-
-    fn note(&mut self, now: UnixMs, attack: &Attack, is_known: bool) {
+    /// Draws the latest size at that time. The steps since the last sample, which came late, get the size before.
+    fn draw(&mut self, now: UnixMs, before: Option<Point>) {
+        let Some(latest) = self.latest else { return };
         let age_ms = now.0.saturating_sub(self.from.0);
         while age_ms / self.step_ms >= MAX_POINTS as u64 {
             self.points = self.points.chunks(2).map(|pair| pair.iter().copied().fold(GAP, larger)).collect();
@@ -122,11 +119,16 @@ impl Series {
         }
         let step = (age_ms / self.step_ms) as usize;
         self.points.reserve_exact((step + 1).next_power_of_two().saturating_sub(self.points.len()));
+        self.points.resize(self.points.len().max(step), before.unwrap_or(GAP));
         self.points.resize(self.points.len().max(step + 1), GAP);
-        if is_known {
-            let sizes = [attack.pps, attack.bps, attack.reported_pps, attack.reported_bps];
-            self.points[step] = larger(self.points[step], sizes.map(|size| size as f32));
-        }
+        self.points[step] = larger(self.points[step], latest);
+        self.noted = now;
+    }
+
+    fn note(&mut self, now: UnixMs, attack: &Attack, is_known: bool) {
+        let sizes = [attack.pps, attack.bps, attack.reported_pps, attack.reported_bps];
+        let before = self.latest.replace(if is_known { sizes.map(|size| size as f32) } else { GAP });
+        self.draw(now, before);
         self.reported_peak = self.reported_peak.at_least(attack.peak().reported);
         let mut entrances = [&self.entrances[..], &attack.entrance_rates].concat();
         entrances.sort_unstable_by_key(|entrance| entrance.vantage);
@@ -139,7 +141,6 @@ impl Series {
         });
         entrances.sort_by_key(|entrance| std::cmp::Reverse(entrance.bps));
         self.entrances = entrances[..entrances.len().min(MAX_ENTRANCES)].to_vec();
-        self.noted = now;
     }
 }
 
@@ -149,8 +150,6 @@ pub struct Charts {
     ledger: Option<String>,
     series: HashMap<AttackId, Series>,
     noted: UnixMs,
-    /// Until then samples were left out only to save work, so the last one stands for them.
-    pub(super) unchanged_until: UnixMs,
     /// Whether a sample has been noted since the last saving.
     has_news: bool,
 }
@@ -168,7 +167,7 @@ impl From<Sizes> for Series {
         };
         let (step_ms, points) = (step_ms.max(FIRST_STEP_MS), Vec::from_iter((0..pps.len()).map(point)));
         let noted = UnixMs(from.0.saturating_add(step_ms.saturating_mul(points.len() as u64)));
-        Self { from, step_ms, points, reported_peak: Rate::default(), entrances, noted, saved: Some(noted) }
+        Self { step_ms, points, entrances, noted, saved: Some(noted), ..Self::new(from) }
     }
 }
 
@@ -178,7 +177,7 @@ impl Charts {
         for Saved { ledger, id, sizes, reported_peak } in saved {
             charts.follow(ledger);
             charts.series.insert(id, Series { reported_peak, ..sizes.into() });
-            charts.make_room(&[]);
+            charts.make_room(0);
         }
         charts
     }
@@ -212,12 +211,19 @@ impl Charts {
         }
     }
 
-    /// All of them, or those that are due. They count as saved from now on.
+    /// Call it before the first sample after a time with none, which stays a gap in each chart.
+    pub(super) fn start_again(&mut self, ledger: Option<String>) {
+        self.follow(ledger);
+        self.series.values_mut().for_each(|series| series.latest = None);
+    }
+
+    /// All of them, or some that are due. They count as saved from now on.
     fn take_for_saving(&mut self, is_all: bool) -> Vec<Saved> {
         if !std::mem::take(&mut self.has_news) && !is_all {
             return Vec::new();
         }
         let due = self.series.iter_mut().filter(|(_, series)| is_all || series.is_due(self.noted));
+        let due = due.take(if is_all { usize::MAX } else { SAVED_AT_ONCE });
         let ids = Vec::from_iter(due.map(|(id, series)| {
             series.saved = Some(series.noted);
             id.clone()
@@ -232,42 +238,43 @@ impl Charts {
             .collect()
     }
 
+    /// The other open attacks keep their sizes.
     pub(super) fn note(
         &mut self,
         now: UnixMs,
-        ledger: Option<String>,
-        open: &[Attack],
+        changed: &[Attack],
+        ended: &[AttackId],
         is_known: impl Fn(&Attack) -> bool,
     ) {
-        self.follow(ledger);
-        let noted_before = std::mem::replace(&mut self.noted, now);
-        self.has_news = true;
-        if self.series.len() + open.len() > MAX_ATTACKS {
-            self.make_room(open);
+        (self.noted, self.has_news) = (now, true);
+        for id in ended {
+            self.series.get_mut(id).into_iter().for_each(|series| series.latest = None);
         }
-        for attack in open.iter().filter(|attack| attack.victim.is_some()) {
-            if self.series.len() < MAX_ATTACKS || self.series.contains_key(&attack.id) {
-                let series =
-                    self.series.entry(attack.id.clone()).or_insert_with(|| Series::new(attack.began_ms));
-                // A restore may have given its id to another.
-                if series.from != attack.began_ms {
-                    *series = Series::new(attack.began_ms);
-                }
-                let was_noted = series.noted == noted_before;
-                series.note(now, attack, is_known(attack));
-                if was_noted {
-                    series.repeat(noted_before, self.unchanged_until.min(now));
-                }
-            }
+        let (known, new): (Vec<_>, Vec<_>) =
+            changed.iter().filter(|it| it.victim.is_some()).partition(|it| self.series.contains_key(&it.id));
+        known.into_iter().for_each(|attack| self.note_one(now, attack, is_known(attack)));
+        self.make_room(new.len());
+        for attack in new.into_iter().take(MAX_ATTACKS.saturating_sub(self.series.len())) {
+            self.note_one(now, attack, is_known(attack));
+        }
+        for series in self.series.values_mut().filter(|series| series.noted != now) {
+            series.draw(now, series.latest);
         }
     }
 
-    fn make_room(&mut self, open: &[Attack]) {
-        let new = open.iter().filter(|attack| !self.series.contains_key(&attack.id)).count();
+    fn note_one(&mut self, now: UnixMs, attack: &Attack, is_known: bool) {
+        let series = self.series.entry(attack.id.clone()).or_insert_with(|| Series::new(attack.began_ms));
+        // A restore may have given its id to another.
+        if series.from != attack.began_ms {
+            *series = Series::new(attack.began_ms);
+        }
+        series.note(now, attack, is_known);
+    }
+
+    fn make_room(&mut self, new: usize) {
         let excess = (self.series.len() + new).saturating_sub(MAX_ATTACKS);
         if excess > 0 {
-            let open: BTreeSet<_> = open.iter().map(|attack| &attack.id).collect();
-            let ended = self.series.iter().filter(|(id, _)| !open.contains(id));
+            let ended = self.series.iter().filter(|(_, series)| series.latest.is_none());
             let mut ended: Vec<_> = ended.map(|(id, series)| (series.noted, id.clone())).collect();
             ended.sort_unstable();
             // More than it must, so that this is seldom done.
@@ -376,7 +383,7 @@ mod tests {
         let mut open = Attack { entrance_rates, ..attack(1, 190) };
         charts.add_reported(&mut open, &prefixes);
         assert_eq!([open.pps, open.reported_pps, open.peak_reported_pps], [190, 1000, 1000]);
-        charts.note(UnixMs(0), None, &[open], |_| true);
+        charts.note(UnixMs(0), &[open], &[], |_| true);
         let (mut charts, mut unseen) =
             (Charts::restored(charts.take_for_saving(true).into_iter()), attack(1, 0));
         charts.add_reported(&mut unseen, &prefixes);
@@ -392,8 +399,10 @@ mod tests {
     fn a_long_attack_keeps_its_spike_and_its_gap_in_a_bounded_series() {
         let mut charts = Charts::default();
         for s in (0..86_400).filter(|s| !(40_000..50_000).contains(s)) {
-            charts
-                .note(UnixMs(s * 1000), None, &[attack(1, if s == 777 { 9001 } else { s % 100 })], |_| true);
+            if s == 50_000 {
+                charts.start_again(None);
+            }
+            charts.note(UnixMs(s * 1000), &[attack(1, if s == 777 { 9001 } else { s % 100 })], &[], |_| true);
         }
         let Sizes { step_ms, pps, entrances, .. } = charts.sizes(&attack(1, 0).id);
         assert_eq!((step_ms, pps.len(), entrances.len()), (512_000, 169, MAX_ENTRANCES));
@@ -402,12 +411,14 @@ mod tests {
     }
 
     #[test]
-    fn a_sample_stands_for_those_that_were_left_out_but_not_for_an_outage() {
-        let mut charts = Charts::default();
-        charts.note(UnixMs(500), None, &[attack(1, 7)], |_| true);
-        charts.unchanged_until = UnixMs(2500);
-        charts.note(UnixMs(4500), None, &[attack(1, 9)], |_| true);
-        assert_eq!(charts.sizes(&attack(1, 0).id).pps, [Some(7), Some(7), Some(7), None, Some(9)]);
+    fn a_size_stands_until_the_next_or_the_end_but_not_through_an_outage() {
+        let (mut charts, id) = (Charts::default(), attack(1, 0).id);
+        charts.note(UnixMs(500), &[attack(1, 7)], &[], |_| true);
+        charts.note(UnixMs(2500), &[], &[], |_| true);
+        charts.start_again(None);
+        charts.note(UnixMs(4500), &[attack(1, 9)], &[], |_| true);
+        charts.note(UnixMs(5500), &[], std::slice::from_ref(&id), |_| true);
+        assert_eq!(charts.sizes(&id).pps, [Some(7), Some(7), Some(7), None, Some(9)]);
     }
 
     #[test]
@@ -415,7 +426,8 @@ mod tests {
         let (mut charts, mut saved) = (Charts::default(), Vec::new());
         for s in 0..1_010 {
             let open = Vec::from_iter((s < 1_000).then(|| attack(1, s)));
-            charts.note(UnixMs(s * 1000), Some("a".into()), &open, |_| s % 50 > 9);
+            let ended = Vec::from_iter((s == 1_000).then(|| attack(1, 0).id));
+            charts.note(UnixMs(s * 1000), &open, &ended, |_| s % 50 > 9);
             saved.extend(charts.take_for_saving(false));
         }
         assert!((10..25).contains(&saved.len()), "{}", saved.len());
@@ -427,12 +439,13 @@ mod tests {
     fn those_that_ended_longest_ago_are_forgotten_and_all_with_their_ledger() {
         let mut charts = Charts::default();
         for seq in 2..2 * MAX_ATTACKS {
-            charts.note(UnixMs(seq as u64), None, &[attack(1, 5), attack(seq, 5)], |_| true);
+            let ended = Vec::from_iter((seq > 2).then(|| attack(seq - 1, 0).id));
+            charts.note(UnixMs(seq as u64), &[attack(1, 5), attack(seq, 5)], &ended, |_| true);
             assert!(charts.series.len() <= MAX_ATTACKS);
         }
         let holds = |charts: &Charts, seq| !charts.sizes(&attack(seq, 0).id).pps.is_empty();
         assert_eq!([1, 2, MAX_ATTACKS * 3 / 2].map(|seq| holds(&charts, seq)), [true, false, true]);
-        charts.note(UnixMs(0), Some("another".into()), &[], |_| true);
+        charts.start_again(Some("another".into()));
         assert!(!holds(&charts, 1));
     }
 }

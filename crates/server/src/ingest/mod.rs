@@ -24,7 +24,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use floodwatch_config::ServerConfig;
 use floodwatch_judge::Entrances;
-use floodwatch_model::attack::Attack;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, VantageId};
 use floodwatch_model::run::Owner;
@@ -119,11 +118,7 @@ impl Ingest {
     }
 
     /// Tells the judges which routers carry these attacks.
-    pub fn set_open_attacks(&self, open: &[Attack]) {
-        let mut entrances = HashMap::<_, Entrances>::new();
-        for attack in open {
-            entrances.entry(attack.region.clone()).or_default().add(attack);
-        }
+    pub fn set_entrances(&self, entrances: HashMap<RegionName, Entrances>) {
         self.0.orders.lock().push(Order::Entrances(entrances));
     }
 

@@ -18,7 +18,7 @@ use floodwatch_evidence::archive::Archive;
 use floodwatch_evidence::profile::Profile;
 use floodwatch_evidence::subscriber::{Progress, Reading, Senders, Subscriber};
 use floodwatch_evidence::wire::{AttackKey, REACH, Subject, WATCH_LEASE};
-use floodwatch_model::attack::Attack;
+use floodwatch_model::attack::{Attack, AttackId};
 use floodwatch_model::time::Now;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, watch};
@@ -121,9 +121,9 @@ impl Profiles {
     }
 
     /// It may block for some milliseconds.
-    pub fn on_open_attacks(&self, open: &[Attack]) {
-        self.subscriber.lock().on_open_attacks(self.clock.now(), open);
-        if !open.is_empty() {
+    pub fn on_changed_attacks(&self, changed: &[Attack], is_open: impl Fn(&AttackId) -> bool) {
+        self.subscriber.lock().on_changed_attacks(self.clock.now(), changed, is_open);
+        if !changed.is_empty() {
             self.inlet.wake();
         }
     }

@@ -4,7 +4,6 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
-use floodwatch_model::attack::Attack;
 use floodwatch_model::groups::PrefixList;
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::time::UnixMs;
@@ -97,15 +96,15 @@ impl History {
     }
 
     /// Drops the floods on trial that have become attacks. `open` has the last to begin first.
-    pub fn on_attacks(&mut self, open: &[Attack]) {
+    pub fn on_attacks<'a>(&mut self, open: impl Iterator<Item = (&'a RegionName, IpNet, UnixMs)>) {
         let Some(earliest) = self.on_trial.values().map(|(_, row)| row.first_seen_at).min() else { return };
-        let recent = open.iter().take_while(|attack| attack.began_ms + TRIAL >= earliest);
-        let victims: BTreeSet<_> =
-            recent.filter_map(|attack| Some((&attack.region, attack.victim?))).collect();
-        // An older attack stands only for its own victim, since a flood inside or around that may be a new one.
-        for (region, victim) in open.iter().filter_map(|attack| Some((&attack.region, attack.victim?))) {
+        let mut recent = Vec::new();
+        for (region, victim, began) in open {
+            // An older attack stands only for its own victim, since a flood inside or around that may be a new one.
             self.on_trial.remove(&(region.clone(), victim));
+            recent.extend((began + TRIAL >= earliest).then_some((region, victim)));
         }
+        let victims = BTreeSet::from_iter(recent);
         self.on_trial.retain(|(region, victim), _| {
             let mut around = std::iter::successors(Some(*victim), IpNet::supernet);
             // A prefix comes just before what it contains.

@@ -1,4 +1,4 @@
-use floodwatch_model::attack::{Attack, Rate};
+use floodwatch_model::attack::Rate;
 use floodwatch_model::groups::PrefixList;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::UnixMs;
@@ -39,13 +39,8 @@ fn listed(history: &History) -> Vec<Row> {
     history.search(None, usize::MAX, |_| true)
 }
 
-fn attack(victim: &str, region: &str, began_s: u64) -> Attack {
-    serde_json::from_value(serde_json::json!({
-        "id": format!("{region}-1-1"), "region": region, "victim": victim, "vectors": [], "source_ports": [],
-        "basis": "cell", "slow": false, "began_ms": at(began_s), "pps": 0, "bps": 0, "peak_pps": 0, "peak_bps": 0,
-        "routers": 2, "entrances": [], "entrance_rates": [],
-    }))
-    .unwrap()
+fn open_attack(history: &mut History, victim: &str, region: &str, began_s: u64) {
+    history.on_attacks([(&region.parse().unwrap(), victim.parse().unwrap(), at(began_s))].into_iter());
 }
 
 #[test]
@@ -73,7 +68,7 @@ fn the_first_moments_of_an_attack_are_not_kept() {
     ] {
         let mut history = History::new(1);
         (1..=confirmed_s).for_each(|s| sight(&mut history, row(1, &[3], 0, s)));
-        history.on_attacks(&[attack(victim, region, confirmed_s)]);
+        open_attack(&mut history, victim, region, confirmed_s);
         history.end_trials(at(100));
         assert_eq!(listed(&history).len(), usize::from(is_kept), "{victim} {region} {confirmed_s}");
     }
@@ -84,7 +79,7 @@ fn a_long_attack_stands_for_a_sighting_of_its_own_victim_alone() {
     for (victim, is_kept) in [("10.0.0.1/32", false), ("10.0.0.0/24", true)] {
         let mut history = History::new(1);
         sight(&mut history, row(1, &[3], 60, 61));
-        history.on_attacks(&[attack(victim, "r0", 0)]);
+        open_attack(&mut history, victim, "r0", 0);
         assert_eq!(listed(&history).len(), usize::from(is_kept), "{victim}");
     }
 }
@@ -184,7 +179,7 @@ fn a_rise_on_links_is_kept_unless_an_attack_that_began_with_it_explains_it() {
     ] {
         let mut history = History::new(1);
         sight(&mut history, Row { victim, ..row(1, &[3, 4, 5], 60, 61) });
-        history.on_attacks(&[attack(attacked, region, began_s)]);
+        open_attack(&mut history, attacked, region, began_s);
         history.end_trials(at(100));
         assert_eq!(listed(&history).len(), usize::from(is_kept), "{attacked} {region} {began_s}");
     }
