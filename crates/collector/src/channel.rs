@@ -8,6 +8,11 @@ use floodwatch_model::wire::{CellTag, DropReason, Envelope, Header, Kind};
 
 use crate::bucket::Bucket;
 
+/// Runs leave once in each turn of the weigher, which can take this long in a storm. A smaller burst would waste the budget.
+const LONG_TURN_S: f64 = 0.03;
+/// A quarter of what a server's socket holds.
+const MOST_AT_ONCE: u32 = 256;
+
 /// An answer to an older page than this is taken for a replay.
 const ANSWER_LIFE: Duration = Duration::from_secs(2);
 
@@ -25,7 +30,9 @@ pub(crate) struct Channel {
 
 impl Channel {
     pub fn new(key: SenderKey, cell: CellTag, spare_per_s: f64) -> Self {
-        Self { key, cell, sequence: 0, spare: Bucket::of_datagrams(spare_per_s), spent: 0, relay_sequence: 0 }
+        let least = Bucket::of_datagrams(spare_per_s).size();
+        let spare = Bucket::new(spare_per_s, ((spare_per_s * LONG_TURN_S) as u32).clamp(least, MOST_AT_ONCE));
+        Self { key, cell, sequence: 0, spare, spent: 0, relay_sequence: 0 }
     }
 
     /// For a page that is no snapshot, and not the relay's.

@@ -57,7 +57,7 @@ impl Campaign {
         for (owner, outbox) in self.outboxes.iter_mut().enumerate() {
             let (batches, write) = timed(&mut cost.outbox, || {
                 outbox.on_receipt(now, self.ledger.receipt(collector(owner, 1), time(now_ms)));
-                (outbox.poll(now), outbox.take_write(now))
+                (outbox.poll(now), outbox.take_write(now).map(|write| write.encode()))
             });
             cost.written_bytes +=
                 write.map_or(0, |(Write::Append(bytes) | Write::Replace(bytes))| bytes.len());

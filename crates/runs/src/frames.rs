@@ -14,7 +14,7 @@ fn checksum(body: &[u8]) -> [u8; CHECKSUM_BYTES] {
 }
 
 pub fn encode(frame: &impl Serialize) -> Vec<u8> {
-    let body = postcard::to_stdvec(frame).expect("a frame is plain data");
+    let body = postcard::to_extend(frame, Vec::with_capacity(512)).expect("a frame is plain data");
     [&(body.len() as u32).to_le_bytes()[..], &checksum(&body), &body].concat()
 }
 

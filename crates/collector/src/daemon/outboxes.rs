@@ -91,7 +91,7 @@ impl Outboxes {
     fn write_runs(&self, shared: &Shared, is_failing: &mut bool) {
         let writes = shared.cells_for_long().collector.take_writes(clock::now().mono);
         for (region, write) in writes {
-            if has_failed(self.write(&region, &write), is_failing) {
+            if has_failed(self.write(&region, &write.encode()), is_failing) {
                 shared.cells_for_long().collector.on_write_failed(clock::now().mono, &region);
             }
         }

@@ -6,7 +6,7 @@ use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::wire::runs::{News, RunsPage};
 use floodwatch_model::wire::{self, Header, Kind};
 use floodwatch_owner::{Reporter, Room};
-use floodwatch_runs::{BadOutbox, Outbox, Write};
+use floodwatch_runs::{BadOutbox, Outbox, UnencodedWrite};
 
 use super::cell::TrackedCell;
 use super::weigher::Notice;
@@ -85,7 +85,7 @@ impl Collector {
     }
 
     /// Call it in each tick, unless the last writes are still under way.
-    pub fn take_writes(&self, now: Mono) -> Vec<(RegionName, Write)> {
+    pub fn take_writes(&self, now: Mono) -> Vec<(RegionName, UnencodedWrite)> {
         let regions = self.regions.iter();
         regions
             .filter_map(|(name, it)| it.lock().reporter.outbox.take_write(now).map(|it| (name.clone(), it)))

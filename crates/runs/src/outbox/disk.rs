@@ -6,6 +6,7 @@
 //! runs even when the ledger has them, because only the file can say how long they lasted in an outage.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_model::run::{Incarnation, Owner, OwnerClock, Run, RunId, RunState, Watched};
@@ -31,6 +32,8 @@ const DATE_EVERY: Duration = Duration::from_secs(1);
 pub(super) const FRESH_SIGHT: Duration = Duration::from_millis(500);
 /// The file is written anew when it has grown by its own first length and this much.
 const SLACK_BYTES: usize = 256 << 10;
+/// About what a frame takes without its lists, and a run without its witnesses.
+const FRAME_BYTES: usize = 100;
 
 /// What the shell must do with the file. If it cannot, it calls [`Outbox::on_write_failed`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,6 +60,50 @@ impl Write {
             (write, next) => *write = next,
         }
     }
+}
+
+/// A [`Write`] that shares its runs with the outbox. With 100,000 floods, encoding takes far longer than an alarm may,
+/// so a shell does that with no lock held.
+pub struct UnencodedWrite {
+    /// Only in a whole file. Each gets a frame of its own, so that damage costs no other.
+    singles: Option<Vec<Single>>,
+    last: Frame<Arc<Run>>,
+}
+
+enum Single {
+    Settled(Arc<Run>),
+    Held(Arc<Run>, Option<Sight>),
+}
+
+impl UnencodedWrite {
+    pub fn encode(self) -> Write {
+        let is_whole = self.singles.is_some();
+        if is_whole { Write::Replace(self.into_bytes()) } else { Write::Append(self.into_bytes()) }
+    }
+
+    fn into_bytes(self) -> Vec<u8> {
+        let Self { singles: Some(singles), last } = self else { return frames::encode(&self.last) };
+        let Frame { by, at, correction_ms, ledger, unchecked_origin, .. } = last;
+        let mut bytes = Vec::from(MAGIC);
+        for single in singles {
+            let (removed, run, sight) = match single {
+                Single::Settled(run) => (vec![run.id], run, None),
+                Single::Held(run, sight) => (Vec::new(), run, sight),
+            };
+            let sights = Sights { newest: last.sights.newest, each: Vec::from_iter(sight) };
+            let (runs, watched) = (vec![run], Vec::new());
+            let frame =
+                Frame { by, at, correction_ms, runs, removed, watched, ledger, unchecked_origin, sights };
+            bytes.extend(frames::encode(&frame));
+        }
+        bytes.extend(frames::encode(&last));
+        bytes
+    }
+}
+
+/// About what a run takes in the file.
+fn rough_bytes(run: &Run) -> usize {
+    FRAME_BYTES + 7 * run.witnesses.len()
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -142,6 +189,12 @@ fn read_frames(file: &[u8]) -> Result<Vec<(Frame<Run>, bool)>, BadOutbox> {
             .collect());
     }
     frames::read(if MAGIC.starts_with(file) { &[] } else { file.strip_prefix(&MAGIC).ok_or(BadOutbox)? })
+}
+
+/// For a frame of that date.
+fn sight(Entry { run, is_going_on, .. }: &Entry, at: UnixMs) -> Option<Sight> {
+    let missing_ms = (!is_going_on).then(|| at.since(run.last_seen_at).as_millis() as u64);
+    run.is_active().then_some(Sight { number: run.id.number, missing_ms })
 }
 
 fn stop_hearing(run: &mut Run, last: &Frame<Run>, going_on: &BTreeSet<u64>) {
@@ -233,61 +286,58 @@ impl Outbox {
     }
 
     /// Call it in each tick, unless the last write is still under way.
-    pub fn take_write(&mut self, now: Mono) -> Option<Write> {
-        self.is_write_due(now).then(|| match self.can_append() {
-            true => Write::Append(self.next_frame(now)),
-            false => Write::Replace(self.whole_file(now)),
-        })
+    pub fn take_write(&mut self, now: Mono) -> Option<UnencodedWrite> {
+        self.is_write_due(now).then(|| if self.can_append() { self.changes(now) } else { self.whole(now) })
     }
 
     /// The file as it should be now. Write it before the process stops.
     pub fn whole_file(&mut self, now: Mono) -> Vec<u8> {
-        // Each run has a frame of its own, so that damage costs no other.
-        let settled = self.kept_settled().map(|run| self.frame(now, vec![run], vec![run.id], Vec::new()));
-        let held = self.runs().map(|run| self.frame(now, vec![run], Vec::new(), Vec::new()));
-        let last = self.frame(now, Vec::new(), Vec::new(), self.unacknowledged_watch());
-        let frames = settled.chain(held).chain([last]).map(|frame| self.with_sights(frame, &BTreeSet::new()));
-        let bytes = Vec::from_iter(MAGIC.into_iter().chain(frames.flat_map(|frame| frames::encode(&frame))));
-        self.disk = Disk {
-            written_at: now,
-            has_runs: !self.entries.is_empty(),
-            room_bytes: bytes.len() + SLACK_BYTES,
-            ..Disk::default()
-        };
-        bytes
+        self.whole(now).into_bytes()
     }
 
     /// What to add to the file, while it [can be appended to](Self::can_append).
     pub fn next_frame(&mut self, now: Mono) -> Vec<u8> {
-        let runs = self.disk.changed.iter().filter_map(|id| Some(&self.entries.get(id)?.run));
-        let settled = self.kept_settled().filter(|run| self.disk.changed.contains(&run.id));
-        let removed = self.disk.changed.iter().copied().filter(|id| !self.entries.contains_key(id));
-        let frame =
-            self.frame(now, settled.chain(runs).collect(), removed.collect(), self.unacknowledged_watch());
-        let bytes = frames::encode(&self.with_sights(frame, &self.disk.seen));
-        self.disk = Disk {
-            written_at: now,
-            has_runs: !self.entries.is_empty(),
-            room_bytes: self.disk.room_bytes.saturating_sub(bytes.len()),
-            ..Disk::default()
-        };
-        bytes
+        self.changes(now).into_bytes()
     }
 
-    /// Those of the frame's runs, and of the `others`.
-    fn with_sights<'a>(&self, frame: Frame<&'a Run, ()>, others: &BTreeSet<u64>) -> Frame<&'a Run> {
-        let ids = others.iter().map(|&number| RunId { by: self.me, number });
-        let entries = ids.chain(frame.runs.iter().map(|run| run.id)).filter_map(|id| self.entries.get(&id));
-        let sight = |Entry { run, is_going_on, .. }: &Entry| Sight {
-            number: run.id.number,
-            missing_ms: (!is_going_on).then(|| frame.at.since(run.last_seen_at).as_millis() as u64),
-        };
-        let each = entries.filter(|entry| entry.run.is_active()).map(sight).collect();
-        frame.with(Sights { newest: self.newest_sight, each })
+    fn whole(&mut self, now: Mono) -> UnencodedWrite {
+        let last = self.frame(now, Vec::new(), Vec::new(), Vec::new());
+        let held = self.entries.values().map(|entry| Single::Held(entry.run.clone(), sight(entry, last.at)));
+        let singles = Vec::from_iter(self.kept_settled().cloned().map(Single::Settled).chain(held));
+        let bytes = singles.iter().map(|(Single::Settled(run) | Single::Held(run, _))| rough_bytes(run));
+        self.on_written(now, bytes.sum::<usize>() + SLACK_BYTES);
+        UnencodedWrite { singles: Some(singles), last }
+    }
+
+    fn changes(&mut self, now: Mono) -> UnencodedWrite {
+        let Disk { changed, seen, room_bytes, .. } = &self.disk;
+        let at = self.clock.date(now);
+        let mut runs = Vec::from_iter(self.kept_settled().filter(|run| changed.contains(&run.id)).cloned());
+        let seen = seen.iter().filter_map(|&number| self.entries.get(&RunId { by: self.me, number }));
+        let (mut sights, mut removed) =
+            (Vec::from_iter(seen.filter_map(|entry| sight(entry, at))), Vec::new());
+        for id in changed {
+            match self.entries.get(id) {
+                Some(entry) => {
+                    runs.push(entry.run.clone());
+                    sights.extend(sight(entry, at));
+                }
+                None => removed.push(*id),
+            }
+        }
+        let lists_bytes = size_of_val(&removed[..]) + size_of::<u32>() * sights.len();
+        let bytes = runs.iter().map(|run| rough_bytes(run)).sum::<usize>() + lists_bytes + FRAME_BYTES;
+        self.on_written(now, room_bytes.saturating_sub(bytes));
+        UnencodedWrite { singles: None, last: self.frame(now, runs, removed, sights) }
+    }
+
+    fn on_written(&mut self, now: Mono, room_bytes: usize) {
+        self.disk =
+            Disk { written_at: now, has_runs: !self.entries.is_empty(), room_bytes, ..Disk::default() };
     }
 
     /// A server loses its file together with its ledger.
-    fn kept_settled(&self) -> impl Iterator<Item = &Run> {
+    fn kept_settled(&self) -> impl Iterator<Item = &Arc<Run>> {
         matches!(self.me.owner, Owner::Collector(_)).then(|| self.settled.runs()).into_iter().flatten()
     }
 
@@ -295,16 +345,17 @@ impl Outbox {
         self.watched_in_flight().chain(self.untold_watch.iter()).collect()
     }
 
-    fn frame<'a>(
+    fn frame(
         &self,
         now: Mono,
-        runs: Vec<&'a Run>,
+        runs: Vec<Arc<Run>>,
         removed: Vec<RunId>,
-        watched: Vec<Watched>,
-    ) -> Frame<&'a Run, ()> {
+        each: Vec<Sight>,
+    ) -> Frame<Arc<Run>> {
         let (at, correction_ms) = (self.clock.date(now), self.clock.correction_ms());
         let (by, ledger, unchecked_origin) = (self.me, self.ledger, self.clock.unchecked_origin());
-        Frame { by, at, correction_ms, runs, removed, watched, ledger, unchecked_origin, sights: () }
+        let (watched, sights) = (self.unacknowledged_watch(), Sights { newest: self.newest_sight, each });
+        Frame { by, at, correction_ms, runs, removed, watched, ledger, unchecked_origin, sights }
     }
 
     /// The file may end in a torn frame, so the next write replaces it.

@@ -1,5 +1,6 @@
 //! One run in an outbox, and when a change in it is worth sending.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_model::run::{Hearing, Lane, Owner, Run, RunState, Size, VectorSet};
@@ -17,8 +18,8 @@ const MAX_DOUBLINGS: u32 = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Entry {
-    /// The newest version.
-    pub run: Run,
+    /// The newest version. A write shares it until that is encoded.
+    pub run: Arc<Run>,
     /// None until it is in a batch of this round.
     sent: Option<Sent>,
     pub queued: Queued,
@@ -125,9 +126,9 @@ impl Sent {
 }
 
 impl Entry {
-    pub(super) fn new(run: Run) -> Self {
+    pub(super) fn new(run: impl Into<Arc<Run>>) -> Self {
         Self {
-            run,
+            run: run.into(),
             sent: None,
             queued: Queued::No,
             in_flight: [0; 2],
@@ -150,7 +151,7 @@ impl Entry {
     }
 
     pub(super) fn update(&mut self, now: Mono, run: Run) {
-        self.run = run;
+        self.run = run.into();
         self.unsent_size.take_if(|_| !self.run.is_active());
         let is_due = !matches!(self.wanted_queue(), Queued::AsChange { due } if due > now);
         if self.sent.is_some() && (!self.run.is_active() || (self.has_shrunk() && is_due)) {

@@ -17,6 +17,7 @@ mod sizes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
 use floodwatch_model::attack::SILENCE_HOLDS;
 use floodwatch_model::ids::CellId;
@@ -30,7 +31,7 @@ use floodwatch_record::folded::{Victim, WatchLog};
 
 use self::clock::Clock;
 pub use self::clock::{MachineBoot, patience_with_set_back};
-pub use self::disk::{BadOutbox, Write};
+pub use self::disk::{BadOutbox, UnencodedWrite, Write};
 use self::disk::{Disk, FRESH_SIGHT};
 use self::entry::{Entry, Queued};
 use self::lane::InFlight;
@@ -165,7 +166,7 @@ impl Outbox {
         if is_going_on != entry.is_going_on || (!is_going_on && entry.run.last_seen_at < seen_at) {
             self.disk.on_seen(id);
         }
-        (entry.is_going_on, entry.run.last_seen_at) = (is_going_on, seen_at);
+        (entry.is_going_on, Arc::make_mut(&mut entry.run).last_seen_at) = (is_going_on, seen_at);
         self.newest_sight = self.newest_sight.max(seen_at);
     }
 
@@ -311,7 +312,7 @@ impl Outbox {
 
     /// The newest version of each run that is active, or that the ledger lacks.
     pub fn runs(&self) -> impl ExactSizeIterator<Item = &Run> {
-        self.entries.values().map(|entry| &entry.run)
+        self.entries.values().map(|entry| &*entry.run)
     }
 
     /// Whether it holds only floods that have stopped, and that the ledger has not heard of. Nobody can act on those, so
@@ -443,18 +444,20 @@ impl Outbox {
             ids.retain(|id| runs.iter().all(|run: &Run| run.id != *id));
             let bytes_of =
                 |ids: &[RunId]| ids.iter().map(|id| encoded_len(&self.entries[id].run)).sum::<usize>();
-            if runs.is_empty() && bytes + bytes_of(&ids) > ITEM_BYTES {
+            let mut more_bytes = bytes_of(&ids);
+            if runs.is_empty() && bytes + more_bytes > ITEM_BYTES {
                 // No batch holds them all, so they only keep their order.
                 ids = Vec::from_iter(
                     ids.iter().find(|id| self.entries[id].has_untold_end()).or(ids.last()).copied(),
                 );
+                more_bytes = bytes_of(&ids);
             }
-            bytes += bytes_of(&ids);
+            bytes += more_bytes;
             if ids.is_empty() || bytes > ITEM_BYTES {
                 break;
             }
             for id in ids {
-                runs.push(self.entries[&id].run.clone());
+                runs.push(Run::clone(&self.entries[&id].run));
                 self.change(now, id, |entry| entry.on_sent(now, lane));
             }
         }
@@ -503,7 +506,7 @@ fn refreshed(
     clock: SenderClock,
     heartbeat: &Heartbeat,
 ) -> Batch {
-    let runs: Vec<_> = first.runs.iter().map(|run| entries[&run.id].run.clone()).collect();
+    let runs: Vec<_> = first.runs.iter().map(|run| Run::clone(&entries[&run.id].run)).collect();
     let watched = first.heartbeat.watched.clone();
     if runs.iter().map(encoded_len).chain(watched.iter().map(encoded_len)).sum::<usize>() > ITEM_BYTES {
         return Batch { clock, ..first.clone() };

@@ -151,6 +151,7 @@ impl Program for Collector {
         self.core.poll(shell.now, |judges, datagram| shell.report(judges, datagram));
         self.core.ring().do_chores_in(shell.now.mono, &mut shell.disk.files::<Files>().ring);
         for (region, write) in self.core.take_writes(shell.now.mono) {
+            let write = write.encode();
             write.apply_to(shell.disk.files::<Files>().outboxes.entry(region).or_default());
         }
         self.keep_baselines(shell);

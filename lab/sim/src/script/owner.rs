@@ -112,7 +112,7 @@ impl Owner {
             life.sizes_due = now + SIZES_EVERY;
             news.push(News::Sizes { sender: life.me, sizes: page_of(life.tracker.sizes()) });
         }
-        life.outbox.take_write(now).into_iter().for_each(|write| write.apply_to(&mut self.file));
+        life.outbox.take_write(now).into_iter().for_each(|write| write.encode().apply_to(&mut self.file));
         life.outbox.check_invariants();
         news.into_iter().map(|news| Body::Runs(RunsPage { region: self.cell.region.clone(), news })).collect()
     }

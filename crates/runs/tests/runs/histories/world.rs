@@ -157,7 +157,7 @@ impl<'a> World<'a> {
                 self.send(owner, self.now_ms, Datagram::ToServer(server, batch.clone()));
             }
         }
-        if let Some(write) = tracker.outbox.take_write(now) {
+        if let Some(write) = tracker.outbox.take_write(now).map(|write| write.encode()) {
             let disks = &mut self.hosts[owner].disks;
             let mut disk = disks.values().next_back().cloned().unwrap();
             match write {
