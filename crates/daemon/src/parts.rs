@@ -35,7 +35,12 @@ pub enum Question {
     /// A page of the newest baselines of a collector's routers.
     Labels { page: u32 },
     /// A collector leaves a piece of its baselines.
-    Leave { of: Summary, number: u32, piece: Vec<u8> },
+    Leave {
+        of: Summary,
+        number: u32,
+        #[serde(with = "serde_bytes")]
+        piece: Vec<u8>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,7 +48,7 @@ pub enum Answer {
     /// The server has nothing newer, or no longer that text.
     Nothing,
     Offer(Offer),
-    Piece(Vec<u8>),
+    Piece(#[serde(with = "serde_bytes")] Vec<u8>),
     Labels(Vec<Label>),
     Taken,
     /// It follows no question. A server that a sender has not asked lately sends it to the sender's port for

@@ -1,6 +1,7 @@
 //! Asks one server for this sender's part of a later revision, and exchanges baselines with it.
 
-use std::net::SocketAddr;
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -8,7 +9,6 @@ use floodwatch_daemon::parts::{Answer, Edition, Offer, PIECE_LEN, Question, Summ
 use floodwatch_daemon::shelf::{LABELS_PER_PAGE, Label};
 use floodwatch_model::wire;
 use floodwatch_tables::{Blob, Digest};
-use tokio::net::UdpSocket;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::plan::Plan;
@@ -21,6 +21,7 @@ const WINDOW: usize = 32;
 const MOST_SILENT_ROUNDS: u32 = 5;
 
 pub(super) struct Fetcher<'a> {
+    /// The runtime watches it only while an answer is awaited, or each answer would wake the thread.
     socket: UdpSocket,
     server: SocketAddr,
     plan: &'a Plan,
@@ -28,12 +29,17 @@ pub(super) struct Fetcher<'a> {
 
 impl<'a> Fetcher<'a> {
     pub(super) fn new(server: SocketAddr, plan: &'a Plan) -> Result<Self> {
-        Ok(Self { socket: UdpSocket::from_std(socket_towards(server, plan.dscp)?)?, server, plan })
+        Ok(Self { socket: socket_towards(server, plan.dscp)?, server, plan })
     }
 
     /// An offer that is not later than `held` has a quorum behind it. An error if the server does not answer.
     pub(super) async fn offer(&self, held: Edition, prefixes: Digest) -> Result<Option<Offer>> {
-        match self.ask(&[Question::NewerThan { held, prefixes }]).await.remove(0).context("no answer")? {
+        match self
+            .ask(&[Question::NewerThan { held, prefixes }], None)
+            .await
+            .remove(0)
+            .context("no answer")?
+        {
             Answer::Offer(offer) => Ok(Some(offer)),
             _ => Ok(None),
         }
@@ -61,7 +67,7 @@ impl<'a> Fetcher<'a> {
     pub(super) async fn labels(&self) -> Result<Vec<Label>> {
         let (mut labels, mut page) = (Vec::new(), 0);
         while labels.len() == page as usize * LABELS_PER_PAGE {
-            let answer = self.ask(&[Question::Labels { page }]).await.remove(0);
+            let answer = self.ask(&[Question::Labels { page }], None).await.remove(0);
             let Some(Answer::Labels(more)) = answer else { bail!("no answer") };
             labels.extend(more);
             page += 1;
@@ -89,7 +95,8 @@ impl<'a> Fetcher<'a> {
             let next_round = Instant::now() + Duration::from_secs(numbers.len() as u64) / per_second;
             let questions: Vec<_> = numbers.iter().copied().map(&question).collect();
             silent_rounds += 1;
-            for (number, answer) in numbers.into_iter().zip(self.ask(&questions).await) {
+            let answered = self.ask(&questions, (!missing.is_empty()).then_some(next_round)).await;
+            for (number, answer) in numbers.into_iter().zip(answered) {
                 match answer {
                     Some(Answer::Nothing) => bail!("it has gone on to another"),
                     Some(answer) => (answers[number as usize], silent_rounds) = (answer, 0),
@@ -104,18 +111,19 @@ impl<'a> Fetcher<'a> {
         Ok(answers)
     }
 
-    async fn ask(&self, questions: &[Question]) -> Vec<Option<Answer>> {
+    /// Answers that are of no use before `needed_at` gather in the socket until then.
+    async fn ask(&self, questions: &[Question], needed_at: Option<Instant>) -> Vec<Option<Answer>> {
         let (first, give_up) = (rand::random::<u32>(), Instant::now() + PATIENCE);
         for (place, question) in (0..).zip(questions) {
-            _ = self
-                .socket
-                .send_to(&question.seal(&self.plan.key, first.wrapping_add(place)), self.server)
-                .await;
+            _ = self.socket.send_to(&question.seal(&self.plan.key, first.wrapping_add(place)), self.server);
+        }
+        if let Some(needed_at) = needed_at {
+            sleep_until(needed_at.min(give_up - PATIENCE / 2)).await;
         }
         let (mut answers, mut buffer) = (vec![None; questions.len()], [0; wire::MAX_LEN]);
         while answers.contains(&None)
             && Instant::now() < give_up
-            && let Ok(Ok(len)) = timeout_at(give_up, self.socket.recv(&mut buffer)).await
+            && let Ok(Ok(len)) = timeout_at(give_up, self.receive(&mut buffer)).await
         {
             if let Some((sequence, answer)) = Answer::open(&buffer[..len], &self.plan.key)
                 && let Some(place) = answers.get_mut(sequence.wrapping_sub(first) as usize)
@@ -124,5 +132,12 @@ impl<'a> Fetcher<'a> {
             }
         }
         answers
+    }
+
+    async fn receive(&self, buffer: &mut [u8]) -> io::Result<usize> {
+        if let Ok(len) = self.socket.recv(buffer) {
+            return Ok(len);
+        }
+        tokio::net::UdpSocket::from_std(self.socket.try_clone()?)?.recv(buffer).await
     }
 }
