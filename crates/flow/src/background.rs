@@ -56,7 +56,8 @@ impl Background {
     fn end_window(&mut self, now: Micros) {
         let length = seconds(now - std::mem::replace(&mut self.from, now));
         let (mut packets, samples) = (std::mem::take(&mut self.packets), std::mem::take(&mut self.samples));
-        packets.sort_unstable_by(f32::total_cmp);
+        // No sum is negative, so their bits sort as they do.
+        packets.sort_unstable_by_key(|sum| sum.to_bits());
         let [background, all] = [&packets[..GROUPS / 2], &packets].map(|it| it.iter().sum::<f32>() / length);
         let [usual_background, usual] = self.usual.pps;
         // Once it is gone, sampling noise must not bring it back.

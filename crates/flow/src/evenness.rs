@@ -64,7 +64,7 @@ impl<const WINDOW_MS: u64, const WINDOW_SAMPLES: u8> Evenness<WINDOW_MS, WINDOW_
     #[inline(never)]
     fn end_window(&mut self, now: Micros) {
         let (samples, made_up) = (std::mem::take(&mut self.samples), std::mem::take(&mut self.made_up));
-        self.windows.rotate_left(1);
+        self.windows.copy_within(1.., 0);
         self.windows[WINDOWS - 1] = [samples, seconds(now - std::mem::replace(&mut self.from, now))];
         self.plain = if made_up > OWNED_UP * samples { 0 } else { WINDOWS.min(self.plain + 1) };
         if self.plain < WINDOWS {

@@ -243,9 +243,16 @@ impl Router {
     /// The next stretch of time that has become complete. Take all of them on every tick, also while the router is silent.
     pub fn poll_coverage(&mut self, now: Mono) -> Option<Coverage> {
         let now = self.read_until(micros(now));
-        let netflow = self.netflow.iter_mut().flat_map(|feed| feed.senders(now));
-        let mut senders: SmallVec<[_; 4]> = self.sflow.senders(now).chain(netflow).collect();
-        let coverage = self.watermark.advance(now, &mut senders)?;
+        // Each router is asked 40 times a second, and most have one sender.
+        let coverage = match self.sflow.only_pace_mut().filter(|_| self.netflow.is_none()) {
+            Some(pace) => self.watermark.advance(now, &mut [pace]),
+            None => {
+                let mut senders = SmallVec::<[_; 8]>::new();
+                self.sflow.senders(now).for_each(|it| senders.push(it));
+                self.netflow.iter_mut().for_each(|feed| feed.senders(now).for_each(|it| senders.push(it)));
+                self.watermark.advance(now, &mut senders)
+            }
+        }?;
         let has_unread = std::mem::take(&mut self.quality.was_impaired);
         Some(Coverage { share: coverage.share * self.quality.usable_share(), has_unread, ..coverage })
     }
@@ -263,7 +270,6 @@ impl Router {
     /// A flood that they do show is one either way.
     pub fn known_until(&self, now: Mono) -> Result<Mono, Abstention> {
         let now = self.now.max(micros(now));
-        // Each router is asked 40 times a second, and most have one sender.
         let known = match self.sflow.only_pace().filter(|_| self.netflow.is_none()) {
             Some(pace) => pace.known_until(now),
             None => self.known_by_major(now),

@@ -7,7 +7,6 @@ use std::ops::Range;
 use std::time::Duration;
 
 use floodwatch_model::sample::Coverage;
-use smallvec::SmallVec;
 
 use crate::timing::{Micros, mono};
 
@@ -45,15 +44,17 @@ pub trait Sender {
 }
 
 /// Leaves out each sender that another has replaced. It would pass for a dead line card, and halve the coverage.
-pub fn without_replaced<T>(
+/// There are 128 at most.
+#[inline]
+pub fn without_replaced<T, F: Fn(&T, &T) -> bool>(
     all: &mut [T],
-    is_replaced_by: impl Fn(&T, &T) -> bool,
-) -> smallvec::IntoIter<[&mut T; 4]> {
-    let is_current: SmallVec<[_; 16]> =
-        all.iter().map(|old| !all.iter().any(|new| is_replaced_by(old, new))).collect();
-    let current =
-        all.iter_mut().zip(is_current).filter_map(|(sender, is_current)| is_current.then_some(sender));
-    current.collect::<SmallVec<_>>().into_iter()
+    is_replaced_by: F,
+) -> impl Iterator<Item = &mut T> {
+    let is_replaced = |old| all.iter().any(|new| is_replaced_by(old, new));
+    let replaced = all.iter().rfold(0, |bits, old| bits << 1 | u128::from(is_replaced(old)));
+    all.iter_mut()
+        .enumerate()
+        .filter_map(move |(place, sender)| (replaced >> place & 1 == 0).then_some(sender))
 }
 
 #[derive(Default)]
@@ -64,7 +65,8 @@ pub struct Watermark {
 
 impl Watermark {
     /// The next stretch that has become complete, if any.
-    pub fn advance(&mut self, now: Micros, senders: &mut [&mut dyn Sender]) -> Option<Coverage> {
+    #[inline(always)]
+    pub fn advance(&mut self, now: Micros, senders: &mut [&mut (impl Sender + ?Sized)]) -> Option<Coverage> {
         let from = *self.complete_until.get_or_insert(now);
         let volumes = || senders.iter().map(|sender| sender.volume(now));
         let (total, major) = (volumes().sum::<f32>(), MAJOR_SHARE * volumes().fold(0.0, f32::max));

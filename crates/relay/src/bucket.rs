@@ -9,17 +9,28 @@ use floodwatch_model::time::Mono;
 const BURST_S: f64 = 0.2;
 const BURST: Range<u32> = 8..64;
 
+/// Each datagram that is read pays for one, so its times are plain nanoseconds.
 #[derive(Clone, Debug)]
 pub struct Bucket {
     /// How long one token takes to come back.
-    cost: Duration,
+    cost_ns: u64,
     size: u32,
-    full_at: Mono,
+    full_at_ns: u64,
+}
+
+#[inline]
+fn nanos(time: Mono) -> u64 {
+    time.0.as_nanos() as u64
 }
 
 impl Bucket {
     pub fn new(per_second: f64, size: u32) -> Self {
-        Self { cost: Duration::from_secs_f64(1.0 / per_second), size, full_at: Mono::default() }
+        Self { cost_ns: Duration::from_secs_f64(1.0 / per_second).as_nanos() as u64, size, full_at_ns: 0 }
+    }
+
+    #[inline]
+    fn time_of(&self, tokens: u32) -> u64 {
+        self.cost_ns * u64::from(tokens)
     }
 
     pub fn of_datagrams(per_second: f64) -> Self {
@@ -32,11 +43,13 @@ impl Bucket {
 
     /// How many whole tokens it holds.
     pub fn tokens(&self, now: Mono) -> u32 {
-        (self.cost * self.size).saturating_sub(self.full_at.since(now)).div_duration_f64(self.cost) as u32
+        let held_ns = self.time_of(self.size).saturating_sub(self.full_at_ns.saturating_sub(nanos(now)));
+        (held_ns as f64 / self.cost_ns as f64) as u32
     }
 
+    #[inline]
     pub fn has_more_than(&self, tokens: u32, now: Mono) -> bool {
-        self.full_at.since(now) + self.cost * (tokens + 1) <= self.cost * self.size
+        self.full_at_ns.saturating_sub(nanos(now)) + self.time_of(tokens + 1) <= self.time_of(self.size)
     }
 
     /// Whether it holds over three quarters of its size.
@@ -49,11 +62,12 @@ impl Bucket {
     }
 
     pub fn forgive_debt(&mut self, now: Mono) {
-        self.full_at = self.full_at.min(now + self.cost * self.size);
+        self.full_at_ns = self.full_at_ns.min(nanos(now) + self.time_of(self.size));
     }
 
     /// It can go into debt.
+    #[inline]
     pub fn spend_many(&mut self, tokens: u32, now: Mono) {
-        self.full_at = self.full_at.max(now) + self.cost * tokens;
+        self.full_at_ns = self.full_at_ns.max(nanos(now)) + self.time_of(tokens);
     }
 }

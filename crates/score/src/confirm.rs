@@ -22,6 +22,7 @@ const LEAST_DRAIN: f32 = 4.0;
 pub(crate) const LONGEST_HOLD: Duration = Duration::from_millis((1000.0 * DEPTH / LEAST_DRAIN) as u64);
 
 #[derive(Clone, Debug, Default)]
+#[repr(C)]
 pub(crate) struct Confirmation {
     first: f32x8,
     /// Axes whose first bucket has filled, and has not run dry since.
@@ -45,6 +46,9 @@ pub(crate) struct Evidence {
 }
 
 impl Confirmation {
+    /// The rest serves only an armed axis.
+    pub const BUSY_BYTES: usize = std::mem::offset_of!(Self, second);
+
     /// An axis stays confirmed down to `hold` times its limit.
     #[inline]
     pub fn add(&mut self, evidence: &Evidence, hold: f32) {

@@ -49,13 +49,13 @@ pub struct Link {
     scores: u32,
     is_warm: bool,
     has_watched: bool,
+    fall: Fall,
     /// The end of the last block in which the link had not vanished.
     alive: Mono,
     backlog: Backlog,
-    confirmation: Confirmation,
     exempt: Exempt,
+    confirmation: Confirmation,
     average: Average,
-    fall: Fall,
     /// What it has scored since it began to, until that is enough.
     watched: Sum,
     learner: Learner,
@@ -65,6 +65,9 @@ pub struct Link {
 }
 
 impl Link {
+    /// A calm delivery that ends no block needs only so many of its first bytes, and so does a calm report.
+    pub const BUSY_BYTES: usize = std::mem::offset_of!(Self, confirmation) + Confirmation::BUSY_BYTES;
+
     /// For a vantage in a cell of `roster`. A damaged baseline counts as none.
     pub fn new(saved: Option<Baseline>, roster: usize) -> Self {
         let limits = Limits { floor_pps: CELL_FLOOR_PPS / roster.max(1) as f32, ..Limits::default() };
@@ -159,7 +162,14 @@ impl Link {
     #[inline]
     fn full_axes(&self) -> u8 {
         let confirmed = self.confirmation.confirmed;
-        if confirmed & ALL == 0 { confirmed } else { confirmed & (self.surge.confirmed | !ALL) }
+        if confirmed & ALL == 0 { confirmed } else { confirmed & (self.surging_axes() | !ALL) }
+    }
+
+    /// Inlined, it would be read for calm links too, and miss the cache.
+    #[cold]
+    #[inline(never)]
+    fn surging_axes(&self) -> u8 {
+        self.surge.confirmed
     }
 
     /// A bit for each axis on which it would help to raise an alarm.

@@ -45,7 +45,10 @@ enum Node {
 }
 
 struct Shortcut {
-    to: Prefix,
+    /// The narrower block's first address, the bits that all its addresses share, and their number.
+    first: u128,
+    mask: u128,
+    length: u8,
     inside: Link,
     outside: Link,
 }
@@ -98,20 +101,18 @@ impl ListingCache {
     fn find(&self, address: u128) -> Option<usize> {
         let (root, mut length) = root_of(address);
         let mut link = self.links[root];
+        // Tests in a row are predicted better than one jump, since most addresses take the same way.
         loop {
-            match link.node() {
-                Node::Leaf(place) => return Some(place),
-                Node::Branch { first, stride } => {
-                    link = self.links[first + bits_after(address, length, stride)];
-                    length += stride;
-                }
-                Node::Shortcut(place) => {
-                    let Shortcut { to, inside, outside } = self.shortcuts[place];
-                    (link, length) = (if to.has(address) { inside } else { outside }, to.length());
-                }
-                Node::Unknown => return None,
+            while let Node::Branch { first, stride } = link.node() {
+                link = self.links[first + bits_after(address, length, stride)];
+                length += stride;
             }
+            let Node::Shortcut(place) = link.node() else { break };
+            let shortcut = &self.shortcuts[place];
+            link = if address & shortcut.mask == shortcut.first { shortcut.inside } else { shortcut.outside };
+            length = shortcut.length;
         }
+        if let Node::Leaf(place) = link.node() { Some(place) } else { None }
     }
 
     /// The place of the last link that branches alone lead to, and whose block holds all of `prefix`. With that block.
@@ -128,7 +129,7 @@ impl ListingCache {
     #[cold]
     #[inline(never)]
     fn compile_way_to(&mut self, lookup: &impl Lookup, address: u128) -> usize {
-        let size = self.links.len() + 8 * (self.shortcuts.len() + self.listings.len());
+        let size = self.links.len() + 12 * (self.shortcuts.len() + self.listings.len());
         if size > MOST_LINKS_A_ROW * (lookup.list().len() + COMPILED_ROWS) {
             *self = Self::default();
         }
@@ -139,7 +140,8 @@ impl ListingCache {
             let rows = Vec::from_iter(rows.take(COMPILED_ROWS + 1));
             self.links[place] = if rows.len() > COMPILED_ROWS {
                 // 257 prefixes need a block of 256 addresses.
-                Node::Branch { first: self.add_links(*STRIDES.end()), stride: *STRIDES.end() }.into()
+                let stride = within_half(block, *STRIDES.end());
+                Node::Branch { first: self.add_links(stride), stride }.into()
             } else {
                 let around = self.leaf_of(lookup, block);
                 self.compile(lookup, block, &rows, around)
@@ -164,12 +166,18 @@ impl ListingCache {
         let Some(&last) = rows.last() else { return around };
         let longest = rows.iter().map(|row| row.length()).fold(0, u8::max);
         let stride = (rows.len().ilog2() as u8 + 2).clamp(*STRIDES.start(), *STRIDES.end());
-        let stride = stride.min(longest - block.length());
+        let stride = within_half(block, stride.min(longest - block.length()));
         let shared = rows[0].length().min((rows[0].first() ^ last.first()).leading_zeros() as u8);
         if shared >= block.length() + stride {
             let to = Prefix::new(last.first(), shared);
             let inside = self.compile(lookup, to, rows, around);
-            self.shortcuts.push(Shortcut { to, inside, outside: around });
+            self.shortcuts.push(Shortcut {
+                first: to.first(),
+                mask: !(to.first() ^ to.last()),
+                length: shared,
+                inside,
+                outside: around,
+            });
             return Node::Shortcut(self.shortcuts.len() - 1).into();
         }
         let (first, length) = (self.add_links(stride), block.length() + stride);
@@ -186,6 +194,11 @@ impl ListingCache {
                 let (own, later) = rows.split_at(rows.partition_point(|it| part.has(it.first())));
                 (self.links[place], rows) = (self.compile(lookup, part, own, self.links[place]), later);
             }
+        }
+        let own = &self.links[first..][..1 << stride];
+        if matches!(own[0].node(), Node::Leaf(_)) && own.iter().all(|link| link.0 == own[0].0) {
+            // They are one leaf, so nothing has been added behind them.
+            return self.links.split_off(first)[0];
         }
         Node::Branch { first, stride }.into()
     }
@@ -220,9 +233,15 @@ fn root_of(address: u128) -> (usize, u8) {
     if address >> 32 == Sample::ipv4(0) >> 32 { (V4_ROOT, 96) } else { (V6_ROOT, 0) }
 }
 
+/// No branch reads from both halves of an address.
+fn within_half(block: Prefix, stride: u8) -> u8 {
+    stride.min(64 - block.length() % 64)
+}
+
 #[inline(always)]
 fn bits_after(address: u128, length: u8, count: u8) -> usize {
-    (((address << length) >> 64) as u64 >> (64 - count)) as usize
+    let half = if length < 64 { address >> 64 } else { address } as u64;
+    (half << (length % 64) >> (64 - count)) as usize
 }
 
 /// The lowest two bits tell the kind. A branch begins at a multiple of 16, which leaves four more for its stride.

@@ -71,6 +71,7 @@ pub fn start(port: &Arc<Port>, rhythm: Rhythm, readers: Vec<impl Reader>) -> io:
                 turns: &turns,
                 waking: &waking,
                 ready: vec![EpollEvent::empty(); rhythm.waking_lanes],
+                are_all_busy: false,
                 batch,
                 held: Vec::new(),
                 reader,
@@ -90,6 +91,8 @@ struct Sweeper<'a, R> {
     waking: &'a Epoll,
     /// Has a place for each lane that wakes.
     ready: Vec<EpollEvent>,
+    /// Whether each of those had datagrams in the last sweep. The next then reads them all, and asks none first.
+    are_all_busy: bool,
     batch: Batch,
     /// The turns of the lanes whose datagrams are in the batch.
     held: Vec<MutexGuard<'a, ()>>,
@@ -139,13 +142,16 @@ impl<R: Reader> Sweeper<'_, R> {
     /// Takes about one batch at most from each lane that wakes, or from all. Returns the most that one gave, up
     /// to a batch.
     fn sweep(&mut self, is_for_all: bool) -> usize {
-        let ready = self.waking.wait(&mut self.ready, EpollTimeout::ZERO).unwrap_or(0);
-        let mut fullest = 0;
+        let asks = !self.are_all_busy;
+        let ready = if asks { self.waking.wait(&mut self.ready, EpollTimeout::ZERO).unwrap_or(0) } else { 0 };
+        let (mut fullest, mut busy) = (0, 0);
         for (place, (lane, turn)) in self.port.lanes.iter().zip(self.turns).enumerate() {
-            let is_ready = is_for_all && place >= self.ready.len()
+            let wakes = place < self.ready.len();
+            let is_ready = if wakes { !asks } else { is_for_all }
                 || self.ready[..ready].iter().any(|event| event.data() == place as u64);
             let Some(turn) = is_ready.then(|| turn.try_lock()).flatten() else { continue };
             let mut taken = self.batch.receive(lane);
+            busy += usize::from(wakes && taken > 0);
             if self.batch.is_full() {
                 self.hand_over();
                 taken += if taken < BATCH { self.batch.receive(lane) } else { 0 };
@@ -158,6 +164,7 @@ impl<R: Reader> Sweeper<'_, R> {
         }
         self.hand_over();
         self.reader.swept();
+        self.are_all_busy = busy == self.ready.len();
         self.behind_since = (fullest == BATCH).then(|| self.behind_since.unwrap_or_else(Instant::now));
         if let (Some(since), Some(relief)) = (self.behind_since, &self.relief)
             && since.elapsed() > RELIEF_AFTER

@@ -11,7 +11,6 @@ mod vantage;
 use std::ops::Range;
 use std::time::Duration;
 
-use floodwatch_flow::prefetch;
 use floodwatch_model::link::{Axis, Level, LinkReport};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::OwnerClock;
@@ -33,7 +32,7 @@ const NEWS_LASTS: Duration = Duration::from_millis(200);
 const NEWS_STEPS: usize = 12;
 const SNAPSHOTS_PER_NOTE: u32 = 10;
 /// A link is fetched from memory this many deliveries before its own.
-const AHEAD: usize = 8;
+const AHEAD: usize = 4;
 
 pub(crate) struct Links {
     /// Sorted. The calls name a router by its place here.
@@ -118,15 +117,15 @@ impl Links {
 
     /// Each comes with its router's place.
     pub fn on_news(&mut self, all: &[(usize, LinkNews)]) {
-        all.iter().take(AHEAD).for_each(|&(router, _)| prefetch(&self.vantages[router]));
-        for (place, &(router, news)) in all.iter().enumerate() {
-            all.get(place + AHEAD).into_iter().for_each(|&(soon, _)| prefetch(&self.vantages[soon]));
+        all.iter().take(AHEAD).for_each(|&(router, _)| self.vantages[router].prefetch());
+        for (place, &(router, ref news)) in all.iter().enumerate() {
+            all.get(place + AHEAD).into_iter().for_each(|&(soon, _)| self.vantages[soon].prefetch());
             let vantage = &mut self.vantages[router];
-            match news {
-                LinkNews::Traffic { from, to, counts, routed } => {
+            match *news {
+                LinkNews::Traffic { from, to, ref counts, routed } => {
                     vantage.is_cached = false;
                     vantage.proof.add(to, routed);
-                    self.count(router, from, to, &counts);
+                    self.count(router, from, to, counts);
                 }
                 LinkNews::Cached => vantage.is_cached = true,
                 LinkNews::Partial => vantage.link = Link::new(None, self.roster),

@@ -9,16 +9,17 @@ use floodwatch_score::Link;
 
 use crate::proof::Proof;
 
+#[repr(C, align(64))]
 pub(crate) struct Vantage {
     /// The end of its newest traffic.
     pub latest: Mono,
     /// It learns without that too, or it would take a flood that is its first traffic for normal.
     pub proof: Proof,
-    pub link: Link,
     /// Whether its newest traffic came from a cache. That never reaches the link, so it cannot end a doubt there.
     pub is_cached: bool,
     /// Whether the servers have given all that they know of its normal.
     pub is_asked_for: bool,
+    pub link: Link,
 }
 
 impl Vantage {
@@ -30,6 +31,12 @@ impl Vantage {
             is_cached: false,
             is_asked_for: false,
         }
+    }
+
+    /// Asks for the part that a calm link needs.
+    #[inline]
+    pub fn prefetch(&self) {
+        floodwatch_flow::prefetch_start(self, std::mem::offset_of!(Self, link) + Link::BUSY_BYTES);
     }
 
     /// What it says, and how old that is. `known` says up to when its traffic has been delivered, and its calm

@@ -79,7 +79,10 @@ impl Decoding {
     /// It goes in two steps, since only a router's own state says where that of its NetFlow is.
     #[inline]
     fn prefetch(&self, arrivals: &[Arrival], place: usize) {
-        arrivals.get(place).into_iter().for_each(|it| prefetch(&self.exporters[it.router]));
+        if let Some(&Arrival { router, .. }) = arrivals.get(place) {
+            prefetch(&self.exporters[router]);
+            self.harvest.recorder.iter().for_each(|recorder| prefetch(recorder.state_of(router)));
+        }
         if let Some(sooner) = arrivals.get(place.wrapping_sub(AHEAD)).filter(|it| is_netflow(it.bytes)) {
             self.exporters[sooner.router].lock().decoder.prefetch_netflow();
         }

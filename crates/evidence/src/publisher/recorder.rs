@@ -102,6 +102,12 @@ impl Recorder {
         }
     }
 
+    /// What [`Self::record`] reads for each of the router's deliveries, so that it can be fetched from memory ahead.
+    #[inline]
+    pub fn state_of(&self, router: usize) -> &impl Sized {
+        &self.gauges[router]
+    }
+
     /// `router` is a place in the cell.
     #[inline]
     pub fn record(&mut self, router: usize, delivery: &Delivery) {

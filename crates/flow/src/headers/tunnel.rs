@@ -34,16 +34,22 @@ const VXLAN: u16 = 4789;
 const LINUX_VXLAN: u16 = 8472;
 const GENEVE: u16 = 6081;
 const MPLS_IN_UDP: u16 = 6635;
-/// Each is at the place of its lowest bits, so one comparison finds it. A search would branch on whether a port is high.
-static TUNNEL_PORTS: [u16; 8] = {
-    let (ports, mut table, mut place) = ([VXLAN, LINUX_VXLAN, GENEVE, MPLS_IN_UDP], [VXLAN; _], 1);
+/// Each with UDP's number, at the place of its lowest bits. So one comparison that seldom holds finds it, where a search
+/// would branch on whether a packet is UDP and whether its port is high, which no processor can predict.
+static UDP_TUNNELS: [u32; 8] = {
+    let (ports, mut table, mut place) = ([VXLAN, LINUX_VXLAN, GENEVE, MPLS_IN_UDP], [u32::MAX; _], 0);
     while place < ports.len() {
-        assert!(table[ports[place] as usize % 8] == VXLAN && ports[place] % 8 != VXLAN % 8);
-        table[ports[place] as usize % 8] = ports[place];
+        assert!(table[ports[place] as usize % table.len()] == u32::MAX);
+        table[ports[place] as usize % table.len()] = service(Sample::UDP, ports[place]);
         place += 1;
     }
     table
 };
+
+#[inline(always)]
+const fn service(protocol: u8, port: u16) -> u32 {
+    (protocol as u32) << 16 | port as u32
+}
 
 /// The addresses at which the network's own tunnels begin and end: loopbacks, VTEPs and SRv6 locators.
 #[derive(Clone, Debug, Default)]
@@ -158,8 +164,7 @@ fn port_of(packet: &Packet) -> u16 {
 
 #[inline(always)]
 fn is_tunnel(protocol: u8, port: u16) -> bool {
-    // The test that seldom holds comes first, since a link's mix of TCP and UDP defeats branch prediction.
-    (TUNNEL_PORTS[usize::from(port) % TUNNEL_PORTS.len()] == port && protocol == Sample::UDP)
+    UDP_TUNNELS[usize::from(port) % UDP_TUNNELS.len()] == service(protocol, port)
         || IS_TUNNEL[usize::from(protocol)]
 }
 

@@ -231,7 +231,7 @@ impl Feed {
     pub fn senders(&mut self, now: Micros) -> impl Iterator<Item = &mut dyn Sender> {
         let has_cache = self.has_cache(now);
         let cache = self.cache.as_mut().filter(|_| has_cache);
-        let current = without_replaced(&mut self.streams, |old, new| {
+        let current = without_replaced(&mut self.streams, move |old, new| {
             old.domain == new.domain && old.pace.has_given_way_to(&new.pace, now)
         });
         current

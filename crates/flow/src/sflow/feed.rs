@@ -53,6 +53,12 @@ impl Feed {
         paces.next().filter(|_| paces.next().is_none())
     }
 
+    #[inline]
+    pub fn only_pace_mut(&mut self) -> Option<&mut Pace> {
+        let mut paces = self.streams.iter_mut().map(|stream| &mut stream.pace);
+        paces.next().filter(|_| paces.next().is_none())
+    }
+
     /// Whether a port's own counter shows far more traffic than its samples do.
     pub fn is_outrun(&self, now: Micros) -> bool {
         self.ports.as_ref().is_some_and(|ports| ports.outrun_samples(now))

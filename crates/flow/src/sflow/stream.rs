@@ -55,7 +55,7 @@ impl Streams {
 
     /// Without those that have restarted, whose traffic a later stream of the same name now carries.
     pub fn current(&mut self, now: Micros) -> impl Iterator<Item = &mut Stream> {
-        without_replaced(&mut self.all, |old, new| {
+        without_replaced(&mut self.all, move |old, new| {
             (old.agent, old.sub_agent) == (new.agent, new.sub_agent)
                 && old.pace.has_given_way_to(&new.pace, now)
         })

@@ -110,7 +110,7 @@ impl<'a> Datagram<'a> {
     }
 
     /// Tells a copy of this datagram from another with the same number, by its first sample's counts.
-    #[inline]
+    #[inline(always)]
     pub(super) fn fingerprint(&self) -> Fingerprint {
         let first: [u32; 8] = Xdr(self.samples).words().unwrap_or_default();
         let seed = self.sequence ^ self.uptime_ms.rotate_left(16);

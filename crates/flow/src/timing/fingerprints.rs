@@ -11,7 +11,7 @@ const COPIED_WITHIN_MS: u32 = 3000;
 const REMEMBERED: usize = 512;
 /// Older ones are kept in pages, for [`LONGEST`] or up to 16,384.
 const PAGE: usize = 256;
-const MOST_PAGES: usize = 65;
+const MOST_PAGES: usize = 64;
 /// So many are filed together, since the memory that they go to is never in the cache.
 const NEWEST: usize = 8;
 
@@ -21,8 +21,9 @@ pub struct Fingerprints {
     unfiled: usize,
     /// Each with the millisecond of its arrival.
     latest: Box<[(u32, u32); REMEMBERED]>,
-    /// The older first.
-    pages: VecDeque<Page>,
+    /// The page that is being filled, and the full ones with the older first. Each has the time at which it was filled.
+    page: Page,
+    pages: VecDeque<(Micros, Page)>,
     heard: Micros,
     /// The longest of late.
     pause: Micros,
@@ -57,10 +58,15 @@ struct Seen {
 
 /// A copy has its original's number, so a search reads only the page whose numbers are around that.
 struct Page {
-    until: Micros,
     lowest: u32,
     highest: u32,
     digests: Vec<u32>,
+}
+
+impl Default for Page {
+    fn default() -> Self {
+        Self { lowest: u32::MAX, highest: 0, digests: Vec::with_capacity(PAGE) }
+    }
 }
 
 impl Default for Fingerprints {
@@ -69,6 +75,7 @@ impl Default for Fingerprints {
             newest: Default::default(),
             unfiled: 0,
             latest: Box::new([(0, 0); _]),
+            page: Page::default(),
             pages: VecDeque::new(),
             heard: 0,
             pause: 0,
@@ -100,19 +107,18 @@ impl Fingerprints {
 
     #[inline(never)]
     fn file(&mut self, now: Micros) {
-        if self.pages.back().is_none_or(|page| page.digests.len() == PAGE) {
-            self.pages.drain(..self.pages.len().saturating_sub(MOST_PAGES - 1));
-            while self.pages.pop_front_if(|page| now > page.until + LONGEST).is_some() {}
-            let digests = Vec::with_capacity(PAGE);
-            self.pages.push_back(Page { until: now, lowest: u32::MAX, highest: 0, digests });
-        }
-        let page = self.pages.back_mut().expect("one has room");
+        let page = &mut self.page;
         for Seen { fingerprint: Fingerprint { number, digest }, came_ms, slot } in self.newest {
             self.latest[usize::from(slot)] = (digest, came_ms);
             (page.lowest, page.highest) = (page.lowest.min(number), page.highest.max(number));
             page.digests.push(digest);
         }
-        (page.until, self.unfiled) = (now, 0);
+        self.unfiled = 0;
+        if page.digests.len() == PAGE {
+            self.pages.drain(..self.pages.len().saturating_sub(MOST_PAGES - 1));
+            while self.pages.pop_front_if(|(filled, _)| now > *filled + LONGEST).is_some() {}
+            self.pages.push_back((now, std::mem::take(page)));
+        }
     }
 
     /// Whether it is that of the datagram which was put with this count.
@@ -146,7 +152,8 @@ impl Fingerprints {
 
     #[cold]
     pub fn has_older(&self, fingerprint: Fingerprint) -> bool {
-        let mut pages = self.pages.iter().filter(|it| (it.lowest..=it.highest).contains(&fingerprint.number));
+        let pages = self.pages.iter().map(|(_, page)| page).chain([&self.page]);
+        let mut pages = pages.filter(|it| (it.lowest..=it.highest).contains(&fingerprint.number));
         self.has_newest(fingerprint) || pages.any(|page| page.digests.contains(&fingerprint.digest))
     }
 }

@@ -396,6 +396,7 @@ impl Pace {
 
     /// The time up to which a flood would have shown. Silence proves nothing: a quiet sender's looks just like
     /// that of one which is dead, or cut off by the flood.
+    #[inline]
     pub fn known_until(&self, now: Micros) -> Result<Micros, Abstention> {
         match self.held_down {
             Some((until, Abstention::Sparse)) if now < until => Err(Abstention::Sparse),
@@ -409,16 +410,19 @@ impl Pace {
 
 impl Sender for Pace {
     /// It fades while the sender is silent.
+    #[inline]
     fn volume(&self, now: Micros) -> f32 {
         let fading = 1.0 + seconds(self.gap(now).saturating_sub(MAX_GAP)) / DEAD_MEMORY_S;
         self.rate().unwrap_or(0.0) * self.weight / fading.powi(4)
     }
 
+    #[inline]
     fn is_starting(&self) -> bool {
         self.lump.datagrams > 0 && self.rate().is_none()
     }
 
     /// Datagrams that follow closely still fill the gap before their lump.
+    #[inline]
     fn complete_until(&self, now: Micros) -> Micros {
         let silence = now.saturating_sub(self.arrived);
         if silence > self.patience(now) {
@@ -430,10 +434,12 @@ impl Sender for Pace {
         self.filling.into_iter().chain(refilling).fold(placed, Micros::min)
     }
 
+    #[inline]
     fn next_edge(&self, from: Micros) -> Option<Micros> {
         self.unheard.next_edge(from).or(Some(self.last).filter(|&last| last > from))
     }
 
+    #[inline]
     fn take_share(&mut self, stretch: &Range<Micros>) -> f32 {
         seconds(self.unheard.take_heard(stretch, self.last)) / seconds(stretch.end - stretch.start)
     }
