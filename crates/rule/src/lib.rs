@@ -4,6 +4,7 @@
 //! [`tiers`] says what each shape of traffic must show before it is an attack. [`sieve`] picks out a shape's samples
 //! and what explains them, by a [`survey`] of their ports, and [`sources`] says how many senders it takes.
 
+pub mod by_router;
 pub mod poisson;
 pub mod sieve;
 pub mod sources;

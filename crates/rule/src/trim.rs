@@ -1,6 +1,11 @@
 //! Sums that f liars cannot raise.
 
+use std::cmp::Ordering;
+
 use floodwatch_model::shape::Size;
+
+/// So few of the largest values are picked out as the values pass by. More are picked from a list of all.
+const FEW: usize = 4;
 
 /// As `collect`, but with room for all that a filter may pass. A list that grows is moved again and again, which took a
 /// third of the time that ends a campaign.
@@ -14,25 +19,70 @@ pub fn listed<T>(items: impl Iterator<Item = T>) -> Vec<T> {
 
 /// The sum without the `liars` largest. It is never more than the honest values' sum, and never less than
 /// that sum without its own `liars` largest.
+#[inline]
 pub fn trimmed(values: impl Iterator<Item = f32>, liars: usize) -> f32 {
-    if liars == 0 {
-        return values.sum();
-    }
     excess(values, liars, 0, 0.0)
 }
 
 /// The sum of values that may be negative, without the `loudest` largest, and with the `liars` lowest raised
 /// to `-least`. So a liar can take no more than `least` away, whatever normal it claims.
+#[inline]
 pub fn excess(values: impl Iterator<Item = f32>, loudest: usize, liars: usize, least: f32) -> f32 {
-    excess_by(listed(values), loudest, liars, |&value| (value, least))
+    excess_by(values, loudest, liars, |&value| (value, least))
 }
 
 /// As [`excess`], where each value comes with a `least` of its own.
+#[inline]
 pub fn excess_of_each(values: impl Iterator<Item = (f32, f32)>, loudest: usize, liars: usize) -> f32 {
-    excess_by(listed(values), loudest, liars, |&pair| pair)
+    excess_by(values, loudest, liars, |&pair| pair)
 }
 
-fn excess_by<T>(mut items: Vec<T>, loudest: usize, liars: usize, read: impl Fn(&T) -> (f32, f32)) -> f32 {
+/// What is left out is never added and taken off again, since a liar's huge value would round the others away.
+#[inline]
+fn excess_by<T>(
+    items: impl Iterator<Item = T>,
+    loudest: usize,
+    liars: usize,
+    read: impl Fn(&T) -> (f32, f32),
+) -> f32 {
+    if loudest.max(liars) > FEW {
+        return excess_of_list(listed(items), loudest, liars, read);
+    }
+    let (mut highest, mut lowest) = ([0.0; FEW], [(0.0, 0.0); FEW]);
+    let bar = |count| if count == 0 { f32::INFINITY } else { 0.0 };
+    let (sum, ..) =
+        items.fold((0.0, bar(loudest), -bar(liars)), |(sum, high, low), item| match read(&item) {
+            (value, _) if value > high => {
+                let kept = displace(&mut highest[..loudest], value, |one, other| one > other);
+                (sum + kept, highest[loudest - 1], low)
+            }
+            pair @ (value, _) if value < low => {
+                let (kept, _) = displace(&mut lowest[..liars], pair, |one, other| one.0 < other.0);
+                (sum + kept, high, lowest[liars - 1].0)
+            }
+            (value, _) => (sum + value, high, low),
+        });
+    sum + lowest[..liars].iter().map(|&(value, least)| value.max(-least)).sum::<f32>()
+}
+
+/// Puts the item in its place in a ranking, and returns the one that falls off its end.
+#[inline]
+fn displace<T>(ranking: &mut [T], mut item: T, outranks: impl Fn(&T, &T) -> bool) -> T {
+    for held in ranking {
+        if outranks(&item, held) {
+            std::mem::swap(held, &mut item);
+        }
+    }
+    item
+}
+
+#[inline(never)]
+fn excess_of_list<T>(
+    mut items: Vec<T>,
+    loudest: usize,
+    liars: usize,
+    read: impl Fn(&T) -> (f32, f32),
+) -> f32 {
     let order = |one: &T, other: &T| read(one).0.total_cmp(&read(other).0);
     let mut split = 0;
     for at in 0..items.len() {
@@ -54,10 +104,20 @@ fn excess_by<T>(mut items: Vec<T>, loudest: usize, liars: usize, read: impl Fn(&
 }
 
 /// The largest value that more than `liars` of them reach.
+#[inline]
 pub fn honest_most<T: Ord + Copy>(values: impl Iterator<Item = T>, liars: usize) -> Option<T> {
-    let mut values = listed(values);
-    let place = values.len().checked_sub(liars + 1)?;
-    Some(*values.select_nth_unstable(place).1)
+    if liars > FEW {
+        let mut values = listed(values);
+        let place = values.len().checked_sub(liars + 1)?;
+        return Some(*values.select_nth_unstable(place).1);
+    }
+    let mut highest = [None; FEW + 1];
+    values.map(Some).for_each(|value| {
+        if value > highest[liars] {
+            displace(&mut highest[..=liars], value, |one, other| one > other);
+        }
+    });
+    highest[liars]
 }
 
 /// Leaves each item in only one of the lists, which take turns to pick.
@@ -123,37 +183,64 @@ pub enum Sharing {
 /// two kinds are added up apart, and the larger sum stands.
 pub fn size(sizes: impl Iterator<Item = (bool, Size)> + Clone, liars: usize, sharing: Sharing) -> Size {
     let sum = |figure: fn(Size) -> f32| {
-        let mut figures = listed(sizes.clone().map(|(is_guard, size)| (figure(size).max(0.0), is_guard)));
-        figures.sort_unstable_by(|one, other| other.0.total_cmp(&one.0));
-        let (mut values, kinds): (Vec<_>, Vec<_>) = figures.into_iter().unzip();
-        clamp_lies(&mut values, liars, sharing);
-        let sum = |kind| values.iter().zip(&kinds).filter(|it| *it.1 == kind).map(|it| it.0).sum();
-        f32::max(sum(false), sum(true))
+        let figures = sizes.clone().map(|(is_guard, size)| (figure(size).max(0.0), is_guard));
+        if liars == 0 {
+            return larger_sum(figures);
+        }
+        let mut figures = listed(figures);
+        clamp_lies(&mut figures, liars, sharing);
+        larger_sum(figures.into_iter())
     };
     Size { pps: sum(|size| size.pps), bps: sum(|size| size.bps) }
 }
 
-/// The `values` come largest first.
-fn clamp_lies(values: &mut [f32], liars: usize, sharing: Sharing) {
-    let (loudest, rest) = values.split_at_mut(liars.min(values.len()));
+/// A router's figure, and whether it is of the victim's guard.
+type Figure = (f32, bool);
+
+fn larger_sum(figures: impl Iterator<Item = Figure>) -> f32 {
+    let add = |(others, guards), (value, is_guard)| match is_guard {
+        true => (others, guards + value),
+        false => (others + value, guards),
+    };
+    let (others, guards): (f32, f32) = figures.fold((0.0, 0.0), add);
+    others.max(guards)
+}
+
+fn largest_first(one: &Figure, other: &Figure) -> Ordering {
+    other.0.total_cmp(&one.0)
+}
+
+/// There must be a liar.
+fn clamp_lies(figures: &mut [Figure], liars: usize, sharing: Sharing) {
+    if liars < figures.len() {
+        figures.select_nth_unstable_by(liars - 1, largest_first);
+    }
+    let (loudest, rest) = figures.split_at_mut(liars.min(figures.len()));
     let others = match sharing {
         Sharing::Among(routers) => routers.saturating_sub(liars).max(rest.len()),
         Sharing::Even => {
-            let (middle, smallest) = rest.split_at_mut(rest.len().saturating_sub(liars));
-            let showing = listed(middle.iter().chain(&*smallest).copied().filter(|&value| value > 0.0));
-            let least = middle.last().map_or(0.0, |&next| next.min(typical(&showing, showing.len())));
-            smallest.iter_mut().for_each(|value| *value = value.max(least));
+            rest.sort_unstable_by(largest_first);
+            let mut showing = listed(rest.iter().copied().filter(|it| it.0 > 0.0));
+            let ((middle, smallest), count) =
+                (rest.split_at_mut(rest.len().saturating_sub(liars)), showing.len());
+            let least = middle.last().map_or(0.0, |next| next.0.min(typical(&mut showing, count)));
+            smallest.iter_mut().for_each(|it| it.0 = it.0.max(least));
             rest.len()
         }
     };
-    let most = typical(rest, others).max(rest.iter().sum::<f32>() / (rest.len() * liars).max(1) as f32);
-    loudest.fill(most);
+    let mean = rest.iter().map(|it| it.0).sum::<f32>() / (rest.len() * liars).max(1) as f32;
+    let most = typical(rest, others).max(mean);
+    loudest.iter_mut().for_each(|it| it.0 = most);
 }
 
-/// The median of `count` values or their mean, whichever is less. The largest come first, and missing ones are zero.
-fn typical(values: &[f32], count: usize) -> f32 {
-    let median = values.get(count.saturating_sub(1) / 2);
-    median.map_or(0.0, |median| median.min(values.iter().sum::<f32>() / count as f32))
+/// The median of `count` figures or their mean, whichever is less. Missing ones are zero.
+fn typical(figures: &mut [Figure], count: usize) -> f32 {
+    let middle = count.saturating_sub(1) / 2;
+    if middle >= figures.len() {
+        return 0.0;
+    }
+    let median = figures.select_nth_unstable_by(middle, largest_first).1.0;
+    median.min(figures.iter().map(|it| it.0).sum::<f32>() / count as f32)
 }
 
 #[cfg(test)]
@@ -193,6 +280,19 @@ mod tests {
             let sum = excess(honest_values().chain(lies), liars, liars, 1.0);
             let least = trimmed(honest_values(), liars) - liars as f32;
             prop_assert!((least..=honest_values().sum()).contains(&sum));
+        }
+
+        #[test]
+        fn few_liars_are_left_out_as_many_are(
+            values in figures(-20..20, 0..12),
+            (loudest, liars) in (0..=FEW, 0..=FEW),
+        ) {
+            let of_list = excess_of_list(values.clone(), loudest, liars, |&value| (value, 3.0));
+            prop_assert_eq!(excess(values.iter().copied(), loudest, liars, 3.0), of_list);
+            let mut sorted = Vec::from_iter(values.iter().map(|&it| it as i32));
+            let most = honest_most(sorted.iter().copied(), liars);
+            sorted.sort_unstable();
+            prop_assert_eq!(most, sorted.into_iter().nth_back(liars));
         }
 
         #[test]

@@ -116,6 +116,12 @@ impl CoverageHistory {
         (until - from - missed_ms.round() as Ms).max(0)
     }
 
+    /// Whether all of the span is complete and was heard, and no lost record can hide any of it.
+    #[inline]
+    pub fn has_all_of(&self, span: &Range<Ms>) -> bool {
+        self.unbroken_since <= span.start && span.end <= self.known.end && self.longest_hole_ms == 0
+    }
+
     /// For how long before that time there had been no silence. Zero if too much of that has yet to be accounted for.
     pub fn listened_ms(&self, until: Ms) -> Ms {
         let silence = self.gaps.iter().rfind(|gap| gap.span.start < until && gap.missed_share() >= 1.0);

@@ -18,12 +18,14 @@ use crate::thresholds::{
     CLOSED_DEVIATIONS, GRACE_MS, LUCKY_WINDOW_DEVIATIONS, OPEN_DEVIATIONS, REPORTED_GROWTH_PERCENT,
     SHOWN_SAMPLES,
 };
-use crate::time::Ms;
+use crate::time::{LONG_AGO, Ms};
 
 pub struct Account {
     run: Run,
     pub first_seen: Ms,
     pub measured_until: Ms,
+    /// The earliest sample that came after its time had been measured.
+    amended_at: Ms,
     /// As the rule saw it, which may be too brief for a peak.
     first_size: Size,
     size_now: Size,
@@ -62,6 +64,7 @@ impl Account {
             run,
             first_seen: first.from,
             measured_until: first.from,
+            amended_at: Ms::MAX,
             first_size: size_now,
             size_now,
             peaked_at: first.until,
@@ -82,7 +85,7 @@ impl Account {
         }
         if measured.is_closed {
             self.record(measured.from, measured.lower_bound(CLOSED_DEVIATIONS));
-            self.unclosed = None;
+            (self.unclosed, self.amended_at) = (None, Ms::MAX);
         } else {
             self.raise_peak_so_far(measured);
             // What is left of a flood that has fallen may take 20 s to close a stretch. The fold would add its old size to others'.
@@ -90,6 +93,13 @@ impl Account {
                 self.record(measured.from, measured.size);
             }
             self.unclosed = self.unclosed.and(Some(measured));
+        }
+    }
+
+    /// The earliest of the samples that have just come.
+    pub fn on_samples_from(&mut self, earliest: Ms) {
+        if earliest <= self.measured_until {
+            self.amended_at = self.amended_at.min(earliest);
         }
     }
 
@@ -128,10 +138,15 @@ impl Account {
 
     /// The flood is over, so what has come of its last stretches must do.
     pub fn measure_rest(&mut self, scope: &TrackScope, tallies: &Tallies, last_seen: Ms) {
+        // An open stretch was measured each second as it grew. Only samples that came later can change that.
+        let known_until = match self.late_sizer.from == self.sizer.from {
+            true => self.amended_at.min(self.measured_until),
+            false => LONG_AGO,
+        };
         let ends = (self.late_sizer.from..last_seen)
             .step_by(GRACE_MS as usize)
             .map(|from| last_seen.min(from + GRACE_MS));
-        for until in ends {
+        for until in ends.filter(|&until| until >= known_until.min(last_seen)) {
             if let Some(measured) = self.late_sizer.measure(scope, tallies, until) {
                 self.raise_peak(measured.from, measured.lower_bound(OPEN_DEVIATIONS));
             }
@@ -200,7 +215,9 @@ impl Account {
             let now = witnesses.heard_weight(scope, vantage, scope.now);
             now.min(then.lately) < now.max(then.lately) / Hearing::FAR_BETTER
         };
-        2 * self.run.weights().filter(has_changed).count() > self.run.witnesses.len()
+        let half = self.run.witnesses.len() / 2;
+        let spare = self.run.weights().count().saturating_sub(half);
+        spare > 0 && self.run.weights().filter(|it| !has_changed(it)).nth(spare - 1).is_none()
     }
 
     fn date(&self, time: Ms) -> UnixMs {

@@ -78,7 +78,7 @@ impl LatestSamples {
     /// so those from just after the span count too.
     pub fn during(&self, span: Range<Ms>, stretch: &Stretch, loudest: usize) -> Mix {
         let rates = stretch.sums.iter().map(|it| (it.tally.router, it.tally.packets / it.seconds));
-        self.at_rates(span, rates.collect(), stretch.trimmed(loudest, 0.0).excess_pps.max(0.0), loudest)
+        self.at_rates(span, rates.collect(), stretch.excess_pps(loudest).max(0.0), loudest)
     }
 
     /// The same for these routers' packets a second, of which `excess_pps` are not usual.

@@ -107,8 +107,13 @@ impl Facts {
     }
 
     /// The rate that keeps it open in one stretch: the floor's if that has a hostile shape, and else the ceiling's.
-    pub(super) fn lasting_pps(&self, sure: Size, span: Range<Ms>, stretch: &Stretch, loudest: usize) -> f32 {
-        let Trimmed { excess_pps, packet_bits, .. } = stretch.trimmed(loudest, 0.0);
+    pub(super) fn lasting_pps(
+        &self,
+        sure: Size,
+        span: Range<Ms>,
+        stretch: &Stretch,
+        Trimmed { excess_pps, packet_bits, loudest, .. }: Trimmed,
+    ) -> f32 {
         let lasts_pps = |limit, packet_bits| self.thresholds_after(sure, limit, packet_bits).lasts_pps;
         let Some(LimitsByShape { floor, ceiling }) = self.limits.by_shape else {
             return lasts_pps(self.limits.named, packet_bits);

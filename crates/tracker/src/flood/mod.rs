@@ -324,7 +324,7 @@ impl Flood {
     fn latest_pps(&self, now: Ms, routers: &Routers, place: usize) -> f32 {
         let (scope, latest) = (TrackScope::new(now, routers, &self.facts, place), now - WINDOWS_MS[0]..now);
         let latest = Stretch::timed(&scope, self.tracks[place].tallies.within(latest), |_| WINDOWS_MS[0]);
-        latest.trimmed(scope.liars, 0.0).excess_pps
+        latest.excess_pps(scope.liars)
     }
 
     /// The most that it can have had in each window. A window that is longer than its last measurement may hold its peak.

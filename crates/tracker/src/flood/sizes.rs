@@ -8,7 +8,7 @@ use std::ops::Range;
 use floodwatch_model::run::Size;
 use floodwatch_model::shape;
 use floodwatch_rule::poisson::even_share;
-use floodwatch_rule::trim::{self, honest_most, trimmed};
+use floodwatch_rule::trim::{self, honest_most};
 
 use super::TrackScope;
 use super::stretch::Stretch;
@@ -84,7 +84,7 @@ impl Sizer {
             }
         });
         let loudest = scope.liars.min(stretch.sums.len() / 2);
-        let samples = trimmed(stretch.sums.iter().map(|sum| sum.tally.samples), loudest);
+        let samples = stretch.total(loudest, |it| it.samples);
         let is_closed = samples >= GOOD_SAMPLES && until - from >= SHORTEST_STRETCH_MS
             || until - from >= LONGEST_SIZED_MS;
         if is_closed {
@@ -109,7 +109,7 @@ fn steady_share(scope: &TrackScope, tallies: &Tallies, span: Range<Ms>, loudest:
     }
     let samples_after = |from: Ms| {
         let bin = Stretch::timed(scope, tallies.within(from..from + BIN_MS), |_| BIN_MS);
-        trimmed(bin.sums.iter().map(|sum| sum.tally.samples), loudest)
+        bin.total(loudest, |it| it.samples)
     };
     even_share(&Vec::from_iter(span.step_by(BIN_MS as usize).map(samples_after))).max(grown_share)
 }
@@ -117,17 +117,19 @@ fn steady_share(scope: &TrackScope, tallies: &Tallies, span: Range<Ms>, loudest:
 /// The entrances' figures are of `length_ms`. None if the liars could be all the routers that show the flood.
 pub fn size_of_entrances(
     scope: &TrackScope,
-    entrances: Vec<(RouterIndex, shape::Size)>,
+    mut entrances: Vec<(RouterIndex, shape::Size)>,
     length_ms: Ms,
 ) -> Option<Size> {
     let honest_pps =
         f32::from_bits(honest_most(entrances.iter().map(|(_, size)| size.pps.to_bits()), scope.liars)?);
     // The smallest figures count as their neighbours, in case they are lies. A few calm samples must not get that.
-    let (faint, mut clear): (Vec<_>, Vec<_>) = entrances.into_iter().partition(|&(router, size)| {
+    let is_faint = |&mut (router, size): &mut (_, shape::Size)| {
         let samples_of = |pps: f32| pps * seconds(length_ms) / scope.weight_of(router);
-        let by_chance = SURE_DEVIATIONS * (1.0 + samples_of(scope.facts.baseline.pps_of(router)).sqrt());
-        size.pps < FAINT_SHARE * honest_pps && samples_of(size.pps) < by_chance
-    });
+        size.pps < FAINT_SHARE * honest_pps
+            && samples_of(size.pps)
+                < SURE_DEVIATIONS * (1.0 + samples_of(scope.facts.baseline.pps_of(router)).sqrt())
+    };
+    let (faint, mut clear) = (Vec::from_iter(entrances.extract_if(.., is_faint)), entrances);
     let is_guard =
         |router| scope.facts.groups.iter().any(|it| it.is_guard() && it.counts(&scope.routers[router]));
     let sharing = scope.group.sharing(scope.routers);

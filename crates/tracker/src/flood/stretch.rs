@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use floodwatch_model::shape::Size;
+use floodwatch_rule::by_router::ByRouter;
 use floodwatch_rule::poisson::{self, Count};
 use floodwatch_rule::trim::{excess, honest_most, listed, trimmed};
 
@@ -45,6 +46,8 @@ impl RouterSum {
 /// A stretch's figures without some of the loudest routers.
 #[derive(Clone, Copy, Debug)]
 pub struct Trimmed {
+    /// How many are left out.
+    pub loudest: usize,
     /// How many samples the baseline would give, and how many more there are.
     pub expected: f32,
     pub excess_samples: f32,
@@ -89,26 +92,35 @@ impl Stretch {
     ) -> Self {
         let baseline = &scope.facts.baseline;
         let nothing = |router| Tally { at: LONG_AGO, router, samples: 0.0, packets: 0.0, bits: 0.0 };
-        let mut totals: Vec<Tally> =
-            listed(baseline.rows.iter().map(|row| nothing(row.router)).chain(tallies.copied()));
-        totals.sort_unstable_by_key(|tally| tally.router);
-        totals.dedup_by(|next, kept| (kept.router == next.router).then(|| kept.absorb(next)).is_some());
-        let carrying_baselines = scope.facts.carrying_baselines();
-        let sum = |tally: Tally| RouterSum {
-            carrying_baselines,
-            tally,
-            seconds: seconds(duration_ms(&tally)),
-            baseline_pps: baseline.pps_of(tally.router),
-            weight: if tally.samples > 0.0 {
-                tally.packets / tally.samples
-            } else {
-                scope.weight_of(tally.router)
-            },
-        };
-        let counted = totals.into_iter().filter(|tally| scope.group.counts(&scope.routers[tally.router]));
+        let mut totals = ByRouter::with_capacity(baseline.rows.len() + tallies.size_hint().1.unwrap_or(0));
+        baseline
+            .rows
+            .iter()
+            .for_each(|row| _ = totals.entry(row.router.into(), || (nothing(row.router), row.pps)));
+        tallies.for_each(|it| totals.entry(it.router.into(), || (nothing(it.router), 0.0)).0.absorb(it));
+        let (mut sums, carrying_baselines) =
+            (Vec::with_capacity(totals.values().len()), scope.facts.carrying_baselines());
+        totals.visit(|_, &mut (tally, baseline_pps)| {
+            if scope.group.counts(&scope.routers[tally.router])
+                && let length_ms @ 1.. = duration_ms(&tally)
+            {
+                let weight = if tally.samples > 0.0 {
+                    tally.packets / tally.samples
+                } else {
+                    scope.weight_of(tally.router)
+                };
+                sums.push(RouterSum {
+                    tally,
+                    seconds: seconds(length_ms),
+                    baseline_pps,
+                    weight,
+                    carrying_baselines,
+                });
+            }
+        });
         let shared_pps = baseline.shared_pps(scope.group);
         Self {
-            sums: listed(counted.map(sum).filter(|sum| sum.seconds > 0.0)),
+            sums,
             shared_per_s: shared_pps / baseline.shared_weight + scope.routers.doubt_per_s(),
             shared_pps,
             liars: scope.liars,
@@ -118,18 +130,25 @@ impl Stretch {
     /// `heard_s` is the time for which the shared baseline counts.
     pub fn trimmed(&self, loudest: usize, heard_s: f32) -> Trimmed {
         let counts = || self.sums.iter().map(RouterSum::count);
-        let total =
-            |figure: fn(&Tally) -> f32| trimmed(self.sums.iter().map(|sum| figure(&sum.tally)), loudest);
         let shared = self.shared_per_s * heard_s.max(seconds(LEAST_HEARD_MS));
+        let packets = self.total(loudest, |tally| tally.packets).max(1.0);
         Trimmed {
+            loudest,
             expected: trimmed(counts().map(|count| count.expected), loudest) + shared,
             excess_samples: excess(counts().map(|it| it.samples - it.expected), loudest, self.liars, 1.0)
                 - shared,
-            excess_pps: excess(self.sums.iter().map(RouterSum::excess_pps), loudest, self.liars, 0.0)
-                - self.shared_pps,
-            weight: total(|tally| tally.packets).max(1.0) / total(|tally| tally.samples).max(1.0),
-            packet_bits: total(|tally| tally.bits).max(1.0) / total(|tally| tally.packets).max(1.0),
+            excess_pps: self.excess_pps(loudest),
+            weight: packets / self.total(loudest, |tally| tally.samples).max(1.0),
+            packet_bits: self.total(loudest, |tally| tally.bits).max(1.0) / packets,
         }
+    }
+
+    pub fn total(&self, loudest: usize, figure: impl Fn(&Tally) -> f32) -> f32 {
+        trimmed(self.sums.iter().map(|sum| figure(&sum.tally)), loudest)
+    }
+
+    pub fn excess_pps(&self, loudest: usize) -> f32 {
+        excess(self.sums.iter().map(RouterSum::excess_pps), loudest, self.liars, 0.0) - self.shared_pps
     }
 
     /// The evidence for a threefold rise, as the rule that begins a flood counts it.
@@ -182,12 +201,17 @@ pub fn find_edge<'a>(
 ) -> Ms {
     let distance = |at: Ms| if edge == Edge::First { span.end - at } else { at - span.start };
     let mut outward: Vec<_> = listed(tallies.map(|tally| Tally { at: distance(tally.at), ..*tally }));
-    outward.sort_unstable_by_key(|tally| tally.at);
+    if edge == Edge::First {
+        outward.reverse();
+    }
+    outward.sort_by_key(|tally| tally.at);
     let search = EdgeSearch { edge, scope, outward: &outward, flood_pps, loudest };
     // A new flood has tallies of only a few seconds, which must not be held against minutes of baseline.
     let length_ms = outward.last().filter(|_| edge == Edge::First).map_or(span.end - span.start, |it| it.at);
     let whole = Stretch::timed(scope, outward.iter(), |_| length_ms.max(1));
-    let (farthest_ms, weight) = (whole.latest(loudest).unwrap_or(0), whole.trimmed(loudest, 0.0).weight);
+    let farthest_ms = whole.latest(loudest).unwrap_or(0);
+    let weight =
+        whole.total(loudest, |it| it.packets).max(1.0) / whole.total(loudest, |it| it.samples).max(1.0);
     let reach_ms = search.reach_ms(whole, weight).min(farthest_ms).max(0);
     if edge == Edge::Last {
         return span.start + reach_ms;
@@ -198,7 +222,7 @@ pub fn find_edge<'a>(
     // A liar that is quieter than the flood's loudest routers may still have all of the time before it.
     let outer = reach_ms / 2..reach_ms;
     let early = Stretch::timed(scope, outward.iter().filter(|it| it.is_in(&outer)), |_| reach_ms / 2);
-    let is_honest = early.trimmed(loudest, 0.0).excess_pps >= EDGE_SHARE * flood_pps / 2.0;
+    let is_honest = early.excess_pps(loudest) >= EDGE_SHARE * flood_pps / 2.0;
     span.end - if is_honest { reach_ms } else { search.reach_ms(early, weight).clamp(0, reach_ms) }
 }
 
@@ -215,12 +239,10 @@ impl EdgeSearch<'_> {
     /// Without the routers that are loudest in the `stretch`. One of the flood's samples stands for `weight`.
     fn reach_ms(&self, mut stretch: Stretch, weight: f32) -> Ms {
         let Self { edge, scope, outward, flood_pps, loudest } = *self;
-        stretch.sums.sort_by(|one, other| other.loudness().total_cmp(&one.loudness()));
-        let mut kept = Vec::from_iter(&stretch.sums);
-        let mut loud: Vec<_> = kept.drain(..loudest.min(kept.len())).map(|sum| sum.tally.router).collect();
-        kept.sort_unstable_by(|one, other| other.baseline_pps.total_cmp(&one.baseline_pps));
-        let poisoned = kept.iter().take(loudest).take_while(|sum| sum.baseline_pps > flood_pps).count();
-        loud.extend(kept.drain(..poisoned).map(|sum| sum.tally.router));
+        let (loud, rest) = split_off_most(&mut stretch.sums, loudest, RouterSum::loudness);
+        let poisoned = rest.iter().filter(|sum| sum.baseline_pps > flood_pps).count().min(loudest);
+        let (poisoned, kept) = split_off_most(rest, poisoned, |sum| sum.baseline_pps);
+        let mut loud = Vec::from_iter(loud.iter().chain(&*poisoned).map(|sum| sum.tally.router));
         loud.sort_unstable();
         let drain_pps = kept.iter().map(|sum| sum.baseline_pps).sum::<f32>()
             + stretch.shared_pps
@@ -252,4 +274,18 @@ impl EdgeSearch<'_> {
         }
         reach_ms
     }
+}
+
+/// So many of the routers with the highest figure, and the others. Among equals, the lowest index goes first.
+fn split_off_most(
+    sums: &mut [RouterSum],
+    count: usize,
+    figure: impl Fn(&RouterSum) -> f32,
+) -> (&mut [RouterSum], &mut [RouterSum]) {
+    if (1..sums.len()).contains(&count) {
+        sums.select_nth_unstable_by(count - 1, |one, other| {
+            figure(other).total_cmp(&figure(one)).then(one.tally.router.cmp(&other.tally.router))
+        });
+    }
+    sums.split_at_mut(count.min(sums.len()))
 }

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use floodwatch_rule::by_router::ByRouter;
+
 use crate::intake::Entry;
 use crate::routers::RouterIndex;
 use crate::time::Ms;
@@ -36,11 +38,6 @@ impl Tally {
     pub fn is_in(&self, span: &Range<Ms>) -> bool {
         span.start < self.at && self.at <= span.end
     }
-
-    #[inline]
-    fn bin(&self) -> (RouterIndex, Ms) {
-        (self.router, end_of_bin(self.at))
-    }
 }
 
 impl From<&Entry> for Tally {
@@ -68,41 +65,109 @@ pub fn last_bin_end(time: Ms) -> Ms {
     time - time.rem_euclid(BIN_MS)
 }
 
-/// However heavy a flood is, it has no more than two tallies for each router and bin.
+/// They are kept in the order of their times, so a step reads only those of its own seconds, and sorts only the new ones.
+/// However heavy a flood is, it has no more than a few for each router and bin.
 #[derive(Default)]
 pub struct Tallies {
     list: Vec<Tally>,
-    /// How many were left by the last merge.
-    merged_len: usize,
+    /// So many are in order. The others have come since.
+    sorted_len: usize,
+    /// The earliest time among those that have been put in order, since this was last taken.
+    earliest_news: Option<Ms>,
 }
 
 impl Tallies {
     #[inline]
     pub fn push(&mut self, tally: Tally) {
         self.list.push(tally);
-        if self.list.len() >= FEWEST_MERGED.max(2 * self.merged_len) {
-            self.merge();
+        if self.list.len() >= self.sorted_len + FEWEST_MERGED.max(self.sorted_len) {
+            self.sort();
         }
     }
 
-    #[cold]
-    fn merge(&mut self) {
-        self.list.sort_by_key(Tally::bin);
-        self.list.dedup_by(|next, kept| (kept.bin() == next.bin()).then(|| kept.absorb(next)).is_some());
-        self.merged_len = self.list.len();
+    /// Puts the new ones in their places. Returns the earliest time of any that have come since the last call.
+    pub fn settle(&mut self) -> Option<Ms> {
+        self.sort();
+        self.earliest_news.take()
     }
 
-    /// In no order.
+    #[inline(never)]
+    fn sort(&mut self) {
+        let Some(earliest) = self.list[self.sorted_len..].iter().map(|it| it.at).min() else { return };
+        self.earliest_news = Some(self.earliest_news.map_or(earliest, |other| other.min(earliest)));
+        let first = self.count_until(last_bin_end(earliest - 1));
+        self.list[first..].sort_by_key(|tally| tally.at);
+        if self.list.len() >= FEWEST_MERGED {
+            self.merge_from(first);
+        }
+        self.sorted_len = self.list.len();
+    }
+
+    /// A router's last tally in a bin takes in its earlier ones there.
+    fn merge_from(&mut self, first: usize) {
+        let (list, mut places) = (&mut self.list, ByRouter::with_capacity(FEWEST_MERGED));
+        let mut kept_from = list.len();
+        for place in (first..list.len()).rev() {
+            let (tally, bin_end) = (list[place], end_of_bin(list[place].at));
+            match places.entry(tally.router.into(), || (Ms::MAX, 0)) {
+                &mut (end, later) if end == bin_end => list[later].absorb(&tally),
+                last => {
+                    kept_from -= 1;
+                    (*last, list[kept_from]) = ((bin_end, kept_from), tally);
+                }
+            }
+        }
+        list.drain(first..kept_from);
+    }
+
+    /// How many of the sorted ones are from up to that time. It is mostly recent, and the others are not in the cache.
+    #[inline]
+    fn count_until(&self, time: Ms) -> usize {
+        let (sorted, mut back) = (&self.list[..self.sorted_len], 8);
+        while back < sorted.len() && sorted[sorted.len() - back].at > time {
+            back *= 4;
+        }
+        let skipped = sorted.len().saturating_sub(back);
+        skipped + sorted[skipped..].partition_point(|tally| tally.at <= time)
+    }
+
     pub fn all(&self) -> &[Tally] {
         &self.list
     }
 
+    #[inline]
     pub fn within(&self, span: Range<Ms>) -> impl Iterator<Item = &Tally> + Clone {
-        self.list.iter().filter(move |tally| tally.is_in(&span))
+        let sorted = &self.list[self.count_until(span.start)..self.count_until(span.end.max(span.start))];
+        sorted.iter().chain(self.list[self.sorted_len..].iter().filter(move |tally| tally.is_in(&span)))
     }
 
     pub fn forget_until(&mut self, time: Ms) {
-        self.list.retain(|tally| tally.at > time);
-        self.merged_len = self.merged_len.min(self.list.len());
+        self.sort();
+        if self.list.first().is_some_and(|first| first.at <= time) {
+            self.list.drain(..self.count_until(time));
+            self.sorted_len = self.list.len();
+        }
+    }
+}
+
+#[test]
+fn each_router_keeps_its_samples_in_each_bin_however_they_arrive() {
+    let tally = |place: Ms| Tally {
+        at: place / 4 - place * 7919 % 900,
+        router: (place % 5) as RouterIndex,
+        samples: 1.0,
+        packets: 1.0,
+        bits: 1.0,
+    };
+    let mut tallies = Tallies::default();
+    (0..20_000).for_each(|place| tallies.push(tally(place)));
+    tallies.forget_until(8 * BIN_MS);
+    (20_000..20_100).for_each(|place| tallies.push(tally(place)));
+    assert!(tallies.all().len() <= 32 * 5 + 100, "{} are held", tallies.all().len());
+    for (bin, router) in (8..42).flat_map(|bin| (0..5).map(move |router| (bin, router))) {
+        let span = bin * BIN_MS..(bin + 1) * BIN_MS;
+        let sent = (0..20_100).map(tally).filter(|it| it.router == router && it.is_in(&span)).count();
+        let held: f32 = tallies.within(span).filter(|it| it.router == router).map(|it| it.samples).sum();
+        assert_eq!(held, sent as f32);
     }
 }

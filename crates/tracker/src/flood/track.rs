@@ -200,6 +200,9 @@ impl Track {
 
     /// Takes in the time that has become complete. A quiet track can begin only if it `may_begin`.
     pub fn advance(&mut self, scope: &TrackScope, may_begin: bool, reporter: &mut Reporter) {
+        if let (Some(earliest), State::Active(account)) = (self.tallies.settle(), &mut self.state) {
+            account.on_samples_from(earliest);
+        }
         // The fold adds a run to those of other cells only while all its witnesses are in its own.
         if matches!(self.state, State::Active(_)) && self.witnesses.has_any_departed(scope) {
             self.abandon(scope, reporter);
@@ -275,7 +278,7 @@ impl Track {
         if lull.heard_ms >= LEAST_CALM_MS && self.has_lost_its_bulk(scope) {
             self.test.on_sibling_stopped(self.last_seen);
         }
-        let lasts_pps = scope.facts.lasting_pps(self.sure, span.clone(), &stretch, loudest);
+        let lasts_pps = scope.facts.lasting_pps(self.sure, span.clone(), &stretch, trimmed);
         let thresholds = Thresholds { lasts_pps, ..self.thresholds(scope) };
         let is_calm_without = |loudest| {
             let samples = stretch.trimmed(loudest, seconds(hearing.heard_ms));
@@ -357,7 +360,7 @@ impl Track {
     fn has_lost_its_bulk(&self, scope: &TrackScope) -> bool {
         let lately = self.tested_until - LEAST_CALM_MS..self.tested_until;
         let all = Stretch::new(scope, lately.clone(), self.tallies.within(lately.clone()));
-        let pps = all.trimmed(0, seconds(LEAST_CALM_MS)).excess_pps;
+        let pps = all.excess_pps(0);
         self.test.has_lost_its_bulk(self.witnesses.total_pps(), pps)
             && !self.witnesses.are_silent(scope, lately)
     }
@@ -374,8 +377,7 @@ impl Track {
         let resumed_at =
             find_edge(Edge::First, scope, seen.clone(), self.tallies.within(seen.clone()), pps, loudest);
         let pps_in = |span: Range<Ms>| {
-            let stretch = Stretch::new(scope, span.clone(), self.tallies.within(span.clone()));
-            stretch.trimmed(loudest, seconds(span.end - span.start)).excess_pps
+            Stretch::new(scope, span.clone(), self.tallies.within(span)).excess_pps(loudest)
         };
         let is_pause = self.test.would_show_in(resumed_at - seen.start)
             && pps_in(seen.start..resumed_at) < pps / 4.0
@@ -533,7 +535,7 @@ impl Track {
             && pps * length_s.sqrt().min(1.0) >= begins_pps
             && trimmed.excess_samples >= Demand::of(scope.facts.shape).samples
             && stretch.rise_nats(length_s) >= Demand::of(scope.facts.shape).nats
-            && pps >= scope.facts.lasting_pps(self.sure, span, &stretch, scope.liars);
+            && pps >= scope.facts.lasting_pps(self.sure, span, &stretch, trimmed);
         if is_flood {
             self.begin(scope, Onset::of(&stretch, trimmed, seen_at), reporter);
         }

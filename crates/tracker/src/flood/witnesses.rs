@@ -1,9 +1,12 @@
 //! The routers that have lately shown a flood. Only their calm can end it, and their watermarks are its clock.
 
+use std::borrow::Cow;
+use std::cmp::Reverse;
 use std::ops::Range;
 
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{self, MAX_WITNESSES};
+use floodwatch_rule::trim::{honest_most, listed};
 
 use super::TrackScope;
 use super::stretch::{RouterSum, Stretch};
@@ -77,12 +80,18 @@ pub struct Witnesses {
 }
 
 impl Witnesses {
-    pub fn new(mut list: Vec<Witness>, liars: usize) -> Self {
-        let count = list.len();
-        list.sort_unstable_by(|one, other| other.pps.total_cmp(&one.pps).then(one.router.cmp(&other.router)));
-        list.truncate(MAX_WITNESSES + 2 * liars);
-        list.shrink_to_fit();
-        Self { list, count, unlisted: 0 }
+    pub fn new(list: Vec<Witness>, liars: usize) -> Self {
+        let (count, kept) = (list.len(), list.len().min(MAX_WITNESSES + 2 * liars));
+        // Plain numbers sort several times faster than witnesses do.
+        let rank = |(place, it): (u64, &Witness)| {
+            u128::from(!it.pps.max(0.0).to_bits()) << 96 | u128::from(it.router) << 64 | u128::from(place)
+        };
+        let mut ranks = Vec::from_iter((0..).zip(&list).map(rank));
+        if kept < count {
+            ranks.select_nth_unstable(kept);
+        }
+        ranks[..kept].sort_unstable();
+        Self { list: ranks[..kept].iter().map(|&rank| list[rank as usize]).collect(), count, unlisted: 0 }
     }
 
     /// Those of a run that had `count` of them. Liars can fill its `list`.
@@ -106,7 +115,7 @@ impl Witnesses {
             flood_weight: Some(sum.tally.packets / sum.tally.samples),
             ..Witness::new(sum.tally.router, sum.excess_pps(), sum.tally.at)
         };
-        self.add(scope, shown.map(witness).collect(), from);
+        self.add(scope, listed(shown.map(witness)), from);
     }
 
     /// From when [`Self::renew`] needs the tallies, to see that a slow witness still is one.
@@ -138,8 +147,11 @@ impl Witnesses {
 
     /// The witnesses that are in service. The least heard routers stand in for the unlisted ones, and the whole group
     /// does if maintenance has left too few.
-    fn serving(&self, scope: &TrackScope) -> Vec<Witness> {
+    fn serving(&self, scope: &TrackScope) -> Cow<'_, [Witness]> {
         let counts = |witness: &Witness| scope.group.counts(&scope.routers[witness.router]);
+        if self.unlisted == 0 && self.list.len() > scope.liars && self.list.iter().all(counts) {
+            return Cow::Borrowed(&self.list);
+        }
         let mut listed: Vec<_> = self.list.iter().copied().filter(counts).collect();
         let stand_in = |(router, _)| Witness { outlasts_fault: true, ..Witness::new(router, 0.0, LONG_AGO) };
         if self.unlisted > 0 {
@@ -150,20 +162,17 @@ impl Witnesses {
             listed.extend(others.into_iter().take(self.unlisted));
         }
         match listed.len() > scope.liars {
-            true => listed,
+            true => listed.into(),
             false => scope.routers.iter().map(stand_in).filter(counts).collect(),
         }
     }
 
     /// The group's watermark. The liars can neither advance it, nor hold it back by more than [`GRACE_MS`].
     pub fn complete_until(&self, scope: &TrackScope) -> Ms {
-        let mut marks: Vec<_> = self
-            .serving(scope)
-            .into_iter()
-            .map(|it| scope.routers[it.router].coverage.complete_until())
-            .collect();
-        let Some(honest) = without_lowest(&mut marks, scope.liars) else { return scope.now };
-        marks.into_iter().filter(|&mark| mark >= honest - GRACE_MS).min().unwrap_or(LONG_AGO)
+        let serving = self.serving(scope);
+        let marks = serving.iter().map(|it| scope.routers[it.router].coverage.complete_until());
+        let Some(honest) = without_lowest(marks.clone(), scope.liars) else { return scope.now };
+        marks.filter(|&mark| mark >= honest - GRACE_MS).min().unwrap_or(LONG_AGO)
     }
 
     /// Whether more than f of them were not heard at all.
@@ -181,34 +190,38 @@ impl Witnesses {
     }
 
     fn covered_ms(&self, scope: &TrackScope, span: Range<Ms>) -> Option<Ms> {
-        let mut each: Vec<_> = self
-            .serving(scope)
-            .into_iter()
-            .map(|it| scope.routers[it.router].coverage.heard_ms(it.readable(scope, span.clone())))
-            .collect();
-        without_lowest(&mut each, scope.liars)
+        let heard_ms =
+            |it: &Witness| scope.routers[it.router].coverage.heard_ms(it.readable(scope, span.clone()));
+        without_lowest(self.serving(scope).iter().map(heard_ms), scope.liars)
     }
 
     pub fn hearing(&self, scope: &TrackScope, span: Range<Ms>) -> Hearing {
-        let routers = self.serving(scope);
+        let (routers, length_ms) = (self.serving(scope), span.end - span.start);
+        let is_whole = |it: &Witness| {
+            it.readable(scope, span.clone()) == span && scope.routers[it.router].coverage.has_all_of(&span)
+        };
+        // That is the usual case, and takes one pass over the routers in place of six.
+        if length_ms > 0 && routers.iter().all(is_whole) {
+            let (heard_ms, silent) = (length_ms, Vec::new());
+            return Hearing { heard_ms, covered_ms: heard_ms, unbroken_ms: heard_ms, silent, behind: 0 };
+        }
         let readable = |witness: &Witness| witness.readable(scope, span.clone());
         let heard_ms_of = |it: &Witness| scope.routers[it.router].coverage.vouched_ms(readable(it));
-        let mut each: Vec<_> = routers.iter().map(heard_ms_of).collect();
-        let heard_ms = without_lowest(&mut each, scope.liars).unwrap_or(span.end - span.start);
+        let heard_ms =
+            without_lowest(routers.iter().map(heard_ms_of), scope.liars).unwrap_or(span.end - span.start);
         let covered_ms = self.covered_ms(scope, span.clone()).unwrap_or(heard_ms);
         let unbroken = |it: &Witness| {
             let span = readable(it).start.min(span.end)..span.end;
             span.end - span.start - scope.routers[it.router].coverage.silent_ms(span)
         };
-        let unbroken_ms = without_lowest(&mut Vec::from_iter(routers.iter().map(unbroken)), scope.liars)
-            .unwrap_or(heard_ms);
+        let unbroken_ms = without_lowest(routers.iter().map(unbroken), scope.liars).unwrap_or(heard_ms);
         let is_silent = |it: &Witness| {
             let Router { is_slow, coverage, .. } = &scope.routers[it.router];
             2 * if *is_slow { coverage.most_heard_ms(readable(it)) } else { heard_ms_of(it) } <= heard_ms
         };
         let is_behind = |it: &&Witness| !is_silent(it) && heard_ms_of(it) <= LISTED_MS.min(heard_ms / 2);
         let behind = routers.iter().filter(is_behind).count();
-        let mut silent: Vec<_> = routers.into_iter().filter(is_silent).map(|it| it.router).collect();
+        let mut silent: Vec<_> = routers.iter().filter(|it| is_silent(it)).map(|it| it.router).collect();
         silent.truncate(scope.liars);
         silent.sort_unstable();
         Hearing { heard_ms, covered_ms, unbroken_ms, silent, behind }
@@ -268,7 +281,7 @@ impl Witnesses {
     /// As [`run::Hearing::listened_ms`], for all but f of them.
     pub fn listened_ms(&self, scope: &TrackScope, onset: Ms) -> Ms {
         let listened_ms = |it: &Witness| scope.routers[it.router].coverage.listened_ms(onset);
-        without_lowest(&mut Vec::from_iter(self.list.iter().map(listened_ms)), scope.liars).unwrap_or(0)
+        without_lowest(self.list.iter().map(listened_ms), scope.liars).unwrap_or(0)
     }
 
     /// As [`run::Weights`], for the few seconds up to `until`.
@@ -297,7 +310,7 @@ pub fn most_unreported(reported: usize) -> usize {
 }
 
 /// The lowest value once `liars` are left out, or the highest if there are no more than those.
-fn without_lowest(values: &mut [Ms], liars: usize) -> Option<Ms> {
+fn without_lowest(values: impl ExactSizeIterator<Item = Ms>, liars: usize) -> Option<Ms> {
     let place = liars.min(values.len().checked_sub(1)?);
-    Some(*values.select_nth_unstable(place).1)
+    honest_most(values.map(Reverse), place).map(|Reverse(value)| value)
 }
