@@ -65,6 +65,12 @@ impl<T> ByRouter<T> {
         &mut values[index.places[router] as usize]
     }
 
+    /// The router must have been entered.
+    #[inline]
+    pub fn get(&self, router: usize) -> &T {
+        &self.values[self.index.places[router] as usize]
+    }
+
     /// In the order in which the routers were first entered.
     #[inline]
     pub fn values(&self) -> &[T] {

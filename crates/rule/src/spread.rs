@@ -16,8 +16,7 @@
 //! Liars cannot add to the distinct destinations, so they cannot widen a name. They can add repeats, which only makes
 //! the test wait until the honest routers have shown more than k.
 
-use rustc_hash::FxHashMap;
-
+use crate::by_router::ByRouter;
 use crate::trim::{honest_most, trimmed};
 
 /// The most often that k victims of one size pass for more than k.
@@ -122,7 +121,7 @@ impl Burden {
     /// Where destinations are few, the trimming takes f of them away although other routers show them too. The closer
     /// counts cost more, so they are made only if they can matter.
     fn tally(self, hits: &[Hit], liars: usize, most: f64) -> Tally {
-        let mut tally = Tally::of(hits.iter().copied(), liars);
+        let mut tally = Tally::of(hits, liars);
         if tally.distinct > most {
             return tally;
         }
@@ -159,7 +158,7 @@ fn ln_factorial(x: f64) -> f64 {
 /// typical part is measured without twice as many. That may leave none, and each router also judges its own hits.
 fn hits_by_part(hits: &[Hit], part_bits: u8, liars: usize) -> Vec<Hit> {
     let parts = hits.chunk_by(|a, b| a.address >> part_bits == b.address >> part_bits);
-    let hosts_of = |part: &[Hit], loudest| Tally::of(part.iter().copied(), loudest).distinct.max(1.0);
+    let hosts_of = |part: &[Hit], loudest| Tally::of(part, loudest).distinct.max(1.0);
     let least_hosts =
         SHARE_OF_TYPICAL_PART * typical(parts.clone().map(|it| hosts_of(it, 2 * liars)).collect());
     let mut hits =
@@ -194,11 +193,14 @@ fn sightings(hits: &[Hit]) -> Vec<Hit> {
 /// It is no bound, since a liar can show fewer of those than honest routers do. That ends once each real destination
 /// has been shown by more than f.
 fn likely_honest_destinations(hits: &[Hit], liars: usize) -> f64 {
-    let (shown, mut counts) = (sightings(hits), FxHashMap::<u32, u32>::default());
-    let doubtful = by_address(&shown).filter(|same| same.len() <= liars);
-    doubtful.flatten().for_each(|hit| *counts.entry(hit.router).or_default() += 1);
-    let most = honest_most(counts.iter().map(|(&router, &count)| (count, router)), liars);
-    let is_kept = |hit: &Hit| counts.get(&hit.router).map(|&count| (count, hit.router)) <= most;
+    let (shown, mut counts) = (sightings(hits), ByRouter::with_capacity(hits.len()));
+    for same in by_address(&shown) {
+        for hit in same {
+            counts.entry(hit.router as usize, || (0, hit.router)).0 += u32::from(same.len() <= liars);
+        }
+    }
+    let most = honest_most(counts.values().iter().copied().filter(|&(count, _)| count > 0), liars);
+    let is_kept = |hit: &Hit| Some(*counts.get(hit.router as usize)).filter(|&(count, _)| count > 0) <= most;
     by_address(&shown).filter(|same| same.iter().any(is_kept)).count() as f64
 }
 
@@ -207,9 +209,9 @@ fn likely_honest_destinations(hits: &[Hit], liars: usize) -> f64 {
 /// Each router divides one vote among the destinations that it shows. Those that only liars show then have f votes at
 /// most between them.
 fn least_honest_destinations(hits: &[Hit], liars: usize) -> f64 {
-    let (shown, mut counts) = (sightings(hits), FxHashMap::<u32, f64>::default());
-    shown.iter().for_each(|hit| *counts.entry(hit.router).or_default() += 1.0);
-    let votes_of = |same: &[Hit]| same.iter().map(|hit| counts[&hit.router].recip()).sum();
+    let (shown, mut counts) = (sightings(hits), ByRouter::with_capacity(hits.len()));
+    shown.iter().for_each(|hit| *counts.entry(hit.router as usize, || 0.0f64) += 1.0);
+    let votes_of = |same: &[Hit]| same.iter().map(|hit| counts.get(hit.router as usize).recip()).sum();
     let mut votes: Vec<f64> = by_address(&shown).map(votes_of).collect();
     votes.sort_unstable_by(f64::total_cmp);
     // The half allows for rounding.
@@ -242,41 +244,44 @@ struct Tally {
 }
 
 impl Tally {
-    /// Hits on one address must follow each other.
+    /// The `hits` must be sorted.
     ///
     /// An address that more routers show than can be lying counts for certain. Any other is credited to whichever of
     /// its routers has the fewest so far, and is trimmed with that router. So a liar that echoes the honest routers'
     /// addresses takes only its turn at them.
-    fn of(hits: impl Iterator<Item = Hit>, liars: usize) -> Self {
-        let mut by_router = FxHashMap::<u32, Self>::default();
-        by_router.reserve(hits.size_hint().0.min(1024));
-        let (mut hits, mut witnesses, mut certain) = (hits.peekable(), Vec::new(), 0.0);
-        while let Some(hit) = hits.next() {
-            let own = by_router.entry(hit.router).or_default();
-            own.samples += 1.0;
-            own.repeats += 1.0;
-            if witnesses.len() <= liars && !witnesses.contains(&hit.router) {
-                witnesses.push(hit.router);
+    fn of(hits: &[Hit], liars: usize) -> Self {
+        let (mut by_router, mut certain) = (ByRouter::with_capacity(hits.len()), 0.0);
+        for same in by_address(hits) {
+            let (mut first, mut fewest, mut witnesses) = (0, u32::MAX, 0);
+            for own in same.chunk_by(|one, next| one.router == next.router) {
+                let router = own[0].router as usize;
+                let counts = by_router.entry(router, RouterTally::default);
+                counts.samples += own.len() as u32;
+                if witnesses <= liars && counts.firsts < fewest {
+                    (first, fewest) = (router, counts.firsts);
+                }
+                witnesses += 1;
             }
-            if hits.peek().is_some_and(|next| next.address == hit.address) {
-                continue;
-            }
-            let is_certain = witnesses.len() > liars;
-            let firsts = |router: &u32| (by_router[router].samples - by_router[router].repeats) as u32;
-            let first = witnesses.drain(..).min_by_key(firsts).unwrap_or(hit.router);
-            let first = by_router.entry(first).or_default();
-            first.repeats -= 1.0;
-            *if is_certain { &mut certain } else { &mut first.distinct } += 1.0;
+            let first = by_router.entry(first, RouterTally::default);
+            first.firsts += 1;
+            first.doubtful += u32::from(witnesses <= liars);
+            certain += f64::from(witnesses > liars);
         }
-        let sum = |count: fn(&Self) -> f64| {
-            f64::from(trimmed(by_router.values().map(|own| count(own) as f32), liars))
-        };
+        let each = || by_router.values().iter();
         Self {
-            samples: sum(|own| own.samples),
-            distinct: certain + sum(|own| own.distinct),
-            repeats: sum(|own| own.repeats),
+            samples: trimmed(each().map(|own| own.samples as f32), liars).into(),
+            distinct: certain + f64::from(trimmed(each().map(|own| own.doubtful as f32), liars)),
+            repeats: trimmed(each().map(|own| (own.samples - own.firsts) as f32), liars).into(),
         }
     }
+}
+
+#[derive(Default)]
+struct RouterTally {
+    samples: u32,
+    /// The addresses that it is credited with, and those of them that liars could have made up.
+    firsts: u32,
+    doubtful: u32,
 }
 
 #[cfg(test)]
@@ -406,7 +411,7 @@ mod tests {
                 honest.iter().chain(&lies).map(|&(address, router)| Hit { address, router }).collect();
             hits.sort();
             let addresses: BTreeSet<_> = honest.iter().map(|&(address, _)| address).collect();
-            let tally = Tally::of(hits.into_iter(), 2);
+            let tally = Tally::of(&hits, 2);
             prop_assert!(tally.distinct <= tally.samples.min(addresses.len() as f64));
         }
     }

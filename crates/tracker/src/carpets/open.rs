@@ -9,9 +9,9 @@
 //! each time that they have grown by half, and the tracks wait until the surge has had its time.
 
 use floodwatch_model::shape::Size;
+use floodwatch_rule::by_router::ByRouter;
 use floodwatch_rule::poisson::by_chance;
 use floodwatch_rule::trim::trimmed;
-use rustc_hash::FxHashMap;
 
 use super::leftover::Leftover;
 use crate::group::Group;
@@ -428,22 +428,22 @@ fn apart_in_slices(review: &Review, mut entries: Vec<&Entry>) -> Vec<Prefix> {
 impl Reviewed {
     /// Every so-manieth sample of each router is taken. The honest routers set that stride, so a liar crowds out nothing.
     fn of<'e>(entries: impl Iterator<Item = &'e Entry> + Clone, period_ms: Ms, liars: usize) -> Self {
-        let mut totals = FxHashMap::<RouterIndex, RouterTotal>::default();
+        let mut totals = ByRouter::with_capacity(entries.size_hint().1.unwrap_or(0));
         for entry in entries.clone() {
-            let total = totals.entry(entry.router).or_insert_with(|| RouterTotal::at(entry.at));
+            let total = totals.entry(entry.router.into(), || RouterTotal::at(entry.at));
             total.samples += 1;
             total.packets += entry.weight;
             total.bits += entry.bits();
             (total.first_at, total.last_at) = (total.first_at.min(entry.at), total.last_at.max(entry.at));
         }
-        let samples = trimmed(totals.values().map(|total| total.samples as f32), liars) as usize;
+        let samples = trimmed(totals.values().iter().map(|total| total.samples as f32), liars) as usize;
         let is_taken = |entry: &&Entry| {
-            totals.get_mut(&entry.router).is_some_and(|total| total.take_next(entry.router, samples))
+            totals.entry(entry.router.into(), || RouterTotal::at(entry.at)).take_next(entry.router, samples)
         };
         let hits = entries.filter(is_taken).copied().collect();
         // A cache's export covers more time than has passed since the last review.
         let seconds_of = |total: &RouterTotal| seconds(period_ms.max(total.last_at - total.first_at));
-        let sum = |figure: &dyn Fn(&RouterTotal) -> f32| trimmed(totals.values().map(figure), liars);
+        let sum = |figure: &dyn Fn(&RouterTotal) -> f32| trimmed(totals.values().iter().map(figure), liars);
         let (packets, pps) = (sum(&|total| total.packets), sum(&|total| total.packets / seconds_of(total)));
         let seconds = if pps > 0.0 { packets / pps } else { seconds(period_ms) };
         Self {

@@ -9,14 +9,15 @@ use floodwatch_model::run::{
 use floodwatch_model::time::UnixMs;
 
 use super::TrackScope;
+use super::drift::Drift;
 use super::sizes::{Measurement, Sizer, share_of};
 use super::tallies::{BIN_MS, Tallies};
 use super::track::Progress;
 use super::witnesses::{Witnesses, most_unreported};
 use crate::report::{Report, Reporter};
 use crate::thresholds::{
-    CLOSED_DEVIATIONS, GRACE_MS, LUCKY_WINDOW_DEVIATIONS, OPEN_DEVIATIONS, REPORTED_GROWTH_PERCENT,
-    SHOWN_SAMPLES,
+    CLOSED_DEVIATIONS, GRACE_MS, LONGEST_SIZED_MS, LUCKY_WINDOW_DEVIATIONS, OPEN_DEVIATIONS,
+    REPORTED_GROWTH_PERCENT, SHOWN_SAMPLES,
 };
 use crate::time::{LONG_AGO, Ms};
 
@@ -35,6 +36,7 @@ pub struct Account {
     weighed_peak_at: Option<Ms>,
     /// It keeps up with the group's watermark.
     sizer: Sizer,
+    pub drift: Drift,
     /// It waits for the slowest router too, and can only raise the peak.
     late_sizer: Sizer,
     /// The whole flood so far, until a first stretch has been closed.
@@ -70,6 +72,7 @@ impl Account {
             peaked_at: first.until,
             weighed_peak_at: None,
             sizer,
+            drift: Drift::default(),
             late_sizer: sizer,
             unclosed,
             reported: None,
@@ -78,7 +81,18 @@ impl Account {
 
     /// The flood has been seen up to `until`, which the group's watermark has passed.
     pub fn measure(&mut self, scope: &TrackScope, tallies: &Tallies, until: Ms) {
-        let Some(measured) = self.sizer.measure(scope, tallies, until) else { return };
+        match self.drift.is_slight() && until < self.sizer.from + LONGEST_SIZED_MS {
+            true => self.measured_until = until,
+            false => self.measure_anew(scope, tallies, until),
+        }
+    }
+
+    fn measure_anew(&mut self, scope: &TrackScope, tallies: &Tallies, until: Ms) {
+        let (from, measured) = (self.sizer.from, self.sizer.measure(scope, tallies, until));
+        if self.sizer.from > from {
+            self.drift = Drift::default();
+        }
+        let Some(measured) = measured else { return };
         self.measured_until = until;
         if measured.is_closed || measured.samples >= SHOWN_SAMPLES || self.unclosed.is_some() {
             self.size_now = measured.size;
@@ -87,6 +101,7 @@ impl Account {
             self.record(measured.from, measured.lower_bound(CLOSED_DEVIATIONS));
             (self.unclosed, self.amended_at) = (None, Ms::MAX);
         } else {
+            self.drift.on_measured(tallies.within(from..until).map(|it| it.samples).sum());
             self.raise_peak_so_far(measured);
             // What is left of a flood that has fallen may take 20 s to close a stretch. The fold would add its old size to others'.
             if self.run.sizes.latest().sure.pps > 2 * measured.upper_bound().sure.pps {
@@ -100,6 +115,7 @@ impl Account {
     pub fn on_samples_from(&mut self, earliest: Ms) {
         if earliest <= self.measured_until {
             self.amended_at = self.amended_at.min(earliest);
+            self.drift.on_late_samples();
         }
     }
 
@@ -108,7 +124,7 @@ impl Account {
         let before = self.run.sizes.latest();
         self.run.sizes.record(self.date(pause.start), Size::default());
         self.run.sizes.record(self.date(pause.end), before);
-        self.sizer = Sizer::starting_at(pause.end);
+        (self.sizer, self.drift) = (Sizer::starting_at(pause.end), Drift::default());
     }
 
     /// Caches take a timeout to complete a flood's first second. What they have exported of it so far is a lower bound.
@@ -138,7 +154,10 @@ impl Account {
 
     /// The flood is over, so what has come of its last stretches must do.
     pub fn measure_rest(&mut self, scope: &TrackScope, tallies: &Tallies, last_seen: Ms) {
-        // An open stretch was measured each second as it grew. Only samples that came later can change that.
+        if self.unclosed.is_some() && self.drift.is_slight() {
+            self.measure_anew(scope, tallies, self.measured_until);
+        }
+        // An open stretch was followed each second as it grew. Only samples that came later can change that.
         let known_until = match self.late_sizer.from == self.sizer.from {
             true => self.amended_at.min(self.measured_until),
             false => LONG_AGO,

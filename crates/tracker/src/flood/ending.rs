@@ -93,9 +93,13 @@ impl EndTest {
         self.pps
     }
 
+    pub fn samples_per_s(&self) -> f32 {
+        self.pps / self.weight
+    }
+
     /// Whether it cannot be chance or the dating of datagrams if the flood is missing for that long.
     pub fn would_show_in(&self, length_ms: Ms) -> bool {
-        length_ms > EDGE_MS && self.pps / self.weight * seconds(length_ms) >= END_NATS
+        length_ms > EDGE_MS && self.samples_per_s() * seconds(length_ms) >= END_NATS
     }
 
     /// Whether the routers that are left out had nearly all of the flood, and have stopped. Both rates include them.

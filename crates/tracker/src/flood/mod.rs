@@ -8,6 +8,7 @@ mod account;
 mod adoption;
 mod arrears;
 pub mod baseline;
+mod drift;
 pub mod ending;
 mod excuse;
 mod latest_samples;
@@ -19,6 +20,7 @@ mod tallies;
 mod track;
 mod witnesses;
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use branches::prefetch_read_data;
@@ -96,12 +98,14 @@ struct TrackScope<'a> {
     group: &'a Group,
     liars: usize,
     is_behind: bool,
+    /// How many tallies and routers' sums it has looked at.
+    work: Cell<usize>,
 }
 
 impl<'a> TrackScope<'a> {
     fn new(now: Ms, routers: &'a Routers, facts: &'a Facts, track: usize) -> Self {
         let group = &facts.groups[track];
-        Self { now, routers, facts, group, liars: group.liars(routers), is_behind: false }
+        Self { now, routers, facts, group, liars: group.liars(routers), is_behind: false, work: Cell::new(0) }
     }
 
     /// What one of the router's samples of this flood stands for.
@@ -287,9 +291,9 @@ impl Flood {
         self.tracks.iter().all(Track::is_quiet)
     }
 
-    /// How many its tracks hold.
-    pub fn tallies(&self) -> usize {
-        self.tracks.iter().map(|track| track.tallies.all().len()).sum()
+    /// How many samples a second it had when it was last seen, without the loudest routers.
+    pub fn samples_per_s(&self) -> f32 {
+        self.tracks.iter().filter(|it| !it.is_quiet()).map(Track::samples_per_s).fold(0.0, f32::max)
     }
 
     pub fn last_seen(&self) -> Ms {
@@ -442,11 +446,14 @@ impl Flood {
     }
 
     /// Lets each track take in the time that has become complete. `is_behind` says that the shard is short of time.
-    pub fn advance(&mut self, now: Ms, routers: &Routers, is_behind: bool, reporter: &mut Reporter) {
+    /// Returns how many tallies and routers' sums that has looked at.
+    pub fn advance(&mut self, now: Ms, routers: &Routers, is_behind: bool, reporter: &mut Reporter) -> usize {
+        let mut work = 0;
         for place in 0..self.tracks.len() {
             let (may_begin, was_quiet) = (!self.is_covered(place, routers), self.tracks[place].is_quiet());
             let scope = TrackScope { is_behind, ..TrackScope::new(now, routers, &self.facts, place) };
             self.tracks[place].advance(&scope, may_begin, reporter);
+            work += scope.work.get();
             if self.tracks[place].is_quiet() && !was_quiet {
                 self.on_sibling_stopped(self.tracks[place].last_seen);
             }
@@ -454,6 +461,7 @@ impl Flood {
                 self.tracks[place].seen_packet_bits.take().unwrap_or(self.facts.packet_bits);
         }
         self.name_reflection(now, routers);
+        work
     }
 
     /// What it consisted of when it was last seen. None unless it has a run.

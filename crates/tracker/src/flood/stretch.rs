@@ -92,7 +92,8 @@ impl Stretch {
     ) -> Self {
         let baseline = &scope.facts.baseline;
         let nothing = |router| Tally { at: LONG_AGO, router, samples: 0.0, packets: 0.0, bits: 0.0 };
-        let mut totals = ByRouter::with_capacity(baseline.rows.len() + tallies.size_hint().1.unwrap_or(0));
+        let most = baseline.rows.len() + tallies.size_hint().1.unwrap_or(0);
+        let mut totals = ByRouter::with_capacity(most);
         baseline
             .rows
             .iter()
@@ -118,6 +119,7 @@ impl Stretch {
                 });
             }
         });
+        scope.work.set(scope.work.get() + most + sums.len());
         let shared_pps = baseline.shared_pps(scope.group);
         Self {
             sums,

@@ -66,12 +66,14 @@ pub fn last_bin_end(time: Ms) -> Ms {
 }
 
 /// They are kept in the order of their times, so a step reads only those of its own seconds, and sorts only the new ones.
-/// However heavy a flood is, it has no more than a few for each router and bin.
+/// However heavy a flood is, it has no more than two for each router and bin.
 #[derive(Default)]
 pub struct Tallies {
     list: Vec<Tally>,
     /// So many are in order. The others have come since.
     sorted_len: usize,
+    /// How many were left by the last merge.
+    merged_len: usize,
     /// The earliest time among those that have been put in order, since this was last taken.
     earliest_news: Option<Ms>,
 }
@@ -80,8 +82,8 @@ impl Tallies {
     #[inline]
     pub fn push(&mut self, tally: Tally) {
         self.list.push(tally);
-        if self.list.len() >= self.sorted_len + FEWEST_MERGED.max(self.sorted_len) {
-            self.sort();
+        if self.list.len() >= FEWEST_MERGED.max(2 * self.merged_len) {
+            self.merge();
         }
     }
 
@@ -95,19 +97,18 @@ impl Tallies {
     fn sort(&mut self) {
         let Some(earliest) = self.list[self.sorted_len..].iter().map(|it| it.at).min() else { return };
         self.earliest_news = Some(self.earliest_news.map_or(earliest, |other| other.min(earliest)));
-        let first = self.count_until(last_bin_end(earliest - 1));
+        let first = self.count_until(earliest);
         self.list[first..].sort_by_key(|tally| tally.at);
-        if self.list.len() >= FEWEST_MERGED {
-            self.merge_from(first);
-        }
         self.sorted_len = self.list.len();
     }
 
     /// A router's last tally in a bin takes in its earlier ones there.
-    fn merge_from(&mut self, first: usize) {
+    #[cold]
+    fn merge(&mut self) {
+        self.sort();
         let (list, mut places) = (&mut self.list, ByRouter::with_capacity(FEWEST_MERGED));
         let mut kept_from = list.len();
-        for place in (first..list.len()).rev() {
+        for place in (0..list.len()).rev() {
             let (tally, bin_end) = (list[place], end_of_bin(list[place].at));
             match places.entry(tally.router.into(), || (Ms::MAX, 0)) {
                 &mut (end, later) if end == bin_end => list[later].absorb(&tally),
@@ -117,7 +118,8 @@ impl Tallies {
                 }
             }
         }
-        list.drain(first..kept_from);
+        list.drain(..kept_from);
+        (self.sorted_len, self.merged_len) = (list.len(), list.len());
     }
 
     /// How many of the sorted ones are from up to that time. It is mostly recent, and the others are not in the cache.
@@ -145,7 +147,7 @@ impl Tallies {
         self.sort();
         if self.list.first().is_some_and(|first| first.at <= time) {
             self.list.drain(..self.count_until(time));
-            self.sorted_len = self.list.len();
+            (self.sorted_len, self.merged_len) = (self.list.len(), self.merged_len.min(self.list.len()));
         }
     }
 }
@@ -163,7 +165,7 @@ fn each_router_keeps_its_samples_in_each_bin_however_they_arrive() {
     (0..20_000).for_each(|place| tallies.push(tally(place)));
     tallies.forget_until(8 * BIN_MS);
     (20_000..20_100).for_each(|place| tallies.push(tally(place)));
-    assert!(tallies.all().len() <= 32 * 5 + 100, "{} are held", tallies.all().len());
+    assert!(tallies.all().len() <= FEWEST_MERGED, "{} are held", tallies.all().len());
     for (bin, router) in (8..42).flat_map(|bin| (0..5).map(move |router| (bin, router))) {
         let span = bin * BIN_MS..(bin + 1) * BIN_MS;
         let sent = (0..20_100).map(tally).filter(|it| it.router == router && it.is_in(&span)).count();

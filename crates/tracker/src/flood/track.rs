@@ -78,6 +78,10 @@ impl Track {
         matches!(self.state, State::Quiet)
     }
 
+    pub fn samples_per_s(&self) -> f32 {
+        self.test.samples_per_s()
+    }
+
     /// For how long the tests have found no flood.
     pub fn lull_ms(&self) -> Ms {
         self.tested_until - self.last_seen
@@ -326,6 +330,12 @@ impl Track {
                 pause.into_iter().for_each(|pause| account.leave_out(pause));
                 self.test.on_seen(lull, span.start..seen_at, hearing.covered_ms);
                 self.seen_packet_bits = Some(trimmed.packet_bits);
+                account.drift.add(
+                    &stretch,
+                    trimmed,
+                    seconds(hearing.heard_ms),
+                    seconds(seen_at - span.start),
+                );
                 self.last_seen = seen_at;
                 account.measure(scope, &self.tallies, seen_at);
                 self.raise_sure(sure_pps(trimmed.excess_pps, trimmed.excess_samples), trimmed.packet_bits);

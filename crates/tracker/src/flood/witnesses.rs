@@ -106,8 +106,8 @@ impl Witnesses {
         let coverage = |router: RouterIndex| &scope.routers[router].coverage;
         let start = |router| from.min(coverage(router).complete_until() - LISTED_MS).max(kept_from);
         let duration_ms = |sum: &Tally| sum.at.max(coverage(sum.router).complete_until()) - start(sum.router);
-        let recent =
-            Stretch::timed(scope, tallies.all().iter().filter(|it| it.at > start(it.router)), duration_ms);
+        let own = tallies.within(from.min(scope.routers.all_complete_until - LISTED_MS)..Ms::MAX);
+        let recent = Stretch::timed(scope, own.filter(|it| it.at > start(it.router)), duration_ms);
         let shown = recent.sums.iter().filter(|sum| {
             sum.carries_flood() && scope.is_beyond_chance(sum.tally.router, sum.excess_pps(), sum.seconds)
         });
@@ -257,10 +257,13 @@ impl Witnesses {
     /// A lower and an upper bound on the honest witnesses' figure. They differ where liars may be half of the list.
     fn median_bounds(&self, scope: &TrackScope, figure: impl Fn(&Witness) -> f32) -> [f32; 2] {
         let mut each = Vec::from_iter(self.list.iter().map(figure));
-        each.sort_unstable_by(f32::total_cmp);
         let Some(last) = each.len().checked_sub(1) else { return [1.0; 2] };
+        if each.iter().all(|&it| it == each[0]) {
+            return [each[0]; 2];
+        }
         let (middle, liars) = (each.len() / 2, scope.liars.min(last));
-        [each[middle.min(last - liars)], each[middle.max(liars)]]
+        [middle.min(last - liars), middle.max(liars)]
+            .map(|place| *each.select_nth_unstable_by(place, f32::total_cmp).1)
     }
 
     pub fn vantages(&self, scope: &TrackScope) -> impl Iterator<Item = VantageId> {

@@ -3,10 +3,10 @@
 //! Near the floor, one window in hundreds passes, and the next that does is seconds away. So every tracker must weigh
 //! just the same windows, however often it polls and whether or not the samples have waited in a backlog.
 
-use floodwatch_model::shape::{Class, Size};
-use floodwatch_rule::tiers;
+use floodwatch_model::shape::{Class, Shape, Size};
+use floodwatch_rule::by_router::ByRouter;
+use floodwatch_rule::tiers::{self, Demand};
 use floodwatch_rule::trim::trimmed;
-use rustc_hash::FxHashMap;
 
 use super::anchor::Anchor;
 use super::by_products::NamedFloods;
@@ -85,8 +85,8 @@ impl Weighing<'_> {
         outcome
     }
 
-    /// Traffic that has not tripled needs its floor in the whole of the longest window, or far more in another.
-    /// That is cheap to tell, and spares most of a slow ramp's weighings.
+    /// Any flood needs its shape's samples. Traffic that has not tripled needs its floor in the whole of the longest
+    /// window, or far more in another. That is cheap to tell, so the rule mostly runs just once for a name.
     fn promise(&self, at: Ms) -> Promise {
         if !self.attacks.is_empty() {
             return Promise::Confirmed;
@@ -98,15 +98,21 @@ impl Weighing<'_> {
 
     fn promise_in(&self, class: Class, at: Ms) -> Promise {
         let floor = tiers::floor(self.key.prefix.into(), &self.terms.limits);
-        let mut totals = FxHashMap::<_, Totals>::default();
+        let mut totals = ByRouter::with_capacity(self.key.log.len());
         for entry in self.key.log.since(at - LONGEST_WINDOW_MS).filter(|it| family(it.class) == class) {
             if let age_ms @ 0..=LONGEST_WINDOW_MS = at - entry.at {
-                totals.entry(entry.router).or_default().add(&entry, age_ms, floor);
+                totals
+                    .entry(entry.router.into(), || (entry.router, Totals::default()))
+                    .1
+                    .add(&entry, age_ms, floor);
             }
         }
+        // Fragments count with their heads, which are not among these.
+        let least_samples =
+            if class == Class::Amplified { 0.0 } else { Demand::of(Shape::Only(class)).samples };
         let could_pass = |group: &Group, liars| {
-            let own = totals.iter().filter(|&(&router, _)| group.counts(&self.routers[router]));
-            Totals::could_pass(&Vec::from_iter(own.map(|(_, &totals)| totals)), liars)
+            let own = totals.values().iter().filter(|&&(router, _)| group.counts(&self.routers[router]));
+            Totals::could_pass(own.map(|(_, totals)| totals), liars, least_samples)
         };
         if self.terms.groups.iter().any(|group| could_pass(group, group.liars(self.routers))) {
             Promise::Confirmed
@@ -139,12 +145,20 @@ impl Totals {
         }
     }
 
-    fn could_pass(each: &[Self], liars: usize) -> bool {
-        let [newer, older] = [0, 1].map(|half| trimmed(each.iter().map(|it| it.halves[half]), liars));
+    fn could_pass<'a>(
+        each: impl Iterator<Item = &'a Self> + Clone,
+        liars: usize,
+        least_samples: f32,
+    ) -> bool {
+        if trimmed(each.clone().map(|it| it.halves[0] + it.halves[1]), liars) < least_samples {
+            return false;
+        }
+        let [newer, older] = [0, 1].map(|half| trimmed(each.clone().map(|it| it.halves[half]), liars));
         let is_filled = |(window, length_ms): (usize, Ms)| {
             let floors = if length_ms == LONGEST_WINDOW_MS { 1.0 } else { SURE_FLOORS };
             let length_s = seconds(length_ms);
-            trimmed(each.iter().map(|it| it.floor_s[window]), liars) >= floors * length_s.max(length_s.sqrt())
+            trimmed(each.clone().map(|it| it.floor_s[window]), liars)
+                >= floors * length_s.max(length_s.sqrt())
         };
         newer > RISE * older || WINDOWS_MS.into_iter().enumerate().any(is_filled)
     }

@@ -6,6 +6,7 @@
 
 use std::cell::OnceCell;
 
+use floodwatch_rule::by_router::ByRouter;
 use floodwatch_rule::poisson::difference_nats;
 use floodwatch_rule::trim::trimmed;
 use floodwatch_rule::{sieve, tiers};
@@ -103,16 +104,16 @@ impl Evidence<'_> {
 
     fn count_halves(&self, group: &Group, loudest: usize) -> [f32; 2] {
         let Window { of: weighing, ends_at, .. } = *self.window;
-        let mut counts = vec![[0.0; 2]; weighing.routers.len()];
+        let mut counts = ByRouter::with_capacity(weighing.key.log.len());
         for entry in weighing.key.log.since(ends_at - LONGEST_WINDOW_MS) {
             if let age_ms @ 0..LONGEST_WINDOW_MS = ends_at - entry.at
                 && self.sieve.passes(&entry.header())
                 && self.victim.has(entry.destination)
                 && group.counts(&weighing.routers[entry.router])
             {
-                counts[usize::from(entry.router)][(age_ms / HALF_MS) as usize] += 1.0;
+                counts.entry(entry.router.into(), || [0.0; 2])[(age_ms / HALF_MS) as usize] += 1.0;
             }
         }
-        [0, 1].map(|half| trimmed(counts.iter().map(|it| it[half]), loudest))
+        [0, 1].map(|half| trimmed(counts.values().iter().map(|it| it[half]), loudest))
     }
 }

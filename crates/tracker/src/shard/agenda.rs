@@ -29,8 +29,12 @@ impl<T: Ord> Schedule<T> {
         self.0.push(Reverse((due, item)));
     }
 
+    pub fn first_due(&self) -> Option<Ms> {
+        self.0.peek().map(|Reverse((due, _))| *due)
+    }
+
     pub fn has_due(&self, now: Ms) -> bool {
-        self.0.peek().is_some_and(|Reverse((due, _))| *due <= now)
+        self.first_due().is_some_and(|due| due <= now)
     }
 
     /// The item that has been due longest, and since when.

@@ -5,6 +5,7 @@ use floodwatch_model::ids::CellId;
 use floodwatch_model::run::Handover;
 
 use super::lengths::Lengths;
+use super::open_floods::GIVES_WAY_MS;
 use super::reviews::open_carpet;
 use super::table::KeyId;
 use super::{Context, Shard};
@@ -28,11 +29,8 @@ use crate::time::{LATEST_MS, LONG_AGO, LONGEST_WINDOW_MS, Ms, PROMPT_MS};
 /// Once a victim has this many floods, the next takes its whole class. So a flood that hops through lengths or ports
 /// cannot make each sample pass more claims than this.
 const MOST_MARKED_FLOODS: usize = 16;
-/// What it costs to advance a flood, in samples: its tallies are sorted and searched several times over.
-const ADVANCE_WORK: usize = 256;
-const WORK_PER_TALLY: usize = 8;
-/// Open floods give way to those that wait for a name, for up to this long.
-const GIVES_WAY_MS: Ms = 1000;
+/// What it costs to advance a flood before any tally is looked at, in samples.
+const ADVANCE_WORK: usize = 128;
 
 impl Shard {
     pub(super) fn begin(
@@ -246,8 +244,7 @@ impl Shard {
 
     pub(super) fn advance_next(&mut self, context: Context, reporter: &mut Reporter) -> Option<usize> {
         let Context { now, routers, listings, .. } = context;
-        let (due, id) =
-            self.floods.take_due(now - self.to_weigh.waiting_since().map_or(0, |_| GIVES_WAY_MS))?;
+        let (due, id) = self.floods.take_due(now, self.to_weigh.waiting_since().is_some())?;
         let reviewed = self.review(context, id);
         if let Some(until) = self.floods.carpet(id).and_then(|carpet| carpet.holds_until(now)) {
             self.floods[id].report_lag(now, routers, reporter);
@@ -303,8 +300,8 @@ impl Shard {
             }
         }
         flood.excuse(now, key, unlearned_pps, carpets_pps, routers);
-        let work = ADVANCE_WORK + WORK_PER_TALLY * flood.tallies();
-        flood.advance(now, routers, self.workload.was_behind() && now > due + GIVES_WAY_MS, reporter);
+        let is_behind = self.workload.was_behind() && now > due + GIVES_WAY_MS;
+        let work = ADVANCE_WORK + flood.advance(now, routers, is_behind, reporter);
         match flood.is_over() {
             true => self.end(context, id, reporter),
             false => self.floods.advance_at(self.floods[id].next_due(now), id),

@@ -15,10 +15,18 @@ use crate::flood::Flood;
 use crate::intake::{Entry, Observation};
 use crate::onset::by_products::can_stray;
 use crate::prefix::Prefix;
+use crate::thresholds::GOOD_SAMPLES;
 use crate::time::{LATEST_MS, Ms};
 
 /// Sizes renew the lease of an open alarm, and a steady flood is measured only once in a lease. So one size is repeated.
 const REPEAT_SIZE_EVERY_MS: Ms = 250;
+
+/// Open floods give way to those that wait for a name, for up to this long,
+pub const GIVES_WAY_MS: Ms = 1000;
+/// and thin ones for this long. Only those can be so many that they would take most of the time.
+const THIN_GIVES_WAY_MS: Ms = 4000;
+/// A thin flood has under this many samples a second, so its size takes as long as that anyway.
+const THIN_PER_S: f32 = GOOD_SAMPLES * 1e3 / THIN_GIVES_WAY_MS as f32;
 
 #[derive(Default)]
 pub struct OpenFloods {
@@ -31,8 +39,9 @@ pub struct OpenFloods {
     surging: Vec<FloodId>,
     /// The floods whose prefixes have changed since they were last advanced.
     relisted: FxHashSet<FloodId>,
-    /// Each flood is in here once, but while it is being advanced.
+    /// Each flood is in one of these once, but while it is being advanced.
     to_advance: Schedule<FloodId>,
+    thin_to_advance: Schedule<FloodId>,
     repeat_size_at: Ms,
     /// For each /16 or IPv6 /32, how many floods are open in it, and when any that has ended was last seen.
     by_block: FxHashMap<Prefix, (usize, Ms)>,
@@ -86,16 +95,21 @@ impl OpenFloods {
     }
 
     pub fn advance_at(&mut self, due: Ms, id: FloodId) {
-        self.to_advance.add(due, id);
+        let is_thin = self.floods[id].samples_per_s() < THIN_PER_S;
+        if is_thin { &mut self.thin_to_advance } else { &mut self.to_advance }.add(due, id);
     }
 
     pub fn has_due(&self, now: Ms) -> bool {
-        self.to_advance.has_due(now)
+        self.to_advance.has_due(now) || self.thin_to_advance.has_due(now)
     }
 
-    /// The flood that has been due longest, and since when. It must be given a new time, or be removed.
-    pub fn take_due(&mut self, now: Ms) -> Option<(Ms, FloodId)> {
-        self.to_advance.take_due(now)
+    /// A flood that is due, and since when. It must be given a new time, or be removed. Thin ones go last, unless they
+    /// have waited that much longer.
+    pub fn take_due(&mut self, now: Ms, gives_way: bool) -> Option<(Ms, FloodId)> {
+        let [wait_ms, thin_wait_ms] = if gives_way { [GIVES_WAY_MS, THIN_GIVES_WAY_MS] } else { [0, 0] };
+        let first = self.to_advance.first_due().filter(|due| due + wait_ms <= now);
+        let thin_until = first.map_or(now - thin_wait_ms, |due| due + GIVES_WAY_MS - THIN_GIVES_WAY_MS);
+        self.thin_to_advance.take_due(thin_until).or_else(|| self.to_advance.take_due(now - wait_ms))
     }
 
     pub fn mark_relisted(&mut self, ids: impl Iterator<Item = FloodId>) {
@@ -161,7 +175,11 @@ impl OpenFloods {
     }
 
     pub fn check_invariants(&self) {
-        assert_eq!(self.to_advance.len(), self.floods.len(), "each flood is due to advance");
+        assert_eq!(
+            self.to_advance.len() + self.thin_to_advance.len(),
+            self.floods.len(),
+            "each flood is due to advance"
+        );
         self.carpets.iter().for_each(|(&id, carpet)| carpet.check_invariants(self.floods[id].victim()));
         assert_eq!(self.carpets.len(), self.iter().filter(|flood| !flood.key.is_host()).count());
         self.iter().for_each(Flood::check_invariants);

@@ -55,3 +55,21 @@ fn the_gaps_in_an_overfull_log_end_no_flood_that_has_waited() {
     let runs = campaign_in(32 << 20, &[(22.0, 99.0)], overload).run(36.0).runs();
     assert_eq!((runs.len(), runs.iter().filter(|(_, active)| active.end.is_finite()).count()), (VICTIMS, 0));
 }
+
+/// The work is counted where tallies are added up, so it is the same on any machine. Each limit is about a third above
+/// what it is today.
+#[test]
+fn the_work_for_an_open_flood_and_for_its_end_is_bounded() {
+    const FLOODS: u32 = 100;
+    // Samples a second, routers, and the most work for one second and for an end.
+    for (per_s, routers, most) in [(17.0, 400, [560, 1750]), (1000.0, 20, [3400, 4200])] {
+        let flood = gre(Ipv4Addr::new(10, 0, 0, 1), per_s * 4096.0, 22.0..52.0);
+        let floods = Stream { hosts: FLOODS, routers: 1..1 + routers, ..flood };
+        let mut cell = Cell::of(1 + routers, Tracker::DEFAULT_MEMORY_BYTES, [floods]);
+        let [named, steady, ended] =
+            [37.0, 52.0, 60.0].map(|until_s| cell.run(until_s).tracker.statistics().work);
+        assert!(cell.runs().iter().filter(|(_, active)| active.end.is_finite()).count() == FLOODS as usize);
+        let work = [(steady - named) / 15, ended - steady].map(|all| all / u64::from(FLOODS));
+        assert!(work[0] <= most[0] && work[1] <= most[1], "{work:?} for {per_s} samples a second");
+    }
+}
