@@ -11,8 +11,9 @@ use floodwatch_model::shape::{Class, FULL_SEGMENT};
 use floodwatch_rule::survey::Header;
 
 use crate::chance::{Dice, mix};
-use crate::listing::{Listed, ListingCache, changes};
+use crate::listing::{Listed, ListingCache, Lookup, changes};
 use crate::listing_cache::Listing;
+use crate::prefix::Prefix;
 use crate::sampling::{Breadth, SamplingPolicy};
 use crate::time::{Ms, millis};
 
@@ -227,6 +228,19 @@ struct Pick {
     ceiling_weight: f32,
 }
 
+/// The intake has no use for a prefix's length. Without it, neighbours with the same limits are one leaf of the cache.
+struct LimitsOnly<'a>(&'a PrefixList);
+
+impl Lookup for LimitsOnly<'_> {
+    fn list(&self) -> &PrefixList {
+        self.0
+    }
+
+    fn listed(&self, prefix: Prefix) -> Option<Listed> {
+        Some(Listed { length: 0, ..self.0.listed(prefix)? })
+    }
+}
+
 pub struct Intake {
     list: Arc<PrefixList>,
     listings: ListingCache,
@@ -280,6 +294,7 @@ impl Intake {
             self.picks.resize(samples.len(), Pick::default());
         }
         self.delivered = 0;
+        self.listings.prefetch(samples.iter().map(|sample| sample.destination));
         let until = millis(to);
         let span_ms = (until - millis(from)).max(0);
         let is_spread = is_slow || span_ms > LONGEST_DATAGRAM_MS;
@@ -323,7 +338,7 @@ impl Intake {
             let class = if is_slow { class_of_flow(sample) } else { Class::of(sample) };
             let Listing { listed, ceiling_weight } = match sample.destination {
                 0 => &Listing { listed: Err(Protection::Unlisted), ceiling_weight: 0.0 },
-                address => listings.listing(&**list, address),
+                address => listings.listing(&LimitsOnly(list), address),
             };
             *kind = (class, listed.err().unwrap_or(Protection::Protected));
             let (&Ok(Listed { fineness, .. }), &ceiling_weight) = (listed, ceiling_weight) else { continue };

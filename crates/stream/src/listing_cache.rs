@@ -4,6 +4,8 @@
 //! that traffic reaches are compiled into a trie, which compresses paths and levels as Nilsson and Karlsson's does (1999).
 //! Its leaves are whole blocks, so its size depends on the list alone, whatever addresses a flood goes to.
 
+use std::hint::select_unpredictable;
+
 use floodwatch_model::sample::{Protection, Sample};
 use rustc_hash::FxHashMap;
 
@@ -16,6 +18,8 @@ const COMPILED_ROWS: usize = 256;
 const STRIDES: std::ops::RangeInclusive<u8> = 4..=8;
 /// No list needs so many links for each row. The rest is what edits have cut off, so the trie begins again.
 const MOST_LINKS_A_ROW: usize = 128;
+/// A trie of up to 256 kB stays in a core's own cache.
+const CACHED_LINKS: usize = 1 << 16;
 /// The places of the roots among the links.
 const V6_ROOT: usize = 0;
 const V4_ROOT: usize = 1;
@@ -29,7 +33,7 @@ pub struct Listing {
 }
 
 /// A packed [`Node`].
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 struct Link(u32);
 
 #[derive(Clone, Copy)]
@@ -53,6 +57,14 @@ struct Shortcut {
     outside: Link,
 }
 
+/// How far the search for an address has come: to the link of its block of this length.
+#[derive(Clone, Copy)]
+struct Walk {
+    address: u128,
+    link: Link,
+    length: u8,
+}
+
 /// Remembers what one [`Lookup`] has said.
 pub struct ListingCache {
     links: Vec<Link>,
@@ -61,12 +73,14 @@ pub struct ListingCache {
     listings: Vec<Listing>,
     // Only the configuration inserts, so a fast hash is safe against chosen collisions.
     leaves: FxHashMap<Result<[u32; 4], bool>, Link>,
+    /// It is empty between calls.
+    walks: Vec<Walk>,
 }
 
 impl Default for ListingCache {
     fn default() -> Self {
-        let (shortcuts, listings, leaves) = Default::default();
-        Self { links: vec![Link::default(); 1 << STRIDES.start()], shortcuts, listings, leaves }
+        let (shortcuts, listings, leaves, walks) = Default::default();
+        Self { links: vec![Link::default(); 1 << STRIDES.start()], shortcuts, listings, leaves, walks }
     }
 }
 
@@ -99,20 +113,58 @@ impl ListingCache {
 
     #[inline(always)]
     fn find(&self, address: u128) -> Option<usize> {
-        let (root, mut length) = root_of(address);
-        let mut link = self.links[root];
-        // Tests in a row are predicted better than one jump, since most addresses take the same way.
-        loop {
-            while let Node::Branch { first, stride } = link.node() {
-                link = self.links[first + bits_after(address, length, stride)];
-                length += stride;
-            }
-            let Node::Shortcut(place) = link.node() else { break };
-            let shortcut = &self.shortcuts[place];
-            link = if address & shortcut.mask == shortcut.first { shortcut.inside } else { shortcut.outside };
-            length = shortcut.length;
+        let mut walk = self.begin(address);
+        while let Some(next) = self.step(walk) {
+            walk = next;
         }
-        if let Node::Leaf(place) = link.node() { Some(place) } else { None }
+        if let Node::Leaf(place) = walk.link.node() { Some(place) } else { None }
+    }
+
+    #[inline(always)]
+    fn begin(&self, address: u128) -> Walk {
+        let (root, length) = root_of(address);
+        Walk { address, link: self.links[root], length }
+    }
+
+    #[inline(always)]
+    fn step(&self, Walk { address, link, length }: Walk) -> Option<Walk> {
+        let (link, length) = match link.node() {
+            Node::Branch { first, stride } => {
+                (self.links[first + bits_after(address, length, stride)], length + stride)
+            }
+            Node::Shortcut(place) => {
+                let Shortcut { first, mask, length, inside, outside } = self.shortcuts[place];
+                (select_unpredictable(address & mask == first, inside, outside), length)
+            }
+            Node::Unknown | Node::Leaf(_) => return None,
+        };
+        Some(Walk { address, link, length })
+    }
+
+    /// Call it before many addresses are looked up. A large trie is then walked for all of them in step, so that
+    /// their cache misses overlap.
+    #[inline(always)]
+    pub fn prefetch(&mut self, addresses: impl Iterator<Item = u128>) {
+        if self.size() > CACHED_LINKS {
+            self.walk_in_step(addresses);
+        }
+    }
+
+    #[inline(never)]
+    fn walk_in_step(&mut self, addresses: impl Iterator<Item = u128>) {
+        let mut walks = std::mem::take(&mut self.walks);
+        walks.extend(addresses.map(|address| self.begin(address)));
+        while !walks.is_empty() {
+            walks.retain_mut(|walk| self.step(*walk).map(|next| *walk = next).is_some());
+        }
+        self.walks = walks;
+    }
+
+    /// As so many links.
+    #[inline(always)]
+    fn size(&self) -> usize {
+        self.links.len()
+            + size_of::<Shortcut>() / size_of::<Link>() * (self.shortcuts.len() + self.listings.len())
     }
 
     /// The place of the last link that branches alone lead to, and whose block holds all of `prefix`. With that block.
@@ -129,8 +181,7 @@ impl ListingCache {
     #[cold]
     #[inline(never)]
     fn compile_way_to(&mut self, lookup: &impl Lookup, address: u128) -> usize {
-        let size = self.links.len() + 12 * (self.shortcuts.len() + self.listings.len());
-        if size > MOST_LINKS_A_ROW * (lookup.list().len() + COMPILED_ROWS) {
+        if self.size() > MOST_LINKS_A_ROW * (lookup.list().len() + COMPILED_ROWS) {
             *self = Self::default();
         }
         loop {
@@ -171,6 +222,9 @@ impl ListingCache {
         if shared >= block.length() + stride {
             let to = Prefix::new(last.first(), shared);
             let inside = self.compile(lookup, to, rows, around);
+            if inside == around {
+                return around;
+            }
             self.shortcuts.push(Shortcut {
                 first: to.first(),
                 mask: !(to.first() ^ to.last()),
@@ -196,7 +250,7 @@ impl ListingCache {
             }
         }
         let own = &self.links[first..][..1 << stride];
-        if matches!(own[0].node(), Node::Leaf(_)) && own.iter().all(|link| link.0 == own[0].0) {
+        if matches!(own[0].node(), Node::Leaf(_)) && own.iter().all(|&link| link == own[0]) {
             // They are one leaf, so nothing has been added behind them.
             return self.links.split_off(first)[0];
         }
@@ -319,6 +373,7 @@ mod tests {
             changes(&list, &next).into_iter().for_each(|prefix| cache.forget(prefix));
             list = next;
             let edges = rows.keys().flat_map(|row| [[row.first(), row.last()], row.beside()]).flatten();
+            cache.walk_in_step(edges.clone());
             for address in edges.chain((0..2000).map(|_| address(dice))) {
                 let host = Prefix::host(address);
                 let is_exempt = list.longest(host.into()).is_some_and(|row| row.limits.is_exempt);
