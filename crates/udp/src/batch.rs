@@ -10,6 +10,7 @@ use nix::sys::socket::{ControlMessageOwned, MsgFlags, MultiHeaders, RecvMsg, Soc
 use nix::sys::time::TimeSpec;
 
 use crate::origin::Origin;
+use crate::port::is_half_full;
 
 pub(crate) const BATCH: usize = 64;
 
@@ -20,6 +21,8 @@ pub struct Datagram<'a> {
     pub origin: Origin,
     /// Only on a port that stamps arrivals.
     pub arrived: Option<SystemTime>,
+    /// Whether its lane is still half full, so that datagrams may soon be lost.
+    pub is_crowded: bool,
 }
 
 /// Gathers datagrams from several lanes, since a reader overlaps the cache misses of those that it gets together.
@@ -56,6 +59,9 @@ impl Batch {
             describe(&mut datagram, &message);
             self.held.push((datagram, message.bytes));
         }
+        if self.is_full() && is_half_full(lane) {
+            self.held[before..].iter_mut().for_each(|(datagram, _)| datagram.is_crowded = true);
+        }
         self.held.len() - before
     }
 
@@ -77,6 +83,7 @@ const NOTHING: Datagram = Datagram {
     bytes: &[],
     origin: Origin { sender: SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0), local: None },
     arrived: None,
+    is_crowded: false,
 };
 
 fn describe(datagram: &mut Datagram, message: &RecvMsg<SockaddrStorage>) {
@@ -98,4 +105,18 @@ fn describe(datagram: &mut Datagram, message: &RecvMsg<SockaddrStorage>) {
             _ => {}
         }
     }
+}
+
+#[test]
+fn only_a_lane_that_is_half_full_is_crowded() {
+    let port = crate::Port::bind("127.0.0.1:0".parse().unwrap(), 1, 200_000).unwrap();
+    let (sender, mut batch, mut crowded) =
+        (UdpSocket::bind("127.0.0.1:0").unwrap(), Batch::new(8), Vec::new());
+    while port.overflowed() == 0 {
+        sender.send_to(&[0], port.address()).unwrap();
+    }
+    while batch.receive(&port.lanes[0]) > 0 {
+        batch.hand_over(|datagrams| crowded.extend(datagrams.iter().map(|it| it.is_crowded)));
+    }
+    assert!(crowded[0] && !crowded[crowded.len() * 4 / 5..].contains(&true), "{crowded:?}");
 }

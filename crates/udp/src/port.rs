@@ -97,10 +97,19 @@ fn join(address: SocketAddr, prepare: impl Fn(&Socket) -> io::Result<()>) -> io:
     Ok(socket.into())
 }
 
-/// Zero on a kernel that does not say.
-#[expect(unsafe_code, reason = "no library wraps SO_MEMINFO")]
 fn drops(socket: &UdpSocket) -> u32 {
-    let mut info = [0_u32; libc::SK_MEMINFO_DROPS as usize + 1];
+    memory_info(socket)[libc::SK_MEMINFO_DROPS as usize]
+}
+
+pub(crate) fn is_half_full(lane: &UdpSocket) -> bool {
+    let info = memory_info(lane);
+    info[libc::SK_MEMINFO_RMEM_ALLOC as usize] > info[libc::SK_MEMINFO_RCVBUF as usize] / 2
+}
+
+/// Zeros on a kernel that does not say.
+#[expect(unsafe_code, reason = "no library wraps SO_MEMINFO")]
+fn memory_info(socket: &UdpSocket) -> [u32; libc::SK_MEMINFO_DROPS as usize + 1] {
+    let mut info = [0; _];
     let mut len = size_of_val(&info) as libc::socklen_t;
     // SAFETY: the kernel writes at most `len` bytes to `info`, and both outlive the call.
     unsafe {
@@ -112,7 +121,7 @@ fn drops(socket: &UdpSocket) -> u32 {
             &mut len,
         )
     };
-    info[libc::SK_MEMINFO_DROPS as usize]
+    info
 }
 
 #[test]

@@ -93,7 +93,8 @@ impl EarlyExports {
             (due, rest) = rest.split_at(rest.partition_point(|export| export.at <= mono));
             for &Export { exporter, port, at, ref bytes } in due {
                 if let Some(place) = directory.find(exporter, bytes) {
-                    let arrival = Arrival { router: place.router as usize, at, port, bytes };
+                    let arrival =
+                        Arrival { router: place.router as usize, at, port, bytes, is_crowded: false };
                     collector.on_datagrams(now, place.cell as usize, &[arrival], &mut scratch, |_| {});
                 }
             }

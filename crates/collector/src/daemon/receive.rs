@@ -94,7 +94,7 @@ impl floodwatch_udp::Reader for Reader {
         let Cells { revision, collector, .. } = shared.cells();
         sorted.clear();
         let (clock, mut to_forward) = (clock::read(), Vec::new());
-        for (index, datagram @ Datagram { bytes, origin, arrived }) in datagrams.iter().enumerate() {
+        for (index, datagram @ Datagram { bytes, origin, arrived, .. }) in datagrams.iter().enumerate() {
             match revision.directory.find(origin.ip(), bytes) {
                 Some(place) => sorted.push((place, index)),
                 None => shared.on_stranger(&revision.plan, clock.arrival(*arrived), datagram),
@@ -102,7 +102,7 @@ impl floodwatch_udp::Reader for Reader {
         }
         sorted.sort_unstable_by_key(|&(place, index)| (place.cell, index));
         if let Some(tap) = &shared.tap {
-            let mut heard = datagrams.iter().map(|&Datagram { bytes, origin, arrived }| Heard {
+            let mut heard = datagrams.iter().map(|&Datagram { bytes, origin, arrived, .. }| Heard {
                 exporter: origin.ip(),
                 port: origin.port(),
                 at: clock.arrival(arrived),
@@ -111,8 +111,14 @@ impl floodwatch_udp::Reader for Reader {
             tap.on_datagrams(clock.now, &mut heard);
         }
         let arrival = |&(place, index): &(Place, usize)| {
-            let Datagram { bytes, arrived, origin, .. } = datagrams[index];
-            Arrival { router: place.router as usize, at: clock.arrival(arrived), port: origin.port(), bytes }
+            let Datagram { bytes, arrived, origin, is_crowded } = datagrams[index];
+            Arrival {
+                router: place.router as usize,
+                at: clock.arrival(arrived),
+                port: origin.port(),
+                bytes,
+                is_crowded,
+            }
         };
         let mut arrivals = Vec::with_capacity(sorted.len());
         for run in sorted.chunk_by(|a, b| a.0.cell == b.0.cell) {

@@ -90,9 +90,9 @@ impl Decoding {
 
     /// False for a copy of an earlier datagram, and for one beyond its router's share.
     fn on_datagram(&mut self, now: Now, arrival: &Arrival, scratch: &mut Scratch) -> bool {
-        let (&Arrival { router, at, port, bytes }, harvest) = (arrival, &mut self.harvest);
+        let (&Arrival { router, at, port, bytes, .. }, harvest) = (arrival, &mut self.harvest);
         let exporter = &mut *self.exporters[router].lock();
-        if !exporter.admit(now.mono, at) {
+        if !exporter.admit(now.mono, arrival) {
             return false;
         }
         let deliver = |delivery: Delivery| {

@@ -6,12 +6,18 @@ use floodwatch_flow::Router;
 use floodwatch_model::link::Abstention;
 use floodwatch_model::sample::Coverage;
 use floodwatch_model::time::{Mono, TICK};
+use floodwatch_stream::chance::Dice;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::bucket::Bucket;
 
 /// A datagram that waited this long shows that reading is behind. Only then is a router held to its share.
 const BEHIND: Duration = Duration::from_millis(20);
+/// All routers together can send too much, each within its share. Then a socket fills although it is read all the time, and
+/// datagrams wait longer than this. One that follows its router's last so closely has only this chance to be decoded.
+/// That almost doubles what a reader takes in, and leaves quiet routers whole.
+const CROWDED_WAIT: Duration = Duration::from_millis(10);
+const CROWDED_CHANCE: f32 = 1.0 / 3.0;
 /// A datagram counts as this many samples at least, and as one for so many of its bytes.
 const LEAST_SAMPLES: usize = 4;
 const SAMPLE_BYTES: usize = 200;
@@ -31,6 +37,8 @@ pub struct Arrival<'a> {
     pub at: Mono,
     pub port: u16,
     pub bytes: &'a [u8],
+    /// Whether the socket that it waited in is about to overflow.
+    pub is_crowded: bool,
 }
 
 /// Its lock is taken last, and for one datagram at a time.
@@ -54,6 +62,10 @@ pub(super) struct Exporter {
     /// Whether its newest traffic came from a flow cache.
     pub has_cache: bool,
     share: Bucket,
+    /// When its last datagram arrived that was decoded.
+    admitted_at: Mono,
+    /// Turns would fall in step with those of its line cards.
+    dice: Dice,
     /// When a datagram of its flow cache was last left out.
     cut_at: Option<Mono>,
     pub over_share: u64,
@@ -66,7 +78,16 @@ impl Exporter {
     /// `share_per_s` is how many samples are its own while reading is behind.
     pub fn new(decoder: Router, share_per_s: u32) -> Self {
         let share = Bucket::new(share_per_s.into(), LEAST_BURST.max(share_per_s / 2));
-        Self { has_cache: false, share, cut_at: None, over_share: 0, next_tick: Mono::default(), decoder }
+        Self {
+            has_cache: false,
+            share,
+            admitted_at: Mono::default(),
+            dice: Dice { state: 0 },
+            cut_at: None,
+            over_share: 0,
+            next_tick: Mono::default(),
+            decoder,
+        }
     }
 
     /// Takes all but the share from the same router, of the revision before.
@@ -78,13 +99,24 @@ impl Exporter {
     /// Whether a datagram is to be decoded. The decoder counts those that are not by the gap in their numbers, and
     /// scales up the rest.
     #[inline]
-    pub fn admit(&mut self, now: Mono, arrived: Mono) -> bool {
-        let is_admitted = now.since(arrived) <= BEHIND || self.share.has_more_than(0, arrived);
-        if !is_admitted {
+    pub fn admit(&mut self, now: Mono, &Arrival { at, is_crowded, .. }: &Arrival) -> bool {
+        let is_over_share = now.since(at) > BEHIND && !self.share.has_more_than(0, at);
+        if is_over_share || is_crowded && self.gives_way(now, at) {
             self.over_share += 1;
-            self.cut_at = self.has_cache.then_some(arrived).or(self.cut_at);
+            self.cut_at = self.has_cache.then_some(at).or(self.cut_at);
+            return false;
         }
-        is_admitted
+        self.admitted_at = at;
+        true
+    }
+
+    /// Nothing makes up for a cache's flows, or for a template that is awaited.
+    fn gives_way(&mut self, now: Mono, arrived: Mono) -> bool {
+        now.since(arrived) > CROWDED_WAIT
+            && arrived.since(self.admitted_at) < CROWDED_WAIT
+            && !self.has_cache
+            && !self.decoder.is_partial()
+            && self.dice.roll() >= CROWDED_CHANCE
     }
 
     /// For a datagram that held so many samples or flows.

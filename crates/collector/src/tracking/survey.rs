@@ -13,7 +13,7 @@ pub struct RouterFigures<'a> {
     pub decoder: &'a Router,
     /// What its vantage says, and how old that is.
     pub report: (Duration, LinkReport),
-    /// Its datagrams that were left out, since reading was behind and it sent more than its share.
+    /// Its datagrams that were left out, since reading was behind and it sent more than its share or crowded a socket.
     pub over_share: u64,
 }
 

@@ -57,10 +57,38 @@ fn crowded() -> Bench {
 
 /// Says whether a datagram that has waited for 30 ms was decoded.
 fn read_late(bench: &Bench, router: usize, bytes: &[u8]) -> bool {
-    let (at, mut is_taken) = (Mono(bench.now.mono.0 - 3 * STEP), false);
-    let arrivals = [Arrival { router, at, port: 1, bytes }];
-    bench.collector.on_datagrams(bench.now, 0, &arrivals, &mut Default::default(), |_| is_taken = true);
+    read(bench, Arrival { router, at: Mono(bench.now.mono.0 - 3 * STEP), port: 1, bytes, is_crowded: false })
+}
+
+fn read(bench: &Bench, arrival: Arrival) -> bool {
+    let mut is_taken = false;
+    bench.collector.on_datagrams(bench.now, 0, &[arrival], &mut Default::default(), |_| is_taken = true);
     is_taken
+}
+
+#[test]
+fn a_crowded_socket_thins_only_busy_routers_and_their_weights_make_up_for_it() {
+    let (mut bench, mut sent, mut taken) = (crowded(), [0; 3], [0; 3]);
+    for turn in 0..1000 {
+        // A busy router sends each 2 ms, a quiet one each 20, and a cache each 2.
+        for (router, ms) in
+            (0..5).flat_map(|it| [(0, 2 * it), (2, 2 * it)]).chain((turn % 2 == 0).then_some((1, 0)))
+        {
+            let bytes = if router == 2 { ipfix } else { sections }(10 * sent[router], 10);
+            let at = Mono(bench.now.mono.0 - 3 * STEP + STEP * ms / 10);
+            sent[router] += 1;
+            taken[router] += u32::from(read(
+                &bench,
+                Arrival { router, at, port: 1, bytes: &bytes, is_crowded: turn >= 100 },
+            ));
+        }
+        bench.step();
+    }
+    assert!((2000..2500).contains(&taken[0]) && taken[1..] == sent[1..], "{taken:?} of {sent:?}");
+    let mut counted = Vec::new();
+    bench.collector.survey(bench.now.mono, 0, |_, it| counted.push(it.decoder.counters().clone()));
+    // Those after the last that was decoded have not been missed yet.
+    assert!((49_950..=50_000).contains(&(counted[0].samples + counted[0].lost)), "{:?}", counted[0]);
 }
 
 #[test]

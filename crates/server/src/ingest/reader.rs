@@ -99,7 +99,7 @@ impl floodwatch_udp::Reader for Reader {
         let shared = &*self.shared;
         let (judges, parts, now) = (shared.judges.read(), &shared.parts, shared.clock.now());
         let kernels_now = SystemTime::now();
-        for Datagram { bytes, origin, arrived } in datagrams {
+        for Datagram { bytes, origin, arrived, .. } in datagrams {
             let mut taken = judges.current.open(bytes).and_then(|(page, judge)| {
                 if page.is_relayed() {
                     let waited =

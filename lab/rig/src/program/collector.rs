@@ -131,7 +131,7 @@ impl Program for Collector {
         match message {
             Message::Export { vantage, bytes } => {
                 let Some((cell, router)) = self.core.place_of(vantage) else { return };
-                let arrival = Arrival { router, at: arrived, port: 0, bytes: &bytes };
+                let arrival = Arrival { router, at: arrived, port: 0, bytes: &bytes, is_crowded: false };
                 self.core.on_datagrams(shell.now, cell, &[arrival], &mut self.scratch, |_| {});
             }
             Message::Datagram { from, bytes } => {
