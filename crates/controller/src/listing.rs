@@ -276,6 +276,7 @@ impl Listing {
             controller: self.controller.clone(),
             output: None,
             attacks: Vec::new(),
+            merged_for: Vec::new(),
             customer: None,
             by: None,
             since_ms: None,

@@ -21,6 +21,7 @@ pub mod mitigation;
 pub mod names;
 pub mod order_rule;
 pub mod profile;
+pub mod protection;
 pub mod route;
 pub mod run;
 pub mod sample;

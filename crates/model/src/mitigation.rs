@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 use smol_str::SmolStr;
 use utoipa::ToSchema;
 
-use crate::attack::AttackId;
+use crate::attack::{AttackId, Vector};
 use crate::flowspec::Rule;
 use crate::names::{RegionName, ZoneName};
 pub use crate::route::Action;
@@ -260,6 +260,9 @@ pub struct Diversion {
     pub output: Option<SmolStr>,
     /// The newest 32 of the attacks that it has been for.
     pub attacks: Vec<AttackId>,
+    /// A merged rule also serves every other attack inside its prefix that has one of these vectors. Absent otherwise.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub merged_for: Vec<Vector>,
     #[schema(value_type = Option<String>)]
     pub customer: Option<SmolStr>,
     /// The customers of the other listed prefixes that it touches. A server adds them. Absent if there is none.

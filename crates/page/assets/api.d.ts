@@ -191,6 +191,8 @@ interface Diversion {
   attacks: string[];
   customer: string | null;
   other_customers?: string[];
+  /** A merged rule also serves every attack inside its prefix that has one of these vectors. */
+  merged_for?: string[];
   by: string | null;
   since_ms: number | null;
   withdrawn_ms: number | null;

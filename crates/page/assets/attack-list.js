@@ -2,8 +2,9 @@
 
 import { chips } from "./chips.js";
 import { byId, el, show, table } from "./dom.js";
+import { LongList } from "./long-list.js";
 import { orderButton } from "./order.js";
-import { Pager, ROWS } from "./pager.js";
+import { bits } from "./prefixes.js";
 import { beganOf, rowsOf, totalNow, totalPeak, vectorsOf } from "./totals.js";
 import * as words from "./words.js";
 
@@ -11,9 +12,27 @@ import * as words from "./words.js";
 
 const ENTRANCES = 2;
 const HEADINGS = ["victim", "customer", "vectors", "now", "peak", "for", "mitigation", "acknowledged", "region", "entrances"];
+/** So many proposals go before the largest floods. */
+const LIFTED = 5;
 
-const pager = new Pager();
-byId("attacks").addEventListener("click", ({ target }) => pager.turn(target));
+/** @typedef {{parts: Row, extent: () => string, isProposed: boolean, states: () => string[]}} Item */
+
+/** @type {LongList<Item>} */
+export const attackList = new LongList("attacks", {
+  orders: {
+    peak: ({ parts }) => -totalPeak(parts).bps,
+    "size now": ({ parts }) => -totalNow(parts).bps,
+    newest: ({ parts }) => -beganOf(parts),
+    "least mitigated": ({ extent, isProposed }) => (isProposed ? -1 : ["none", "part", "whole"].indexOf(extent())),
+    victim: ({ parts: [{ victim }] }) => (victim ? bits(victim) : ""),
+    customer: ({ parts: [{ customer }] }) => customer?.toLowerCase() ?? "",
+  },
+  describe: ({ parts, states }) => ({
+    prefix: parts[0].victim,
+    customers: [parts[0].customer],
+    text: () => [...parts.flatMap(({ id, vectors }) => [id, ...vectors]), ...states()],
+  }),
+});
 
 /**
  * @param {Floor} floor
@@ -21,21 +40,24 @@ byId("attacks").addEventListener("click", ({ target }) => pager.turn(target));
  */
 export function showAttackList(floor, selected) {
   const { attacks, mitigation } = floor;
-  const shown = attacks.list().filter(({ region }) => !selected || region === selected);
-  const ranked = rowsOf(shown).map((parts) => ({ parts, bps: totalPeak(parts).bps }));
-  const all = ranked.sort((a, b) => b.bps - a.bps).map(({ parts }) => parts);
-  const { first = [], rest = [] } = Object.groupBy(all, (parts) => (parts.some(({ id }) => mitigation.proposals(id).length) ? "first" : "rest"));
-  if (pager.first >= all.length) pager.first = 0;
-  const open = pager.rows([...first, ...rest]);
-  const range = all.length > ROWS && el("span", { class: "quiet" }, `${words.number(pager.first + 1)} to ${words.number(pager.first + open.length)}`);
+  const all = rowsOf(attacks.list().filter(({ region }) => !selected || region === selected)).map((parts) => ({
+    parts,
+    extent: () => mitigation.extent(parts[0]),
+    isProposed: parts.some(({ id }) => mitigation.proposals(id).length),
+    states: () => parts.flatMap((attack) => mitigation.of(attack).map(words.mitigation)),
+  }));
+  const found = attackList.select(all);
+  const lifted = attackList.isInUsualOrder ? found.filter(({ isProposed }) => isProposed).slice(0, LIFTED) : [];
+  const { items, place, controls, buttons } = attackList.page([...new Set([...lifted, ...found])], all.length);
+  const open = items.map(({ parts }) => parts);
   const title = `${words.count(all.length, "open attack")}${selected && ` in ${selected}`}`;
   const lack = attacks.missed && `${words.outOfReach(attacks.missed)}, so some may be missing.`;
   const doubt = attacks.isFresh ? lack : "No server gives the list, so it may be out of date.";
   const stale = doubt && el("span", { class: "stale" }, doubt);
-  byId("attacks").hidden = byId("to-attacks").hidden = !open.length && !stale;
-  show(byId("attacks-title"), open.length ? title : "Open attacks", range, stale);
+  byId("attacks").hidden = byId("to-attacks").hidden = !all.length && !stale;
+  show(byId("attacks-title"), all.length ? title : "Open attacks", place, stale, controls);
   show(byId("attacks-table"), open.length > 0 && table(HEADINGS, open.map((parts) => row(floor, parts)), open.map(([{ id }]) => id)));
-  show(byId("more-attacks"), pager.buttons("Previous", pager.first + ROWS < all.length && "Next"));
+  show(byId("more-attacks"), buttons);
 }
 
 /** @param {{id: string, victim: string | null}} attack */

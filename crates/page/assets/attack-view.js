@@ -113,7 +113,7 @@ export class AttackView {
     const [attack, done] = [this.#attack, this.#done];
     if (!attack || !done) return [error || "Loading…"];
     const rows = [...done.diversions, ...done.waiting];
-    const flood = attack.ended_ms === null ? { id: attack.id, extent: extent(attack, rows) } : undefined;
+    const flood = attack.ended_ms === null ? { ...attack, extent: extent(attack, rows) } : undefined;
     const isKnown = this.#isLive && done.controllers.length > 0 && (!done.missed || rows.length > 0);
     const doubt = el("p", { class: "quiet" }, "Not known.", this.#isLive && (done.missed ? ` ${words.outOfReach(done.missed)}.` : " No controller has reported."));
     const mitigation = !isKnown ? doubt : rows.length > 0 && diversionTable(this.#floor, rows, flood, attack.customer);

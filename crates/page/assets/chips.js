@@ -1,7 +1,7 @@
 // A route or rule in a few words. Green is kept for what is known to be in force, and to stop the flood beside it.
 
 import { el } from "./dom.js";
-import { isInForce, isPartial } from "./mitigation.js";
+import { isInForce, isPartial, serves } from "./mitigation.js";
 import * as words from "./words.js";
 
 /** @typedef {import("./mitigation.js").Flood} Flood */
@@ -9,10 +9,10 @@ import * as words from "./words.js";
 /**
  * @param {Floor} floor
  * @param {Diversion} done
- * @param {{id?: string, extent: string}} [flood] the open one that it is shown for
+ * @param {{id?: string, vectors?: string[], extent: string}} [flood] the open one that it is shown for
  */
 export function chip({ mitigation }, done, flood) {
-  const isForAnother = flood && done.action === "flowspec" && !done.attacks.includes(flood.id ?? "");
+  const isForAnother = flood && !serves(done, flood);
   const doubts = [
     isInForce(done) && (isForAnother ? "for another flood" : (flood?.extent === "part" || isPartial(done)) && "in part"),
     !mitigation.isFresh ? "when last heard" : mitigation.isControllerDown(done) && "controller down",

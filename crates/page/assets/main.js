@@ -6,6 +6,7 @@ import { Attacks } from "./attacks.js";
 import { Board } from "./board.js";
 import { now, sleep } from "./clock.js";
 import { Cluster } from "./cluster.js";
+import { showCustomerList } from "./customer-list.js";
 import { byId, show } from "./dom.js";
 import { showAlerts, showCluster, showSummary } from "./header.js";
 import { MitigationView } from "./mitigation-view.js";
@@ -94,7 +95,7 @@ function drawLists() {
   wasInContact = isInContact();
   showAlerts(floor, cluster.view);
   showNotices();
-  if (!floor.view) return showAttackList(floor, panel?.region ?? "");
+  if (!floor.view) return [showCustomerList, showAttackList].forEach((showList) => showList(floor, panel?.region ?? ""));
   const body = floor.view.draw();
   show(byId("view-title"), floor.view.title);
   if (body) show(byId("view-body"), ...body);

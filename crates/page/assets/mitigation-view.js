@@ -2,12 +2,31 @@
 
 import { chip } from "./chips.js";
 import { el, table } from "./dom.js";
+import { LongList } from "./long-list.js";
 import { orderButton } from "./order.js";
+import { bits } from "./prefixes.js";
 import * as words from "./words.js";
 
 const ROWS = 500;
 /** Of one route's attacks, and of its other customers. */
 const NAMED = 3;
+
+/** @type {import("./long-list.js").Traits<Diversion>} */
+const ROUTES = {
+  orders: {
+    prefix: ({ prefix }) => bits(prefix),
+    newest: ({ since_ms }) => -(since_ms ?? Infinity),
+    widest: ({ prefix }) => words.length(prefix),
+    customer: ({ customer }) => customer?.toLowerCase() ?? "",
+    action: words.mitigation,
+  },
+  describe: (done) => ({
+    prefix: done.prefix,
+    customers: [done.customer, ...(done.other_customers ?? [])],
+    text: () => [done.action, words.mitigation(done), done.rule, done.reason, done.controller, done.output, done.by, ...done.attacks],
+  }),
+};
+const lists = { waiting: new LongList("waiting", ROUTES), diversions: new LongList("diversions", ROUTES) };
 
 export class MitigationView {
   title = "Mitigation";
@@ -23,23 +42,30 @@ export class MitigationView {
   draw() {
     const { page, pause, orders: all, isFresh } = this.#floor.mitigation;
     if (!page) return ["Waiting for a server…"];
-    const state = [page, isFresh, all?.map(({ id }) => id).join()];
+    const state = [page, isFresh, all?.map(({ id }) => id).join(), lists.waiting.revision, lists.diversions.revision];
     if (state.every((part, k) => part === this.#drawn[k])) return undefined;
     this.#drawn = state;
     const orders = all?.filter(({ attack }) => !attack).toReversed() ?? [];
     const orderRows = orders.map((order) => [words.date(order.given_ms), `${words.order(order)}${order.missed ? `, but not in zone ${order.missed.join(", ")}` : ""}`, order.by, order.expires_ms ? words.date(order.expires_ms) : "released"]);
+    /** @param {string} title @param {number} count @param {boolean} isSure */
+    const heading = (title, count, isSure) => el("h3", {}, `${title} (${isSure ? words.number(count) : "not known"})`);
     /** @param {string} title @param {number} count @param {boolean} isSure @param {() => Node} body */
-    const section = (title, count, isSure, body) =>
-      el("section", {}, el("h3", {}, `${title} (${isSure ? words.number(count) : "not known"})`), count > 0 && body());
+    const section = (title, count, isSure, body) => el("section", {}, heading(title, count, isSure), count > 0 && body());
     const isKnown = this.#floor.mitigation.isKnown && !page.missed;
+    /** @param {string} title @param {keyof lists} name */
+    const routes = (title, name) => {
+      const { items, place, controls, buttons } = lists[name].page(lists[name].select(page[name]), page[name].length);
+      const rows = el("div", {}, items.length > 0 && diversionTable(this.#floor, items));
+      return el("section", { id: name }, heading(title, page[name].length, isKnown), el("p", { class: "actions" }, controls, place), rows, buttons);
+    };
     const lack = page.missed ? `${words.outOfReach(page.missed)}, so some routes may be missing.` : "No controller has reported. One that is down withdraws nothing.";
     const doubt = isFresh ? lack : "No server answers. This is what was last heard.";
     return [
       el("p", { class: "actions" }, orderButton("divert"), orderButton("release"), (!all || !pause) && orderButton("pause"), (!all || pause) && orderButton("resume")),
       el("div", {}, !isKnown && el("p", { class: "advisory" }, doubt)),
       section("Controllers", page.controllers.length, isKnown, () => controllers(page.controllers, this.#floor.time(), isFresh)),
-      section("Waiting", page.waiting.length, isKnown, () => diversionTable(this.#floor, page.waiting)),
-      section("In force", page.diversions.length, isKnown, () => diversionTable(this.#floor, page.diversions)),
+      routes("Waiting", "waiting"),
+      routes("In force", "diversions"),
       section("Orders that stand", orders.length, Boolean(all), () => table(["given (UTC)", "order", "by", "until"], orderRows)),
     ];
   }
@@ -97,6 +123,6 @@ export function diversionTable(floor, all, flood, customer) {
     ];
   });
   const keys = shown.map(({ controller, output, prefix, action, rule }) => JSON.stringify([controller, output, prefix, action, rule]));
-  const more = all.length > ROWS && el("p", { class: "quiet" }, `These are the first ${ROWS}. \`floodwatch diversions\` lists all.`);
+  const more = all.length > ROWS && el("p", { class: "quiet" }, `These are the first ${ROWS}. The Mitigation view lists all.`);
   return el("div", {}, table(["prefix", "customer", "action", "detail", "at", "by", "since (UTC)", "attack", ""], rows, keys), more);
 }

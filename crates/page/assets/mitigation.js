@@ -4,7 +4,7 @@ import { Poll } from "./poll.js";
 import { bits, isCovered, isHost } from "./prefixes.js";
 import { StandingOrders } from "./standing-orders.js";
 
-/** @typedef {{id?: string, region?: string, victim: string | null}} Flood an unconfirmed one has no id */
+/** @typedef {{id?: string, region?: string, victim: string | null, vectors?: string[]}} Flood an unconfirmed one has no id */
 
 /** @param {Diversion} diversion */
 export const isInForce = ({ state }) => ["announced", "held", "withdrawing"].includes(state);
@@ -14,6 +14,13 @@ export const isPartial = ({ reason }) => Boolean(reason?.startsWith("partly dive
 
 /** @param {Diversion} diversion */
 const isRoute = ({ action }) => action !== "flowspec";
+
+/**
+ * A route serves every flood in its prefix, and a rule only the kind that it was made for.
+ * @param {Diversion} done
+ * @param {{id?: string, vectors?: string[]}} flood one that its prefix overlaps
+ */
+export const serves = (done, { id = "", vectors = [] }) => isRoute(done) || done.attacks.includes(id) || vectors.some((vector) => done.merged_for?.includes(vector));
 
 /**
  * Each controller's newest report. A server that was away has missed the last ones of a controller that has since died.
@@ -42,8 +49,9 @@ export async function newestReports(cluster, query, controllers) {
  * @param {Flood} flood
  * @param {Diversion[]} all what is in force around it, or waits
  */
-export function extent({ id = "", victim }, all) {
-  const serving = all.filter((done) => isInForce(done) && (isRoute(done) || done.attacks.includes(id)));
+export function extent(flood, all) {
+  const { id = "", victim } = flood;
+  const serving = all.filter((done) => isInForce(done) && serves(done, flood));
   if (!victim || !serving.length) return "none";
   const wanting = all.filter((done) => !isInForce(done) && done.attacks.includes(id));
   const whole = serving.filter((done) => (isRoute(done) ? !isPartial(done) : !wanting.some(({ controller }) => controller === done.controller)));
@@ -56,7 +64,7 @@ export class Mitigation {
   standing = new StandingOrders();
   /** @type {Map<string, Diversion[]>} */
   #byAttack = new Map();
-  /** @type {Map<string, Diversion[]>} the routes in force, and what people ordered, by their prefixes' bits */
+  /** @type {Map<string, Diversion[]>} the routes and merged rules in force, and what people ordered, by their prefixes' bits */
   #byPrefix = new Map();
   /** @type {Map<string, Diversion[]>} answers of `of`, until the next page */
   #known = new Map();
@@ -76,7 +84,7 @@ export class Mitigation {
       const all = [...page.diversions, ...page.waiting];
       [this.page, this.#byAttack, this.#known] = [page, new Map(), new Map()];
       for (const done of all) for (const id of done.attacks) this.#byAttack.set(id, [...(this.#byAttack.get(id) ?? []), done]);
-      this.#byPrefix = Map.groupBy(all.filter((done) => isRoute(done) && (isInForce(done) || !done.attacks.length)), ({ prefix }) => bits(prefix));
+      this.#byPrefix = Map.groupBy(all.filter((done) => (isRoute(done) || done.merged_for) && (isInForce(done) || !done.attacks.length)), ({ prefix }) => bits(prefix));
       this.#isMissed = cluster.lacks(page);
       if (knowsServers) this.#controllers = Math.max(1, page.controllers.length);
     }
@@ -119,13 +127,14 @@ export class Mitigation {
    * What is in force for a flood, or waits. A route serves every flood in its prefix, whatever it was sent for.
    * @param {Flood} flood
    */
-  of({ id = "", victim }) {
+  of(flood) {
+    const { id = "", victim } = flood;
     let found = this.#known.get(`${id} ${victim}`);
     if (!found) {
       const net = victim && this.#byPrefix.size ? bits(victim) : "";
       const around = [...net].map((_, length) => net.slice(0, length + 1));
       const inside = net && !isHost(net) ? [...this.#byPrefix.keys()].filter((own) => own.startsWith(net)) : [];
-      const routes = [...around, ...inside].flatMap((own) => this.#byPrefix.get(own) ?? []);
+      const routes = [...around, ...inside].flatMap((own) => this.#byPrefix.get(own) ?? []).filter((done) => serves(done, flood));
       this.#known.set(`${id} ${victim}`, (found = [...new Set([...(this.#byAttack.get(id) ?? []), ...routes])]));
     }
     return found;

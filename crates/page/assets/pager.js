@@ -7,18 +7,28 @@ export const ROWS = 100;
 export class Pager {
   /** The first row that is shown, from 0. */
   first = 0;
+  #rows;
+
+  constructor(rows = ROWS) {
+    this.#rows = rows;
+  }
 
   /**
    * @template T
    * @param {T[]} all
    */
   rows(all) {
-    return all.slice(this.first, this.first + ROWS);
+    return all.slice(this.first, this.first + this.#rows);
   }
 
-  /** @param {EventTarget | null} clicked */
+  /**
+   * @param {EventTarget | null} clicked
+   * @returns whether that is one of its buttons
+   */
   turn(clicked) {
-    if (clicked instanceof HTMLElement) this.first = Math.max(0, this.first + ROWS * Number(clicked.dataset["turn"] ?? 0));
+    const pages = clicked instanceof HTMLElement ? Number(clicked.dataset["turn"] ?? 0) : 0;
+    this.first = Math.max(0, this.first + this.#rows * pages);
+    return pages !== 0;
   }
 
   /**

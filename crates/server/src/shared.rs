@@ -6,6 +6,7 @@ pub use crate::api::attacks::{DatedAttack, Selection as AttackSelection, as_of, 
 pub use crate::api::callers::Callers;
 pub use crate::api::computing::Computing;
 pub use crate::api::connection::Connection;
+pub use crate::api::customers::{CustomerPage, Selection as CustomerSelection};
 pub use crate::api::error::{Answer, Refusal};
 pub use crate::api::events::EventWriter;
 pub use crate::api::forwarding;

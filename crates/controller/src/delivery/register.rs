@@ -546,6 +546,7 @@ impl Register {
         let (route, state, reason) = entry.row(self.stage, self.is_carried(entry))?;
         Some(Diversion {
             reason: reason.map(Into::into),
+            merged_for: entry.desired.wanted.iter().flat_map(|wanted| wanted.merged_for.iter()).collect(),
             since_ms: entry.sent.as_ref().map(|sent| sent.since_ms),
             ..effects.listing.row_of(&self.output, route, state)
         })

@@ -189,7 +189,8 @@ impl Asker<'_> {
     fn within(&self, earning: &Earning, grants: &BTreeSet<Grant>, standing: Standing) -> Vec<Request> {
         let Earning { output, target, measure, .. } = earning;
         if let Some(merged) = merged_rule(earning, grants) {
-            return vec![Request { is_merged: true, ..self.request(earning, merged, standing) }];
+            let merged_for = Some(self.attack.vectors.iter().copied().collect());
+            return vec![Request { merged_for, ..self.request(earning, merged, standing) }];
         }
         if grants.contains(&earning.grant()) {
             return vec![self.request(earning, *target, standing)];

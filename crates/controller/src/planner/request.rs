@@ -2,6 +2,7 @@
 
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::Action;
+use floodwatch_model::run::VectorSet;
 use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use smol_str::SmolStr;
@@ -31,8 +32,8 @@ pub struct Request {
     /// When the budget is full, a diversion of this prefix may take its place, or a like rule inside this prefix. It may
     /// be the route's own.
     pub block: Option<IpNet>,
-    /// Whether it is for such a rule, in place of the victim's own.
-    pub is_merged: bool,
+    /// If it is for such a rule in place of the victim's own, the vectors of its attack.
+    pub merged_for: Option<VectorSet>,
     /// Whether it diverts a wide victim, and lacks the route of some block inside that.
     pub is_partial: bool,
 }
@@ -58,7 +59,7 @@ impl Request {
             unmatched: None,
             held_until: None,
             block: None,
-            is_merged: false,
+            merged_for: None,
             is_partial: false,
         }
     }
@@ -74,6 +75,10 @@ impl Request {
 
     pub fn is_ordered(&self) -> bool {
         matches!(self.rank.class, Class::Ordered | Class::Extension)
+    }
+
+    pub fn is_merged(&self) -> bool {
+        self.merged_for.is_some()
     }
 
     pub fn is_granted(&self) -> bool {
@@ -135,6 +140,8 @@ pub struct Wanted {
     pub is_only_ordered: bool,
     pub is_partial: bool,
     pub unmatched: Vec<AttackId>,
+    /// If it is a merged rule, the vectors that its attacks have in common.
+    pub merged_for: VectorSet,
     /// The hold of its newest cause does not end before this.
     pub held_until: Option<UnixMs>,
 }

@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::BitAnd;
 
 use floodwatch_model::mitigation::Action;
 use foldhash::HashMap;
@@ -60,7 +61,7 @@ impl Kind {
             is_unmatched: request.unmatched.is_some(),
             is_partial: request.is_partial,
             block: request.block,
-            is_merged: request.is_merged,
+            is_merged: request.is_merged(),
         }
     }
 }
@@ -83,7 +84,7 @@ impl Slot {
     /// A source has at most one request of each kind.
     pub fn set(&mut self, source: &Source, requests: Vec<Request>) {
         let merged_weight = |requests: &[Request]| -> u128 {
-            let merged = requests.iter().filter(|own| own.is_merged && own.rank.class == Class::Open);
+            let merged = requests.iter().filter(|own| own.is_merged() && own.rank.class == Class::Open);
             merged.map(|own| u128::from(own.rank.weight)).sum()
         };
         self.merged_weight = self.merged_weight + merged_weight(&requests) - merged_weight(self.of(source));
@@ -186,7 +187,7 @@ impl<'a> Leaders<'a> {
         let is_held = |request: &Request| request.standing == Standing::Keeps { is_held: true };
         let ground = |request: &Request| match (request.standing, request.rank.class) {
             // Which rules were merged depends on the order of events, which the ledger does not give back.
-            (Standing::Asks { .. }, Class::Open | Class::Ordered | Class::Spare) if !request.is_merged => {
+            (Standing::Asks { .. }, Class::Open | Class::Ordered | Class::Spare) if !request.is_merged() => {
                 Ground::Ledger
             }
             (Standing::Asks { .. }, _) => Ground::Present,
@@ -219,6 +220,11 @@ impl<'a> Leaders<'a> {
             is_partial: alike().any(|request| request.is_partial),
             held_until: newest.held_until,
             is_held: self.counted().all(is_held),
+            merged_for: self
+                .counted()
+                .filter_map(|own| own.merged_for)
+                .reduce(BitAnd::bitand)
+                .unwrap_or_default(),
             unmatched: self.counted().filter_map(|request| request.unmatched.clone()).collect(),
         })
     }

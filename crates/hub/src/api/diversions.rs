@@ -13,6 +13,7 @@ use axum::response::{IntoResponse, Response};
 use floodwatch_client::{clock, take_newer};
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::{Diversion, DiversionPage, ReleasePreview};
+use floodwatch_model::names::ZoneName;
 use floodwatch_server::shared::{Answer, Refusal};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
@@ -49,24 +50,18 @@ pub async fn list(
     parts: Parts,
 ) -> Answer<Response> {
     let Query(Selection { attack, order, past, orders, rows }) = query?;
-    let mut request = Request::of_caller(&parts, Bytes::new());
     if let Some(id) = order {
         return of_order(&hub, id, rows != Some(false), &parts).await;
     }
     if let Some(attack) = attack {
-        return of_attack(&hub, &attack, &request).await;
+        return of_attack(&hub, &attack, &Request::of_caller(&parts, Bytes::new())).await;
     }
-    request.path = format!("{}?past={past}&orders=false", parts.uri.path());
     let ordered = if orders == Some(false) { Vec::new() } else { hub.all_zones() };
-    let (gathered, reading) = tokio::join!(hub.gather(hub.all_zones(), &request), hub.read(&ordered));
-    let Gathered { answers, mut missed } = match gathered {
+    let (gathered, reading) = tokio::join!(hub.all_routes(&parts, past), hub.read(&ordered));
+    let (mut page, mut missed) = match gathered {
         Ok(gathered) => gathered,
         Err(refusal) => return Ok(refusal),
     };
-    let mut page = DiversionPage::default();
-    for (zone, answer) in answers {
-        take_newer(&mut page, hub.last_diversions.note(zone, answer));
-    }
     if !ordered.is_empty() {
         let book = &reading.view.orders;
         page.orders = if past { book.all() } else { book.standing_at(reading.view.time(clock::now())) };
@@ -75,6 +70,24 @@ pub async fn list(
     missed.sort();
     missed.dedup();
     hub.compute(move || listed(page, &missed)).await
+}
+
+impl Hub {
+    /// With no orders. The zones that it has missed are listed as they last answered.
+    pub(super) async fn all_routes(
+        &self,
+        parts: &Parts,
+        past: bool,
+    ) -> Result<(DiversionPage, Vec<ZoneName>), Response> {
+        let mut request = Request::of_caller(parts, Bytes::new());
+        request.path = format!("/v1/diversions?past={past}&orders=false");
+        let Gathered { answers, missed } = self.gather(self.all_zones(), &request).await?;
+        let mut page = DiversionPage::default();
+        for (zone, answer) in answers {
+            take_newer(&mut page, self.last_diversions.note(zone, answer));
+        }
+        Ok((page, missed))
+    }
 }
 
 /// So the hub has a zone's routes after its own restart too, and if nobody had asked for them before a cut.

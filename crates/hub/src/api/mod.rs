@@ -4,6 +4,7 @@ mod attacks;
 mod base;
 mod changes;
 mod controllers;
+mod customers;
 mod diversions;
 mod edits;
 mod forwarding;
@@ -124,6 +125,7 @@ impl Hub {
             .route("/v1/regions/{region}/verdicts", get(regions::verdicts))
             .route("/v1/stream", get(stream::stream))
             .route("/v1/attacks", get(attacks::list))
+            .route("/v1/customers", get(customers::list))
             .route("/v1/growth", get(controllers::growth))
             .route("/v1/passing", get(lists::passing))
             .route("/v1/unconfirmed", get(lists::unconfirmed))

@@ -12,6 +12,7 @@ pub mod computing;
 mod configure;
 pub mod connection;
 mod controllers;
+pub mod customers;
 mod distant;
 mod diversions;
 mod effect;
@@ -183,6 +184,7 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route("/v1/attacks", get(attacks::list))
         .route("/v1/attacks/{id}/headers", get(headers::headers))
         .route("/v1/passing", get(effect::passing))
+        .route("/v1/customers", get(customers::list))
         .route("/v1/growth", get(growth::list))
         .route("/v1/unconfirmed", get(unconfirmed::list))
         .route("/v1/vantages", get(vantages::list))

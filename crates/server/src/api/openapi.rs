@@ -6,8 +6,9 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
 use super::{
-    admin, apply, attacks, base, changes, diversions, effect, growth, headers, maintenance, orders, prefixes,
-    profile, provision, regions, release, reports, sizes, state, stream, unconfirmed, vantages,
+    admin, apply, attacks, base, changes, customers, diversions, effect, growth, headers, maintenance,
+    orders, prefixes, profile, provision, regions, release, reports, sizes, state, stream, unconfirmed,
+    vantages,
 };
 
 #[derive(OpenApi)]
@@ -31,6 +32,7 @@ use super::{
         unconfirmed::list,
         vantages::list,
         vantages::coverage,
+        customers::list,
         diversions::list,
         growth::list,
         reports::list,

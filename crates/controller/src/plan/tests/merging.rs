@@ -40,6 +40,8 @@ fn rules_that_would_pass_the_budget_become_one_on_the_narrowest_prefix_through_t
     let merged = format!("10.0.4.0/22 {NTP}");
     rig.has(&[&merged]);
 
+    assert!(rig.plan.diversions().iter().any(|row| row.merged_for == [Ntp]));
+
     let told = rig.told.len();
     flood(&mut rig, Ntp, &["10.0.4.2", "10.0.7.9"]);
     for step in [Rig::restart, Rig::restart_empty] {
@@ -127,6 +129,7 @@ fn only_a_flood_of_long_answers_needs_a_place_for_its_fragments() {
         "10.1.0.1/32 discard udp from port 1900",
         "10.1.0.2/32 discard udp from port 11211",
     ]);
+    assert!(rig.reasons(Queued).is_empty());
 }
 
 #[test]

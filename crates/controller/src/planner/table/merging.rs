@@ -33,7 +33,7 @@ impl MergedRules {
 
     pub fn refile(&mut self, target: Target, slot: &Slot) {
         let Some(filter) = target.filter else { return };
-        match slot.select(|own| own.is_merged && own.is_granted()).next() {
+        match slot.select(|own| own.is_merged() && own.is_granted()).next() {
             Some(_) => self.granted.insert((filter, target.prefix)),
             None => self.granted.remove(&(filter, target.prefix)),
         };
@@ -62,7 +62,7 @@ impl Table {
     pub fn partings(&self) -> Vec<Regrant> {
         let merged = self.merged.granted.iter().take_while(|_| self.has_ample_room());
         let slots = merged.map(|&(filter, prefix)| &self.slots[&Target { prefix, filter: Some(filter) }]);
-        let asks = |own: &Request| own.is_merged && matches!(own.standing, Standing::Asks { .. });
+        let asks = |own: &Request| own.is_merged() && matches!(own.standing, Standing::Asks { .. });
         let asking = slots.flat_map(|slot| slot.select(asks));
         asking.filter_map(|(source, request)| Regrant::of(source, request, Fate::Revoked)).collect()
     }

@@ -12,7 +12,7 @@ use ipnet::IpNet;
 
 use self::merging::MergedRules;
 use super::blocks::{Blocks, Membership};
-use super::request::{Class, Desired, Rank, Reason, Request, Source};
+use super::request::{Class, Desired, Rank, Reason, Request, Source, Wanted};
 use super::slot::Slot;
 use crate::event::Target;
 use crate::rules::{Budgets, Profile};
@@ -220,7 +220,9 @@ impl Table {
         let Some(slot) = self.slots.get(&target) else { return Desired::default() };
         let leaders = slot.leaders();
         let mut wanted = leaders.wanted();
-        let queued = wanted.take_if(|_| !slot.is_placed);
+        // A victim that lacks only a spare rule has all that it needs.
+        let is_spare_rule = |own: &Wanted| own.rank.class == Class::Spare && target.filter.is_some();
+        let queued = wanted.take_if(|_| !slot.is_placed).filter(|own| !is_spare_rule(own));
         Desired {
             wanted,
             queued: queued.map(|queued| (queued.route, "the output's budget is full")),
