@@ -18,6 +18,7 @@ mod output;
 mod plan;
 mod planner;
 mod rules;
+mod shared_list;
 mod sizes;
 mod state;
 mod threads;

@@ -173,12 +173,8 @@ impl Listing {
         self.past.iter().map(|row| &*row.diversion)
     }
 
-    pub fn has_proposal(&self, source: &Source) -> bool {
-        self.notes
-            .get(source)
-            .into_iter()
-            .flatten()
-            .any(|note| note.diversion.state == DiversionState::Proposed)
+    pub fn notes(&self, source: &Source) -> impl Iterator<Item = &Diversion> + use<'_> {
+        self.notes.get(source).into_iter().flatten().map(|row| &*row.diversion)
     }
 
     /// With no `number`, it is a new row.

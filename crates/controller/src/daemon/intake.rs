@@ -8,7 +8,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use floodwatch_client::cli::ClusterArgs;
 use floodwatch_client::{AttackFeed, AttackUpdate, Client, Error, PrefixCopy, clock, is_confirmed};
+use floodwatch_model::effect::Passing;
 use floodwatch_model::growth::{Growth, GrowthPage};
+use floodwatch_model::header::AttackHeaders;
 use floodwatch_model::listed::Listed;
 use floodwatch_model::mitigation::OrderPage;
 use floodwatch_model::names::RegionName;
@@ -16,13 +18,14 @@ use floodwatch_model::status::{Statuses, VerdictPage};
 use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_model::unconfirmed::UnconfirmedPage;
 use floodwatch_model::update::LastOrders;
+use itertools::Itertools;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::bulk::Bulk;
 use super::reported::{Identity, LastRun, last_run, read_seniors};
 use crate::listing::{Seniors, Twin};
-use crate::plan::Plan;
+use crate::plan::{Asked, Plan, Trial};
 use crate::planner::{Clocks, is_watched};
 use crate::rules::Rows;
 use crate::sizes::Sizes;
@@ -43,6 +46,8 @@ pub enum Input {
     Feed(AttackUpdate),
     Past(Option<(OrderPage, Option<UnconfirmedPage>)>),
     Sizes(Option<GrowthPage>),
+    Passing(Asked, Option<Passing>),
+    Trial(Trial, Option<Vec<AttackHeaders>>),
     LastRun(Option<Box<LastRun>>),
     /// With no twins, the read has failed.
     Seniors(Seniors, Option<Vec<Twin>>),
@@ -95,6 +100,8 @@ pub struct Intake {
     /// Whether the plan has been told what senior controllers have chosen, or that nobody can say.
     has_seniors: bool,
     is_proving: bool,
+    is_reading_passing: bool,
+    is_trying: bool,
     is_refused: bool,
     is_rereading: bool,
     /// Until then the board has only what the plan had seen before.
@@ -135,6 +142,8 @@ impl Intake {
             unread: BTreeMap::new(),
             is_reading_past_orders: false,
             is_proving: false,
+            is_reading_passing: false,
+            is_trying: false,
             is_rereading: false,
             has_statuses: false,
             prefixes: Some(PrefixCopy::default()),
@@ -189,6 +198,7 @@ impl Intake {
                 // What is under way may be of the old ledger.
                 (self.tasks, self.reading, self.sizes, self.grown, self.decisive, self.is_refused) =
                     Default::default();
+                (self.is_reading_passing, self.is_trying) = (false, false);
                 (self.is_proving, self.is_rereading, self.prefixes) =
                     (false, false, Some(PrefixCopy::default()));
                 (self.is_reading_past_orders, self.is_reading_last_routes, self.is_reading_seniors) =
@@ -206,6 +216,14 @@ impl Intake {
                     self.decisive.extend(page.attacks.extract_if(.., |growth| plan.passes_threshold(growth)));
                 }
                 self.sizes.on_page(page);
+            }
+            Input::Passing(asked, answer) => {
+                self.is_reading_passing = false;
+                answer.into_iter().for_each(|answer| plan.on_passing(&asked, answer));
+            }
+            Input::Trial(trial, answers) => {
+                self.is_trying = false;
+                answers.iter().for_each(|answers| plan.on_trial(&trial, answers));
             }
             Input::LastRun(last) => {
                 self.is_reading_last_routes = false;
@@ -312,6 +330,30 @@ impl Intake {
         };
         plan.on_growth(&next.split_off(next.len().saturating_sub(SIZES_AT_ONCE)));
         !self.decisive.is_empty() || !do_routes_go_first && !self.grown.is_empty()
+    }
+
+    /// Asks what the rules in force do: whether floods pass them, and whether a merged one harms an address. In a dry run
+    /// no router has them.
+    pub fn check_rules(&mut self, plan: &mut Plan, is_dry_run: bool) {
+        if !is_dry_run
+            && !self.is_reading_passing
+            && let Some(asked) = plan.start_passing_read()
+        {
+            let (client, path) =
+                (self.client.clone(), format!("/v1/passing?attacks={}", asked.keys().join(",")));
+            self.is_reading_passing = true;
+            self.tasks.spawn(async move { Input::Passing(asked, client.fetch(&path).await.ok()) });
+        }
+        if !self.is_trying
+            && let Some(trial) = plan.start_trial()
+        {
+            let client = self.client.clone();
+            self.is_trying = true;
+            self.tasks.spawn(async move {
+                let answers = trial.run(&client).await;
+                Input::Trial(trial, answers)
+            });
+        }
     }
 
     pub fn trouble(&self) -> Option<String> {

@@ -7,7 +7,6 @@ mod metrics;
 mod order_log;
 mod outputs;
 mod reported;
-mod shared_list;
 mod speakers;
 mod status;
 
@@ -36,7 +35,6 @@ use self::intake::{Input, Intake, Renewal};
 use self::order_log::OrderLog;
 use self::outputs::{Built, Outputs};
 use self::reported::Identity;
-use self::shared_list::SharedList;
 use self::speakers::Speakers;
 use self::status::{Reporter, Status};
 use crate::event::News;
@@ -45,6 +43,7 @@ use crate::notify::{self, Channels, Notifications};
 use crate::output::Mention;
 use crate::plan::{Outgoing, Plan};
 use crate::rules::Rules;
+use crate::shared_list::SharedList;
 use crate::state::{Fact, Journal, Progress, State, StateDir};
 
 /// How often the holds are run and the status is published, if nothing arrives.
@@ -259,6 +258,7 @@ impl Controller {
                 (self.intake.review(&mut self.plan), self.do_routes_go_first());
             let has_more = has_more | self.intake.give_sizes(&mut self.plan, do_routes_go_first);
             self.act()?;
+            self.intake.check_rules(&mut self.plan, matches!(self.memory, Memory::Tally(_)));
             for job in self.plan.start_mining() {
                 self.mining.spawn(job.run(self.intake.client.clone()));
             }
@@ -375,6 +375,10 @@ impl Controller {
         }
         let counts = list.counts.clone();
         drop(list);
+        if let Some(notifications) = &self.notifications {
+            notifications
+                .set_routes((self.plan.is_current() && self.plan.may_mitigate()).then(|| self.list.clone()));
+        }
         self.status.send_modify(|Status { at, report, counts: published, deliveries }| {
             let misconfigured = || self.bad_rules.clone().or_else(|| self.intake.misnamed.clone());
             report.trouble =

@@ -15,7 +15,7 @@ use smol_str::SmolStr;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::shared_list::SharedList;
+use crate::shared_list::SharedList;
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// After a report, the next waits this many times as long as that took, so that a campaign costs a server little.

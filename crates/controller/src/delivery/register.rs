@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use floodwatch_model::mitigation::{Action, Diversion};
+use floodwatch_model::mitigation::{Action, Diversion, DiversionState};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_routes::Family;
@@ -380,6 +380,14 @@ impl Register {
 
     pub fn sent(&self, target: Target) -> Option<&Sent> {
         self.entries.get(&target)?.sent.as_ref()
+    }
+
+    /// Whether the output has that rule, and it limits no rate.
+    pub fn discards(&self, target: Target) -> bool {
+        let row = self.entries.get(&target).and_then(|entry| entry.row(self.stage, self.is_carried(entry)));
+        row.is_some_and(|(route, state, _)| {
+            state == DiversionState::Announced && route.measure.rate_bps.is_none()
+        })
     }
 
     /// The causes that the keys of the target's withdrawals would name.

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::{SmolStr, format_smolstr};
 
 use super::incidents::OpenIncident;
+use super::mitigation::{Told, Unprotected};
 use super::notice::{Flood, Notice, Severity, Step};
 use super::single::Single;
 
@@ -64,6 +65,8 @@ struct Campaign {
     /// Whether the saved record has all its floods. That of 0.6.0 has none until every region has been read.
     #[serde(default)]
     is_on_record: bool,
+    #[serde(skip)]
+    unprotected: Unprotected,
     /// Both are None after a restart.
     #[serde(skip)]
     joined_at: Option<Mono>,
@@ -233,6 +236,7 @@ impl Digest {
         for key in Vec::from_iter(over.map(|(key, _)| key.clone())) {
             self.end_single(&key);
         }
+        self.review_mitigation(now);
         self.campaigns.retain_mut(|campaign| {
             let is_over = campaign.members.is_empty()
                 && !campaign.is_open(now)
@@ -245,9 +249,23 @@ impl Digest {
             } else if is_due && !campaign.untold.is_empty() {
                 self.notices.push(campaign.tell(Step::Grew, scale, now));
             }
+            self.notices.extend(campaign.tell_unprotected(now));
             !is_over
         });
         mem::take(&mut self.notices)
+    }
+
+    /// Attacks on one victim in several regions get one notice.
+    fn review_mitigation(&mut self, now: Mono) {
+        let mut due = BTreeMap::new();
+        for (key, single) in self.singles.iter_mut().filter(|(_, own)| own.flood.ended_ms.is_none()) {
+            if single.told_mitigation.review(&single.flood, now) {
+                due.insert(key.clone(), single.incident());
+            }
+        }
+        due.keys().for_each(|key| self.share(key));
+        let incidents = BTreeMap::from_iter(due.iter().map(|(key, incident)| (incident, key)));
+        self.notices.extend(incidents.into_values().map(|key| self.singles[key].notice(Step::Mitigation)));
     }
 
     fn take_gathered(&mut self, mut floods: Vec<(SmolStr, Flood)>, scale: Scale, now: Mono) {
@@ -281,7 +299,9 @@ impl Digest {
     /// An attack joins the incident of one on its victim in another region, since both have their sum as their size.
     fn begin_single(&mut self, key: SmolStr, flood: Flood, scale: Scale) {
         let (told_bps, severity) = (flood.peak_bps, scale.severity(&flood));
-        let mut single = Single { told_bps, severity, flood, incident: None, elsewhere: BTreeMap::new() };
+        let told_mitigation = Told::of(&flood);
+        let mut single =
+            Single { told_bps, severity, told_mitigation, flood, incident: None, elsewhere: BTreeMap::new() };
         let mut event = Step::Began;
         if let Some(other) = self.singles.values().find(|own| own.flood.is_one_with(&single.flood)) {
             (single.incident, event) = (Some(other.incident()), Step::Grew);
@@ -332,6 +352,7 @@ impl Campaign {
             last_began_ms,
             members,
             is_on_record: true,
+            unprotected: Unprotected::default(),
             joined_at,
             told_at,
         }
@@ -352,6 +373,10 @@ impl Campaign {
 
     fn update(&mut self, key: &str, flood: &Flood) {
         rank(&mut self.largest, flood);
+        self.unprotected.set(key, flood);
+        for listed in self.untold.iter_mut().filter(|own| own.id == flood.id) {
+            listed.mitigation.clone_from(&flood.mitigation);
+        }
         if flood.ended_ms.is_some() {
             self.members.remove(key);
         }
@@ -385,6 +410,15 @@ impl Campaign {
         self.notice(event, floods)
     }
 
+    fn tell_unprotected(&mut self, now: Mono) -> Option<Notice> {
+        let mut largest = Vec::new();
+        let mut floods = self.unprotected.take_untold(|key| self.members.contains_key(key), now);
+        floods.sort_unstable_by(|a, b| a.id.cmp(&b.id));
+        floods.iter().for_each(|flood| rank(&mut largest, flood));
+        let unprotected = Some(self.unprotected.told_count());
+        (!largest.is_empty()).then(|| Notice { unprotected, ..self.notice(Step::Mitigation, largest) })
+    }
+
     fn notice(&self, event: Step, floods: Vec<Flood>) -> Notice {
         Notice {
             event,
@@ -394,6 +428,7 @@ impl Campaign {
             confirmed: self.largest[0].id.is_some(),
             count: self.count,
             customers: self.customers.len(),
+            unprotected: None,
             floods,
         }
     }

@@ -339,5 +339,6 @@ fn unconfirmed_flood(flood: UnconfirmedFlood) -> Flood {
         ended_ms: flood.ended_ms,
         peak_pps: flood.peak_reported_pps,
         peak_bps: flood.peak_reported_bps,
+        mitigation: None,
     }
 }

@@ -1,12 +1,13 @@
 //! Tells people of floods, by Slack, Teams, PagerDuty, email, syslog or any webhook.
 //!
-//! It follows the cluster by itself and shares nothing with the plan, so no service can delay a route. For each
+//! It follows the cluster by itself and only reads the plan's list of routes, so no service can delay a route. For each
 //! `notifier`, a `digest` makes notices of the `floods`, and one of the `services` sends them.
 
 mod customers;
 mod digest;
 mod floods;
 mod incidents;
+mod mitigation;
 mod notice;
 mod notifier;
 mod record;

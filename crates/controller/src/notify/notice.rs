@@ -10,6 +10,8 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use smol_str::{SmolStr, format_smolstr};
 
+use super::mitigation::Mitigation;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Flood {
     /// None for an unconfirmed flood.
@@ -27,6 +29,9 @@ pub struct Flood {
     /// The reported peak, of the sum over all those regions.
     pub peak_pps: u64,
     pub peak_bps: u64,
+    /// As it last was while the flood was open. None if the controller only notifies, or has not read the ledger yet.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mitigation: Option<Mitigation>,
 }
 
 impl Flood {
@@ -55,12 +60,25 @@ impl Flood {
         format!("{flood} in {regions}, {}", words::size(self.peak_pps, self.peak_bps))
     }
 
+    /// In a list of floods. Two of its sentences say why it has nothing, or what it has.
+    fn line(&self) -> String {
+        let sentences = self.mitigation.iter().flat_map(Mitigation::lines).take(2);
+        sentences.fold(self.words(), |line, sentence| format!("{}. {sentence}", line.trim_end_matches('.')))
+    }
+
     /// Each region's peak is that of the sum over all.
     pub fn joined(mut self, other: &Self) -> Self {
         self.also_in.extend(other.also_in.iter().chain([&other.region]).cloned());
         self.also_in.remove(&self.region);
         let new = Vec::from_iter(other.vectors.iter().filter(|vector| !self.vectors.contains(vector)));
         self.vectors.extend(new);
+        self.mitigation = match (self.mitigation, &other.mitigation) {
+            (Some(own), Some(theirs)) if self.ended_ms.is_some() == other.ended_ms.is_some() => {
+                Some(own.joined(theirs))
+            }
+            (Some(own), _) if self.ended_ms.is_none() => Some(own),
+            (own, theirs) => theirs.clone().or(own),
+        };
         Self {
             began_ms: self.began_ms.min(other.began_ms),
             ended_ms: self.ended_ms.zip(other.ended_ms).map(|(own, theirs)| own.max(theirs)),
@@ -76,6 +94,8 @@ impl Flood {
 pub enum Step {
     Began,
     Grew,
+    /// More has been done, refused or proposed, or protection has been lost.
+    Mitigation,
     Ended,
 }
 
@@ -98,6 +118,9 @@ pub struct Notice {
     /// How many floods the incident has had, and on how many customers.
     pub count: usize,
     pub customers: usize,
+    /// Only in a campaign's notice of `mitigation`: how many of its open floods are unprotected.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unprotected: Option<usize>,
     /// The largest of those that are news, the largest first, and last those with no victim. Never empty.
     pub floods: Vec<Flood>,
 }
@@ -116,29 +139,38 @@ pub struct Message {
 impl Message {
     /// `page_url` has no slash at its end.
     pub fn new(notice: Notice, page_url: &str) -> Self {
-        let Notice { event, campaign, confirmed, count, customers, floods, .. } = &notice;
+        let Notice { event, campaign, confirmed, count, customers, unprotected, floods, .. } = &notice;
         let subject = match (campaign, confirmed) {
             (false, true) => "Attack",
             (false, false) => "Unconfirmed flood",
             (true, true) => "Campaign",
             (true, false) => "Unconfirmed campaign",
         };
+        let is_bare =
+            |own: &Flood| own.ended_ms.is_none() && own.mitigation.as_ref().is_some_and(|it| !it.protected);
         let verb = match event {
             Step::Began => "",
             Step::Grew => " has grown",
+            Step::Mitigation if floods.iter().any(is_bare) => " is unprotected",
+            Step::Mitigation => "'s mitigation has changed",
             Step::Ended => " has ended",
         };
         let first = &floods[0];
         let (summary, lines) = if *campaign {
             let whose = (*customers > 0).then(|| format!(" on {}", words::count(*customers, "customer")));
-            let heading = if *event == Step::Grew { "The largest of the new ones:" } else { "The largest:" };
+            let heading = if matches!(event, Step::Began | Step::Ended) {
+                "The largest:"
+            } else {
+                "The largest of the new ones:"
+            };
             let (named, nameless) = floods.split_at(floods.partition_point(|own| own.victim.is_some()));
             let parts = [(heading, named), ("With no victim named:", nameless)];
             let lines =
                 parts.into_iter().filter(|(_, floods)| !floods.is_empty()).flat_map(|(heading, floods)| {
-                    std::iter::once(heading.into()).chain(floods.iter().map(Flood::words))
+                    std::iter::once(heading.into()).chain(floods.iter().map(Flood::line))
                 });
-            (format!("{}{}", words::count(*count, "flood"), whose.unwrap_or_default()), lines.collect())
+            let part = unprotected.map(|count| format!("{count} of ")).unwrap_or_default();
+            (format!("{part}{}{}", words::count(*count, "flood"), whose.unwrap_or_default()), lines.collect())
         } else {
             let first = floods.iter().fold(first.clone(), Flood::joined);
             let lasted = first
@@ -146,7 +178,10 @@ impl Message {
                 .map(|ended| format!(", and lasted {}", words::age(ended.since(first.began_ms))));
             let began =
                 format!("It began at {:.0}{}.", words::timestamp(first.began_ms), lasted.unwrap_or_default());
-            (first.words(), vec![began])
+            (
+                first.words(),
+                [began].into_iter().chain(first.mitigation.iter().flat_map(Mitigation::lines)).collect(),
+            )
         };
         let link = match &first.id {
             Some(id) if !campaign => format!("{page_url}/#/attack/{id}"),
@@ -169,6 +204,7 @@ impl Message {
             ended_ms: (event == Step::Ended).then_some(now),
             peak_pps: 2_500_000,
             peak_bps: 10_000_000_000,
+            mitigation: None,
         };
         let incident = format_smolstr!("test-{}", now.0);
         let (severity, floods) = (Severity::Critical, vec![flood]);
@@ -180,6 +216,7 @@ impl Message {
             confirmed: true,
             count: 1,
             customers: 1,
+            unprotected: None,
             floods,
         };
         let message = Self::new(notice, page_url);

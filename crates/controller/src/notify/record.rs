@@ -8,6 +8,7 @@ use floodwatch_client::{Client, Error, begun};
 use floodwatch_model::attack::{Attack, AttackId, Rate};
 use floodwatch_model::growth::Growth;
 use floodwatch_model::names::RegionName;
+use floodwatch_model::protection::RouteIndex;
 use floodwatch_model::status::RegionStatus;
 use floodwatch_model::time::{Epoch, UnixMs};
 use floodwatch_model::verdict::{Ended, Verdict};
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::{SmolStr, format_smolstr};
 
 use super::floods::Open;
+use super::mitigation::Mitigation;
 use super::notice::Flood;
 
 /// By their keys.
@@ -85,6 +87,17 @@ impl Record {
             self.edit(id, *reported_peak, |own| own.also_in.extend(others))
         };
         grown.iter().filter_map(note).collect()
+    }
+
+    pub fn on_routes(&mut self, routes: &RouteIndex) -> Changed {
+        let review = |(key, flood): (&SmolStr, &mut Flood)| {
+            let mitigation = Mitigation::of(flood, routes);
+            (flood.mitigation != mitigation).then(|| {
+                flood.mitigation = mitigation;
+                (key.clone(), flood.clone())
+            })
+        };
+        self.open.iter_mut().filter_map(review).collect()
     }
 
     /// Returns the flood as it is afterwards, if it was open.
@@ -168,6 +181,7 @@ fn flood_of(attack: &Attack) -> (SmolStr, Flood) {
         also_in: BTreeSet::new(),
         peak_pps: pps,
         peak_bps: bps,
+        mitigation: None,
     };
     (flood.key(), flood)
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use smol_str::{SmolStr, format_smolstr};
 
+use super::mitigation::Told;
 use super::notice::{Flood, Notice, Severity, Step};
 
 /// Beyond so many floods, an incident forgets its smallest that is over, unless that was its first.
@@ -20,6 +21,8 @@ pub struct Single {
     pub elsewhere: BTreeMap<SmolStr, Flood>,
     pub told_bps: u64,
     pub severity: Severity,
+    #[serde(default)]
+    pub told_mitigation: Told,
 }
 
 impl Single {
@@ -59,6 +62,7 @@ impl Single {
             confirmed: id.is_some(),
             count: 1 + self.elsewhere.len(),
             customers: customer.iter().len(),
+            unprotected: None,
             floods: self.floods().into_values().collect(),
         }
     }

@@ -11,6 +11,7 @@ use floodwatch_client::{Client, clock};
 use floodwatch_model::controller_report::ControllerReport;
 use floodwatch_model::mitigation::{DOWN_AFTER, OutputStatus};
 use floodwatch_model::time::UnixMs;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use tokio::sync::watch;
@@ -26,11 +27,14 @@ use super::record::Record;
 use super::services::Failure;
 use super::{Channel, Channels, customers, table_of};
 use crate::listing::{Seniors, Twin};
+use crate::shared_list::SharedList;
 
 const FILE: &str = "notifications";
-const VERSION: u32 = 2;
+/// Each version only adds to the last, and what an older file lacks has a default.
+const VERSION: u32 = 3;
 const TICK: Duration = Duration::from_millis(100);
-/// After a save, the next waits this many times as long as it took to encode, so that a campaign costs little.
+/// After a save, or a review of the floods' routes, the next waits this many times as long as that took, so that a campaign
+/// costs little.
 const REST: u32 = 10;
 /// A flood's end is recorded, and its notice made, well within this time after it was last seen.
 const NOTICE_LAG: Duration = Duration::from_mins(1);
@@ -44,7 +48,11 @@ pub struct Notifications {
     others: watch::Sender<Option<Others>>,
     /// Its last report, and when that was heard.
     last_run: watch::Sender<(ControllerReport, UnixMs)>,
+    routes: watch::Sender<Routes>,
 }
+
+/// The controller's own list. None while that says nothing of what an attack will get.
+pub type Routes = Option<Arc<Mutex<SharedList>>>;
 
 struct Others {
     seniors: Seniors,
@@ -60,16 +68,22 @@ impl Notifications {
             settings,
             others: Default::default(),
             last_run: Default::default(),
+            routes: Default::default(),
         };
         let (file, settings) = (state_dir.join(FILE), handle.settings.subscribe());
         let (others, last_run) = (handle.others.subscribe(), handle.last_run.subscribe());
-        crate::threads::dedicated("notify")?.spawn(run(file, settings, statuses, others, last_run));
+        let routes = handle.routes.subscribe();
+        crate::threads::dedicated("notify")?.spawn(run(file, settings, statuses, others, last_run, routes));
         Ok(handle)
     }
 
     /// With no `channels`, those stay as they are.
     pub fn renew(&self, client: Client, channels: Option<Channels>) {
         self.settings.send_modify(|own| *own = (client, channels.unwrap_or_else(|| own.1.clone())));
+    }
+
+    pub fn set_routes(&self, routes: Routes) {
+        self.routes.send_replace(routes);
     }
 
     pub fn on_others(&self, seniors: &Seniors, twins: Option<Vec<Twin>>) {
@@ -137,6 +151,7 @@ async fn run(
     statuses: watch::Sender<ControllerReport>,
     others: watch::Receiver<Option<Others>>,
     mut last_run: watch::Receiver<(ControllerReport, UnixMs)>,
+    routes: watch::Receiver<Routes>,
 ) {
     let Saved { notifiers, mut record, version } = load(&file).unwrap_or_else(|error| {
         tracing::error!("open attacks are told of again, since {} is unreadable: {error:#}", file.display());
@@ -145,6 +160,7 @@ async fn run(
     let (mut task, is_blank) =
         (Task { notifiers, is_of_format_1: version == 1, ..Task::default() }, record.is_none());
     let (mut ticks, mut saving, mut next_save_at) = (interval(TICK), JoinSet::new(), Instant::now());
+    let mut next_review_at = Instant::now();
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     settings.mark_changed();
     loop {
@@ -161,6 +177,11 @@ async fn run(
             Some(sent) = task.sending.join_next() => task.on_sent(sent.expect("a delivery does not panic")),
             Some(Ok(saved)) = saving.join_next() => task.on_saved(saved),
             _ = ticks.tick() => {
+                let (began, routes) = (Instant::now(), routes.borrow().clone());
+                if let Some(list) = routes.filter(|_| began >= next_review_at) {
+                    task.on_routes(&list);
+                    next_review_at = began + REST * began.elapsed();
+                }
                 task.on_tick(others.borrow().as_ref());
                 statuses.send_replace(task.report());
                 // No message waits for the disk.
@@ -291,6 +312,13 @@ impl Task {
         for (name, notifier) in &mut self.notifiers {
             notifier.on_change(change, open, &unread, &self.channels[name].keys, clock::now().mono);
         }
+    }
+
+    fn on_routes(&mut self, list: &Mutex<SharedList>) {
+        let Some(floods) = self.floods.as_mut().filter(|own| !own.record.open.is_empty()) else { return };
+        let rows = Vec::from_iter(list.lock().diversions().cloned());
+        let floods = floods.record.on_routes(&rows.iter().map(Arc::as_ref).collect());
+        self.on_change(&Change { lane: Lane::Attacks, floods, is_replaced: false });
     }
 
     fn on_tick(&mut self, others: Option<&Others>) {

@@ -6,11 +6,13 @@ use std::time::Duration;
 use floodwatch_model::attack::{AttackId, Rate};
 use floodwatch_model::controller_report::Notifying;
 use floodwatch_model::growth::Growth;
+use floodwatch_model::mitigation::Diversion;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Mono, UnixMs};
 
 use super::floods::{Change, Lane, Open};
 use super::incidents::TwinIncidents;
+use super::mitigation::Mitigation;
 use super::notice::{Flood, Message, Notice, Severity, Step};
 use super::notifier::Notifier;
 use super::record::Record;
@@ -621,4 +623,66 @@ fn a_campaign_ends_after_a_restart_though_another_region_was_never_read() {
     rig.restart();
     floods.iter().for_each(|flood| rig.end(flood));
     assert_eq!(rig.wait(9), ["Campaign has ended"]);
+}
+
+/// The flood with these rows of the controller's list, each an action and a state.
+fn with_rows(flood: &Flood, rows: &[(&str, &str)]) -> Flood {
+    let row = |&(action, state): &(&str, &str)| {
+        let reason = (state != "announced").then_some("why");
+        let row = serde_json::json!({"prefix": flood.victim, "action": action, "state": state, "reason": reason,
+            "controller": "one", "attacks": [flood.id]});
+        serde_json::from_value::<Diversion>(row).unwrap()
+    };
+    let rows = Vec::from_iter(rows.iter().map(row));
+    Flood { mitigation: Mitigation::of(flood, &rows.iter().collect()), ..flood.clone() }
+}
+
+#[test]
+fn a_message_says_what_was_done_and_another_follows_each_lasting_turn_for_the_worse() {
+    let mut rig = Rig::new("");
+    let lines = |rig: &Rig| Message::new(rig.told.last().unwrap().clone(), "").lines.split_off(1);
+    let flood = rig.begin(1, GIGA);
+    let diverted = with_rows(&flood, &[("divert", "announced")]);
+    rig.set(&diverted);
+    assert_eq!(rig.wait(10), ["Attack"]);
+    assert_eq!(lines(&rig), ["Done: divert 10.0.0.1/32."]);
+
+    rig.set(&with_rows(&flood, &[("divert", "sending")]));
+    assert!(rig.wait(2).is_empty());
+    rig.set(&diverted);
+    rig.restart();
+    assert!(rig.wait(10).is_empty());
+
+    rig.set(&with_rows(&flood, &[("divert", "announced"), ("blackhole", "proposed")]));
+    assert_eq!(rig.wait(10), ["Attack's mitigation has changed"]);
+    assert_eq!(
+        lines(&rig),
+        ["Awaiting confirmation: blackhole 10.0.0.1/32 (why).", "Done: divert 10.0.0.1/32."]
+    );
+
+    rig.set(&with_rows(&flood, &[("divert", "queued")]));
+    assert!(rig.wait(30).is_empty());
+    assert_eq!(rig.wait(300), ["Attack is unprotected"]);
+    assert_eq!(lines(&rig), ["Unprotected: it has no route or rule.", "Queued: divert 10.0.0.1/32 (why)."]);
+}
+
+#[test]
+fn a_campaign_hides_no_flood_that_is_left_unprotected() {
+    let mut rig = Rig::new("");
+    let floods = Vec::from_iter((0..100).map(|host| rig.begin(host, 2 * GIGA - u64::from(host))));
+    for (number, flood) in floods.iter().enumerate() {
+        rig.set(&with_rows(flood, &[("divert", if number < 90 { "announced" } else { "queued" })]));
+    }
+    assert_eq!(rig.wait(10), ["Campaign", "Campaign is unprotected"]);
+    let message = Message::new(rig.told[1].clone(), "");
+    assert!(message.title.ends_with(": 10 of 100 floods on 10 customers"), "{}", message.title);
+    assert!(
+        message.lines[1].contains("10.0.0.90")
+            && message.lines[1].ends_with("Queued: divert 10.0.0.90/32 (why).")
+    );
+
+    rig.end(&floods[99]);
+    rig.set(&with_rows(&floods[3], &[("divert", "refused")]));
+    assert_eq!(rig.wait(300), ["Campaign is unprotected"]);
+    assert_eq!((rig.told[2].unprotected, &rig.told[2].floods[0].id), (Some(10), &floods[3].id));
 }

@@ -3,24 +3,31 @@
 //! News goes to the planner (`inputs`), and the planner's changes go to the `outlets`. Nothing flows back. After a
 //! start, the plan finds out from the ledger what its state folder cannot tell (`recovery`).
 
+mod escalation;
 mod inputs;
 mod mining;
 mod outlets;
 mod recovery;
 mod reported;
+mod trials;
 
 use std::collections::BTreeMap;
 
 use floodwatch_client::Seen;
 use floodwatch_model::controller_report::ListRow;
 use floodwatch_model::listed::Listed;
+use floodwatch_model::mitigation::DiversionState;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::update::OrderProgress;
 use floodwatch_routes::Update;
 use smol_str::SmolStr;
 
+pub use self::escalation::Asked;
+use self::escalation::Escalation;
 use self::recovery::Recovery;
+pub use self::trials::Trial;
+use self::trials::Trials;
 use crate::delivery::{Delivery, Link, Outlet, Stage, Told, Trail};
 use crate::effects::Effects;
 use crate::event::{Ending, MAX_VICTIMS_NAMED, News};
@@ -66,6 +73,8 @@ pub struct Plan {
     history_from: Mono,
     holds_ran_at: Option<Mono>,
     mining: Schedule,
+    escalation: Escalation,
+    trials: Trials,
     tickets: u64,
     effects: Effects,
 }
@@ -94,7 +103,7 @@ impl Plan {
         self.settle();
         rules.policies.set_list(&self.customers);
         rules.policies.list_read_at = self.rules().policies.list_read_at;
-        rules.rows.clone_from(&self.rules().rows);
+        rules.merge_limits.clone_from(&self.rules().merge_limits);
         let added = self.added_outputs(&rules);
         let renamed = self.replace_outlets(&rules);
         for victim in self.planner.victims().select(|_, _| !added.is_empty() || !renamed.is_empty()) {
@@ -162,6 +171,7 @@ impl Plan {
         }
         self.alert(&victims);
         self.schedule_mining(&victims);
+        self.schedule_escalation(&victims);
     }
 
     fn alert<'a>(&mut self, victims: impl IntoIterator<Item = &'a Victim> + Copy) {
@@ -268,6 +278,16 @@ impl Plan {
         self.effects.listing.take_changes()
     }
 
+    pub fn may_mitigate(&self) -> bool {
+        let Rules { bounds, profiles, .. } = self.rules();
+        bounds.allowed().next().is_some() && profiles.values().any(|profile| !profile.actions.is_empty())
+    }
+
+    /// Whether it has read all that it had missed, so that its list has all that will be done.
+    pub fn is_current(&self) -> bool {
+        self.stage == Stage::Current
+    }
+
     #[cfg(test)]
     pub fn diversions(&self) -> Vec<std::sync::Arc<floodwatch_model::mitigation::Diversion>> {
         self.effects.listing.rows()
@@ -275,7 +295,10 @@ impl Plan {
 
     /// Whether a person's word would have something done for the victim.
     pub fn is_proposed(&self, victim: &Victim) -> bool {
-        self.effects.listing.has_proposal(&Source::Victim(victim.clone()))
+        self.effects
+            .listing
+            .notes(&Source::Victim(victim.clone()))
+            .any(|own| own.state == DiversionState::Proposed)
     }
 }
 

@@ -150,6 +150,8 @@ impl Plan {
             holds_ran_at: None,
             mining: Default::default(),
             tickets: 0,
+            escalation: Default::default(),
+            trials: Default::default(),
             // The facts so far only repeat the state.
             effects: Effects { facts: Vec::new(), facts_with_rules: Some(0), ..effects },
         };
@@ -206,6 +208,7 @@ impl Plan {
             }
         }
         self.alert_all();
+        self.schedule_escalation(&Vec::from_iter(self.planner.victims().attacked()));
         self.schedule_all_mining();
         for alerts in self.outlets.values_mut().filter_map(|outlet| outlet.alerts.as_mut()) {
             alerts.presume_posted(self.effects.now.wall);

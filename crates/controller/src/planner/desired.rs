@@ -197,16 +197,30 @@ impl Tables {
         unplaced.filter_map(|own| self.outputs[&own.output].table.merged_for(own)).collect()
     }
 
+    /// The Flowspec rules that `source` asks for, by output, but for spare ones.
+    pub fn needed_rules(&self, source: &Source) -> impl Iterator<Item = (&SmolStr, Target)> {
+        let is_needed = |own: &&Request| {
+            own.route.target.filter.is_some()
+                && matches!(own.standing, Standing::Asks { .. })
+                && own.rank.class != Class::Spare
+        };
+        self.requests
+            .get(source)
+            .into_iter()
+            .flatten()
+            .filter(is_needed)
+            .map(|own| (&own.output, own.route.target))
+    }
+
+    pub fn merged_rules(&self) -> impl Iterator<Item = Target> {
+        self.outputs.values().flat_map(|output| output.table.merged_rules())
+    }
+
     /// The prefixes of the Flowspec rules that `source` asks for in vain.
     pub fn unfiltered(&self, source: &Source) -> BTreeSet<IpNet> {
-        let rules =
-            self.requests.get(source).into_iter().flatten().filter(|own| own.route.target.filter.is_some());
-        let is_queued = |own: &&Request| {
-            matches!(own.standing, Standing::Asks { .. })
-                && own.rank.class != Class::Spare
-                && !self.outputs[&own.output].table.is_placed(own.route.target)
-        };
-        rules.filter(is_queued).map(|own| own.route.target.prefix).collect()
+        let queued =
+            self.needed_rules(source).filter(|&(output, rule)| !self.outputs[output].table.is_placed(rule));
+        queued.map(|(_, rule)| rule.prefix).collect()
     }
 
     /// All that may read differently than at the last call.

@@ -236,7 +236,7 @@ impl Asker<'_> {
         };
         let block = match earning.role {
             Role::Plain | Role::Spare => None,
-            Role::Mergeable(limit) => rules.rows.is_some().then_some(limit),
+            Role::Mergeable(limit) => rules.merge_limits.rows.is_some().then_some(limit),
             // A hold announces nothing new, so only a host that is under attack is merged.
             Role::Within(block) => Some(block)
                 .filter(|&block| block == target.prefix || matches!(standing, Standing::Asks { .. })),

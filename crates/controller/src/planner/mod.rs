@@ -12,6 +12,7 @@ mod earned;
 mod filtering;
 mod grants;
 mod holds;
+mod merge_limits;
 mod orders;
 mod request;
 mod slot;
@@ -41,7 +42,7 @@ use self::table::{Fate, Regrant, Table};
 pub use self::victims::{Awaited, Victims, Wait};
 use crate::effects::Effects;
 use crate::event::{Cause, Ending, Target};
-use crate::rules::{Rows, Rules, overlaps};
+use crate::rules::{Rules, overlaps};
 use crate::state::{AttackState, Calm, Fact, Victim, VictimState};
 
 #[derive(Debug)]
@@ -105,6 +106,15 @@ impl Planner {
         &self.orders
     }
 
+    /// The Flowspec rules that `source` asks for, by output, but for spare ones.
+    pub fn needed_rules(&self, source: &Source) -> impl Iterator<Item = (&SmolStr, Target)> {
+        self.tables.needed_rules(source)
+    }
+
+    pub fn merged_rules(&self) -> impl Iterator<Item = Target> {
+        self.tables.merged_rules()
+    }
+
     pub fn victims(&self) -> &Victims {
         &self.victims
     }
@@ -121,27 +131,6 @@ impl Planner {
         let old = mem::replace(&mut self.tables, desired(&self.victims, &self.orders, &self.rules));
         self.tables.succeed(old, renamed, reason);
         self.review_all(effects);
-    }
-
-    /// A row that comes or goes bears only on the rules inside the row around it.
-    pub fn set_rows(&mut self, rows: Rows) {
-        let affected = match self.rules.rows.replace(rows.clone()) {
-            None => self.victims.select(|_, _| true),
-            Some(old) => {
-                let around = |changed: IpNet| {
-                    let wider = changed.supernet().and_then(|wider| rows.around(wider).next_back());
-                    wider.map_or(changed, |(&row, ())| row)
-                };
-                let areas = BTreeSet::from_iter(old.differences(&rows).map(around));
-                areas.into_iter().flat_map(|area| self.victims.overlapping(area).cloned()).collect()
-            }
-        };
-        for victim in affected {
-            self.undecided
-                .entry(victim)
-                .or_default()
-                .get_or_insert(Reason::own("the prefix list has changed"));
-        }
     }
 
     /// The rules have the prefix list as it was at `time`.

@@ -16,6 +16,8 @@ use crate::event::{Measure, Target, exact};
 use crate::rules::{Lengths, Policy, Profile, Rules, Size, Zone, halves, overlaps};
 use crate::state::{AttackState, Confirmation, Grant, Victim};
 
+const FAILED: &str = "the flood still passes the routers that have its rules";
+
 /// An action that reaches no output, and why.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Note {
@@ -61,7 +63,7 @@ pub(super) enum Need {
     Tailored,
     /// For a rule that drops ordinary traffic too.
     Broad,
-    /// In case the budget has no room for the rules.
+    /// In case the budget has no room for the rules, or they fail.
     Fallback,
 }
 
@@ -181,11 +183,14 @@ impl<'a> Case<'a> {
                 let measure = Measure { action, rate_bps: filter.and(policy.rate_bps()) };
                 let is_fallback = need == Need::Fallback;
                 let doubt = match is_fallback && action == Action::Blackhole {
+                    // A router that ignores its rules is no reason to take a customer off the network.
+                    true if attack.has_failed => Some(FAILED.into()),
                     // Whoever floods enough other victims can fill a budget.
                     true => Some("its rules do not fit the budget".into()),
                     false => self.doubt(policy, action, need == Need::Broad || action == Action::Blackhole),
                 };
-                let is_standby = is_fallback && !attack.unfiltered.iter().any(|&net| overlaps(net, zone.net));
+                let is_unfiltered = attack.unfiltered.iter().any(|&net| overlaps(net, zone.net));
+                let is_standby = is_fallback && !is_unfiltered && !attack.has_failed;
                 let is_adaptive = policy.adaptive && filter.is_some() && need != Need::Broad;
                 steps.push(Step { measure, filter, is_adaptive, doubt, is_standby, need });
             };
@@ -196,6 +201,9 @@ impl<'a> Case<'a> {
                     match (policy.otherwise, shortfall) {
                         (Some(otherwise), None) => ask(otherwise, None, Need::Fallback),
                         (Some(otherwise), Some(_)) => ask(otherwise, None, Need::Plain),
+                        (None, None) if attack.has_failed => {
+                            _ = notes.insert(Note::refusal(action, victim.net, FAILED))
+                        }
                         (None, None) => {}
                         (None, Some(why)) => _ = notes.insert(Note::refusal(action, victim.net, why)),
                     }

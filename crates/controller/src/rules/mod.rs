@@ -23,7 +23,7 @@ use serde::Deserialize;
 use smol_str::SmolStr;
 
 pub use self::bounds::{Bounds, Lengths};
-pub use self::merge_limits::Rows;
+pub use self::merge_limits::{MergeLimits, Rows};
 use self::notify::NotifySettings;
 use self::outputs::OutputEntry;
 pub use self::peering::{EVERY_NEIGHBOR, Peering, Speaker};
@@ -80,8 +80,7 @@ impl Default for RulesFile {
 pub struct Rules {
     pub bounds: Bounds,
     pub policies: Policies,
-    /// None until the prefix list has been read. No rules are merged until then.
-    pub rows: Option<Rows>,
+    pub merge_limits: MergeLimits,
     /// How long a victim must be seen unharmed before its routes are withdrawn.
     pub hold: Duration,
     /// How far a flood that keeps returning can stretch that.
@@ -185,7 +184,7 @@ impl RulesFile {
         Ok(Rules {
             bounds,
             policies,
-            rows: None,
+            merge_limits: MergeLimits::default(),
             hold: hold(self.hold_s)?,
             max_hold: seconds("max_hold_s", self.max_hold_s, 0.0, MONTH_S)?,
             repeat: seconds("repeat_s", self.repeat_s, 1.0, 3_600.0)?,

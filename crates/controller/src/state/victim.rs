@@ -67,6 +67,9 @@ pub struct AttackState {
     pub confirmation: Option<Confirmation>,
     #[serde(default, skip_serializing_if = "Mining::is_blank")]
     pub mining: Mining,
+    /// Whether its flood has been shown to pass its Flowspec rules.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_failed: bool,
     /// The prefixes for which a budget has no room for all of its Flowspec rules.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unfiltered: BTreeSet<IpNet>,
@@ -167,6 +170,7 @@ impl AttackState {
             ended: None,
             confirmation: None,
             mining: Mining::default(),
+            has_failed: false,
             unfiltered: BTreeSet::new(),
             grants: BTreeSet::new(),
             suspected: BTreeSet::new(),

@@ -49,7 +49,7 @@ impl Template {
         let environment = keys.template_file.map(|file| compile(&folder.join(file), escape)).transpose()?;
         let web = Web::new(keys.url, keys.token_file, keys.ca_file, folder)?;
         let template = Self { web, headers, is_json, environment };
-        for event in [Step::Began, Step::Grew, Step::Ended] {
+        for event in [Step::Began, Step::Grew, Step::Mitigation, Step::Ended] {
             template.render(&Message::sample(event, UnixMs(0), ""))?;
         }
         Ok(template)

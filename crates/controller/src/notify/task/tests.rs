@@ -51,8 +51,13 @@ async fn a_first_report_says_how_far_the_last_run_had_come_even_if_that_did_not(
     for (said, expected) in [(Some(7), 7), (None, 40_000)] {
         let (settings, statuses) =
             (watch::Sender::new(settings_of("noc")), watch::Sender::default().subscribe());
-        let handle =
-            Notifications { settings, statuses, others: Default::default(), last_run: Default::default() };
+        let handle = Notifications {
+            settings,
+            statuses,
+            others: Default::default(),
+            last_run: Default::default(),
+            routes: Default::default(),
+        };
         let mut task = Task::default();
         task.configure(settings_of("noc"), None);
         let mut report = ControllerReport { notified_until_ms: said.map(UnixMs), ..task.report() };

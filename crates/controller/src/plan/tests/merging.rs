@@ -2,8 +2,11 @@
 
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::attack::Vector::{self, Cldap, Memcached, Ntp, Ssdp, Syn};
+use floodwatch_model::header::{AttackHeaders, GroupHeaders, Header};
 use floodwatch_model::mitigation::DiversionState::Queued;
 use floodwatch_model::mitigation::OrderKind::{Confirm, Release};
+use floodwatch_model::names::VantageId;
+use floodwatch_model::sample::Sample;
 use floodwatch_routes::Change;
 
 use super::rig::{Rig, net};
@@ -192,5 +195,32 @@ fn a_campaign_of_thousands_costs_a_few_changes_for_each_place_and_then_none() {
     let tables = &speaker(&mut rig).tables;
     let prefixes = tables.values().flat_map(|table| table.targets()).map(|target| target.prefix);
     assert!(prefixes.eq(["10.0.0.0/16", "10.1.0.0/16"].map(net)));
-    assert!(rig.told.len() < 6 * 50 && rig.reasons(Queued).is_empty(), "{}", rig.told.len());
+    assert!(rig.told.len() < 5 * 50 && rig.reasons(Queued).is_empty(), "{}", rig.told.len());
+}
+
+#[test]
+fn a_merged_rule_leaves_out_an_address_whose_calm_traffic_over_f_routers_show_it_to_match() {
+    let whole = &["10.0.1.0/24"][..];
+    for (address, routers, expected) in [
+        ("10.0.1.200", 2, &["10.0.1.0/25", "10.0.1.130/32", "10.0.1.250/32"][..]),
+        ("10.0.1.200", 1, whole),
+        ("10.0.1.100", 2, whole),
+    ] {
+        let mut rig = with_budget(3, "", "");
+        let attacks = flood(&mut rig, Ssdp, &["10.0.1.1", "10.0.1.100", "10.0.1.130", "10.0.1.250"]);
+        let sample =
+            Sample { destination: Sample::destination_of(address.parse().unwrap()), ..Sample::default() };
+        let calm =
+            (0..4).map(|number| Header::of(&sample, VantageId(number % routers), rig.now.wall)).collect();
+        let groups = [("c0".into(), GroupHeaders { liars: 1, calm, ..Default::default() })].into();
+
+        let unanswered = rig.plan.start_trial().unwrap();
+        rig.wait(2);
+        let trial = rig.plan.start_trial().unwrap();
+        assert_eq!((trial.rule, &trial.attacks[..]), (unanswered.rule, &attacks[..1]));
+        rig.plan.on_trial(&trial, &[AttackHeaders { groups }]);
+        rig.wait(2);
+        assert_eq!(prefixes(&rig), expected);
+        assert_eq!(rig.plan.start_trial().is_none(), expected == whole);
+    }
 }

@@ -4,6 +4,7 @@ mod alerts;
 mod approvals;
 mod budgets;
 mod deliveries;
+mod escalation;
 mod filters;
 mod growth;
 mod holds;

@@ -43,8 +43,12 @@ impl MergedRules {
 impl Table {
     /// Rules are merged when the budget is full, and parted when half of it would do. So a campaign must halve or double
     /// before its rules change again.
-    fn has_ample_room(&self) -> bool {
+    pub(super) fn has_ample_room(&self) -> bool {
         self.merged.demand <= self.budgets.rules.places / 2
+    }
+
+    pub fn merged_rules(&self) -> impl Iterator<Item = Target> {
+        self.merged.granted.iter().map(|&(filter, prefix)| Target { prefix, filter: Some(filter) })
     }
 
     /// The grant of a merged rule that can serve the request, which then needs no place of its own.
@@ -60,8 +64,7 @@ impl Table {
 
     /// Takes merged rules from the open attacks that can have their own again. Ended ones keep them through their holds.
     pub fn partings(&self) -> Vec<Regrant> {
-        let merged = self.merged.granted.iter().take_while(|_| self.has_ample_room());
-        let slots = merged.map(|&(filter, prefix)| &self.slots[&Target { prefix, filter: Some(filter) }]);
+        let slots = self.merged_rules().take_while(|_| self.has_ample_room()).map(|rule| &self.slots[&rule]);
         let asks = |own: &Request| own.is_merged() && matches!(own.standing, Standing::Asks { .. });
         let asking = slots.flat_map(|slot| slot.select(asks));
         asking.filter_map(|(source, request)| Regrant::of(source, request, Fate::Revoked)).collect()

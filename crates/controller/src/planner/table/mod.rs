@@ -115,11 +115,13 @@ impl Table {
         for target in Vec::from_iter(self.changed.keys().copied()) {
             self.refile(target);
         }
+        // In a campaign, a spare rule would only be displaced again.
+        let least = if self.has_ample_room() { Class::Unconfirmed } else { Class::Held };
         let Budgets { routes, rules } = &mut self.budgets;
         // While merging can make room, no victim loses a rule.
         let can_merge = rules.blocks.best_first().next().is_some();
-        let mut moves = Vec::from_iter(std::iter::from_fn(|| routes.move_one(false)));
-        moves.extend(std::iter::from_fn(|| rules.move_one(can_merge)));
+        let mut moves = Vec::from_iter(std::iter::from_fn(|| routes.move_one(Class::Unconfirmed, false)));
+        moves.extend(std::iter::from_fn(|| rules.move_one(least, can_merge)));
         self.take_moves(moves);
         let moves = self.follow_senior();
         self.take_moves(moves);
@@ -271,14 +273,16 @@ impl Budget {
         is_stable
     }
 
-    /// Returns what it has moved, and whether that has a place now. If it `can_merge`, only a spare place is taken away.
-    fn move_one(&mut self, can_merge: bool) -> Option<(Priority, bool)> {
-        let contest = self.queued.last().zip(self.placed.first());
+    /// Returns what it has moved, and whether that has a place now. No class below the `least` gets one. If it `can_merge`,
+    /// only a spare place is taken away.
+    fn move_one(&mut self, least: Class, can_merge: bool) -> Option<(Priority, bool)> {
+        let next = self.queued.last().filter(|own| own.rank.class >= least);
+        let contest = next.zip(self.placed.first());
         let is_outranked = contest.is_some_and(|(queued, placed)| {
             let awaits_merge = can_merge && queued.rank.class >= Class::Open;
             queued.displaces(*placed) && (!awaits_merge || placed.rank.class == Class::Spare)
         });
-        let (moved, is_placed) = if self.placed.len() < self.places {
+        let (moved, is_placed) = if self.placed.len() < self.places && next.is_some() {
             (self.queued.pop_last()?, true)
         } else if self.placed.len() > self.places || is_outranked {
             (self.placed.pop_first()?, false)

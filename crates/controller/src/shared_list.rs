@@ -1,9 +1,10 @@
 //! The controller's list of routes, and what each server has yet to be told of it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use floodwatch_model::controller_report::{ListChanges, ListRow};
-use floodwatch_model::mitigation::DiversionState;
+use floodwatch_model::mitigation::{Diversion, DiversionState};
 
 /// A row has under 4 KiB, so this many fit a report.
 const ROWS_IN_REPORT: usize = 2_000;
@@ -55,6 +56,10 @@ impl SharedList {
                 backlog.changed.insert(number);
             }
         }
+    }
+
+    pub fn diversions(&self) -> impl Iterator<Item = &Arc<Diversion>> {
+        self.rows.values().map(|row| &row.diversion)
     }
 
     pub fn for_new_reporters(&self) -> Self {

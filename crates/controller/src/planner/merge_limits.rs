@@ -1,0 +1,51 @@
+//! Follows what the cluster says of the addresses that a merged rule may cover.
+
+use std::collections::BTreeSet;
+
+use ipnet::IpNet;
+
+use super::{Planner, Reason};
+use crate::event::Target;
+use crate::rules::Rows;
+use crate::state::Victim;
+
+/// Beyond so many spared addresses, all are forgotten. The next merged rule over one finds it again.
+const MOST_SPARED: usize = 100_000;
+
+impl Planner {
+    /// A row that comes or goes bears only on the rules inside the row around it.
+    pub fn set_rows(&mut self, rows: Rows) {
+        let affected = match self.rules.merge_limits.rows.replace(rows.clone()) {
+            None => self.victims.select(|_, _| true),
+            Some(old) => {
+                let around = |changed: IpNet| {
+                    let wider = changed.supernet().and_then(|wider| rows.around(wider).next_back());
+                    wider.map_or(changed, |(&row, ())| row)
+                };
+                let areas = BTreeSet::from_iter(old.differences(&rows).map(around));
+                areas.into_iter().flat_map(|area| self.victims.overlapping(area).cloned()).collect()
+            }
+        };
+        self.reconsider(affected, "the prefix list has changed");
+    }
+
+    /// No merged rule with this one's match may cover these addresses, which lie inside it.
+    pub fn spare(&mut self, rule: Target, hosts: BTreeSet<IpNet>) {
+        let Some(filter) = rule.filter else { return };
+        let area = self.rules.merge_limit(rule).unwrap_or(rule.prefix);
+        let mut affected = Vec::from_iter(self.victims.overlapping(area).cloned());
+        let spared = &mut self.rules.merge_limits.spared;
+        if spared.len() + hosts.len() > MOST_SPARED {
+            spared.clear();
+            affected = self.victims.select(|_, _| true);
+        }
+        spared.extend(hosts.into_iter().map(|host| (filter, host)));
+        self.reconsider(affected, "it matches the own traffic of an address that has no flood");
+    }
+
+    fn reconsider(&mut self, victims: Vec<Victim>, why: &'static str) {
+        for victim in victims {
+            self.undecided.entry(victim).or_default().get_or_insert(Reason::own(why));
+        }
+    }
+}
