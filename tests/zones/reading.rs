@@ -37,6 +37,13 @@ fn a_zone_that_is_cut_off_goes_on_and_a_reader_that_moves_misses_nothing() {
     });
 
     assert_eq!(column(&fleet.list(HUBS[1], "/v1/growth")["attacks"], "victim"), "203.0.113.1/32");
+    let customer = &fleet.list(HUBS[1], "/v1/customers?attacked=true")["customers"][0];
+    assert!(
+        customer["attacks"] == 1
+            && customer["unmitigated"] == 1
+            && customer["reported_bps"].as_u64() > Some(0)
+    );
+    assert_eq!(fleet.get(HUBS[1], "/v1/customers").0, 400);
 
     fleet.cut_us(true);
     fleet.flood("ams", "203.0.113.2");
