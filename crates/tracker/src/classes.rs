@@ -27,6 +27,12 @@ impl ClassSet {
         self.0 >> class as u32 & 1 == 1
     }
 
+    /// How many of its classes come before that one.
+    #[inline]
+    pub fn rank(self, class: Class) -> usize {
+        (self.0 & ((1 << class as u32) - 1)).count_ones() as usize
+    }
+
     pub fn is_empty(self) -> bool {
         self.0 == 0
     }

@@ -28,6 +28,7 @@ mod key;
 mod listings;
 mod names;
 mod onset;
+mod prefetch;
 mod removals;
 mod report;
 mod room;

@@ -2,10 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use branches::prefetch_read_data;
-
 use crate::chance::{Dice, Digest, mix};
 use crate::intake::Entry;
+use crate::prefetch::Wanted;
 use crate::prefix::Prefix;
 use crate::routers::{MEMORY_MS, RouterIndex};
 use crate::time::{LONG_AGO, Ms};
@@ -126,6 +125,7 @@ pub struct MemoryQuota {
     others_total: Usage,
     others_usage: Vec<Usage>,
     shards: usize,
+    has_lent: bool,
     counts: Vec<EpochCount>,
     /// When a sample last came from a router that had more than its room.
     pub overflowed_at: Ms,
@@ -154,6 +154,7 @@ impl MemoryQuota {
             others_total: Usage::default(),
             others_usage: Vec::new(),
             shards,
+            has_lent: false,
             counts,
             overflowed_at: LONG_AGO,
             dice: Dice { state: !seed },
@@ -278,6 +279,7 @@ impl MemoryQuota {
 
     fn hold_key(&mut self, payer: Payer) -> Payer {
         *self.keys_of(payer) += 1;
+        self.has_lent |= payer.is_loan();
         payer
     }
 
@@ -318,13 +320,18 @@ impl MemoryQuota {
         (own.min(total as f32 / self.common.entries as f32) - 1.0).max(0.0)
     }
 
+    /// Whether any key may be on loan. Loans begin only once the common room has been full.
+    #[inline]
+    pub fn has_lent(&self) -> bool {
+        self.has_lent
+    }
+
     /// Asks for what [`Self::admit`] will need.
     #[inline]
-    pub fn prefetch(&self, key: Digest, entry: &Entry, log_len: usize) {
-        prefetch_read_data::<_, 0>(&self.usage[usize::from(entry.router)]);
-        prefetch_read_data::<_, 0>(
-            &self.counts[usize::from(log_len >= SHORT_LOG) * epoch_counter(key, entry)],
-        );
+    pub fn prefetch(&self, key: Digest, entry: &Entry, log_len: usize, wanted: &mut Wanted) {
+        if log_len >= SHORT_LOG {
+            wanted.line(&self.counts[epoch_counter(key, entry)]);
+        }
     }
 
     /// The weight with which a sample goes into a log of that length, or None if it is thinned out.

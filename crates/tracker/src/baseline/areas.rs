@@ -8,12 +8,15 @@ use floodwatch_model::shape::{CLASSES, Class};
 use serde::{Deserialize, Serialize};
 
 use super::level::Level;
+use crate::prefetch::Wanted;
 use crate::prefix::Prefix;
 use crate::thresholds::QUIET_SHARE;
 
 /// An area of a /24 is then a /29, which is the narrowest carpet.
 const AREA_BITS: u8 = 5;
 pub const AREAS: usize = 1 << AREA_BITS;
+/// A block is at most 16 bits shorter than the next narrower one.
+pub const MOST_GRIDS: usize = 3;
 
 /// Divides one class of a block into areas, by five bits of the address.
 ///
@@ -68,7 +71,7 @@ pub struct Areas(Vec<(Grid, [Level; AREAS])>);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AreaSet {
     pub grid: Grid,
-    bits: u32,
+    pub bits: u32,
 }
 
 impl Areas {
@@ -83,6 +86,10 @@ impl Areas {
             self.0.len() - 1
         });
         &mut self.0[place].1
+    }
+
+    pub fn prefetch(&self, wanted: &mut Wanted) {
+        wanted.list(&self.0);
     }
 
     pub fn levels(&self) -> impl Iterator<Item = Level> {

@@ -2,12 +2,15 @@
 
 use super::ring::Ring;
 use crate::intake::Entry;
+use crate::prefetch::Wanted;
 use crate::room::MemoryQuota;
 use crate::routers::RouterIndex;
 use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms, PROMPT_MS};
 
-/// A log with so many prompt samples counts them by router. Liars alone can fill one, and it is then weighed often.
+/// Liars alone can fill a log with so many prompt samples, and it is then weighed often. So it counts them by router.
 const LONG_LOG: usize = 4096;
+/// A long log that has more routers than can lie is looked at again after so many samples.
+const RECOUNTED_EVERY: usize = 1024;
 
 /// Both lists are in the order of arrival.
 #[derive(Default)]
@@ -15,9 +18,14 @@ const LONG_LOG: usize = 4096;
 pub struct Log {
     /// These are also in the order of time, to within [`PROMPT_MS`].
     prompt: Ring,
-    late: Option<Box<Ring>>,
-    /// None unless the log is long.
-    counts: Option<Box<RouterCounts>>,
+    unusual: Option<Box<Unusual>>,
+}
+
+#[derive(Default)]
+struct Unusual {
+    late: Ring,
+    /// None unless the log is long, and all of its routers may be liars.
+    counts: Option<RouterCounts>,
 }
 
 #[derive(Default)]
@@ -49,34 +57,41 @@ impl Log {
 
     /// Asks for the memory that the next prompt sample will be written to.
     #[inline]
-    pub fn prefetch(&self) {
-        self.prompt.prefetch();
+    pub fn prefetch(&self, wanted: &mut Wanted) {
+        self.prompt.prefetch(wanted);
     }
 
+    /// So many of the cell's routers may be `liars`.
     #[inline]
-    pub fn push(&mut self, entry: Entry, is_late: bool, room: &mut MemoryQuota) {
+    pub fn push(&mut self, entry: Entry, is_late: bool, liars: usize, room: &mut MemoryQuota) {
         room.hold_entry(entry.router);
-        let ring = if is_late { self.late.get_or_insert_default() } else { &mut self.prompt };
+        let ring = if is_late { &mut self.unusual.get_or_insert_default().late } else { &mut self.prompt };
         ring.push(entry);
-        if self.prompt.len() >= LONG_LOG {
-            self.count(entry.router);
+        if let Some(Unusual { counts: Some(counts), .. }) = self.unusual.as_deref_mut() {
+            counts.add(entry.router);
+        } else if !is_late
+            && self.prompt.len() >= LONG_LOG
+            && self.prompt.len().is_multiple_of(RECOUNTED_EVERY)
+        {
+            self.count_few_routers(liars);
         }
     }
 
-    fn count(&mut self, router: RouterIndex) {
-        match &mut self.counts {
-            Some(counts) => counts.add(router),
-            None => {
-                let mut counts = Box::<RouterCounts>::default();
-                self.iter().for_each(|entry| counts.add(entry.router));
-                self.counts = Some(counts);
-            }
+    #[cold]
+    fn count_few_routers(&mut self, liars: usize) {
+        let mut counts = RouterCounts::default();
+        let are_few = self.iter().all(|entry| {
+            counts.add(entry.router);
+            counts.routers <= liars
+        });
+        if are_few {
+            self.unusual.get_or_insert_default().counts = Some(counts);
         }
     }
 
-    /// How many routers have samples in it. None unless it is long.
+    /// How many routers have samples in it. None unless it is long, and they have been so few that all may lie.
     pub fn routers(&self) -> Option<usize> {
-        self.counts.as_ref().map(|counts| counts.routers)
+        Some(self.unusual.as_ref()?.counts.as_ref()?.routers)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Entry> + Clone {
@@ -95,7 +110,7 @@ impl Log {
     #[inline]
     pub fn late(&self) -> &Ring {
         static NONE: Ring = Ring::new();
-        self.late.as_deref().unwrap_or(&NONE)
+        self.unusual.as_ref().map_or(&NONE, |it| &it.late)
     }
 
     /// Every sample from `time` on, and some earlier ones.
@@ -128,14 +143,17 @@ impl Log {
 
     /// Looks at so many of the first prompt samples, and at all late ones.
     fn take_among(&mut self, prompt: usize, room: &mut MemoryQuota, mut take: impl FnMut(&Entry) -> bool) {
+        let mut counts = self.unusual.as_mut().and_then(|it| it.counts.take());
         let mut release = |router| {
             room.release_entry(router);
-            self.counts.iter_mut().for_each(|counts| counts.remove(router));
+            counts.iter_mut().for_each(|counts| counts.remove(router));
         };
         let mut take = |entry: &Entry| take(entry).then(|| release(entry.router)).is_some();
         self.prompt.take(prompt, &mut take);
-        self.late.iter_mut().for_each(|late| late.take(late.len(), &mut take));
-        self.late.take_if(|late| late.is_empty());
-        self.counts.take_if(|_| self.prompt.len() < LONG_LOG);
+        if let Some(unusual) = &mut self.unusual {
+            unusual.late.take(unusual.late.len(), &mut take);
+            unusual.counts = counts.filter(|_| self.prompt.len() >= LONG_LOG);
+        }
+        self.unusual.take_if(|it| it.late.is_empty() && it.counts.is_none());
     }
 }

@@ -2,6 +2,8 @@
 
 mod absent;
 pub mod annexes;
+mod area_gauges;
+mod bucket;
 pub mod claimed;
 pub mod edges;
 pub mod gauges;
@@ -15,7 +17,6 @@ mod router_table;
 
 use std::ops::Range;
 
-use branches::prefetch_read_data;
 use floodwatch_model::shape::Class;
 use floodwatch_rule::sieve;
 
@@ -28,10 +29,11 @@ use crate::baseline::areas::Grid;
 use crate::baseline::level::Level;
 use crate::baseline::surplus::Slot;
 use crate::baseline::{Baselines, Row};
+use crate::chance::Digest;
 use crate::claim::{Claim, FloodId};
 use crate::classes::ClassSet;
-use crate::intake::Entry;
 use crate::listings::{Listed, Terms};
+use crate::prefetch::Wanted;
 use crate::prefix::Prefix;
 use crate::room::Payer;
 use crate::routers::{RouterIndex, Routers};
@@ -49,19 +51,21 @@ pub struct Distrust {
     pub flooded_at: Ms,
 }
 
-// What every sample touches lies in the first three cache lines.
+// A calm sample touches only the first two cache lines, which end in the gauges' first fields.
 #[repr(C, align(64))]
 pub struct Key {
     pub log: Log,
+    /// That of its prefix, which its table gives it.
+    pub digest: Digest,
     /// The narrowest victim first.
     pub claims: Vec<Claim>,
+    pub gauges: Gauges,
     pub listed: Listed,
     pub prefix: Prefix,
     /// The classes of which a flood that began elsewhere may claim samples that are still in the log.
     pub stale_classes: ClassSet,
     /// A key with a flood in it is free.
     pub charged_to: Option<Payer>,
-    pub gauges: Gauges,
     pub rise: Rise,
     pub baselines: Baselines,
     pub former_baselines: Vec<FormerBaseline>,
@@ -82,6 +86,7 @@ impl Key {
     pub fn new(prefix: Prefix, listed: Listed, baselines: Baselines) -> Self {
         Self {
             log: Log::default(),
+            digest: 0,
             claims: Vec::new(),
             listed,
             prefix,
@@ -105,24 +110,25 @@ impl Key {
         self.listed.policy(self.prefix)
     }
 
-    /// Asks for the fields that a sample of `class` will need.
+    /// Asks for the fields that a sample will need.
     #[inline]
-    pub fn prefetch(&self, class: Class) {
-        prefetch_read_data::<_, 0>(&self.log);
-        prefetch_read_data::<_, 0>(&self.claims);
-        self.gauges.prefetch(class);
+    pub fn prefetch(&self, wanted: &mut Wanted) {
+        wanted.line(&self.log);
+        wanted.line(&self.digest);
     }
 
-    /// Asks for what those fields point to. An empty list points to no page, and that would be sought each time.
-    #[inline]
-    pub fn prefetch_lists(&self, entry: &Entry) {
-        self.gauges.prefetch_loud(entry);
-        self.log.prefetch();
+    /// Asks for the lists that learning will go through.
+    pub fn prefetch_baselines(&self, wanted: &mut Wanted) {
+        self.log.prompt().prefetch_oldest(wanted);
+        wanted.list(&self.baselines.rows);
+        self.baselines.lengths.iter().for_each(|lengths| wanted.list(&**lengths));
+        self.baselines.areas.prefetch(wanted);
+        self.gauges.prefetch_all(wanted);
     }
 
     #[inline]
     pub fn prefetch_claim(&self) {
-        self.claims.first().into_iter().for_each(|claim| prefetch_read_data::<_, 0>(claim));
+        self.claims.first().into_iter().for_each(|claim| branches::prefetch_read_data::<_, 0>(claim));
     }
 
     /// Hundreds of liars can keep a rise up for good, and it is costly to weigh.

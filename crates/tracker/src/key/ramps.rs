@@ -37,6 +37,9 @@ impl Key {
             .iter()
             .for_each(|row| growth_pps[row.class as usize] += growth(row.class, row.level));
         let counted = Class::ALL.map(|class| {
+            if growth_pps[class as usize] == 0.0 {
+                return 1.0;
+            }
             let is_presumed = self.has_ample_least_baseline(class, routers, limits);
             let allowed_pps = if is_presumed { 0.0 } else { self.allowed_growth_pps(class, limits) };
             if growth_pps[class as usize] > allowed_pps {

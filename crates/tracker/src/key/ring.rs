@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use branches::prefetch_read_data;
 use floodwatch_model::shape::Class;
 
 use crate::intake::Entry;
+use crate::prefetch::Wanted;
 use crate::routers::RouterIndex;
 use crate::time::Ms;
 
@@ -58,10 +58,17 @@ impl Ring {
 
     /// Asks for the memory that the next sample will be written to.
     #[inline]
-    pub fn prefetch(&self) {
+    pub fn prefetch(&self, wanted: &mut Wanted) {
         if let Some(last) = self.packed.back().map(std::ptr::from_ref) {
-            prefetch_read_data::<_, 0>(last.wrapping_add(2).cast::<u8>().wrapping_sub(1));
+            wanted.line(last.wrapping_add(2).cast::<u8>().wrapping_sub(1));
         }
+    }
+
+    /// Asks for the oldest samples.
+    pub fn prefetch_oldest(&self, wanted: &mut Wanted) {
+        let (first, second) = self.packed.as_slices();
+        wanted.list(first);
+        wanted.list(second);
     }
 
     #[inline]

@@ -6,6 +6,7 @@ use super::{Context, Shard};
 use crate::chance::Digest;
 use crate::intake::{Entry, Observation};
 use crate::key::gauges::Arrival;
+use crate::listings::Listed;
 use crate::prefix::Prefix;
 use crate::room::Payer;
 use crate::time::{LONG_AGO, Ms, PROMPT_MS};
@@ -39,6 +40,11 @@ struct Step {
 }
 
 impl Step {
+    #[inline]
+    fn prefix(&self, entry: &Entry) -> Prefix {
+        Prefix::new(entry.destination, self.length)
+    }
+
     /// With its weight for this key. None if it was thinned out of the blocks.
     #[inline]
     fn entry(&self, observation: &Observation) -> Option<Entry> {
@@ -56,8 +62,8 @@ impl Shard {
         let mut hosts = std::mem::take(&mut self.counting.hosts);
         hosts
             .extend((0..).zip(batch).map(|(place, it)| self.step(place, Prefix::host(it.entry.destination))));
-        self.find_keys(batch, &mut hosts, |_| true);
-        self.prefetch_floods(&hosts);
+        self.guess_keys(batch, &mut hosts, |_| true);
+        self.prefetch_floods(&mut hosts);
         for host in hosts.drain(..) {
             let (place, observation) = (host.observation, &batch[host.observation as usize]);
             let has_blocks = observation.block_weight > 0.0
@@ -70,12 +76,22 @@ impl Shard {
                 blocks.for_each(|block| steps.push(self.step(place, block)));
             }
         }
-        self.find_keys(batch, &mut steps, |step| step.length < 128);
-        for (step, key) in steps.iter().filter_map(|step| Some((step, &self.keys[step.key?]))) {
-            let entry = &batch[step.observation as usize].entry;
-            key.prefetch_lists(entry);
-            self.room.prefetch(step.digest, entry, key.log.len());
+        self.guess_keys(batch, &mut steps, |step| step.length < 128);
+        for step in &mut steps {
+            step.key = self.keys.confirm(step.digest, step.key);
+            if let Some(id) = step.key {
+                let (key, entry) = (&self.keys[id], &batch[step.observation as usize].entry);
+                key.gauges.prefetch_class(entry.class, &mut self.wanted);
+                key.log.prefetch(&mut self.wanted);
+                self.room.prefetch(step.digest, entry, key.log.len(), &mut self.wanted);
+            }
         }
+        self.wanted.fetch();
+        for (step, id) in steps.iter().filter_map(|step| Some((step, step.key?))) {
+            let entry = &batch[step.observation as usize].entry;
+            self.keys[id].gauges.prefetch_parts(step.prefix(entry), entry, &mut self.wanted);
+        }
+        self.wanted.fetch();
         for path in steps.chunk_by(|one, next| one.observation == next.observation) {
             self.count_one(context, &batch[path[0].observation as usize], path);
         }
@@ -89,21 +105,22 @@ impl Shard {
     }
 
     #[inline]
-    fn find_keys(&self, batch: &[Observation], steps: &mut [Step], is_new: impl Fn(&Step) -> bool) {
-        steps
-            .iter_mut()
-            .filter(|it| is_new(it))
-            .for_each(|step| step.key = self.keys.find_digest(step.digest));
+    fn guess_keys(&mut self, batch: &[Observation], steps: &mut [Step], is_new: impl Fn(&Step) -> bool) {
+        steps.iter_mut().filter(|it| is_new(it)).for_each(|step| step.key = self.keys.guess(step.digest));
         for step in steps.iter().filter(|it| is_new(it)) {
             let observation = &batch[step.observation as usize];
             match step.key {
-                Some(id) => self.keys[id].prefetch(observation.entry.class),
-                None if step.entry(observation).is_some() => {
-                    self.unfollowed.picker.prefetch(step.digest, observation.entry.class)
-                }
+                Some(id) => self.keys[id].prefetch(&mut self.wanted),
+                None if step.entry(observation).is_some() => self.unfollowed.prefetch(
+                    step.digest,
+                    step.length == 128,
+                    observation.entry.class,
+                    &mut self.wanted,
+                ),
                 None => {}
             }
         }
+        self.wanted.fetch();
     }
 
     /// Whether a flood on the host takes the sample, and no block has any use for it.
@@ -114,10 +131,11 @@ impl Shard {
     }
 
     /// A sample reaches its flood's tallies through a claim, the flood and its tracks, so each gets a pass.
-    fn prefetch_floods(&self, steps: &[Step]) {
+    fn prefetch_floods(&self, steps: &mut [Step]) {
         if self.floods.is_empty() {
             return;
         }
+        steps.iter_mut().for_each(|step| step.key = self.keys.confirm(step.digest, step.key));
         let keys = || steps.iter().filter_map(|step| step.key);
         let floods = || keys().filter_map(|id| self.keys[id].claims.first()?.flood());
         keys().for_each(|id| self.keys[id].prefetch_claim());
@@ -160,34 +178,35 @@ impl Shard {
                 .key
                 .or_else(|| self.count_unfollowed(context, &entry, step.length, step.digest, observation))
             {
-                self.log(context, id, step.digest, entry, is_late);
+                self.log(context, id, (step.prefix(&entry), observation.listed), entry, is_late);
             }
         }
     }
 
+    /// It is told the key's prefix and listing, so that a calm sample need not fetch the key's own copies.
     #[inline]
     pub(super) fn log(
         &mut self,
         Context { now, routers, .. }: Context,
         id: KeyId,
-        digest: Digest,
+        (prefix, listed): (Prefix, Listed),
         entry: Entry,
         is_late: bool,
     ) {
         let key = &mut self.keys[id];
-        let arrival = Arrival { now, entry: &entry, is_late, doubt_per_s: routers.doubt_per_s() };
-        let mut has_risen = key.gauges.add(arrival, key.policy())
-            | key.gauges.add_to_areas(arrival, key.prefix, &key.baselines.surpluses);
-        if key.listed.has_ceiling() && key.prefix.is_host() {
-            has_risen |= key.gauges.add_volume(now, &entry, key.listed.volume_ceiling);
+        let (digest, policy, doubt_per_s) = (key.digest, listed.policy(prefix), routers.doubt_per_s());
+        let arrival = Arrival { now, entry: &entry, is_late, doubt_per_s, key: prefix, policy };
+        let mut has_risen = key.gauges.add(arrival, &key.baselines.surpluses);
+        if listed.has_ceiling() && prefix.is_host() {
+            has_risen |= key.gauges.add_volume(now, &entry, listed.volume_ceiling);
         }
-        let is_on_loan = key.charged_to.is_some_and(Payer::is_loan);
+        let is_on_loan = self.room.has_lent() && key.charged_to.is_some_and(Payer::is_loan);
         // Its counters must have no gap when the loan is recalled.
         if is_on_loan {
             self.unfollowed.picker.add(
                 digest,
                 entry.class,
-                key.policy().pick_share(entry.class, entry.weight, entry.length),
+                policy.pick_share(entry.class, entry.weight, entry.length),
             );
         }
         let spared = (is_on_loan && key.log.len() < SPARED_LOG).then_some(entry.weight);
@@ -196,7 +215,7 @@ impl Shard {
             return;
         };
         let entry = Entry { weight, ..entry };
-        key.log.push(entry, is_late, &mut self.room);
+        key.log.push(entry, is_late, routers.liars(), &mut self.room);
         if has_risen {
             if !key.is_cold_block(routers) && !routers.has_many_liars() {
                 self.signs.on_rise(now, &mut key.rise);
@@ -218,15 +237,15 @@ impl Shard {
     ) {
         let (Context { now, routers, .. }, key) = (context, &mut self.keys[id]);
         let fills_gauge = step.entry(observation).is_some_and(|entry| {
-            let arrival = Arrival { now, entry: &entry, is_late, doubt_per_s: routers.doubt_per_s() };
-            key.gauges.add(arrival, key.policy())
-                | key.gauges.add_to_areas(arrival, key.prefix, &key.baselines.surpluses)
+            let (doubt_per_s, policy) = (routers.doubt_per_s(), key.policy());
+            let arrival = Arrival { now, entry: &entry, is_late, doubt_per_s, key: key.prefix, policy };
+            key.gauges.add(arrival, &key.baselines.surpluses)
         });
         let Some(weight) = self.room.admit(now, step.digest, &observation.entry, key.log.len()) else {
             return;
         };
         let entry = Entry { weight, ..observation.entry };
-        key.log.push(entry, is_late, &mut self.room);
+        key.log.push(entry, is_late, routers.liars(), &mut self.room);
         if fills_gauge || key.rise.classes.has(entry.class) {
             key.rise.add(now, &entry).into_iter().for_each(|due| self.to_weigh.add(due, step.digest));
             key.rise.has_late_news |= is_late;

@@ -5,6 +5,7 @@
 //! risen, advancing the [`floods`], and the [`upkeep`] of each key.
 
 mod agenda;
+mod calendar;
 mod counting;
 mod floods;
 pub mod haste;
@@ -24,17 +25,19 @@ mod upkeep;
 mod weighing;
 mod workload;
 
-use self::agenda::{Schedule, WeighingQueue};
+use self::agenda::WeighingQueue;
+use self::calendar::Calendar;
 use self::counting::Counting;
 use self::haste::Signs;
 use self::open_floods::OpenFloods;
 use self::picking::Unfollowed;
-use self::table::{KeyId, KeyTable};
+use self::table::KeyTable;
 use self::workload::{Budget, Workload};
 use crate::calm::Doubts;
 use crate::intake::Observation;
 use crate::key::edges::Edges;
 use crate::listings::Listings;
+use crate::prefetch::Wanted;
 use crate::report::{Report, Reporter};
 use crate::room::{MemoryQuota, Payer, Usage};
 use crate::routers::Routers;
@@ -61,13 +64,15 @@ pub struct Shard {
     pub keys: KeyTable,
     pub room: MemoryQuota,
     /// Each key is in here once.
-    to_learn: Schedule<KeyId>,
+    to_learn: Calendar,
     to_weigh: WeighingQueue,
     pub floods: OpenFloods,
     pub edges: Edges,
     pub doubts: Doubts,
     pub signs: Signs,
     workload: Workload,
+    /// It is empty between two uses, and is kept for its memory.
+    wanted: Wanted,
 }
 
 impl Shard {
@@ -79,13 +84,14 @@ impl Shard {
             unfollowed: Unfollowed::new(memory_bytes, shards),
             keys: KeyTable::new(seed),
             room: MemoryQuota::new(memory_bytes / 16 * 13, shards, seed),
-            to_learn: Schedule::default(),
+            to_learn: Calendar::default(),
             to_weigh: WeighingQueue::default(),
             floods: OpenFloods::default(),
             edges: Edges::default(),
             doubts: Doubts::default(),
             signs: Signs::default(),
             workload: Workload::default(),
+            wanted: Wanted::default(),
         }
     }
 

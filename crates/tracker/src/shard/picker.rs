@@ -4,10 +4,10 @@
 //! to hide a flood. Collisions and liars can only add, so they can only get more keys picked. Each class has its own
 //! table, so that the common classes do not blur the rare ones, in which a few samples are a flood.
 
-use branches::prefetch_read_data;
 use floodwatch_model::shape::{CLASSES, Class};
 
 use crate::chance::Digest;
+use crate::prefetch::Wanted;
 use crate::routers::MEMORY_MS;
 
 /// The recent count fades in this many seconds. A key is picked when that count reaches one.
@@ -140,9 +140,9 @@ impl Picker {
     }
 
     #[inline]
-    pub fn prefetch(&self, key: Digest, class: Class) {
+    pub fn prefetch(&self, key: Digest, class: Class, wanted: &mut Wanted) {
         let table = &self.tables[class as usize];
-        prefetch_read_data::<_, 0>(&table.counters[table.place(key)]);
+        wanted.line(&table.counters[table.place(key)]);
     }
 
     /// Adds a sample that is `share` of the count, and returns the recent count if that is now one or more.

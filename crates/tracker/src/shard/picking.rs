@@ -12,6 +12,7 @@ use crate::chance::Digest;
 use crate::intake::{Entry, Observation};
 use crate::key::Key;
 use crate::listings::Listed;
+use crate::prefetch::Wanted;
 use crate::prefix::Prefix;
 use crate::room::Urgency;
 use crate::routers::PICKING_MS;
@@ -40,6 +41,15 @@ impl Unfollowed {
             history: HostHistory::new(memory_bytes / 32 / shards),
             unwatched: Unwatched::default(),
             refined: Unwatched::default(),
+        }
+    }
+
+    /// Asks for what a sample of a key that is not followed will need.
+    #[inline]
+    pub fn prefetch(&self, key: Digest, is_host: bool, class: Class, wanted: &mut Wanted) {
+        self.picker.prefetch(key, class, wanted);
+        if is_host && HostHistory::keeps(class) {
+            self.history.prefetch(key, wanted);
         }
     }
 }
@@ -113,9 +123,9 @@ impl Shard {
     }
 
     fn log_host_history(&mut self, context: Context, id: KeyId) {
-        let (host, digest) = (self.keys[id].prefix, self.keys.digester.of(self.keys[id].prefix));
+        let Key { prefix: host, digest, listed, .. } = self.keys[id];
         for (now, entry) in self.unfollowed.history.of_host(context.now, digest, host.first()) {
-            self.log(Context { now, ..context }, id, digest, entry, entry.at < now - PROMPT_MS);
+            self.log(Context { now, ..context }, id, (host, listed), entry, entry.at < now - PROMPT_MS);
         }
     }
 

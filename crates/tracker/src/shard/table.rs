@@ -3,42 +3,61 @@
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 
-use rustc_hash::FxHashMap;
-use slab::Slab;
+use hashbrown::HashTable;
 
 use crate::chance::{Digest, Digester};
 use crate::key::Key;
+use crate::listings::Listed;
 use crate::prefix::Prefix;
 
 /// A key's place in its table. Another key may get it once that one is removed.
 pub type KeyId = u32;
 
+/// Keys lie side by side in pages of so many, so a growing table copies none.
+const PAGE_KEYS: usize = 64;
+
 pub struct KeyTable {
-    /// Boxed, so that finding a key reads none of its memory, and a growing table copies none.
-    keys: Slab<Box<Key>>,
+    /// A key's address follows from its place, so it can be fetched ahead with no other cache miss.
+    pages: Vec<Box<[Key; PAGE_KEYS]>>,
+    /// The places that hold only a stand-in.
+    vacant: Vec<KeyId>,
     pub digester: Digester,
-    /// A digest is secret, and long enough never to be another key's.
-    by_digest: FxHashMap<Digest, KeyId>,
+    /// Five bytes for each key, so that it stays in the cache. A digest is secret, and long enough never to be another
+    /// key's.
+    by_digest: HashTable<KeyId>,
     by_address: BTreeMap<Prefix, KeyId>,
 }
 
 impl KeyTable {
     pub fn new(seed: u64) -> Self {
         Self {
-            keys: Slab::new(),
+            pages: Vec::new(),
+            vacant: Vec::new(),
             digester: Digester { seed },
-            by_digest: FxHashMap::default(),
+            by_digest: HashTable::new(),
             by_address: BTreeMap::new(),
         }
     }
 
     pub fn len(&self) -> usize {
-        self.keys.len()
+        self.by_digest.len()
     }
 
     #[inline]
     pub fn find_digest(&self, digest: Digest) -> Option<KeyId> {
-        self.by_digest.get(&digest).copied()
+        self.by_digest.find(digest, |&id| self[id].digest == digest).copied()
+    }
+
+    /// It reads no key's memory, and so may give a wrong key. None is always right.
+    #[inline]
+    pub fn guess(&self, digest: Digest) -> Option<KeyId> {
+        self.by_digest.find(digest, |_| true).copied()
+    }
+
+    /// The key that was sought by a [guess](Self::guess), or by an earlier call of this.
+    #[inline]
+    pub fn confirm(&self, digest: Digest, guess: Option<KeyId>) -> Option<KeyId> {
+        if self[guess?].digest == digest { guess } else { self.find_digest(digest) }
     }
 
     #[inline]
@@ -79,36 +98,67 @@ impl KeyTable {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Key> {
-        self.keys.iter().map(|(_, key)| &**key)
+        self.from(Prefix::default())
     }
 
+    /// They must differ.
     pub fn pair_mut(&mut self, one: KeyId, other: KeyId) -> (&mut Key, &mut Key) {
-        let (one, other) = self.keys.get2_mut(one as usize, other as usize).expect("both are followed");
+        let [(page, one), (other_page, other)] = [one, other].map(place);
+        let [one, other] = match self.pages.get_disjoint_mut([page, other_page]).is_ok() {
+            true => {
+                let [first, second] = self.pages.get_disjoint_mut([page, other_page]).expect("they differ");
+                [&mut first[one], &mut second[other]]
+            }
+            false => self.pages[page].get_disjoint_mut([one, other]).expect("they differ"),
+        };
         (one, other)
     }
 
     /// The prefix must not be followed yet.
     pub fn insert(&mut self, key: Key) -> KeyId {
-        let prefix = key.prefix;
-        let id = self.keys.insert(key.into()) as KeyId;
-        self.by_digest.insert(self.digester.of(prefix), id);
+        let id = self.vacant.pop().unwrap_or_else(|| self.add_page());
+        let (prefix, digest) = (key.prefix, self.digester.of(key.prefix));
+        self[id] = Key { digest, ..key };
+        let digest_of = |&id: &KeyId| self.pages[place(id).0][place(id).1].digest;
+        self.by_digest.insert_unique(digest, id, digest_of);
         self.by_address.insert(prefix, id);
         id
     }
 
+    /// Gives its first place.
+    fn add_page(&mut self) -> KeyId {
+        let first = (self.pages.len() * PAGE_KEYS) as KeyId;
+        let page = Box::<[Key]>::from_iter(std::iter::repeat_with(stand_in).take(PAGE_KEYS));
+        self.pages.extend(page.try_into());
+        self.vacant.extend((first + 1..first + PAGE_KEYS as KeyId).rev());
+        first
+    }
+
     pub fn remove(&mut self, id: KeyId) -> Key {
-        let key = self.keys.remove(id as usize);
-        self.by_digest.remove(&self.digester.of(key.prefix));
+        let key = std::mem::replace(&mut self[id], stand_in());
+        self.by_digest.find_entry(key.digest, |&other| other == id).expect("it is followed").remove();
         self.by_address.remove(&key.prefix);
-        *key
+        self.vacant.push(id);
+        key
     }
 
     pub fn check_invariants(&self) {
-        assert_eq!([self.by_digest.len(), self.by_address.len()], [self.keys.len(); 2]);
+        let held = self.pages.len() * PAGE_KEYS - self.vacant.len();
+        assert_eq!([self.by_digest.len(), self.by_address.len()], [held; 2]);
         for (&prefix, &id) in &self.by_address {
             assert_eq!((self[id].prefix, self.find(prefix)), (prefix, Some(id)));
         }
     }
+}
+
+fn stand_in() -> Key {
+    Key::new(Prefix::default(), Listed::of(0, &Default::default()), Default::default())
+}
+
+/// Its page, and its place in that.
+#[inline]
+fn place(id: KeyId) -> (usize, usize) {
+    (id as usize / PAGE_KEYS, id as usize % PAGE_KEYS)
 }
 
 impl Index<KeyId> for KeyTable {
@@ -116,13 +166,13 @@ impl Index<KeyId> for KeyTable {
 
     #[inline]
     fn index(&self, id: KeyId) -> &Key {
-        &self.keys[id as usize]
+        &self.pages[place(id).0][place(id).1]
     }
 }
 
 impl IndexMut<KeyId> for KeyTable {
     #[inline]
     fn index_mut(&mut self, id: KeyId) -> &mut Key {
-        &mut self.keys[id as usize]
+        &mut self.pages[place(id).0][place(id).1]
     }
 }

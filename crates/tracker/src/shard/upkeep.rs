@@ -9,6 +9,7 @@ use super::{Context, Shard};
 use crate::baseline::Relearning;
 use crate::claim::Selector;
 use crate::key::Key;
+
 use crate::prefix::Prefix;
 use crate::removals::REMOVED_ROW_MS;
 use crate::report::Reporter;
@@ -30,14 +31,20 @@ impl Shard {
         {
             true => LEARN_EVERY_MS,
             // The busiest keys are all picked at the start, and must not stay in step.
-            false => LEARN_EVERY_MS + (self.keys.digester.of(key.prefix) % (2 * LEARN_EVERY_MS) as u64) as Ms,
+            false => LEARN_EVERY_MS + (key.digest % (2 * LEARN_EVERY_MS) as u64) as Ms,
         };
         self.to_learn.add(now + wait_ms + every_ms, id);
     }
 
     pub(super) fn learn_next(&mut self, context: Context, reporter: &mut Reporter) -> Option<usize> {
         let Context { now, day, routers, listings } = context;
-        let (_, id) = self.to_learn.take_due(now)?;
+        let id = self.to_learn.take_due(now)?;
+        self.keys[id].prefetch_baselines(&mut self.wanted);
+        self.to_learn
+            .next()
+            .into_iter()
+            .for_each(|next| self.wanted.list(std::slice::from_ref(&self.keys[next])));
+        self.wanted.fetch();
         let mut work = LEAST_WORK + self.drop_claimed_samples(now, id);
         // A flood that has waited this long must not become its own baseline.
         if self.keys[id].rise.waited_ms(now) > PROMPT_MS {
@@ -90,11 +97,7 @@ impl Shard {
     fn give_up(&mut self, context: Context, id: KeyId) {
         let mut key = self.keys.remove(id);
         for class in Class::ALL {
-            self.unfollowed.picker.remember(
-                self.keys.digester.of(key.prefix),
-                class,
-                usual_counts_per_s(&key, class, context),
-            );
+            self.unfollowed.picker.remember(key.digest, class, usual_counts_per_s(&key, class, context));
         }
         key.log.take(&mut self.room, |_| true);
         self.room.release_key(key.charged_to);

@@ -1,0 +1,30 @@
+//! A leaky bucket.
+
+use crate::time::Ms;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Bucket {
+    pub level: f32,
+    /// The low bits of the time at which it was last filled.
+    at: u32,
+}
+
+/// How a bucket drains, and when it counts as full.
+#[derive(Clone, Copy)]
+pub struct Leak {
+    pub per_s: f32,
+    pub mark: f32,
+    /// For how long it may drain below zero.
+    pub credit_s: f32,
+}
+
+impl Bucket {
+    /// Whether it is now up to the mark.
+    #[inline]
+    pub fn add(&mut self, now: Ms, amount: f32, leak: Leak) -> bool {
+        let drained = (now as u32).wrapping_sub(self.at) as f32 * 1e-3 * leak.per_s;
+        let left = (self.level - drained).max(-leak.credit_s * leak.per_s);
+        *self = Self { level: left.min(1.5 * leak.mark) + amount, at: now as u32 };
+        self.level >= leak.mark
+    }
+}
