@@ -37,8 +37,9 @@ impl ClassSet {
         self.0 == 0
     }
 
+    #[inline]
     pub fn iter(self) -> impl Iterator<Item = Class> + Clone {
-        Class::ALL.into_iter().filter(move |&class| self.has(class))
+        crate::bits::ones(self.0.into()).map(|place| Class::ALL[place])
     }
 }
 

@@ -16,6 +16,7 @@
 //! that caused it. So f liars can begin no flood, hide none, widen no name and hold none open.
 
 mod baseline;
+mod bits;
 mod calm;
 mod carpets;
 mod claim;

@@ -320,6 +320,12 @@ impl MemoryQuota {
         (own.min(total as f32 / self.common.entries as f32) - 1.0).max(0.0)
     }
 
+    /// Whether over half of the common room is taken, by keys or by samples.
+    pub fn is_tight(&self) -> bool {
+        let Usage { keys, entries } = Usage::sum([self.total, self.others_total].into_iter());
+        keys > self.common.keys / 2 || entries > self.common.entries / 2
+    }
+
     /// Whether any key may be on loan. Loans begin only once the common room has been full.
     #[inline]
     pub fn has_lent(&self) -> bool {

@@ -176,6 +176,7 @@ pub struct Routers {
     pub tolerance: Tolerance,
     /// How many routers the cell has now.
     pub roster: usize,
+    liars: usize,
     /// How many times [`Self::on_second`] has run. Learning goes by this clock, which skips most of a long stall.
     pub second: u32,
     /// The router with the most exposure, among those that are heard.
@@ -208,6 +209,7 @@ impl Routers {
             tolerance,
             doubt_per_s: 1.0,
             roster: 0,
+            liars: 0,
             second: 0,
             eldest: 0,
             learnable_ms: [0; LEARNING_HISTORY],
@@ -274,8 +276,9 @@ impl Routers {
     }
 
     /// How many of the cell's routers may lie.
+    #[inline]
     pub fn liars(&self) -> usize {
-        self.tolerance.liars(self.roster)
+        self.liars
     }
 
     pub fn has_many_liars(&self) -> bool {
@@ -378,6 +381,7 @@ impl Routers {
 
     /// Works out the figures of the cell as a whole.
     pub fn summarize(&mut self) {
+        self.liars = self.tolerance.liars(self.roster);
         let age =
             |router: &Router| (router.exposure_ms, router.coverage.heard_ms(router.learnable_until..Ms::MAX));
         self.eldest = (0..self.all.len()).max_by_key(|&index| age(&self.all[index])).unwrap_or(0);

@@ -31,8 +31,13 @@ pub struct Grid {
 
 impl Grid {
     pub fn all(class: Class, block: Prefix) -> impl Iterator<Item = Self> + Clone {
+        (0..Self::count_in(block)).map(move |depth| Self { class, depth })
+    }
+
+    /// How many a block has for each class.
+    pub fn count_in(block: Prefix) -> u8 {
         let carpet_bits = block.narrower_block_length().map_or(0, |length| length - 1 - block.length());
-        (0..carpet_bits.div_ceil(AREA_BITS).max(1)).map(move |depth| Self { class, depth })
+        carpet_bits.div_ceil(AREA_BITS).max(1)
     }
 
     /// Whether the block names carpets that lie in one of these areas. Others are for a narrower block to name.
@@ -48,6 +53,24 @@ impl Grid {
 
     pub fn areas_of(self, block: Prefix, part: Prefix) -> RangeInclusive<u8> {
         self.area_of(block, part.first())..=self.area_of(block, part.last())
+    }
+}
+
+/// Where an address lies in its block: its area in each grid, five bits for each.
+#[derive(Clone, Copy)]
+pub struct Position(u16);
+
+impl Position {
+    /// For a block that has so many `grids`.
+    #[inline]
+    pub fn of(block: Prefix, grids: u8, address: u128) -> Self {
+        let area = |depth| u16::from(Grid { class: Class::Udp, depth }.area_of(block, address));
+        Self((0..grids).fold(0, |bits, depth| bits | area(depth) << (AREA_BITS * depth)))
+    }
+
+    #[inline]
+    pub fn area(self, depth: u8) -> u8 {
+        (self.0 >> (AREA_BITS * depth)) as u8 % AREAS as u8
     }
 }
 

@@ -5,6 +5,7 @@
 
 pub mod areas;
 pub mod level;
+pub mod sharing;
 pub mod surplus;
 
 use floodwatch_model::shape::{CLASSES, Class, Shape};

@@ -5,7 +5,7 @@
 //! one router is still no rise there. At most f routers gain a surplus in a slot at once.
 
 use floodwatch_model::shape::Class;
-use floodwatch_rule::trim::honest_most;
+
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -83,62 +83,7 @@ impl Surpluses {
     }
 }
 
-/// What each router adds to the shared levels in one round of learning.
-///
-/// Each number holds a slot, a router and one sample's figure, since plain numbers sort faster than a table adds up.
-#[derive(Default)]
-pub struct SharedAdditions(Vec<u64>);
-
-impl SharedAdditions {
-    /// A sample is of one length or one area, so the slots for any of them get nothing.
-    #[inline]
-    pub fn add(&mut self, slot: Slot, router: RouterIndex, figure: f32) {
-        let [list, place] = match slot {
-            Slot::Length(place) => [0, place],
-            Slot::Area(grid, area) => [1 + u8::from(grid), area],
-            Slot::AnyLength | Slot::AnyArea(_) => unreachable!("a sample has a slot of its own"),
-        };
-        let slot = u16::from_be_bytes([list, place]);
-        self.0.push(u64::from(slot) << 48 | u64::from(router) << 32 | u64::from(figure.to_bits()));
-    }
-
-    /// Sorted by slot. No pair comes twice.
-    pub fn into_sums(mut self) -> Vec<((Slot, RouterIndex), f32)> {
-        self.0.sort_unstable();
-        let sum = |same: &[u64]| {
-            let slot = match ((same[0] >> 48) as u16).to_be_bytes() {
-                [0, place] => Slot::Length(place),
-                [list, area] => Slot::Area((list - 1).into(), area),
-            };
-            ((slot, (same[0] >> 32) as RouterIndex), same.iter().map(|&it| f32::from_bits(it as u32)).sum())
-        };
-        let mut sums = Vec::with_capacity(self.0.len());
-        sums.extend(self.0.chunk_by(|one, next| one >> 32 == next >> 32).map(sum));
-        sums
-    }
-}
-
 impl Baselines {
-    /// Adds each router's figure to a slot's recent mean. No pair comes twice. `by_chance` is one sample's figure.
-    pub fn share(
-        &mut self,
-        mut additions: Vec<((Slot, RouterIndex), f32)>,
-        liars: usize,
-        by_chance: impl Fn(Slot) -> f32,
-    ) {
-        additions.sort_unstable_by_key(|&((slot, _), _)| slot);
-        for same in additions.chunk_by(|one, next| one.0.0 == next.0.0) {
-            let honest = honest_most(same.iter().map(|(_, figure)| figure.to_bits()), liars);
-            let slot = same[0].0.0;
-            let most = 2.0 * honest.map_or(0.0, f32::from_bits) + by_chance(slot);
-            let shared: f32 = same.iter().map(|(_, figure)| figure.min(most)).sum();
-            self.shared_levels(slot).iter_mut().for_each(|level| level.recent += shared);
-            for &((_, router), figure) in same.iter().filter(|&&(_, figure)| figure > most) {
-                self.surpluses.level(router, slot).recent += figure - most;
-            }
-        }
-    }
-
     pub fn shared_levels(&mut self, slot: Slot) -> &mut [Level] {
         let all: &mut [Level] = match slot.grid() {
             Some(grid) => self.areas.of_mut(grid),

@@ -95,10 +95,13 @@ impl Gauges {
 
     /// Asks for what the gauges of the sample's class point to.
     #[inline]
-    pub fn prefetch_parts(&self, key: Prefix, entry: &Entry, wanted: &mut Wanted) {
+    pub fn prefetch_parts(&self, key_length: u8, entry: &Entry, wanted: &mut Wanted) {
         if let Some(gauges) = self.of(entry.class) {
             gauges.loud.prefetch(entry.router, wanted);
-            gauges.areas.iter().for_each(|areas| areas.prefetch(key, entry, wanted));
+            gauges
+                .areas
+                .iter()
+                .for_each(|areas| areas.prefetch(Prefix::new(entry.destination, key_length), entry, wanted));
         }
     }
 
@@ -122,7 +125,7 @@ impl Gauges {
     }
 
     /// Whether the sample's class has risen, in the whole key or in the sample's area of a block.
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, arrival: Arrival, surpluses: &Surpluses) -> bool {
         arrival.policy.can_flood(arrival.entry.class) && {
             let gauges = self.of_mut(arrival.entry.class);

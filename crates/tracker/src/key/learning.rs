@@ -7,12 +7,15 @@
 use floodwatch_model::shape::{CLASSES, Class};
 
 use super::Key;
-use crate::baseline::areas::Grid;
+use super::by_router::{ByRouter, Learnable};
+use crate::baseline::areas::{Grid, Position};
 use crate::baseline::level::Level;
-use crate::baseline::surplus::{SharedAdditions, Slot};
-use crate::baseline::{Row, has_lengths};
+use crate::baseline::sharing::SharedAdditions;
+use crate::baseline::surplus::Slot;
+use crate::baseline::{Row, has_lengths, length_place};
 use crate::classes::ClassSet;
 use crate::group::Group;
+use crate::intake::Entry;
 use crate::listings::Terms;
 use crate::room::MemoryQuota;
 use crate::routers::{MEMORY_MS, RouterIndex, Routers, Standing};
@@ -22,6 +25,9 @@ use crate::thresholds::{
 };
 use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
 
+/// What chance may give one router in a round is reckoned for a round of up to this length, and grows with a longer one.
+const USUAL_ROUND_MS: Ms = 6000;
+
 /// How one round of learning changes the means of one router, or the shared ones.
 #[derive(Clone, Copy)]
 struct Gain {
@@ -30,9 +36,12 @@ struct Gain {
     /// What each packet or sample adds to a rate.
     per_unit: f32,
     is_young: bool,
+    /// How many usual rounds it stands for, and at least one.
+    rounds: f32,
 }
 
 impl Gain {
+    #[inline]
     fn new(heard_ms: Ms, exposure_ms: Ms) -> Self {
         let per_unit =
             if heard_ms > 0 { seconds(exposure_ms.min(MEMORY_MS).max(heard_ms)).recip() } else { 0.0 };
@@ -40,6 +49,7 @@ impl Gain {
             replaced: (seconds(heard_ms) * per_unit).min(1.0),
             per_unit,
             is_young: exposure_ms < YOUNG_BASELINE_MS,
+            rounds: heard_ms.max(USUAL_ROUND_MS) as f32 / USUAL_ROUND_MS as f32,
         }
     }
 }
@@ -47,7 +57,18 @@ impl Gain {
 /// A row, with the samples that it has just had.
 struct Learned {
     row: Row,
-    samples: usize,
+    samples: u32,
+    /// What one of those stands for, and how many it usually has in a second.
+    weight: f32,
+    rate: f32,
+}
+
+/// The lists of one round. They are empty between two rounds, and a shard keeps them for their memory.
+#[derive(Default)]
+pub struct Scratch {
+    by_router: ByRouter,
+    shared: SharedAdditions,
+    learned: Vec<Learned>,
 }
 
 impl Key {
@@ -60,6 +81,7 @@ impl Key {
         terms: &Terms,
         claimed: ClassSet,
         room: &mut MemoryQuota,
+        scratch: &mut Scratch,
     ) {
         let growing = if self.is_warm(routers) { claimed } else { ClassSet::default() };
         let since = self.baselines.learned_second;
@@ -76,18 +98,19 @@ impl Key {
             false => routers[router].learnable_until,
         };
         self.distrusted.retain(|distrust| distrust.flooded_at > learnable_until(distrust.router));
-        let gain_of = |router: RouterIndex, class: Class| {
+        // With no class, it is that of the classes which are neither claimed nor learned anew.
+        let all_watched_from = self.baselines.watched_from;
+        let gain_of = |router: RouterIndex, class: Option<Class>| {
+            let is_claimed = class.is_some_and(|class| claimed.has(class));
             // Its rows fade like those of a router that has nothing.
-            if routers[router].standing == Standing::Departed && !claimed.has(class) {
+            if routers[router].standing == Standing::Departed && !is_claimed {
                 return Gain::new(heard_ms, exposure_ms);
             }
-            let is_trusted =
-                !claimed.has(class) && distrusted.iter().all(|distrust| distrust.router != router);
+            let is_trusted = !is_claimed && distrusted.iter().all(|distrust| distrust.router != router);
             let heard_ms = if is_trusted { routers.learnable_since(since, Some(router)) } else { 0 };
-            let watched_ms = routers[router].exposure_since(watched_from(class));
+            let watched_ms = routers[router].exposure_since(class.map_or(all_watched_from, &watched_from));
             Gain::new(heard_ms.min(watched_ms), watched_ms.min(exposure_ms))
         };
-
         let others = self.traffic_beside(growing, routers);
         let shared_ms = exposure_ms.min(routers.exposure_ms());
         let shared_gain = Gain::new(heard_ms, shared_ms);
@@ -95,16 +118,15 @@ impl Key {
         let heard =
             (routers.mean_learnable_since(since) as f32 / shared_ms.clamp(1, MEMORY_MS) as f32).min(1.0);
         self.fade_shared(shared_gain.replaced, heard, claimed);
-        let (learned, shared) = self.learn_rows(now, routers, room, claimed, learnable_until, gain_of);
-        self.learn_shared(shared, routers, shared_gain);
-        self.pool_seldom_rows(learned, routers, &terms.groups, shared_gain);
-        let lengths = self.baselines.lengths.iter_mut().flat_map(|lengths| lengths.iter_mut());
-        let shared =
-            Class::ALL.into_iter().zip(&mut self.baselines.shared).filter(|&(class, _)| has_peaks(class));
-        let areas = self.baselines.areas.levels_mut().map(|(_, level)| level);
-        for level in shared.map(|(_, shared)| &mut shared.pool).chain(lengths).chain(areas) {
-            level.note_peak(shared_gain.is_young);
-        }
+        self.take_learnable(now, routers, room, learnable_until, &mut scratch.by_router);
+        self.learn_rows(routers, claimed, gain_of, scratch);
+        self.learn_shared(&mut scratch.shared, routers, shared_gain);
+        self.pool_seldom_rows(&mut scratch.learned, routers, &terms.groups, shared_gain);
+        let note_peak = |level: &mut Level| level.note_peak(shared_gain.is_young);
+        let shared = Class::ALL.into_iter().zip(&mut self.baselines.shared);
+        shared.filter(|&(class, _)| has_peaks(class)).for_each(|(_, shared)| note_peak(&mut shared.pool));
+        self.baselines.lengths.iter_mut().for_each(|lengths| lengths.iter_mut().for_each(note_peak));
+        self.baselines.areas.levels_mut().for_each(|(_, level)| note_peak(level));
         self.grow_with_other_traffic(growing, others, routers);
         self.settle(routers, terms);
     }
@@ -115,15 +137,14 @@ impl Key {
         move |class| of_all.max(relearning.filter(|it| it.classes.has(class)).map(|it| it.from))
     }
 
-    fn learn_shared(&mut self, additions: SharedAdditions, routers: &Routers, gain: Gain) {
+    fn learn_shared(&mut self, additions: &mut SharedAdditions, routers: &Routers, gain: Gain) {
         let (policy, baselines) = (self.policy(), &mut self.baselines);
         let sample = |slot: Slot| slot.sample(policy, routers);
         baselines.surpluses.0.retain(|&(router, slot), level| {
             level.usual() >= NEGLIGIBLE_SURPLUS_PER_S * sample(slot)
                 && routers[router].standing != Standing::Departed
         });
-        let liars = routers.liars();
-        baselines.share(additions.into_sums(), liars, |slot| gain.per_unit * sample(slot));
+        additions.share(baselines, routers.liars(), |slot| gain.rounds * gain.per_unit * sample(slot));
         for (&(_, slot), level) in &mut baselines.surpluses.0 {
             if level.usual() >= SELDOM_PER_S * sample(slot) {
                 level.note_peak(gain.is_young);
@@ -138,9 +159,8 @@ impl Key {
             shared.prior *= 1.0 - prior_share;
             shared.pool.recent *= 1.0 - share;
         }
-        for (_, level) in self.baselines.areas.levels_mut().filter(|&(class, _)| !claimed.has(class)) {
-            level.recent *= 1.0 - share;
-        }
+        let areas = self.baselines.areas.levels_mut().filter(|&(class, _)| !claimed.has(class));
+        areas.for_each(|(_, level)| level.recent *= 1.0 - share);
         for (&(_, slot), level) in &mut self.baselines.surpluses.0 {
             if !slot.class().map_or_else(|| claimed.iter().any(has_lengths), |class| claimed.has(class)) {
                 level.recent *= 1.0 - share;
@@ -148,106 +168,130 @@ impl Key {
         }
         // The classes share the levels of lengths, so those stand still with any of them.
         let lengths = self.baselines.lengths.iter_mut().filter(|_| !claimed.iter().any(has_lengths));
-        for level in lengths.flat_map(|lengths| lengths.iter_mut()) {
-            level.recent *= 1.0 - share;
-        }
+        lengths.for_each(|lengths| lengths.iter_mut().for_each(|level| level.recent *= 1.0 - share));
+    }
+
+    fn take_learnable(
+        &mut self,
+        now: Ms,
+        routers: &Routers,
+        room: &mut MemoryQuota,
+        learnable_until: impl Fn(RouterIndex) -> Ms,
+        by_router: &mut ByRouter,
+    ) {
+        // Samples that are yet to be weighed need their windows, so those are learned in the next round.
+        let weighed_until = self.moments_from(routers).unwrap_or(Ms::MAX) - LONGEST_WINDOW_MS - 1;
+        let (prefix, grids, watched_from) = (self.prefix, self.grids(), self.watched_from());
+        let is_newly_watched = self.baselines.watched_from.is_some() || self.baselines.relearning.is_some();
+        by_router.set_routers(routers.len());
+        self.log.take_learnable(
+            now,
+            |router| learnable_until(router).min(weighed_until),
+            room,
+            |entry| {
+                let &Entry { router, at, weight, class, length, destination, .. } = entry;
+                let was_watched = !is_newly_watched || Some(at) > watched_from(class);
+                if was_watched && routers[router].coverage.was_heard_at(at) {
+                    let position = Position::of(prefix, grids, destination);
+                    by_router.add(router, Learnable { weight, class, length, position });
+                }
+            },
+        );
+    }
+
+    /// How many it has for each class that can be a flood.
+    fn grids(&self) -> u8 {
+        if self.prefix.is_host() { 0 } else { Grid::count_in(self.prefix) }
     }
 
     /// Gives every row its new mean, and a new row to each router and class that has samples and no row.
     fn learn_rows(
         &mut self,
-        now: Ms,
         routers: &Routers,
-        room: &mut MemoryQuota,
         claimed: ClassSet,
-        learnable_until: impl Fn(RouterIndex) -> Ms,
-        gain_of: impl Fn(RouterIndex, Class) -> Gain,
-    ) -> (Vec<Learned>, SharedAdditions) {
-        let unweighed_from = self.moments_from(routers).unwrap_or(Ms::MAX);
-        let (policy, watched_from, mut shared) =
-            (self.policy(), self.watched_from(), SharedAdditions::default());
-        let learns_lengths = !claimed.iter().any(has_lengths);
-        // As numbers, they sort by router and class several times faster than entries do.
-        let mut additions: Vec<u64> = Vec::with_capacity(self.log.len() / 2);
-        // Samples that are yet to be weighed need their windows, so those are learned in the next round.
-        let learnable_until = |router| learnable_until(router).min(unweighed_from - LONGEST_WINDOW_MS - 1);
-        self.log.take_learnable(now, learnable_until, room, |entry| {
-            if Some(entry.at) <= watched_from(entry.class)
-                || !routers[entry.router].coverage.was_heard_at(entry.at)
-            {
-                return;
-            }
-            let pps = entry.weight * gain_of(entry.router, entry.class).per_unit;
-            let mut add = |slot, figure| shared.add(slot, entry.router, figure);
-            if !self.prefix.is_host() && policy.can_flood(entry.class) {
-                for grid in Grid::all(entry.class, self.prefix) {
-                    add(Slot::of_area(grid, self.prefix, entry.destination), pps);
+        gain_of: impl Fn(RouterIndex, Option<Class>) -> Gain,
+        Scratch { by_router, shared, learned }: &mut Scratch,
+    ) {
+        let (policy, grids, learns_lengths) = (self.policy(), self.grids(), !claimed.iter().any(has_lengths));
+        let apart = self.baselines.relearning.map_or(claimed, |it| claimed | it.classes);
+        let (mut rows, mut additions) = (&self.baselines.rows[..], [(0, 0.0); CLASSES]);
+        rows.iter().for_each(|row| by_router.include(row.router));
+        by_router.drain(|router, samples| {
+            let (usual_gain, mut classes) = (gain_of(router, None), ClassSet::default());
+            let gain_of = |class| if apart.has(class) { gain_of(router, Some(class)) } else { usual_gain };
+            for Learnable { weight, class, length, position } in samples {
+                let pps = weight * gain_of(class).per_unit;
+                for depth in 0..if policy.can_flood(class) { grids } else { 0 } {
+                    shared.add(Some(Grid { class, depth }), position.area(depth), router, pps);
                 }
+                if learns_lengths && has_lengths(class) {
+                    let per_s = pps / policy.thinned(class, routers[router].weight);
+                    shared.add(None, length_place(class, length) as u8, router, per_s);
+                }
+                let (samples, added_pps) = &mut additions[class as usize];
+                (*samples, *added_pps, classes) = (*samples + 1, *added_pps + pps, classes | class.into());
             }
-            if learns_lengths && has_lengths(entry.class) {
-                let per_s = pps / policy.thinned(entry.class, routers[entry.router].weight);
-                add(Slot::of_length(entry.class, entry.length), per_s);
+            let mut own;
+            (own, rows) = rows.split_at(rows.iter().take_while(|row| row.router == router).count());
+            let router_weight = routers[router].learned_weight();
+            for class in own.iter().fold(classes, |classes, row| classes | row.class.into()).iter() {
+                let (gain, (samples, added_pps)) =
+                    (gain_of(class), std::mem::take(&mut additions[class as usize]));
+                let mut row = Row::new(router, class, Level::default());
+                if let [first, rest @ ..] = own
+                    && first.class == class
+                {
+                    (row, own) = (*first, rest);
+                }
+                row.level.recent = row.level.recent * (1.0 - gain.replaced) + added_pps;
+                if has_peaks(class) {
+                    row.level.note_peak(gain.is_young);
+                }
+                let weight = policy.thinned(class, router_weight);
+                learned.push(Learned { row, samples, weight, rate: row.level.usual() / weight });
             }
-            additions
-                .push(u64::from(entry.router) << 40 | (entry.class as u64) << 32 | u64::from(pps.to_bits()));
         });
-        additions.sort_unstable();
-
-        let order_of =
-            |same: &[u64]| ((same[0] >> 40) as RouterIndex, Class::ALL[usize::from((same[0] >> 32) as u8)]);
-        let mut additions = additions.chunk_by(|one, next| one >> 32 == next >> 32).peekable();
-        let mut learned = Vec::with_capacity(self.baselines.rows.len() + additions.clone().count());
-        let mut rows = self.baselines.rows.drain(..).peekable();
-        let next = || {
-            let firsts = [rows.peek().map(Row::order), additions.peek().copied().map(order_of)];
-            let order @ (router, class) = firsts.into_iter().flatten().min()?;
-            let row = rows.next_if(|row| row.order() == order);
-            let mut row = row.unwrap_or_else(|| Row::new(router, class, Level::default()));
-            let own = additions.next_if(|same| order_of(same) == order).unwrap_or_default();
-            let added_pps: f32 = own.iter().map(|&addition| f32::from_bits(addition as u32)).sum();
-            let gain = gain_of(router, class);
-            row.level.recent = row.level.recent * (1.0 - gain.replaced) + added_pps;
-            if has_peaks(class) {
-                row.level.note_peak(gain.is_young);
-            }
-            Some(Learned { row, samples: own.len() })
-        };
-        learned.extend(std::iter::from_fn(next));
-        (learned, shared)
     }
 
     /// Keeps the rows that matter, and moves the others into the pool.
-    fn pool_seldom_rows(&mut self, learned: Vec<Learned>, routers: &Routers, groups: &[Group], gain: Gain) {
-        let policy = self.policy();
-        let weight_of = |row: &Row| policy.thinned(row.class, routers[row.router].learned_weight());
+    fn pool_seldom_rows(
+        &mut self,
+        learned: &mut Vec<Learned>,
+        routers: &Routers,
+        groups: &[Group],
+        gain: Gain,
+    ) {
         let mut largest = [[0.0f32; UNPOOLED_ROUTERS]; CLASSES];
-        for Learned { row, .. } in &learned {
-            let mut rate = row.level.usual() / weight_of(row);
+        for &Learned { ref row, mut rate, .. } in &*learned {
             for held in &mut largest[row.class as usize] {
-                (*held, rate) = (held.max(rate), held.min(rate));
+                (*held, rate) =
+                    (if rate > *held { rate } else { *held }, if rate < *held { rate } else { *held });
             }
         }
         // A guard is weighed without the pool, so its routers keep their rows.
         let is_guard =
             |row: &Row| groups.iter().any(|group| group.is_guard() && group.counts(&routers[row.router]));
-        for Learned { mut row, samples } in learned {
-            let weight = weight_of(&row);
-            let rate = row.level.usual() / weight;
-            let is_seldom = rate < SELDOM_PER_S && samples <= 2;
-            let is_spare = || rate < largest[row.class as usize][UNPOOLED_ROUTERS - 1] && !is_guard(&row);
+        learned.retain_mut(|&mut Learned { ref mut row, samples, weight, rate }| {
+            let is_seldom = rate < SELDOM_PER_S && samples as f32 <= 2.0 * gain.rounds;
+            let is_spare = || rate < largest[row.class as usize][UNPOOLED_ROUTERS - 1] && !is_guard(row);
             if is_seldom && (rate < NEGLIGIBLE_PER_S || is_spare()) {
                 // A router refills the pool no faster than a few samples would, however heavy it says they are.
                 let recent = row.level.recent / weight;
                 let pooled = recent.min(MOST_POOLED_PER_S * gain.replaced);
                 self.baselines.shared[row.class as usize].pool.recent += pooled;
                 if pooled == recent {
-                    continue;
+                    return false;
                 }
                 row.level = row.level.blend(1.0 - pooled / recent, Level::default(), 0.0);
             }
-            self.baselines.rows.push(row);
+            true
+        });
+        let rows = &mut self.baselines.rows;
+        rows.clear();
+        if !(learned.len()..=learned.len() * 3 / 2 + 4).contains(&rows.capacity()) {
+            *rows = Vec::with_capacity(learned.len() * 9 / 8);
         }
-        self.baselines.rows.shrink_to(self.baselines.rows.len() * 5 / 4);
+        rows.extend(learned.drain(..).map(|it| it.row));
     }
 }
 

@@ -62,7 +62,7 @@ impl Log {
     }
 
     /// So many of the cell's routers may be `liars`.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, entry: Entry, is_late: bool, liars: usize, room: &mut MemoryQuota) {
         room.hold_entry(entry.router);
         let ring = if is_late { &mut self.unusual.get_or_insert_default().late } else { &mut self.prompt };

@@ -4,6 +4,7 @@ mod absent;
 pub mod annexes;
 mod area_gauges;
 mod bucket;
+mod by_router;
 pub mod claimed;
 pub mod edges;
 pub mod gauges;

@@ -6,6 +6,8 @@
 //! Twins that have heard different parts of a ramp would still differ by that allowance. So a host whose samples are
 //! fine enough learns no such growth, and has a constant least baseline instead.
 
+use std::sync::LazyLock;
+
 use floodwatch_model::groups::Limits;
 use floodwatch_model::shape::{Class, Shape, Size};
 use floodwatch_rule::sieve::{self, LARGE_FOR_EACH_PLAIN};
@@ -92,8 +94,13 @@ impl Key {
     /// How much of a class's growth counts. Only growth is ever taken off, so no liar can lower another router's
     /// settled level, and the sums are trimmed, so none can excuse a ramp.
     fn share_of_growth(&self, class: Class, allowed_pps: f32, routers: &Routers) -> f32 {
-        let growth_pps =
-            self.sum_levels(routers, |of, level| if of == class { growth(of, level) } else { 0.0 });
+        let own = self.baselines.rows.iter().filter(|row| row.class == class);
+        let pooled = growth(class, self.baselines.shared[class as usize].pool)
+            * self.policy().thinned(class, routers.typical_weight);
+        let growth_pps = trimmed(own.map(|row| growth(class, row.level)), loudest(routers)) + pooled;
+        if growth_pps <= allowed_pps {
+            return 1.0;
+        }
         (allowed_pps.max(self.most_explained_pps(shape_of(class), routers)) / growth_pps).min(1.0)
     }
 
@@ -108,7 +115,7 @@ impl Key {
         self.sum_levels(routers, |class, level| level.recent * explained_by[class as usize])
     }
 
-    /// In packets a second, without the loudest routers. A lone vantage's router can mislead no other.
+    /// In packets a second, without the loudest routers.
     pub(super) fn sum_levels(&self, routers: &Routers, figure: impl Fn(Class, Level) -> f32) -> f32 {
         let by_router = self.baselines.rows.chunk_by(|one, next| one.router == next.router);
         let own = by_router.map(|rows| rows.iter().map(|row| figure(row.class, row.level)).sum());
@@ -116,9 +123,14 @@ impl Key {
             figure(class, self.baselines.shared[class as usize].pool)
                 * self.policy().thinned(class, routers.typical_weight)
         };
-        let loudest = if routers.len() == 1 { 0 } else { routers.liars() };
-        trimmed(own, loudest) + Class::ALL.into_iter().map(pooled).sum::<f32>()
+
+        trimmed(own, loudest(routers)) + Class::ALL.into_iter().map(pooled).sum::<f32>()
     }
+}
+
+/// How many routers a sum of levels leaves out. A lone vantage's router can mislead no other.
+fn loudest(routers: &Routers) -> usize {
+    if routers.len() == 1 { 0 } else { routers.liars() }
 }
 
 /// How many packets of a shape each packet of another class excuses.
@@ -136,8 +148,11 @@ fn shape_of(class: Class) -> Shape {
     if class == Class::Tail { Shape::Amplified } else { Shape::Only(class) }
 }
 
+#[inline]
 fn is_certain(class: Class) -> bool {
-    Demand::of(Shape::Only(class)).is_certain
+    static CERTAIN: LazyLock<ClassSet> =
+        LazyLock::new(|| ClassSet::ALL.iter().filter(|&it| Demand::of(Shape::Only(it)).is_certain).collect());
+    CERTAIN.has(class)
 }
 
 /// A service that returns explains its own handshakes, so their peak would only hide a flood while it is away.
@@ -145,6 +160,7 @@ pub fn usual(class: Class, level: Level) -> f32 {
     if is_certain(class) { level.recent } else { level.usual() }
 }
 
+#[inline]
 fn growth(class: Class, level: Level) -> f32 {
     (usual(class, level) - level.settled()).max(0.0)
 }

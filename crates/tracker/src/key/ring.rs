@@ -71,7 +71,7 @@ impl Ring {
         wanted.list(second);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, entry: Entry) {
         let Entry { span_ms, lead_ms, router, length, source, source_port, destination_port, .. } = entry;
         let [_, _, network @ ..] = entry.destination.to_le_bytes();

@@ -16,27 +16,49 @@ const SPARED_LOG: usize = 32;
 
 /// What a sample's way depends on, beside its keys and floods.
 pub struct Counting {
-    /// Until then some block logs the samples that blocks are usually spared.
-    pub fine_until: Ms,
+    pub fine: FineBlocks,
     /// Until then some block has an annex.
     pub annexes_until: Ms,
-    /// Both are empty between two batches, and are kept for their memory.
+    /// These are empty between two batches, and are kept for their memory.
     hosts: Vec<Step>,
     steps: Vec<Step>,
+    unfollowed: Vec<Step>,
+}
+
+/// Until when some block in each /16 or /32 logs the samples that blocks are usually spared. Several may share a place.
+pub struct FineBlocks([Ms; 256]);
+
+impl FineBlocks {
+    pub fn add(&mut self, block: Prefix, until: Ms) {
+        self.0[Self::place(block.first())] = until;
+    }
+
+    #[inline]
+    fn may_have(&self, now: Ms, address: u128) -> bool {
+        now < self.0[Self::place(address)]
+    }
+
+    #[inline]
+    fn place(address: u128) -> usize {
+        let number = (address >> if Prefix::host(address).is_v4() { 16 } else { 96 }) as u32;
+        usize::from(number.to_le_bytes().into_iter().fold(0, |place, byte| place ^ byte))
+    }
 }
 
 impl Default for Counting {
     fn default() -> Self {
-        Self { fine_until: LONG_AGO, annexes_until: LONG_AGO, hosts: Vec::new(), steps: Vec::new() }
+        let [hosts, steps, unfollowed] = Default::default();
+        Self { fine: FineBlocks([LONG_AGO; _]), annexes_until: LONG_AGO, hosts, steps, unfollowed }
     }
 }
 
 /// One sample on its way to one key.
+#[derive(Clone, Copy)]
 struct Step {
-    observation: u32,
-    key: Option<KeyId>,
-    length: u8,
     digest: Digest,
+    key: Option<KeyId>,
+    observation: u16,
+    length: u8,
 }
 
 impl Step {
@@ -54,73 +76,93 @@ impl Step {
 }
 
 impl Shard {
-    /// The time goes in cache misses. So each part of the work is done for the whole batch before the next, with no
-    /// branch that waits on memory, and the misses overlap.
+    /// Much of the time goes in cache misses. So each part of the work is done for the whole batch before the next, and
+    /// asks for the memory that the next will need.
     pub fn count(&mut self, context: Context, batch: &[Observation]) {
         self.workload.on_counted(batch.len());
-        let mut steps = std::mem::take(&mut self.counting.steps);
-        let mut hosts = std::mem::take(&mut self.counting.hosts);
-        hosts
-            .extend((0..).zip(batch).map(|(place, it)| self.step(place, Prefix::host(it.entry.destination))));
-        self.guess_keys(batch, &mut hosts, |_| true);
-        self.prefetch_floods(&mut hosts);
-        for host in hosts.drain(..) {
-            let (place, observation) = (host.observation, &batch[host.observation as usize]);
-            let has_blocks = observation.block_weight > 0.0
-                || self.floods.has_carpets()
-                || context.now < self.counting.fine_until;
-            let has_blocks = has_blocks && !self.ends_at_host(&host, observation);
-            steps.push(host);
-            if has_blocks {
-                let blocks = Prefix::host(observation.entry.destination).blocks(observation.listed.length);
-                blocks.for_each(|block| steps.push(self.step(place, block)));
-            }
-        }
-        self.guess_keys(batch, &mut steps, |step| step.length < 128);
+        let Counting { hosts, steps, unfollowed, .. } = &mut self.counting;
+        let [mut hosts, mut steps, mut unfollowed] = [hosts, steps, unfollowed].map(std::mem::take);
+        self.find_paths(context, batch, &mut hosts, &mut steps);
+        let mut has_claims = false;
         for step in &mut steps {
             step.key = self.keys.confirm(step.digest, step.key);
-            if let Some(id) = step.key {
-                let (key, entry) = (&self.keys[id], &batch[step.observation as usize].entry);
-                key.gauges.prefetch_class(entry.class, &mut self.wanted);
-                key.log.prefetch(&mut self.wanted);
-                self.room.prefetch(step.digest, entry, key.log.len(), &mut self.wanted);
+            has_claims |= step.key.is_some_and(|id| !self.keys[id].claims.is_empty());
+        }
+        if has_claims {
+            self.give_to_floods(context, batch, &mut steps);
+        }
+        steps.retain(|step| {
+            let Some(id) = step.key else {
+                unfollowed.push(*step);
+                return false;
+            };
+            let (key, entry) = (&self.keys[id], &batch[usize::from(step.observation)].entry);
+            key.gauges.prefetch_class(entry.class, &mut self.wanted);
+            key.log.prefetch(&mut self.wanted);
+            self.room.prefetch(step.digest, entry, key.log.len(), &mut self.wanted);
+            true
+        });
+        self.wanted.fetch();
+        for step in unfollowed.drain(..) {
+            let observation = &batch[usize::from(step.observation)];
+            if let Some(entry) = step.entry(observation)
+                && let Some(id) =
+                    self.count_unfollowed(context, &entry, step.length, step.digest, observation)
+            {
+                steps.push(Step { key: Some(id), ..step });
             }
         }
-        self.wanted.fetch();
         for (step, id) in steps.iter().filter_map(|step| Some((step, step.key?))) {
-            let entry = &batch[step.observation as usize].entry;
-            self.keys[id].gauges.prefetch_parts(step.prefix(entry), entry, &mut self.wanted);
+            let entry = &batch[usize::from(step.observation)].entry;
+            self.keys[id].gauges.prefetch_parts(step.length, entry, &mut self.wanted);
         }
         self.wanted.fetch();
-        for path in steps.chunk_by(|one, next| one.observation == next.observation) {
-            self.count_one(context, &batch[path[0].observation as usize], path);
+        for (step, id) in steps.drain(..).filter_map(|step| Some((step, step.key?))) {
+            self.count_followed(context, id, &step, &batch[usize::from(step.observation)]);
         }
-        steps.clear();
-        (self.counting.hosts, self.counting.steps) = (hosts, steps);
+        (self.counting.hosts, self.counting.steps, self.counting.unfollowed) = (hosts, steps, unfollowed);
     }
 
+    /// Lists each sample's host, and then the blocks around that which may have a use for it. The keys are guesses.
     #[inline]
-    fn step(&self, observation: u32, key: Prefix) -> Step {
-        Step { observation, key: None, length: key.length(), digest: self.keys.digester.of(key) }
-    }
+    fn find_paths(
+        &mut self,
+        context: Context,
+        batch: &[Observation],
+        hosts: &mut Vec<Step>,
+        steps: &mut Vec<Step>,
+    ) {
+        hosts.extend(
+            (0..).zip(batch).map(|(place, it)| self.step(place, it, Prefix::host(it.entry.destination))),
+        );
+        self.wanted.fetch();
+        self.prefetch_floods(hosts);
 
-    #[inline]
-    fn guess_keys(&mut self, batch: &[Observation], steps: &mut [Step], is_new: impl Fn(&Step) -> bool) {
-        steps.iter_mut().filter(|it| is_new(it)).for_each(|step| step.key = self.keys.guess(step.digest));
-        for step in steps.iter().filter(|it| is_new(it)) {
-            let observation = &batch[step.observation as usize];
-            match step.key {
-                Some(id) => self.keys[id].prefetch(&mut self.wanted),
-                None if step.entry(observation).is_some() => self.unfollowed.prefetch(
-                    step.digest,
-                    step.length == 128,
-                    observation.entry.class,
-                    &mut self.wanted,
-                ),
-                None => {}
+        for (host, observation) in hosts.drain(..).zip(batch) {
+            steps.push(host);
+            let has_blocks = observation.block_weight > 0.0
+                || self.floods.has_carpets()
+                || self.counting.fine.may_have(context.now, observation.entry.destination);
+            if has_blocks && !self.ends_at_host(&host, observation) {
+                let blocks = Prefix::host(observation.entry.destination).blocks(observation.listed.length);
+                blocks.for_each(|block| steps.push(self.step(host.observation, observation, block)));
             }
         }
         self.wanted.fetch();
+    }
+
+    #[inline(always)]
+    fn step(&mut self, place: u16, observation: &Observation, prefix: Prefix) -> Step {
+        let digest = self.keys.digester.of(prefix);
+        let key = self.keys.guess(digest);
+        match key {
+            Some(id) => self.keys[id].prefetch(&mut self.wanted),
+            None if prefix.is_host() || observation.block_weight > 0.0 => {
+                self.unfollowed.prefetch(digest, prefix.is_host(), observation.entry.class, &mut self.wanted)
+            }
+            None => {}
+        }
+        Step { digest, key, observation: place, length: prefix.length() }
     }
 
     /// Whether a flood on the host takes the sample, and no block has any use for it.
@@ -144,47 +186,52 @@ impl Shard {
         floods().for_each(|id| self.floods[id].prefetch_tallies());
     }
 
-    #[inline]
-    fn count_one(&mut self, context: Context, observation: &Observation, mut path: &[Step]) {
-        let entry = &observation.entry;
-        let is_late = observation.is_slow || entry.at < context.now - PROMPT_MS;
-        let mut claims = path.iter().filter_map(|step| step.key).flat_map(|id| &self.keys[id].claims);
-        if let Some(&claim) = claims.find(|claim| claim.takes(entry))
-            && !self.floods.lets_pass(context.now, &claim, entry)
-        {
-            if let Some(flood) = claim.flood() {
-                self.floods.give(context, flood, observation);
-            }
-            let own_key = || path.iter().position(|step| step.length <= claim.selector.victim.length());
-            path = if claim.is_exclusive() { &[] } else { &path[..=own_key().unwrap_or(0)] };
+    /// Gives each sample to the narrowest flood that claims it, and drops the steps that it then no longer takes.
+    fn give_to_floods(&mut self, context: Context, batch: &[Observation], steps: &mut Vec<Step>) {
+        let (mut start, mut kept) = (0, 0);
+        while let Some(first) = steps.get(start) {
+            let length = steps[start..].iter().take_while(|it| it.observation == first.observation).count();
+            let (path, observation) = (&steps[start..start + length], &batch[usize::from(first.observation)]);
+            let taken = self.give_to_flood(context, observation, path);
+            steps.copy_within(start..start + taken, kept);
+            (start, kept) = (start + length, kept + taken);
         }
-        for step in path {
-            if context.now < self.counting.annexes_until
-                && let Some(id) = step.key.filter(|&id| self.keys[id].is_of_an_annex(entry, context.routers))
-            {
-                step.entry(observation)
-                    .iter()
-                    .for_each(|entry| self.keys[id].measure_annex(entry, context.routers));
-                continue;
-            }
-            if context.now < self.counting.fine_until
-                && let Some(id) = step.key.filter(|&id| context.now < self.keys[id].fine.end)
-            {
-                self.log_finely(context, id, step, observation, is_late);
-                continue;
-            }
-            let Some(entry) = step.entry(observation) else { continue };
-            if let Some(id) = step
-                .key
-                .or_else(|| self.count_unfollowed(context, &entry, step.length, step.digest, observation))
-            {
-                self.log(context, id, (step.prefix(&entry), observation.listed), entry, is_late);
-            }
+        steps.truncate(kept);
+    }
+
+    /// Gives how many steps of its path the sample still takes.
+    #[inline]
+    fn give_to_flood(&mut self, context: Context, observation: &Observation, path: &[Step]) -> usize {
+        let entry = &observation.entry;
+        let mut claims = path.iter().filter_map(|step| step.key).flat_map(|id| &self.keys[id].claims);
+        let Some(&claim) = claims.find(|claim| claim.takes(entry)) else { return path.len() };
+        if self.floods.lets_pass(context.now, &claim, entry) {
+            return path.len();
+        }
+        if let Some(flood) = claim.flood() {
+            self.floods.give(context, flood, observation);
+        }
+        let own_key = || path.iter().position(|step| step.length <= claim.selector.victim.length());
+        if claim.is_exclusive() { 0 } else { 1 + own_key().unwrap_or(0) }
+    }
+
+    #[inline]
+    fn count_followed(&mut self, context: Context, id: KeyId, step: &Step, observation: &Observation) {
+        let Context { now, routers, .. } = context;
+        let is_late = observation.is_slow || observation.entry.at < now - PROMPT_MS;
+        if now < self.counting.annexes_until && self.keys[id].is_of_an_annex(&observation.entry, routers) {
+            step.entry(observation).iter().for_each(|entry| self.keys[id].measure_annex(entry, routers));
+        } else if self.counting.fine.may_have(now, observation.entry.destination)
+            && now < self.keys[id].fine.end
+        {
+            self.log_finely(context, id, step, observation, is_late);
+        } else if let Some(entry) = step.entry(observation) {
+            self.log(context, id, (step.prefix(&entry), observation.listed), entry, is_late);
         }
     }
 
     /// It is told the key's prefix and listing, so that a calm sample need not fetch the key's own copies.
-    #[inline]
+    #[inline(always)]
     pub(super) fn log(
         &mut self,
         Context { now, routers, .. }: Context,

@@ -36,6 +36,7 @@ use self::workload::{Budget, Workload};
 use crate::calm::Doubts;
 use crate::intake::Observation;
 use crate::key::edges::Edges;
+use crate::key::learning::Scratch;
 use crate::listings::Listings;
 use crate::prefetch::Wanted;
 use crate::report::{Report, Reporter};
@@ -65,6 +66,7 @@ pub struct Shard {
     pub room: MemoryQuota,
     /// Each key is in here once.
     to_learn: Calendar,
+    scratch: Scratch,
     to_weigh: WeighingQueue,
     pub floods: OpenFloods,
     pub edges: Edges,
@@ -85,6 +87,7 @@ impl Shard {
             keys: KeyTable::new(seed),
             room: MemoryQuota::new(memory_bytes / 16 * 13, shards, seed),
             to_learn: Calendar::default(),
+            scratch: Scratch::default(),
             to_weigh: WeighingQueue::default(),
             floods: OpenFloods::default(),
             edges: Edges::default(),

@@ -18,12 +18,17 @@ use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms, PROMPT_MS};
 
 /// How often a young key learns. An old one changes slowly, and learns half as often.
 const LEARN_EVERY_MS: Ms = 3000;
+/// A calm key with a mean of over this long waits so much longer still, since a round costs as much as 30 samples. It must
+/// learn at least once in two longest windows, for which an ended flood's claim stays.
+const SETTLED_BASELINE_MS: Ms = 2 * YOUNG_BASELINE_MS;
+const SETTLED_WAIT_MS: Ms = 7000;
+const _: () = assert!(3 * LEARN_EVERY_MS + SETTLED_WAIT_MS < 2 * LONGEST_WINDOW_MS);
 /// What it costs to look at a key, in samples.
 const LEAST_WORK: usize = 32;
 
 impl Shard {
-    pub(super) fn schedule_learning(&mut self, Context { now, routers, .. }: Context, id: KeyId) {
-        let key = &self.keys[id];
+    pub(super) fn schedule_learning(&mut self, context: Context, id: KeyId) {
+        let (Context { now, routers, .. }, key) = (context, &self.keys[id]);
         let wait_ms = 1000 * Ms::from(key.baselines.learned_second.saturating_sub(routers.second));
         let every_ms = match wait_ms > 0
             || key.baselines.exposure_ms < YOUNG_BASELINE_MS
@@ -33,7 +38,11 @@ impl Shard {
             // The busiest keys are all picked at the start, and must not stay in step.
             false => LEARN_EVERY_MS + (key.digest % (2 * LEARN_EVERY_MS) as u64) as Ms,
         };
-        self.to_learn.add(now + wait_ms + every_ms, id);
+        let is_settled = every_ms > LEARN_EVERY_MS
+            && key.baselines.exposure_ms >= SETTLED_BASELINE_MS
+            && !is_in_use(key, context)
+            && !self.room.is_tight();
+        self.to_learn.add(now + wait_ms + every_ms + if is_settled { SETTLED_WAIT_MS } else { 0 }, id);
     }
 
     pub(super) fn learn_next(&mut self, context: Context, reporter: &mut Reporter) -> Option<usize> {
@@ -55,8 +64,10 @@ impl Shard {
             }
         }
         // An ended flood has taken samples from time that is still to be learned, unless the key has started afresh.
-        let unlearned_from =
-            if self.keys[id].baselines.is_warm() { now - LONGEST_WINDOW_MS - LEARN_EVERY_MS } else { now };
+        let baselines = &self.keys[id].baselines;
+        let round_ms =
+            LEARN_EVERY_MS.max(1000 * Ms::from(routers.second.saturating_sub(baselines.learned_second)));
+        let unlearned_from = if baselines.is_warm() { now - LONGEST_WINDOW_MS - round_ms } else { now };
         let mut claimed = self.claimed_classes(id, unlearned_from);
         if let Some(relearning) = self.keys[id].baselines.relearning.filter(|it| it.from >= unlearned_from) {
             claimed = (claimed - relearning.classes) | self.claimed_classes(id, now);
@@ -74,18 +85,14 @@ impl Shard {
         if let Some(terms) = &terms {
             let held = key.log.len();
             key.baselines.set_day(day);
-            key.learn(now, routers, terms, claimed, &mut self.room);
+            key.learn(now, routers, terms, claimed, &mut self.room, &mut self.scratch);
             work += held - key.log.len() + key.baselines.rows.len();
         } else {
             key.log.take(&mut self.room, |_| true);
             key.baselines.learn_only_the_future(routers);
         }
         let key = &mut self.keys[id];
-        let is_in_use = !key.claims.is_empty()
-            || !key.rise.is_over(now)
-            || !key.annexes.is_empty()
-            || key.baselines.cold_classes(routers).is_some();
-        let stays = is_in_use
+        let stays = is_in_use(key, context)
             || !is_idle(key, context) && self.room.recall_loan(now, key.prefix, &mut key.charged_to);
         match !awaits_its_row(key, context) && key.claims.is_empty() && (terms.is_none() || !stays) {
             true => self.give_up(context, id),
@@ -128,6 +135,13 @@ impl Shard {
             baselines.relearning = Some(Relearning::new(now, victim, classes, routers));
         }
     }
+}
+
+fn is_in_use(key: &Key, Context { now, routers, .. }: Context) -> bool {
+    !key.claims.is_empty()
+        || !key.rise.is_over(now)
+        || !key.annexes.is_empty()
+        || key.baselines.cold_classes(routers).is_some()
 }
 
 /// Whether its row has lately been [removed](crate::removals).

@@ -200,8 +200,8 @@ impl Shard {
             self.doubts.be_blind_until(now + window_ms.min(RECENT_MS) + 2 * UNHURRIED_REST_MS);
         }
         if outcome.wants_finer_samples && !self.room.is_overrun(now, context.routers.liars()) {
-            self.counting.fine_until = now + FINE_MS;
-            key.log_finely(now..self.counting.fine_until);
+            self.counting.fine.add(prefix, now + FINE_MS);
+            key.log_finely(now..now + FINE_MS);
         }
         key.rise.has_grown |= outcome.has_grown;
         key.rise.tunnel = outcome.tunnel.or(key.rise.tunnel);
