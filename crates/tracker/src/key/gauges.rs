@@ -26,12 +26,38 @@ use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
 struct ClassGauges {
     /// As [`Gauges::baseline_per_s`].
     baseline_per_s: f32,
+    excuse: Excuse,
     prompt: Bucket,
     late: Bucket,
     /// In seconds at the floor.
     volume: Bucket,
     loud: RouterTable<LoudRouter>,
     areas: Option<Box<AreaGauges>>,
+}
+
+/// While a key is cold, a rate of one class that its other traffic explains.
+#[derive(Clone, Copy, Default)]
+pub struct Excuse {
+    per_s: f32,
+    /// The low bits of the time at which it lapses. It also ends when the key learns and is warm.
+    until: u32,
+}
+
+impl Excuse {
+    pub fn new(per_s: f32, until: Ms) -> Self {
+        Self { per_s, until: until as u32 }
+    }
+
+    /// Zero once it has lapsed.
+    #[inline]
+    fn per_s(self, now: Ms) -> f32 {
+        if self.left_ms(now) > 0 { self.per_s } else { 0.0 }
+    }
+
+    #[inline]
+    fn left_ms(self, now: Ms) -> Ms {
+        self.until.wrapping_sub(now as u32).cast_signed().into()
+    }
 }
 
 /// A router with one of the f largest baselines of a class.
@@ -118,6 +144,25 @@ impl Gauges {
     #[inline]
     pub fn loud_baseline_pps(&self, router: RouterIndex, class: Class) -> Option<f32> {
         Some(self.of(class)?.loud.get(router)?.baseline_pps)
+    }
+
+    /// Zero unless the class has an [`Excuse`].
+    pub fn excused_per_s(&self, now: Ms, class: Class) -> f32 {
+        self.of(class).map_or(0.0, |gauges| gauges.excuse.per_s(now))
+    }
+
+    pub fn excuse(&mut self, class: Class, excuse: Excuse) {
+        self.of_mut(class).excuse = excuse;
+    }
+
+    /// How long it is until the first lapses.
+    pub fn all_excuses_last_ms(&self, now: Ms) -> Ms {
+        let excuses = self.classes.iter().map(|it| it.excuse).filter(|it| it.per_s(now) > 0.0);
+        excuses.map(|it| it.left_ms(now)).min().unwrap_or(Ms::MAX)
+    }
+
+    pub fn end_excuses(&mut self) {
+        self.classes.iter_mut().for_each(|gauges| gauges.excuse = Excuse::default());
     }
 
     pub fn has_loud_routers(&self) -> bool {
@@ -216,7 +261,10 @@ impl ClassGauges {
         let (bucket, baseline_per_s, least_rise) = match self.loud.get_mut(entry.router) {
             Some(loud) => (&mut loud.bucket, loud.baseline_pps / entry.weight, least_rise / 2.0),
             None if is_late => (&mut self.late, self.baseline_per_s, least_rise),
-            None => (&mut self.prompt, self.baseline_per_s, least_rise),
+            None => {
+                let excused_per_s = self.excuse.per_s(now) / DRAIN_BASELINES;
+                (&mut self.prompt, self.baseline_per_s.max(excused_per_s), least_rise)
+            }
         };
         let baseline_per_s = baseline_per_s + doubt_per_s;
         let leak = Leak {

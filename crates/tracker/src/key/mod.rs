@@ -255,6 +255,9 @@ impl Key {
     pub fn settle(&mut self, routers: &Routers, terms: &Terms) {
         self.listed = terms.listed;
         self.cap_ramps(routers, &terms.limits);
+        if self.is_warm(routers) {
+            self.gauges.end_excuses();
+        }
         self.gauges.set_drains(self.prefix, &self.baselines, routers, self.policy());
     }
 }

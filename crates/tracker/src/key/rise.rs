@@ -90,6 +90,8 @@ pub struct Rise {
     pub tunnel: Option<Shape>,
     pub unconfirmed: Option<Unconfirmed>,
     next_search_at: Ms,
+    /// While the key is cold, when it may next be asked how much of its classes is explained.
+    pub next_excuse_at: Ms,
     pub naming: Naming,
 }
 
@@ -121,6 +123,7 @@ impl Default for Rise {
             tunnel: None,
             unconfirmed: None,
             next_search_at: LONG_AGO,
+            next_excuse_at: LONG_AGO,
             naming: Naming::default(),
         }
     }

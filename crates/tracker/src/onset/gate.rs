@@ -29,6 +29,8 @@ struct Total {
     packets: f32,
     bits: f32,
     floor_s: f32,
+    /// As how many of the key's usual samples they count. That is fewer while a block is logged finely.
+    usual_samples: f32,
 }
 
 /// Each class's total, by the shortest window that its samples lie in.
@@ -37,9 +39,10 @@ struct Totals(ByWindow<[Total; CLASSES]>);
 
 impl Totals {
     #[inline]
-    fn add(&mut self, band: usize, entry: &Entry) {
+    fn add(&mut self, band: usize, entry: &Entry, usual_samples: f32) {
         let total = &mut self.0[band][entry.class as usize];
         total.samples += 1.0;
+        total.usual_samples += usual_samples;
         total.packets += entry.weight;
         total.bits += entry.bits();
         total.floor_s += floor_seconds(entry.weight, entry.length);
@@ -70,11 +73,21 @@ impl Weighing<'_> {
         let indices =
             |group: &Group| Vec::from_iter(group.guarding().iter().filter_map(|&it| routers.index_of(it)));
         let mut guards = Vec::from_iter(terms.groups.iter().map(|group| (indices(group), Totals::default())));
+        let drawn_on = key.rise.classes.iter().flat_map(shapes_of).flat_map(sieve::classes);
+        let (drawn_on, is_cold_block) = (ClassSet::from_iter(drawn_on.copied()), key.is_cold_block(routers));
+        let was_fine = key.fine.end > anchor.earliest - WINDOWS_MS[windows - 1];
+        let mut all: ByWindow<f32> = Default::default();
         self.aged(anchor, WINDOWS_MS[windows - 1]).for_each(|(entry, age)| {
             let band = WINDOWS_MS.iter().filter(|&&length| length < age).count();
-            totals.add(band, &entry);
+            all[band] += 1.0;
+            if !drawn_on.has(entry.class) {
+                return;
+            }
+            let usual_weight = || key.policy().thinned(entry.class, routers[entry.router].weight);
+            let usual_samples = if was_fine { entry.weight / usual_weight() } else { 1.0 };
+            totals.add(band, &entry, usual_samples);
             for (_, totals) in guards.iter_mut().filter(|(own, _)| own.contains(&entry.router)) {
-                totals.add(band, &entry);
+                totals.add(band, &entry, usual_samples);
             }
             for counts in areas.iter_mut().filter(|it| with_tails(it.risen.grid.class).contains(&entry.class))
             {
@@ -88,15 +101,26 @@ impl Weighing<'_> {
         });
         let risen_in = |window: usize| {
             let samples = |classes| totals.sum(window, classes, |it| it.samples);
-            let all = if key.is_cold_block(routers) { samples(&Class::ALL) } else { 0.0 };
+            let all = if is_cold_block { all[..=window].iter().sum() } else { 0.0 };
             let (usual_of_loud, length_s) = (loud.usual(window), seconds(WINDOWS_MS[window]));
             let has_risen = |&class: &Class| {
                 let mut own_areas = areas.iter().filter(|it| it.risen.grid.class == class);
                 let doubled = self.doubled_samples(class, WINDOWS_MS[window]) + usual_of_loud[class as usize];
                 let mut has_carpet = || own_areas.any(|it| self.could_hold_a_carpet(it, window, doubled));
-                let doubled = if has_baseline && !has_carpet() { doubled } else { 0.0 };
-                let least = key.policy().least_rise(class) + doubled + 2.0 * self.doubt_per_s() * length_s;
-                samples(with_tails(class)) >= least.max(COLD_BLOCK_SHARE * all)
+                let least = key.policy().least_rise(class) + 2.0 * self.doubt_per_s() * length_s;
+                let (samples, usual_samples) = (
+                    samples(with_tails(class)),
+                    totals.sum(window, with_tails(class), |it| it.usual_samples),
+                );
+                let is_unusual = match has_baseline {
+                    true => {
+                        samples >= least + doubled
+                            && usual_samples >= self.doubled_samples(class, WINDOWS_MS[window])
+                    }
+                    false => samples >= least + key.gauges.excused_per_s(now, class) * length_s,
+                };
+                samples >= least.max(COLD_BLOCK_SHARE * all)
+                    && (is_unusual || has_carpet())
                     && totals.sum(window, with_tails(class), |it| it.floor_s)
                         >= key.policy().least_floor_s(class) / 2.0
             };
@@ -211,7 +235,7 @@ fn shapes_of(class: Class) -> impl Iterator<Item = Shape> {
 }
 
 /// Of the carpets that are the block's to name, one with the lowest limits.
-fn narrowest_carpet(block: Prefix) -> Prefix {
+pub(super) fn narrowest_carpet(block: Prefix) -> Prefix {
     Prefix::new(block.first(), block.narrower_block_length().unwrap_or(128) - 1)
 }
 

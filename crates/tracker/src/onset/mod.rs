@@ -11,6 +11,7 @@ pub mod by_products;
 mod company;
 mod division;
 pub mod evidence;
+mod excuses;
 pub mod finding;
 mod gate;
 mod loud;

@@ -74,8 +74,15 @@ impl Shard {
             let seeks_unconfirmed = key.rise.seeks_unconfirmed(now, windows);
             let attacks = &self.attacks_in(context, id);
             let named = ListedFloods { shard: self, context, listed_length: key.listed.length };
-            let outcome = Weighing { now, routers, key, terms: &terms, attacks, seeks_unconfirmed }
-                .weigh(windows, &named);
+            let weighing = Weighing { now, routers, key, terms: &terms, attacks, seeks_unconfirmed };
+            if let Some(excuses) = weighing.excuses() {
+                let key = &mut self.keys[id];
+                excuses.each.into_iter().for_each(|(class, excuse)| key.gauges.excuse(class, excuse));
+                key.rise.next_excuse_at = now + excuses.length_ms.min(key.gauges.all_excuses_last_ms(now));
+                work += excuses.work;
+                continue;
+            }
+            let outcome = weighing.weigh(windows, &named);
             work += outcome.work * if key.prefix.is_host() { 1 } else { BLOCK_WORK_PER_SAMPLE };
             let Some(classes) = outcome.confirmed.first().map(|finding| finding.kind.selector.classes) else {
                 for &side in &outcome.sides {

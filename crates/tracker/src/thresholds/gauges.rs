@@ -21,3 +21,9 @@ pub const SUDDEN_FACTOR: f32 = 3.0;
 pub const IDLE_RECENT_SHARE: f32 = 0.75;
 /// A key is given up only if its baseline is under this share of the count that picks one.
 pub const IDLE_USUAL_SHARE: f32 = 0.5;
+
+/// Fewer samples of a class tell too little of its rate, and of what explains it.
+pub const FEWEST_EXCUSED_SAMPLES: f32 = 8.0;
+
+/// A class that could grow by less than this share before it is a flood has no excuse.
+pub const LEAST_SPARE_SHARE: f32 = 0.25;
