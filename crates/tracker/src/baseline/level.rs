@@ -39,12 +39,14 @@ impl Level {
     }
 
     /// The highest mean from before yesterday. For the first two days it is the mean at the end of the cold start.
+    #[inline]
     pub fn settled(self) -> f32 {
         highest(&self.peaks[BEFORE_YESTERDAY..])
     }
 
     /// Counts the recent mean towards the peaks. While it `is_young`, it is too noisy to leave a peak behind, and
     /// stands in for the history that is missing.
+    #[inline]
     pub fn note_peak(&mut self, is_young: bool) {
         match is_young {
             true => self.peaks[BEFORE_YESTERDAY] = shorten(self.recent),
@@ -109,14 +111,17 @@ impl TryFrom<&[u8]> for Level {
 }
 
 /// Floats that are not negative sort as their bits do.
+#[inline]
 fn highest(peaks: &[u16]) -> f32 {
-    lengthen(peaks.iter().copied().max().unwrap_or(0))
+    lengthen(peaks.iter().fold(0, |most: i16, &peak| most.max(peak.cast_signed())).cast_unsigned())
 }
 
+#[inline]
 fn shorten(rate: f32) -> u16 {
     (rate.abs().to_bits() >> 16) as u16
 }
 
+#[inline]
 fn lengthen(bits: u16) -> f32 {
     f32::from_bits(u32::from(bits) << 16)
 }

@@ -34,6 +34,7 @@ pub struct Row {
 }
 
 impl Row {
+    #[inline]
     pub fn new(router: RouterIndex, class: Class, level: Level) -> Self {
         Self { router, class, level, baseline_pps: level.usual() }
     }

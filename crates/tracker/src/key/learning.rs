@@ -237,7 +237,7 @@ impl Key {
             for class in own.iter().fold(classes, |classes, row| classes | row.class.into()).iter() {
                 let (gain, (samples, added_pps)) =
                     (gain_of(class), std::mem::take(&mut additions[class as usize]));
-                let mut row = Row::new(router, class, Level::default());
+                let mut row = Row { router, class, level: Level::default(), baseline_pps: 0.0 };
                 if let [first, rest @ ..] = own
                     && first.class == class
                 {

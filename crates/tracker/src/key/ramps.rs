@@ -156,6 +156,7 @@ fn is_certain(class: Class) -> bool {
 }
 
 /// A service that returns explains its own handshakes, so their peak would only hide a flood while it is away.
+#[inline]
 pub fn usual(class: Class, level: Level) -> f32 {
     if is_certain(class) { level.recent } else { level.usual() }
 }
