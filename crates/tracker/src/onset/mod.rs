@@ -115,6 +115,10 @@ impl Weighing<'_> {
     /// Weighs the key's [`moments`], and then so many of the windows, shortest first. It stops at the first shape that
     /// is confirmed.
     pub fn weigh(&self, windows: usize, named: &impl NamedFloods) -> Outcome {
+        if self.is_filled_by_few() && (!self.seeks_unconfirmed || self.is_block_of_one_host()) {
+            let work = LEAST_WORK + if self.seeks_unconfirmed { self.key.log.len() } else { 0 };
+            return Outcome { work, ..Outcome::default() };
+        }
         let moments = self.moments();
         let mut outcome = self.weigh_moments(&moments.times, windows, named);
         outcome.work += LEAST_WORK + self.key.log.late().len();
@@ -150,6 +154,21 @@ impl Weighing<'_> {
         self.key.log.routers().is_some_and(are_few)
     }
 
+    /// Whether all of a block's samples go to one host, whose own key lists their flood.
+    fn is_block_of_one_host(&self) -> bool {
+        let mut hosts = self.key.log.iter().map(|entry| entry.destination);
+        !self.key.prefix.is_host()
+            && self.attacks.is_empty()
+            && hosts.next().is_some_and(|first| hosts.all(|host| host == first))
+    }
+
+    /// Whether a key that few routers fill has given all that it can: a flood to list, and each router as flooded.
+    fn is_exhausted(&self, outcome: &Outcome) -> bool {
+        outcome.unconfirmed.is_some()
+            && self.key.log.routers() == Some(outcome.flooded_routers.len())
+            && self.is_filled_by_few()
+    }
+
     /// Few routers can fill the long windows, but short ones then say all there is.
     fn telling_windows(&self, windows: usize) -> usize {
         let log = &self.key.log;
@@ -172,7 +191,7 @@ impl Weighing<'_> {
         let has_ceiling =
             classes != ClassSet::NEVER_LEARNED && self.seeks_volume() && self.terms.listed.has_ceiling();
         if (classes & self.key.rise.classes).is_empty() && !has_ceiling
-            || !self.seeks_unconfirmed && self.is_filled_by_few()
+            || self.is_filled_by_few() && (!self.seeks_unconfirmed || self.is_exhausted(outcome))
         {
             return;
         }
@@ -198,6 +217,9 @@ impl Weighing<'_> {
                 weigh_window(&window, risen, outcome);
                 if !outcome.confirmed.is_empty() {
                     outcome.confirmed.iter_mut().for_each(|finding| finding.age_ms += self.now - anchor.at);
+                    return;
+                }
+                if self.is_exhausted(outcome) {
                     return;
                 }
             }
@@ -232,7 +254,7 @@ fn weigh_window(window: &Window, risen: ClassSet, outcome: &mut Outcome) {
             outcome.wants_finer_samples |= evidence.is_worth_finer_samples(&demand);
             weigh_victim(evidence, &demand, suspicion.as_ref(), outcome);
         }
-        if !outcome.confirmed.is_empty() {
+        if !outcome.confirmed.is_empty() || window.of.is_exhausted(outcome) {
             return;
         }
         let seeks_unnamed = window.of.seeks_unconfirmed && !evidence.victim.is_host();
