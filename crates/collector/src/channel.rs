@@ -43,7 +43,7 @@ impl Channel {
 
     /// The header of the next page.
     pub fn header(&mut self, kind: Kind, now: Now) -> Header {
-        let is_relays = matches!(kind, Kind::Relayed | Kind::Recalled);
+        let is_relays = matches!(kind, Kind::Relayed | Kind::RelayedWithLinks | Kind::Recalled);
         let sequence = if is_relays { &mut self.relay_sequence } else { &mut self.sequence };
         *sequence = sequence.wrapping_add(1);
         Header {

@@ -78,7 +78,7 @@ impl Verified<'_> {
 
     /// Whether it is for the judge's owners.
     pub fn is_relayed(&self) -> bool {
-        matches!(self.header.kind, Kind::Relayed | Kind::Recalled)
+        matches!(self.header.kind, Kind::Relayed | Kind::RelayedWithLinks | Kind::Recalled)
     }
 
     /// Whether the judge should be polled now, and not at its next step.
@@ -126,9 +126,10 @@ impl Authenticator {
         let Envelope { sender, generation, header, .. } = envelope;
         let holder = self.holders.get(&(sender, generation, header.cell)).ok_or(DropReason::UnknownKey)?;
         let body = envelope.open(&holder.key)?;
+        let page = Verified { holder, header, body, judges_seed: self.judges_seed };
         // A note that is sent back to a judge has a right tag.
-        matches!(header.kind, Kind::Links | Kind::Runs | Kind::Spells | Kind::Relayed | Kind::Recalled)
-            .then_some(Verified { holder, header, body, judges_seed: self.judges_seed })
+        (page.is_relayed() || matches!(header.kind, Kind::Links | Kind::Runs | Kind::Spells))
+            .then_some(page)
             .ok_or(DropReason::Malformed)
     }
 }

@@ -137,6 +137,10 @@ impl Mouth {
                     self.seal(header, &self.head.clone(), all, send);
                 }
             }
+            Some(Strategy::Search | Strategy::Spam) if header.kind == Page::RelayedWithLinks => {
+                let (_, samples) = links::split_carried(body).expect("a reporter's page");
+                self.seal(Header { kind: Page::Relayed, ..header }, samples, all, send);
+            }
             Some(Strategy::Equivocate) => {
                 self.seal(header, body, all.filter(|&judge| judge != told_calm(plot)), send);
             }

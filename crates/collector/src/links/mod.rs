@@ -1,7 +1,7 @@
 //! The links of one cell's routers at one sender: their scores, and the pages that report them.
 //!
 //! Every page leaves at a fixed rhythm, whatever it says. No loss, flood or note changes that, so overload cannot
-//! feed itself.
+//! feed itself. A lone vantage's page may ride on its relayed pages, which halves its datagrams.
 
 mod news;
 mod notes;
@@ -31,6 +31,8 @@ const NEWS_LASTS: Duration = Duration::from_millis(200);
 /// It goes at once whenever one in so many of its vantages is a new witness, or a quorum would wait for the next turn.
 const NEWS_STEPS: usize = 12;
 const SNAPSHOTS_PER_NOTE: u32 = 10;
+/// The two rhythms differ, so two relayed pages may fall between one snapshot and the next. More are not saved up.
+const MOST_CARRIED_AHEAD: u8 = 2;
 /// A link is fetched from memory this many deliveries before its own.
 const AHEAD: usize = 4;
 
@@ -49,6 +51,8 @@ pub(crate) struct Links {
     next_snapshot: Option<Mono>,
     phase: Duration,
     snapshots: usize,
+    /// How many of the next snapshots have been carried by relayed pages.
+    carried: u8,
     notes: Notes,
     /// When repeated news next asks whether its alarm is open.
     next_question: Mono,
@@ -99,6 +103,7 @@ impl Links {
             // The seed's high bits, scrambled, so that senders that start together do not send together.
             phase: period.mul_f64((seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as f64 / 65536.0),
             snapshots: 0,
+            carried: 0,
             notes: Notes::default(),
             next_question: Mono::default(),
         }
@@ -210,10 +215,16 @@ impl Links {
             let (turn, place) = (self.snapshots / self.pages.len(), self.snapshots % self.pages.len());
             let asks_for_note =
                 place == 0 && (self.notes.lacks_alarm() || turn % SNAPSHOTS_PER_NOTE as usize == 0);
-            let header = Header { asks_for_note, ..channel.header(Kind::Links, now) };
-            send(
-                header.seal(&channel.key, &mut [0; wire::MAX_LEN], |body| self.write(place, contents, body)),
-            );
+            if asks_for_note || self.carried == 0 {
+                let header = Header { asks_for_note, ..channel.header(Kind::Links, now) };
+                send(
+                    header.seal(&channel.key, &mut [0; wire::MAX_LEN], |body| {
+                        self.write(place, contents, body)
+                    }),
+                );
+            } else {
+                self.carried -= 1;
+            }
             self.pages[place].wave = 0;
             (self.snapshots, due) = (self.snapshots + 1, due + self.period);
         }
@@ -226,6 +237,14 @@ impl Links {
             let header = channel.header(Kind::Spells, now);
             send(header.seal(&channel.key, &mut [0; wire::MAX_LEN], |body| page.write(body)));
         }
+    }
+
+    /// Writes a lone vantage's page, with its length, in place of a snapshot. Gives how many bytes that took.
+    pub fn write_carried(&mut self, contents: &Contents, room: &mut [u8]) -> usize {
+        self.carried = MOST_CARRIED_AHEAD.min(self.carried + 1);
+        let len = self.write(0, contents, &mut room[1..]);
+        room[0] = len as u8;
+        1 + len
     }
 
     fn write(&self, page: usize, contents: &Contents, body: &mut [u8]) -> usize {

@@ -228,14 +228,19 @@ impl Feeds {
 
     /// Sends the link pages that are due. Other threads may be decoding meanwhile.
     pub fn report(&mut self, now: Now, channel: &mut Channel, send: impl FnMut(&[u8])) {
-        let passed_on_until = self.passed_on_until(now.mono);
+        self.with_contents(now.mono, |links, contents| links.poll(now, channel, contents, send));
+    }
+
+    /// Lends the links what their pages say now.
+    pub fn with_contents<T>(&mut self, now: Mono, write: impl FnOnce(&mut Links, &Contents) -> T) -> T {
+        let passed_on_until = self.passed_on_until(now);
         let report = |router: usize, vantage: &Vantage| {
-            let decoded_until = known_until(now.mono, &self.meters[router], &self.exporters[router]);
-            vantage.report(now.mono, decoded_until.map(|until| until.min(passed_on_until)), now.mono)
+            let decoded_until = known_until(now, &self.meters[router], &self.exporters[router]);
+            vantage.report(now, decoded_until.map(|until| until.min(passed_on_until)), now)
         };
         let head = &mut [0; MAX_HEAD_BYTES];
-        let contents = Contents { head: self.calm(now.mono).write(head), report: &report };
-        self.links.poll(now, channel, &contents, send);
+        let contents = Contents { head: self.calm(now).write(head), report: &report };
+        write(&mut self.links, &contents)
     }
 
     fn passed_on_until(&self, at_most: Mono) -> Mono {

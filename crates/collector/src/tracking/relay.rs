@@ -3,7 +3,7 @@
 //! The readers do this work, since it is small and constant for each sample.
 
 use floodwatch_model::time::{LEASE, Mono, Now};
-use floodwatch_model::wire::{self, DropReason, Header, Kind};
+use floodwatch_model::wire::{self, DropReason, Header, Kind, links};
 use floodwatch_relay::{Outgoing, Ring, Sender, SenderSettings};
 use floodwatch_stream::Stream;
 use floodwatch_stream::chance::mix;
@@ -44,11 +44,23 @@ impl Collector {
         let Some(sender) = self.write_records(clock().mono, cell, &mut relay) else { return };
         let (now, judges, buffer) = (clock(), &cell.plan.judges, &mut [0; wire::MAX_LEN]);
         sender.charge(now.mono, std::mem::take(&mut cell.channel.lock().spent));
-        let mut send = |kind, Outgoing { owners, body, is_urgent }: Outgoing| {
-            buffer[wire::HEADER_LEN..][..body.len()].copy_from_slice(body);
+        // Judges that take no relayed pages must still get the links.
+        let may_carry =
+            cell.plan.routers.len() == 1 && cell.weigher.is_none() && sender.is_acknowledged(now.mono);
+        let mut send = |mut kind, Outgoing { owners, body, is_urgent }: Outgoing| {
+            let (room, mut len) = (&mut buffer[wire::HEADER_LEN..], 0);
+            let fits = links::MOST_CARRIED + body.len() <= wire::MAX_BODY;
+            if may_carry && kind == Kind::Relayed && owners.len() == judges.len() && fits {
+                kind = Kind::RelayedWithLinks;
+                len = cell
+                    .feeds
+                    .lock()
+                    .with_contents(now.mono, |links, contents| links.write_carried(contents, room));
+            }
+            room[len..][..body.len()].copy_from_slice(body);
             let mut channel = cell.channel.lock();
             let header = Header { is_urgent, ..channel.header(kind, now) };
-            let datagram = header.seal_in_place(&channel.key, buffer, body.len());
+            let datagram = header.seal_in_place(&channel.key, buffer, len + body.len());
             drop(channel);
             match owners.len() == judges.len() {
                 true => send(judges, datagram),

@@ -8,7 +8,7 @@ use floodwatch_model::run::{Boot, TrackerNews};
 use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
 use floodwatch_model::topology::Cell;
 use floodwatch_model::wire::runs::ReceiptPage;
-use floodwatch_model::wire::{DropReason, Kind};
+use floodwatch_model::wire::{DropReason, Kind, links};
 use floodwatch_owner::{Outcome, Progress, Saved};
 use floodwatch_rule::trim::honest_most;
 use rustc_hash::FxBuildHasher;
@@ -91,12 +91,18 @@ impl RegionJudge {
                 Some(Owners::new(now, self.owning.since.unwrap_or(now.mono), region, boot, seed));
             self.revise_owners();
         }
+        let mut body = page.body;
+        if header.kind == Kind::RelayedWithLinks {
+            let links;
+            (links, body) = links::split_carried(body)?;
+            self.on_carried_links(now, place, header.stamp, links)?;
+        }
         Ok(RelayedPage {
             owners: self.owning.owners.clone().expect("they have been started"),
             source,
             arrived,
-            written: (header.kind == Kind::Relayed).then_some(written),
-            body: page.body.into(),
+            written: (header.kind != Kind::Recalled).then_some(written),
+            body: body.into(),
             reply: page.reply(),
         })
     }

@@ -100,6 +100,22 @@ impl RegionJudge {
         self.answer(now, page, answer);
         Ok(None)
     }
+
+    /// For the links on a relayed page that has been admitted. Its samples may wait longer than a report counts.
+    pub(super) fn on_carried_links(
+        &mut self,
+        now: Now,
+        place: usize,
+        stamp: UnixMs,
+        body: &[u8],
+    ) -> Result<(), DropReason> {
+        if now.wall.since(stamp) >= LEASE {
+            return Ok(());
+        }
+        let ((calm, links), stamp) = (Calm::read(body)?, stamp.min(now.wall));
+        let looked_until = self.sources[place].vouched.on_page(stamp, calm, |_| false);
+        self.on_links(now, place, stamp, looked_until.min(self.looked_until(now, place)), links)
+    }
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::hint::select_unpredictable;
 use std::ops::Range;
 use std::time::Duration;
 
+use super::calm::MAX_HEAD_BYTES;
 use super::{DropReason, MAX_BODY};
 use crate::link::{Abstention, Level, LinkReport, Rise};
 use crate::names::VantageId;
@@ -86,6 +87,14 @@ pub fn add_level(body: &mut [u8], len: usize, vantage: VantageId, level: Level) 
     room[..4].copy_from_slice(&vantage.0.to_le_bytes());
     room[4..].copy_from_slice(&[0, level.0]);
     len + room.len()
+}
+
+/// The most that one vantage's page adds to the relayed page that carries it: its length, and the page with a normal.
+pub const MOST_CARRIED: usize = 1 + MAX_HEAD_BYTES + RUN_HEAD + LONGEST_ENTRY + RUN_HEAD + 1;
+
+/// Gives the page of links, with its head, and the relayed page that follows it.
+pub fn split_carried(body: &[u8]) -> Result<(&[u8], &[u8]), DropReason> {
+    body.split_first().and_then(|(&len, rest)| rest.split_at_checked(len.into())).ok_or(DropReason::Malformed)
 }
 
 /// Hands each report to `each`, with its age in milliseconds. Those before a fault are handed over too.

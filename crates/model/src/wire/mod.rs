@@ -62,6 +62,8 @@ pub enum Kind {
     Evidence,
     /// A server asks for those.
     EvidenceRequests,
+    /// A lone vantage's page of links and a relayed page, as [`links::split_carried`] reads them.
+    RelayedWithLinks,
 }
 
 /// Stands for a cell's name. A lone vantage is in one cell only, and sends the default.
@@ -162,6 +164,7 @@ impl<'a> Envelope<'a> {
                     Kind::Recalled,
                     Kind::Evidence,
                     Kind::EvidenceRequests,
+                    Kind::RelayedWithLinks,
                 ]
                 .get(usize::from(kind))
                 .ok_or(DropReason::Malformed)?,

@@ -36,6 +36,8 @@ const ROUND_MS: Ms = 20;
 const DEAF_AFTER_MS: Ms = 1000;
 /// Once it hears again, it waits this long at most for the repeats of what it has missed.
 const REPAIR_MS: Ms = 400;
+/// A tracker may let a key with late samples rest this long.
+const WEIGHED_WITHIN_MS: Ms = 100;
 /// An owner whose pages wait this long after their arrival is short of time, and asks for no repeats.
 const BUSY_AFTER_MS: Ms = 200;
 
@@ -80,6 +82,10 @@ enum Hearing {
     },
     /// It has waited long enough, and the tracker is told of the silence.
     Deaf,
+    /// It hears again after that. No calm counts until then, since a flood may be in the repeats or behind a later sender.
+    Returning {
+        until: Ms,
+    },
 }
 
 impl Receiver {
@@ -323,7 +329,8 @@ impl Receiver {
 
     /// The time of each source's newest record, or of its last before a silence whose repeats are awaited.
     pub fn sources_heard_until(&self) -> impl Iterator<Item = Mono> {
-        self.inflows.iter().map(|inflow| mono(inflow.vouches_until().max(0)))
+        let can_vouch = !matches!(self.hearing, Hearing::Deaf | Hearing::Returning { .. });
+        self.inflows.iter().map(move |inflow| mono(if can_vouch { inflow.vouches_until().max(0) } else { 0 }))
     }
 
     /// Whether each is heard, and its budget.
@@ -346,6 +353,10 @@ impl Receiver {
                 Hearing::Waiting { until: until.min(now + REPAIR_MS) }
             }
             (Hearing::Waiting { until }, false) if now < until => self.hearing,
+            (Hearing::Deaf, true) => Hearing::Returning { until: now + REPAIR_MS },
+            (Hearing::Returning { until }, true) if now < until => {
+                Hearing::Returning { until: if lacks() { until } else { until.min(now + WEIGHED_WITHIN_MS) } }
+            }
             (_, true) => Hearing::Live,
             (_, false) => Hearing::Deaf,
         };

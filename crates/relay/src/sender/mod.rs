@@ -30,7 +30,7 @@ use crate::{REPEAT_FOR_MS, Ring, record};
 
 /// The part of the budget that new records may take. The rest drains a burst, and fills holes.
 const NEW_SHARE: f64 = 0.75;
-/// A page that is not full leaves at most this often, or sooner if a destination recurs in it.
+/// A page that is not full leaves at most this often, or sooner if a destination has begun to recur.
 const GATHER_MS: Ms = 20;
 const HURRIED_GATHER_MS: Ms = 4;
 /// With its part of a delivery's head and of the marks, in calm traffic (journal/the-relay.md).
@@ -81,7 +81,7 @@ pub struct Outgoing<'a> {
     /// The places of those that it is for.
     pub owners: &'a [usize],
     pub body: &'a [u8],
-    /// A destination recurs in it, as in a flood.
+    /// A destination has begun to recur in it, as at a flood's onset.
     pub is_urgent: bool,
 }
 
@@ -203,6 +203,11 @@ impl Sender {
     pub fn on_recall(&mut self, owner: usize, body: &[u8]) -> Result<(), DropReason> {
         self.recalls[owner] = Some(postcard::from_bytes(body).map_err(|_| DropReason::Malformed)?);
         Ok(())
+    }
+
+    /// Whether an owner has lately shown that it takes the pages.
+    pub fn is_acknowledged(&self, now: Mono) -> bool {
+        self.repeats.is_acknowledged(millis(now))
     }
 
     pub fn is_recalled(&self) -> bool {

@@ -2,10 +2,12 @@
 //!
 //! While acks come, only the holes that they show are filled, so a clean path carries each record once. An owner that has
 //! lacked a record for longer than any round trip is *behind*: it is deaf or under heavy loss, and so are its acks. Then
-//! all that it has not acknowledged is repeated. Either way the newest go first, since those name a flood.
+//! all that it has not acknowledged is repeated, unless it may just have paused while another keeps up.
+//! Either way the newest go first, since those name a flood.
 //!
-//! Repeats must not feed an overload. So an owner that is busy gets none. One that is silent gets few, and in the end none
-//! if another keeps up.
+//! Repeats must not feed an overload, in which acks come late. So lateness alone is no sign of loss, a hole is filled once
+//! in a round trip, and an owner that is busy gets no repeats. One that is silent gets few, and in the end none if another
+//! keeps up.
 
 use std::ops::Range;
 
@@ -17,6 +19,8 @@ use crate::page::{self, Ack};
 
 /// An intercontinental round trip, and the time that an owner waits before its ack.
 const OVERDUE_MS: Ms = 700;
+/// While another owner keeps up, a short pause or restart is waited out. That leaves the repeats a second.
+const PAUSE_MS: Ms = REPEAT_FOR_MS - 1000;
 /// A sweep that has not reached the oldest record by then starts again from the newest. An owner that gets few repeats has
 /// one sweep in this long.
 const LONGEST_SWEEP_MS: Ms = 250;
@@ -37,11 +41,14 @@ pub struct Repeats {
 #[derive(Clone)]
 struct Owner {
     ack: Ack,
-    /// Whether an ack has come since its last sweep.
-    has_news: bool,
+    /// The first record that was sent after its last sweep began. An ack that knows of none cannot tell of that sweep.
+    first_after_sweep: u64,
+    /// The first turn after its last ack. None until that turn.
+    acked_at: Option<Ms>,
     /// The first turn after its last ack or note, or with none, its first turn.
     heard_at: Option<Ms>,
     notes_since_ack: u8,
+    /// Repeats soon make up for the loss, and must go on all the same.
     behind_until: Ms,
     is_wanted: bool,
     /// What it gets of the present sweep, and when it last had a part in one.
@@ -60,7 +67,8 @@ impl Repeats {
     pub fn new(owners: usize) -> Self {
         let owner = Owner {
             ack: Ack::default(),
-            has_news: false,
+            first_after_sweep: 0,
+            acked_at: Some(LONG_AGO),
             heard_at: None,
             notes_since_ack: 0,
             behind_until: LONG_AGO,
@@ -84,28 +92,35 @@ impl Repeats {
 
     pub fn on_ack(&mut self, owner: usize, ack: Ack) {
         let owner = &mut self.owners[owner];
-        (owner.ack, owner.has_news, owner.heard_at, owner.notes_since_ack) = (ack, true, None, 0);
+        (owner.ack, owner.acked_at, owner.heard_at, owner.notes_since_ack) = (ack, None, None, 0);
     }
 
     /// `unsent` is the first record that has never been sent.
     pub fn begin_turn(&mut self, now: Ms, log: &Log, unsent: u64) {
-        for Owner { ack, behind_until, heard_at, .. } in &mut self.owners {
+        for Owner { acked_at, heard_at, .. } in &mut self.owners {
             heard_at.get_or_insert(now);
-            let lacked = ack.below.max(log.numbers().start);
-            if lacked < unsent && log.time_of(lacked).is_some_and(|at| at + OVERDUE_MS < now) {
-                *behind_until = now + REPEAT_FOR_MS;
+            acked_at.get_or_insert(now);
+        }
+        let are_all_behind =
+            self.owners.iter().all(|it| !it.is_wanted || it.lacked_for(now, log, unsent) > OVERDUE_MS);
+        for owner in &mut self.owners {
+            let is_gone = owner.heard_at.is_some_and(|at| now + REPEAT_FOR_MS >= at + GONE_AFTER_MS);
+            // An outage leaves only one hole.
+            let is_lossy = owner.ack.ranges.len() > 1 || now < owner.behind_until + LONG_SILENCE_MS;
+            let overdue_ms = if is_lossy { OVERDUE_MS } else { PAUSE_MS };
+            if are_all_behind || !is_gone && owner.lacked_for(now, log, unsent) > overdue_ms {
+                owner.behind_until = now + REPEAT_FOR_MS;
             }
         }
         if self.swept_from > 0 && now < self.swept_at + LONGEST_SWEEP_MS {
             return;
         }
-        let are_all_behind = self.are_all_behind(now);
-        if self.owners.iter().any(|owner| owner.next_part(now, are_all_behind) != Part::Nothing) {
+        if self.owners.iter().any(|owner| owner.next_part(now) != Part::Nothing) {
             (self.swept_from, self.swept_at) = (unsent, now);
             for owner in &mut self.owners {
-                owner.part = owner.next_part(now, are_all_behind);
+                owner.part = owner.next_part(now);
                 if owner.part != Part::Nothing {
-                    (owner.has_news, owner.swept_at) = (false, now);
+                    (owner.first_after_sweep, owner.swept_at) = (unsent, now);
                 }
             }
         }
@@ -118,14 +133,14 @@ impl Repeats {
         wanted.map(|owner| owner.ack.share_of(overdue.clone())).reduce(f32::max).unwrap_or(1.0)
     }
 
-    fn are_all_behind(&self, now: Ms) -> bool {
-        self.owners.iter().all(|owner| !owner.is_wanted || now < owner.behind_until)
+    /// Whether an owner has lately shown that it takes the pages.
+    pub fn is_acknowledged(&self, now: Ms) -> bool {
+        self.owners.iter().any(|owner| owner.is_acknowledging(now))
     }
 
     /// Whether a new page should be filled up with the records before it.
     pub fn is_blind(&self, now: Ms) -> bool {
-        let are_all_behind = self.are_all_behind(now);
-        self.owners.iter().any(|owner| owner.is_lossy(now, are_all_behind))
+        self.owners.iter().any(|owner| now < owner.behind_until && owner.takes_repeats(now))
     }
 
     /// The records of the next page. `owners` is given the places of those that lack some of them.
@@ -159,20 +174,34 @@ impl Owner {
         (self.ack.is_busy || self.notes_since_ack >= NOTES_FOR_BUSY) && !self.is_silent(now)
     }
 
-    /// Whether it may lack all that it has not acknowledged, and more pages would help it.
-    fn is_lossy(&self, now: Ms, are_all_behind: bool) -> bool {
-        self.is_wanted
-            && now < self.behind_until
-            && !self.is_busy(now)
-            && (are_all_behind || self.heard_at.is_none_or(|at| now < at + GONE_AFTER_MS))
+    fn takes_repeats(&self, now: Ms) -> bool {
+        self.is_wanted && !self.is_busy(now)
     }
 
-    fn next_part(&self, now: Ms, are_all_behind: bool) -> Part {
-        if self.is_lossy(now, are_all_behind)
-            && (!self.is_silent(now) || now >= self.swept_at + LONGEST_SWEEP_MS)
+    fn is_acknowledging(&self, now: Ms) -> bool {
+        self.acked_at.is_none_or(|at| now < at + OVERDUE_MS)
+    }
+
+    /// The age of the oldest record that it lacks. While its acks come, that counts only up to the newest that they know of.
+    fn lacked_for(&self, now: Ms, log: &Log, unsent: u64) -> Ms {
+        let lacked = self.ack.below.max(log.numbers().start);
+        let known_at = match self.is_acknowledging(now) {
+            true => self.ack.end().checked_sub(1).and_then(|newest| log.time_of(newest)),
+            false => Some(now),
+        };
+        log.time_of(lacked)
+            .filter(|_| lacked < unsent)
+            .zip(known_at)
+            .map_or(0, |(at, known_at)| known_at - at)
+    }
+
+    fn next_part(&self, now: Ms) -> Part {
+        if !self.takes_repeats(now) {
+            Part::Nothing
+        } else if now < self.behind_until && (!self.is_silent(now) || now >= self.swept_at + LONGEST_SWEEP_MS)
         {
             Part::Unacknowledged
-        } else if self.is_wanted && !self.is_busy(now) && self.has_news && !self.ack.ranges.is_empty() {
+        } else if !self.ack.ranges.is_empty() && self.ack.end() > self.first_after_sweep {
             Part::Holes
         } else {
             Part::Nothing

@@ -108,7 +108,7 @@ impl Writer {
         } else {
             write(in_ring, summary, kept, &mut |record| records.push(at, record, keep));
         }
-        self.recurrence.note(kept);
+        self.recurrence.note(at, kept);
     }
 
     /// Ends a turn.

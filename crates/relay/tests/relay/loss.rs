@@ -71,6 +71,17 @@ fn a_clean_path_carries_each_record_once_and_soon() {
 }
 
 #[test]
+fn only_the_onset_of_a_flood_hurries_the_pages() {
+    let mut path = Path::new(1, 1, 2000.0);
+    let mut pages_in = |length_ms, host| {
+        let before = path.ends[0].sender.statistics().pages;
+        path.run(length_ms, |_, _| vec![syn(host); 2]);
+        path.ends[0].sender.statistics().pages - before
+    };
+    assert_eq!([pages_in(500, 7), pages_in(1000, 7), pages_in(500, 8)], [100, 50, 100]);
+}
+
+#[test]
 fn level_routers_share_their_marks() {
     let mut path = Path::new(1000, 1, 1000.0);
     path.idle(10_000);
@@ -129,6 +140,10 @@ fn repeats_feed_no_overload() {
     };
     // The second owner never answers.
     assert_eq!(repeats_in_10_s(|path| path.ends[0].sender.set_owners(2)), 0);
+    assert_eq!(repeats_in_10_s(|path| path.round_trip_ms = 900), 0);
+    // About 25 pages are lost, and each is sent again about once.
+    let far_away = repeats_in_10_s(|path| (path.round_trip_ms, path.ends[0].loss) = (200, 0.05));
+    assert!((10..50).contains(&far_away), "{far_away}");
     let when_busy = |path: &mut Path| {
         path.ends[0].loss = 0.5;
         path.queue_ms = 300;

@@ -1,5 +1,6 @@
 //! Routers, their senders and one owner, on a clock that jumps from step to step.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -39,6 +40,8 @@ pub struct End {
     /// It hears only these routers.
     pub hears: Range<usize>,
     pub filter: Option<GuardFilter>,
+    /// Each with the time at which it arrives.
+    acks: VecDeque<(Ms, Vec<u8>)>,
 }
 
 pub struct Path {
@@ -56,6 +59,8 @@ pub struct Path {
     pub waited_ms: Ms,
     /// For how long each page seems to have waited in the owner's socket.
     pub queue_ms: Ms,
+    /// For how long each ack is on its way.
+    pub round_trip_ms: Ms,
     /// Whether the owner's judge sends notes, none of which is lost.
     pub has_notes: bool,
 }
@@ -82,6 +87,7 @@ impl Path {
             loss: 0.0,
             hears: 0..routers,
             filter: None,
+            acks: VecDeque::new(),
         };
         let sources = Vec::from_iter((0..twins).map(|_| Source { routers: vantages(routers), pages_per_s }));
         Self {
@@ -95,6 +101,7 @@ impl Path {
             offered: Vec::new(),
             waited_ms: 0,
             queue_ms: 0,
+            round_trip_ms: 0,
             has_notes: false,
         }
     }
@@ -124,7 +131,8 @@ impl Path {
     }
 
     fn step(&mut self, twin: usize, traffic: &[Vec<Sample>]) {
-        let (End { sender, intake, loss, hears, filter }, own) = (&mut self.ends[twin], self.now + AHEAD);
+        let (End { sender, intake, loss, hears, filter, acks: travelling }, own) =
+            (&mut self.ends[twin], self.now + AHEAD);
         let (mut stream, mut acks) = (Stream::default(), Vec::new());
         for (router, samples) in traffic.iter().enumerate().filter(|(router, _)| hears.contains(router)) {
             let delivery = Delivery { from: mono(own - STEP), to: mono(own), samples, is_slow: false };
@@ -150,9 +158,11 @@ impl Path {
                 self.receiver.on_page(now, twin, now, page, |ack| acks.push(ack.to_vec())).unwrap();
             }
         });
-        acks.iter()
-            .filter(|_| !self.rng.random_bool(*loss))
-            .for_each(|ack| sender.on_ack(0, ack, |_| {}).unwrap());
+        let kept = acks.into_iter().filter(|_| !self.rng.random_bool(*loss));
+        travelling.extend(kept.map(|ack| (self.now + self.round_trip_ms, ack)));
+        while let Some((_, ack)) = travelling.pop_front_if(|(due, _)| *due <= self.now) {
+            sender.on_ack(0, &ack, |_| {}).unwrap();
+        }
     }
 
     /// The packets that the owner was told of, in these milliseconds from the start.
