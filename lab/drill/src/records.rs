@@ -31,7 +31,7 @@ pub struct Generated {
     pub vantages: usize,
     pub processes: usize,
     pub datagrams: u64,
-    /// Datagrams that the sender's own kernel refused.
+    /// Datagrams that the sender's own kernel refused, or that were a lease late.
     pub unsent: u64,
     pub notes: u64,
     pub cpu_s: f64,

@@ -14,7 +14,7 @@ use anyhow::{Result, ensure};
 use floodwatch_audit::{Span, UnixUs};
 use floodwatch_model::keys::{CollectorId, Sender};
 use floodwatch_model::names::VantageId;
-use floodwatch_model::time::UnixMs;
+use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_model::wire::MAX_LEN;
 use floodwatch_synth::scenario::Action;
 use floodwatch_synth::{Datagram, Fleet, WARM_UP};
@@ -291,7 +291,10 @@ fn deliver<'a>(lock: impl Fn() -> MutexGuard<'a, Network>, wires: &[Wire], now: 
             continue;
         }
         drop(network);
-        let sent = pages.iter().filter(|page| wires[page.port].send(&page.bytes, page.to)).count();
+        // Judges would refuse them, and sending them would keep a fleet that is behind from ever catching up.
+        let is_stale = now.since(due) >= LEASE;
+        let sent =
+            pages.iter().filter(|page| !is_stale && wires[page.port].send(&page.bytes, page.to)).count();
         network = lock();
         network.tally.datagrams += sent as u64;
         network.tally.unsent += (pages.len() - sent) as u64;

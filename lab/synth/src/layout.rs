@@ -24,9 +24,9 @@ const HALVED_ABOVE_IF_HUGE: usize = 1250;
 /// What a vantage costs to play, as `--per-process` counts: behind a collector that hears its whole cell,
 const WHOLE_COST: usize = 2;
 /// behind one that relays its samples,
-const SPLIT_COST: usize = 6;
+const SPLIT_COST: usize = 3;
 /// and alone.
-const LONE_COST: usize = 24;
+const LONE_COST: usize = 12;
 /// And one that sends 1,200 datagrams a second.
 const SPAMMER_COST: usize = 60;
 

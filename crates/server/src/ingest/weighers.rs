@@ -53,11 +53,15 @@ impl Weighers {
     /// From now on these are the owners to be run. Of two for one region, the first counts.
     pub fn set_owners(&self, all: Vec<Owners>) {
         let mut regions = self.regions.lock();
+        let before = regions.values().filter(|work| work.owners.is_some()).count();
         regions.values_mut().for_each(|work| work.owners = None);
         for owners in all {
             regions.entry(owners.region().clone()).or_default().owners.get_or_insert(owners);
         }
         regions.retain(|_, work| work.owners.is_some() || work.is_taken);
+        if regions.values().filter(|work| work.owners.is_some()).count() > before {
+            self.calls.notify_all();
+        }
     }
 
     pub fn owners(&self) -> Vec<Owners> {
@@ -69,7 +73,7 @@ impl Shared {
     pub fn start_weighers(self: &Arc<Self>, count: usize) -> io::Result<()> {
         (0..count).try_for_each(|rank| {
             let (shared, builder) = (self.clone(), thread::Builder::new().name(format!("weigher-{rank}")));
-            builder.spawn(move || shared.keep_weighing()).map(drop)
+            builder.spawn(move || shared.keep_weighing(rank)).map(drop)
         })
     }
 
@@ -97,7 +101,7 @@ impl Shared {
         }
     }
 
-    fn keep_weighing(&self) {
+    fn keep_weighing(&self, rank: usize) {
         let mut regions = self.weighers.regions.lock();
         loop {
             let now = self.clock.now().mono;
@@ -105,7 +109,11 @@ impl Shared {
                 regions.values_mut().filter_map(|it| Some((it.next_turn()?, it))).min_by_key(|it| it.0);
             let due = next.as_ref().map_or(now + RHYTHM.step, |(due, _)| *due);
             let Some((_, work)) = next.filter(|_| due <= now) else {
-                self.weighers.calls.wait_for(&mut regions, due.since(now));
+                // As many threads as there are regions keep the time. The others wake only if they are called.
+                match rank < regions.len() {
+                    true => _ = self.weighers.calls.wait_for(&mut regions, due.since(now)),
+                    false => self.weighers.calls.wait(&mut regions),
+                }
                 continue;
             };
             (work.is_taken, work.due) = (true, next_step(now));
