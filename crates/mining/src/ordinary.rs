@@ -42,14 +42,17 @@ fn kinds(is_ipv6: bool) -> Vec<Kind> {
         let all = Match { protocol: Some(protocol), ..Match::default() }.with_lengths(lengths);
         DestinationPort.with(SourcePort.with(all, from), to)
     };
+    // IPv6 has a longer header.
+    let more = if is_ipv6 { 20 } else { 0 };
+    let handshake = || HANDSHAKE_LENGTHS.start() + more..=HANDSHAKE_LENGTHS.end() + more;
     let tcp = |flags, from, to, lengths| Match { tcp_flags: Some(flags), ..of(Tcp, from, to, lengths) };
     let kind = |packets, spread| Kind { packets, spread };
     // "Packet too big" is as short as a ping, or quotes all that fits the least MTU. G.711 sends 160 bytes in each packet.
     let (too_big, voice) = if is_ipv6 { (1_280, 220) } else { (576, 200) };
     let mut kinds = vec![
         kind(tcp(TcpFlags::Ack, ANY, ANY, ANY), &[]),
-        kind(tcp(Only(Sample::SYN), CLIENT_PORTS, ANY, HANDSHAKE_LENGTHS), &[SourcePort]),
-        kind(tcp(Only(Sample::SYN | Sample::ACK), ANY, CLIENT_PORTS, HANDSHAKE_LENGTHS), &[DestinationPort]),
+        kind(tcp(Only(Sample::SYN), CLIENT_PORTS, ANY, handshake()), &[SourcePort]),
+        kind(tcp(Only(Sample::SYN | Sample::ACK), ANY, CLIENT_PORTS, handshake()), &[DestinationPort]),
         kind(tcp(Only(Sample::RST), ANY, ANY, ANY), &[SourcePort]),
         kind(tcp(Only(Sample::RST | Sample::ACK), ANY, ANY, ANY), &[SourcePort]),
         kind(of(Udp, CLIENT_PORTS, ANY, 0..=1_500), &[SourcePort, Length]),
@@ -57,7 +60,7 @@ fn kinds(is_ipv6: bool) -> Vec<Kind> {
         kind(of(Udp, CLIENT_PORTS, 53..=53, 0..=200), &[SourcePort]),
         kind(of(Udp, CLIENT_PORTS, 123..=123, 0..=LONGEST_NTP), &[SourcePort]),
         kind(of(Udp, CLIENT_PORTS, CLIENT_PORTS, voice..=voice), &[SourcePort]),
-        kind(of(Udp, 53..=53, CLIENT_PORTS, SHORTEST_DNS..=LONGEST_DNS), &[DestinationPort]),
+        kind(of(Udp, 53..=53, CLIENT_PORTS, SHORTEST_DNS + more..=LONGEST_DNS), &[DestinationPort]),
         kind(of(Udp, 123..=123, ANY, 0..=LONGEST_NTP), &[]),
         kind(Match { fragment: true, ..of(Udp, ANY, ANY, 0..=LONGEST_LATER_FRAGMENT) }, &[]),
         kind(of(Icmp, ANY, ANY, 0..=128), &[]),

@@ -153,6 +153,7 @@ impl Header {
             ports.is_none_or(|it| self.has_ports() && it.range().contains(&port))
         };
         let has_flags = |wanted: TcpFlags| match self.tcp_flags {
+            Some(flags) if self.is_merged => merged_flags_pass(flags, wanted),
             Some(flags) => Some(wanted.matches(flags)),
             None => (!self.has_ports()).then_some(false),
         };
@@ -177,6 +178,25 @@ impl Header {
     }
 }
 
+/// A flow's record has the flags of all of its packets together. None if some of those may pass the test and others not.
+fn merged_flags_pass(flags: u8, wanted: TcpFlags) -> Option<bool> {
+    const SYN_ACK: u8 = Sample::SYN | Sample::ACK;
+    const RST_ACK: u8 = Sample::RST | Sample::ACK;
+    const USUAL: [u8; 7] = [
+        Sample::SYN,
+        SYN_ACK,
+        Sample::ACK,
+        Sample::PSH | Sample::ACK,
+        Sample::FIN | Sample::ACK,
+        Sample::RST,
+        RST_ACK,
+    ];
+    // A flow of just those is one packet, sent again and again.
+    let parts = USUAL.into_iter().filter(|own| own & !flags == 0 && !matches!(flags, SYN_ACK | RST_ACK));
+    let outcome = wanted.matches(flags);
+    parts.map(|own| wanted.matches(own)).all(|own| own == outcome).then_some(outcome)
+}
+
 /// The /24, or in IPv6 the /48.
 pub fn network_of(address: IpAddr) -> IpNet {
     IpNet::new_assert(address, if address.is_ipv4() { 24 } else { 48 }).trunc()
@@ -184,4 +204,13 @@ pub fn network_of(address: IpAddr) -> IpNet {
 
 pub fn packets<'a>(headers: impl IntoIterator<Item = &'a Header>) -> f64 {
     headers.into_iter().fold(0.0, |sum, header| sum + f64::from(header.weight))
+}
+
+#[test]
+fn a_whole_connections_record_says_nothing_of_one_packets_flags() {
+    let passes = |flags, wanted: &str| merged_flags_pass(flags, wanted.parse().unwrap());
+    let whole = Sample::SYN | Sample::ACK | Sample::PSH | Sample::FIN;
+    assert_eq!(["syn", "odd", "ack", "rst"].map(|it| passes(whole, it)), [None, None, None, Some(false)]);
+    assert_eq!(["ack", "only-psh-ack"].map(|it| passes(Sample::PSH | Sample::ACK, it)), [Some(true), None]);
+    assert_eq!(["syn-ack", "syn"].map(|it| passes(Sample::SYN | Sample::ACK, it)), [Some(true), Some(false)]);
 }

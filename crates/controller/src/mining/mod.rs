@@ -1,6 +1,7 @@
 //! Mines the rules of adaptive policies. The plan starts a [`Job`] by its `schedule`, and takes what that has found.
 
 mod schedule;
+mod signatures;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 pub use self::schedule::{Candidate, Schedule};
+pub use self::signatures::Signatures;
 use crate::state::{Mining, Victim};
 
 /// A server answers within half a second, and the client turns to another after 0.2 s.
@@ -61,6 +63,8 @@ pub struct Outcome {
 
 pub struct Finding {
     pub mining: Mining,
+    /// Those of its rules that the flood surely matches.
+    pub shown: Vec<Match>,
     /// Whether the rules surely match nine tenths of the flood, and whether they surely do not. With few samples, neither.
     pub is_enough: bool,
     pub falls_short: bool,
@@ -115,6 +119,7 @@ impl Job {
         (mining.vectors_read, mining.is_unread) = (self.vectors, false);
         let all = [&all[..], &self.ordered].concat();
         Some(Finding {
+            shown: mining.rules.iter().copied().filter(|&rule| traffic.needs(rule)).collect(),
             mining,
             is_enough: traffic.is_covered_by(&all),
             falls_short: traffic.falls_short(&all),

@@ -150,6 +150,11 @@ impl Schedule {
         }
     }
 
+    /// Sends it to the end of the line for a visit.
+    pub fn postpone(&mut self, victim: &Victim, now: Mono) {
+        self.edit(victim, |entry| entry.visited_at = Some(now));
+    }
+
     /// Chooses whom to follow and to visit. Returns those that are no longer read.
     pub fn review(&mut self, now: Mono) -> Vec<Victim> {
         let largest = Vec::from_iter(self.by_size.iter().take(MOST_FOLLOWED).map(|(_, victim)| victim));
@@ -172,7 +177,7 @@ impl Schedule {
             let own = self.followed.entry(victim.clone()).or_insert_with(new);
             (own.is_large, own.is_visited) = (rank < LARGEST, false);
         }
-        left.iter().for_each(|victim| self.edit(victim, |entry| entry.visited_at = Some(now)));
+        left.iter().for_each(|victim| self.postpone(victim, now));
         let room = MOST_VISITED - self.followed.values().filter(|own| own.is_visited).count();
         let waiting =
             self.turns.iter().map(|(.., victim)| victim).filter(|it| !self.followed.contains_key(it));

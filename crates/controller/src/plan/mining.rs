@@ -1,47 +1,44 @@
 //! Starts the reads of the attacks that have an adaptive policy, and hands the planner what they find.
 
-use floodwatch_mining::{MAX_RULES, spares_ordinary};
+use floodwatch_mining::spares_ordinary;
 
 use super::Plan;
 use crate::delivery::Stage;
 use crate::event::Route;
 use crate::flowspec;
 use crate::mining::{Candidate, Job, Outcome};
-use crate::planner::Case;
+use crate::planner::{Case, Planner};
 use crate::state::{AttackState, Mining, Phase, Victim};
 
 /// A few milliseconds of planning.
-const UNREAD_AT_ONCE: usize = 512;
+const VICTIMS_AT_ONCE: usize = 512;
 
 impl Plan {
     /// Call it for each victim that has changed, and for all when the rules have.
     pub(super) fn schedule_mining<'a>(&mut self, victims: impl IntoIterator<Item = &'a Victim>) {
         for victim in victims {
-            let candidate = self.mined_attack(victim).and_then(|attack| {
+            let attack = mined_attack(&self.planner, victim);
+            let is_missed = |own: &&AttackState| {
+                !flowspec::cover(&own.vectors, &own.source_ports, false).missed.is_empty()
+            };
+            let missed = attack.filter(is_missed);
+            let candidate = attack.and_then(|attack| {
                 let (vectors, mining) = (vector_count(attack), &attack.mining);
-                let is_covered =
-                    flowspec::cover(&attack.vectors, &attack.source_ports, false).missed.is_empty();
                 Some(Candidate {
                     attack: attack.id.clone()?,
                     bps: attack.peak.bps,
                     vectors,
                     is_read: mining.is_unread || mining.vectors_read == vectors,
-                    needs_mining: !is_covered || !mining.stopped.is_empty(),
+                    needs_mining: missed.is_some() || !mining.stopped.is_empty(),
                 })
             });
             self.mining.set(victim, candidate, self.effects.now.mono);
+            self.signatures.set(victim, missed);
         }
     }
 
     pub(super) fn schedule_all_mining(&mut self) {
         self.schedule_mining(&Vec::from_iter(self.planner.victims().attacked()));
-    }
-
-    fn mined_attack(&self, victim: &Victim) -> Option<&AttackState> {
-        let rules =
-            Some(self.rules()).filter(|rules| rules.policies.written().iter().any(|own| own.adaptive))?;
-        let attack = &self.planner.victims().get(victim).filter(|state| state.phase == Phase::Open)?.latest;
-        (!attack.is_of_old_ledger && Case { victim, attack, rules }.is_adaptive()).then_some(attack)
     }
 
     /// Call it right after [`Self::poll`]. Each job's outcome must be given to [`Self::on_mined`].
@@ -51,16 +48,18 @@ impl Plan {
         for victim in self.mining.review(now) {
             self.planner.edit_mining(&victim, |mining| mining.stopped.clear());
         }
+        self.lend_signatures();
         // While the cluster cannot be heard, nothing is known of any flood.
-        for victim in self.mining.take_overdue(now, UNREAD_AT_ONCE) {
-            if self.stage == Stage::Current && self.planner.holds.is_running(&victim.region) {
+        for victim in self.mining.take_overdue(now, VICTIMS_AT_ONCE) {
+            let is_heard = self.stage == Stage::Current && self.planner.holds.is_running(&victim.region);
+            if is_heard && !self.signatures.vouch_for(&victim) {
                 self.planner.edit_mining(&victim, |mining| mining.is_unread = true);
             }
         }
         let mut jobs = Vec::new();
         while let Some(read) = self.mining.start_read(now) {
             let victim = &read.victim;
-            let attack = self.mined_attack(victim).expect("the schedule has followed the planner");
+            let attack = mined_attack(&self.planner, victim).expect("the schedule has followed the planner");
             let case = Case { victim, attack, rules: self.rules() };
             let fixed = flowspec::cover(&attack.vectors, &attack.source_ports, false).matches;
             jobs.push(Job {
@@ -81,11 +80,27 @@ impl Plan {
         jobs
     }
 
+    fn lend_signatures(&mut self) {
+        for _ in 0..VICTIMS_AT_ONCE {
+            let Some((victim, signature)) = self.signatures.next_loan() else { return };
+            let is_vouched_for = self.signatures.vouch_for(&victim);
+            let is_unread = |attack: &AttackState| attack.mining.vectors_read != vector_count(attack);
+            if mined_attack(&self.planner, &victim).is_some_and(is_unread) {
+                self.planner.edit_mining(&victim, |mining| {
+                    signature.into_iter().for_each(|rule| _ = mining.adopt(rule));
+                    mining.is_unread &= !is_vouched_for;
+                });
+                self.mining.postpone(&victim, self.effects.now.mono);
+            }
+        }
+    }
+
     pub fn on_mined(&mut self, outcome: Outcome) {
         let has_lasted = self.mining.on_read(&outcome, self.effects.now.mono);
         let Some((has_lasted, finding)) = has_lasted.zip(outcome.finding) else { return };
+        self.signatures.on_read(&outcome.job.victim, &finding.shown, has_lasted);
         self.planner.edit_mining(&outcome.job.victim, |mining| {
-            // It would undo the rules that a start has taken over meanwhile.
+            // It would undo the rules that were lent, or that a start has taken over, meanwhile.
             if mining.rules == outcome.job.mining.rules {
                 *mining = Mining { falls_short: mining.falls_short || has_lasted, ..finding.mining };
             }
@@ -97,8 +112,7 @@ impl Plan {
         for Route { target, attacks, .. } in reported {
             let Some(filter) = target.filter else { continue };
             let was_mined_for = |victim: &Victim| {
-                let attack = self
-                    .mined_attack(victim)
+                let attack = mined_attack(&self.planner, victim)
                     .filter(|own| attacks.iter().any(|id| own.id.as_ref() == Some(id)))?;
                 let is_fixed = |is_broad| {
                     flowspec::cover(&attack.vectors, &attack.source_ports, is_broad).matches.contains(&filter)
@@ -109,8 +123,7 @@ impl Plan {
             let served = self.planner.victims().overlapping(target.prefix).filter_map(was_mined_for);
             for (victim, vectors) in Vec::from_iter(served) {
                 self.planner.edit_mining(&victim, |mining| {
-                    if mining.rules.len() < MAX_RULES && !mining.rules.contains(&filter) {
-                        mining.rules.push(filter);
+                    if mining.adopt(filter) {
                         mining.vectors_read = vectors;
                     }
                 });
@@ -121,4 +134,12 @@ impl Plan {
 
 fn vector_count(attack: &AttackState) -> usize {
     attack.vectors.len() + attack.source_ports.len()
+}
+
+/// The victim's open attack, if a policy has rules mined for it.
+fn mined_attack<'a>(planner: &'a Planner, victim: &Victim) -> Option<&'a AttackState> {
+    let rules =
+        Some(planner.rules()).filter(|rules| rules.policies.written().iter().any(|own| own.adaptive))?;
+    let attack = &planner.victims().get(victim).filter(|state| state.phase == Phase::Open)?.latest;
+    (!attack.is_of_old_ledger && Case { victim, attack, rules }.is_adaptive()).then_some(attack)
 }

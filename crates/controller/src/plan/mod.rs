@@ -32,7 +32,7 @@ use crate::delivery::{Delivery, Link, Outlet, Stage, Told, Trail};
 use crate::effects::Effects;
 use crate::event::{Ending, MAX_VICTIMS_NAMED, News};
 use crate::listing::ReportedRoute;
-use crate::mining::Schedule;
+use crate::mining::{Schedule, Signatures};
 use crate::planner::{Change, Planner, Reason, Settled, Source};
 use crate::rules::{Customers, Rows, Rules, Speaker, Verdicts};
 use crate::state::{Fact, Phase, Victim};
@@ -75,6 +75,7 @@ pub struct Plan {
     mining: Schedule,
     escalation: Escalation,
     trials: Trials,
+    signatures: Signatures,
     tickets: u64,
     effects: Effects,
 }

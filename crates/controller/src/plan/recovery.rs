@@ -149,6 +149,7 @@ impl Plan {
             history_from: now.mono,
             holds_ran_at: None,
             mining: Default::default(),
+            signatures: Default::default(),
             tickets: 0,
             escalation: Default::default(),
             trials: Default::default(),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use floodwatch_mining::MAX_RULES;
 use floodwatch_model::flowspec::Match;
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +22,13 @@ pub struct Mining {
 }
 
 impl Mining {
+    /// Takes a rule that was found elsewhere, if it is new and has room. Returns whether it did.
+    pub fn adopt(&mut self, rule: Match) -> bool {
+        let is_taken = self.rules.len() < MAX_RULES && !self.rules.contains(&rule);
+        self.rules.extend(is_taken.then_some(rule));
+        is_taken
+    }
+
     pub fn is_blank(&self) -> bool {
         *self == Self::default()
     }

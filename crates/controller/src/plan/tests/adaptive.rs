@@ -149,6 +149,33 @@ fn a_person_confirms_all_of_an_attacks_rules_at_once_but_not_another_rate() {
     assert_eq!(proposals(&rig), ["limit adaptive to 1000000 bit/s"]);
 }
 
+/// 300 victims of one customer, and the rules that they have after 5 s of this flood.
+fn campaign(flood: &[Packet]) -> Rig {
+    let mut rig = Rig::new(&format!("max_rules = 1000\n{POLICY}"));
+    rig.checks_invariants = false;
+    (0..300).for_each(|host| _ = rig.begin(&format!("10.1.{}.{}", host / 250, host % 250)));
+    play(&mut rig, 5_000, flood);
+    rig
+}
+
+#[test]
+fn a_campaigns_victims_get_the_rule_of_those_that_were_read_and_a_new_one_needs_no_read() {
+    let mut rig = campaign(&[BARE_SYN]);
+    assert_eq!((rig.count("filter"), rig.count("divert")), (300, 0));
+    rig.begin_with("r0", HOST, |began| began.bps = 1);
+    rig.begin_with("r0", "10.0.2.7", |began| (began.bps, began.customer) = (1, Some("other".into())));
+    play(&mut rig, 100, &[]);
+    assert_eq!((rig.count("filter"), rig.count(&format!("filter {HOST}"))), (301, 1));
+}
+
+#[test]
+fn once_a_flood_of_the_campaign_escapes_that_rule_those_that_are_not_read_get_the_other_action() {
+    let mut rig = campaign(&[BARE_SYN, PERFECT_SYN]);
+    let unread = rig.begin_with("r0", HOST, |began| began.bps = 1);
+    assert!(!play_at_cost(&mut rig, 3_500, &[BARE_SYN], Duration::ZERO).contains(&unread));
+    assert_eq!(rig.count(&format!("divert {A}")), 1);
+}
+
 #[test]
 fn ten_thousand_attacks_take_a_quarter_of_a_core_and_a_large_new_one_is_read_at_once() {
     let mut rig = Rig::new("[[policy]]\naction = 'flowspec'\nadaptive = true");
