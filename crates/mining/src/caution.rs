@@ -15,6 +15,10 @@ const SAMPLES_FOR_ONE_SIGHT: f64 = 100.0;
 pub struct Caution {
     /// Whether rules spare ordinary traffic of any kind too.
     pub spares_ordinary: bool,
+    /// How much of each such kind they may then match.
+    ordinary_allowance: f64,
+    /// Whether they spare the whole of each service that the calm samples outline.
+    spares_services: bool,
     /// The share of the calm samples' packets that they may match.
     allowance: f64,
     /// How many routers' calm samples do not count: those of which they match most.
@@ -25,7 +29,13 @@ pub struct Caution {
 pub type Obstacle = [Span; 3];
 
 impl Caution {
-    pub const UTMOST: Self = Self { spares_ordinary: true, allowance: 0.0, overruled: 0 };
+    pub const UTMOST: Self = Self {
+        spares_ordinary: true,
+        ordinary_allowance: ordinary::MOST_MATCHED,
+        spares_services: false,
+        allowance: 0.0,
+        overruled: 0,
+    };
 
     /// Ever bolder ones. A service may enter by one honest router, so as few are overruled as will do.
     pub fn ladder(traffic: &Traffic) -> impl Iterator<Item = Self> {
@@ -34,8 +44,9 @@ impl Caution {
         let counts =
             std::iter::successors(Some(0), move |&count| (count < liars).then(|| liars.min(2 * count + 1)));
         let bolder = counts.flat_map(|overruled| {
-            let sparing = Self { spares_ordinary: true, allowance: MOST_CALM_MATCHED, overruled };
-            [Some(sparing), Self::by_calm_alone(traffic, overruled)]
+            let sparing = Self { allowance: MOST_CALM_MATCHED, overruled, ..Self::UTMOST };
+            let by_calm = Self::by_calm_alone(traffic, overruled);
+            [Some(sparing), by_calm.map(|own| Self { spares_services: true, ..own }), by_calm]
         });
         std::iter::once(Self::UTMOST).chain(bolder.flatten().filter(|_| !traffic.calm.is_empty()))
     }
@@ -49,12 +60,12 @@ impl Caution {
         let allowance = (MOST_CALM_MATCHED - (overruled + 1) as f64 / honest).max(0.0);
         // Those that are overruled are chosen for having the sights, so any few routers could have had them all.
         let is_known = heard >= SAMPLES_FOR_ONE_SIGHT * (2 + overruled) as f64;
-        is_known.then_some(Self { spares_ordinary: false, allowance, overruled })
+        is_known.then_some(Self { spares_ordinary: false, allowance, overruled, ..Self::UTMOST })
     }
 
-    /// It still overrules as many routers.
+    /// For what gains nothing now, and so should leave the allowances to rules that do. It overrules as many routers.
     pub fn without_risk(self) -> Self {
-        Self { overruled: self.overruled, ..Self::UTMOST }
+        Self { overruled: self.overruled, ordinary_allowance: ordinary::MOST_MATCHED / 10.0, ..Self::UTMOST }
     }
 
     /// Whether old rules may stay. Liars must not be able to have one withdrawn.
@@ -74,9 +85,14 @@ impl Caution {
     /// What forbids adding `rule` to the `others`.
     pub fn obstacle(self, traffic: &Traffic, others: &[Match], rule: Match) -> Option<Obstacle> {
         if self.spares_ordinary
-            && let Some(kind) = ordinary::harmed_by(rule, traffic.is_ipv6)
+            && let Some(kind) = ordinary::harmed_by(rule, others, self.ordinary_allowance, traffic.is_ipv6)
         {
             return Some(Field::ALL.map(|field| field.span(kind)));
+        }
+        let is_hit =
+            |&&service: &&Match| self.spares_services && ordinary::share_matched(service, &[], rule) > 0.0;
+        if let Some(&service) = traffic.services.iter().find(is_hit) {
+            return Some(Field::ALL.map(|field| field.span(service)));
         }
         let mut victims = self.victims(traffic, &[&[rule], others].concat());
         victims.first()?;

@@ -1,8 +1,8 @@
 //! Mines Flowspec rules that match a flood and spare its victim's own traffic. It does no I/O and reads no clock.
 //!
 //! The `traffic` is each router's sampled headers, from now and from before the flood. The `search` finds the rule that
-//! matches most of the flood, under a `caution` that says what must be spared: the calm headers and, where those are too
-//! few, `ordinary` traffic of any kind. Rules are added greedily, and `sightings` tells when a rule's vector has stopped.
+//! matches most of the flood, under a `caution` that says what must be spared: the calm headers, the `services` that
+//! they outline and, where they are too few, `ordinary` traffic of any kind. Rules are added greedily, and `sightings` tells when a rule's vector has stopped.
 //! `journal/mining-rules.md` has the measurements.
 //!
 //! Any f routers of a cell or guard may make up all that they show. So a rule gains only what it matches without those
@@ -13,6 +13,7 @@ mod caution;
 mod fields;
 pub mod ordinary;
 mod search;
+mod services;
 mod sightings;
 mod traffic;
 

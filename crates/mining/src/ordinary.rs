@@ -20,13 +20,13 @@ pub const LONGEST_NTP: u16 = 300;
 pub const LONGEST_LATER_FRAGMENT: u16 = 900;
 /// Every current TCP stack opens with more options than its segment size, and so with over 46 bytes in IPv4.
 const HANDSHAKE_LENGTHS: Span = 47..=84;
-const CLIENT_PORTS: Span = 1_024..=u16::MAX;
+pub(crate) const CLIENT_PORTS: Span = 1_024..=u16::MAX;
 /// QUIC, IKE, OpenVPN, STUN, IPsec behind a NAT, SIP and WireGuard.
-const SERVER_PORTS: [u16; 7] = [443, 500, 1_194, 3_478, 4_500, 5_060, 51_820];
+pub(crate) const SERVER_PORTS: [u16; 7] = [443, 500, 1_194, 3_478, 4_500, 5_060, 51_820];
 /// IP in IP, IPv6 in IP, ESP, AH and SCTP.
 const OTHER_PROTOCOLS: [u8; 5] = [4, 41, 50, 51, 132];
-/// A rule may match this much of each kind.
-const MOST_MATCHED: f64 = 0.01;
+/// Rules may match this much of each kind.
+pub(crate) const MOST_MATCHED: f64 = 0.01;
 
 struct Kind {
     packets: Match,
@@ -55,7 +55,9 @@ fn kinds(is_ipv6: bool) -> Vec<Kind> {
         kind(tcp(Only(Sample::SYN | Sample::ACK), ANY, CLIENT_PORTS, handshake()), &[DestinationPort]),
         kind(tcp(Only(Sample::RST), ANY, ANY, ANY), &[SourcePort]),
         kind(tcp(Only(Sample::RST | Sample::ACK), ANY, ANY, ANY), &[SourcePort]),
-        kind(of(Udp, CLIENT_PORTS, ANY, 0..=1_500), &[SourcePort, Length]),
+        // Any port may be a service's, but for port 0 and that of HTTP, which has no UDP and is many floods' target.
+        kind(of(Udp, CLIENT_PORTS, 81..=u16::MAX, 0..=1_500), &[SourcePort, Length]),
+        kind(of(Udp, CLIENT_PORTS, 1..=79, 0..=1_500), &[SourcePort, Length]),
         kind(of(Udp, CLIENT_PORTS, 443..=443, ANY), &[SourcePort]),
         kind(of(Udp, CLIENT_PORTS, 53..=53, 0..=200), &[SourcePort]),
         kind(of(Udp, CLIENT_PORTS, 123..=123, 0..=LONGEST_NTP), &[SourcePort]),
@@ -75,31 +77,40 @@ fn kinds(is_ipv6: bool) -> Vec<Kind> {
     kinds
 }
 
-impl Kind {
-    fn is_harmed_by(&self, rule: Match) -> bool {
-        let needs_head = |own: Match| {
-            own.first_fragment
-                || own.tcp_flags.is_some()
-                || own.source_port.or(own.destination_port).is_some()
-        };
-        let share = |field: &Field| {
-            let whole = field.span(self.packets);
-            let share = overlap(&whole, &field.span(rule)).len() as f64 / whole.len() as f64;
-            if self.spread.contains(field) { share } else { share.ceil() }
-        };
-        rule.protocol == self.packets.protocol
-            && !(rule.fragment && needs_head(self.packets) || self.packets.fragment && needs_head(rule))
-            && Field::ALL.iter().map(share).product::<f64>() > MOST_MATCHED
-            && flag_set(rule.tcp_flags) & flag_set(self.packets.tcp_flags) != 0
-    }
+/// The share of such `packets` that the rule matches, if they are `spread` evenly in those fields.
+pub(crate) fn share_matched(packets: Match, spread: &[Field], rule: Match) -> f64 {
+    let needs_head = |own: Match| {
+        own.first_fragment || own.tcp_flags.is_some() || own.source_port.or(own.destination_port).is_some()
+    };
+    let share = |field: &Field| {
+        let whole = field.span(packets);
+        let share = overlap(&whole, &field.span(rule)).len() as f64 / whole.len() as f64;
+        if spread.contains(field) { share } else { share.ceil() }
+    };
+    let may_meet = rule.protocol == packets.protocol
+        && !(rule.fragment && needs_head(packets) || packets.fragment && needs_head(rule))
+        && flag_set(rule.tcp_flags) & flag_set(packets.tcp_flags) != 0;
+    if may_meet { Field::ALL.iter().map(share).product() } else { 0.0 }
 }
 
 /// Whether the rule matches at most 1% of each kind of traffic that any host may have.
 pub fn spares_ordinary(rule: Match, is_ipv6: bool) -> bool {
-    rule.protocol.is_some() && harmed_by(rule, is_ipv6).is_none()
+    rule.protocol.is_some() && harmed_by(rule, &[], MOST_MATCHED, is_ipv6).is_none()
 }
 
-/// The packets of a kind that the rule does not spare.
-pub(crate) fn harmed_by(rule: Match, is_ipv6: bool) -> Option<Match> {
-    KINDS[usize::from(is_ipv6)].iter().find(|kind| kind.is_harmed_by(rule)).map(|kind| kind.packets)
+/// The packets of a kind of which the rule, together with the `others`, matches over the `most`. Any other rule that
+/// does so by itself rests on the victim's calm, and does not count.
+pub(crate) fn harmed_by(rule: Match, others: &[Match], most: f64, is_ipv6: bool) -> Option<Match> {
+    let is_harmed = |Kind { packets, spread }: &&Kind| {
+        let share = |&rule: &Match| share_matched(*packets, spread, rule);
+        share(&rule) > 0.0
+            && share(&rule) + others.iter().map(share).filter(|&own| own <= most).sum::<f64>() > most
+    };
+    KINDS[usize::from(is_ipv6)].iter().find(is_harmed).map(|kind| kind.packets)
+}
+
+/// The rule for SYNs with no option but their segment size. It needs no samples.
+pub fn bare_syns(is_ipv6: bool) -> Match {
+    let shorter_than = Some(if is_ipv6 { 65 } else { *HANDSHAKE_LENGTHS.start() });
+    Match { protocol: Some(Tcp), tcp_flags: Some(TcpFlags::Syn), shorter_than, ..Match::default() }
 }

@@ -13,8 +13,9 @@ use floodwatch_model::header::Fragment;
 
 use crate::MAX_RULES;
 use crate::caution::{Caution, Obstacle};
-use crate::fields::{Field, LENGTH_GRID, Span, contains};
-use crate::traffic::{FEWEST_SAMPLES, Point, Traffic, recurring, same_group, same_router};
+use crate::fields::{ANY, Field, LENGTH_GRID, Span, contains};
+use crate::ordinary::{CLIENT_PORTS, SERVER_PORTS};
+use crate::traffic::{FEWEST_SAMPLES, Point, Traffic, recurring};
 
 /// A rule must add this share of what the rules before it match.
 pub const LEAST_SHARE: f64 = 0.005;
@@ -44,7 +45,15 @@ pub fn cover(traffic: &Traffic, caution: Caution) -> Vec<Match> {
         search.rules.retain(|&earlier| !contains(rule, earlier));
         search.rules.push(rule);
     }
-    search.rules
+    // The later rules may together match all that an earlier one does.
+    let mut rules = search.rules;
+    for place in (0..rules.len()).rev() {
+        let others = [&rules[..place], &rules[place + 1..]].concat();
+        if traffic.unmatched_share(&others) - traffic.unmatched_share(&rules) < LEAST_SHARE / 2.0 {
+            rules = others;
+        }
+    }
+    rules
 }
 
 impl<'a> Search<'a> {
@@ -102,28 +111,10 @@ impl<'a> Search<'a> {
         for field in
             Field::ALL.into_iter().filter(|field| !is_shown(&|own| field.value(&own.header).is_none()))
         {
-            let narrower = self.shown_span(field, points).and_then(|span| field.narrow(rule, &span));
+            let narrower = self.traffic.shown_span(field, points).and_then(|span| field.narrow(rule, &span));
             rule = narrower.filter(|own| own.check().is_ok()).unwrap_or(rule);
         }
         rule
-    }
-
-    /// From the lowest value that over f routers reach, to the highest.
-    fn shown_span(&self, field: Field, points: &[&Point]) -> Option<Span> {
-        let ends_in = |group: &[&Point]| {
-            let ends = group.chunk_by(|a, b| same_router(a, b)).filter_map(|own| {
-                let values = own.iter().filter_map(|point| field.value(&point.header));
-                values.clone().min().zip(values.max().map(Reverse))
-            });
-            let (mut lows, mut highs): (Vec<_>, Vec<_>) = ends.unzip();
-            lows.sort_unstable();
-            highs.sort_unstable();
-            let liars = self.traffic.liars[group[0].group];
-            lows.get(liars).zip(highs.get(liars)).map(|(&low, &Reverse(high))| [low, high])
-        };
-        let ends = Vec::from_iter(points.chunk_by(|a, b| same_group(a, b)).filter_map(ends_in).flatten());
-        let (&low, &high) = ends.iter().min().zip(ends.iter().max())?;
-        Some(if low == high { field.exactly(low) } else { field.cells(low, high) })
     }
 
     fn branches(&self, rule: Match, points: &[&Point], obstacle: &Obstacle) -> Vec<Match> {
@@ -155,11 +146,22 @@ fn sorts_of(rule: Match, points: &[&Point]) -> Vec<Match> {
     sorts
 }
 
-/// Widens each test as far as that harms nothing, so that the rule still fits when the flood moves to another port or length.
+/// Widens each test as far as that harms nothing, so that the rule still fits when the flood moves to another port or length,
+/// and so that other samples of the same flood give the same rule.
 fn simplified(traffic: &Traffic, caution: Caution, rule: Match) -> Match {
     // Each has its widest choice first.
-    let steps: [fn(Match) -> Vec<Match>; 6] = [
-        |rule| vec![Match { destination_port: None, ..rule }],
+    let steps: [fn(Match) -> Vec<Match>; 8] = [
+        |rule| [ANY, CLIENT_PORTS].map(|ports| Field::DestinationPort.with(rule, ports)).into(),
+        |rule| {
+            let firsts = [*CLIENT_PORTS.start()].into_iter().chain(SERVER_PORTS.map(|port| port + 1));
+            with_source_ports(rule, firsts.filter(|first| CLIENT_PORTS.contains(first)), |first, own| {
+                first..=*own.end()
+            })
+        },
+        |rule| {
+            let lasts = [u16::MAX].into_iter().chain(SERVER_PORTS.into_iter().rev().map(|port| port - 1));
+            with_source_ports(rule, lasts, |last, own| *own.start()..=last)
+        },
         |rule| vec![Match { first_fragment: false, ..rule }],
         |rule| {
             [0].iter()
@@ -181,4 +183,15 @@ fn simplified(traffic: &Traffic, caution: Caution, rule: Match) -> Match {
     steps.into_iter().fold(rule, |rule, step| {
         step(rule).into_iter().find(|&wider| contains(wider, rule) && is_harmless(wider)).unwrap_or(rule)
     })
+}
+
+/// Nothing for a rule of one source port, which is what tells a reflector.
+fn with_source_ports(
+    rule: Match,
+    ends: impl Iterator<Item = u16>,
+    span: fn(u16, &Span) -> Span,
+) -> Vec<Match> {
+    let own = Field::SourcePort.span(rule);
+    let spans = ends.map(|end| span(end, &own)).filter(|ports| own.len() > 1 && !ports.is_empty());
+    spans.map(|ports| Field::SourcePort.with(rule, ports)).collect()
 }

@@ -1,12 +1,14 @@
 //! A victim's headers as rates, and sums of them that f routers cannot raise.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use floodwatch_model::flowspec::Match;
 use floodwatch_model::header::{AttackHeaders, Header};
 use floodwatch_model::shape::Class;
 
-use crate::fields::Field;
+use crate::fields::{Field, Span};
+use crate::services::services;
 
 /// Traffic at one router is the victim's own while it is under this many times what it was.
 const ORDINARY_GROWTH: f64 = 3.0;
@@ -45,6 +47,7 @@ pub struct Traffic {
     pub(crate) calm: Vec<Point>,
     /// For each field, the calm traffic's values right beside which a rule may end.
     pub(crate) common_values: [CommonValues; 3],
+    pub(crate) services: Vec<Match>,
 }
 
 impl Traffic {
@@ -79,10 +82,12 @@ impl Traffic {
             flood_count: 0.0,
             calm,
             common_values: Default::default(),
+            services: Vec::new(),
         };
         (traffic.fixed_load, traffic.flood_count) =
             (traffic.sure_load(&covered), traffic.sure_count(&traffic.risen));
         traffic.common_values = Field::ALL.map(|field| traffic.common_values(field));
+        traffic.services = services(&traffic);
         traffic
     }
 
@@ -164,6 +169,24 @@ impl Traffic {
             self.flood.iter().partition(|own| own.is_matched_by(rules));
         let (matched, unmatched) = (self.fixed_load + self.sure_load(matched), self.sure_load(unmatched));
         if unmatched > 0.0 { unmatched / (matched + unmatched) } else { 0.0 }
+    }
+
+    /// From the lowest value that over f routers reach, to the highest.
+    pub(crate) fn shown_span(&self, field: Field, points: &[&Point]) -> Option<Span> {
+        let ends_in = |group: &[&Point]| {
+            let ends = group.chunk_by(|a, b| same_router(a, b)).filter_map(|own| {
+                let values = own.iter().filter_map(|point| field.value(&point.header));
+                values.clone().min().zip(values.max().map(Reverse))
+            });
+            let (mut lows, mut highs): (Vec<_>, Vec<_>) = ends.unzip();
+            lows.sort_unstable();
+            highs.sort_unstable();
+            let liars = self.liars[group[0].group];
+            lows.get(liars).zip(highs.get(liars)).map(|(&low, &Reverse(high))| [low, high])
+        };
+        let ends = Vec::from_iter(points.chunk_by(|a, b| same_group(a, b)).filter_map(ends_in).flatten());
+        let (&low, &high) = ends.iter().min().zip(ends.iter().max())?;
+        Some(if low == high { field.exactly(low) } else { field.cells(low, high) })
     }
 
     /// By how much chance may raise such a share of the flood's samples.

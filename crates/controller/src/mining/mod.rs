@@ -36,6 +36,8 @@ pub struct Job {
     pub fixed: Vec<Match>,
     /// Those of them that get only spare budget. If the flood needs one, it is mined, and so gets a place of its own.
     pub spare: Vec<Match>,
+    /// It is in force, and has yet to be taken among the mined rules.
+    pub first_rule: Option<Match>,
     /// The operators' own rules for all of the victim.
     pub ordered: Vec<Match>,
     pub mining: Mining,
@@ -91,6 +93,10 @@ impl Job {
     fn find(&mut self, mut headers: AttackHeaders) -> Option<Finding> {
         self.memory.complete(&mut headers);
         let mut mining = self.mining.clone();
+        if let Some(rule) = self.first_rule {
+            mining.adopt(rule);
+            mining.has_syn_rule = true;
+        }
         let mut fixed =
             Vec::from_iter(self.fixed.iter().copied().filter(|rule| !mining.stopped.contains(rule)));
         let beyond = |fixed: &[Match]| {

@@ -17,7 +17,7 @@ use crate::state::{AttackState, Victim};
 /// Fewer attacks are all read within a second or two.
 const FEWEST_ATTACKS: usize = 8;
 /// It leaves a victim room for rules of its own.
-const MOST_RULES: usize = 4;
+const MOST_RULES: usize = 6;
 const MOST_SHOWN_ONCE: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -67,6 +67,7 @@ impl Plan {
                 vectors: vector_count(attack),
                 fixed: fixed.iter().copied().collect(),
                 spare: fixed.into_iter().filter(|&own| flowspec::is_spare(own, &attack.vectors)).collect(),
+                first_rule: attack.mining.first_rule(&attack.vectors, victim.net.addr().is_ipv6()),
                 ordered: self.planner.orders().filters_around(victim.net, self.rules()),
                 mining: attack.mining.clone(),
                 maturity: read.maturity,

@@ -47,7 +47,8 @@ impl Filtering {
             rules.retain(|filter, _| !mining.stopped.contains(filter));
             let is_ipv6 = victim.net.addr().is_ipv6();
             let need = |filter| if spares_ordinary(filter, is_ipv6) { Need::Plain } else { Need::Tailored };
-            rules.extend(mining.rules.iter().map(|&filter| (filter, need(filter))));
+            let mined = mining.rules.iter().copied().chain(mining.first_rule(vectors, is_ipv6));
+            rules.extend(mined.map(|filter| (filter, need(filter))));
         }
         Self { rules, shortfall }
     }

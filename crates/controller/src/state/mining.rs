@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 
 use floodwatch_mining::MAX_RULES;
+use floodwatch_mining::ordinary::bare_syns;
+use floodwatch_model::attack::Vector;
 use floodwatch_model::flowspec::Match;
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +13,8 @@ use serde::{Deserialize, Serialize};
 pub struct Mining {
     /// The newest comes first.
     pub rules: Vec<Match>,
+    /// Whether the first rule against SYNs has been taken among those, and now stands or falls like them.
+    pub has_syn_rule: bool,
     /// The fixed rules whose packets have stopped.
     pub stopped: BTreeSet<Match>,
     /// How many vectors and ports the attack had when its samples were last read.
@@ -22,6 +26,11 @@ pub struct Mining {
 }
 
 impl Mining {
+    /// Most SYN floods are of SYNs that no client sends, so the rule for those goes out before any sample is read.
+    pub fn first_rule(&self, vectors: &[Vector], is_ipv6: bool) -> Option<Match> {
+        (!self.has_syn_rule && vectors.contains(&Vector::Syn)).then(|| bare_syns(is_ipv6))
+    }
+
     /// Takes a rule that was found elsewhere, if it is new and has room. Returns whether it did.
     pub fn adopt(&mut self, rule: Match) -> bool {
         let is_taken = self.rules.len() < MAX_RULES && !self.rules.contains(&rule);

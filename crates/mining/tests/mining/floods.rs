@@ -25,7 +25,7 @@ pub fn perfect_syn(r: &mut SmallRng) -> Header {
 }
 
 /// Each can be told from the traffic of any host.
-pub const PLAIN: [Named; 8] = [
+pub const PLAIN: [Named; 9] = [
     ("bare syn", bare_syn),
     ("ntp", ntp),
     ("dns", |r| match r.random_range(0..3) {
@@ -42,4 +42,5 @@ pub const PLAIN: [Named; 8] = [
     ("three vectors", |r| {
         one_of::<fn(&mut _) -> _>(r, &[bare_syn, ntp, |r| ip(253, r.random_range(60..99))])(r)
     }),
+    ("udp to the web's port", |r| udp(high(r), 80, r.random_range(540..750))),
 ];

@@ -5,6 +5,8 @@ mod liars;
 mod stops;
 mod traffic;
 
+use std::collections::BTreeSet;
+
 use floodwatch_mining::Maturity::{Provisional, Settled};
 use floodwatch_mining::{MAX_RULES, mine};
 use floodwatch_model::flowspec::Rule;
@@ -14,7 +16,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::floods::{PLAIN, bare_syn, ntp, perfect_syn, scattered_udp};
 use crate::traffic::{
-    ACK, Network, Source, VICTIMS, first_rules, high, matched, tcp, traffic, traffic_of, udp, words,
+    ACK, Network, Source, VICTIMS, first_rules, high, matched, one_of, tcp, traffic, traffic_of, udp, words,
 };
 
 const WEB: Source = &VICTIMS[0].1;
@@ -215,8 +217,47 @@ fn a_rule_goes_once_the_calm_shows_that_the_victim_wants_its_packets_but_not_on_
 }
 
 #[test]
+fn rules_do_not_slip_between_the_few_samples_of_small_services() {
+    let calls =
+        |r: &mut SmallRng| udp(one_of(r, &[3_480, 8_801, 19_305]), high(r), r.random_range(80..1_100));
+    let victim =
+        |r: &mut SmallRng| if r.random_bool(0.07) { calls(r) } else { tcp(443, high(r), ACK, 1_500) };
+    let flood = |r: &mut SmallRng| udp(high(r), high(r), r.random_range(540..750));
+    let network = Network { routers: 12, falloff: 0.95, calm_samples: 550, ..Network::SMALL };
+    for ref mut random in seeds(30) {
+        // A flood is read four times before its rules settle, and each read is another try to slip through.
+        let (calm, mut rules) = (network.sample(&flood, Some(&victim), random), Vec::new());
+        for _ in 0..4 {
+            let mut samples = network.sample(&flood, Some(&victim), random);
+            samples
+                .routers
+                .iter_mut()
+                .zip(&calm.routers)
+                .for_each(|(own, first)| own.calm.clone_from(&first.calm));
+            rules = mine(&traffic(&samples, &flood, random), &rules, Provisional);
+        }
+        let (dropped, harm) = (matched(&rules, &flood, random), matched(&rules, &victim, random));
+        assert!(dropped >= 0.95 && harm <= 0.001, "{dropped}, {harm}, {:?}", words(&rules));
+    }
+}
+
+#[test]
+fn with_no_calm_the_rules_together_spare_ordinary_udp_and_other_samples_give_the_same_ones() {
+    let flood = |r: &mut SmallRng| udp(high(r), high(r), 1_428);
+    let ordinary = |r: &mut SmallRng| udp(high(r), high(r), r.random_range(47..=1_500));
+    let mut all = BTreeSet::new();
+    for (network, ref mut random) in networks(10) {
+        let rules = first_rules(network, &flood, None, random);
+        let (dropped, harm) = (matched(&rules, &flood, random), matched(&rules, &ordinary, random));
+        assert!(dropped >= 0.9 && harm <= 0.005, "{dropped}, {harm}, {:?}", words(&rules));
+        all.extend(words(&rules));
+    }
+    assert!(all.len() <= 6, "{all:#?}");
+}
+
+#[test]
 #[should_panic(expected = "80% is dropped")]
-fn limit_the_ordinary_syns_in_a_flood_on_an_idle_victim_pass() {
+fn known_bug_the_ordinary_syns_in_a_flood_on_an_idle_victim_pass() {
     let mixed = |random: &mut SmallRng| {
         if random.random_ratio(1, 3) { perfect_syn(random) } else { bare_syn(random) }
     };

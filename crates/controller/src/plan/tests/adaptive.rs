@@ -17,23 +17,21 @@ const HOST: &str = "10.0.1.7";
 const POLICY: &str = "[[policy]]\naction = 'flowspec'\nadaptive = true\notherwise = 'divert'";
 const NTP_RULE: &str = "10.0.1.7/32 discard udp from port 123 over 300 bytes";
 const FRAGMENTS_RULE: &str = "10.0.1.7/32 discard udp fragments over 900 bytes";
-const SYN_RULE: &str = "10.0.1.7/32 discard tcp syn under 47 bytes";
+const PINGS_RULE: &str = "10.0.1.7/32 discard icmp over 576 bytes";
 
-/// A protocol, a source port or None for any, and the length of the frame.
-type Packet = (u8, Option<u16>, u16);
-const BARE_SYN: Packet = (Sample::TCP, None, 64);
-/// Nothing tells it from a client's.
-const PERFECT_SYN: Packet = (Sample::TCP, None, 78);
-const NTP: Packet = (Sample::UDP, Some(123), 486);
+/// A protocol, a source port, and the length of the frame.
+type Packet = (u8, u16, u16);
+const LONG_PING: Packet = (Sample::ICMP, 0, 1_046);
+/// Nothing tells it from an ordinary one.
+const PING: Packet = (Sample::ICMP, 0, 102);
+const NTP: Packet = (Sample::UDP, 123, 486);
 
 /// What four routers sample of a flood. They obey the rules in force, and mark what they drop.
 fn samples(rig: &Rig, flood: &[Packet]) -> AttackHeaders {
-    let header = |(number, &(protocol, port, length)): (u16, &Packet)| {
-        let (source_port, flags) =
-            (port.unwrap_or(1_024 + 300 * number), Sample::SYN * u8::from(port.is_none()));
+    let header = |(number, &(protocol, source_port, length)): (u16, &Packet)| {
         let destination = Sample::destination_of(HOST.parse().unwrap());
         let plain = Sample { destination, destination_port: 443, weight: 1_000, ..Sample::default() };
-        let sample = Sample { protocol, source_port, length, flags, ..plain };
+        let sample = Sample { protocol, source_port, length, ..plain };
         let header = Header::of(&sample, VantageId(u32::from(number / 50)), rig.now.wall);
         let mut filters = rig.in_force.keys().filter_map(|target| target.filter);
         Header { is_discarded: Some(filters.any(|filter| header.passes(filter) == Some(true))), ..header }
@@ -59,6 +57,10 @@ fn play(rig: &mut Rig, ms: u32, flood: &[Packet]) {
     play_at_cost(rig, ms, flood, Duration::ZERO);
 }
 
+fn begin(rig: &mut Rig, victim: &str) -> AttackId {
+    rig.begin_with("r0", victim, |began| began.vectors = vec![Vector::Icmp])
+}
+
 fn add_vector(rig: &mut Rig, id: &AttackId, vector: Vector) {
     rig.open.get_mut(id).unwrap().vectors.push(vector);
     rig.list_open_attacks();
@@ -72,33 +74,52 @@ fn fixed_rules_come_at_once_and_rules_follow_each_vector_as_it_begins_stops_and_
     rig.has(&[NTP_RULE, FRAGMENTS_RULE]);
     play(&mut rig, 2_000, &[NTP]);
     rig.has(&[NTP_RULE, FRAGMENTS_RULE]);
-    add_vector(&mut rig, &id, Vector::Syn);
-    play(&mut rig, 100, &[BARE_SYN]);
-    rig.has(&[SYN_RULE, NTP_RULE, FRAGMENTS_RULE]);
+    add_vector(&mut rig, &id, Vector::Icmp);
+    play(&mut rig, 100, &[LONG_PING]);
+    rig.has(&[NTP_RULE, PINGS_RULE, FRAGMENTS_RULE]);
     // The flood has had no fragments for the hold of 10 s.
-    play(&mut rig, 9_000, &[BARE_SYN]);
-    rig.has(&[SYN_RULE, NTP_RULE]);
-    play(&mut rig, 2_000, &[BARE_SYN]);
-    rig.has(&[SYN_RULE]);
+    play(&mut rig, 9_000, &[LONG_PING]);
+    rig.has(&[NTP_RULE, PINGS_RULE]);
+    play(&mut rig, 2_000, &[LONG_PING]);
+    rig.has(&[PINGS_RULE]);
     play(&mut rig, 500, &[NTP]);
-    rig.has(&[SYN_RULE, NTP_RULE]);
+    rig.has(&[NTP_RULE, PINGS_RULE]);
     rig.end(&id);
     rig.wait(9);
-    rig.has(&[SYN_RULE, NTP_RULE]);
+    rig.has(&[NTP_RULE, PINGS_RULE]);
     rig.wait(2);
     rig.has(&[]);
     assert_eq!(rig.count("divert"), 0);
 }
 
 #[test]
-fn a_mined_rule_outlasts_restarts_and_samples_that_stop_coming() {
+fn the_rule_for_bare_syns_needs_no_read_and_goes_if_the_victims_clients_send_such() {
     let mut rig = Rig::new(POLICY);
     rig.begin(HOST);
-    play(&mut rig, 2_000, &[BARE_SYN]);
+    for ms in [0, 1_000] {
+        play(&mut rig, ms, &[PING]);
+        rig.has(&["10.0.1.7/32 discard tcp syn under 47 bytes"]);
+    }
+    rig.leap(Duration::from_secs(1));
+    let mut headers = samples(&rig, &[(Sample::TCP, 40_000, 64)]);
+    let cell = headers.groups.get_mut("c0").unwrap();
+    cell.flood.iter_mut().for_each(|header| header.tcp_flags = Some(Sample::SYN));
+    cell.calm.clone_from(&cell.flood);
+    let job = rig.plan.start_mining().remove(0);
+    rig.plan.on_mined(job.finish(headers));
+    rig.settle();
+    rig.has(&[]);
+}
+
+#[test]
+fn a_mined_rule_outlasts_restarts_and_samples_that_stop_coming() {
+    let mut rig = Rig::new(POLICY);
+    begin(&mut rig, HOST);
+    play(&mut rig, 2_000, &[LONG_PING]);
     for step in [Rig::settle, Rig::restart, Rig::restart_empty] {
         step(&mut rig);
         play(&mut rig, 30_000, &[]);
-        rig.has(&[SYN_RULE]);
+        rig.has(&[PINGS_RULE]);
     }
     assert_eq!(rig.count("unfilter"), 0);
 }
@@ -106,11 +127,11 @@ fn a_mined_rule_outlasts_restarts_and_samples_that_stop_coming() {
 #[test]
 fn a_flood_that_no_rule_can_match_gets_the_other_action_after_three_seconds() {
     let mut rig = Rig::new(POLICY);
-    rig.begin(HOST);
-    play(&mut rig, 2_900, &[BARE_SYN, PERFECT_SYN]);
-    rig.has(&[SYN_RULE]);
-    play(&mut rig, 600, &[BARE_SYN, PERFECT_SYN]);
-    rig.has(&[A, SYN_RULE]);
+    begin(&mut rig, HOST);
+    play(&mut rig, 2_900, &[LONG_PING, PING]);
+    rig.has(&[PINGS_RULE]);
+    play(&mut rig, 600, &[LONG_PING, PING]);
+    rig.has(&[A, PINGS_RULE]);
 }
 
 #[test]
@@ -118,7 +139,7 @@ fn without_samples_it_does_what_a_fixed_policy_would_unless_the_region_is_unknow
     let mut rig = Rig::new(POLICY);
     rig.begin_with("r0", "10.0.2.7", |began| began.vectors = vec![Vector::Memcached]);
     let fixed = rig.in_force.len();
-    rig.begin(HOST);
+    begin(&mut rig, HOST);
     rig.unknown.insert("r0");
     play(&mut rig, 10_000, &[]);
     assert_eq!(rig.in_force.len(), fixed);
@@ -126,7 +147,7 @@ fn without_samples_it_does_what_a_fixed_policy_would_unless_the_region_is_unknow
     play(&mut rig, 3_500, &[]);
     assert_eq!((rig.in_force.len(), rig.count("divert")), (fixed + 1, 1));
     rig.reload("[[policy]]\naction = 'flowspec'\nadaptive = true");
-    assert_eq!(rig.reasons(Refused), ["no samples of syn have been read, so no rule has been mined"]);
+    assert_eq!(rig.reasons(Refused), ["no samples of icmp have been read, so no rule has been mined"]);
 }
 
 #[test]
@@ -141,11 +162,11 @@ fn a_person_confirms_all_of_an_attacks_rules_at_once_but_not_another_rate() {
     rig.has(&[]);
     assert_eq!(proposals(&rig), ["discard adaptive"]);
     rig.order(Confirm, &id.to_string());
-    play(&mut rig, 500, &[NTP, BARE_SYN]);
-    rig.has(&[SYN_RULE, NTP_RULE, FRAGMENTS_RULE]);
+    play(&mut rig, 500, &[NTP, LONG_PING]);
+    rig.has(&[NTP_RULE, PINGS_RULE, FRAGMENTS_RULE]);
     assert_eq!(proposals(&rig), [""; 0]);
     rig.reload(&format!("{policy}\nrate_bps = 1e6"));
-    rig.has(&[SYN_RULE, NTP_RULE, FRAGMENTS_RULE]);
+    rig.has(&[NTP_RULE, PINGS_RULE, FRAGMENTS_RULE]);
     assert_eq!(proposals(&rig), ["limit adaptive to 1000000 bit/s"]);
 }
 
@@ -153,26 +174,28 @@ fn a_person_confirms_all_of_an_attacks_rules_at_once_but_not_another_rate() {
 fn campaign(flood: &[Packet]) -> Rig {
     let mut rig = Rig::new(&format!("max_rules = 1000\n{POLICY}"));
     rig.checks_invariants = false;
-    (0..300).for_each(|host| _ = rig.begin(&format!("10.1.{}.{}", host / 250, host % 250)));
+    (0..300).for_each(|host| _ = begin(&mut rig, &format!("10.1.{}.{}", host / 250, host % 250)));
     play(&mut rig, 5_000, flood);
     rig
 }
 
 #[test]
 fn a_campaigns_victims_get_the_rule_of_those_that_were_read_and_a_new_one_needs_no_read() {
-    let mut rig = campaign(&[BARE_SYN]);
+    let mut rig = campaign(&[LONG_PING]);
     assert_eq!((rig.count("filter"), rig.count("divert")), (300, 0));
-    rig.begin_with("r0", HOST, |began| began.bps = 1);
-    rig.begin_with("r0", "10.0.2.7", |began| (began.bps, began.customer) = (1, Some("other".into())));
+    rig.begin_with("r0", HOST, |began| (began.bps, began.vectors) = (1, vec![Vector::Icmp]));
+    rig.begin_with("r0", "10.0.2.7", |began| {
+        (began.bps, began.vectors, began.customer) = (1, vec![Vector::Icmp], Some("other".into()))
+    });
     play(&mut rig, 100, &[]);
     assert_eq!((rig.count("filter"), rig.count(&format!("filter {HOST}"))), (301, 1));
 }
 
 #[test]
 fn once_a_flood_of_the_campaign_escapes_that_rule_those_that_are_not_read_get_the_other_action() {
-    let mut rig = campaign(&[BARE_SYN, PERFECT_SYN]);
-    let unread = rig.begin_with("r0", HOST, |began| began.bps = 1);
-    assert!(!play_at_cost(&mut rig, 3_500, &[BARE_SYN], Duration::ZERO).contains(&unread));
+    let mut rig = campaign(&[LONG_PING, PING]);
+    let unread = rig.begin_with("r0", HOST, |began| (began.bps, began.vectors) = (1, vec![Vector::Icmp]));
+    assert!(!play_at_cost(&mut rig, 3_500, &[LONG_PING], Duration::ZERO).contains(&unread));
     assert_eq!(rig.count(&format!("divert {A}")), 1);
 }
 
@@ -182,15 +205,15 @@ fn ten_thousand_attacks_take_a_quarter_of_a_core_and_a_large_new_one_is_read_at_
     rig.checks_invariants = false;
     rig.is_up = false;
     for host in 0..10_000 {
-        rig.begin(&format!("10.1.{}.{}", host / 250, host % 250));
+        begin(&mut rig, &format!("10.1.{}.{}", host / 250, host % 250));
     }
     rig.restart();
     for ms in [1, 30] {
-        let read = play_at_cost(&mut rig, 30_000, &[BARE_SYN], Duration::from_millis(ms));
+        let read = play_at_cost(&mut rig, 30_000, &[LONG_PING], Duration::from_millis(ms));
         assert!(read.len() as u64 * ms.max(8) <= 32_000 / 4, "{} reads of {ms} ms", read.len());
         let visited = std::collections::BTreeSet::from_iter(read).len();
         assert!(visited >= if ms == 1 { 60 } else { 8 }, "{visited}");
     }
     let large = rig.begin_with("r0", HOST, |began| began.bps *= 10);
-    assert!(play_at_cost(&mut rig, 100, &[BARE_SYN], Duration::ZERO).contains(&large));
+    assert!(play_at_cost(&mut rig, 100, &[LONG_PING], Duration::ZERO).contains(&large));
 }

@@ -1,0 +1,44 @@
+//! The victim's services, as far as its calm samples outline them.
+//!
+//! A service of 2% has a dozen samples, and a search that tries many rules finds some that slip between those. So a
+//! service stands for all the packets that it is likely to have: any client's port, and lengths a little beyond those seen.
+
+use std::collections::{BTreeMap, HashMap};
+
+use floodwatch_model::flowspec::{Match, TcpFlags};
+
+use crate::fields::{ANY, Field};
+use crate::traffic::{FEWEST_SAMPLES, Point, Traffic};
+
+const PORTS: [Field; 2] = [Field::SourcePort, Field::DestinationPort];
+
+/// Only those that more routers show than may lie.
+pub(crate) fn services(traffic: &Traffic) -> Vec<Match> {
+    let ports = |point: &Point| [0, 1].map(|side| (side, PORTS[side].value(&point.header)));
+    let with_ports = || traffic.calm.iter().filter(|point| point.header.has_ports());
+    let mut points_at = HashMap::<_, Vec<&Point>>::new();
+    for point in with_ports() {
+        ports(point).into_iter().for_each(|port| points_at.entry(port).or_default().push(point));
+    }
+    let counts =
+        HashMap::<_, _>::from_iter(points_at.into_iter().map(|(port, own)| (port, traffic.sure_count(own))));
+    // Of a packet's two ports, the commoner is the service's and the other its client's.
+    let mut services = BTreeMap::<Match, Vec<&Point>>::new();
+    for point in with_ports() {
+        let [source, destination] = ports(point);
+        let (side, port) = if counts[&source] > counts[&destination] { source } else { destination };
+        let protocol = Some(point.header.protocol.into());
+        let packets =
+            Match { protocol, tcp_flags: point.header.tcp_flags.map(TcpFlags::Only), ..Match::default() };
+        services.entry(PORTS[side].with(packets, port.map_or(ANY, |own| own..=own))).or_default().push(point);
+    }
+    let outline = |(packets, points): (Match, Vec<&Point>)| {
+        let is_shown = traffic.sure_count(points.iter().copied()) >= FEWEST_SAMPLES;
+        let lengths = traffic.shown_span(Field::Length, &points).filter(|_| is_shown)?;
+        // One length is one kind of message. A range may go on into the next cell.
+        let (first, last) = (*lengths.start(), *lengths.end());
+        let wider = Field::Length.cells(first.saturating_sub(1), last.saturating_add(1));
+        Some(packets.with_lengths(if first == last { lengths } else { wider }))
+    };
+    services.into_iter().filter_map(outline).collect()
+}
