@@ -214,9 +214,11 @@ impl Groups {
             has_backlog: false,
         };
         self.abandoned.drain(..).for_each(|(cell, findings)| outcome.add(self.clock, cell, findings));
+        self.all.values_mut().for_each(|group| group.weigh(now, &self.out, &mut recall));
+        let is_replaying = self.all.values().any(Group::is_replaying);
         for (&cell, group) in &mut self.all {
             let sizes_before = outcome.news.sizes.len();
-            outcome.add(self.clock, cell, group.weigh(now, &self.out, &mut recall));
+            outcome.add(self.clock, cell, group.take_findings(now.mono, is_replaying));
             if outcome.news.sizes.len() > sizes_before {
                 let heard_until = group.receiver.heard_until();
                 outcome.news.stamp = outcome.news.stamp.max(now.wall - now.mono.since(heard_until));

@@ -61,6 +61,11 @@ impl Hold {
         self.runs.is_empty()
     }
 
+    /// Whether the floods of the gap are still held.
+    pub fn can_wait(&self, now: UnixMs) -> bool {
+        self.since.is_some_and(|since| now < since + OTHERS_WAIT)
+    }
+
     /// Takes a turn's runs, and gives those that may go out now.
     pub fn pass(&mut self, now: UnixMs, awaited: &Awaited, runs: Vec<Run>) -> Vec<Run> {
         self.since = awaited.is_urgent.then(|| self.since.unwrap_or(now));

@@ -76,7 +76,7 @@ pub(crate) struct Group {
     /// The live owner's findings, for the next turn.
     found: Findings,
     hold: Hold,
-    /// Those of the replays that have ended since the last turn.
+    /// Those of the replays that have ended, until they are given out.
     replayed: Findings,
     /// The last size of a run that is still active, and when it was last given out.
     last_size: Option<(SizeNow, Mono)>,
@@ -168,7 +168,7 @@ impl Group {
         at: Now,
         out: &BTreeMap<VantageId, UnixMs>,
         mut recall: impl FnMut(SourceName, &[u8]),
-    ) -> Findings {
+    ) {
         let now = at.mono;
         match self.receiver.poll(now) {
             Some(stream) => {
@@ -190,8 +190,21 @@ impl Group {
                 self.end_replay();
             }
         }
-        let (mut findings, Findings { reports, watched }) =
-            (mem::take(&mut self.replayed), mem::take(&mut self.found));
+    }
+
+    /// Whether it is replaying an outage.
+    pub fn is_replaying(&self) -> bool {
+        self.second.as_ref().is_some_and(|it| it.replay.is_urgent())
+    }
+
+    /// Ends the turn. A flood may have entered through several of the region's cells, and a verdict that begins and ends
+    /// it cannot be added to. So what it has replayed waits for a while if any group there `is_replaying`.
+    pub fn take_findings(&mut self, now: Mono, is_replaying: bool) -> Findings {
+        let (date, mut awaited) = (self.owner.clock().date(now), self.awaited(now));
+        let waits = is_replaying && !self.replayed.reports.is_empty() && self.hold.can_wait(date);
+        awaited.is_urgent |= waits;
+        let mut findings = if waits { Findings::default() } else { mem::take(&mut self.replayed) };
+        let Findings { reports, watched } = mem::take(&mut self.found);
         let (mut runs, mut others) = (Vec::new(), Vec::new());
         for report in reports {
             match report {
@@ -199,12 +212,7 @@ impl Group {
                 other => others.push(other),
             }
         }
-        findings.reports.extend(
-            self.hold
-                .pass(self.owner.clock().date(now), &self.awaited(now), runs)
-                .into_iter()
-                .map(Report::Run),
-        );
+        findings.reports.extend(self.hold.pass(date, &awaited, runs).into_iter().map(Report::Run));
         findings.append(Findings { reports: others, watched });
         if let Some((size, given_at)) = self.last_size.as_mut().filter(|(_, at)| now.since(*at) >= SIZE_EVERY)
         {

@@ -108,8 +108,11 @@ impl Group {
     pub fn save(&mut self, now: Now) -> Option<Saved> {
         let (snapshot, is_warm) = self.saver.copy(now.mono, self.owner.tracker.as_ref()?)?;
         let mut until = self.whole_until();
-        for (name, since) in self.saver.just_replayed.drain(..) {
+        for &(name, since) in &self.saver.just_replayed {
             self.setup.place_of(name).into_iter().for_each(|source| until[source] = until[source].min(since));
+        }
+        if self.replayed.reports.is_empty() {
+            self.saver.just_replayed.clear();
         }
         let whole = self.setup.sources.iter().zip(until).map(|((name, _), until)| {
             (*name, Period { from: self.sources_since[name], until: now.wall - now.mono.since(until) })

@@ -120,6 +120,15 @@ fn a_kept_flood_outlasts_restarts_of_its_senders() {
 }
 
 #[test]
+fn a_flood_keeps_its_first_part_though_its_senders_crash_in_an_outage() {
+    let scene = Scene::new(66.0).servers(1).with(narrow_flood().during(33.0..60.0));
+    let scene = scene.fault(32.0..45.0, Fault::Kill(Servers(0..1)));
+    for outcome in outcomes(scene.fault(38.0..44.0, Fault::Kill(Collectors(0..8)))) {
+        assert_dates(&outcome, HOST, &[[33.0, 60.0]]);
+    }
+}
+
+#[test]
 fn senders_keep_what_only_a_server_with_no_quorum_has_weighed() {
     let scene = Scene::new(66.0).with(narrow_flood().during(WARM..32.0)).layout(Layout::Split);
     let scene =
@@ -360,4 +369,16 @@ fn one_fault_parts_joins_and_missizes_no_pulse() {
         let flaws = floodwatch_rig::pulses::play(seed, 1).2;
         assert!(flaws.iter().all(|&flaw| flaw == "nameless"), "it is wrong");
     }
+}
+
+#[test]
+fn a_flood_through_two_cells_has_the_size_of_both_though_one_takes_longer_to_replay() {
+    let scene = Scene::new(62.0).servers(1).layout(Layout::Lone).budget(Some(150.0));
+    let scene = scene.change(0.0, Change::Recell { routers: 4..8, cell: "other" });
+    let campaign = flood(Vector::Syn, "10.64.0.0/10", 2e7).scattered(20, 32).through(4..8);
+    let scene = scene.with(narrow_flood().through(0..8).during(WARM..35.0)).with(campaign.during(36.0..48.0));
+    let outcome = scene.fault(28.0..52.0, Fault::Kill(Servers(0..1))).checked_every(2000).run();
+    let attacks = outcome.attacks();
+    let own = Vec::from_iter(attacks.iter().filter(|it| it.victim == format!("{HOST}/32").parse().ok()));
+    assert!(matches!(own[..], [attack] if attack.routers == 8 && attack.peak.pps > 150_000), "{outcome}");
 }
