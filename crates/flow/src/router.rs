@@ -319,6 +319,12 @@ impl Router {
         self.rescaling == Rescaling::Now || self.netflow.as_ref().is_some_and(|feed| feed.coverage.is_partial)
     }
 
+    /// Whether the next datagram's weights would stand for one that is left out. That takes sFlow, or IPFIX that numbers
+    /// its records, has no cache and awaits no template.
+    pub fn makes_up_for_loss(&self) -> bool {
+        self.netflow.as_ref().is_none_or(|feed| feed.makes_up_for_loss(self.now))
+    }
+
     /// Whether some of what was missing may count from its latest datagram on.
     #[inline]
     pub fn has_grown(&self) -> bool {

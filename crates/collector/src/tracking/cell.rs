@@ -1,6 +1,7 @@
 //! One cell at one sender, and how the cells of a revision take over from those of the last.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use floodwatch_model::groups::PrefixList;
 use floodwatch_model::time::Mono;
@@ -19,6 +20,9 @@ use super::relay::Relay;
 use super::weigher::{Notice, Weigher};
 use super::{CellPlan, Collector, Plan};
 use crate::channel::Channel;
+
+/// A batch of 64 full datagrams takes about a third of this.
+const LONGEST_BATCH: Duration = Duration::from_millis(1);
 
 /// Locks are taken in this order: the weigher, the decodings, the relay, then a region, the feeds or the ring, then a channel.
 pub(super) struct TrackedCell {
@@ -40,9 +44,13 @@ impl TrackedCell {
         self.decodings.iter().find_map(Mutex::try_lock).unwrap_or_else(|| self.decodings[0].lock())
     }
 
-    /// Until these are dropped, all that has been decoded is in the feeds.
-    pub fn halt_decoding(&self) -> Vec<MutexGuard<'_, Decoding>> {
-        self.decodings.iter().map(Mutex::lock).collect()
+    /// Until these are dropped, all that has been decoded is in the feeds. Unless it `must`, it gives up on a thread that
+    /// has lost its core in the middle of a batch. The others would stand still with it, and their sockets overflow.
+    pub fn halt_decoding(&self, must: bool) -> Option<Vec<MutexGuard<'_, Decoding>>> {
+        self.decodings
+            .iter()
+            .map(|it| if must { Some(it.lock()) } else { it.try_lock_for(LONGEST_BATCH) })
+            .collect()
     }
 
     pub fn tell_weigher(&self, notice: Notice) {

@@ -21,7 +21,7 @@ const AHEAD: usize = 2;
 pub(super) struct Decoding {
     exporters: Arc<[SharedExporter]>,
     pub harvest: Harvest,
-    /// Our clocks when a judge last answered. It does so only if they agree with its own.
+    /// As the feeds had it when the batch began.
     pub checked_clock: Option<Now>,
 }
 

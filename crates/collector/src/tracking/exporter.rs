@@ -56,6 +56,11 @@ impl SharedExporter {
     pub fn lock(&self) -> MutexGuard<'_, Exporter> {
         self.exporter.lock()
     }
+
+    #[inline]
+    pub fn try_lock(&self) -> Option<MutexGuard<'_, Exporter>> {
+        self.exporter.try_lock()
+    }
 }
 
 pub(super) struct Exporter {
@@ -110,12 +115,10 @@ impl Exporter {
         true
     }
 
-    /// Nothing makes up for a cache's flows, or for a template that is awaited.
     fn gives_way(&mut self, now: Mono, arrived: Mono) -> bool {
         now.since(arrived) > CROWDED_WAIT
             && arrived.since(self.admitted_at) < CROWDED_WAIT
-            && !self.has_cache
-            && !self.decoder.is_partial()
+            && self.decoder.makes_up_for_loss()
             && self.dice.roll() >= CROWDED_CHANCE
     }
 

@@ -1,5 +1,6 @@
 //! The half of a cell that reads: its routers' decoders and links. Its work for each sample is small and constant.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +27,9 @@ use crate::links::{Contents, Links, Vantage};
 /// of the sockets, and leaves the larger part of a burst's length for a flood's first turn.
 const CALM_GATHER: Duration = Duration::from_millis(17);
 const CALM_SAMPLES: usize = 4096;
+/// A tick that finds a reader held up is tried again this often, and waits for that reader once it is so late.
+const TRY_EVERY: Duration = Duration::from_millis(5);
+const TICK_OVERDUE: Duration = Duration::from_millis(100);
 
 pub(super) struct Feeds {
     pub exporters: Arc<[SharedExporter]>,
@@ -54,6 +58,13 @@ pub(super) struct Feeds {
     unnamed: Option<ipnet::IpNet>,
     pub thinned: u64,
     next_tick: Mono,
+    /// When a thread may next try to halt the decoding for that.
+    next_try: Mono,
+    /// Our clocks when a judge last answered. It does so only if they agree with its own.
+    pub checked_clock: Option<Now>,
+    /// What each router's decoder last said. It stands while a reader holds that decoder, since all readers would wait
+    /// with the pages if that one had lost its core.
+    known: Vec<Cell<Result<Mono, Abstention>>>,
     pub stall: Stall,
     /// What the weigher's last turn found, and when that began.
     haste: Haste,
@@ -88,6 +99,9 @@ impl Feeds {
             unnamed: None,
             thinned: 0,
             next_tick: now,
+            next_try: now,
+            checked_clock: None,
+            known: vec![Cell::new(Err(Abstention::NoSamples)); cell.exports.len()],
             stall: Stall::default(),
             haste: Haste::default(),
             handed_over_at: Mono::default(),
@@ -204,7 +218,15 @@ impl Feeds {
         }
     }
 
-    pub fn is_tick_due(&mut self, now: Mono) -> bool {
+    /// Some if the caller is to try for a tick, with whether that is overdue.
+    pub fn try_for_tick(&mut self, now: Mono) -> Option<bool> {
+        (self.is_tick_due(now) && now >= self.next_try).then(|| {
+            self.next_try = now + TRY_EVERY;
+            now > self.next_tick + TICK_OVERDUE
+        })
+    }
+
+    fn is_tick_due(&mut self, now: Mono) -> bool {
         !self.stall.is_catching_up(now) && now >= self.next_tick
     }
 
@@ -235,8 +257,11 @@ impl Feeds {
     pub fn with_contents<T>(&mut self, now: Mono, write: impl FnOnce(&mut Links, &Contents) -> T) -> T {
         let passed_on_until = self.passed_on_until(now);
         let report = |router: usize, vantage: &Vantage| {
-            let decoded_until = known_until(now, &self.meters[router], &self.exporters[router]);
-            vantage.report(now, decoded_until.map(|until| until.min(passed_on_until)), now)
+            let known = &self.known[router];
+            if let Some(exporter) = self.exporters[router].try_lock() {
+                known.set(known_until(now, &self.meters[router], &exporter));
+            }
+            vantage.report(now, known.get().map(|until| until.min(passed_on_until)), now)
         };
         let head = &mut [0; MAX_HEAD_BYTES];
         let contents = Contents { head: self.calm(now).write(head), report: &report };
@@ -266,11 +291,11 @@ impl Feeds {
 
     /// What a router's vantage says, and how old that is.
     pub fn link_report(&self, now: Mono, router: usize) -> (Duration, LinkReport) {
-        let known = known_until(now, &self.meters[router], &self.exporters[router]);
+        let known = known_until(now, &self.meters[router], &self.exporters[router].lock());
         self.links.vantages[router].report(now, known, now)
     }
 }
 
-fn known_until(now: Mono, meter: &Option<Meter>, exporter: &SharedExporter) -> Result<Mono, Abstention> {
-    meter.as_ref().map_or_else(|| exporter.lock().known_until(now), |meter| meter.known_until(now))
+fn known_until(now: Mono, meter: &Option<Meter>, exporter: &Exporter) -> Result<Mono, Abstention> {
+    meter.as_ref().map_or_else(|| exporter.known_until(now), |meter| meter.known_until(now))
 }

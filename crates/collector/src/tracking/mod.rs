@@ -126,7 +126,11 @@ impl Collector {
     ) {
         let Some(oldest) = arrivals.iter().map(|arrival| arrival.at).min() else { return };
         let (mut decoding, feeds) = (self.cells[cell].free_decoding(), &self.cells[cell].feeds);
-        let missed_tick = feeds.lock().begin_batch(now.mono, oldest);
+        let missed_tick = {
+            let mut feeds = feeds.lock();
+            decoding.checked_clock = feeds.checked_clock;
+            feeds.begin_batch(now.mono, oldest)
+        };
         decoding.on_datagrams(now, missed_tick, arrivals, scratch, on_new);
         feeds.lock().end_batch(oldest, &mut decoding.harvest);
     }
@@ -175,15 +179,13 @@ impl Collector {
             cell.with_sender(judge, |sender, owner| sender.on_recall(owner, recall))?;
         } else {
             let note = Note::read(open(Kind::Note)?)?;
-            for mut decoding in cell.decodings.iter().map(Mutex::lock) {
-                decoding.checked_clock = Some(now);
-            }
             self.ring().on_true_time(now);
             _ = cell.with_sender(judge, |sender, owner| {
                 sender.on_note(owner, !note.owns_nothing);
                 Ok(())
             });
             let mut feeds = cell.feeds.lock();
+            feeds.checked_clock = Some(now);
             feeds.links.spells.on_true_time(now);
             if feeds.links.is_forced_by(&note) {
                 feeds.exporters.iter().for_each(|exporter| exporter.lock().decoder.forgive_lag());
@@ -207,11 +209,13 @@ impl Collector {
     pub fn report(&self, clock: impl Fn() -> Now, cell: usize, mut send: impl Uplinks) -> Option<Haste> {
         let cell = &self.cells[cell];
         let (mut feeds, mut now) = (cell.feeds.lock(), clock());
-        if feeds.is_tick_due(now.mono) {
+        if let Some(is_overdue) = feeds.try_for_tick(now.mono) {
             drop(feeds);
-            let _halted = cell.halt_decoding();
+            let halted = cell.halt_decoding(is_overdue);
             (feeds, now) = (cell.feeds.lock(), clock());
-            feeds.tick(now.mono);
+            if halted.is_some() {
+                feeds.tick(now.mono);
+            }
         }
         if feeds.is_relayed() {
             drop(feeds);

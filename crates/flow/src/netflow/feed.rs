@@ -213,6 +213,10 @@ impl Feed {
         if has_other_vrf && !has_listed_vrf { Err(Abstention::NoSamples) } else { Ok(()) }
     }
 
+    pub fn makes_up_for_loss(&self, now: Micros) -> bool {
+        !self.coverage.is_partial && self.streams.iter().all(|it| it.counts_records() && !it.has_cache(now))
+    }
+
     /// Whether its cache's records are being lost, so that they may not show a flood.
     pub fn is_cache_cut(&self) -> bool {
         self.cache.as_ref().is_some_and(|cache| cache.follows_loss)

@@ -140,6 +140,12 @@ impl Stream {
         self.clock.lag()
     }
 
+    /// Whether its numbers have been shown to count its records.
+    #[inline]
+    pub fn counts_records(&self) -> bool {
+        self.exact >= EXACT_DATAGRAMS && self.domain.format == Format::Ipfix
+    }
+
     /// The records that were lost just before this datagram.
     ///
     /// Only IPFIX numbers the records themselves, and not every exporter does so by the standard.
@@ -147,8 +153,7 @@ impl Stream {
     pub fn lost_before(&mut self, now: Micros, decoded: &Decoded) -> u32 {
         let skipped = decoded.step.skipped_records;
         let lost = skipped.filter(|&skipped| {
-            self.exact >= EXACT_DATAGRAMS
-                && self.domain.format == Format::Ipfix
+            self.counts_records()
                 && now <= self.heard + MAX_GAP
                 && skipped as f32 <= MAX_LOST_DATAGRAMS * self.pace.fill()
         });
