@@ -6,6 +6,8 @@
 use std::io;
 use std::os::fd::AsFd;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
@@ -61,15 +63,17 @@ pub fn start(port: &Arc<Port>, rhythm: Rhythm, readers: Vec<impl Reader>) -> io:
     for (lane, place) in port.lanes[..rhythm.waking_lanes].iter().zip(0..) {
         waking.add(lane, EpollEvent::new(EpollFlags::EPOLLIN, place))?;
     }
-    let mut relief = None;
+    let (mut relief, gathered) = (None, Arc::new(AtomicUsize::new(0)));
     for (rank, reader) in readers.into_iter().enumerate().rev() {
         let (port, turns, waking, next) = (port.clone(), turns.clone(), waking.clone(), relief.take());
+        let gathered = gathered.clone();
         let read = move || {
             let batch = Batch::new(rhythm.longest);
             let sweeper = Sweeper {
                 port: &port,
                 turns: &turns,
                 waking: &waking,
+                gathered: &gathered,
                 ready: vec![EpollEvent::empty(); rhythm.waking_lanes],
                 are_all_busy: false,
                 batch,
@@ -89,6 +93,9 @@ struct Sweeper<'a, R> {
     port: &'a Port,
     turns: &'a [Mutex<()>],
     waking: &'a Epoll,
+    /// How many datagrams the fullest lane has had since the lanes were last empty. All threads add to it, or the first
+    /// would take lanes that the others read for quiet ones, and sleep while they fill.
+    gathered: &'a AtomicUsize,
     /// Has a place for each lane that wakes.
     ready: Vec<EpollEvent>,
     /// Whether each of those had datagrams in the last sweep. The next then reads them all, and asks none first.
@@ -104,8 +111,7 @@ struct Sweeper<'a, R> {
 impl<R: Reader> Sweeper<'_, R> {
     fn lead(mut self, rhythm: Rhythm) {
         let (mut next_step, mut fullest) = (Instant::now(), 0);
-        // When the lanes were last empty, and how many datagrams the fullest has had since.
-        let (mut emptied_at, mut gathered) = (next_step, 0);
+        let mut emptied_at = next_step;
         loop {
             let began = Instant::now();
             fullest = self.sweep(began >= next_step || fullest == BATCH);
@@ -115,7 +121,6 @@ impl<R: Reader> Sweeper<'_, R> {
             }
             next_step = self.reader.due().map_or(next_step, |due| due.min(next_step));
             let until = |time: Instant| time.saturating_duration_since(Instant::now());
-            gathered += fullest;
             if fullest == BATCH {
                 continue;
             }
@@ -125,7 +130,7 @@ impl<R: Reader> Sweeper<'_, R> {
                 _ = ppoll(&mut any, Some(until(next_step).into()), None);
             }
             let filling = (began - std::mem::replace(&mut emptied_at, began)) * SAFELY_GATHERED
-                / std::mem::take(&mut gathered).max(1) as u32;
+                / self.gathered.swap(0, Relaxed).clamp(1, u32::MAX as usize) as u32;
             let gather = self.reader.patience().map_or(rhythm.gather, |it| it.min(filling));
             thread::sleep(until(began + gather));
         }
@@ -164,6 +169,7 @@ impl<R: Reader> Sweeper<'_, R> {
         }
         self.hand_over();
         self.reader.swept();
+        self.gathered.fetch_add(fullest, Relaxed);
         self.are_all_busy = busy == self.ready.len();
         self.behind_since = (fullest == BATCH).then(|| self.behind_since.unwrap_or_else(Instant::now));
         if let (Some(since), Some(relief)) = (self.behind_since, &self.relief)
