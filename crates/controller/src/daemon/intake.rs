@@ -22,10 +22,9 @@ use itertools::Itertools;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::bulk::Bulk;
 use super::reported::{Identity, LastRun, last_run, read_seniors};
 use crate::listing::{Seniors, Twin};
-use crate::plan::{Asked, Plan, Trial};
+use crate::plan::{Asked, Backlog, Plan, Trial};
 use crate::planner::{Clocks, is_watched};
 use crate::rules::Rows;
 use crate::sizes::Sizes;
@@ -74,8 +73,9 @@ pub struct Intake {
     me: Identity,
     pub client: Client,
     feed: AttackFeed,
-    /// The feed waits until the plan has all of it.
-    verdict: Option<Bulk>,
+    backlog: Backlog,
+    /// What the feed has said of itself while there was a backlog. It waits for the end of that, and so does the feed.
+    held_back: Option<AttackUpdate>,
     /// Whether the plan has yet to be given the feed's open attacks. Those wait for the orders that may release them.
     is_behind: bool,
     /// When the plan was last given the orders and the cluster's time.
@@ -124,7 +124,8 @@ impl Intake {
             me,
             client,
             feed,
-            verdict: None,
+            backlog: Backlog::default(),
+            held_back: None,
             is_behind,
             orders_given,
             last_orders: LastOrders::new(),
@@ -159,8 +160,12 @@ impl Intake {
 
     /// Safe to cancel.
     pub async fn next(&mut self) -> Input {
+        if let Some(update) = self.held_back.take_if(|_| self.backlog.is_empty()) {
+            return Input::Feed(update);
+        }
+        let can_read = self.held_back.is_none() && !self.backlog.is_full(clock::now().mono);
         tokio::select! {
-            update = self.feed.next(), if self.verdict.is_none() => Input::Feed(update),
+            update = self.feed.next(), if can_read => Input::Feed(update),
             Some(input) = self.tasks.join_next() => input.expect("a read does not panic"),
             else => std::future::pending().await,
         }
@@ -169,7 +174,7 @@ impl Intake {
     pub fn take(&mut self, input: Input, plan: &mut Plan) -> Result<Option<Renewal>> {
         match input {
             Input::Feed(AttackUpdate::Verdict { verdict, age }) if !self.is_behind => {
-                self.verdict = Some(Bulk::new(verdict, age));
+                self.backlog.push(verdict, age, plan);
             }
             Input::Feed(AttackUpdate::Verdict { .. }) => {}
             Input::Feed(AttackUpdate::Orders(_)) => self.give_orders(plan),
@@ -181,6 +186,7 @@ impl Intake {
                     self.give_orders(plan);
                 }
             }
+            Input::Feed(update) if !self.backlog.is_empty() => self.held_back = Some(update),
             Input::Feed(AttackUpdate::Replaced) => {
                 self.is_behind = true;
                 plan.on_gap();
@@ -289,8 +295,10 @@ impl Intake {
 
     /// Call it after each input, and several times a second. Returns whether it has more to do at once.
     pub fn review(&mut self, plan: &mut Plan) -> bool {
-        self.verdict = self.verdict.take().and_then(|verdict| verdict.step(plan));
-        if self.verdict.is_some() {
+        self.backlog.step(plan);
+        // The statuses, and the feed's open attacks, are ahead of the plan meanwhile.
+        if !self.backlog.is_empty() || self.held_back.is_some() {
+            self.in_touch = Instant::now();
             return true;
         }
         let statuses = if self.has_statuses { self.feed.board().statuses(clock::now()) } else { Vec::new() };

@@ -1,6 +1,5 @@
 //! The loop around the plan. It never waits for a server, an output or the disk.
 
-mod bulk;
 mod dry_run;
 mod intake;
 mod metrics;

@@ -3,7 +3,6 @@
 //! Events go one at a time, since a script may not bear company. One that takes long is left to run
 //! beside the next, so that it starves no other.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use floodwatch_model::mitigation::OutputStatus;
@@ -73,6 +72,7 @@ struct Due {
 
 #[derive(Debug)]
 struct Flight {
+    ticket: u64,
     began: Mono,
     is_new: bool,
     is_retry: bool,
@@ -90,7 +90,7 @@ pub struct Outlet {
     repeat: Duration,
     bulletin: Bulletin,
     pacer: Pacer,
-    flights: BTreeMap<u64, Flight>,
+    flights: Vec<Flight>,
     pauses: Pauses,
     error: Option<String>,
 }
@@ -118,7 +118,7 @@ impl Outlet {
             repeat,
             bulletin: Bulletin::default(),
             pacer: Pacer::default(),
-            flights: BTreeMap::new(),
+            flights: Vec::new(),
             pauses: Pauses::default(),
             error: None,
         };
@@ -178,8 +178,7 @@ impl Outlet {
                 self.register.start(urgency, effects)?
             }
         };
-        self.flights
-            .insert(ticket, Flight { began: now, is_new: turn == Turn::Route(Urgency::New), is_retry });
+        self.flights.push(Flight { ticket, began: now, is_new: turn == Turn::Route(Urgency::New), is_retry });
         Some(Delivery { output: self.name.clone(), ticket, event })
     }
 
@@ -231,6 +230,10 @@ impl Outlet {
     }
 
     fn due(&self, turn: Turn) -> Option<Due> {
+        let most = self.profile.max_parallel;
+        if self.flights.len() >= most {
+            return None;
+        }
         let (since, paced, is_retry) = match turn {
             Turn::Verdict => {
                 let (due, _, has_failed, _) = self.reports.as_ref()?.first(self.repeat)?;
@@ -252,14 +255,11 @@ impl Outlet {
             }
         };
         let is_new = turn == Turn::Route(Urgency::New);
-        let most = self.profile.max_parallel;
-        let retries = self.flights.values().filter(|flight| flight.is_retry).count();
-        let old = self.flights.values().filter(|flight| !flight.is_new).count();
+        let retries = || self.flights.iter().filter(|flight| flight.is_retry).count();
+        let old = || self.flights.iter().filter(|flight| !flight.is_new).count();
         // Half of the room is kept for new routes, and half of the rest for what has not failed yet.
-        let is_full = self.flights.len() >= most
-            || (!is_new && old >= most.div_ceil(2))
-            || (is_retry && retries >= most.div_ceil(4));
-        let waits = self.flights.values().filter(|own| !is_new || !(self.profile.overlaps || own.is_retry));
+        let is_full = (!is_new && old() >= most.div_ceil(2)) || (is_retry && retries() >= most.div_ceil(4));
+        let waits = self.flights.iter().filter(|own| !is_new || !(self.profile.overlaps || own.is_retry));
         let alone = waits.map(|flight| flight.began + PATIENCE).max().unwrap_or_default();
         let paused = if is_new { Mono::default() } else { self.pauses.all_but_new_until };
         let retries_from = if is_retry { self.pauses.retries_until } else { Mono::default() };
@@ -269,7 +269,8 @@ impl Outlet {
 
     /// It ignores a delivery that is not its own.
     pub fn on_outcome(&mut self, delivery: &Delivery, outcome: &Result<(), Failure>, effects: &mut Effects) {
-        let (Some(flight), now) = (self.flights.remove(&delivery.ticket), effects.now.mono) else { return };
+        let Some(place) = self.flights.iter().position(|own| own.ticket == delivery.ticket) else { return };
+        let (flight, now) = (self.flights.swap_remove(place), effects.now.mono);
         match &delivery.event.news {
             News::Verdict(verdict) => {
                 if let Some(reports) = &mut self.reports {
@@ -306,7 +307,7 @@ impl Outlet {
         let is_failing = self.register.due(Urgency::Retry).is_some()
             || self.reports.as_ref().is_some_and(Reports::is_failing)
             || (self.bulletin.retry.is_some() && self.bulletin_revision().is_some())
-            || self.flights.values().any(|flight| flight.is_retry);
+            || self.flights.iter().any(|flight| flight.is_retry);
         OutputStatus {
             name: self.name.clone(),
             kind: self.profile.kind.into(),

@@ -1,12 +1,10 @@
-//! POSTs to one URL, each on a connection of its own.
-//!
-//! Nothing tells a connection that a firewall has forgotten from a slow receiver, so none is used twice. A client with
-//! a pool would only add its cost: see `journal/controller-follows-changes.md`.
+//! POSTs to one URL.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use floodwatch_client::Credentials;
 use floodwatch_config::{Address, Url, read_text};
@@ -14,16 +12,14 @@ use floodwatch_daemon::dns;
 use hyper::body::Incoming;
 use hyper::header::{ACCEPT, AUTHORIZATION, CONNECTION, CONTENT_TYPE, HOST, HeaderMap, HeaderValue};
 use hyper::{Request, Response, Uri};
-use hyper_util::rt::TokioIo;
 use percent_encoding::percent_decode_str;
-use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
-use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_util::either::Either;
 use url::Position;
 
 use super::Refused;
+use super::connections::{Connection, IdleConnections, Stream};
 use crate::rules::Hook;
 
 /// Many services put the secret in the URL, so no error quotes it.
@@ -32,6 +28,8 @@ pub struct HttpEndpoint {
     tls: Option<(TlsConnector, ServerName<'static>)>,
     path: Uri,
     headers: HeaderMap,
+    /// None if each request has a connection of its own.
+    idle: Option<Arc<IdleConnections>>,
 }
 
 impl HttpEndpoint {
@@ -52,10 +50,22 @@ impl HttpEndpoint {
         ]);
         headers.extend(basic_authorization(url).map(|value| (AUTHORIZATION, value)));
         headers.extend(credentials.headers);
-        Ok(Self { address, tls, path: url[Position::BeforePath..Position::AfterQuery].parse()?, headers })
+        Ok(Self {
+            address,
+            tls,
+            path: url[Position::BeforePath..Position::AfterQuery].parse()?,
+            headers,
+            idle: None,
+        })
     }
 
-    /// The body is JSON unless `headers` say otherwise. The connection is closed once `read` has completed.
+    /// Only for requests that may arrive twice.
+    pub fn reusing_connections(mut self, lifetime: Duration) -> Self {
+        self.headers.remove(CONNECTION);
+        Self { idle: Some(IdleConnections::new(lifetime).into()), ..self }
+    }
+
+    /// The body is JSON unless `headers` say otherwise. No more of the answer is awaited once `read` has completed.
     pub async fn post<T, F: Future<Output = Result<T>>>(
         &self,
         headers: HeaderMap,
@@ -65,18 +75,33 @@ impl HttpEndpoint {
         let mut request = Request::post(self.path.clone()).body(body)?;
         *request.headers_mut() = self.headers.clone();
         request.headers_mut().extend(headers);
-        let stream = self.connect().await.map_err(|error| Refused(format!("cannot connect: {error}")))?;
-        let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
-        let mut answer = std::pin::pin!(async { read(sender.send_request(request).await?).await });
-        tokio::select! {
-            biased;
-            outcome = &mut answer => outcome,
-            // The answer has the connection's error too.
-            _ = connection.without_shutdown() => answer.await,
+        let (mut connection, response) = self.send(request).await?;
+        let outcome = connection.drive(read(response)).await;
+        if let Some(idle) = &self.idle {
+            idle.keep(connection);
         }
+        outcome
     }
 
-    async fn connect(&self) -> std::io::Result<Either<TcpStream, Box<TlsStream<TcpStream>>>> {
+    async fn send(&self, request: Request<String>) -> Result<(Connection, Response<Incoming>)> {
+        let kept = self.idle.as_ref().and_then(|idle| idle.take());
+        let may_have_arrived = kept.is_some();
+        // A receiver may close a kept connection at any time, which is no failure.
+        if let Some(mut connection) = kept
+            && let Ok(response) = connection.send(request.clone()).await
+        {
+            return Ok((connection, response));
+        }
+        let stream = self.connect().await.map_err(|error| {
+            let why = format!("cannot connect: {error}");
+            if may_have_arrived { anyhow!(why) } else { Refused(why).into() }
+        })?;
+        let mut connection = Connection::new(stream).await?;
+        let response = connection.send(request).await?;
+        Ok((connection, response))
+    }
+
+    async fn connect(&self) -> std::io::Result<Stream> {
         let tcp = dns::connect_to_write(&self.address).await?;
         let Some((tls, name)) = &self.tls else { return Ok(Either::Left(tcp)) };
         // The request would otherwise wait until the end of the handshake is acknowledged.
@@ -103,4 +128,38 @@ fn a_url_gives_the_host_the_path_and_the_password() {
         ("/in?key=1", &"[::1]:8080".parse().unwrap())
     );
     assert_eq!(endpoint.headers[AUTHORIZATION], "Basic QWxhZGRpbjpvcGVuIHNlc2FtZQ==");
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_burst_shares_a_connection_and_one_that_the_receiver_has_closed_costs_no_request() {
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
+    // It serves one connection at a time, and hangs up at its third request. Each answer has the connection's number.
+    tokio::spawn(async move {
+        for number in 0.. {
+            let (mut lines, mut requests) = (BufReader::new(listener.accept().await.unwrap().0).lines(), 0);
+            while let Ok(Some(line)) = lines.next_line().await {
+                requests += usize::from(line.is_empty());
+                if requests == 3 {
+                    break;
+                } else if line.is_empty() {
+                    let answer =
+                        format!("HTTP/1.1 200 OK\r\nnumber: {number}\r\ncontent-length: 2\r\n\r\nok");
+                    lines.get_mut().write_all(answer.as_bytes()).await.unwrap();
+                }
+            }
+        }
+    });
+    let hook = Hook { url, token_file: None, ca_file: None };
+    let [brief, lasting] = [Duration::from_millis(50), Duration::from_hours(1)]
+        .map(|lifetime| HttpEndpoint::new(&hook, Path::new("")).unwrap().reusing_connections(lifetime));
+    let mut numbers = String::new();
+    for endpoint in [&brief, &lasting, &lasting, &lasting] {
+        let number = async |response: Response<Incoming>| Ok(response.headers()["number"].clone());
+        numbers += endpoint.post(HeaderMap::new(), String::new(), number).await.unwrap().to_str().unwrap();
+    }
+    assert_eq!(numbers, "0112");
 }

@@ -2,6 +2,7 @@
 
 mod alertmanager;
 mod command;
+mod connections;
 mod customers;
 mod endpoint;
 mod syslog;

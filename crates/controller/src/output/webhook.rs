@@ -14,6 +14,8 @@ use crate::rules::Hook;
 
 /// A receiver that asks for longer is tried then all the same, since floods wait meanwhile.
 const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(300);
+/// A receiver that serves one connection at a time gets to each of 16 within 2 s.
+const CONNECTION_LIFETIME: Duration = Duration::from_millis(100);
 
 pub struct Webhook(HttpEndpoint);
 
@@ -33,7 +35,7 @@ impl Busy {
 
 impl Webhook {
     pub fn new(hook: &Hook, folder: &Path) -> Result<Self> {
-        HttpEndpoint::new(hook, folder).map(Self)
+        Ok(Self(HttpEndpoint::new(hook, folder)?.reusing_connections(CONNECTION_LIFETIME)))
     }
 
     pub async fn post(&self, body: &impl Serialize, key: &str) -> Result<()> {

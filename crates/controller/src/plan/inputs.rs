@@ -12,7 +12,7 @@ use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{RegionStatus, VerdictPage};
 use floodwatch_model::time::{Epoch, LEASE, UnixMs};
 use floodwatch_model::update::OrderProgress;
-use floodwatch_model::verdict::{Began, FloodKind, Verdict};
+use floodwatch_model::verdict::{Began, Changed, Ended, FloodKind, Verdict};
 use ipnet::IpNet;
 
 use super::Plan;
@@ -147,26 +147,28 @@ impl Plan {
         }
     }
 
-    pub fn on_verdict(&mut self, verdict: Verdict, age: Duration) {
-        for (_, victim, attack) in begun_by(&verdict) {
-            if attack.ended.is_some() {
-                self.planner.come_and_go(&victim, attack, false);
-            } else {
-                self.begin(&victim, attack, age);
-            }
-        }
-        self.on_rest_of_verdict(verdict);
-    }
-
-    /// A verdict whose new attacks have all been taken.
-    pub fn on_rest_of_verdict(&mut self, verdict: Verdict) {
-        self.take_figures(&verdict);
-        for ended in &verdict.ended {
+    /// Some of a verdict's changes and ends. Taking them again does nothing.
+    pub fn on_changes(&mut self, changed: &[Changed], ended: &[Ended], epoch: Epoch) {
+        self.take_figures(changed, ended, epoch);
+        for ended in ended {
             let known = self.latest(&ended.id, ended.victim).map(|(victim, _)| victim);
             if let Some(victim) = known.filter(|victim| self.planner.victims().is_open(victim)) {
-                self.planner.end(&victim, Some(verdict.epoch));
+                self.planner.end(&victim, Some(epoch));
             }
         }
+    }
+
+    /// A verdict whose changes, ends and open attacks have all been taken.
+    pub fn on_rest_of_verdict(&mut self, verdict: Verdict) {
+        let is_its_own = |id: &AttackId| id.seq == verdict.seq;
+        let passed = Vec::from_iter(verdict.ended.iter().filter(|own| is_its_own(&own.id)).cloned());
+        for (_, victim, attack) in begun_by(&verdict).take_while(|_| !passed.is_empty()) {
+            if attack.ended.is_some() {
+                self.planner.come_and_go(&victim, attack, false);
+            }
+        }
+        let changed = Vec::from_iter(verdict.changed.iter().filter(|own| is_its_own(&own.id)).cloned());
+        self.on_changes(&changed, &passed, verdict.epoch);
         let verdict = Arc::new(verdict);
         self.each_trail(|trail, effects| trail.offer(&verdict, effects));
         self.history.pass(&verdict, &mut self.effects);
@@ -420,7 +422,7 @@ impl Plan {
             let was_open = attack.ended.is_none();
             self.planner.come_and_go(&victim, attack, was_open);
         }
-        self.take_figures(&verdict);
+        self.take_figures(&verdict.changed, &verdict.ended, verdict.epoch);
         // A new vector may have brought more rules.
         for changed in &verdict.changed {
             if let Some(victim) = victim_of(&changed.id, changed.victim) {
@@ -461,9 +463,9 @@ impl Plan {
     }
 
     /// Takes the vectors, the sizes and the dates of the ends.
-    fn take_figures(&mut self, verdict: &Verdict) {
+    fn take_figures(&mut self, changed: &[Changed], ended: &[Ended], epoch: Epoch) {
         let rate = |pps: Option<u64>, bps: Option<u64>| Rate { pps: pps.unwrap_or(0), bps: bps.unwrap_or(0) };
-        for changed in &verdict.changed {
+        for changed in changed {
             self.edit_attack(&changed.id, changed.victim, |attack| {
                 attack.add_vectors(&changed.vectors, &changed.source_ports);
                 attack.routers = attack.routers.max(changed.routers);
@@ -471,9 +473,9 @@ impl Plan {
                 attack.raise_peaks(peak, rate(changed.peak_reported_pps, changed.peak_reported_bps));
             });
         }
-        for ended in &verdict.ended {
+        for ended in ended {
             self.edit_attack(&ended.id, ended.victim, |attack| {
-                attack.ended = Some(verdict.epoch);
+                attack.ended = Some(epoch);
                 let peak = Rate { pps: ended.peak_pps, bps: ended.peak_bps };
                 attack.raise_peaks(peak, rate(ended.peak_reported_pps, ended.peak_reported_bps));
             });

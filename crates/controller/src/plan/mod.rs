@@ -3,6 +3,7 @@
 //! News goes to the planner (`inputs`), and the planner's changes go to the `outlets`. Nothing flows back. After a
 //! start, the plan finds out from the ledger what its state folder cannot tell (`recovery`).
 
+mod backlog;
 mod escalation;
 mod inputs;
 mod mining;
@@ -23,6 +24,7 @@ use floodwatch_model::update::OrderProgress;
 use floodwatch_routes::Update;
 use smol_str::SmolStr;
 
+pub use self::backlog::Backlog;
 pub use self::escalation::Asked;
 use self::escalation::Escalation;
 use self::recovery::Recovery;

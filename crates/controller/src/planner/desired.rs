@@ -70,7 +70,7 @@ impl Tables {
     }
 
     /// Replaces all that `source` asks for. `reason` explains whatever it no longer does.
-    pub fn set(&mut self, source: Source, requests: Vec<Request>, reason: Option<&Reason>) {
+    pub fn set(&mut self, source: Source, mut requests: Vec<Request>, reason: Option<&Reason>) {
         let old = self.requests.remove(&source).unwrap_or_default();
         if old != requests {
             if let Source::Order(_) = source {
@@ -78,7 +78,10 @@ impl Tables {
             }
             let mut slots = BTreeMap::<_, (Vec<Request>, bool)>::new();
             for request in &requests {
-                slots.entry((&request.output, request.route.target)).or_default().0.push(request.clone());
+                let (own, _) = slots.entry((&request.output, request.route.target)).or_default();
+                // Nearly every slot keeps just one, for as long as its attack lasts.
+                own.reserve_exact(1);
+                own.push(request.clone());
             }
             for request in &old {
                 let (new, has_lost) = slots.entry((&request.output, request.route.target)).or_default();
@@ -93,6 +96,7 @@ impl Tables {
             }
         }
         if !requests.is_empty() {
+            requests.shrink_to_fit();
             self.requests.insert(source, requests);
         }
     }

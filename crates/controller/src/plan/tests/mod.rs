@@ -2,6 +2,7 @@ mod absences;
 mod adaptive;
 mod alerts;
 mod approvals;
+mod backlog;
 mod budgets;
 mod deliveries;
 mod escalation;
