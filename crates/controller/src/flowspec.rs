@@ -33,9 +33,9 @@ pub fn cover(vectors: &[Vector], source_ports: &[u16], is_broad: bool) -> Cover 
 /// Whether it is the rule for later fragments, and none of the vectors has answers too long for one packet. Detection
 /// counts any fragments beside a reflector's answers as that reflector's, so the rule is still worth a spare place.
 pub fn is_spare(filter: Match, vectors: &[Vector]) -> bool {
-    use Vector::{Chargen, Cldap, Dns, Fragment, Mdns, Snmp, WsDiscovery};
+    use Vector::{Chargen, Cldap, Dns, Fragment, Mdns, Reflection, Snmp, WsDiscovery};
     let is_fragmented =
-        |vector| matches!(vector, Fragment | Chargen | Cldap | Dns | Mdns | Snmp | WsDiscovery);
+        |vector| matches!(vector, Fragment | Reflection | Chargen | Cldap | Dns | Mdns | Snmp | WsDiscovery);
     filter.fragment && !vectors.iter().copied().any(is_fragmented)
 }
 

@@ -382,6 +382,14 @@ impl Register {
         self.entries.get(&target)?.sent.as_ref()
     }
 
+    /// The rules that the output may have, and that nothing asks for or keeps.
+    pub fn unwanted_rules(&self) -> impl Iterator<Item = Target> {
+        let is_unwanted = |entry: &Entry| entry.sent.is_some() && entry.desired.wanted.is_none();
+        self.targets()
+            .into_iter()
+            .filter(move |target| target.filter.is_some() && is_unwanted(&self.entries[target]))
+    }
+
     /// Whether the output has that rule, and it limits no rate.
     pub fn discards(&self, target: Target) -> bool {
         let row = self.entries.get(&target).and_then(|entry| entry.row(self.stage, self.is_carried(entry)));

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use floodwatch_model::controller_report::{EndedOrder, RefusedOrder};
-use floodwatch_model::mitigation::{Order, OrderKind, is_hubs_id};
+use floodwatch_model::mitigation::{Action, Order, OrderKind, is_hubs_id};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::unconfirmed::UnconfirmedFlood;
@@ -359,6 +359,16 @@ impl Plan {
                 self.recovery.reported_at,
                 &self.recovery.unknown,
             );
+            self.settle();
+            for (output, outlet) in &self.outlets {
+                for target in outlet.register.unwanted_rules() {
+                    self.planner.suspect_merged(&Grant {
+                        output: output.clone(),
+                        target,
+                        action: Action::Flowspec,
+                    });
+                }
+            }
             self.settle();
             self.stage = Stage::Current;
             self.recovery.former_rules = None;

@@ -137,7 +137,7 @@ impl StepRoutes<'_> {
                 .then(|| once_confirmed.iter().copied().find(|own| own.contains(&prefix)));
             let proposed = wider.flatten().unwrap_or(prefix);
             if self.is_approved(proposed) {
-                let role = if step.need == Need::Spare { Role::Spare } else { Role::Plain };
+                let role = if matches!(step.need, Need::Spare { .. }) { Role::Spare } else { Role::Plain };
                 self.earn(step.on(proposed), role, true);
             } else if let Some(why) = doubt {
                 for route in case.approved_instead(step, proposed, self.output) {
@@ -180,7 +180,7 @@ impl StepRoutes<'_> {
                 && order.prefix.is_some_and(|released| released.contains(&prefix))
         };
         match step.need {
-            Need::Spare => Role::Spare,
+            Need::Spare { .. } => Role::Spare,
             Need::Plain if step.measure.rate_bps.is_none() && !releases.iter().any(releases_merged) => {
                 let rule = Target { prefix, filter: route.treatment.filter() };
                 case.rules.merge_limit(rule).map_or(Role::Plain, Role::Mergeable)

@@ -38,7 +38,7 @@ impl Filtering {
             cover.matches.extend(&narrow);
         }
         let need = |filter| match narrow.contains(&filter) {
-            true if flowspec::is_spare(filter, vectors) => Need::Spare,
+            is_narrow if flowspec::is_spare(filter, vectors) => Need::Spare { is_broad: !is_narrow },
             true => Need::Plain,
             false => Need::Broad,
         };

@@ -1,4 +1,4 @@
-//! Follows what the cluster says of the addresses that a merged rule may cover.
+//! Which addresses a merged rule may cover, as the cluster tells, and which it may have been merged for.
 
 use std::collections::BTreeSet;
 
@@ -7,7 +7,7 @@ use ipnet::IpNet;
 use super::{Planner, Reason};
 use crate::event::Target;
 use crate::rules::Rows;
-use crate::state::Victim;
+use crate::state::{Grant, Victim};
 
 /// Beyond so many spared addresses, all are forgotten. The next merged rule over one finds it again.
 const MOST_SPARED: usize = 100_000;
@@ -41,6 +41,25 @@ impl Planner {
         }
         spared.extend(hosts.into_iter().map(|host| (filter, host)));
         self.reconsider(affected, "it matches the own traffic of an address that has no flood");
+    }
+
+    /// An earlier run left this rule, and may have merged it for the attacks inside it that are not on record in full. It
+    /// is tolerated wherever their own rules would be.
+    pub fn suspect_merged(&mut self, merged: &Grant) {
+        let is_replaced = |own: &Grant| {
+            (&own.output, own.target.filter) == (&merged.output, merged.target.filter)
+                && own != merged
+                && merged.target.prefix.contains(&own.target.prefix)
+        };
+        let inside =
+            self.victims.overlapping(merged.target.prefix).filter(|own| own.net != merged.target.prefix);
+        for victim in Vec::from_iter(inside.cloned()) {
+            self.edit(&victim, |state| {
+                for attack in state.attacks_mut().filter(|own| own.suspected.iter().any(is_replaced)) {
+                    attack.suspected.insert(merged.clone());
+                }
+            });
+        }
     }
 
     fn reconsider(&mut self, victims: Vec<Victim>, why: &'static str) {

@@ -84,7 +84,9 @@ impl Slot {
     /// A source has at most one request of each kind.
     pub fn set(&mut self, source: &Source, requests: Vec<Request>) {
         let merged_weight = |requests: &[Request]| -> u128 {
-            let merged = requests.iter().filter(|own| own.is_merged() && own.rank.class == Class::Open);
+            let merged = requests
+                .iter()
+                .filter(|own| own.is_merged() && own.counts() && own.rank.class == Class::Open);
             merged.map(|own| u128::from(own.rank.weight)).sum()
         };
         self.merged_weight = self.merged_weight + merged_weight(&requests) - merged_weight(self.of(source));

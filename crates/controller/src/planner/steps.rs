@@ -58,13 +58,21 @@ pub(super) struct Step {
 pub(super) enum Need {
     Plain,
     /// For a rule against packets that the flood probably lacks.
-    Spare,
+    Spare {
+        is_broad: bool,
+    },
     /// For a mined rule that spares its own victim's traffic, but perhaps not another address's.
     Tailored,
     /// For a rule that drops ordinary traffic too.
     Broad,
     /// In case the budget has no room for the rules, or they fail.
     Fallback,
+}
+
+impl Need {
+    fn is_broad(self) -> bool {
+        matches!(self, Self::Broad | Self::Spare { is_broad: true })
+    }
 }
 
 impl Step {
@@ -187,11 +195,11 @@ impl<'a> Case<'a> {
                     true if attack.has_failed => Some(FAILED.into()),
                     // Whoever floods enough other victims can fill a budget.
                     true => Some("its rules do not fit the budget".into()),
-                    false => self.doubt(policy, action, need == Need::Broad || action == Action::Blackhole),
+                    false => self.doubt(policy, action, need.is_broad() || action == Action::Blackhole),
                 };
                 let is_unfiltered = attack.unfiltered.iter().any(|&net| overlaps(net, zone.net));
                 let is_standby = is_fallback && !is_unfiltered && !attack.has_failed;
-                let is_adaptive = policy.adaptive && filter.is_some() && need != Need::Broad;
+                let is_adaptive = policy.adaptive && filter.is_some() && !need.is_broad();
                 steps.push(Step { measure, filter, is_adaptive, doubt, is_standby, need });
             };
             match policy.action() {

@@ -62,6 +62,24 @@ fn rules_that_would_pass_the_budget_become_one_on_the_narrowest_prefix_through_t
 }
 
 #[test]
+fn a_merged_rule_outlasts_the_loss_of_the_state_folder_until_its_hold_is_over() {
+    let mut rig = with_budget(2, "", "");
+    flood(&mut rig, Ntp, &["10.0.4.1", "10.0.4.2", "10.0.4.3"]).iter().for_each(|id| rig.end(id));
+    rig.restart_empty();
+    rig.wait(9);
+    assert_eq!(prefixes(&rig), ["10.0.4.0/30"]);
+    rig.wait(2);
+    rig.has(&[]);
+}
+
+#[test]
+fn a_broad_policy_spends_no_place_on_fragments_that_a_campaign_lacks() {
+    let mut rig = with_budget(2, "", "broad = true\notherwise = 'divert'");
+    flood(&mut rig, Ntp, &["10.0.4.1", "10.0.4.2", "10.0.4.3"]);
+    rig.has(&[&format!("10.0.4.0/30 {NTP}")]);
+}
+
+#[test]
 fn a_merged_rule_widens_only_when_the_budget_is_full_again() {
     let mut rig = with_budget(2, "", "");
     flood(&mut rig, Ntp, &["10.0.4.1", "10.0.4.2", "10.0.4.3", "10.0.9.1"]);
