@@ -10,7 +10,7 @@ clocks. Then, on each host, with a Unix time T that is 90 s ahead:
     python3 -m lab.blackbox.carrier run run --binary floodwatch --host NAME --t0 T --out records
 
 Cause the faults with the network's own tools: a campaign lasts from 20 to 200 s, and the zone `us` should be cut off
-from before 160 s to after 162 s, when orders are given on both sides. Collect the records, and name the phases:
+from before 170 s to after 172 s, when orders are given on both sides. Collect the records, and name the phases:
 
     python3 -m lab.blackbox.carrier judge run records calm=0-20 campaign=20-145 cut=145-180
 

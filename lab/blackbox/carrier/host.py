@@ -16,7 +16,7 @@ from . import witnesses
 from .layout import BGP_PORT, END_S, HOSTS, HUB_ZONES, ORDERS, WARM_UP_S, Layout, split, zone_of
 
 # One process of the generator plays this many routers.
-ROUTERS_A_PROCESS = 400
+ROUTERS_A_PROCESS = 280
 ZONE_READERS, HUB_READERS = 3, {"routers": 1, "hub": 2}
 
 

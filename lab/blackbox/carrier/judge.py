@@ -72,7 +72,7 @@ class Run:
         }
         clocks = {host: Clock(record) for host, record in records.items()}
         self.wrong["hosts with no record"] = [host for host in HOSTS if host not in records]
-        self.floods = []
+        self.t0, self.floods = clocks["hub0"].t0, []
         for event in json.loads((folder / "truth.json").read_text())["events"]:
             clock = clocks[f"routers{event['cell']}"]
             onset = clock.true(clock.t0 + event["at"] - WARM_UP_S)
@@ -107,7 +107,7 @@ class Run:
     def match(self, attacks: list[Any]) -> None:
         """Gives each flood the verdicts that name it. A name may be as wide as its /24."""
         ends = {id: self.first_shown((region, seq)) for region, seq, step, id, *_ in attacks if step == "ended"}
-        for region, seq, _, id, victim, _ in (attack for attack in attacks if attack[2] == "began"):
+        for region, seq, _, id, victim, began_ms in (attack for attack in attacks if attack[2] == "began"):
             shown, what = self.first_shown((region, seq)), f"{id} on {victim}"
             floods = self.floods
             if victim:
@@ -115,7 +115,9 @@ class Run:
                 first = bisect.bisect_left(floods, name[0], key=lambda flood: flood.victim)
                 floods = floods[first : bisect.bisect_right(floods, name[-1], key=lambda flood: flood.victim)]
                 self.wrong["too wide"] += [what] * (name.prefixlen < 24)
-            floods = [it for it in floods if it.region == region and it.onset <= shown <= it.end + END_S * bool(victim)]
+            began = began_ms / 1000 - self.t0
+            floods = [it for it in floods if it.region == region and it.onset <= shown and began <= it.end]
+            self.wrong["with no victim, beside the named"] += [f"{id} from {began:.1f} s"] * (not victim)
             self.wrong["innocent"] += [f"{what} at {shown:.1f} s"] * (not floods)
             if victim and floods:
                 for flood in floods:
@@ -176,7 +178,7 @@ def print_usage(out: Path, start: float, end: float) -> None:
     cores, sizes = defaultdict[str, list[float]](list), defaultdict[str, list[float]](list)
     for path in out.rglob("*.usage"):
         rows = [usage for at, usage in map(json.loads, path.read_text().splitlines()) if start <= at <= end]
-        for label in rows[0].keys() & rows[-1].keys() if rows else ():
+        for label in rows[0].keys() & rows[-1].keys() if len(rows) > 1 else ():
             role = label.split("-")[0]
             cores[role].append((rows[-1][label][0] - rows[0][label][0]) / (len(rows) - 1))
             sizes[role].append(rows[-1][label][1] / 1e6)

@@ -2,6 +2,7 @@
 
 import csv
 import json
+import re
 import subprocess
 from dataclasses import asdict, dataclass
 from ipaddress import IPv4Address
@@ -24,9 +25,9 @@ CUT_ZONE = "us"
 # Time, hub and command. The last three belong in the cut, where each hub reaches only its own side.
 ORDERS = [
     (100, 0, "divert 10.255.1.0/24"),
-    (160, 0, "divert 10.255.2.0/24"),
-    (160, 1, "divert 10.255.3.0/24"),
-    (162, 1, "release 10.255.1.0/24 --yes"),
+    (170, 0, "divert 10.255.2.0/24"),
+    (170, 1, "divert 10.255.3.0/24"),
+    (172, 1, "release 10.255.1.0/24 --yes"),
 ]
 ORDERED = {"10.255.1.0/24": False, "10.255.2.0/24": True, "10.255.3.0/24": True}
 
@@ -158,8 +159,10 @@ def prepare(
         run(binary, f"init {name} --roster roster.csv --prefixes prefixes.csv --max-liars 1 {hosts}")
 
     servers = [",".join(addresses[f"server{site}"] for site in SITES[k : k + 3]) for k in SITES[::3]]
-    # This one runs nowhere. It tells the drill's routers where to send.
+    # This one runs nowhere. It tells the drill's routers where to send: site k's take its collectors 2k and 2k + 1.
     init("deployment", f"--hosts {servers[0]}")
+    cluster, wanted = folder / "deployment/cluster.toml", (it for site in SITES for it in layout.collectors(site))
+    cluster.write_text(re.sub(r'(?m)^address = ".*"$', lambda _: f'address = "{next(wanted)}"', cluster.read_text()))
     (folder / "scenario.toml").rename(folder / "deployment/scenario.toml")
     for row, site in zip(rows, homes, strict=True):
         row["zone"] = ZONES[site // 3]
