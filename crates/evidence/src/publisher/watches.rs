@@ -31,12 +31,29 @@ const FEWEST_LATEST: usize = 8;
 /// A server renews a watch well within this.
 const DETAILED_FOR: Duration = Duration::from_secs(45);
 /// A flood's steps from before its watch are known if one sample in so many was picked, or if each second has so many.
-const FINE_PICKS: f32 = 4.0;
+const FINE_PICKS: f32 = 2.0;
 const ENOUGH_PICKS_PER_S: f32 = 8.0;
 /// Of the reflectors that a flood has had in its time.
 const MOST_PORTS: usize = 256;
 /// A watch keeps the rates of so many routers for each header that it may keep.
 const ROUTERS_FOR_HEADER: usize = 4;
+
+/// Some picks, and the samples that they stand for.
+#[derive(Default)]
+struct Picked {
+    picks: f32,
+    samples: f32,
+}
+
+impl Picked {
+    fn add(&mut self, pick: &Pick) {
+        (self.picks, self.samples) = (self.picks + 1.0, self.samples + pick.factor);
+    }
+
+    fn is_coarse(&self) -> bool {
+        self.samples > FINE_PICKS * self.picks
+    }
+}
 
 struct Watching {
     watch: Watch,
@@ -54,8 +71,8 @@ struct Watching {
     meter: Meter,
     /// Those of its victim's row in the prefix list.
     terms: Option<Arc<Terms>>,
-    /// How many picks its first search has found.
-    found: usize,
+    /// What its first search has found.
+    found: Picked,
 }
 
 pub(super) struct Watches {
@@ -118,7 +135,7 @@ impl Watches {
                 next_test: Some(test_of(&watch)),
                 meter: Meter::new(watch.attack.began),
                 terms: None,
-                found: 0,
+                found: Picked::default(),
                 watch,
                 made_at: now,
                 renewed_at: now,
@@ -192,25 +209,28 @@ impl Watches {
         let first = new.clone().map(|(_, own)| own.watch.attack.began).min().unwrap_or(now.wall);
         let victims = Victims::from_iter(new.map(|(place, own)| (place, own.watch.victim)));
         let picks = past.picks_within(now.mono, now.wall.since(first) + DATE_MARGIN);
-        let (mut picked, mut sampled) = (0.0, 0.0);
+        let mut all = Picked::default();
         for pick in picks {
-            (picked, sampled) = (picked + 1.0, sampled + pick.factor);
+            all.add(pick);
             if victims.suspect(pick.sample.destination).is_none() {
                 continue;
             }
             for place in victims.around(pick.sample.destination) {
                 let own = &mut self.list[place];
                 let is_new = own.next_test.as_ref().is_some_and(|next| next.selects(&pick.sample));
-                if is_new && !own.test.selects(&pick.sample) {
-                    own.found += usize::from(own.add(now.mono, (setup, &self.sets), pick, self.keep, rng));
+                if is_new
+                    && !own.test.selects(&pick.sample)
+                    && own.add(now.mono, (setup, &self.sets), pick, self.keep, rng)
+                {
+                    own.found.add(pick);
                 }
             }
         }
         for own in &mut self.list {
             let Some(test) = own.next_test.take() else { continue };
             let missed = own.watch.ended.unwrap_or(now.wall).since(own.watch.attack.began);
-            let is_coarse = sampled > FINE_PICKS * picked
-                && (own.found as f32) < ENOUGH_PICKS_PER_S * missed.as_secs_f32();
+            let is_coarse = (all.is_coarse() || own.found.is_coarse())
+                && own.found.picks < ENOUGH_PICKS_PER_S * missed.as_secs_f32();
             if !own.has_past && is_coarse {
                 own.meter.known_from = now.wall;
             }
