@@ -28,7 +28,7 @@ const PAGE_BYTES: usize = 1320;
 pub const STAMP_LIFE: Duration = Duration::from_secs(40);
 /// How far back a sender remembers its traffic.
 pub const REACH: Duration = Duration::from_secs(660);
-/// A sender drops a watch, with its headers, once no request has named it for this long.
+/// A sender drops an open attack's watch, with its headers, once no request has named it for this long.
 pub const WATCH_LEASE: Duration = Duration::from_secs(120);
 /// An attack's dates may be a little off, so its samples are taken from this much before and after.
 pub const DATE_MARGIN: Duration = Duration::from_millis(250);

@@ -190,8 +190,14 @@ impl<Server: Clone + Ord> Publisher<Server> {
     fn take_batches(&mut self, now: Now, routers: &impl Routers) {
         let cells = self.setup.cells.clamp(1, MOST_CELLS);
         let picks_per_s = PICKS_PER_S * cells as f32 / self.busy_recorders.max(cells) as f32;
-        let batches =
-            routers.take_batches(now.mono, &Orders { picks_per_s, victims: self.watches.victims() });
+        let batches = routers.take_batches(
+            now.mono,
+            &Orders {
+                picks_per_s,
+                victims: self.watches.victims(),
+                detailed: self.watches.detailed(now.mono),
+            },
+        );
         (self.taken_at, self.busy_recorders) =
             (Some(now.mono), batches.iter().filter(|batch| !batch.picks.is_empty()).count());
         let Self { setup, watches, traffic, past, have_marked, rng, .. } = self;

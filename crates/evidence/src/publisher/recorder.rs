@@ -24,7 +24,7 @@ const OWN_PICKS_PER_HALVING: usize = 2048;
 const PICKS_PER_HALVING: usize = 8192;
 /// Victims share this many counters, by router. So neither a large flood nor a loud router thins another's hits.
 const SLOTS: usize = 4096;
-/// The slots share this many hits in each round, within these bounds for each.
+/// The slots of a bank share this many hits in each round, within these bounds for each.
 const HITS: usize = 4096;
 const HITS_EACH: [usize; 2] = [4, 128];
 const ROUND: Duration = Duration::from_millis(200);
@@ -32,8 +32,8 @@ const ROUND: Duration = Duration::from_millis(200);
 pub struct Recorder {
     /// By the routers' places in the cell.
     gauges: Vec<Gauge>,
-    slots: Vec<Slot>,
-    hits_each: usize,
+    /// The second is for the detailed victims, so that a campaign does not thin theirs.
+    banks: [Bank; 2],
     orders: Orders,
     batch: Batch,
     changed_at: Mono,
@@ -47,6 +47,8 @@ pub struct Orders {
     /// Quiet routers may get as many again between them.
     pub picks_per_s: f32,
     pub victims: Arc<Victims>,
+    /// Some of those.
+    pub detailed: Arc<Victims>,
 }
 
 /// What a recorder has copied since it was last asked.
@@ -79,6 +81,11 @@ struct Gauge {
     picked: usize,
 }
 
+struct Bank {
+    slots: Vec<Slot>,
+    hits_each: usize,
+}
+
 #[derive(Clone, Copy, Default)]
 struct Slot {
     hits: u16,
@@ -92,8 +99,7 @@ impl Recorder {
                 .iter()
                 .map(|&vantage| Gauge { vantage, usual_chance: 1.0, ..Gauge::default() })
                 .collect(),
-            slots: vec![Slot::default(); SLOTS],
-            hits_each: HITS_EACH[1],
+            banks: [(); 2].map(|()| Bank { slots: vec![Slot::default(); SLOTS], hits_each: HITS_EACH[1] }),
             orders,
             batch: Batch::default(),
             changed_at: now,
@@ -158,12 +164,14 @@ impl Recorder {
         let victims = &*self.orders.victims;
         for (place, sample) in delivery.samples.iter().enumerate() {
             let Some(hash) = victims.suspect(sample.destination) else { continue };
-            let slot = &mut self.slots[hash.wrapping_add(router) % SLOTS];
+            let bank =
+                &mut self.banks[usize::from(self.orders.detailed.suspect(sample.destination).is_some())];
+            let slot = &mut bank.slots[hash.wrapping_add(router) % SLOTS];
             let chance = halved(usize::from(slot.halvings));
             if self.rng.random::<f32>() < chance && victims.around(sample.destination).next().is_some() {
                 self.batch.hits.push(Copied::of(self.gauges[router].vantage, delivery, place, chance));
                 slot.hits = slot.hits.saturating_add(1);
-                slot.halvings += u8::from(usize::from(slot.hits).is_multiple_of(self.hits_each));
+                slot.halvings += u8::from(usize::from(slot.hits).is_multiple_of(bank.hits_each));
             }
         }
     }
@@ -186,13 +194,15 @@ impl Recorder {
         }
         if now.since(self.settled_at) >= ROUND && !self.orders.victims.is_empty() {
             self.settled_at = now;
-            self.settle_slots();
+            self.banks.iter_mut().for_each(Bank::settle);
         }
         self.orders = orders;
         batch
     }
+}
 
-    fn settle_slots(&mut self) {
+impl Bank {
+    fn settle(&mut self) {
         let in_use = self.slots.iter().filter(|slot| slot.hits > 0).count();
         self.hits_each = (HITS / in_use.max(1)).clamp(HITS_EACH[0], HITS_EACH[1]);
         for slot in &mut self.slots {

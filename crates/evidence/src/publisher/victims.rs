@@ -8,6 +8,8 @@ use smallvec::SmallVec;
 /// So about one other address in thirty passes the bitmap, and 10,000 victims take 64 KiB.
 const BITS_EACH: usize = 32;
 const BITS: [usize; 2] = [1 << 12, 1 << 19];
+/// So a few of a campaign's victims are told from the rest by the bitmap alone, but for one in a thousand.
+const FINE_BITS_EACH: usize = 1024;
 const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// A table with one lookup for each length of prefix that there is, behind a bitmap that takes two tests at most.
@@ -23,6 +25,16 @@ pub struct Victims {
 
 impl FromIterator<(usize, IpNet)> for Victims {
     fn from_iter<I: IntoIterator<Item = (usize, IpNet)>>(victims: I) -> Self {
+        Self::new(victims, BITS_EACH)
+    }
+}
+
+impl Victims {
+    pub(super) fn with_fine_bitmap(victims: impl IntoIterator<Item = (usize, IpNet)>) -> Self {
+        Self::new(victims, FINE_BITS_EACH)
+    }
+
+    fn new(victims: impl IntoIterator<Item = (usize, IpNet)>, bits_each: usize) -> Self {
         let victims = Vec::from_iter(victims);
         let mut by_prefix = FxHashMap::<Prefix, SmallVec<_>>::default();
         by_prefix.reserve(victims.len());
@@ -37,7 +49,7 @@ impl FromIterator<(usize, IpNet)> for Victims {
             block_masks.get_or_insert([u128::MAX; 2])[usize::from(carpet.is_v4())] &=
                 !(carpet.first() ^ carpet.last());
         }
-        let bits = (by_prefix.len() * BITS_EACH).next_power_of_two().clamp(BITS[0], BITS[1]);
+        let bits = (by_prefix.len() * bits_each).next_power_of_two().clamp(BITS[0], BITS[1]);
         let mut victims = Self { bitmap: vec![0; bits / 64].into(), block_masks, lengths, by_prefix };
         for prefix in victims.by_prefix.keys() {
             let block = victims.block_of(prefix.first()).filter(|_| !prefix.is_host());
@@ -46,9 +58,7 @@ impl FromIterator<(usize, IpNet)> for Victims {
         }
         victims
     }
-}
 
-impl Victims {
     pub(super) fn is_empty(&self) -> bool {
         self.lengths.is_empty()
     }

@@ -18,7 +18,7 @@ use super::victims::Victims;
 use crate::header::Header;
 use crate::profile::{RouterSet, Side};
 use crate::thinning::thin;
-use crate::wire::{AttackKey, DATE_MARGIN, MOST_RATES, PROFILE_HEADERS, Subject, WATCH_LEASE, Watch};
+use crate::wire::{AttackKey, DATE_MARGIN, MOST_RATES, PROFILE_HEADERS, REACH, Subject, WATCH_LEASE, Watch};
 
 const MOST_WATCHES: usize = 1 << 15;
 /// The watches share this many headers, and the detailed ones as many again as 128 profiles have. Each holds up to twice
@@ -156,7 +156,9 @@ impl Watches {
         self.list.retain(|own| {
             let makes_room = surplus > 0 && own.watch.ended.is_some();
             surplus -= usize::from(makes_room);
-            !makes_room && now.since(own.renewed_at) < WATCH_LEASE
+            // The servers renew no watch after its end, and take minutes to fetch a campaign.
+            let lease = if own.watch.ended.is_some() { REACH } else { WATCH_LEASE };
+            !makes_room && now.since(own.renewed_at) < lease
         });
         if self.list.len() < count {
             self.places = self.list.iter().map(|own| own.watch.attack.clone()).zip(0..).collect();
@@ -176,6 +178,11 @@ impl Watches {
         let open = self.list.iter().enumerate().filter(|(_, own)| own.watch.ended.is_none());
         let make = || Arc::new(open.map(|(place, own)| (place, own.watch.victim)).collect());
         self.victims.get_or_insert_with(make).clone()
+    }
+
+    pub fn detailed(&self, now: Mono) -> Arc<Victims> {
+        let detailed = self.list.iter().filter(|own| now < own.detailed_until && own.watch.ended.is_none());
+        Arc::new(Victims::with_fine_bitmap(detailed.map(|own| own.watch.victim).enumerate()))
     }
 
     /// A watch gets what came before its first batch from the picks, and all that comes after from the hits. So both

@@ -7,8 +7,10 @@ use floodwatch_model::attack::{Attack, Vector};
 use floodwatch_model::effect::Effect;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Sample;
+use rand::Rng;
+use rand::rngs::SmallRng;
 
-use crate::bench::{Bench, LONE, Station, WEIGHT, assert_near, collector, download, syn};
+use crate::bench::{Bench, LONE, Station, Stream, WEIGHT, assert_near, collector, download, syn};
 
 const VICTIM: &str = "10.0.0.7";
 /// Of one SYN's sample a second.
@@ -202,6 +204,47 @@ fn steps_from_before_a_watch_are_unknown_where_the_picks_are_too_few() {
     let steps = read(&mut bench, &attack).offered_bps;
     assert_eq!(steps[..2], [None; 2]);
     assert_steps(&steps[3..5], 100.0, 0.01);
+}
+
+/// Ten thousand attacks, and so many samples a second for each of them at routers 1 and 2.
+fn begin_campaign(bench: &mut Bench, per_s: u32) -> Vec<Attack> {
+    let first = syn("10.1.0.0", 80);
+    let sample = move |rng: &mut SmallRng| Sample {
+        destination: first.destination + rng.random_range(0..10_000),
+        ..first
+    };
+    bench.streams.push(Stream { routers: vec![1, 2], per_s: 10_000 * per_s, sample: Box::new(sample) });
+    (0..10_000).map(|k| bench.begin(&format!("10.1.{}.{}", k / 256, k % 256), &[1, 2])).collect()
+}
+
+#[test]
+fn an_attack_that_somebody_reads_is_sampled_in_full_amid_a_campaign() {
+    let mut bench = Bench::new();
+    bench.senders.remove(&collector(2));
+    begin_campaign(&mut bench, 20);
+    let attack = bench.begin(VICTIM, &[1, 2]);
+    bench.play(&[1, 2], 50, syn(VICTIM, 80));
+    bench.run(3.0);
+    read(&mut bench, &attack);
+    bench.run(6.0);
+    assert_steps(&read(&mut bench, &attack).offered_bps[4..8], 100.0, 0.01);
+}
+
+#[test]
+fn a_campaign_keeps_its_last_steps_although_saving_it_takes_minutes() {
+    let mut bench = Bench::new();
+    bench.senders.remove(&collector(2));
+    let attacks = begin_campaign(&mut bench, 1);
+    bench.run(20.0);
+    bench.end_all();
+    bench.run(5.0);
+    bench.loss = 1.0;
+    bench.run(130.0);
+    bench.loss = 0.0;
+    bench.run(100.0);
+    let is_whole =
+        |attack: &&Attack| saved(&bench, attack).offered_bps.iter().skip(4).flatten().count() >= 16;
+    assert_eq!(attacks.iter().filter(is_whole).count(), attacks.len());
 }
 
 /// Each router has so many samples a second of the flood dropped, and so many passing. All have marked some other drop,

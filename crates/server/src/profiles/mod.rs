@@ -17,7 +17,7 @@ use floodwatch_config::ServerConfig;
 use floodwatch_evidence::archive::Archive;
 use floodwatch_evidence::profile::Profile;
 use floodwatch_evidence::subscriber::{Progress, Reading, Senders, Subscriber};
-use floodwatch_evidence::wire::{AttackKey, REACH, Subject, WATCH_LEASE};
+use floodwatch_evidence::wire::{AttackKey, REACH, Subject};
 use floodwatch_model::attack::{Attack, AttackId};
 use floodwatch_model::time::Now;
 use parking_lot::Mutex;
@@ -159,8 +159,7 @@ impl Profiles {
         let (own, turn) = (key.clone(), self.disk_turns.clone().acquire_owned().await);
         let mut filed = self.blocking(move |it| (it.archive.profile(&own), turn).0).await;
         // Until the archive has an attack's end, its senders have the better sample.
-        let held_for = if filed.is_empty() { REACH } else { WATCH_LEASE };
-        let is_held = attack.ended_ms.is_none_or(|ended| now.since(ended) < held_for);
+        let is_held = attack.ended_ms.is_none_or(|ended| now.since(ended) < REACH);
         // A member that watches an attack has what its peers have, but for a moment.
         let may_lack = filed.is_empty() && (attack.ended_ms.is_some() || !keeps(&config));
         // The first subject is of the whole attack, and the others of the present.
@@ -188,6 +187,9 @@ impl Profiles {
 
     /// A reading for each attack.
     pub async fn ask_senders(self: &Arc<Self>, attacks: Arc<[Attack]>, subjects: &[Subject]) -> Vec<Reading> {
+        if self.config().cluster.profiles.days == 0 {
+            return vec![Reading::default(); attacks.len()];
+        }
         let asked = Arc::new((Vec::from_iter(attacks.iter().map(AttackKey::of)), subjects.to_vec()));
         let own = asked.clone();
         self.with_subscriber(move |it, now| {

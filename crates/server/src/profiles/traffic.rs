@@ -12,9 +12,7 @@ use super::Profiles;
 impl Profiles {
     pub async fn traffic(self: &Arc<Self>, attack: Attack, subjects: &[Subject]) -> AttackHeaders {
         let config = self.config();
-        let Some(victim) =
-            attack.victim.filter(|_| attack.ended_ms.is_none() && config.cluster.profiles.days > 0)
-        else {
+        let Some(victim) = attack.victim.filter(|_| attack.ended_ms.is_none()) else {
             return AttackHeaders::default();
         };
         let reading = self.ask_senders([attack.clone()].into(), subjects).await.remove(0);
