@@ -25,6 +25,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [copies-that-begin-in-a-pause](copies-that-begin-in-a-pause.md) | Copies that begin in a pause of their router |
 | [counting-sources](counting-sources.md) | Ten sources counted as seven |
 | [defaults-that-protect](defaults-that-protect.md) | Defaults that protect |
+| [effect](effect.md) | Effect: senders sum the routers' marks |
 | [the-relay-on-an-idle-machine](the-relay-on-an-idle-machine.md) | The drills, and three layouts on the same floods |
 | [doubt-on-few-links](doubt-on-few-links.md) | A third answer for a rise on a few links |
 | [faults-that-campaigns-showed-in-the-fold](faults-that-campaigns-showed-in-the-fold.md) | Faults that campaigns showed in the fold |

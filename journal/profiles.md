@@ -57,7 +57,5 @@ That is one run, and the cores were full in the campaign. The evidence thread of
 
 ## For what comes next
 
-- **Mined rules** need the victim's calm traffic, and all of its present traffic, by router. Each is one more `Subject`. `Past` already holds eleven minutes, and thinning keeps every router's headers whatever a liar weighs. `Header::is_matched_by` is the test that a preview needs. Commit 2aac0c8 has the search for calm traffic, which leaves out earlier attacks.
-- **Effect** needs offered and discarded bits by second and router, which `Watching::add` can sum, as a further `Item`.
 - **Traffic** needs sums of the picks by customer, and a second kind of file.
 - The drills' generator runs the collector's core without its daemon, so its attacks have no samples. The demo's have.
