@@ -4,7 +4,7 @@ use floodwatch_model::flowspec::Match;
 
 use crate::fields::{Field, Span};
 use crate::ordinary;
-use crate::traffic::{Point, Traffic, same_group, same_router, smallest};
+use crate::traffic::{FEWEST_SAMPLES, Point, Traffic, same_group, same_router, smallest};
 
 /// Rules may match 1% of the victim's traffic. Half of that is left for what the samples happen to miss.
 const MOST_CALM_MATCHED: f64 = 0.005;
@@ -75,11 +75,12 @@ impl Caution {
             .is_empty()
     }
 
-    /// Whether the rule matches over 1% of the calm, whatever f routers say.
+    /// Whether the rule matches over 1% of the calm, whatever f routers say. A sample or two may be of a thin flood
+    /// that began before its attack's date.
     pub fn forbids(traffic: &Traffic, rule: Match) -> bool {
         let overruled = traffic.liars.iter().sum();
         let lenient = Self { allowance: 2.0 * MOST_CALM_MATCHED, overruled, ..Self::UTMOST };
-        !lenient.victims(traffic, &[rule]).is_empty()
+        lenient.victims(traffic, &[rule]).len() as f64 >= FEWEST_SAMPLES
     }
 
     /// What forbids adding `rule` to the `others`.

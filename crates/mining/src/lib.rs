@@ -20,7 +20,7 @@ mod traffic;
 use floodwatch_model::flowspec::Match;
 
 use self::caution::Caution;
-use self::fields::contains;
+pub use self::fields::contains;
 pub use self::ordinary::spares_ordinary;
 pub use self::sightings::Sightings;
 pub use self::traffic::Traffic;

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use floodwatch_mining::MAX_RULES;
 use floodwatch_mining::ordinary::bare_syns;
+use floodwatch_mining::{MAX_RULES, contains};
 use floodwatch_model::attack::Vector;
 use floodwatch_model::flowspec::Match;
 use serde::{Deserialize, Serialize};
@@ -31,9 +31,9 @@ impl Mining {
         (!self.has_syn_rule && vectors.contains(&Vector::Syn)).then(|| bare_syns(is_ipv6))
     }
 
-    /// Takes a rule that was found elsewhere, if it is new and has room. Returns whether it did.
+    /// Takes a rule that was found elsewhere, if it adds something and has room. Returns whether it did.
     pub fn adopt(&mut self, rule: Match) -> bool {
-        let is_taken = self.rules.len() < MAX_RULES && !self.rules.contains(&rule);
+        let is_taken = self.rules.len() < MAX_RULES && !self.rules.iter().any(|&own| contains(own, rule));
         self.rules.extend(is_taken.then_some(rule));
         is_taken
     }

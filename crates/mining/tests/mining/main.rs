@@ -213,6 +213,11 @@ fn a_rule_goes_once_the_calm_shows_that_the_victim_wants_its_packets_but_not_on_
         }
         let narrow = ["discard udp from port 123 over 300 bytes".parse::<Rule>().unwrap().filter];
         assert_eq!(mine(&traffic(&lied, &ntp, random), &narrow, Settled), narrow);
+        let mut early = network.sample(&ntp, None, random);
+        for router in &mut early.routers[..network.liars + 2] {
+            (router.calm, router.calm_pps) = (vec![ntp(random)], 1.0);
+        }
+        assert_eq!(mine(&traffic(&early, &ntp, random), &narrow, Settled), narrow);
     }
 }
 
