@@ -20,6 +20,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
+use rustc_hash::FxHashMap;
 
 use crate::deaf::DeafCells;
 use crate::gate::GateMetrics;
@@ -333,7 +334,7 @@ impl AttackMetrics {
         open: impl IntoIterator<Item = (&'a RegionName, Size, VectorSet)>,
     ) {
         let mut totals = BTreeMap::from_iter(regions.iter().map(|it| (it.clone(), RegionTotals::default())));
-        let mut by_vector = BTreeMap::new();
+        let (mut by_set, mut by_vector) = (FxHashMap::<VectorSet, i64>::default(), BTreeMap::new());
         for (region, size, vectors) in open {
             if let Some(own) = totals.get_mut(region) {
                 *own = RegionTotals {
@@ -342,7 +343,10 @@ impl AttackMetrics {
                     largest: own.largest.max(size),
                 };
             }
-            vectors.iter().for_each(|vector| *by_vector.entry(vector).or_default() += 1);
+            *by_set.entry(vectors).or_default() += 1;
+        }
+        for (vectors, count) in by_set {
+            vectors.iter().for_each(|vector| *by_vector.entry(vector).or_default() += count);
         }
         *self.sampled.lock() = (totals, by_vector);
     }

@@ -16,7 +16,7 @@ use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_model::run::{Boot, Incarnation, JudgeId, Owner, OwnerClock};
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::topology::Topology;
-use floodwatch_model::wire::runs::{News, RunsPage, encoded_len};
+use floodwatch_model::wire::runs::{News, RunsPage};
 use floodwatch_record::{Entry, State};
 use floodwatch_runs::{Roster, Write};
 
@@ -25,6 +25,7 @@ use self::pace::URGENT_BYTES;
 pub(crate) use self::region::FoldedRegion;
 use crate::clock::Time;
 use crate::kept::Kept;
+use crate::recorder::OfferedEntry;
 
 /// So many fit the tick for which a greeting may hold the log's messages up.
 const GREETING_BATCHES: usize = 128;
@@ -99,7 +100,7 @@ impl Folding {
     }
 
     /// The folds that are due, the most urgent region first. Those that do not fit stay due for the next slot.
-    pub(crate) fn propose(&mut self, state: &State, time: Time, room_bytes: usize) -> Vec<Entry> {
+    pub(crate) fn propose(&mut self, state: &State, time: Time, room_bytes: usize) -> Vec<OfferedEntry> {
         let mut regions: Vec<_> = self.regions.values_mut().collect();
         regions.sort_by_cached_key(|region| std::cmp::Reverse(region.precedence(state, time.mono)));
         let (mut entries, mut used_bytes) = (Vec::new(), 0);
@@ -109,8 +110,9 @@ impl Folding {
             if let Some(fold) =
                 region.propose(state, &self.roster, time, most_bytes.saturating_sub(used_bytes))
             {
-                used_bytes += encoded_len(&fold);
-                entries.push(Entry::Folded(fold.into()));
+                let entry = OfferedEntry::from(Entry::Folded(fold.into()));
+                used_bytes += entry.bytes.len();
+                entries.push(entry);
             }
         }
         entries

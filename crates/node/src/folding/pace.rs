@@ -8,10 +8,10 @@
 
 use std::time::Duration;
 
-use floodwatch_model::run::{Incarnation, Marks};
-use floodwatch_model::time::{Epoch, Mono, TICK, UnixMs};
-use floodwatch_record::folded::{Fold, FoldState};
-use floodwatch_runs::{Inbox, Priority, VERDICT_BYTES};
+use floodwatch_model::run::{Incarnation, Marks, Owner};
+use floodwatch_model::time::{Epoch, LEASE, Mono, TICK, UnixMs};
+use floodwatch_record::folded::{Fold, FoldState, SenderState};
+use floodwatch_runs::{HEARTBEAT, Inbox, Priority, VERDICT_BYTES};
 
 use crate::clock::Time;
 
@@ -22,8 +22,12 @@ pub(super) const URGENT_BYTES: usize = 48 << 10;
 const PATIENCE: u32 = 2;
 /// A fold of so many victims takes some 5 ms, which is worth sparing the other servers.
 const LARGE_FOLD_VICTIMS: usize = 256;
-/// The server that made the last large fold has this long for the next.
-const YIELD_FOR: Duration = TICK.saturating_mul(5);
+/// So many take most of a tick to fold, commit and apply. No tick is then left unused, however long they wait.
+const BACKLOG_BATCHES: usize = 128;
+/// The server that made the last large fold has twice as long for the next as that took, within these bounds. Rival folds
+/// would make servers that are short of CPU slower still.
+const SHORTEST_YIELD: Duration = TICK.saturating_mul(5);
+const LONGEST_YIELD: Duration = LEASE;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Pace {
@@ -35,8 +39,12 @@ pub(super) struct Pace {
     proposed: Vec<(Incarnation, Marks)>,
     /// How many folds in a row were chosen without a sender that this server had proposed. Only it may hear that one.
     passed_over: u32,
-    /// The date and the number of victims of the last proposal, by which it is known when it is chosen.
-    own_fold: (UnixMs, usize),
+    /// The date and the number of victims of the last large proposals, by which one is known when it is chosen. A server
+    /// may propose again while its first is being decided.
+    own_folds: [(UnixMs, usize); 4],
+    /// Whether the last fold left so many batches that the next need not wait for the tick's end.
+    has_backlog: bool,
+    last_large_at: Option<Mono>,
     yields_until: Mono,
 }
 
@@ -81,8 +89,8 @@ impl Pace {
         };
         let free_at = self.last_verdict.map_or(now, next_tick).max(now);
         let tick_ends = (time.best + free_at.max(self.yields_until).since(now)).epoch().start() + TICK;
-        let bulk_at =
-            *self.bulk_at.get_or_insert(free_at.max(now + (tick_ends - BULK_WINDOW).since(time.best)));
+        let wait = if self.has_backlog { Duration::ZERO } else { (tick_ends - BULK_WINDOW).since(time.best) };
+        let bulk_at = *self.bulk_at.get_or_insert(free_at.max(now + wait));
         let (turn, room_bytes) = if self.passed_over >= PATIENCE {
             (free_at, VERDICT_BYTES)
         } else if self.is_urgent(now, first) {
@@ -110,17 +118,30 @@ impl Pace {
     pub(super) fn on_proposed(&mut self, fold: &Fold, before: &FoldState) {
         let heard = fold.senders.iter().filter(|(_, state)| state.is_some_and(|state| state.is_live));
         self.proposed = heard.map(|&(sender, _)| (sender, before.marks(sender))).collect();
-        self.own_fold = (fold.position.at, fold.victims.len());
+        if fold.victims.len() >= LARGE_FOLD_VICTIMS {
+            self.own_folds.rotate_right(1);
+            self.own_folds[0] = (fold.position.at, fold.victims.len());
+        }
     }
 
     /// It yields only to a server that hears all the senders that it hears itself.
-    pub(super) fn follow_author(&mut self, now: Mono, chosen: &Fold, inbox: &Inbox) {
+    pub(super) fn follow_author(&mut self, now: Mono, chosen: &Fold, inbox: &Inbox, after: &FoldState) {
         if chosen.victims.len() >= LARGE_FOLD_VICTIMS {
-            let is_served = |sender| chosen.senders.iter().any(|&(served, _)| served == sender);
-            let yields = self.own_fold != (chosen.position.at, chosen.victims.len())
+            // Judges send to every member, and a heartbeat of theirs often comes just after a fold has been made.
+            let is_heard = |state: &SenderState| after.position().uptime < state.heard_at + 2 * HEARTBEAT;
+            let is_served = |sender: Incarnation| {
+                chosen.senders.iter().any(|&(served, _)| served == sender)
+                    || matches!(sender.owner, Owner::Judge(_))
+                        && after.senders().get(&sender).is_some_and(is_heard)
+            };
+            let yields = !self.own_folds.contains(&(chosen.position.at, chosen.victims.len()))
                 && inbox.heard_lately(now).all(is_served);
-            self.yields_until = if yields { now + YIELD_FOR } else { now };
+            let took =
+                self.last_large_at.replace(now).map(|at| now.since(at)).filter(|&took| took < LONGEST_YIELD);
+            let yield_for = (2 * took.unwrap_or_default()).clamp(SHORTEST_YIELD, LONGEST_YIELD);
+            self.yields_until = if yields { now + yield_for } else { now };
         }
+        self.has_backlog = self.yields_until <= now && inbox.foldable_batches(after) >= BACKLOG_BATCHES;
     }
 
     pub(super) fn on_applied(&mut self, now: Mono, fold: &Fold, after: &FoldState) {
@@ -142,4 +163,21 @@ impl Pace {
             });
         }
     }
+}
+
+#[test]
+fn a_server_that_proposes_again_while_its_large_fold_is_being_decided_does_not_yield_to_itself() {
+    use floodwatch_record::folded::{Position, VictimEdit};
+
+    let fold = |at_ms, victims| Fold {
+        victims: vec![(None, VictimEdit::Removed); victims],
+        ..Fold::empty("r0".parse().unwrap(), Position { at: UnixMs(at_ms), ..Position::default() })
+    };
+    let (mut pace, state, now) = (Pace::default(), FoldState::default(), Mono::default());
+    [fold(1, 1000), fold(2, 1), fold(3, 1001)].iter().for_each(|own| pace.on_proposed(own, &state));
+    let yields = [fold(1, 1000), fold(4, 1000)].map(|chosen| {
+        pace.follow_author(now, &chosen, &Inbox::default(), &state);
+        pace.yields_until > now
+    });
+    assert_eq!(yields, [false, true]);
 }

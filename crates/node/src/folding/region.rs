@@ -130,7 +130,7 @@ impl FoldedRegion {
         self.pace.on_applied(now, fold, state);
         self.inbox.prune(now, state);
         self.pace.admit_first_victim(&self.inbox, state);
-        self.pace.follow_author(now, fold, &self.inbox);
+        self.pace.follow_author(now, fold, &self.inbox, state);
         for (sender, _) in fold.senders.iter().filter(|(sender, _)| self.awaiting.contains(sender)) {
             self.unanswered.entry(*sender).or_default();
         }

@@ -88,7 +88,7 @@ impl Runs {
             outcome.offer = Some(Offer {
                 after_slot: context.slot,
                 next_turn: folds.as_ref().and(self.folding.next_turn(time.mono)),
-                entries: folds.into_iter().flatten().map(Into::into).collect(),
+                entries: folds.unwrap_or_default(),
             });
         }
         for (name, region) in &mut self.folding.regions {

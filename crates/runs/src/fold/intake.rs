@@ -12,6 +12,7 @@ use super::context::{Context, FoldTime};
 use super::profile::former_release;
 use super::senders::Senders;
 use crate::inbox::Arrival;
+use crate::outbox::FOLDED_AT_ONCE;
 use crate::{DATING_ERROR, HEARTBEAT, IDLE_HEARTBEAT, Inbox, Priority};
 
 /// What holding a victim takes beside its runs.
@@ -22,15 +23,19 @@ const BEGIN_BYTES: usize = 72;
 const USUAL_RUN_BYTES: usize = 10;
 /// The lane of changes has this part of the room whatever else waits, so that a campaign starves no heartbeat or end.
 /// It has no more, since a large new flood waits for the fold that is under way, and a campaign's sizes change in waves.
+/// It has twice as much only while ends are over a second late, and new floods leave the room.
 const CHANGES_PART: usize = 4;
 
 /// Which batches to fold, in the order of their numbers in each lane.
 pub(super) fn choose<'a>(context: &Context<'a>, inbox: &'a Inbox, room_bytes: usize) -> Vec<&'a Arrival> {
-    let queues =
-        |lane| -> Vec<Vec<&Arrival>> { foldable(context, inbox, lane).map(Vec::from_iter).collect() };
+    let queues = |lane| -> Vec<Vec<&Arrival>> {
+        foldable(context, inbox, lane).map(|it| it.take(FOLDED_AT_ONCE).collect()).collect()
+    };
     let (mut new, changes) = (queues(Lane::New), queues(Lane::Changes));
     let changes = in_turn(context, changes);
-    let (changes, changes_bytes) = fitting(&changes, room_bytes / CHANGES_PART);
+    let has_late_ends = changes.iter().map(|it| &it.batch.heartbeat).any(|it| it.current_at + LEASE < it.at);
+    let part = if has_late_ends && new.iter().all(|queue| queue.len() < FOLDED_AT_ONCE) { 2 } else { 1 };
+    let (changes, changes_bytes) = fitting(&changes, room_bytes / CHANGES_PART * part);
     let overtaking =
         inbox.overtaking(context.folds()).filter(|arrival| true_send_time(context.time, arrival).is_some());
     new.iter_mut().for_each(|queue| cut_after_known_victims(context, queue, room_bytes / CHANGES_PART));

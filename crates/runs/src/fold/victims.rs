@@ -35,8 +35,17 @@ pub(super) struct Victims<'a> {
     room_bytes: usize,
 }
 
-fn holding_bytes(news: &[HeldRun]) -> usize {
-    if news.is_empty() { 0 } else { VICTIM_BYTES + encoded_len(&news) }
+/// What has come for one victim.
+#[derive(Default)]
+struct Work {
+    news: Vec<HeldRun>,
+    holding_bytes: usize,
+}
+
+impl Work {
+    fn new(news: Vec<HeldRun>) -> Self {
+        Self { holding_bytes: if news.is_empty() { 0 } else { VICTIM_BYTES + encoded_len(&news) }, news }
+    }
 }
 
 impl<'a> Victims<'a> {
@@ -61,9 +70,10 @@ impl<'a> Victims<'a> {
 
     /// A prefix sorts before all that it holds, so each victim comes after the wider ones that bear on it. Any victim
     /// may bear on the whole links, which come last.
-    pub(super) fn review_all(&mut self, mut work: BTreeMap<Victim, Vec<HeldRun>>) {
+    pub(super) fn review_all(&mut self, work: BTreeMap<Victim, Vec<HeldRun>>) {
+        let mut work = BTreeMap::from_iter(work.into_iter().map(|(victim, runs)| (victim, Work::new(runs))));
         let held = self.context.folds().victims();
-        self.room_bytes = self.room_bytes.saturating_sub(work.values().map(|news| holding_bytes(news)).sum());
+        self.room_bytes = self.room_bytes.saturating_sub(work.values().map(|it| it.holding_bytes).sum());
         let links = work.remove(&None);
         while let Some((victim, news)) = work.pop_first() {
             let ends = self.draft.ended().len();
@@ -85,10 +95,10 @@ impl<'a> Victims<'a> {
         }
     }
 
-    fn review(&mut self, victim: Victim, news: Vec<HeldRun>) {
+    fn review(&mut self, victim: Victim, Work { news, holding_bytes }: Work) {
         let none = VictimState::default();
         let before = self.context.folds().victims().get(&victim).map_or(&none, |state| state);
-        self.room_bytes += holding_bytes(&news);
+        self.room_bytes += holding_bytes;
         let runs = self.merged(&before.runs, news);
         let recorded = Recorded { context: self.context, draft: &self.draft, edits: &self.edits };
         let mut outcome = Review::decide(recorded, &self.senders, self.now, victim, &runs, &before.progress);

@@ -175,8 +175,10 @@ impl Entry {
     /// ends that travel with the run.
     pub(super) fn wanted_queue(&self) -> Queued {
         let Some(sent) = self.sent else { return Queued::AsNew(Priority::of(&self.run)) };
+        if self.is_in(Lane::New) {
+            return Queued::No;
+        }
         let wait = match sent.change_to(&self.run) {
-            _ if self.is_in(Lane::New) => return Queued::No,
             _ if self.is_overtaken && !self.is_in(Lane::Changes) => Duration::ZERO,
             Some(Change::Growth) if self.run.is_active() => GROWTH_EVERY,
             Some(Change::Minor) if self.run.is_active() => GROWTH_EVERY * (1 << self.minor_changes),

@@ -9,9 +9,11 @@ use floodwatch_model::time::{LEASE, Mono, TICK};
 use crate::Priority;
 
 /// About one verdict's worth of full batches.
-const WINDOW: usize = 256;
+pub(crate) const FOLDED_AT_ONCE: usize = 256;
+/// The batches for the next fold travel while one is being committed.
+const WINDOW: usize = 2 * FOLDED_AT_ONCE;
 /// A flood that must not wait may go beyond the window, up to this.
-pub(crate) const MAX_IN_FLIGHT: usize = 2 * WINDOW;
+pub(crate) const MAX_IN_FLIGHT: usize = WINDOW + FOLDED_AT_ONCE;
 /// So many of the oldest batches are repeated in each tick, since an alarm may be among them.
 const EAGER_BATCHES: usize = 4;
 /// The others are repeated when a commit across a continent would have acknowledged them.

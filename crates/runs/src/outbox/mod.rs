@@ -12,10 +12,11 @@ mod clock;
 mod disk;
 mod entry;
 mod lane;
+mod queues;
 mod settled;
 mod sizes;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -27,18 +28,18 @@ use floodwatch_model::run::{
 };
 use floodwatch_model::time::{LEASE, Mono, UnixMs};
 use floodwatch_model::wire::runs::{ITEM_BYTES, encoded_len, page_of};
-use floodwatch_record::folded::{Victim, WatchLog};
+use floodwatch_record::folded::WatchLog;
 
 use self::clock::Clock;
 pub use self::clock::{MachineBoot, patience_with_set_back};
 pub use self::disk::{BadOutbox, UnencodedWrite, Write};
 use self::disk::{Disk, FRESH_SIGHT};
-use self::entry::{Entry, Queued};
+use self::entry::Entry;
 use self::lane::InFlight;
-pub(crate) use self::lane::{MAX_IN_FLIGHT, REPEAT_AFTER};
+pub(crate) use self::lane::{FOLDED_AT_ONCE, MAX_IN_FLIGHT, REPEAT_AFTER};
+use self::queues::{Places, Queues};
 use self::settled::Settled;
-use self::sizes::SizeError;
-use crate::{DATING_ERROR, HEARTBEAT, IDLE_HEARTBEAT, Priority};
+use crate::{DATING_ERROR, HEARTBEAT, IDLE_HEARTBEAT};
 
 /// How many unacknowledged runs on its victim a new run takes along.
 const MAX_COMPANIONS: usize = 3;
@@ -68,18 +69,6 @@ pub struct Outbox {
     sizes_due: Mono,
     newest_sight: UnixMs,
     disk: Disk,
-}
-
-/// All of these follow from the entries.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-struct Queues {
-    new: BTreeSet<(Priority, RunId)>,
-    changes: BTreeSet<(Mono, RunId)>,
-    overstated_by_time: BTreeSet<(Mono, RunId)>,
-    unsent_ends: BTreeSet<(Mono, RunId)>,
-    sizes: BTreeSet<(SizeError, RunId)>,
-    /// The runs that the ledger lacks, or believes too much of.
-    untold_by_victim: BTreeMap<Victim, BTreeSet<RunId>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -151,7 +140,7 @@ impl Outbox {
                 self.change(now, id, |entry| entry.update(now, run));
             }
             None => {
-                self.entries.insert(id, Entry::new(run));
+                self.add(Entry::new(run));
                 self.on_sight(now, id, seen_at);
                 self.change(now, id, |_| {});
             }
@@ -276,7 +265,9 @@ impl Outbox {
         let is_new_ledger = self.ledger.replace(receipt.ledger).is_some_and(|last| last != receipt.ledger);
         if is_new_ledger {
             for run in self.settled.take(now) {
-                self.entries.entry(run.id).or_insert_with(|| Entry::new(run));
+                if !self.entries.contains_key(&run.id) {
+                    self.add(Entry::new(run));
+                }
             }
         }
         if is_forgotten || may_be_restored || is_new_ledger || receipt.marks.round > self.round {
@@ -343,7 +334,7 @@ impl Outbox {
         for entry in self.entries.values() {
             assert_eq!(entry.queued, entry.wanted_queue());
             assert!(!entry.is_done());
-            queues.insert(entry);
+            queues.move_run(entry.run.id, Places::default(), Places::of(entry));
         }
         assert_eq!(queues, self.queues);
     }
@@ -356,20 +347,24 @@ impl Outbox {
         BatchId { sender: self.me, round: self.round, lane, number }
     }
 
+    fn add(&mut self, entry: Entry) {
+        self.queues.move_run(entry.run.id, Places::default(), Places::of(&entry));
+        self.entries.insert(entry.run.id, entry);
+    }
+
     /// Every change to an entry goes through here, which keeps the queues in step.
     fn change(&mut self, now: Mono, id: RunId, change: impl FnOnce(&mut Entry)) {
         let entry = self.entries.get_mut(&id).expect("a run is held while it is queued or in flight");
-        self.queues.remove(entry);
+        let before = Places::of(entry);
         change(entry);
         let wanted = entry.wanted_queue();
         // Whatever is worth sending is worth writing, so that a restart sends no older version than the last.
         if std::mem::replace(&mut entry.queued, wanted) != wanted || entry.is_done() {
             self.disk.on_changed(now, id);
         }
+        self.queues.move_run(id, before, if entry.is_done() { Places::default() } else { Places::of(entry) });
         if entry.is_done() {
             self.entries.remove(&id).into_iter().for_each(|entry| self.settled.push(now, entry.run));
-        } else {
-            self.queues.insert(entry);
         }
     }
 
@@ -424,7 +419,8 @@ impl Outbox {
         let Some(new) = self.queues.new.last().map(|(_, id)| &self.entries[id].run) else {
             return Vec::from_iter(self.next_held_up_end(now));
         };
-        let others = || self.queues.untold_by_victim[&new.victim].iter().map(|id| &self.entries[id]);
+        let untold = self.queues.untold_beside(new.victim, new.id);
+        let others = || untold.iter().filter(|&&id| id != new.id).map(|id| &self.entries[id]);
         let is_earlier = |entry: &&Entry| entry.run.first_seen_at + DATING_ERROR / 2 < new.first_seen_at;
         let lacked =
             others().rev().filter(|entry| entry.is_lacked() && !entry.has_untold_end()).filter(is_earlier);
@@ -512,45 +508,4 @@ fn refreshed(
         return Batch { clock, ..first.clone() };
     }
     Batch { id: first.id, clock, heartbeat: Heartbeat { watched, ..*heartbeat }, runs }
-}
-
-impl Queues {
-    fn insert(&mut self, entry: &Entry) {
-        let id = entry.run.id;
-        match entry.queued {
-            Queued::No => {}
-            Queued::AsNew(priority) => _ = self.new.insert((priority, id)),
-            Queued::AsChange { due } => _ = self.changes.insert((due, id)),
-        }
-        if let Some(overstated_since) = entry.overstated_since {
-            self.overstated_by_time.insert((overstated_since, id));
-            self.unsent_ends.extend(entry.has_unsent_end().then_some((overstated_since, id)));
-        }
-        self.sizes.extend(entry.unsent_size.map(|(error, _)| (error, id)));
-        if entry.overstated_since.is_some() || entry.is_lacked() {
-            self.untold_by_victim.entry(entry.run.victim).or_default().insert(id);
-        }
-    }
-
-    fn remove(&mut self, entry: &Entry) {
-        let id = entry.run.id;
-        match entry.queued {
-            Queued::No => {}
-            Queued::AsNew(priority) => _ = self.new.remove(&(priority, id)),
-            Queued::AsChange { due } => _ = self.changes.remove(&(due, id)),
-        }
-        if let Some(overstated_since) = entry.overstated_since {
-            self.overstated_by_time.remove(&(overstated_since, id));
-            self.unsent_ends.remove(&(overstated_since, id));
-        }
-        if let Some((error, _)) = entry.unsent_size {
-            self.sizes.remove(&(error, id));
-        }
-        if let Some(others) = self.untold_by_victim.get_mut(&entry.run.victim) {
-            others.remove(&id);
-            if others.is_empty() {
-                self.untold_by_victim.remove(&entry.run.victim);
-            }
-        }
-    }
 }

@@ -10,7 +10,6 @@ use floodwatch_model::time::Mono;
 use floodwatch_model::wire::runs::page_of;
 
 use super::Outbox;
-use super::entry::{Entry, Queued};
 
 /// A page holds some 55 sizes, so up to about 350 runs have theirs sent every second.
 const PAGE_EVERY: Duration = Duration::from_millis(150);
@@ -41,7 +40,7 @@ impl Outbox {
         if let Some(lasted_ms) = lasted_ms {
             self.on_sight(now, id, first_seen_at + Duration::from_millis(lasted_ms));
         }
-        self.change_size(now, id, |entry| entry.set_size(size));
+        self.change(now, id, |entry| entry.set_size(size));
     }
 
     /// Call it in each tick, until it gives none or there is no room for another datagram.
@@ -51,22 +50,8 @@ impl Outbox {
         let size_of = |id: RunId| Some(SizeNow::new(id.number, self.entries[&id].unsent_size?.1));
         let page = page_of(self.queues.sizes.iter().rev().filter_map(|&(_, id)| size_of(id)));
         for &SizeNow { number, .. } in &page {
-            self.change_size(now, RunId { by: self.me, number }, |entry| entry.unsent_size = None);
+            self.change(now, RunId { by: self.me, number }, |entry| entry.unsent_size = None);
         }
         Some(page)
-    }
-
-    /// Each open flood comes here every second. Unless its run is queued, no other queue depends on its size or sight.
-    fn change_size(&mut self, now: Mono, id: RunId, change: impl FnOnce(&mut Entry)) {
-        let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.queued == Queued::No) else {
-            return self.change(now, id, change);
-        };
-        let before = entry.unsent_size.map(|(error, _)| error);
-        change(entry);
-        let after = entry.unsent_size.map(|(error, _)| error);
-        if before != after {
-            before.map(|error| self.queues.sizes.remove(&(error, id)));
-            self.queues.sizes.extend(after.map(|error| (error, id)));
-        }
     }
 }

@@ -18,6 +18,7 @@ use floodwatch_node::{Difference, OpenAttacks};
 use floodwatch_record::folded::Victim;
 use ipnet::IpNet;
 use rustc_hash::FxHashSet;
+use smallvec::SmallVec;
 
 /// About as many as have their sizes sent in a second. With no more victims, each sample has them all.
 const IN_TURN: usize = 350;
@@ -27,7 +28,7 @@ pub struct Noted {
     /// With the version of the configuration.
     last: Option<(Arc<OpenAttacks>, u64)>,
     /// A victim has one attack in each region that its flood enters.
-    rows: BTreeMap<Victim, Vec<Row>>,
+    rows: BTreeMap<Victim, SmallVec<[Row; 1]>>,
     entrances: HashMap<RegionName, Entrances>,
     largest: Vec<Victim>,
     /// The last victim to have had its turn.
@@ -42,7 +43,7 @@ struct Row {
     vectors: VectorSet,
     entrances: AttackEntrances,
     /// The numbers of its active runs. Another owner's run of the same number only costs a needless look.
-    runs: Box<[u64]>,
+    runs: SmallVec<[u64; 2]>,
 }
 
 pub struct Sample {
@@ -100,14 +101,13 @@ impl Noted {
             Difference::Open(key, victim) => {
                 let (id, rows) = (key.id(region), self.rows.entry(victim).or_default());
                 if rows.iter().all(|row| row.id != id) {
-                    rows.reserve_exact(1);
                     rows.push(Row::new(id));
                 }
                 due.push(victim);
             }
             Difference::Ended(key, victim) => {
                 let (id, rows) = (key.id(region), self.rows.entry(victim).or_default());
-                for row in rows.extract_if(.., |row| row.id == id) {
+                if let Some(row) = rows.iter().position(|row| row.id == id).map(|place| rows.remove(place)) {
                     self.entrances.entry(region.clone()).or_default().remove(&row.entrances);
                 }
                 if rows.is_empty() {
