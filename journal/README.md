@@ -10,6 +10,8 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | the designs of 0.8 | decision |
 |---|---|
 | [a-block-with-no-name](a-block-with-no-name.md) | A block with no name |
+| [a-floods-size-after-a-silence](a-floods-size-after-a-silence.md) | The next flood's size in an open attack, and a lost pulse |
+| [one-state-and-its-snapshots](one-state-and-its-snapshots.md) | The servers in a storm: one state, the sampler, and who folds |
 | [a-bound-for-the-scribe](a-bound-for-the-scribe.md) | A bound for the scribe's queue |
 | [a-change-names-its-base](a-change-names-its-base.md) | A change names its base |
 | [a-collector-with-an-empty-disk](a-collector-with-an-empty-disk.md) | A collector with an empty disk |

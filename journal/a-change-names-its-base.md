@@ -69,3 +69,7 @@ The first run failed everywhere: the new manifest's tag, 2, was read as the leng
 Once hubs forwarded rows, the file took 96 s through a hub, which peaked at 1,426 MB, and a server's disk held 50 MB.
 
 The profile is flat, and led by allocation. Each row becomes a JSON value in the command, the hub and the server, and most parts are sent twice, since the whole file is checked first. Parts in CSV would be the next step.
+
+## A stamp that left no higher one
+
+A zone took any row stamp under 2^63 from a provisioner, and any order stamp under 2^46 from an operator. A hub stamps above all that it has copied. So by reading, one stamp just under the limit had every later change through a hub refused. The limit is now a century ahead of the zone's clock, and so moves on. A tighter one would have blocked the hubs after one zone's clocks had been far ahead. A client can still put the stamps ahead of the time, and writes in zones that are cut off from each other then rank by their count.
