@@ -126,11 +126,6 @@ impl Inbox {
         self.ready(state, Lane::New).flatten().map(|arrival| &arrival.batch)
     }
 
-    /// In both lanes.
-    pub fn foldable_batches(&self, state: &FoldState) -> usize {
-        [Lane::New, Lane::Changes].into_iter().flat_map(|lane| self.ready(state, lane)).flatten().count()
-    }
-
     /// Whether an owner is still sending a new run that the ledger lacks. What a dead one has left may never be folded.
     pub fn has_fresh_news(&self, now: Mono, state: &FoldState) -> bool {
         let mut arrivals = self.ready(state, Lane::New).flatten().chain(self.overtaking(state));

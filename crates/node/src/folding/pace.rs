@@ -22,8 +22,6 @@ pub(super) const URGENT_BYTES: usize = 48 << 10;
 const PATIENCE: u32 = 2;
 /// A fold of so many victims takes some 5 ms, which is worth sparing the other servers.
 const LARGE_FOLD_VICTIMS: usize = 256;
-/// So many take most of a tick to fold, commit and apply. No tick is then left unused, however long they wait.
-const BACKLOG_BATCHES: usize = 128;
 /// The server that made the last large fold has twice as long for the next as that took, within these bounds. Rival folds
 /// would make servers that are short of CPU slower still.
 const SHORTEST_YIELD: Duration = TICK.saturating_mul(5);
@@ -42,8 +40,6 @@ pub(super) struct Pace {
     /// The date and the number of victims of the last large proposals, by which one is known when it is chosen. A server
     /// may propose again while its first is being decided.
     own_folds: [(UnixMs, usize); 4],
-    /// Whether the last fold left so many batches that the next need not wait for the tick's end.
-    has_backlog: bool,
     last_large_at: Option<Mono>,
     yields_until: Mono,
 }
@@ -89,8 +85,8 @@ impl Pace {
         };
         let free_at = self.last_verdict.map_or(now, next_tick).max(now);
         let tick_ends = (time.best + free_at.max(self.yields_until).since(now)).epoch().start() + TICK;
-        let wait = if self.has_backlog { Duration::ZERO } else { (tick_ends - BULK_WINDOW).since(time.best) };
-        let bulk_at = *self.bulk_at.get_or_insert(free_at.max(now + wait));
+        let bulk_at =
+            *self.bulk_at.get_or_insert(free_at.max(now + (tick_ends - BULK_WINDOW).since(time.best)));
         let (turn, room_bytes) = if self.passed_over >= PATIENCE {
             (free_at, VERDICT_BYTES)
         } else if self.is_urgent(now, first) {
@@ -141,7 +137,6 @@ impl Pace {
             let yield_for = (2 * took.unwrap_or_default()).clamp(SHORTEST_YIELD, LONGEST_YIELD);
             self.yields_until = if yields { now + yield_for } else { now };
         }
-        self.has_backlog = self.yields_until <= now && inbox.foldable_batches(after) >= BACKLOG_BATCHES;
     }
 
     pub(super) fn on_applied(&mut self, now: Mono, fold: &Fold, after: &FoldState) {
