@@ -47,7 +47,7 @@ The wrong guess was that CPU set the rate. After those cures the servers took 4,
 1. **The author yielded to itself.** It knew its fold by its last proposal, and had proposed again while the first was being decided. All three then waited 250 ms.
 2. **At other times all three folded the same batches.** A judge's heartbeat that came just after the fold counted as a sender that the author does not hear. And on a slow machine a fold took longer than the others would wait, so they made it slower. The wait is now twice the last fold's time, up to 1 s. That is also how long a campaign's bulk can wait if its author dies.
 3. **The window was one fold,** so no batch travelled during a commit. It is now two.
-4. **A fold waited for the end of a tick,** even with a backlog.
+4. **A fold waits for the end of a tick,** even with a backlog. The table's last row folded a backlog at once. But a large new flood then never finds its tick unused, which a test showed, and its median rose. That was taken back, and the result was not measured again. By reading, it costs up to a third of the rate.
 5. **The collector encoded its whole outbox under the region's lock,** for half a second at 100,000 runs. No new flood could leave meanwhile.
 6. **It sent 64 datagrams in a turn** of its weighing thread, which is a sixth of a large cell's budget if a turn takes 25 ms. It now sends up to 256.
 
@@ -65,4 +65,16 @@ Remembering fewer would flatten the curve sooner. But a twin that returns after 
 
 A hub rebuilt its list of open attacks for every slot, and now shares the snapshot. With 10,000 real victims its verdicts came 23 ms after a server's at the median, and 158 ms at worst. It never read unknown, listed all attacks in 0.3 s, and took a seventh of a core. That was not run on the older build.
 
-Verdicts were already turned into JSON once for all streams.
+Verdicts were already turned into JSON once for all streams. Forty readers that list 5,000 new attacks all got the list on four cores of their own, even before these changes. On two cores the attacks were not all named in time, before or after. So the earlier count of 7 to 14 was probably that of a starved machine, which is not proved.
+
+## Faults at the peak
+
+A real collector named 1,000 new hosts a second, with 6,000 open. In one run of the table's last build, every one was right, within 0.85 s, and no region read unknown. Large floods among them took:
+
+| a server is | median | worst of 6 to 8 |
+|---|---|---|
+| well | 134 ms | 138 ms |
+| dead; just restarted | 116; 94 ms | 150; 151 ms |
+| stalled; just woken | 131; 104 ms | **241;** 112 ms |
+
+The 241 ms are not traced. A proposer that stalls in mid-slot is waited for three ticks, which would fit.
