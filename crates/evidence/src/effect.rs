@@ -22,7 +22,9 @@ const DROPS_FROM: f32 = 0.5;
 const WRONG_BLAME: f32 = 1e-4;
 /// Fewer passing samples may be the victim's own traffic of the flood's kind.
 const FEWEST_SAMPLES: u32 = 8;
-/// An entrance that the attack has no room to list must bring this share of a dropping router's traffic.
+/// An attack can list a router that has only that traffic. So a leak must be this share of a dropping router's bits, and the
+/// second share if the attack has no room to list the router.
+const LISTED_SHARE: f32 = 0.02;
 const UNLISTED_SHARE: f32 = 0.1;
 /// Rules fail if this share of the flood passes. The victim's own traffic of the same kind passes too, and stays below it.
 const FAILS_FROM: f64 = 1.0 / 3.0;
@@ -99,9 +101,11 @@ fn leaks(rates: &[RouterRate], attack: &Attack, topology: &Topology) -> Vec<Leak
     }
     let passes_by_chance = 1.0 - others.discarded.packets / others.offered.packets;
     let is_entrance = |it: &RouterRate| {
-        attack.entrances.contains(&it.vantage)
-            || attack.entrances.len() >= MAX_ENTRANCES
-                && it.per_second.offered.bits >= UNLISTED_SHARE * others.offered.bits / dropping.len() as f32
+        let share = it.per_second.offered.bits / (others.offered.bits / dropping.len() as f32);
+        match attack.entrances.contains(&it.vantage) {
+            true => share >= LISTED_SHARE,
+            false => attack.entrances.len() >= MAX_ENTRANCES && share >= UNLISTED_SHARE,
+        }
     };
     let is_sure =
         |samples: u32| samples >= FEWEST_SAMPLES && passes_by_chance.powf(samples as f32) < WRONG_BLAME;

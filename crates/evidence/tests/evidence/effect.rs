@@ -101,6 +101,17 @@ fn no_router_is_blamed_for_rules_that_fit_only_half_or_for_the_victims_own_traff
 }
 
 #[test]
+fn a_listed_entrance_that_has_only_the_victims_own_traffic_does_not_leak() {
+    let (mut bench, flood) = (Bench::new(), syn(VICTIM, 80));
+    let attack = bench.begin(VICTIM, &[1, 2, 3, 6]);
+    bench.play(&[1, 2], 2000, dropped(flood));
+    bench.play(&[3], 20, flood);
+    bench.play(&[6], 100, flood);
+    bench.run(5.0);
+    assert_eq!(leaking(&read(&mut bench, &attack)), [6]);
+}
+
+#[test]
 fn drops_are_unknown_where_exports_cannot_mark_them() {
     let mut bench = Bench::new();
     let attack = bench.begin(VICTIM, &[4]);
