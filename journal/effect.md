@@ -32,6 +32,8 @@ The controller polls 32 attacks at a time. A list that servers keep for all atta
 
 - **A thin flood's first steps read 2.5 times too high** in a campaign of 2,000. They came from the blind picks, which counted as fine by their mean over some seconds, while the newest were one in seven. Such steps are now null.
 - **An attack that somebody read was not sampled in full,** although the manual said so. It kept more headers, but all victims shared the recorder's 4,096 counters. Among 10,000, steps of a true 100 samples a second read 40 to 104. Detailed victims now have counters of their own. That alone still gave 76 to 111, because their bitmap let in 1.6% of the campaign, and exactly onto their counters. With 32 times the bits, the steps are exact.
+- **A flood of 4,700 samples a second read 22% too high for 3 s** amid a campaign. Each counter in use had the same quota, although most were of thin floods and used a fraction of theirs. The quota is now the largest that keeps the sum of the counters' demands within the bound.
+- **An attack listed routers that had only the victim's own traffic** as entrances, once its vectors included that kind. A busy service would have got them blamed, so a leak must now be 2% of a dropping router's bits.
 - **A campaign's ends could be lost.** Nothing renews a watch after its end, a sender dropped it after 120 s, and the steps make saving 10,000 long attacks take longer than that. It now stays for 11 minutes, unless its room is needed.
 - **`/v1/passing` refused every query** for half an hour, since it stood among the routes that take no parameters. All tests in virtual time passed. The test at a hub found it.
 - **A reader waited 400 ms for a collector that had just died,** although its twin had answered. It now waits 10 ms for a twin.

@@ -203,8 +203,13 @@ impl Recorder {
 
 impl Bank {
     fn settle(&mut self) {
-        let in_use = self.slots.iter().filter(|slot| slot.hits > 0).count();
-        self.hits_each = (HITS / in_use.max(1)).clamp(HITS_EACH[0], HITS_EACH[1]);
+        // What quiet slots leave goes to the busy ones, so a large flood among small ones is measured well.
+        let fits = |&each: &usize| {
+            let wanted = self.slots.iter().map(|slot| usize::from(slot.hits) << slot.halvings.min(16));
+            wanted.map(|hits| hits.min(each)).sum::<usize>() <= HITS
+        };
+        let mut quotas = (HITS_EACH[0].ilog2()..=HITS_EACH[1].ilog2()).rev().map(|power| 1 << power);
+        self.hits_each = quotas.find(fits).unwrap_or(HITS_EACH[0]);
         for slot in &mut self.slots {
             let doublings = (self.hits_each / (usize::from(slot.hits) + 1)).checked_ilog2().unwrap_or(0);
             *slot = Slot { hits: 0, halvings: slot.halvings.saturating_sub(doublings as u8) };

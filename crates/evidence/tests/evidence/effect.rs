@@ -242,6 +242,21 @@ fn an_attack_that_somebody_reads_is_sampled_in_full_amid_a_campaign() {
 }
 
 #[test]
+fn a_large_flood_is_measured_well_among_many_small_ones_that_are_detailed_too() {
+    let mut bench = Bench::new();
+    let attack = bench.begin(VICTIM, &[1, 2]);
+    bench.play(&[1, 2], 2000, syn(VICTIM, 80));
+    for victim in (0..500).map(|k| format!("10.1.{}.{}", k / 256, k % 256)) {
+        let small = bench.attack(&victim, &[1, 2]);
+        bench.server.on_reader(bench.now, &small, &[Subject::Steps]);
+        bench.play(&[1, 2], 4, syn(&victim, 80));
+        bench.run(0.02);
+    }
+    bench.run(10.0);
+    assert_steps(&read(&mut bench, &attack).offered_bps[10..19], 4000.0, 0.1);
+}
+
+#[test]
 fn a_campaign_keeps_its_last_steps_although_saving_it_takes_minutes() {
     let mut bench = Bench::new();
     bench.senders.remove(&collector(2));
