@@ -13,6 +13,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [a-floods-size-after-a-silence](a-floods-size-after-a-silence.md) | The next flood's size in an open attack, and a lost pulse |
 | [one-state-and-its-snapshots](one-state-and-its-snapshots.md) | The servers in a storm: one state, the sampler, and who folds |
 | [a-bound-for-the-scribe](a-bound-for-the-scribe.md) | A bound for the scribe's queue |
+| [a-campaign-at-the-controller](a-campaign-at-the-controller.md) | Merged rules, escalation, and a large flood amid a campaign |
 | [a-change-names-its-base](a-change-names-its-base.md) | A change names its base |
 | [a-collector-with-an-empty-disk](a-collector-with-an-empty-disk.md) | A collector with an empty disk |
 | [a-kept-flood-that-outlived-its-prefix](a-kept-flood-that-outlived-its-prefix.md) | A kept flood that outlived its prefix |
