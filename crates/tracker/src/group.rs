@@ -56,6 +56,11 @@ impl Group {
         }
     }
 
+    /// Whether any of its routers is in this tracker's cell.
+    pub fn is_in_cell(&self, routers: &Routers) -> bool {
+        !self.is_guard() || self.guarding().iter().any(|&vantage| routers.index_of(vantage).is_some())
+    }
+
     pub fn caches(&self, routers: &Routers) -> Caches {
         let Self::Guard(vantages) = self else { return routers.caches };
         let own = vantages.iter().filter_map(|&vantage| Some(&routers[routers.index_of(vantage)?]));

@@ -60,6 +60,8 @@ pub struct Statistics {
     pub routers_over_quota: usize,
     /// All the work that polls have done, in samples looked at.
     pub work: u64,
+    /// How often a sample has been counted for a host or a block, followed or not.
+    pub visits: u64,
 }
 
 /// What every shard reads.
@@ -384,6 +386,7 @@ impl Tracker {
                 .max()
                 .unwrap_or(0),
             work: self.work,
+            visits: each().map(Shard::visits).sum(),
         }
     }
 

@@ -25,7 +25,7 @@ use self::annexes::Annex;
 use self::claimed::FormerBaseline;
 use self::gauges::Gauges;
 use self::log::Log;
-use self::rise::Rise;
+use self::rise::LazyRise;
 use crate::baseline::areas::Grid;
 use crate::baseline::level::Level;
 use crate::baseline::surplus::Slot;
@@ -67,7 +67,7 @@ pub struct Key {
     pub stale_classes: ClassSet,
     /// A key with a flood in it is free.
     pub charged_to: Option<Payer>,
-    pub rise: Rise,
+    pub rise: LazyRise,
     pub baselines: Baselines,
     pub former_baselines: Vec<FormerBaseline>,
     pub distrusted: Vec<Distrust>,
@@ -94,7 +94,7 @@ impl Key {
             stale_classes: ClassSet::default(),
             charged_to: None,
             gauges: Gauges::default(),
-            rise: Rise::default(),
+            rise: LazyRise::default(),
             baselines,
             former_baselines: Vec::new(),
             distrusted: Vec::new(),

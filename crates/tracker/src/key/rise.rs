@@ -4,6 +4,9 @@
 //! also wait no longer than a part of each window. Either way a sample is weighed a bounded number of times.
 //! What is close to a name is weighed as soon as it can have one, so that the luck of a schedule does not date it.
 
+use std::ops::{Deref, DerefMut};
+use std::sync::LazyLock;
+
 use floodwatch_model::shape::Shape;
 
 use super::naming::Naming;
@@ -89,6 +92,7 @@ pub struct Rise {
     /// A size with which other sizes have risen, as they do with a tunnel's full packets.
     pub tunnel: Option<Shape>,
     pub unconfirmed: Option<Unconfirmed>,
+    searched_at: Ms,
     next_search_at: Ms,
     /// While the key is cold, when it may next be asked how much of its classes is explained.
     pub next_excuse_at: Ms,
@@ -122,10 +126,41 @@ impl Default for Rise {
             was_suspect: false,
             tunnel: None,
             unconfirmed: None,
+            searched_at: LONG_AGO,
             next_search_at: LONG_AGO,
             next_excuse_at: LONG_AGO,
             naming: Naming::default(),
         }
+    }
+}
+
+/// A key's [`Rise`]. Most keys are calm, so it takes memory only from its first change.
+#[derive(Default)]
+pub struct LazyRise(Option<Box<Rise>>);
+
+impl LazyRise {
+    /// Gives the memory back once nothing in it can matter.
+    pub fn forget_if_long_over(&mut self, now: Ms) {
+        let is_long_over =
+            |rise: &Rise| rise.is_over(now - 2 * LONGEST_WINDOW_MS) && rise.naming.taken_victims(now) < 0.01;
+        self.0.take_if(|rise| is_long_over(rise));
+    }
+}
+
+impl Deref for LazyRise {
+    type Target = Rise;
+
+    #[inline]
+    fn deref(&self) -> &Rise {
+        static NONE: LazyLock<Rise> = LazyLock::new(Rise::default);
+        self.0.as_deref().unwrap_or_else(|| &NONE)
+    }
+}
+
+impl DerefMut for LazyRise {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut Rise {
+        self.0.get_or_insert_default()
     }
 }
 
@@ -277,9 +312,14 @@ impl Rise {
         self.unconfirmed.map_or(is_due, |known| now >= known.report_at)
     }
 
+    /// None unless the search for an unconfirmed flood has found nothing within that time. It gives the end of that time.
+    pub fn searched_in_vain(&self, now: Ms, within_ms: Ms) -> Option<Ms> {
+        Some(self.searched_at + within_ms).filter(|&until| now < until && self.unconfirmed.is_none())
+    }
+
     /// A young rise may lack only time, so the search rests for no longer than the rise has lasted.
     pub fn rest_search(&mut self, now: Ms, rest_ms: Ms) {
-        self.next_search_at = now + rest_ms.min(now - self.since);
+        (self.searched_at, self.next_search_at) = (now, now + rest_ms.min(now - self.since));
     }
 
     /// For each window that has just been weighed, how many more samples could name a flood in it.

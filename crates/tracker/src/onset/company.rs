@@ -25,14 +25,18 @@ pub fn rose_apart(part: &Evidence) -> bool {
         |side: &[Side], figure: &dyn Fn(&Side) -> f32| excess(side.iter().map(figure), liars, liars, 0.0);
     let usual = sides.each_ref().map(|side| sum(side, &|own| own.usual));
     (1..STEPS).any(|cut| {
-        let [later, earlier] = [0..cut, cut..STEPS]
-            .map(|steps| sides.each_ref().map(|side| sum(side, &|own| own.rise_in(steps.clone()))));
+        let rises_in =
+            |steps: Range<usize>| sides.each_ref().map(|side| sum(side, &|own| own.rise_in(steps.clone())));
+        let later = rises_in(0..cut);
+        if later[0].min(later[1]) <= 0.0 {
+            return false;
+        }
+        let earlier = rises_in(cut..STEPS);
         let noise = usual.map(|each| (each * (STEPS - cut) as f32).sqrt());
         let came_first = |first: usize| {
             let later = [later[first], later[1 - first]];
             let earlier = [earlier[first] - noise[first], earlier[1 - first].max(0.0) + noise[1 - first]];
-            later[0].min(later[1]) > 0.0
-                && earlier[0] * later[1] > MIX_CHANGE_FACTOR * earlier[1] * later[0]
+            earlier[0] * later[1] > MIX_CHANGE_FACTOR * earlier[1] * later[0]
                 && change_of_mix_nats(earlier, later) >= APART_NATS
         };
         came_first(0) || came_first(1)

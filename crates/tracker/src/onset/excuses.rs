@@ -60,7 +60,7 @@ impl Weighing<'_> {
             is_due.then(|| log.len().saturating_sub(MOST_SAMPLES + SAMPLES_PER_LIAR * routers.liars()))?;
         let length_ms = (now - log.get(first).at).clamp(1, LONGEST_WINDOW_MS);
         let gathered = self.gather(&Anchor::at(now), length_ms);
-        let is_here = |group: &&Group| routers.iter().any(|(_, router)| group.counts(router));
+        let is_here = |group: &&Group| group.is_in_cell(routers);
         let windows = LazyCell::new(|| {
             Vec::from_iter(
                 terms.groups.iter().filter(is_here).map(|it| self.window(it, &gathered, length_ms)),

@@ -19,6 +19,8 @@ pub struct Counting {
     pub fine: FineBlocks,
     /// Until then some block has an annex.
     pub annexes_until: Ms,
+    /// All the steps that samples have been given.
+    pub visits: u64,
     /// These are empty between two batches, and are kept for their memory.
     hosts: Vec<Step>,
     steps: Vec<Step>,
@@ -48,7 +50,7 @@ impl FineBlocks {
 impl Default for Counting {
     fn default() -> Self {
         let [hosts, steps, unfollowed] = Default::default();
-        Self { fine: FineBlocks([LONG_AGO; _]), annexes_until: LONG_AGO, hosts, steps, unfollowed }
+        Self { fine: FineBlocks([LONG_AGO; _]), annexes_until: LONG_AGO, visits: 0, hosts, steps, unfollowed }
     }
 }
 
@@ -83,6 +85,7 @@ impl Shard {
         let Counting { hosts, steps, unfollowed, .. } = &mut self.counting;
         let [mut hosts, mut steps, mut unfollowed] = [hosts, steps, unfollowed].map(std::mem::take);
         self.find_paths(context, batch, &mut hosts, &mut steps);
+        self.counting.visits += steps.len() as u64;
         let mut has_claims = false;
         for step in &mut steps {
             step.key = self.keys.confirm(step.digest, step.key);

@@ -105,6 +105,10 @@ impl Shard {
         self.inbox = inbox;
     }
 
+    pub fn visits(&self) -> u64 {
+        self.counting.visits
+    }
+
     /// A guess at the next poll's.
     pub fn likely_work(&self) -> usize {
         self.workload.last_work() + 2 * self.inbox.len()

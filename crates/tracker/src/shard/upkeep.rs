@@ -22,6 +22,8 @@ const LEARN_EVERY_MS: Ms = 3000;
 /// learn at least once in two longest windows, for which an ended flood's claim stays.
 const SETTLED_BASELINE_MS: Ms = 2 * YOUNG_BASELINE_MS;
 const SETTLED_WAIT_MS: Ms = 7000;
+/// A longer log takes more work than its round does, and would only hold its memory for longer.
+const SETTLED_LOG: usize = 1024;
 const _: () = assert!(3 * LEARN_EVERY_MS + SETTLED_WAIT_MS < 2 * LONGEST_WINDOW_MS);
 /// What it costs to look at a key, in samples.
 const LEAST_WORK: usize = 32;
@@ -40,6 +42,7 @@ impl Shard {
         };
         let is_settled = every_ms > LEARN_EVERY_MS
             && key.baselines.exposure_ms >= SETTLED_BASELINE_MS
+            && key.log.len() < SETTLED_LOG
             && !is_in_use(key, context)
             && !self.room.is_tight();
         self.to_learn.add(now + wait_ms + every_ms + if is_settled { SETTLED_WAIT_MS } else { 0 }, id);
@@ -79,6 +82,7 @@ impl Shard {
 
         key.former_baselines.retain(|former| now < former.holds_until);
         key.forget_old_annexes(now);
+        key.rise.forget_if_long_over(now);
         let terms = listings
             .terms(key.prefix)
             .filter(|it| key.prefix.narrowest_key(it.listed.length) == Some(key.prefix));

@@ -8,8 +8,10 @@ use super::named_floods::ListedFloods;
 use super::table::KeyId;
 use super::{Context, Shard};
 use crate::classes::ClassSet;
+use crate::group::Group;
 use crate::key::Key;
 use crate::key::rise::{Turn, Unconfirmed};
+use crate::listings::Terms;
 use crate::onset::finding::Finding;
 use crate::onset::{Outcome, Weighing};
 use crate::report::{Report, Reporter, UnconfirmedFlood, rate_of};
@@ -62,6 +64,10 @@ impl Shard {
             self.keys[id].rise.on_weighed(now, windows, 0, None);
             return 1;
         };
+        if let Some(due) = self.next_search_of_a_thin_rise(context, id, &terms) {
+            self.weigh_again_at(now, due.min(now + UNHURRIED_REST_MS), id);
+            return 1;
+        }
         let (mut work, mut has_asked_blocks) = (0, false);
         self.note_carpets_within(id);
         self.note_baseline_around(context, id);
@@ -112,6 +118,21 @@ impl Shard {
                 self.begin(context, id, &terms, finding, reporter);
             }
         }
+    }
+
+    /// A log with no more samples than there may be liars can show only an unconfirmed flood. In a large cell, thousands
+    /// of young keys have such a rise for seconds on end, so they are searched only as often as one is reported.
+    fn next_search_of_a_thin_rise(
+        &self,
+        Context { now, routers, .. }: Context,
+        id: KeyId,
+        terms: &Terms,
+    ) -> Option<Ms> {
+        let key = &self.keys[id];
+        let confirms_nothing =
+            |group: &Group| key.log.len() <= group.liars(routers) || !group.is_in_cell(routers);
+        let is_thin = key.has_stale_rise(now, routers) && terms.groups.iter().all(confirms_nothing);
+        key.rise.searched_in_vain(now, UNCONFIRMED_EVERY_MS).filter(|_| is_thin)
     }
 
     /// A host that has most of the rise in its narrowest block is no part of a carpet, so no block need be asked.

@@ -203,7 +203,7 @@ pub fn host(address: Ipv4Addr) -> Prefix {
     Prefix::host(Sample::ipv4(address.to_bits()))
 }
 
-fn new_tracker(routers: usize, memory_bytes: usize) -> Tracker {
+pub fn new_tracker(routers: usize, memory_bytes: usize) -> Tracker {
     let tolerance = Tolerance { share: 0.25, most: Some(1) };
     let mut tracker = Tracker::with_shards(
         Settings {

@@ -7,3 +7,4 @@ mod handovers;
 mod overload;
 mod snapshots;
 mod stalls;
+mod work;
