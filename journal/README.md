@@ -74,6 +74,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [controller-follows-changes](controller-follows-changes.md) | The controller's work follows changes |
 | [dating-an-onset](dating-an-onset.md) | The same samples give the same onset |
 | [mining-rules](mining-rules.md) | Flowspec rules from a flood's own samples |
+| [mining-again](mining-again.md) | Mined rules with borrowed signatures, services and stepping down |
 | [expected-traffic](expected-traffic.md) | Traffic that an operator expects |
 | [one-try](one-try.md) | Standing traffic gets one try at a name |
 | [notifications](notifications.md) | Telling people |
