@@ -23,7 +23,7 @@ A row lists only 32 attacks, so the page first showed the others under a merged 
 
 **A hang.** A merged rule that had just been displaced was still in the index, so its victims joined it again, and lost it again. The random test found that at once, once it had a prefix list. I had run it without a time limit.
 
-The same campaign now has 100% of each flood's bits dropped, by four rules, with no calm traffic lost. The table does not change from the fifth second to the end. In one of six runs, at a load of 178, detection named most of one customer's 300 hosts 17 s late. Their rules fitted the budget until then, so none was merged, and 75.6% was dropped. The same seed passed on an earlier build, and the cause is not known.
+In four of six runs, the same campaign had 100% of each flood's bits dropped, by four rules, with no calm traffic lost. The table stood still once the last victims had been named. In the other two the cores were contended, and detection named up to half of the hosts 12 to 25 s late. The rules of the few that it had named fitted the budget, so they were not merged, and 76% and 43% of the worst flood was dropped. Both were on the later of two builds, which had four of the runs, and the cause is not known. A seventh run was void.
 
 ## Fragments
 
@@ -54,7 +54,7 @@ Reading ahead gives the first column: each verdict's twelve largest attacks are 
 
 With 100,000 victims in a second, the slowest such rule took 19.4 s before, and 327 ms now, in one run each. The controller peaked at 0.7 GB, and at 1.2 to 1.5 GB with a diversion for each victim.
 
-End to end at BIRD, a SYN flood amid 2,000 victims got its rule 115 to 162 ms after its onset. Amid 10,000 thin ones, many of which detection took for carpets, it took 404 ms in one run, and I did not find out which part that was. Two runs with the victims further apart were void, since the simulated routers stalled.
+End to end at BIRD, a SYN flood amid 2,000 victims got its rule 115 to 162 ms after its onset in five runs, and 404 ms in one of those with late names. Amid 10,000 thin ones, many of which detection took for carpets, it took 404 ms in one run, and I did not find out which part that was. Two runs with the victims further apart were void, since the simulated routers stalled.
 
 ## Webhooks
 
