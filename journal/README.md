@@ -41,6 +41,8 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [reports-through-two-hubs](reports-through-two-hubs.md) | A controller's reports through two hubs |
 | [the-cost-of-a-cold-tracker](the-cost-of-a-cold-tracker.md) | The cost of a cold tracker |
 | [the-end-of-forwarding](the-end-of-forwarding.md) | The end of forwarding, and what its owners cost |
+| [a-starved-drills-false-clears](a-starved-drills-false-clears.md) | A starved drill's false clears, and a true one after deafness |
+| [what-the-relay-spent](what-the-relay-spent.md) | Repeats that fed overload, replays of two cells, and a costly crowd |
 | [the-relay](the-relay.md) | The relay |
 | [the-relay-under-faults](the-relay-under-faults.md) | An independent record of split cells and lone vantages under faults, and of their upgrade |
 | [the-senders-ring](the-senders-ring.md) | The sender's ring, and the tapes of 0.7.0 |

@@ -33,4 +33,4 @@ On 32 cores and from a clean clone, the first stage took 355 s, of which the las
 
 ## The drills run alone
 
-With the relay, five steps of real processes on 16 cores reached a load of 180 to 400. In two runs of three, four or five drill tests then failed, with generators up to 250 ms behind and collectors that waited for a core for half of their time. So the drills now run before the other tests, where they passed. Four steps side by side, with six tests at a time in each, still reached a load of 270, and eleven tests failed. So those steps now follow each other, which has not been timed. No drill was changed. That a starved drill reports false clears and late attacks, and not only unknown, has not been traced.
+With the relay, five steps of real processes on 16 cores reached a load of 180 to 400. In two runs of three, four or five drill tests then failed, with generators up to 250 ms behind and collectors that waited for a core for half of their time. So the drills now run before the other tests, where they passed. Four steps side by side, with six tests at a time in each, still reached a load of 270, and eleven tests failed. So those steps now follow each other, which has not been timed. No drill was changed. That a starved drill reports false clears and late attacks, and not only unknown, [was traced later](a-starved-drills-false-clears.md).
