@@ -46,7 +46,9 @@ impl Caution {
         let bolder = counts.flat_map(|overruled| {
             let sparing = Self { allowance: MOST_CALM_MATCHED, overruled, ..Self::UTMOST };
             let by_calm = Self::by_calm_alone(traffic, overruled);
-            [Some(sparing), by_calm.map(|own| Self { spares_services: true, ..own }), by_calm]
+            // No liar can outline a service. Overruling routers to cut into one would only discard its true sights.
+            let cutting = by_calm.filter(|_| overruled == 0);
+            [Some(sparing), by_calm.map(|own| Self { spares_services: true, ..own }), cutting]
         });
         std::iter::once(Self::UTMOST).chain(bolder.flatten().filter(|_| !traffic.calm.is_empty()))
     }

@@ -261,6 +261,21 @@ fn with_no_calm_the_rules_together_spare_ordinary_udp_and_other_samples_give_the
 }
 
 #[test]
+fn no_router_is_overruled_to_cut_into_a_service_that_many_show() {
+    let random = &mut SmallRng::seed_from_u64(0);
+    let victim = |r: &mut SmallRng| tcp(high(r), 443, ACK, 52);
+    let mut samples = Network::LARGE.sample(&perfect_syn, Some(&victim), random);
+    // By chance, the SYNs from the lower half of the clients' ports were sampled at just three routers.
+    for (place, router) in samples.routers.iter_mut().enumerate().take(20) {
+        let ports = if place < 3 { 1_024..32_768 } else { 32_768..u16::MAX };
+        router.calm[..2]
+            .fill_with(|| Header { source_port: random.random_range(ports.clone()), ..perfect_syn(random) });
+    }
+    let rules = mine(&traffic(&samples, &perfect_syn, random), &[], Provisional);
+    assert!(matched(&rules, &perfect_syn, random) < 0.02, "{:?}", words(&rules));
+}
+
+#[test]
 #[should_panic(expected = "80% is dropped")]
 fn known_bug_the_ordinary_syns_in_a_flood_on_an_idle_victim_pass() {
     let mixed = |random: &mut SmallRng| {
