@@ -8,6 +8,7 @@
 //! With `CORES`, the clock moves on by the time that so many would have taken, so the tracker can fall behind. Without,
 //! it always has enough time, and two versions that decide alike print the same digest.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
@@ -19,8 +20,8 @@ use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Boot, Incarnation, JudgeId, Owner, OwnerClock, Run, RunIds};
 use floodwatch_model::sample::{Coverage, Delivery, Sample};
 use floodwatch_model::time::{Mono, Now, TICK_MS};
-use floodwatch_stream::{Intake, Summary, Survivor};
-use floodwatch_tracker::{Prefix, Report, Roster, Settings, Tracker};
+use floodwatch_stream::{Event, Intake, Playback, Stream};
+use floodwatch_tracker::{Job, Prefix, Report, Roster, Settings, Tracker};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Poisson;
@@ -33,9 +34,9 @@ const CALM_PER_S: f64 = 38_000.0;
 const DATAGRAM_SAMPLES: usize = 9;
 const LONGEST_HELD_MS: u64 = 1000;
 const SHORTEST_TURN_MS: u64 = 5;
-const STORM_MS: Range<u64> = 24_000..44_000;
+const STORM_MS: Range<u64> = 24_000..36_000;
 const PHASES: [(&str, u64); 4] =
-    [("calm", STORM_MS.start), ("onset", 29_000), ("steady", STORM_MS.end), ("ends", 54_000)];
+    [("calm", STORM_MS.start), ("onset", 29_000), ("steady", STORM_MS.end), ("ends", 46_000)];
 const FIRST_VICTIM: u32 = 12 << 24;
 /// One large flood follows another, each through 20 routers.
 const FIRST_LARGE_VICTIM: u32 = 11 << 24 | 1;
@@ -50,7 +51,7 @@ struct Traffic {
     /// By router: when its last datagram left, and the samples of its next.
     held: Vec<(u64, Vec<Sample>)>,
     intake: Intake,
-    datagrams: Vec<(usize, Summary, Vec<Survivor>)>,
+    stream: Stream,
 }
 
 impl Traffic {
@@ -100,10 +101,9 @@ impl Traffic {
     }
 
     fn send(&mut self, at_ms: u64, router: usize) {
-        let ((sent_at, samples), mut kept) = (&mut self.held[router], Vec::new());
+        let (sent_at, samples) = &mut self.held[router];
         let delivery = Delivery { from: at(*sent_at), to: at(at_ms), samples, is_slow: false };
-        self.intake.thin(&delivery, &mut kept);
-        self.datagrams.extend(Summary::of(&delivery).map(|summary| (router, summary, kept)));
+        self.stream.push_delivery(&mut self.intake, router, at(at_ms), &delivery);
         samples.clear();
         *sent_at = at_ms;
     }
@@ -125,6 +125,37 @@ fn resident_mb() -> u64 {
     pages.unwrap_or(0) / 256
 }
 
+thread_local! {
+    static CORES: Cell<usize> = const { Cell::new(0) };
+    /// How much sooner so many would have done the work so far.
+    static SAVED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// Runs the jobs in turn, and works out how long a collector's threads would have taken side by side.
+fn spread(jobs: Vec<Job>) {
+    let (mut threads, began) =
+        (Vec::from_iter((0..CORES.get().max(1)).map(|_| (Duration::ZERO, None))), Instant::now());
+    for job in jobs {
+        let (taken, unfinished) = threads.iter_mut().min_by_key(|(taken, _)| *taken).expect("there is one");
+        *unfinished = run(job, taken);
+    }
+    let slowest = threads.iter().map(|&(taken, _)| taken).max().unwrap_or_default();
+    for (taken, unfinished) in &mut threads {
+        while let Some(job) = unfinished.take_if(|_| *taken < slowest) {
+            *unfinished = run(job, taken);
+        }
+    }
+    let slowest = threads.iter().map(|&(taken, _)| taken).max().unwrap_or_default();
+    SAVED.set(SAVED.get() + began.elapsed().saturating_sub(slowest));
+}
+
+/// Gives the job back if it has more to do.
+fn run<'a>(mut job: Job<'a>, taken: &mut Duration) -> Option<Job<'a>> {
+    let (began, has_more) = (Instant::now(), job());
+    *taken += began.elapsed();
+    has_more.then_some(job)
+}
+
 fn new_tracker() -> Tracker {
     let (routers, tolerance) =
         ((0..ROUTERS as u32).map(VantageId).collect(), Tolerance { share: 0.25, most: Some(1) });
@@ -137,7 +168,7 @@ fn new_tracker() -> Tracker {
         clock: OwnerClock::new(Now::default()),
     };
     let mut tracker = Tracker::with_shards(settings, SHARDS);
-    tracker.set_spread(Some(|jobs| jobs.into_iter().for_each(|mut job| _ = job())));
+    tracker.set_spread(Some(spread));
     tracker
 }
 
@@ -154,36 +185,42 @@ fn main() {
         rng: SmallRng::seed_from_u64(1),
         held: vec![(0, Vec::new()); ROUTERS],
         intake: Intake::new(Arc::default(), 1),
-        datagrams: Vec::new(),
+        stream: Stream::default(),
     };
+    CORES.set(cores.first().map_or(0, |&cores| cores as usize));
+    let mut playback = Playback::new(at(0));
     let (mut tracker, mut records) = (new_tracker(), BTreeMap::<u64, Record>::new());
     let mut ids = RunIds::new(Incarnation { owner: Owner::Judge(JudgeId(0)), boot: Boot(0) });
     let (mut now_ms, mut turn_ms, mut covered_ms) = (0, SHORTEST_TURN_MS, vec![0; ROUTERS]);
 
     println!(
-        "| phase | CPU s | µs a victim | and second | work a victim and second | keys | floods | MB | runs reported |"
+        "| phase | CPU s | µs a victim | and second | work a victim and second | keys | floods | MB | runs reported | longest turn, ms |"
     );
     for (phase, until_ms) in PHASES {
-        let (mut cpu, mut reported) = (Duration::ZERO, 0);
+        let (mut cpu, mut reported, mut longest_ms) = (Duration::ZERO, 0, 0);
         let (length_s, work_before) = ((until_ms - now_ms) as f64 / 1e3, tracker.statistics().work);
         while now_ms < until_ms {
             (now_ms..now_ms + turn_ms).for_each(|at_ms| traffic.play_millisecond(at_ms));
             now_ms += turn_ms;
-            let (mut runs, started) = (Vec::new(), Instant::now());
-            for (router, summary, kept) in &traffic.datagrams {
-                tracker.on_thinned(at(now_ms), *router, *summary, kept);
-            }
             for router in (0..ROUTERS).filter(|_| now_ms % TICK_MS < turn_ms) {
                 let sent_at = traffic.held[router].0;
                 let from = at(std::mem::replace(&mut covered_ms[router], sent_at));
                 let coverage =
                     Coverage { from, complete_until: at(sent_at), share: 1.0, ..Coverage::default() };
-                tracker.on_coverage(router, coverage);
+                traffic.stream.push(router, at(now_ms), Event::Coverage(coverage));
             }
+            playback.take(&mut traffic.stream);
+            let (mut runs, started) = (Vec::new(), Instant::now());
+            SAVED.take();
             let taken_ms =
-                || cores.first().map_or(0, |&cores| (started.elapsed() / cores).as_millis() as u64);
+                || if cores.is_empty() { 0 } else { (started.elapsed() - SAVED.get()).as_millis() as u64 };
             loop {
-                tracker.poll(at(now_ms), &mut ids, |report| {
+                playback.turn(at(now_ms), tracker.has_backlog(), |now, told, samples, _| match told.event {
+                    Event::Delivery { summary, .. } => tracker.on_thinned(now, told.router, summary, samples),
+                    Event::Coverage(coverage) => tracker.on_coverage(told.router, coverage),
+                    Event::Grown => {}
+                });
+                tracker.poll(playback.clock(), &mut ids, |report| {
                     if let Report::Run(run) = report {
                         runs.push(run);
                     }
@@ -193,7 +230,7 @@ fn main() {
                 }
             }
             (cpu, turn_ms) = (cpu + started.elapsed(), taken_ms().max(SHORTEST_TURN_MS));
-            traffic.datagrams.clear();
+            longest_ms = longest_ms.max(turn_ms);
             reported += runs.len();
             for run in runs {
                 let until_ms = now_ms + turn_ms;
@@ -204,7 +241,7 @@ fn main() {
         let (state, each_us) = (tracker.statistics(), cpu.as_secs_f64() * 1e6 / f64::from(victims));
         let work = (state.work - work_before) as f64 / f64::from(victims) / length_s;
         println!(
-            "| {phase} | {:.2} | {each_us:.0} | {:.1} | {work:.0} | {} | {} | {} | {reported} |",
+            "| {phase} | {:.2} | {each_us:.0} | {:.1} | {work:.0} | {} | {} | {} | {reported} | {longest_ms} |",
             cpu.as_secs_f64(),
             each_us / length_s,
             state.keys,

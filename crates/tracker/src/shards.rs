@@ -56,7 +56,22 @@ impl Shards {
 
     /// Counts the samples that have been handed to them.
     pub fn flush(&mut self, context: Context) {
-        self.all.iter_mut().for_each(|shard| shard.flush(context));
+        let Some(spread) = self.spread_for(|shard| 2 * shard.inbox.len()) else {
+            return self.all.iter_mut().for_each(|shard| shard.flush(context));
+        };
+        let jobs = self.all.iter_mut().map(|shard| {
+            Box::new(move || {
+                shard.flush(context);
+                false
+            }) as _
+        });
+        spread(jobs.collect());
+    }
+
+    /// None unless other threads would be worth waking for that work.
+    fn spread_for(&self, work: impl Fn(&Shard) -> usize) -> Option<Spread> {
+        let each = || self.all.iter().map(&work);
+        self.spread.filter(|_| each().sum::<usize>() >= SHARED_WORK + each().max().unwrap_or(0))
     }
 
     /// As [`Shard::poll`].
@@ -72,9 +87,7 @@ impl Shards {
         if self.all.len() > 1 {
             MemoryQuota::compare_notes(&mut Vec::from_iter(self.all.iter_mut().map(|shard| &mut shard.room)));
         }
-        let each = || self.all.iter().map(Shard::likely_work);
-        let is_storm = each().sum::<usize>() >= SHARED_WORK + each().max().unwrap_or(0);
-        let Some(spread) = self.spread.filter(|_| is_storm) else {
+        let Some(spread) = self.spread_for(Shard::likely_work) else {
             return self.all.iter_mut().map(|shard| shard.poll(context, 1, reporter)).sum();
         };
         let mut outcomes = vec![(0, Vec::new()); self.all.len()];

@@ -1,24 +1,43 @@
 //! The threads that help a cell's weigher in a storm. They are started when the first storm comes.
 
-use std::sync::atomic::AtomicUsize;
+use std::cell::{Cell, OnceCell};
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::time::{Duration, Instant};
 
 use floodwatch_tracker::Job;
 
-/// How many threads are at work on datagrams.
-static READERS: AtomicUsize = AtomicUsize::new(0);
+/// The readers' load is a mean over this long. They work in bursts, so their number at one moment says little.
+const LOAD_SPAN: Duration = Duration::from_millis(50);
 
-/// No crew takes this thread's core meanwhile. A datagram that waits too long is lost, and a weighing is only late.
+/// For how long threads have been at work on datagrams, all together.
+static READ_NANOS: AtomicU64 = AtomicU64::new(0);
+
+/// Crews leave the readers as many cores as those keep busy. A datagram that waits too long is lost, and a weighing is
+/// only late.
 pub(super) fn with_own_core(read: impl FnOnce()) {
-    READERS.fetch_add(1, Relaxed);
+    let began = Instant::now();
     read();
-    READERS.fetch_sub(1, Relaxed);
+    READ_NANOS.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
+}
+
+/// How many whole cores the readers have lately kept busy.
+fn cores_of_readers() -> usize {
+    thread_local! {
+        static LAST: Cell<(Instant, u64, usize)> = Cell::new((Instant::now(), READ_NANOS.load(Relaxed), 0));
+    }
+    let (since, before, _) = LAST.get();
+    let (span, nanos) = (since.elapsed(), READ_NANOS.load(Relaxed));
+    if span >= LOAD_SPAN {
+        LAST.set((since + span, nanos, (u128::from(nanos - before) / span.as_nanos()) as usize));
+    }
+    LAST.get().2
 }
 
 /// Each weigher has its own crew, so the kernel shares the cores fairly between two storms.
 pub(super) fn spread(jobs: Vec<Job>) {
     thread_local! {
-        static CREW: std::cell::OnceCell<rayon::ThreadPool> = const { std::cell::OnceCell::new() };
+        static CREW: OnceCell<rayon::ThreadPool> = const { OnceCell::new() };
     }
     let (helpers, jobs) = (jobs.len() - 1, parking_lot::Mutex::new(jobs));
     let unfinished = AtomicUsize::new(helpers + 1);
@@ -36,7 +55,7 @@ pub(super) fn spread(jobs: Vec<Job>) {
     };
     CREW.with(|crew| {
         crew.get_or_init(start).in_place_scope(|scope| {
-            (READERS.load(Relaxed)..helpers).for_each(|_| scope.spawn(|_| work()));
+            (cores_of_readers()..helpers).for_each(|_| scope.spawn(|_| work()));
             work();
         })
     });

@@ -222,6 +222,12 @@ impl Rise {
         self.turn == Turn::Waiting && self.samples >= MANY_SAMPLES
     }
 
+    /// Whether it has had many samples for each shortest window.
+    pub fn is_dense(&self, now: Ms) -> bool {
+        Ms::from(self.samples) * WINDOWS_MS[0]
+            >= Ms::from(MANY_SAMPLES) * (now - self.since).max(WINDOWS_MS[0])
+    }
+
     /// Whether it should be weighed out of turn, because a narrower key is about to name a part of it.
     pub fn is_worth_asking(&self, now: Ms) -> bool {
         self.turn != Turn::Idle

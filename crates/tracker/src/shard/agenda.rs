@@ -8,7 +8,7 @@ use super::Context;
 use super::table::KeyTable;
 use crate::chance::Digest;
 use crate::key::rise::Turn;
-use crate::sampling::Breadth;
+use crate::prefix::Prefix;
 use crate::time::Ms;
 
 /// Items by their due times.
@@ -51,17 +51,15 @@ impl<T: Ord> Schedule<T> {
 
 /// The keys that are to be weighed.
 ///
-/// A block can cost a thousand times as much as a host, and each host that is named takes its samples out of the
-/// blocks around it. So hosts and blocks wait apart, and get equal shares of the work.
+/// A wide block can cost a thousand times as much as a host, and each victim that is named takes its samples out of the
+/// blocks around it. So hosts, narrow blocks and wide blocks wait apart, and get equal shares of the work.
 #[derive(Default)]
 pub struct WeighingQueue {
     /// The keys that have risen, by when they join the lanes.
     scheduled: Schedule<Digest>,
-    hosts: Lanes,
-    blocks: Lanes,
-    /// How much more work the blocks have had, since both have been waiting.
-    lead_of_blocks: isize,
-    is_turn_of_blocks: bool,
+    by_width: [Lanes; 3],
+    /// The width of the key that was taken last.
+    taken: usize,
 }
 
 /// Keys are taken by turns from two lanes: the largest rise, so that no campaign delays a large new flood, and the
@@ -74,6 +72,8 @@ struct Lanes {
     /// By the bits of a positive float, which sort as it does.
     by_rate: BinaryHeap<(u32, Digest)>,
     is_turn_of_rate: bool,
+    /// How much more work they have had than the waiting lanes that have had least.
+    lead: usize,
 }
 
 impl WeighingQueue {
@@ -85,37 +85,38 @@ impl WeighingQueue {
     pub fn admit_due(&mut self, Context { now, routers, .. }: Context, keys: &mut KeyTable) {
         while let Some((due, digest)) = self.scheduled.take_due(now) {
             let Some(id) = keys.find_digest(digest) else { continue };
-            let (breadth, rise) = (keys[id].policy().breadth, &mut keys[id].rise);
+            let (prefix, rise) = (keys[id].prefix, &mut keys[id].rise);
             if rise.turn == Turn::Due(due) {
                 rise.wait(now);
-                self.admit(due, digest, breadth, rise.honest_rate(now, routers.liars()));
+                self.admit(due, digest, prefix, rise.honest_rate(now, routers.liars()));
             }
         }
     }
 
     /// A rise that liars alone could cause must be given no `rate`, or their decoys would fill that lane.
-    fn admit(&mut self, due: Ms, key: Digest, breadth: Breadth, rate: Option<f32>) {
-        let lanes = if breadth == Breadth::Host { &mut self.hosts } else { &mut self.blocks };
+    fn admit(&mut self, due: Ms, key: Digest, prefix: Prefix, rate: Option<f32>) {
+        let width = usize::from(!prefix.is_host()) + usize::from(prefix.narrower_block_length().is_some());
+        let lanes = &mut self.by_width[width];
         lanes.by_age.push_back((due, key));
         lanes.by_rate.extend(rate.map(|rate| (rate.to_bits(), key)));
     }
 
     pub fn take(&mut self) -> Option<Digest> {
-        if self.hosts.by_age.is_empty() || self.blocks.by_age.is_empty() {
-            self.lead_of_blocks = 0;
-        }
-        self.is_turn_of_blocks = !self.blocks.by_age.is_empty() && self.lead_of_blocks <= 0;
-        if self.is_turn_of_blocks { self.blocks.take() } else { self.hosts.take() }
+        let waiting = self.by_width.iter().zip(0..).filter(|(lanes, _)| !lanes.by_age.is_empty());
+        let (least, width) = waiting.map(|(lanes, width)| (lanes.lead, width)).min()?;
+        self.by_width.iter_mut().for_each(|lanes| lanes.lead = lanes.lead.saturating_sub(least));
+        self.taken = width;
+        self.by_width[width].take()
     }
 
     /// The key that was taken last has cost this much.
     pub fn charge(&mut self, work: usize) {
-        self.lead_of_blocks += if self.is_turn_of_blocks { work.cast_signed() } else { -work.cast_signed() };
+        self.by_width[self.taken].lead += work;
     }
 
     /// Since when some key has waited.
     pub fn waiting_since(&self) -> Option<Ms> {
-        [&self.hosts, &self.blocks].into_iter().filter_map(|lanes| Some(lanes.by_age.front()?.0)).min()
+        self.by_width.iter().filter_map(|lanes| Some(lanes.by_age.front()?.0)).min()
     }
 }
 
@@ -134,9 +135,9 @@ impl Lanes {
 #[test]
 fn costly_blocks_get_half_of_the_work_and_the_largest_host_goes_first() {
     let mut queue = WeighingQueue::default();
-    (0..10).for_each(|block| queue.admit(0, block, Breadth::Block, Some(1e6)));
-    (10..1000).for_each(|host| queue.admit(0, host, Breadth::Host, Some(host as f32)));
+    (0..10).for_each(|block| queue.admit(0, block, Prefix::new(0, 32), Some(1e6)));
+    (10..1000).for_each(|host| queue.admit(0, host, Prefix::host(0), Some(host as f32)));
     let take = |_| queue.take().inspect(|&key| queue.charge(if key < 10 { 100 } else { 1 })).unwrap();
     let taken: Vec<_> = (0..202).map(take).collect();
-    assert_eq!((taken.iter().filter(|&&key| key < 10).count(), taken[1]), (2, 999));
+    assert_eq!((taken.iter().filter(|&&key| key < 10).count(), taken[0]), (2, 999));
 }

@@ -300,7 +300,7 @@ impl Shard {
             }
         }
         flood.excuse(now, key, unlearned_pps, carpets_pps, routers);
-        let is_behind = self.workload.was_behind() && now > due + GIVES_WAY_MS;
+        let is_behind = self.workload.is_behind(now) && now > due + GIVES_WAY_MS;
         let work = ADVANCE_WORK + flood.advance(now, routers, is_behind, reporter);
         match flood.is_over() {
             true => self.end(context, id, reporter),

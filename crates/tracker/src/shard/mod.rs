@@ -132,7 +132,7 @@ impl Shard {
             + weighed
             + work_up_to(limit, || self.advance_next(context, reporter))
             + work_up_to(limit, || self.learn_next(context, reporter));
-        self.workload.on_polled(work, slices, self.has_backlog(context.now));
+        self.workload.on_polled(context.now, work, slices, self.has_backlog(context.now));
         work
     }
 

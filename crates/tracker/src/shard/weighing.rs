@@ -1,8 +1,8 @@
 //! Weighs the keys that have risen, and acts on what the rule finds.
 
 use floodwatch_model::attack::{Entrance, MAX_ENTRANCES};
+use floodwatch_rule::by_router::ByRouter;
 use floodwatch_rule::trim::excess;
-use rustc_hash::FxHashMap;
 
 use super::named_floods::ListedFloods;
 use super::table::KeyId;
@@ -15,8 +15,7 @@ use crate::listings::Terms;
 use crate::onset::finding::Finding;
 use crate::onset::{Outcome, Weighing};
 use crate::report::{Report, Reporter, UnconfirmedFlood, rate_of};
-use crate::routers::{RouterIndex, Routers};
-use crate::thresholds::{LEAST_CALM_MS, RECENT_MS, UNCONFIRMED_AFTER_MS};
+use crate::thresholds::{LEAST_CALM_MS, LOPSIDED_SAMPLES, RECENT_MS, STRAY_SHARE, UNCONFIRMED_AFTER_MS};
 use crate::time::{LONGEST_WINDOW_MS, Ms, WINDOWS_MS};
 
 /// A key rests for a millisecond for every so many samples that it took to weigh, which bounds its share of a core.
@@ -26,7 +25,7 @@ const LONGEST_REST_MS: Ms = 25;
 /// A block's samples also go through the address tree.
 const BLOCK_WORK_PER_SAMPLE: usize = 2;
 /// A block with more victims than this seldom turns out to be one carpet, and each that is named makes it cheaper to
-/// weigh. So while hosts wait, its work counts this many times.
+/// weigh. So what is weighed in vain there counts this many times, for its share of the work and for its rest.
 const CROWD: f32 = 2.0;
 const CROWDED_CHARGE: usize = 8;
 /// So many samples are checked for a claim in the time that one takes to weigh.
@@ -49,10 +48,30 @@ impl Shard {
             .keys
             .find_digest(self.to_weigh.take()?)
             .filter(|&id| self.keys[id].rise.turn == Turn::Waiting);
+        let floods = self.floods.len();
         let work = id.map_or(1, |id| self.weigh(context, id, reporter));
-        let is_crowded = |id| self.keys[id].rise.naming.taken_victims(context.now) > CROWD;
-        self.to_weigh.charge(work * if id.is_some_and(is_crowded) { CROWDED_CHARGE } else { 1 });
+        let has_named = self.floods.len() > floods;
+        self.workload.has_named |= has_named;
+        let can_wait = |id: KeyId| {
+            let is_wide = self.keys[id].prefix.narrower_block_length().is_some();
+            is_wide && self.is_hurried(context.now, id) || self.is_crowded(context.now, id)
+        };
+        self.to_weigh.charge(work * if !has_named && id.is_some_and(can_wait) { CROWDED_CHARGE } else { 1 });
         Some(work)
+    }
+
+    /// Whether it is a block, and many victims have lately been named in it or in a block around it.
+    fn is_crowded(&self, now: Ms, id: KeyId) -> bool {
+        let Key { prefix, listed, .. } = self.keys[id];
+        let mut blocks = [id].into_iter().chain(self.keys.around(prefix, listed.length));
+        !prefix.is_host() && blocks.any(|block| self.keys[block].rise.naming.taken_victims(now) > CROWD)
+    }
+
+    /// Whether a young rise on a block is sought only for a name, since a storm keeps others waiting for theirs. Most such
+    /// rises are made of those victims, and are gone once they have been named. No calm is reported meanwhile.
+    fn is_hurried(&self, now: Ms, id: KeyId) -> bool {
+        let Key { prefix, rise, .. } = &self.keys[id];
+        self.workload.is_behind(now) && !prefix.is_host() && !rise.is_old(now) && rise.unconfirmed.is_none()
     }
 
     /// Begins every flood that the key shows, one shape after another, each from the samples that the last has left.
@@ -60,6 +79,8 @@ impl Shard {
         let Context { now, routers, listings, .. } = context;
         let key = &self.keys[id];
         let windows = key.rise.windows_due(now, (!key.is_cold_block(routers)).then(|| key.log.len()));
+        let is_hurried = self.is_hurried(now, id);
+        let windows = if is_hurried && key.rise.is_dense(now) { 1 } else { windows };
         let Some(terms) = listings.terms(self.keys[id].prefix) else {
             self.keys[id].rise.on_weighed(now, windows, 0, None);
             return 1;
@@ -77,7 +98,7 @@ impl Shard {
         loop {
             work += self.drop_claimed_samples(now, id) / DROPPED_PER_WORK;
             let key = &self.keys[id];
-            let seeks_unconfirmed = key.rise.seeks_unconfirmed(now, windows);
+            let seeks_unconfirmed = !is_hurried && key.rise.seeks_unconfirmed(now, windows);
             let attacks = &self.attacks_in(context, id);
             let named = ListedFloods { shard: self, context, listed_length: key.listed.length };
             let weighing = Weighing { now, routers, key, terms: &terms, attacks, seeks_unconfirmed };
@@ -103,7 +124,7 @@ impl Shard {
                 return work;
             }
             if !std::mem::replace(&mut has_asked_blocks, true)
-                && !self.is_lone_host(id, &outcome.confirmed[0], routers)
+                && !self.is_lone(context, id, &outcome.confirmed[0])
             {
                 let carpets = self.floods.carpet_count();
                 work += self.weigh_blocks_around(context, id, classes, reporter);
@@ -135,20 +156,30 @@ impl Shard {
         key.rise.searched_in_vain(now, UNCONFIRMED_EVERY_MS).filter(|_| is_thin)
     }
 
-    /// A host that has most of the rise in its narrowest block is no part of a carpet, so no block need be asked.
+    /// A host that has most of the rise in its narrowest block is no part of a carpet, so no block need be asked. In a
+    /// storm neither is a carpet that has nearly all of it, with samples enough for that to be no chance.
     /// Each router says so of its own samples, and the loudest on either side are left out.
-    fn is_lone_host(&self, id: KeyId, finding: &Finding, routers: &Routers) -> bool {
+    fn is_lone(&self, Context { now, routers, .. }: Context, id: KeyId, finding: &Finding) -> bool {
         let (&Key { prefix, listed, .. }, liars) = (&self.keys[id], finding.group.liars(routers));
-        let has_most_of = |block: KeyId| {
-            let latest = self.keys[block].log.latest(LONE_HOST_SAMPLES + 2 * liars);
-            let mut leads = FxHashMap::<RouterIndex, f32>::default();
-            for it in latest.filter(|it| finding.kind.selector.classes.has(it.class)) {
-                *leads.entry(it.router).or_default() +=
-                    if prefix.has(it.destination) { it.weight } else { -it.weight };
-            }
-            excess(leads.into_values(), liars, liars, 0.0) > 0.0
+        let (latest, others_count) = match prefix.is_host() {
+            true => (LONE_HOST_SAMPLES + 2 * liars, 1.0),
+            false => (usize::MAX, STRAY_SHARE.recip() as f32),
         };
-        prefix.is_host() && self.keys.narrowest_around(prefix, listed.length).is_none_or(has_most_of)
+        let has_most_of = |block: KeyId| {
+            let mut leads = ByRouter::with_capacity(self.keys[block].log.len());
+            for it in
+                self.keys[block].log.latest(latest).filter(|it| finding.kind.selector.classes.has(it.class))
+            {
+                *leads.entry(it.router.into(), || 0.0) +=
+                    if prefix.has(it.destination) { it.weight } else { -others_count * it.weight };
+            }
+            excess(leads.values().iter().copied(), liars, liars, 0.0) > 0.0
+        };
+        let block = self.keys.narrowest_around(prefix, listed.length);
+        if prefix.is_host() {
+            return block.is_none_or(has_most_of);
+        }
+        self.workload.is_behind(now) && finding.samples >= LOPSIDED_SAMPLES && block.is_some_and(has_most_of)
     }
 
     /// A part of a carpet must not be named before the whole, so the blocks that have risen with it go first.
@@ -221,6 +252,7 @@ impl Shard {
             unnamed.flood
         });
         let unnamed = unnamed.filter(|_| !self.doubts.has_unnamed_inside(now, prefix));
+        let is_crowded = self.is_crowded(now, id);
         let key = &mut self.keys[id];
         key.rise.is_doubted = outcome.doubted_ms > Some(RECENT_MS);
         if let Some(window_ms) = outcome.doubted_ms {
@@ -240,6 +272,10 @@ impl Shard {
         let can_wait = key.is_cold_block(context.routers) || key.has_stale_rise(now, context.routers);
         let rest_ms = match can_wait || key.log.late().len() > WORK_PER_REST_MS {
             true if outcome.unripe_ms.is_none() => UNHURRIED_REST_MS,
+            // Liars can name no victim, so they cannot crowd a block.
+            false if is_crowded && outcome.unripe_ms.is_none() => {
+                ((CROWDED_CHARGE * outcome.work / WORK_PER_REST_MS) as Ms).min(UNHURRIED_REST_MS)
+            }
             _ => ((outcome.work / WORK_PER_REST_MS) as Ms).min(LONGEST_REST_MS),
         };
         if key.rise.seeks_unconfirmed(now, windows) {

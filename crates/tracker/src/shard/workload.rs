@@ -1,8 +1,13 @@
 //! How much work one poll of a shard may do, in samples looked at.
 
+use crate::time::Ms;
+
 /// How many samples' worth of each kind of work one poll does. That takes a millisecond or two, so new samples
 /// never wait for long.
 const WORK_PER_POLL: usize = 32_768;
+/// A victim's sample goes to four keys until it has a name, which takes as long as weighing so many. While weighing
+/// names floods, it gets as much time as counting, since each name makes that cheaper.
+const WEIGHED_PER_COUNTED: usize = 6;
 
 #[derive(Default)]
 pub struct Workload {
@@ -10,7 +15,10 @@ pub struct Workload {
     counted: usize,
     /// What the last poll did, or would have done if it had been a whole one.
     last_work: usize,
-    was_behind: bool,
+    /// Since when each poll has left some of what was due.
+    behind_since: Option<Ms>,
+    /// Whether a flood has been named since the last budget.
+    pub has_named: bool,
 }
 
 pub struct Budget {
@@ -27,22 +35,25 @@ impl Workload {
     /// For a poll that may do one of so many `slices` of a whole one.
     pub fn next_budget(&mut self, slices: usize) -> Budget {
         let counted = std::mem::take(&mut self.counted);
+        let for_counted =
+            if std::mem::take(&mut self.has_named) { WEIGHED_PER_COUNTED * counted } else { counted / 2 };
         Budget {
-            weighing: (WORK_PER_POLL / slices + counted) / 2,
+            weighing: WORK_PER_POLL / slices / 2 + for_counted,
             each_other: (WORK_PER_POLL + 4 * counted) / slices,
         }
     }
 
-    pub fn on_polled(&mut self, work: usize, slices: usize, is_behind: bool) {
-        (self.last_work, self.was_behind) = (if is_behind { work * slices } else { work }, is_behind);
+    pub fn on_polled(&mut self, now: Ms, work: usize, slices: usize, is_behind: bool) {
+        self.last_work = if is_behind { work * slices } else { work };
+        self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
     }
 
     pub fn last_work(&self) -> usize {
         self.last_work
     }
 
-    /// Whether the last poll left some of what was due.
-    pub fn was_behind(&self) -> bool {
-        self.was_behind
+    /// Whether time has passed while work was left undone.
+    pub fn is_behind(&self, now: Ms) -> bool {
+        self.behind_since.is_some_and(|since| since < now)
     }
 }
