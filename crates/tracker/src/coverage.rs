@@ -12,6 +12,8 @@ use crate::time::{LATEST_MS, LONG_AGO, Ms};
 const REMEMBERED_MS: Ms = 2 * LATEST_MS;
 /// Shorter gaps are merged with the next, so that a router cannot make the list grow beyond a thousand.
 const SHORTEST_GAP_MS: Ms = 250;
+/// A router that keeps losing datagrams has so many gaps in the last seconds.
+const RECENT_GAPS: usize = 16;
 /// Records that cannot be read are of one fault if they come within this long of each other, and a cache's timeout.
 const SAME_FAULT_MS: Ms = 5000;
 
@@ -19,6 +21,8 @@ const SAME_FAULT_MS: Ms = 5000;
 struct Gap {
     span: Range<Ms>,
     missed_ms: f32,
+    /// The same for all earlier gaps together, so that no span's gaps have to be added up.
+    missed_before_ms: f64,
 }
 
 impl Gap {
@@ -33,6 +37,8 @@ pub struct CoverageHistory {
     unbroken_since: Ms,
     /// From the first stretch to the watermark.
     known: Range<Ms>,
+    /// The gaps since then are only losses, in which some samples still came.
+    silent_until: Ms,
     /// Oldest first.
     gaps: VecDeque<Gap>,
     /// As its latest stretch gave them.
@@ -48,6 +54,7 @@ impl Default for CoverageHistory {
         Self {
             unbroken_since: LONG_AGO,
             known: LONG_AGO..LONG_AGO,
+            silent_until: LONG_AGO,
             gaps: VecDeque::new(),
             longest_hole_ms: 0,
             inactive_timeout_ms: 0,
@@ -76,13 +83,17 @@ impl CoverageHistory {
         self.unbroken_since = until;
         while self.gaps.pop_front_if(|gap| gap.span.end < until - REMEMBERED_MS).is_some() {}
         let missed_ms = (until - from) as f32 * (1.0 - share.max(0.0));
+        let missed_before_ms = self.all_missed_ms;
         self.all_missed_ms += f64::from(missed_ms);
         match self.gaps.back_mut() {
             Some(last) if until <= last.span.start + SHORTEST_GAP_MS => {
                 last.span.end = until;
                 last.missed_ms += missed_ms;
             }
-            _ => self.gaps.push_back(Gap { span: from..until, missed_ms }),
+            _ => self.gaps.push_back(Gap { span: from..until, missed_ms, missed_before_ms }),
+        }
+        if self.gaps.back().is_some_and(|last| last.missed_share() >= 1.0) {
+            self.silent_until = until;
         }
     }
 
@@ -102,6 +113,7 @@ impl CoverageHistory {
     }
 
     /// For how much of `span` the samples account. Time after the watermark counts for nothing.
+    #[inline]
     pub fn heard_ms(&self, span: Range<Ms>) -> Ms {
         let (from, until) = (span.start.max(self.known.start), span.end.min(self.known.end));
         if until <= from {
@@ -110,10 +122,13 @@ impl CoverageHistory {
         if from >= self.unbroken_since {
             return until - from;
         }
-        let missed =
-            |gap: &Gap| (gap.span.end.min(until) - gap.span.start.max(from)) as f32 * gap.missed_share();
-        let missed_ms: f32 = self.gaps_after(from).take_while(|gap| gap.span.start < until).map(missed).sum();
-        (until - from - missed_ms.round() as Ms).max(0)
+        (until - from - (self.missed_ms_until(until) - self.missed_ms_until(from)).round() as Ms).max(0)
+    }
+
+    fn missed_ms_until(&self, time: Ms) -> f64 {
+        self.gaps_after(time).next().map_or(self.all_missed_ms, |gap| {
+            gap.missed_before_ms + f64::from((time - gap.span.start).max(0) as f32 * gap.missed_share())
+        })
     }
 
     /// Whether all of the span is complete and was heard, and no lost record can hide any of it.
@@ -124,13 +139,17 @@ impl CoverageHistory {
 
     /// For how long before that time there had been no silence. Zero if too much of that has yet to be accounted for.
     pub fn listened_ms(&self, until: Ms) -> Ms {
-        let silence = self.gaps.iter().rfind(|gap| gap.span.start < until && gap.missed_share() >= 1.0);
+        let mut gaps = self.gaps.range(..self.gaps_until(self.silent_until));
+        let silence = gaps.rfind(|gap| gap.span.start < until && gap.missed_share() >= 1.0);
         let since = silence.map_or(self.known.start, |gap| gap.span.end);
         if self.known.end + LEAST_CALM_MS < until { 0 } else { (until - since).max(0) }
     }
 
     /// For how much of `span` nothing at all came.
     pub fn silent_ms(&self, span: Range<Ms>) -> Ms {
+        if self.silent_until <= span.start {
+            return 0;
+        }
         let gaps = self.gaps_after(span.start).take_while(|gap| gap.span.start < span.end);
         let silences = gaps.filter(|gap| gap.missed_share() >= 1.0);
         silences.map(|gap| gap.span.end.min(span.end) - gap.span.start.max(span.start)).sum()
@@ -151,12 +170,20 @@ impl CoverageHistory {
     #[inline]
     pub fn was_heard_at(&self, at: Ms) -> bool {
         let is_silence = |gap: &Gap| gap.span.start < at && gap.missed_share() >= 1.0;
-        self.unbroken_since < at
-            || self.known.start < at && !self.gaps_after(at - 1).next().is_some_and(is_silence)
+        self.known.start < at
+            && (self.silent_until < at || !self.gaps_after(at - 1).next().is_some_and(is_silence))
     }
 
     fn gaps_after(&self, time: Ms) -> impl Iterator<Item = &Gap> {
-        self.gaps.range(self.gaps.partition_point(|gap| gap.span.end <= time)..)
+        self.gaps.range(self.gaps_until(time)..)
+    }
+
+    /// How many are over by then. That time is mostly recent, and the older gaps are not in the cache.
+    fn gaps_until(&self, time: Ms) -> usize {
+        match self.gaps.iter().rev().take(RECENT_GAPS).position(|gap| gap.span.end <= time) {
+            Some(later) => self.gaps.len() - later,
+            None => self.gaps.partition_point(|gap| gap.span.end <= time),
+        }
     }
 }
 
