@@ -84,6 +84,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [a-cell-on-many-cores](a-cell-on-many-cores.md) | What a sample costs, and one cell on many cores |
 | [what-reading-costs](what-reading-costs.md) | The reading thread beside its roofline, a million prefixes, and full sockets |
 | [a-tracker-short-of-time](a-tracker-short-of-time.md) | Floods that overload lost, and the targets for campaigns that are still missed |
+| [an-open-floods-cost](an-open-floods-cost.md) | What open floods and a storm's names cost, and which keys go first |
 | [what-calm-and-haste-cost](what-calm-and-haste-cost.md) | What the tracker cost in time and work, and what was won back |
 | [the-drills-milliseconds](the-drills-milliseconds.md) | Keeping the log free for alarms, and what a large split cell costs |
 | [zones-and-hubs](zones-and-hubs.md) | Zones and hubs |

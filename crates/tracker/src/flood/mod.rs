@@ -2,7 +2,8 @@
 //!
 //! From its beginning on, a flood takes the samples that its [`Selector`] picks, and no log sees them. Each costs one
 //! [`tallies`] entry. About once a second the tracks take in the time that has become complete: the test of
-//! [`ending`] decides whether the flood is still there, [`sizes`] measures it, and the [`account`] reports what has changed.
+//! [`ending`] decides whether the flood is still there, [`sizes`] measures it if its [`drift`] calls for that, and the
+//! [`account`] reports what has changed.
 
 mod account;
 mod adoption;
