@@ -115,7 +115,7 @@ test("a flood is acknowledged, confirmed, released and looked up afterwards", { 
 
   await phone.getByRole("link", { name: "Search" }).click();
   await phone.getByLabel("Prefix or address").fill("10.0.0.0/8");
-  await phone.getByLabel("Customer").fill(CUSTOMER);
+  await phone.getByLabel("Customer", { exact: true }).fill(CUSTOMER);
   await phone.getByLabel("From").fill("2020-01-01T00:00");
   await phone.getByRole("button", { name: "Search" }).click();
   await shows(phone, "#view tr", "10.0.0.77");

@@ -65,7 +65,8 @@ test("a pause counts and names what it takes, and asks again for a new manual ro
   const manual = (net) => ({ ...ROUTE, prefix: `203.0.${net}.0/24`, by: "noor" });
   const { page, world, shows, until, sent, insist } = await startAtRoutes(t, { unprotected: [2, 3].map(neighbour), withdrawn: [manual(113)] });
   await page.click("[data-order=pause]");
-  assert.match(await page.innerText("#order"), /Manual diversions and blackholes end for good.*Let no policy act for/s);
+  const warning = /Manual diversions, blackholes and filters end for good.*Let no policy act for/s;
+  assert.match(await page.innerText("#order"), warning);
   await page.click("#order-give");
   await shows("#order-losses", /leaves 2 attacks unprotected. It withdraws 1 manual route.*113.0\/24, from noor, for good.*eu-2-1/);
   world.withdrawn.push(manual(114));
