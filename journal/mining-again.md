@@ -50,7 +50,7 @@ With routers that hid what they dropped, all four rules of a flood with three ve
 
 ## Overruling a liar's calm
 
-A rule that rests on the calm alone overruled one router only with 600 honest samples, and the loop's victims have 400 to 850. It now takes 300 outside the two largest routers. With 400 calm samples, the most harm in 900 runs on the nine captures was 0.42%, against 1.24% before. That gain is of all the changes together. Between about 250 and 400 samples a liar can still veto such a rule.
+A rule that rests on the calm alone overruled one router only with 600 honest samples, and the loop's victims have 400 to 850. It now takes 300 outside the two largest routers. With 400 calm samples, the most harm in 900 runs on the nine captures was 0.42%, against 1.24% before. That gain is of all the changes together. The deep search then beat that looser bound once, with 1.11% harm: on 100 routers, those that had sampled the SYNs from half of the clients' ports were overruled. So a rule that overrules routers must now spare every service whole. Between about 250 and 400 samples a liar can still veto such a rule.
 
 ## Cost
 
@@ -80,4 +80,4 @@ Each run had four cores of its own. The machine's load was about 60 in the first
 
 The 302 ms was a fixed rule, which waits for no read. The worst capture is the SYN-ACK reflection, at 91.0 and 87.2%.
 
-Offline, the captures are 96.9% matched by packets, and 97.6% beside a busy victim. The most harm in 900 runs with 840 calm samples was 0.57%. The searching liar, with 150 lies in each case, did at most 0.73% harm, and held no flood under 94.5%.
+Offline, the captures are 96.9% matched by packets, and 97.6% beside a busy victim. The most harm in 900 runs with 840 calm samples was 0.57%. The searching liar, with 150 lies in each case, did at most 0.91% harm in 48 cases, and held none of 44 floods under 92.3%. Those two figures are from after the last change to overruling, and all others from before it.
