@@ -52,4 +52,4 @@ Side by side on a quieter machine, twice, against 0.7.0. The new build has other
 
 The aim was 1.5 times the warm cost. A cold carrier still costs twice as much, and more as it turns warm, since its /16s and /20s have over f samples and are weighed for doubts. Small cells gain little until they are warm, since nearly every block has over f samples.
 
-Sparse traffic is dear at any age: 2.6 to 3.5 µs a sample when warm, half of it in learning, since coarse samples are never thinned and each key has few. For about 5 s after its routers turn warm it takes 15 µs, mostly in dividing blocks into carpets that then fail the rule. Counting calm keys in place of logging them is the cure for the first. The second was not traced further.
+Sparse traffic is dear at any age: 2.6 to 3.5 µs a sample when warm, half of it in learning, since coarse samples are never thinned and each key has few. For about 5 s after its routers turn warm it takes 15 µs, mostly in dividing blocks into carpets that then fail the rule. [The next step](the-cost-of-a-calm-sample.md) halved the first, and traced the second.
