@@ -16,6 +16,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [a-campaign-at-the-controller](a-campaign-at-the-controller.md) | Merged rules, escalation, and a large flood amid a campaign |
 | [a-change-names-its-base](a-change-names-its-base.md) | A change names its base |
 | [a-collector-with-an-empty-disk](a-collector-with-an-empty-disk.md) | A collector with an empty disk |
+| [a-judge-that-returns-in-a-campaign](a-judge-that-returns-in-a-campaign.md) | A judge that returns in a campaign |
 | [a-kept-flood-that-outlived-its-prefix](a-kept-flood-that-outlived-its-prefix.md) | A kept flood that outlived its prefix |
 | [a-lag-is-a-queue-until-a-clock-says-otherwise](a-lag-is-a-queue-until-a-clock-says-otherwise.md) | A lag is a queue until another clock says otherwise |
 | [a-rebuilt-zone-that-never-returned](a-rebuilt-zone-that-never-returned.md) | Two faults that were seen once, on a busy machine |

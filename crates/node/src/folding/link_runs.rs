@@ -8,7 +8,7 @@ use floodwatch_model::finding::Finding;
 use floodwatch_model::ids::{CellId, GroupId};
 use floodwatch_model::link::Level;
 use floodwatch_model::run::{
-    Boot, Incarnation, OwnerClock, Period, Run, RunId, RunIds, RunState, Size, SizeNow, TrackerNews,
+    Boot, Hearing, Incarnation, OwnerClock, Period, Run, RunId, RunIds, RunState, Size, SizeNow, TrackerNews,
     Versions, Watched, Witness,
 };
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, Now, TICK, UnixMs};
@@ -167,7 +167,8 @@ impl LinkRuns {
 
     fn on_flood(&mut self, now: Mono, cell: CellId, flooded: Period, finding: &Finding, versions: Versions) {
         // Each pulse is a run, since a victim may explain one and not the next.
-        if let Some(calm) = self.calms.remove(&cell).filter(|calm| calm.length() >= LULL) {
+        let lull = self.calms.remove(&cell).filter(|calm| calm.length() >= LULL);
+        if let Some(calm) = lull {
             self.close(now, cell, Period { until: calm.from, ..calm });
         }
         let mut run = self.open.remove(&cell).filter(Run::is_active).unwrap_or_else(|| Run {
@@ -175,6 +176,10 @@ impl LinkRuns {
             end_delay_ms: END_DELAY.as_millis() as u32,
             // A vantage with no normal abstains, so a judge is never cold.
             baseline: Some(Rate::default()),
+            hearing: Hearing {
+                listened_ms: lull.map_or(0, |calm| calm.length().as_millis().try_into().unwrap_or(u16::MAX)),
+                ..Hearing::default()
+            },
             ..Run::new(self.ids.next_id(), GroupId::Cell(cell), None, flooded.from)
         });
         let Evidence { kind, pps, bps, witnesses, .. } = finding.evidence;

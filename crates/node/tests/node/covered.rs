@@ -23,14 +23,14 @@ fn dates(cluster: &Cluster, victim: &str) -> Vec<(UnixMs, Option<UnixMs>)> {
 }
 
 /// Whether any report reaches `s0`. After a silence it sees no flood until it is given one.
-fn set_hearing(cluster: &mut Cluster, hears: bool) {
+pub fn set_hearing(cluster: &mut Cluster, hears: bool) {
     cluster.hosts[0].judge.floods.retain(|_, _| hears);
     cluster.hosts[0].judge.is_deaf = !hears;
     CELLS.iter().for_each(|cell| cluster.find(0, cell, hears.then_some(Clear)));
 }
 
 /// So many floods at once, on the hosts of 10.`wave`.0.0/16.
-fn add_wave(cluster: &mut Cluster, wave: u64, count: u64) {
+pub fn add_wave(cluster: &mut Cluster, wave: u64, count: u64) {
     let (now, victim) = (cluster.time(), |k: u64| net(&format!("10.{wave}.{}.{}/32", k / 250, k % 250)));
     cluster.hosts[0].judge.floods.extend((0..count).map(|k| (victim(k), flood(1000, now))));
 }

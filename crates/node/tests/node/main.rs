@@ -1,6 +1,7 @@
 //! Nodes joined in memory, in virtual time.
 
 mod attacks;
+mod campaign_links;
 mod cells;
 mod clocks;
 mod cluster;

@@ -176,4 +176,8 @@ pub enum Admission {
     Admitted,
     /// It is a narrower name for the carpet that another owner calls this.
     AliasOf(IpNet),
+    /// It carries on a flood on whole links that began so long before it, together with a campaign.
+    Continues {
+        after_ms: u32,
+    },
 }

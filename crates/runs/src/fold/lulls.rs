@@ -26,10 +26,11 @@ pub(super) fn has_missed_its_onset(run: &Run) -> bool {
 }
 
 /// What a run says of the time before an attack that began then. A cold owner would not have told a flood from calm.
+/// Each pulse on whole links is a run of its own, so those have no lulls to tell of.
 pub(super) fn listener(run: &Run, began: UnixMs) -> Option<Listener> {
     let listened = began.since(run.first_seen_at - Duration::from_millis(run.hearing.listened_ms.into()));
     let listened_ms = listened.as_millis().try_into().unwrap_or(u16::MAX);
-    (!run.is_cold() && listened_ms > 0).then_some(Listener {
+    (run.victim.is_some() && !run.is_cold() && listened_ms > 0).then_some(Listener {
         group: run.group,
         owner: run.id.by.owner,
         listened_ms,

@@ -15,6 +15,7 @@
 
 mod admission;
 mod context;
+mod continuation;
 mod informed;
 mod intake;
 mod leg;

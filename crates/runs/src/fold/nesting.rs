@@ -16,6 +16,7 @@ use floodwatch_record::folded::{Admission, HeldRun, Victim, VictimEdit};
 use ipnet::IpNet;
 
 use super::context::Context;
+use super::continuation::flood_onset;
 use super::leg::{JOIN_WITHIN, LONGEST_CALM, sure_last_sight};
 use super::senders::Senders;
 use super::timeline::{Cover, FOR_EVER};
@@ -26,6 +27,11 @@ use crate::LIVE_FOR;
 const COINCIDENCE: Duration = Duration::from_secs(5);
 /// So many of the attacks that ended last, and of the open ones that could explain such a flood, are asked.
 const MAX_ASKED: usize = 4096;
+
+/// The time in which a victim's attack must begin to explain a flood on whole links with this onset.
+pub(super) fn coinciding_with(onset: UnixMs) -> Period {
+    Period { from: onset - COINCIDENCE, until: onset + COINCIDENCE }
+}
 
 /// What is recorded, with the verdict that is being drafted.
 #[derive(Clone, Copy)]
@@ -100,23 +106,27 @@ impl Recorded<'_> {
     /// through a good share of the links' witnesses: a quarter for their attack not to begin, and half for it to end.
     pub(super) fn covers_of_links(
         self,
-        run: &Run,
+        held: &HeldRun,
         all: &[Arc<HeldRun>],
         open: Option<Period>,
         stopped_by: Option<UnixMs>,
     ) -> Vec<Cover> {
-        let is_open = open.is_some();
+        let (run, is_open) = (&held.run, open.is_some());
         let mut cells = BTreeMap::new();
         for other in all {
             let routers: &mut u32 = cells.entry(other.run.group).or_default();
             *routers = other.run.routers.max(*routers);
         }
         let enough = cells.into_values().fold(0, u32::saturating_add) / if is_open { 2 } else { 4 };
-        let onset = Period { from: run.first_seen_at - COINCIDENCE, until: run.first_seen_at + COINCIDENCE };
-        let coincides = |cover: &Cover| onset.from <= cover.period.from && cover.period.from <= onset.until;
+        let onset = coinciding_with(run.first_seen_at);
+        let inherited = Some(coinciding_with(flood_onset(held))).filter(|&earlier| earlier != onset);
+        let onsets = inherited.into_iter().chain([onset]);
+        let coincides =
+            |cover: &Cover| onsets.clone().any(|it| (it.from..=it.until).contains(&cover.period.from));
 
         let index = self.context.state.open_index();
-        let older = index.begun_in(onset).take(MAX_ASKED).chain(index.through(enough).take(MAX_ASKED));
+        let older = onsets.clone().flat_map(|onset| index.begun_in(onset).take(MAX_ASKED));
+        let older = older.chain(index.through(enough).take(MAX_ASKED));
         let recent = older.chain(self.draft.begun()).filter(|&key| self.draft.attack(key).victim.is_some());
         let recent = recent.map(|key| (self.heard_cover(key), self.draft.profile(key).routers));
         // A run that has outlasted all but the last ended attacks was held against the others in their own time.

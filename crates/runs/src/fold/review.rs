@@ -16,6 +16,7 @@ use floodwatch_record::folded::{Admission, HeldRun, Listener, Position, Progress
 use floodwatch_record::{Begin, Profile};
 use serde::Serialize;
 
+use super::continuation::began_with_open_campaign;
 use super::informed::{better_calm, outweighed_until};
 use super::leg::{
     CALM_MARGIN, Extent, JOIN_WITHIN, LONGEST_CALM, Standing, is_replayed, needs_handover, sure_last_sight,
@@ -264,7 +265,7 @@ impl<'a> Review<'a> {
                     (extent.sure_until, extent.flooded.until) = (self.now.at, self.now.at);
                 }
                 self.recorded.covers_of_links(
-                    &held.run,
+                    held,
                     self.runs,
                     self.outcome.progress.attack,
                     (!goes_on).then_some(extent.sure_until),
@@ -281,6 +282,9 @@ impl<'a> Review<'a> {
         if timeline.add(place, &held.run, extent, covers, lulls) {
             return;
         }
+        if self.may_be_continued(held, extent) {
+            self.hold_run(place);
+        }
         if is_under_open_attack {
             // That attack may yet turn out to have ended before this flood did.
             if extent.flooded.until + 2 * LONGEST_CALM > self.now.at || self.outcome.keeps[place] {
@@ -292,6 +296,15 @@ impl<'a> Review<'a> {
             // that still sees a flood finds no calm, so nothing else need hold a clear back for it.
             if self.victim.is_some() { self.await_evidence() } else { self.review_in(REVIEW_EVERY) }
         }
+    }
+
+    /// Whether it is a campaign's flood on whole links that has fallen silent, whose onset the cell's next run will need.
+    /// It is let go before the silence ends the victims' attacks, which would then seem to have ended before it.
+    fn may_be_continued(&self, held: &HeldRun, extent: Extent) -> bool {
+        self.victim.is_none()
+            && extent.standing == Standing::Unowned
+            && self.now.at + 2 * LONGEST_CALM < extent.flooded.until + SILENCE_HOLDS
+            && began_with_open_campaign(self.recorded.context, held)
     }
 
     fn is_fresh(&self, stretch: &Stretch) -> bool {
@@ -521,19 +534,22 @@ impl<'a> Review<'a> {
 
     /// Keeps the runs of a stretch that has not been recorded to its end.
     fn hold(&mut self, stretch: &Stretch) {
-        for &place in &stretch.runs {
-            self.outcome.keeps[place] = true;
-            let (held, Extent { standing, flooded, .. }) = (&self.runs[place], self.extent(place));
-            if standing != Standing::Over
-                && needs_handover(&self.in_present_cell(held), self.runs, self.senders)
-            {
-                self.outcome.progress.handovers.push(held.run.id);
-            }
-            if standing == Standing::Unowned {
-                let given_up_in = (flooded.until + SILENCE_HOLDS).since(self.now.at);
-                let given_up_in = self.senders.may_yet_object_for(held).unwrap_or(given_up_in);
-                self.review_in(given_up_in.clamp(TICK, UNOWNED_REVIEW_EVERY));
-            }
+        stretch.runs.iter().for_each(|&place| self.hold_run(place));
+    }
+
+    fn hold_run(&mut self, place: usize) {
+        self.outcome.keeps[place] = true;
+        let (held, Extent { standing, flooded, .. }) = (&self.runs[place], self.extent(place));
+        if standing != Standing::Over
+            && needs_handover(&self.in_present_cell(held), self.runs, self.senders)
+            && !self.outcome.progress.handovers.contains(&held.run.id)
+        {
+            self.outcome.progress.handovers.push(held.run.id);
+        }
+        if standing == Standing::Unowned {
+            let given_up_in = (flooded.until + SILENCE_HOLDS).since(self.now.at);
+            let given_up_in = self.senders.may_yet_object_for(held).unwrap_or(given_up_in);
+            self.review_in(given_up_in.clamp(TICK, UNOWNED_REVIEW_EVERY));
         }
     }
 

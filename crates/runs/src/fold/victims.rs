@@ -12,6 +12,7 @@ use ipnet::IpNet;
 
 use super::admission::{Groups, admits};
 use super::context::Context;
+use super::continuation::admission_on_links;
 use super::intake::VICTIM_BYTES;
 use super::leg::{merge, sure_last_sight};
 use super::nesting::{Recorded, is_alias, is_latecomers};
@@ -159,6 +160,9 @@ impl<'a> Victims<'a> {
             || !admits(context, &mut self.groups, run, sure_last_sight(held, &self.senders))
         {
             return Admission::Refused;
+        }
+        if run.victim.is_none() {
+            return admission_on_links(context, run, namesakes, &self.senders, self.now.at);
         }
         let is_new_carpet = |net: &IpNet| {
             net.prefix_len() < net.max_prefix_len() && context.state.key_of(run.victim).is_none()
