@@ -11,12 +11,12 @@ So one kind of process at a time was stopped at random, with SIGSTOP, in the sce
 | stalled | reported | cause | cure |
 |---|---|---|---|
 | The drill, for 0.9 s round a planned pause of both collectors | 42 false clears, at the first try | The collectors were paused late, so the region was not yet blind. The judge went by the plan | The drill records how late it was, and the judge moves a blind time's start by that |
-| The generator | Floods dated 1 to 5 s late, one in two parts, and "began after its flood" | Its senders' clocks are the simulated time, but they got receipts from the true present. So they took their clocks for slow, and corrected their dates. No network delivers an answer before its question has left | An answer waits until the fleet's time has reached its arrival |
+| The generator | Floods dated up to 5.5 s late, one in two parts, and "began after its flood" | Its senders' clocks are the simulated time, but they got receipts from the true present. So they took their clocks for slow, and corrected their dates. No network delivers an answer before its question has left | An answer waits until the fleet's time has reached its arrival |
 | The whole machine | "Began after its flood", for an attack with the right dates that began and ended in one verdict | Lateness was counted as a false alarm | It breaks the deadline, so the drill still fails, but it is no wrong verdict |
 
 The first guess for the second row was the fold: that it took a page's wait in a socket for a wrong clock. It does not, since a batch says what its sender's receipts have shown.
 
-The deadlines allow for neither lag. An attack that is shown open after its flood is still a false alarm, unless the measured lag explains it.
+With the cures, 14 drills with such stalls of the drill, the generator or all processes gave no wrong verdict. The deadlines allow for neither lag. An attack that is shown open after its flood is still a false alarm, unless the measured lag explains it.
 
 ## The true one
 

@@ -33,7 +33,7 @@ The cures were not counted apart. Half of `growth`, overloaded on 12 cores, went
 
 Half of the weighers' time went to the liars' forged flood. It was searched on the host for up to 30 ms at a time, and again on each of three blocks, which can only find that host. A key that f routers or fewer fill now stops once each of them is known to be flooded, and a block of one host is not searched. Weighing went from 17% of the machine to 10%, and the weighers from 5.1 cores to 4.0.
 
-A shortened `wan` then held on 12 cores, in three runs with about 10 in use. **On 8 it still failed:** four regions of five became clear, where none had, and the largest stayed late. It has not been played on an idle machine. Neither has `growth`. While cold, its owners spend 40% on risen /16s. The split forms of `starved` and `drowning` did not end their warm-up in 125 s, on 12 cores of which they got 6.
+A shortened `wan` then held on 12 cores, with about 10 in use. **On 8 it still failed:** four regions of five became clear, where none had, and the largest stayed late. It has not been played on an idle machine. Neither has `growth`. While cold, its owners spend 40% on risen /16s. The split forms of `starved` and `drowning` did not end their warm-up in 125 s, on 12 cores of which they got 6.
 
 An idle server's weighers each woke 100 times a second, even with no owner, and now sleep. Three idle servers of the test build took 0.2 cores, half of it in the node's thread and the API. That was left alone.
 
@@ -48,7 +48,7 @@ Split cells on real processes, with kills of all servers. One server has four ce
 
 So the guess that three owners wait for one sender's budget holds only where replays are quick. A starved server is short of CPU: its cells take turns on one thread. And the time to replay grows, because an owner's saved mark passes a gap only 5 to 10 s after its replay. Servers that die sooner than that replay from their first outage again. Neither was changed.
 
-The wrong answers had a cause of their own. In the starved run, 11 of 19 were floods through two cells that had one cell's size. The first replay to finish began and ended the attack, and a verdict never changes. A region's replays are now given out together, within the 10 s that live runs wait. In the rig, such a flood had 94,000 of its 200,000 packets a second, and now has both cells' routers. Cells with different judges are not covered.
+The wrong answers had a cause of their own. In the starved run, 12 of 19 were floods through two cells that had one cell's size. The first replay to finish began and ended the attack, and a verdict never changes. A region's replays are now given out together, within the 10 s that live runs wait. In the rig, such a flood had 94,000 of its 200,000 packets a second, and now has both cells' routers. Cells with different judges are not covered.
 
 The 6 s that were once lost, when all vantages crashed in an outage, did not come back in 18 such scenes of the rig, or in 2 real runs with 8 crashes of all collectors amid 11 of all servers.
 
