@@ -324,12 +324,16 @@ fn a_run_and_its_children_die_with_a_controller_that_is_killed() {
 fn no_event_is_sent_on_a_connection_that_a_firewall_may_have_forgotten() {
     let (bench, heard) = (Bench::new(), Arc::new(Mutex::new(Vec::new())));
     let own = heard.clone();
-    let hear = async move |headers: HeaderMap| own.lock().unwrap().push(headers.get("connection").cloned());
+    let hear = async move || own.lock().unwrap().push(());
     let url = bench.cluster.serve(Router::new().route("/", post(hear)));
     bench.write("rules.toml", &format!("[output.hook]\nkind = 'webhook'\nurl = '{url}'"));
     let _controller = bench.controller("state");
     bench.until("two verdicts arrive", || heard.lock().unwrap().len() >= 2);
-    assert!(heard.lock().unwrap().iter().all(|header| header.as_ref().is_some_and(|own| own == "close")));
+    // The receiver would keep an idle connection for ever. State 01 is ESTABLISHED.
+    let port: u16 = url.rsplit(':').next().unwrap().parse().unwrap();
+    let to_receiver = format!(" 0100007F:{port:04X} 01 ");
+    let is_connected = || std::fs::read_to_string("/proc/net/tcp").unwrap().contains(&to_receiver);
+    bench.until("the controller has closed its idle connections", || !is_connected());
 }
 
 #[test]
