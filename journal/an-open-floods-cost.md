@@ -65,3 +65,18 @@ The first model was three times too hopeful. It divided the work by the cores, a
 
 With 100,000 hosts, the collector's profile showed hardly any weighing 10 s after the onset. But the servers recorded only 4,000 beginnings or ends a second, so the last name took 27 s, and 51,602 attacks stayed open too long.
 We first blamed the tracker for that. The rate fits an outbox's window of 256 batches for each commit, with about three such runs in a batch.
+
+## What is still missed
+
+These runs had a window of two folds, and no LTO. The storms of 100,000 hosts and of carpets were shortened to 14 and 6 s.
+
+| workload | result | limit |
+|---|---|---|
+| 10,000 hosts | No wrong answer. The last after 1.9 s, and large floods after 96 ms at the median and 181 at worst | 3 s and 160 ms |
+| 100,000 hosts | All recorded, half after 6.4 s and the last after 20 s. Large floods took up to 326 ms. **37,759 stayed open too long** | 5 s, 200 ms and none |
+| 500 carpets | The last after 0.81 s, and **3.2% of the datagrams lost.** The run above, of an earlier build, lost none | 0.3 s and 0.1% |
+
+Among 100,000, the ends came at about 4,400 a second, also after the collector had cores to spare, while no server used more than two of its three. So we suspect the lane of changes: a closed run with 32 witnesses fills a third of a batch or more. That is not traced.
+The carpets' loss is not traced either. The crew may be its cause, since it takes every core until the readers' mean load has risen, and leaves them only whole cores.
+
+One replay of 80 floods and their harmless neighbours in virtual time gave the same 78 names as the code before, with a mean delay of 997 ms against 998, and no wrong answer.
