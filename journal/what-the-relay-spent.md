@@ -33,7 +33,7 @@ The cures were not counted apart. Half of `growth`, overloaded on 12 cores, went
 
 Half of the weighers' time went to the liars' forged flood. It was searched on the host for up to 30 ms at a time, and again on each of three blocks, which can only find that host. A key that f routers or fewer fill now stops once each of them is known to be flooded, and a block of one host is not searched. Weighing went from 17% of the machine to 10%, and the weighers from 5.1 cores to 4.0.
 
-A shortened `wan` then held on 12 cores, with about 10 in use. **On 8 it still failed:** four regions of five became clear, where none had, and the largest stayed late. It has not been played on an idle machine. Neither has `growth`. While cold, its owners spend 40% on risen /16s. The split forms of `starved` and `drowning` did not end their warm-up in 125 s, on 12 cores of which they got 6.
+A shortened `wan` then held on 12 cores, with about 10 in use. **On 8 it still failed:** four regions of five became clear, where none had, and the largest stayed late. It has not been played on an idle machine. Neither has `growth`. While cold, its owners spend 40% on risen /16s. The split forms of `starved` and `drowning` did not end their warm-up on 12 cores, of which they got 6. On 14, at a load of 75, both were played to their end and failed: 30% and 46% available, with no wrong verdict. `split-drowning` named its four timed floods within 83 ms, but recorded one attack late and ended one late. That is not traced, and neither was played before these changes.
 
 An idle server's weighers each woke 100 times a second, even with no owner, and now sleep. Three idle servers of the test build took 0.2 cores, half of it in the node's thread and the API. That was left alone.
 
