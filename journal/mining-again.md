@@ -52,6 +52,20 @@ With routers that hid what they dropped, all four rules of a flood with three ve
 
 A rule that rests on the calm alone overruled one router only with 600 honest samples, and the loop's victims have 400 to 850. It now takes 300 outside the two largest routers. With 400 calm samples, the most harm in 900 runs on the nine captures was 0.42%, against 1.24% before. That gain is of all the changes together. The deep search then beat that looser bound once, with 1.11% harm: on 100 routers, those that had sampled the SYNs from half of the clients' ports were overruled. So a rule that overrules routers must now spare every service whole. Between about 250 and 400 samples a liar can still veto such a rule.
 
+## Unusual victims
+
+A second loop, with victims that the first did not model, lost whole services. The results below this section are from before these cures, and the nine captures were not run again: expect less of their ACKs and SYN-ACKs to be matched.
+
+| lost | cause | cure |
+|---|---|---|
+| 98% of an upload host's DNS answers, and half of its new connections | Each was 0.2% of its packets, so the calm "showed" that it had none. The promise is for each service, and the allowance was for all packets | Handshakes, established TCP and DNS answers are always spared |
+| All clients that open with 44 bytes | They were 0.7% of the calm | SYNs are held against the calm SYNs, at ports that have connections. Counting all ports would let scans take the rule away |
+| Calls that entered by one router | That router was overruled for 2% more of the flood | None is overruled once 90% is surely matched |
+| Two feeds by one router | A rule could end beside only one port that f routers show | Four, if the rule spares ordinary traffic anyway |
+| NFS fragments, and an SNMP poller that a liar echoed | Fixed rules were never held against the calm | They are withheld. One router's calm suffices until the flood has needed the rule. That is remembered, or a liar could take away a rule that hides its flood |
+
+Not cured: a new stream that a liar echoes has no calm to speak for it, and is shown by f + 1 routers, like a flood.
+
 ## Cost
 
 One budget covers all reads: a quarter of a core by the thread's own clock, with each read charged 8 ms at least, which also bounds the collectors' answers. The old schedule could take two cores. In the campaign of 2,000 victims, the whole controller used 8.3 s of CPU in 85 s.

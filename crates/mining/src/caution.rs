@@ -2,7 +2,7 @@
 
 use floodwatch_model::flowspec::Match;
 
-use crate::fields::{Field, Span};
+use crate::fields::{ANY, Field, Span};
 use crate::ordinary;
 use crate::traffic::{FEWEST_SAMPLES, Point, Traffic, same_group, same_router, smallest};
 
@@ -10,10 +10,14 @@ use crate::traffic::{FEWEST_SAMPLES, Point, Traffic, same_group, same_router, sm
 const MOST_CALM_MATCHED: f64 = 0.005;
 /// Among so many calm samples, one is expected of a kind that makes up that 1%.
 const SAMPLES_FOR_ONE_SIGHT: f64 = 100.0;
+/// Few hosts want what a fixed rule matches, so fewer calm samples than this are taken for the flood's own beginning.
+const SAMPLES_AGAINST_FIXED: f64 = 10.0;
+/// Each port that is left out may cost a rule.
+const MOST_DOUBTFUL_PORTS: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Caution {
-    /// Whether rules spare ordinary traffic of any kind too.
+    /// Whether rules spare ordinary traffic of any kind too, and not just its vital kinds.
     pub spares_ordinary: bool,
     /// How much of each such kind they may then match.
     ordinary_allowance: f64,
@@ -80,15 +84,30 @@ impl Caution {
     /// Whether the rule matches over 1% of the calm, whatever f routers say. A sample or two may be of a thin flood
     /// that began before its attack's date.
     pub fn forbids(traffic: &Traffic, rule: Match) -> bool {
-        let overruled = traffic.liars.iter().sum();
+        Self::objections(traffic, rule, traffic.liars.iter().sum()) >= FEWEST_SAMPLES
+    }
+
+    /// Whether a fixed rule would drop a service. A router's calm is overruled only for a rule that the flood has needed.
+    pub fn forbids_fixed(traffic: &Traffic, rule: Match, is_needed: bool) -> bool {
+        let overruled = if is_needed { traffic.liars.iter().sum() } else { 0 };
+        Self::objections(traffic, rule, overruled) >= SAMPLES_AGAINST_FIXED
+    }
+
+    /// How many calm samples the rule matches, or none if they are under 1% of the calm.
+    fn objections(traffic: &Traffic, rule: Match, overruled: usize) -> f64 {
         let lenient = Self { allowance: 2.0 * MOST_CALM_MATCHED, overruled, ..Self::UTMOST };
-        lenient.victims(traffic, &[rule]).len() as f64 >= FEWEST_SAMPLES
+        lenient.victims(traffic, &[rule]).len() as f64
+    }
+
+    pub fn overrules(self) -> bool {
+        self.overruled > 0
     }
 
     /// What forbids adding `rule` to the `others`.
     pub fn obstacle(self, traffic: &Traffic, others: &[Match], rule: Match) -> Option<Obstacle> {
-        if self.spares_ordinary
-            && let Some(kind) = ordinary::harmed_by(rule, others, self.ordinary_allowance, traffic.is_ipv6)
+        let only_vital = !self.spares_ordinary;
+        if let Some(kind) =
+            ordinary::harmed_by(rule, others, self.ordinary_allowance, traffic.is_ipv6, only_vital)
         {
             return Some(Field::ALL.map(|field| field.span(kind)));
         }
@@ -99,20 +118,24 @@ impl Caution {
         }
         let mut victims = self.victims(traffic, &[&[rule], others].concat());
         victims.first()?;
-        victims.retain(|own| may_match(rule, own));
+        victims.retain(|own| may_match(traffic, rule, own));
         Some(Field::ALL.map(|field| {
             let median = weighted_median(&victims, field);
             let common = &traffic.common_values[field as usize];
-            let is_common = common.sure.contains(&median)
-                || (common.doubtful == Some(median) && self.overruled < traffic.most_liars());
+            // Liars could use several values to fit a rule between honest samples, unless it spares ordinary traffic anyway.
+            let most = if self.spares_ordinary && field != Field::Length { MOST_DOUBTFUL_PORTS } else { 1 };
+            let is_doubtful = common.doubtful.iter().take(most).any(|&own| own == median);
+            let is_common =
+                common.sure.contains(&median) || (is_doubtful && self.overruled < traffic.most_liars());
             if is_common { field.exactly(median) } else { field.cell(median) }
         }))
     }
 
     /// The calm samples that count against the rules, or none if they are within the allowance.
     fn victims<'a>(self, traffic: &'a Traffic, rules: &[Match]) -> Vec<&'a Point> {
-        let matched =
-            Vec::from_iter(traffic.calm.iter().filter(|own| rules.iter().any(|&rule| may_match(rule, own))));
+        let matched = Vec::from_iter(
+            traffic.calm.iter().filter(|own| rules.iter().any(|&rule| may_match(traffic, rule, own))),
+        );
         let pps = |points: &[&Point]| points.iter().map(|own| own.pps()).sum::<f64>();
         let mut routers =
             Vec::from_iter(matched.chunk_by(|a, b| same_router(a, b)).map(|own| (pps(own), own)));
@@ -135,7 +158,10 @@ impl Caution {
         };
         // A busy router's few samples may miss by chance what the quiet routers' many have shown.
         let is_too_much = exceeds(Point::pps) || (!self.spares_ordinary && exceeds(|_| 1.0));
-        if is_too_much { counted } else { Vec::new() }
+        // SYNs are few among a service's packets, but it has no client without them.
+        let openings = counted.iter().filter(|own| traffic.is_opening(own)).count() as f64;
+        let shuts_out = openings >= FEWEST_SAMPLES && openings > self.allowance * traffic.opening_count;
+        if is_too_much || shuts_out { counted } else { Vec::new() }
     }
 }
 
@@ -152,7 +178,12 @@ fn weighted_median(points: &[&Point], field: Field) -> u16 {
     values.into_iter().find(is_middle).map_or(0, |(value, _)| value)
 }
 
-/// A packet whose flags the export does not give may have had any.
-fn may_match(rule: Match, point: &Point) -> bool {
+/// A packet whose flags the export does not give may have had any. A client's next SYN comes from another port, so
+/// a wide range of source ports that misses this one does not spare it.
+fn may_match(traffic: &Traffic, mut rule: Match, point: &Point) -> bool {
+    let is_wide = Field::SourcePort.span(rule).len() as f64 > ordinary::MOST_MATCHED * ANY.len() as f64;
+    if is_wide && traffic.is_opening(point) {
+        rule.source_port = None;
+    }
     point.header.passes(rule) != Some(false)
 }

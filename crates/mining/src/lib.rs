@@ -7,7 +7,7 @@
 //!
 //! Any f routers of a cell or guard may make up all that they show. So a rule gains only what it matches without those
 //! that are loudest, and is narrowed to the values that more routers show. Up to f routers whose calm headers forbid it
-//! are overruled.
+//! are overruled, if the flood cannot be stopped otherwise.
 
 mod caution;
 mod fields;
@@ -70,7 +70,7 @@ pub fn mine(traffic: &Traffic, in_force: &[Match], maturity: Maturity) -> Vec<Ma
 fn most_cautious_cover(traffic: &Traffic) -> (Caution, Vec<Match>) {
     let (mut best, mut least_unmatched) = ((Caution::UTMOST, Vec::new()), f64::INFINITY);
     for caution in Caution::ladder(traffic) {
-        if least_unmatched <= PRICE_OF_BOLDNESS {
+        if least_unmatched <= PRICE_OF_BOLDNESS || (caution.overrules() && traffic.is_mitigated_by(&best.1)) {
             break;
         }
         let rules = search::cover(traffic, caution);

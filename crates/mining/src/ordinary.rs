@@ -1,4 +1,5 @@
-//! The traffic that any host may have. Rules spare it unless the victim is known not to have it.
+//! The traffic that any host may have. Rules spare it unless the victim is known not to have it, and its vital
+//! kinds always.
 
 use std::sync::LazyLock;
 
@@ -32,6 +33,8 @@ struct Kind {
     packets: Match,
     /// The fields in which its packets are spread evenly. In any other, they may all have any one value.
     spread: &'static [Field],
+    /// A host depends on it even where it is too rare to be sampled, so no calm can show that it may be dropped.
+    is_vital: bool,
 }
 
 /// For IPv4 and for IPv6.
@@ -46,13 +49,14 @@ fn kinds(is_ipv6: bool) -> Vec<Kind> {
     let more = if is_ipv6 { 20 } else { 0 };
     let handshake = || HANDSHAKE_LENGTHS.start() + more..=HANDSHAKE_LENGTHS.end() + more;
     let tcp = |flags, from, to, lengths| Match { tcp_flags: Some(flags), ..of(Tcp, from, to, lengths) };
-    let kind = |packets, spread| Kind { packets, spread };
+    let kind = |packets, spread| Kind { packets, spread, is_vital: false };
+    let vital = |packets, spread| Kind { packets, spread, is_vital: true };
     // "Packet too big" is as short as a ping, or quotes all that fits the least MTU. G.711 sends 160 bytes in each packet.
     let (too_big, voice) = if is_ipv6 { (1_280, 220) } else { (576, 200) };
     let mut kinds = vec![
-        kind(tcp(TcpFlags::Ack, ANY, ANY, ANY), &[]),
-        kind(tcp(Only(Sample::SYN), CLIENT_PORTS, ANY, handshake()), &[SourcePort]),
-        kind(tcp(Only(Sample::SYN | Sample::ACK), ANY, CLIENT_PORTS, handshake()), &[DestinationPort]),
+        vital(tcp(TcpFlags::Ack, ANY, ANY, ANY), &[]),
+        vital(tcp(Only(Sample::SYN), CLIENT_PORTS, ANY, handshake()), &[SourcePort]),
+        vital(tcp(Only(Sample::SYN | Sample::ACK), ANY, CLIENT_PORTS, handshake()), &[DestinationPort]),
         kind(tcp(Only(Sample::RST), ANY, ANY, ANY), &[SourcePort]),
         kind(tcp(Only(Sample::RST | Sample::ACK), ANY, ANY, ANY), &[SourcePort]),
         // Any port may be a service's, but for port 0 and that of HTTP, which has no UDP and is many floods' target.
@@ -62,7 +66,7 @@ fn kinds(is_ipv6: bool) -> Vec<Kind> {
         kind(of(Udp, CLIENT_PORTS, 53..=53, 0..=200), &[SourcePort]),
         kind(of(Udp, CLIENT_PORTS, 123..=123, 0..=LONGEST_NTP), &[SourcePort]),
         kind(of(Udp, CLIENT_PORTS, CLIENT_PORTS, voice..=voice), &[SourcePort]),
-        kind(of(Udp, 53..=53, CLIENT_PORTS, SHORTEST_DNS + more..=LONGEST_DNS), &[DestinationPort]),
+        vital(of(Udp, 53..=53, CLIENT_PORTS, SHORTEST_DNS + more..=LONGEST_DNS), &[DestinationPort]),
         kind(of(Udp, 123..=123, ANY, 0..=LONGEST_NTP), &[]),
         kind(Match { fragment: true, ..of(Udp, ANY, ANY, 0..=LONGEST_LATER_FRAGMENT) }, &[]),
         kind(of(Icmp, ANY, ANY, 0..=128), &[]),
@@ -95,18 +99,28 @@ pub(crate) fn share_matched(packets: Match, spread: &[Field], rule: Match) -> f6
 
 /// Whether the rule matches at most 1% of each kind of traffic that any host may have.
 pub fn spares_ordinary(rule: Match, is_ipv6: bool) -> bool {
-    rule.protocol.is_some() && harmed_by(rule, &[], MOST_MATCHED, is_ipv6).is_none()
+    rule.protocol.is_some() && harmed_by(rule, &[], MOST_MATCHED, is_ipv6, false).is_none()
 }
 
 /// The packets of a kind of which the rule, together with the `others`, matches over the `most`. Any other rule that
 /// does so by itself rests on the victim's calm, and does not count.
-pub(crate) fn harmed_by(rule: Match, others: &[Match], most: f64, is_ipv6: bool) -> Option<Match> {
-    let is_harmed = |Kind { packets, spread }: &&Kind| {
+pub(crate) fn harmed_by(
+    rule: Match,
+    others: &[Match],
+    most: f64,
+    is_ipv6: bool,
+    only_vital: bool,
+) -> Option<Match> {
+    let is_harmed = |Kind { packets, spread, .. }: &&Kind| {
         let share = |&rule: &Match| share_matched(*packets, spread, rule);
         share(&rule) > 0.0
             && share(&rule) + others.iter().map(share).filter(|&own| own <= most).sum::<f64>() > most
     };
-    KINDS[usize::from(is_ipv6)].iter().find(is_harmed).map(|kind| kind.packets)
+    KINDS[usize::from(is_ipv6)]
+        .iter()
+        .filter(|kind| kind.is_vital || !only_vital)
+        .find(is_harmed)
+        .map(|kind| kind.packets)
 }
 
 /// The rule for SYNs with no option but their segment size. It needs no samples.

@@ -5,8 +5,10 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use floodwatch_model::flowspec::Match;
 use floodwatch_model::header::{AttackHeaders, Header};
+use floodwatch_model::sample::Sample;
 use floodwatch_model::shape::Class;
 
+use crate::caution::Caution;
 use crate::fields::{Field, Span};
 use crate::services::services;
 
@@ -48,6 +50,10 @@ pub struct Traffic {
     /// For each field, the calm traffic's values right beside which a rule may end.
     pub(crate) common_values: [CommonValues; 3],
     pub(crate) services: Vec<Match>,
+    /// The ports to which the calm surely has established TCP.
+    served_ports: BTreeSet<u16>,
+    /// The sure count of the calm SYNs to those ports.
+    pub(crate) opening_count: f64,
 }
 
 impl Traffic {
@@ -83,11 +89,21 @@ impl Traffic {
             calm,
             common_values: Default::default(),
             services: Vec::new(),
+            served_ports: BTreeSet::new(),
+            opening_count: 0.0,
         };
         (traffic.fixed_load, traffic.flood_count) =
             (traffic.sure_load(&covered), traffic.sure_count(&traffic.risen));
         traffic.common_values = Field::ALL.map(|field| traffic.common_values(field));
         traffic.services = services(&traffic);
+        let established = traffic
+            .calm
+            .iter()
+            .filter(|own| own.header.tcp_flags.is_some_and(|flags| flags & Sample::ACK != 0));
+        let served = recurring(established, Field::DestinationPort)
+            .filter(|(_, own)| traffic.sure_count(own.iter().copied()) > 0.0);
+        traffic.served_ports = served.map(|(port, _)| port).collect();
+        traffic.opening_count = traffic.sure_count(traffic.calm.iter().filter(|own| traffic.is_opening(own)));
         traffic
     }
 
@@ -99,6 +115,23 @@ impl Traffic {
     /// Whether the rule matches a part of the flood, whatever f routers say.
     pub fn needs(&self, rule: Match) -> bool {
         self.sure_count(self.risen.iter().filter(|own| own.is_matched_by(&[rule]))) >= FEWEST_SAMPLES
+    }
+
+    /// Whether a fixed rule would drop over 1% of the victim's own traffic. Say whether the flood has ever needed it.
+    pub fn objects_to(&self, fixed: Match, is_needed: bool) -> bool {
+        Caution::forbids_fixed(self, fixed, is_needed)
+    }
+
+    /// Whether it is a client's SYN. Those to ports with no connections are scans.
+    pub(crate) fn is_opening(&self, point: &Point) -> bool {
+        point.header.tcp_flags == Some(Sample::SYN)
+            && self.served_ports.contains(&point.header.destination_port)
+    }
+
+    /// Whether the rules match enough of the flood that the rest is not worth a service that enters by one router.
+    pub(crate) fn is_mitigated_by(&self, rules: &[Match]) -> bool {
+        let tolerated = 1.0 - ENOUGH_MATCHED;
+        self.unmatched_share(rules) + self.noise_of(tolerated).min(tolerated / 2.0) <= tolerated
     }
 
     /// Whether a flood is seen, and these and the fixed rules match nine tenths of it.
@@ -195,10 +228,11 @@ impl Traffic {
     }
 
     fn common_values(&self, field: Field) -> CommonValues {
-        let (sure, others): (Vec<_>, Vec<_>) = recurring(&self.calm, field)
+        let (sure, mut others): (Vec<_>, Vec<_>) = recurring(&self.calm, field)
             .partition(|(_, own)| self.sure_count(own.iter().copied()) >= FEWEST_SAMPLES);
         let pps = |(_, points): &(u16, Vec<&Point>)| points.iter().map(|own| own.pps()).sum::<f64>();
-        let doubtful = others.into_iter().max_by(|a, b| pps(a).total_cmp(&pps(b))).map(|(value, _)| value);
+        others.sort_by(|a, b| pps(a).total_cmp(&pps(b)));
+        let doubtful = others.into_iter().rev().map(|(value, _)| value).collect();
         CommonValues { sure: sure.into_iter().map(|(value, _)| value).collect(), doubtful }
     }
 }
@@ -266,9 +300,8 @@ fn unexplained(recent: &[Point], calm: &[Point]) -> Vec<Point> {
 pub(crate) struct CommonValues {
     /// Those that recur without f routers.
     pub sure: Vec<u16>,
-    /// The heaviest other that recurs, for a service that enters by one router. With more values of their own, liars could
-    /// fit rules into the gaps between honest samples.
-    pub doubtful: Option<u16>,
+    /// The others that recur, for services that enter by one router. The heaviest comes first.
+    pub doubtful: Vec<u16>,
 }
 
 /// Each value that several points have, with those points in their order.

@@ -3,7 +3,7 @@
 mod schedule;
 mod signatures;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -54,6 +54,8 @@ pub struct Memory {
     calm: Arc<BTreeMap<String, GroupHeaders>>,
     calm_read_at: Option<Mono>,
     sightings: Sightings,
+    /// The fixed rules that the flood has surely matched. They may be hiding it now.
+    needed: BTreeSet<Match>,
 }
 
 pub struct Outcome {
@@ -111,8 +113,14 @@ impl Job {
         }
         // A vector that returns gets its fixed rule again, which other victims' rules can be merged with.
         let returned = Vec::from_iter(mining.stopped.extract_if(.., |&rule| traffic.needs(rule)));
-        if !returned.is_empty() {
+        self.memory.needed.extend(self.fixed.iter().filter(|&&rule| traffic.needs(rule)));
+        let is_harmful = |&rule: &Match| traffic.objects_to(rule, self.memory.needed.contains(&rule));
+        // A read may lack the calm, so only the flood brings a rule back.
+        mining.withheld.retain(|rule| !self.memory.needed.contains(rule));
+        mining.withheld.extend(self.fixed.iter().copied().filter(is_harmful));
+        if !returned.is_empty() || !mining.withheld.is_empty() {
             fixed.extend(returned);
+            fixed.retain(|rule| !mining.withheld.contains(rule));
             traffic = beyond(&fixed);
         }
         mining.rules = mine(&traffic, &mining.rules, self.maturity);

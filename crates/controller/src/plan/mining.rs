@@ -29,7 +29,9 @@ impl Plan {
                     bps: attack.peak.bps,
                     vectors,
                     is_read: mining.is_unread || mining.vectors_read == vectors,
-                    needs_mining: missed.is_some() || !mining.stopped.is_empty(),
+                    needs_mining: missed.is_some()
+                        || !mining.stopped.is_empty()
+                        || !mining.withheld.is_empty(),
                 })
             });
             self.mining.set(victim, candidate, self.effects.now.mono);

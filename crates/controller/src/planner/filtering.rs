@@ -20,12 +20,15 @@ pub(super) struct Filtering {
 }
 
 impl Filtering {
-    /// An adaptive policy whose mining fails does all that it would have done without it, and no more.
+    /// An adaptive policy whose mining fails does what it would have done without it, but for the withheld rules.
     pub fn of(policy: &Policy, victim: &Victim, attack: &AttackState) -> Self {
         let AttackState { vectors, source_ports, mining, .. } = attack;
         let relies_on_mining = policy.adaptive && !mining.falls_short && !mining.is_unread;
         let narrow = flowspec::cover(vectors, source_ports, false).matches;
         let mut cover = flowspec::cover(vectors, source_ports, policy.broad && !relies_on_mining);
+        if policy.adaptive && mining.falls_short && cover.missed.is_empty() && !mining.withheld.is_empty() {
+            cover.missed.extend(vectors);
+        }
         let is_covered = relies_on_mining || (cover.missed.is_empty() && !cover.matches.is_empty());
         let shortfall = (!is_covered).then(|| {
             let missed = words::mix(&cover.missed);
@@ -44,7 +47,7 @@ impl Filtering {
         };
         let mut rules = BTreeMap::from_iter(cover.matches.into_iter().map(|filter| (filter, need(filter))));
         if policy.adaptive {
-            rules.retain(|filter, _| !mining.stopped.contains(filter));
+            rules.retain(|filter, _| !mining.stopped.contains(filter) && !mining.withheld.contains(filter));
             let is_ipv6 = victim.net.addr().is_ipv6();
             let need = |filter| if spares_ordinary(filter, is_ipv6) { Need::Plain } else { Need::Tailored };
             let mined = mining.rules.iter().copied().chain(mining.first_rule(vectors, is_ipv6));

@@ -17,6 +17,8 @@ pub struct Mining {
     pub has_syn_rule: bool,
     /// The fixed rules whose packets have stopped.
     pub stopped: BTreeSet<Match>,
+    /// The fixed rules that would drop the victim's own traffic.
+    pub withheld: BTreeSet<Match>,
     /// How many vectors and ports the attack had when its samples were last read.
     pub vectors_read: usize,
     /// Whether its samples are overdue.

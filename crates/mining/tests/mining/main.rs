@@ -2,6 +2,7 @@
 
 mod floods;
 mod liars;
+mod services;
 mod stops;
 mod traffic;
 

@@ -111,6 +111,47 @@ fn the_rule_for_bare_syns_needs_no_read_and_goes_if_the_victims_clients_send_suc
     rig.has(&[]);
 }
 
+/// Reads an NTP flood at the first `flooded` of four routers. The first `served` had such packets before its `growth`.
+fn play_with_calm(rig: &mut Rig, ms: u32, flooded: u32, served: u32, growth: f32) {
+    for _ in 0..ms / STEP.as_millis() as u32 {
+        for job in rig.plan.start_mining() {
+            let mut headers = samples(rig, &[NTP]);
+            let cell = headers.groups.get_mut("c0").unwrap();
+            let calm = cell.flood.iter().filter(|own| own.vantage.0 < served);
+            cell.calm = calm.map(|&own| Header { weight: own.weight / growth, ..own }).collect();
+            cell.flood.retain(|own| own.vantage.0 < flooded);
+            cell.other = samples(rig, &[PING]).groups.remove("c0").unwrap().flood;
+            cell.other.iter_mut().for_each(|own| own.weight = 1.0);
+            cell.calm.extend(&cell.other);
+            rig.plan.on_mined(job.finish(headers));
+        }
+        rig.leap(STEP);
+    }
+}
+
+#[test]
+fn a_fixed_rule_that_would_drop_a_service_is_withheld_and_the_other_action_follows() {
+    let mut rig = Rig::new(POLICY);
+    rig.begin_with("r0", HOST, |began| began.vectors = vec![Vector::Ntp]);
+    play_with_calm(&mut rig, 200, 4, 4, 100.0);
+    rig.has(&[FRAGMENTS_RULE]);
+    play_with_calm(&mut rig, 4_000, 4, 4, 100.0);
+    rig.has(&[A, FRAGMENTS_RULE]);
+}
+
+#[test]
+fn a_liars_echo_of_one_routers_service_keeps_no_fixed_rule_and_its_calm_vetoes_none() {
+    let mut rig = Rig::new(POLICY);
+    rig.begin_with("r0", HOST, |began| began.vectors = vec![Vector::Ntp]);
+    play_with_calm(&mut rig, 1_000, 2, 1, 1.0);
+    rig.has(&[FRAGMENTS_RULE]);
+    // The flood is real now, and then hidden by its rule.
+    for flooded in [4, 0] {
+        play_with_calm(&mut rig, 1_000, flooded, 1, 1.0);
+        rig.has(&[NTP_RULE, FRAGMENTS_RULE]);
+    }
+}
+
 #[test]
 fn a_mined_rule_outlasts_restarts_and_samples_that_stop_coming() {
     let mut rig = Rig::new(POLICY);
