@@ -64,6 +64,8 @@ A second loop, with victims that the first did not model, lost whole services. T
 | Two feeds by one router | A rule could end beside only one port that f routers show | Four, if the rule spares ordinary traffic anyway |
 | NFS fragments, and an SNMP poller that a liar echoed | Fixed rules were never held against the calm | They are withheld. One router's calm suffices until the flood has needed the rule. That is remembered, or a liar could take away a rule that hides its flood |
 
+The third and fourth cures passed their unit tests and changed nothing in the loop, where the first read's rule dropped both services to the end. The likely cause is that read's few samples, so a rule that overrules a router is now replaced once later samples show a way around.
+
 Not cured: a new stream that a liar echoes has no calm to speak for it, and is shown by f + 1 routers, like a flood.
 
 ## Cost

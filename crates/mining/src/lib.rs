@@ -50,6 +50,9 @@ pub fn mine(traffic: &Traffic, in_force: &[Match], maturity: Maturity) -> Vec<Ma
     };
     // A rule may have been mined before all of the calm had been read.
     let in_force = &Vec::from_iter(in_force.iter().copied().filter(|&rule| !Caution::forbids(traffic, rule)));
+    if let Some(rules) = without_overruling(traffic, in_force) {
+        return rules;
+    }
     let unmatched = traffic.unmatched_share(in_force);
     if unmatched < least_gain {
         return in_force.to_vec();
@@ -65,6 +68,18 @@ pub fn mine(traffic: &Traffic, in_force: &[Match], maturity: Maturity) -> Vec<Ma
         }
     }
     if unmatched - traffic.unmatched_share(&rules) >= least_gain { rules } else { in_force.to_vec() }
+}
+
+/// A flood's first few samples may have shown no way around a router's service, and later ones do. A rule that hides its
+/// flood is never replaced, since nothing shows that others would match that.
+fn without_overruling(traffic: &Traffic, in_force: &[Match]) -> Option<Vec<Match>> {
+    let is_contested = |&rule: &Match| traffic.objects_to(rule, false) && traffic.needs(rule);
+    let (contested, others): (Vec<Match>, Vec<Match>) = in_force.iter().copied().partition(is_contested);
+    contested.first()?;
+    let (caution, fresh) = most_cautious_cover(traffic);
+    let kept = others.into_iter().filter(|&old| !fresh.iter().any(|&rule| contains(rule, old)));
+    let rules = fresh.iter().copied().chain(kept).take(MAX_RULES).collect();
+    (!caution.overrules() && traffic.is_mitigated_by(&fresh)).then_some(rules)
 }
 
 fn most_cautious_cover(traffic: &Traffic) -> (Caution, Vec<Match>) {

@@ -117,9 +117,9 @@ impl Traffic {
         self.sure_count(self.risen.iter().filter(|own| own.is_matched_by(&[rule]))) >= FEWEST_SAMPLES
     }
 
-    /// Whether a fixed rule would drop over 1% of the victim's own traffic. Say whether the flood has ever needed it.
-    pub fn objects_to(&self, fixed: Match, is_needed: bool) -> bool {
-        Caution::forbids_fixed(self, fixed, is_needed)
+    /// Whether a rule would drop over 1% of the victim's own traffic. Say whether the flood has ever needed it.
+    pub fn objects_to(&self, rule: Match, is_needed: bool) -> bool {
+        Caution::forbids_fixed(self, rule, is_needed)
     }
 
     /// Whether it is a client's SYN. Those to ports with no connections are scans.

@@ -1,6 +1,6 @@
 //! Services that are a small part of the victim's packets, or that enter by one router.
 
-use floodwatch_mining::Maturity::Provisional;
+use floodwatch_mining::Maturity::{Provisional, Settled};
 use floodwatch_mining::mine;
 use floodwatch_mining::ordinary::bare_syns;
 use floodwatch_model::header::Header;
@@ -53,9 +53,14 @@ fn assert_spared(flood: Source, service: Source, others: Option<Source>, judged:
     for ref mut random in seeds(5) {
         let mut samples = network.sample(flood, others, random);
         samples.routers[0] = network.sample(flood, Some(service), random).routers.remove(0);
-        let rules = mine(&traffic(&samples, flood, random), &[], Provisional);
-        let (dropped, harm) = (matched(&rules, judged, random), matched(&rules, service, random));
-        assert!(dropped >= 0.95 && harm <= 0.01, "{dropped}, {harm}, {:?}", words(&rules));
+        let seen = traffic(&samples, flood, random);
+        // The first few samples may have given a rule that overrules the router.
+        let hasty = first_rules(network, flood, others, random);
+        assert!(matched(&hasty, service, random) > 0.9);
+        for rules in [mine(&seen, &[], Provisional), mine(&seen, &hasty, Settled)] {
+            let (dropped, harm) = (matched(&rules, judged, random), matched(&rules, service, random));
+            assert!(dropped >= 0.95 && harm <= 0.01, "{dropped}, {harm}, {:?}", words(&rules));
+        }
     }
 }
 
