@@ -108,14 +108,12 @@ fn explains(victim: &Victim, attack: &Attack, truth: &Truth) -> bool {
     lasting.contains(shown) || is_dated && stretched(lasting, truth.excuses().chain(faults)).contains(shown)
 }
 
-/// Whether an attack that `explains` refuses is still true. Either the traffic or an outage's end came late, or it
-/// has the flood's date and was never open, so that nobody can have acted on it.
+/// Whether an attack that `explains` refuses is still true, since the traffic or an outage's end came late.
 fn is_only_late(victim: &Victim, attack: &Attack, truth: &Truth) -> bool {
     let sent = Victim { span: victim.span.extended(truth.traffic_lag), ..victim.clone() };
     let on_time = attack.shown - truth.fault_lag - truth.traffic_lag;
     let is_dated = Span { start: sent.span.start - LEASE, ..sent.span }.contains(attack.began);
     explains(&sent, attack, truth)
-        || is_dated && victim.span.start <= attack.shown && attack.ended == Some(attack.shown)
         || is_dated && explains(victim, &Attack { shown: on_time, ..attack.clone() }, truth)
 }
 

@@ -305,15 +305,19 @@ fn known_bug_a_carpet_around_a_busier_host_is_named_in_pieces() {
 /// So near the floor, both pieces are named in nine runs of ten at the higher rate, and in six at the lower.
 #[test]
 fn a_carpet_around_a_busier_host_is_held_against_one_limit() {
-    for (pps, least_share) in [(8.5e4, 0.5), (6.5e4, 0.15)] {
+    for (pps, least_share) in [(8.5e4, 0.8), (6.5e4, 0.45)] {
         let is_named = |seed| {
             let carpet = syn("10.1.2.0/24", pps).bytes(60..=60).during(WARM..50.0);
-            let outcome = run(&scene(56.0).seed(seed), [service(Role::Web, "10.1.2.9", 1e6), carpet]);
+            let outcome = run(&scene(68.0).seed(seed), [service(Role::Web, "10.1.2.9", 1e6), carpet]);
+            // A piece narrower than a /26 is seldom sampled, so its end takes 15 s.
+            let mut large =
+                outcome.attacks().into_iter().filter(|it| it.victim.is_none_or(|it| it.prefix_len() <= 26));
+            assert!(large.all(|it| it.shown.end < 56.0), "{outcome}");
             assert!(outcome.flooded("10.1.2.9").is_empty() && still_open(&outcome).is_empty(), "{outcome}");
             ["10.1.2.128/25", "10.1.2.64/26"].iter().all(|it| first_gap(&outcome, net(it), 49..50).is_none())
         };
-        let named = seeds(6).filter(|&seed| is_named(seed)).count();
-        assert!(named as f64 >= least_share * seeds(6).count() as f64, "{named} were named at {pps}");
+        let named = seeds(20).filter(|&seed| is_named(seed)).count();
+        assert!(named as f64 >= least_share * seeds(20).count() as f64, "{named} were named at {pps}");
     }
 }
 
