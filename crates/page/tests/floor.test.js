@@ -137,10 +137,11 @@ test("a flood is acknowledged, confirmed, released and looked up afterwards", { 
   await shows(phone, "#view tr", /ams-1.*down for/);
   await assertFitsAPhone(phone);
 
-  // The server that both pages came from loses the chart, and the others do not.
+  // The server that both pages came from loses the charts of sizes, and the others do not. Its profile has the bits.
   await site.restartServer(0, "charts.jsonl");
   for (const page of [desk, phone]) await page.evaluate((link) => (location.hash = link), link);
-  await desk.getByRole("img", { name: /Bits a second/ }).waitFor();
-  await shows(phone, "#view", /Peak.*No server in reach holds this attack's chart/);
+  await desk.getByRole("img", { name: /Packets a second/ }).waitFor();
+  await shows(phone, "#view", /Peak.*Bits a second.*offered/);
+  assert.equal(await phone.getByRole("img", { name: /Packets a second/ }).count(), 0);
   assert.deepEqual([errors, await phone.locator("main img, main b b").count()], [[], 0]);
 });
