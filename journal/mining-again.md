@@ -66,7 +66,9 @@ A second loop, with victims that the first did not model, lost whole services. T
 
 The third and fourth cures passed their unit tests and changed nothing in the loop, where the first read's rule dropped both services to the end. The likely cause is that read's few samples, so a rule that overrules a router is now replaced once later samples show a way around.
 
-Not cured: a new stream that a liar echoes has no calm to speak for it, and is shown by f + 1 routers, like a flood.
+In one more run the feeds were then dropped for only 0.4 s, but the calls were still lost, which was not traced. The clients with 44 bytes were spared in one run of two: that scene has SYNs to their port and no connections, so they count as scans.
+
+Not cured either: a new stream that a liar echoes has no calm to speak for it, and is shown by f + 1 routers, like a flood.
 
 ## Cost
 
