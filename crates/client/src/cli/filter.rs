@@ -67,7 +67,7 @@ impl Args {
         let implied = self.tcp_flags.map(|_| Protocol::Tcp).or(self.icmp_type.map(|_| Protocol::Icmp));
         let filter = Match {
             protocol: self.protocol.or(implied),
-            source: self.source,
+            source: self.source.filter(|source| source.prefix_len() > 0),
             source_port: self.source_port,
             destination_port: self.port,
             tcp_flags: self.tcp_flags,
@@ -186,6 +186,21 @@ mod tests {
     use floodwatch_model::sample::Sample;
 
     use super::*;
+
+    #[test]
+    fn a_source_of_every_address_is_no_condition() {
+        #[derive(clap::Parser)]
+        struct Command {
+            #[command(flatten)]
+            args: Args,
+        }
+        let rule = |words: &str| {
+            let Command { args } = clap::Parser::parse_from(words.split(' '));
+            args.rule("192.0.2.0/24".parse().unwrap()).ok()
+        };
+        assert_eq!(rule("filter --source 0.0.0.0/0"), rule("filter"));
+        assert_ne!(rule("filter --source 0.0.0.0/1"), rule("filter"));
+    }
 
     #[test]
     fn the_preview_weighs_packets_and_bits_and_says_what_the_samples_cannot_tell() {
