@@ -11,3 +11,37 @@ Does a large new flood reach its zone's slowest reader in 160 ms at p99, a route
 One machine of 32 cores cannot answer it. The routers alone take 9 cores or more, the collectors as many again in a campaign, and the links that `lab/blackbox/sites.py` delays carry too few packets for the exports. It also cannot lose unsynced writes, or a connection without a reset.
 
 `lab/blackbox/carrier` plays it. Each of nine sites has a server, a host with two collectors, and a host with a region's routers and four readers. Each zone has a controller, and there are two hubs: 32 machines. Fewer would put a region's two collectors, or a collector and its routers, under one power switch.
+
+## Method
+
+AMD EPYC virtual machines, whose speeds differ by up to a factor of 2, with an MTU of 1,500. All traffic passes through a tunnel process on each machine, which uses one core at most. Servers, hubs and controllers had 2 cores. The hosts of collectors and routers had 4 in the first run and 6 in the second. Clocks were stepped to one host's, and compared with it every 2 s.
+
+The campaign is 10,008 SYN floods of 88 kpps, each through 10 routers, from 20 to 200 s. A victim gives 6 to 60 samples a second. The 927 timed floods have 10 to 20 Gbit/s of small packets for 1.5 s, through 22 to 1,112 routers. One router of each cell hides them, and f is 1. In each zone a server and a collectors' host lose power at about 67 s, for 28 s. Every machine loses 2% of its packets from 125 to 155 s, and `us` is cut off from 160 to 192 s.
+
+## The answer is no, in two runs that both had flaws
+
+| ms at p50 / p99 | the zone's slowest reader | the router | every reader |
+|---|---|---|---|
+| target, p99 | 160 | 250 | 1,000 |
+| Run 1 (c097fc52, no LTO), before the campaign | 116 / 182 | 121 / 164 | 227 / 305 |
+| Run 1, in the campaign, before any fault | 126 / 251 | 129 / 253 | 250 / 363 |
+| Run 1, 2% loss | 126 / 235 | 127 / 238 | 322 / 511 |
+| Run 1, in the cut | 120 / 226 | 123 / 231 | 211 / 388 |
+| **Run 2 (9e0f9507), all 926 floods** | **144 / 544** | **133 / 389** | **300 / 2,706** |
+| Run 2, the 514 of the five regions whose generator kept time | 134 / 295 | 126 / 275 | 271 / 2,747 |
+
+In both runs all 40 readers got every verdict once, in order and in one form. None read clear in the campaign, and all three routers held just the ordered routes at the end. In run 2, no zone's reader saw unknown while a server and a collector were without power. A collector took up to 1.2 cores and 0.8 GB, a server 0.8 cores and 0.45 GB, and a hub 0.6 cores and 0.65 GB.
+
+**Run 1's flaw was the harness's.** Each site sent its second copy to a collector that did not know its routers, so the loss of power blinded three regions. They read unknown, and 42 floods went unheard. Its orders also came a second before the cut.
+
+**Run 2's flaw was its machines.** The generator of three regions was 45 to 710 ms late at p99, and that of a fourth 28 ms, against 6 to 14 elsewhere. One of those regions' collectors missed a fifth of its samples, which its socket did not report as drops. That lag counts in the times above. One timed flood drew a campaign's victim, and is left out.
+
+## What it found
+
+1. **130 alarms with no victim, after a server returned** (run 1). [The cause](a-judge-that-returns-in-a-campaign.md) is cured, and run 2 had none.
+2. **Distant readers wait 2 to 4.5 s** when the campaign begins and when the cut heals. In run 1 the hubs had such a flood 0.3 to 1.1 s after the campaign's onset, and the readers 160 ms from a hub up to 2.1 s later. A stream is in order, and 10,000 attacks are megabytes of JSON. The guess is TCP's slow start on the long link, which compression would shorten. Nothing has been tried. In run 2, a wait of 2.8 s also came in mid-cut, a second before the orders.
+3. **11 of the campaign's floods were never recorded** in run 2, and none was lost in run 1. They gave 9 to 18 samples a second for three minutes, and ten were in one region whose generator kept time. The seeds differ, and the tracker was made cheaper between the runs, so this may be a regression. In virtual time, that tracker missed 1 of 4,448 such floods. The same scene on the tracker before those changes did not finish in the time given.
+4. **Five of the campaign's attacks were ended in mid-flood and begun again** in run 2. Four were in the regions that lost samples.
+5. **The median leaves no room.** A calm flood takes 115 ms here, against 85 on loopback, and four hops of 5 to 10 ms explain most of that. The p99 of 160 ms was missed even before the campaign. The generator's own lag, of 40 to 150 ms at worst on the better hosts, has not been told apart from the product's.
+
+Not measured: how the samples that are served grow with collectors and zones.
