@@ -40,6 +40,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [profiles](profiles.md) | Profiles: servers ask, and senders answer with a whole sample |
 | [repeats-under-heavy-loss](repeats-under-heavy-loss.md) | Repeats under heavy loss |
 | [reports-through-two-hubs](reports-through-two-hubs.md) | A controller's reports through two hubs |
+| [what-the-speed-work-gained](what-the-speed-work-gained.md) | What the speed work gained |
 | [the-carrier-on-separate-machines](the-carrier-on-separate-machines.md) | The carrier on separate machines |
 | [the-cost-of-a-calm-sample](the-cost-of-a-calm-sample.md) | What a calm sample costs the tracker, excuses for cold keys, and why logs stayed |
 | [the-cost-of-a-cold-tracker](the-cost-of-a-cold-tracker.md) | The cost of a cold tracker |
