@@ -238,8 +238,10 @@ impl Asker<'_> {
             Role::Plain | Role::Spare => None,
             Role::Mergeable(limit) => rules.merge_limits.rows.is_some().then_some(limit),
             // A hold announces nothing new, so only a host that is under attack is merged.
-            Role::Within(block) => Some(block)
-                .filter(|&block| block == target.prefix || matches!(standing, Standing::Asks { .. })),
+            Role::Within(block) => Some(block).filter(|&block| {
+                block == target.prefix
+                    || matches!(standing, Standing::Asks { .. } | Standing::Keeps { is_held: false })
+            }),
             Role::Merged | Role::MoreSpecific => Some(target.prefix),
         };
         let mut request = Request { block, ..Request::new(earning.output.clone(), route, rank, standing) };

@@ -87,6 +87,23 @@ fn play(rig: &mut Rig, step: Step) {
     }
 }
 
+/// The host 10.0.3.1 has rules for its second flood, and keeps the diversion of its first.
+#[test]
+fn a_diversion_that_a_later_flood_keeps_is_merged_to_make_room() {
+    let policy = "[[policy]]\naction = 'flowspec'\notherwise = 'divert'";
+    let mut rig =
+        Rig::new(&ibgp(&format!("hold_s = 2\nmax_hold_s = 4\nmax_routes = 7\nmax_rules = 3\n{policy}")));
+    rig.list(&[]);
+    let hosts = [6, 10, 7, 12, 10, 6, 1, 6, 10, 2, 0, 7, 12, 7, 4, 1, 8, 12];
+    let sizes = [1, 1, 1, 1, 1, 1, 8, 1, 2, 2, 6, 1, 1, 7, 1, 1, 1, 8];
+    for (host, size) in hosts.into_iter().zip(sizes) {
+        play(&mut rig, Step::Toggle(if host == 7 { "r1" } else { "r0" }, host, size));
+    }
+    rig.wait(8);
+    let routes = Vec::from_iter(rig.in_force.keys().filter(|own| own.filter.is_none()));
+    assert!(routes.iter().any(|own| own.prefix.contains(&net("10.0.2.0"))), "{routes:?}");
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(1_000))]
 
