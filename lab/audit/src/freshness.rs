@@ -43,8 +43,7 @@ fn never_clear(case: &Case, region: usize) -> Vec<Span> {
     let (truth, name) = (case.truth, &case.truth.regions[region]);
     // A report that was made as the flood began may still be calm.
     let grace = LEASE + TICK + truth.clock_error();
-    let mut spans: Vec<_> =
-        spans_of(&truth.blind, name).map(|span| span.without_first(truth.fault_lag)).collect();
+    let mut spans: Vec<_> = spans_of(&truth.blind, name).collect();
     for flood in truth.floods_in(name) {
         if flood.expect != Expect::Eventually {
             spans.push(flood.span.without_first(flood.ramp));

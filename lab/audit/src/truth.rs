@@ -76,8 +76,8 @@ pub struct Truth {
     pub vantage_skew: Duration,
     /// How far apart two readers' clocks may be. Zero on one machine.
     pub reader_skew: Duration,
-    /// The longest that traffic was sent after its time, and that a fault began or ended after its time. What the
-    /// cluster was really given is no wrong answer, so the safety checks allow for these. The deadlines do not.
+    /// The longest that traffic was sent after its time, and that a fault began or ended after its time. An alarm
+    /// that is only so much late is no false one, though it misses its deadline.
     pub traffic_lag: Duration,
     pub fault_lag: Duration,
     /// How long a reader may lack a status unblamed. A server without a quorum may be the first to pass
@@ -87,7 +87,8 @@ pub struct Truth {
     pub hindered: Vec<(RegionName, Span)>,
     /// A region may read unknown for exactly this long, since servers that have just started give its flood no grace.
     pub graceless: Vec<(RegionName, Span)>,
-    /// Too few of a region's reports get through for a quorum, so it must not read clear.
+    /// Too few of a region's reports get through for a quorum, so it must not read clear. Each span begins when its
+    /// cause really did, and no lag shortens it.
     pub blind: Vec<(RegionName, Span)>,
     /// A server cannot reach a majority of the ledger, so it must not say clear.
     pub cut_off: Vec<(usize, Span)>,

@@ -328,12 +328,14 @@ fn what_the_drill_itself_did_late_breaks_deadlines_and_is_no_wrong_answer() {
     late_alarm(&[Deadline, Progress], ONSET, 6);
     late_alarm(&[NoFalseAlarm, Progress], ONSET, 1);
     late_alarm(&[NoFalseAlarm, Progress], 12_000, 6);
-    for (lag_ms, promises) in [(1_000, &[][..]), (500, &[NoFalseClear])] {
-        breaks(promises, |run| {
-            run.truth.blind.push((region(), span(10_000, 12_000)));
-            run.truth.fault_lag = Duration::from_millis(lag_ms);
-        });
-    }
+}
+
+#[test]
+fn another_faults_lag_excuses_no_clear_in_a_blind_region() {
+    breaks(&[NoFalseClear], |run| {
+        run.truth.blind.push((region(), span(10_000, 12_000)));
+        run.truth.fault_lag = Duration::from_secs(5);
+    });
 }
 
 #[test]

@@ -12,7 +12,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use floodwatch_audit::UnixUs;
+use floodwatch_audit::{Span, UnixUs};
 use floodwatch_client::Client;
 use floodwatch_config::{ServerConfig, ServerFile, read_toml, write_toml};
 use floodwatch_model::status::Status;
@@ -28,10 +28,11 @@ use crate::children::{self, Child};
 use crate::daemon::Daemon;
 use crate::disk::{Disk, OwnMounts};
 use crate::options::Shared;
-use crate::plan::{CUTS, DEAFENS, Plan, Route};
+use crate::plan::{CUTS, DEAFENS, Fault, KILLS, Plan, Route};
 use crate::ports::Ports;
 use crate::prepare::{preload_history, prepare};
 use crate::proxy::Link;
+use crate::records::FaultLags;
 use crate::relay::Relay;
 use crate::stage::{self, Run, RunServer, Stage};
 use crate::{clock, routers, vantages};
@@ -75,8 +76,7 @@ pub struct Cluster {
     warm: UnixUs,
     /// Until when the plans have been carried out.
     played_until: UnixUs,
-    /// The longest that a fault has begun or ended after its time.
-    pub fault_lag: Duration,
+    pub fault_lags: FaultLags,
     _ports: Vec<Ports>,
     _folder: File,
 }
@@ -127,7 +127,7 @@ impl Cluster {
             },
             warm: clock::now() + Duration::from_secs_f64(carrier.map_or(0.0, |it| it.table.warm_up_s)),
             played_until: UnixUs(0),
-            fault_lag: Duration::ZERO,
+            fault_lags: FaultLags::default(),
             collectors_plan: Plan::default(),
             client: stage.client()?,
             admin_file: stage.deployment.dir().join("admin.toml"),
@@ -205,6 +205,7 @@ impl Cluster {
             self.collectors
                 .iter_mut()
                 .for_each(|collector| collector.kill_if_due(&self.collectors_plan, now));
+            let killed_at = clock::now();
             self.servers.iter_mut().try_for_each(|server| server.follow(plan, now))?;
             self.collectors
                 .iter_mut()
@@ -213,7 +214,13 @@ impl Cluster {
             let edges = faults.flat_map(|fault| [fault.span.start, fault.span.end]);
             let before = std::mem::replace(&mut self.played_until, now);
             if let Some(first) = edges.clone().filter(|&edge| before < edge && edge <= now).min() {
-                self.fault_lag = self.fault_lag.max(clock::now().since(first));
+                self.fault_lags.longest = self.fault_lags.longest.max(clock::now().since(first));
+            }
+            for &Fault { server, action, span: Span { start, .. }, .. } in &self.collectors_plan.faults {
+                if before < start && start <= now {
+                    let began = if KILLS.contains(&action) { killed_at } else { clock::now() };
+                    self.fault_lags.of_collectors.insert((server, start), began.since(start));
+                }
             }
             children::have_finished(&mut self.vantages)?;
             if now >= end {

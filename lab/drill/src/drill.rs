@@ -92,7 +92,8 @@ async fn play(cluster: &mut Cluster, dir: &Path, scenario: &Scenario, options: &
     while !children::have_finished(&mut parts)? || records::find(&shared.records())?.len() < expected {
         cluster.play_until(clock::now() + WAIT).await?;
     }
-    RecordFile { t0, part: Part::FaultLag(cluster.fault_lag) }.write(&shared.records(), "faults")?;
+    RecordFile { t0, part: Part::FaultLags(cluster.fault_lags.clone()) }
+        .write(&shared.records(), "faults")?;
     let mut summary = Summary::judge(&cluster.stage, &[shared.records()], &Conditions::default())?;
     summary.servers = after.into_iter().zip(before).map(|(after, before)| after.since(before)).collect();
     summary.collectors = summary.servers.split_off(fleet.servers);

@@ -10,6 +10,7 @@ use floodwatch_synth::scenario::{Action, Layout};
 
 use crate::plan::{CUTS, Fault, KILLS, Plan, Route};
 use crate::readers;
+use crate::records::FaultLags;
 
 /// A restarted server needs its peers for this long, so another fault by then is a second fault.
 const REJOIN: Duration = Duration::from_secs(2);
@@ -39,7 +40,7 @@ pub fn add_to(truth: &mut Truth, plan: &Plan, fleet: &Layout) {
 }
 
 /// One collector of a region's two excuses nothing. Without both, the region cannot be known.
-pub fn add_collectors_to(truth: &mut Truth, plan: &Plan, carrier: &Carrier) {
+pub fn add_collectors_to(truth: &mut Truth, plan: &Plan, carrier: &Carrier, lags: &FaultLags) {
     let learning = Duration::from_secs_f64(carrier.table.warm_up_s);
     let is_away = |fault: &Fault| match fault.action {
         Action::Wipe => out(fault).extended(learning),
@@ -54,11 +55,19 @@ pub fn add_collectors_to(truth: &mut Truth, plan: &Plan, carrier: &Carrier) {
                 let away = is_away(one).overlap(is_away(other));
                 if !away.length().is_zero() {
                     truth.outages.push(away);
-                    truth.blind.push((name.clone(), one.span.overlap(other.span)));
+                    truth.blind.push((name.clone(), both_away(one, other, lags)));
                 }
             }
         }
     }
+}
+
+/// From when the later of two collectors' faults really began.
+fn both_away(one: &Fault, other: &Fault, lags: &FaultLags) -> Span {
+    let real = |&Fault { server, span, .. }: &Fault| {
+        span.without_first(lags.of_collectors.get(&(server, span.start)).copied().unwrap_or_default())
+    };
+    real(one).overlap(real(other))
 }
 
 /// For a `fault` that begins while others are `in_force`. Five members can spare two servers, which also
@@ -153,6 +162,17 @@ mod tests {
         });
         let outages = truth(fleet, &tables.collect::<String>()).outages;
         outages.iter().map(|span| (span.start.seconds_from(T0), span.end.seconds_from(T0))).collect()
+    }
+
+    #[test]
+    fn a_blind_span_is_shortened_only_by_the_lag_of_its_own_faults() {
+        let (s, at) = (Duration::from_secs, |seconds| T0 + Duration::from_secs(seconds));
+        let kill = |collector, from_s| Fault::new(collector, Action::Kill, Span::new(at(from_s), at(30)));
+        let of_collectors = [((0, at(10)), s(3)), ((1, at(12)), s(2)), ((2, at(12)), s(9))].into();
+        let lags = FaultLags { longest: s(9), of_collectors };
+        for (from_s, blind_from_s) in [(5, 13), (12, 14), (20, 20)] {
+            assert_eq!(both_away(&kill(0, 10), &kill(1, from_s), &lags), Span::new(at(blind_from_s), at(30)));
+        }
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! What each part leaves for the judge: one file in `records/`, when it is done.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use anyhow::{Context, Result, anyhow};
 use floodwatch_audit::{Record, UnixUs};
 use serde::{Deserialize, Serialize};
 
-const MAGIC: &[u8] = b"floodwatch drill record 4\n";
+const MAGIC: &[u8] = b"floodwatch drill record 5\n";
 const EXTENSION: &str = "record";
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -21,8 +22,16 @@ pub enum Part {
     Readers(Record),
     Vantages(Generated),
     Junk(Junked),
-    /// The longest that a fault began or ended after its time.
-    FaultLag(Duration),
+    FaultLags(FaultLags),
+}
+
+/// How late the drill has carried out its plans.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FaultLags {
+    /// The longest that any fault began or ended after its time.
+    pub longest: Duration,
+    /// How late each fault of a collector began, by the collector's number and the planned start.
+    pub of_collectors: BTreeMap<(usize, UnixUs), Duration>,
 }
 
 /// What one or more vantage processes did from t0 to the scenario's end.

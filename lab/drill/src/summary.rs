@@ -13,7 +13,7 @@ use serde::Serialize;
 use crate::excuses;
 use crate::options::milliseconds;
 use crate::plan::Plan;
-use crate::records::{self, Generated, Junked, Part, RecordFile};
+use crate::records::{self, FaultLags, Generated, Junked, Part, RecordFile};
 use crate::stage::Stage;
 use crate::usage::Usage;
 
@@ -52,7 +52,7 @@ pub struct Summary {
 impl Summary {
     /// `paths` are records, or folders of them.
     pub fn judge(stage: &Stage, paths: &[PathBuf], conditions: &Conditions) -> Result<Self> {
-        let (mut t0, mut record, mut fault_lag) = (None, Record::default(), Duration::ZERO);
+        let (mut t0, mut record, mut lags) = (None, Record::default(), FaultLags::default());
         let (mut generator, mut junk) = (Generated::default(), Junked::default());
         for path in paths.iter().map(|path| records::find(path)).collect::<Result<Vec<_>>>()?.concat() {
             let (file, path) = (RecordFile::read(&path)?, path.display());
@@ -61,13 +61,13 @@ impl Summary {
                 Part::Readers(part) => ensure!(record.merge(part), "{path} is damaged, or repeats a reader"),
                 Part::Vantages(part) => generator.add(part),
                 Part::Junk(part) => junk.add(part),
-                Part::FaultLag(lag) => fault_lag = lag,
+                Part::FaultLags(part) => lags = part,
             }
         }
         let t0 = t0.context("there are no records")?;
         ensure!(record.has_histories(), "the record of reader 0, which holds the histories, is missing");
         let traffic_lag = Duration::try_from_secs_f64(generator.lag_max_ms / 1e3).unwrap_or_default();
-        let report = audit(&record, &Truth { traffic_lag, fault_lag, ..truth(stage, t0, conditions) });
+        let report = audit(&record, &Truth { traffic_lag, ..truth(stage, t0, conditions, &lags) });
         Ok(Self {
             held: report.broken.is_empty(),
             duration_s: stage.scenario().duration_s,
@@ -77,7 +77,7 @@ impl Summary {
             servers: Vec::new(),
             collectors: Vec::new(),
             generator,
-            fault_lag_ms: fault_lag.as_secs_f64() * 1e3,
+            fault_lag_ms: lags.longest.as_secs_f64() * 1e3,
             junk,
             report,
         })
@@ -91,12 +91,21 @@ impl Summary {
     }
 }
 
-fn truth(stage: &Stage, t0: UnixUs, conditions: &Conditions) -> Truth {
-    let mut truth = Truth { reader_skew: conditions.host_skew_ms, ..Truth::of(&stage.world, t0) };
+fn truth(stage: &Stage, t0: UnixUs, conditions: &Conditions, lags: &FaultLags) -> Truth {
+    let mut truth = Truth {
+        reader_skew: conditions.host_skew_ms,
+        fault_lag: lags.longest,
+        ..Truth::of(&stage.world, t0)
+    };
     excuses::add_to(&mut truth, &Plan::new(&stage.world, stage.topology(), t0), &stage.scenario().fleet);
     if let Some(script) = stage.script() {
         script.add_to(&mut truth, t0);
-        excuses::add_collectors_to(&mut truth, &Plan::of_collectors(stage.scenario(), t0), &script.carrier);
+        excuses::add_collectors_to(
+            &mut truth,
+            &Plan::of_collectors(stage.scenario(), t0),
+            &script.carrier,
+            lags,
+        );
     }
     if conditions.outside_faults {
         truth.allow_unlisted_faults(stage.server_count());

@@ -83,7 +83,7 @@ impl Cluster {
             vantages: others,
             plan,
             played_until: UnixUs(0),
-            fault_lag: Duration::ZERO,
+            fault_lags: Default::default(),
             collectors_plan: Plan::default(),
             warm: clock::now() + Duration::from_secs_f64(carrier.table.warm_up_s),
             _ports: ports.into_iter().chain(inlets).chain(hubs).collect(),
