@@ -10,7 +10,7 @@ use floodwatch_model::keys::CollectorId;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{
     Boot, Curve, Handover, Incarnation, Owner, OwnerClock, Period, Run, RunIds, RunState, Size, SizeNow,
-    Witness,
+    TrackerNews, Witness,
 };
 use floodwatch_model::status::Status;
 use floodwatch_model::time::{Mono, Now};
@@ -255,6 +255,35 @@ fn a_stuck_recorder_costs_no_quorum_and_its_server_reads_no_clear_beside_a_flood
         fleet.play(5);
     }
     assert_eq!(fleet.story(), story(&["+B", "+A"]));
+}
+
+#[test]
+fn a_node_waits_for_its_recorder_rather_than_drop_or_hoard_its_judges_runs() {
+    let mut fleet = Fleet::new();
+    let run = fleet.begin(0, net(A), 100_000);
+    let mut recorder = fleet.hosts[0].node.detach_recorder().unwrap();
+    fleet.play(100);
+    let now = fleet.now(0);
+    let node = &mut fleet.hosts[0].node;
+    let (round, mut given) = (node.take_round().expect("its recorder is busy"), 0);
+    while !node.must_wait_for_recorder() {
+        node.on_tracked(
+            now,
+            TrackerNews { runs: vec![run.clone(); 1000], ..TrackerNews::blank(east(), Boot(0)) },
+        );
+        given += 1000;
+        assert!(given < 100_000, "it has no bound");
+    }
+    assert!(given > 50_000, "a campaign of {given} floods stops it");
+    assert_eq!(node.recorder_load(now.mono).1, 0, "it has dropped some");
+
+    node.on_outcome(now, recorder.run(round));
+    assert!(!node.must_wait_for_recorder(), "it waits for a recorder that is idle");
+    while node.poll(now).is_some() {}
+    assert!(
+        node.take_round().is_some() && !node.must_wait_for_recorder(),
+        "the next round leaves it no room"
+    );
 }
 
 #[test]

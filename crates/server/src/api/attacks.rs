@@ -2,7 +2,6 @@
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
@@ -15,7 +14,6 @@ use floodwatch_model::time::UnixMs;
 use floodwatch_node::{OpenAttacks, Sort};
 use floodwatch_store::{Found, Search};
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
 
 use super::error::{Answer, Refusal};
@@ -26,8 +24,6 @@ const MAX_OPEN_PAGE: usize = 20_000;
 const DEFAULT_PAGE: usize = 100;
 const MAX_PAGE: usize = 1000;
 const MAX_GAPS: usize = 100;
-/// The recorder has a slot within one round, unless it is catching up on a campaign.
-const RECORDER_WAIT: Duration = Duration::from_secs(5);
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -199,13 +195,7 @@ impl Api {
     }
 
     pub(super) async fn open_attacks_as_of(&self, slot: u64) -> Answer<Arc<OpenAttacks>> {
-        let (mut lists, is_new) = (self.node.open.clone(), |open: &OpenAttacks| open.last_slot() >= slot);
-        let newest = lists.wait_for(|open| open.as_ref().map_or(slot == 0, is_new));
-        let recorded = timeout(RECORDER_WAIT, newest).await.map(|open| open.ok().and_then(|it| it.clone()));
-        let recorded = recorded
-            .map_err(|_| Refusal::unavailable("this server is behind with its attacks: ask another"))?;
-        let recorded =
-            recorded.ok_or_else(|| Refusal::unavailable("this server holds no ledger yet: ask another"))?;
+        let recorded = super::recorded::list_as_of(self.node.open.clone(), slot).await?;
         Ok(recorded.with_sizes(self.call(|node, _| node.sizes_now()).await?).into())
     }
 

@@ -32,6 +32,7 @@ mod past;
 pub mod prefixes;
 mod profile;
 pub mod provision;
+mod recorded;
 pub mod regions;
 mod release;
 pub mod replica;
