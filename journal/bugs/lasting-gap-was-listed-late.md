@@ -10,6 +10,6 @@
 
 **What did not work** On paper, heartbeats in every region that reads unknown: some always do, and would fill the log.
 
-**Cost** One more request to each zone for a search at a hub. The gap begins at the last heartbeat, so up to a minute early. While a cell's judges are all down, it still takes 65 s.
+**Cost** One more request to each zone for a search at a hub. The gap begins at the last heartbeat, so up to a minute early.
 
 **Test** `a_cell_whose_routers_are_silent_is_named_as_unwatched_at_once`.

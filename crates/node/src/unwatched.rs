@@ -5,7 +5,7 @@ use std::time::Duration;
 use floodwatch_model::attack::Unwatched;
 use floodwatch_model::names::{CellName, RegionName};
 use floodwatch_model::time::UnixMs;
-use floodwatch_model::topology::Topology;
+use floodwatch_model::topology::{Cell, Topology};
 use floodwatch_record::folded::WatchLog;
 use floodwatch_runs::{IDLE_HEARTBEAT, LIVE_FOR};
 
@@ -18,20 +18,20 @@ pub(crate) fn has_recent_gap(log: &WatchLog, now: UnixMs) -> bool {
 }
 
 /// Oldest first. Gaps of several cells are one if they overlap. None lies before a cell was first watched.
-/// No idle owner is waited for in a cell that `is_unheard`.
+/// No idle owner is waited for in a cell that `is_unheard`, since its routers are silent or its judges are gone.
 pub(crate) fn gaps(
     topology: &Topology,
     region: &RegionName,
     log: &WatchLog,
     now: UnixMs,
-    is_unheard: impl Fn(&CellName) -> bool,
+    is_unheard: impl Fn(&Cell) -> bool,
 ) -> Vec<Unwatched> {
     let mut of_cells: Vec<(UnixMs, Option<UnixMs>, &CellName)> = Vec::new();
     for cell in topology.cells_of(region) {
         let id = topology.cell_id(&cell.name);
         let unfilled = log.gaps(id).filter(|gap| now.since(gap.until) > LIVE_FOR);
         of_cells.extend(unfilled.map(|gap| (gap.from, Some(gap.until), &cell.name)));
-        let patience = if is_unheard(&cell.name) { LIVE_FOR } else { SILENCE };
+        let patience = if is_unheard(cell) { LIVE_FOR } else { SILENCE };
         let silent_since =
             log.extent(id).map(|extent| extent.until).filter(|&until| now.since(until) > patience);
         of_cells.extend(silent_since.map(|since| (since, None, &cell.name)));

@@ -14,6 +14,7 @@ mod baselines;
 mod deposit;
 mod group;
 mod groups;
+mod hearing;
 mod owner;
 mod reporter;
 mod telemetry;

@@ -11,11 +11,11 @@ use floodwatch_model::ids::CellId;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Handover, OwnerClock, Period, RunIds, Versions};
 use floodwatch_model::time::{LEASE, Mono, TICK, UnixMs};
-use floodwatch_rule::trim::honest_most;
 use floodwatch_stream::{Event, Playback, Stream, Told};
 use floodwatch_tracker::{Decided, Haste, Report, Roster, Settings, Snapshot, Spread, Tracker};
 
 use crate::baselines::Ages;
+use crate::hearing::{Hearing, most_heard_at, most_heard_since};
 
 /// An owner's part of one version of the configuration.
 #[derive(Clone)]
@@ -53,8 +53,8 @@ pub struct Owner {
     ids: RunIds,
     ages: Ages,
     maintenance: BTreeSet<VantageId>,
-    /// When each router's watermark last moved, if any of that time had arrived.
-    heard_at: Vec<Option<Mono>>,
+    /// For each router.
+    hearing: Vec<Hearing>,
     /// The end of the last period that it has reported as watched.
     heard_until: UnixMs,
     watch_due: Mono,
@@ -71,7 +71,7 @@ impl Owner {
             ids,
             ages: Ages::default(),
             maintenance: BTreeSet::new(),
-            heard_at: Vec::new(),
+            hearing: Vec::new(),
             heard_until: UnixMs(0),
             watch_due: now,
             held: Findings::default(),
@@ -94,7 +94,8 @@ impl Owner {
         tracker.set_groups(&roster, decided);
         tracker.set_spread(spread);
         tracker.set_maintenance(&self.maintenance);
-        self.heard_at = roster.routers.iter().map(|&it| self.heard_at[self.ages.place_of(it)?]).collect();
+        let known = |&vantage| self.ages.place_of(vantage).map(|place| self.hearing[place].clone());
+        self.hearing = roster.routers.iter().map(|it| known(it).unwrap_or_default()).collect();
         self.ages.set_routers(&roster.routers);
         self.set_prefixes(version, prefixes);
     }
@@ -124,7 +125,7 @@ impl Owner {
 
     /// Begins a turn. `on_flooded` is given a cold link's place, and the packets that it has carried to victims.
     pub fn count(&mut self, now: Mono, mut on_flooded: impl FnMut(usize, f32)) {
-        let Self { playback, tracker, heard_at, .. } = self;
+        let Self { playback, tracker, hearing, .. } = self;
         let is_busy = tracker.as_ref().is_some_and(Tracker::has_backlog);
         playback.turn(now, is_busy, |now, Told { router, event, .. }, samples, soon| {
             let Some(tracker) = tracker else { return };
@@ -138,7 +139,7 @@ impl Owner {
                     }
                 }
                 Event::Coverage(coverage) => {
-                    heard_at[router] = (coverage.share > 0.0).then_some(now);
+                    hearing[router].on_coverage(now, &coverage);
                     tracker.on_coverage(router, coverage);
                 }
                 Event::Grown => tracker.make_cold(router),
@@ -151,7 +152,7 @@ impl Owner {
         let now = self.playback.clock();
         if now >= self.watch_due {
             self.watch_due = now + TICK;
-            self.most_heard_at().into_iter().for_each(|heard_at| self.watch(now, heard_at));
+            self.watch(now);
         }
         if let Some(tracker) = &mut self.tracker {
             tracker.poll(now, &mut self.ids, |report| self.held.reports.push(report));
@@ -196,8 +197,7 @@ impl Owner {
 
     /// Whether it gets anything to learn from.
     pub fn hears_any_router(&self) -> bool {
-        let mut routers = self.ages.vantages().zip(&self.heard_at);
-        routers.any(|(vantage, heard_at)| heard_at.is_some() && !self.maintenance.contains(&vantage))
+        self.serving().any(|router| router.at.is_some())
     }
 
     pub fn is_warm(&self) -> bool {
@@ -213,22 +213,22 @@ impl Owner {
         self.playback.take_thinned()
     }
 
-    /// When most routers were last heard. None once they have been given up, which takes seconds.
-    fn most_heard_at(&self) -> Option<Mono> {
-        let routers = self.ages.vantages().zip(&self.heard_at);
-        let serving = routers.filter(|(vantage, _)| !self.maintenance.contains(vantage));
-        let minority = serving.clone().count() / 2;
-        honest_most(serving.filter_map(|(_, &heard_at)| heard_at), minority)
-            .filter(|_| self.tracker.is_some())
+    /// The routers that are not in maintenance.
+    fn serving(&self) -> impl Iterator<Item = &Hearing> + Clone {
+        let routers = self.ages.vantages().zip(&self.hearing);
+        routers.filter(|(vantage, _)| !self.maintenance.contains(vantage)).map(|(_, hearing)| hearing)
     }
 
-    fn watch(&mut self, now: Mono, heard_at: Mono) {
+    fn watch(&mut self, now: Mono) {
+        let Some(heard_at) = most_heard_at(self.serving()).filter(|_| self.tracker.is_some()) else { return };
         let (date, until) = (self.clock.date(now), self.clock.date(heard_at));
         let before = std::mem::replace(&mut self.ages.watched_until, date);
         let mut from = std::mem::replace(&mut self.heard_until, until).min(until);
         if date.since(before) > LEASE {
             self.ages.interrupt(before);
             from = until;
+        } else if until.since(from) > LEASE {
+            from = self.clock.date(most_heard_since(self.serving(), heard_at)).clamp(from, until);
         }
         match self.held.watched.last_mut() {
             Some(last) if last.until == from => last.until = until,

@@ -143,7 +143,13 @@ impl Cluster {
 
     /// What the reader saw, and the work of each tick from the start of the warm-up.
     #[inline(never)]
-    pub fn finish(self) -> (History, Vec<Work>) {
+    pub fn finish(mut self) -> (History, Vec<Work>) {
+        for place in 0..self.hosts.len() {
+            let host = &mut self.hosts[place];
+            if let Some(mut program) = host.program.take_if(|_| !host.is_paused) {
+                self.in_shell(place, |shell| program.finish(shell));
+            }
+        }
         (self.reader.history, self.work)
     }
 

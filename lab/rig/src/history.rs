@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use floodwatch_model::attack::{AttackId, Basis, Rate, Vector};
+use floodwatch_model::attack::{AttackId, Basis, Rate, Unwatched, Vector};
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::status::{RegionStatus, Status};
 use floodwatch_model::time::{LEASE, TICK, UnixMs};
@@ -28,6 +28,8 @@ pub struct History {
     pub alarmed: BTreeMap<RegionName, Vec<Span>>,
     /// Each reason that a server gave for unknown, with the first and the last time.
     pub reasons: BTreeMap<String, Span>,
+    /// The times that any server lists as unwatched at the end.
+    pub unwatched: Vec<Span>,
     /// Each promise to readers that was broken, with the first case.
     pub broken: BTreeMap<&'static str, String>,
     pub until_s: f64,
@@ -207,6 +209,13 @@ impl Reader {
         if ruling != verdict.map_or(Ruling::Clear, |&place| self.history.verdicts[place].1.status) {
             self.on_broken("a status contradicts its verdict", &status.region);
         }
+    }
+
+    pub fn on_unwatched(&mut self, gaps: &[Unwatched]) {
+        let span = |gap: &Unwatched| {
+            self.seconds(gap.from_ms)..self.seconds(gap.until_ms.unwrap_or(UnixMs(u64::MAX)))
+        };
+        self.history.unwatched = joined(gaps.iter().map(span).chain(self.history.unwatched.clone()), 0.0);
     }
 
     fn on_unconfirmed(&mut self, victim: IpNet) {

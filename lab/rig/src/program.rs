@@ -50,6 +50,8 @@ pub(crate) trait Program {
     fn revise(&mut self, shell: &mut Shell, seed: u64);
     /// Panics if a core is in a state that it must never be in.
     fn check_invariants(&self) {}
+    /// The scene is over.
+    fn finish(&mut self, _shell: &mut Shell) {}
 }
 
 /// The configuration that is in force.

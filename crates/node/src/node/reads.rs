@@ -11,6 +11,7 @@ use floodwatch_model::status::{RegionStatus, Statuses};
 use floodwatch_model::time::Now;
 use floodwatch_model::topology::Cell;
 use floodwatch_model::view::{ClusterView, RegionView, ServerView, VantageView};
+use floodwatch_runs::LIVE_FOR;
 
 use super::Node;
 use crate::action::Action;
@@ -66,11 +67,16 @@ impl Node {
     /// The times in which nobody watched a cell, region by region.
     pub fn unwatched(&mut self, now: Now) -> Vec<Unwatched> {
         let time = self.time(now).best;
-        let is_unheard = |cell: &_| {
-            self.views.view(now.mono, cell).is_some_and(|view| {
+        let is_gone = |judge: &ServerName| {
+            let heard = self.peers.get(judge).map(|&(heard, _)| heard).max(self.in_touch_since);
+            *judge != self.me && heard.is_some_and(|heard| now.mono.since(heard) > LIVE_FOR)
+        };
+        let is_unheard = |cell: &Cell| match self.views.view(now.mono, &cell.name) {
+            Some(view) => {
                 let abstaining = view.abstaining.as_ref().map_or(0, |it| it.count);
                 !view.calm_or_cached && view.silent.saturating_sub(abstaining) > view.roster / 2
-            })
+            }
+            None => cell.judges.iter().all(is_gone),
         };
         let gaps = |name| {
             unwatched::gaps(&self.topology, name, self.state.region(name).folds().watched(), time, is_unheard)

@@ -7,7 +7,7 @@ use floodwatch_model::status::Status;
 use floodwatch_model::verdict::FloodKind;
 use floodwatch_model::verdict::Ruling::{Attack, Clear};
 
-use crate::cluster::{A, Cluster, ms, story};
+use crate::cluster::{A, Cluster, ms, revised_with, story};
 use crate::judge::{Flood, east, flood, net};
 use crate::kept::in_outage;
 use crate::leases::abstaining;
@@ -179,6 +179,24 @@ fn a_flood_on_whole_links_just_after_a_victims_attack_has_ended_is_its_own() {
     cluster.find(0, "e1", Some(Clear));
     cluster.run(4000);
     assert_eq!(cluster.story().join(" "), story(&["+A -A clear +links -links clear"])[0]);
+}
+
+#[test]
+fn a_cell_whose_judges_are_all_down_is_named_as_unwatched_within_seconds() {
+    let topology = revised_with(1, |parts| {
+        let cell = parts.cells.iter_mut().find(|cell| cell.name.as_str() == "e2").unwrap();
+        cell.judges.retain(|judge| judge.as_str() != "s2");
+    });
+    let mut cluster = Cluster::on(topology, &Default::default()).calmed();
+    let mut gaps_after = |down: &[usize], millis| {
+        cluster.cut_off(down);
+        cluster.run(millis);
+        let now = cluster.now(1);
+        Vec::from_iter(cluster.hosts[1].node.unwatched(now).iter().map(|gap| (gap.cells.len(), gap.until_ms)))
+    };
+    assert_eq!(gaps_after(&[0], 7000), []);
+    assert_eq!(gaps_after(&[0, 3], 4000), []);
+    assert_eq!(gaps_after(&[0, 3], 2000), [(1, None)]);
 }
 
 #[test]

@@ -176,6 +176,10 @@ impl Program for Server {
         self.origin = time.is_known().then(|| time.best - time.mono.0);
     }
 
+    fn finish(&mut self, shell: &mut Shell) {
+        shell.reader.on_unwatched(&self.node.unwatched(shell.now));
+    }
+
     fn check_invariants(&self) {
         self.judges.check_invariants();
     }

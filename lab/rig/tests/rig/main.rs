@@ -15,4 +15,5 @@ mod shapes;
 mod split;
 mod tracker;
 mod traffic;
+mod unwatched;
 mod wiring;
