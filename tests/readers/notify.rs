@@ -162,7 +162,7 @@ fn json_from(syslog: &UdpSocket) -> Value {
 }
 
 #[test]
-fn an_unconfirmed_flood_is_told_to_whoever_asks_for_those() {
+fn a_small_unconfirmed_flood_is_told_to_whoever_asks_for_those() {
     let (bench, inbox) = (Bench::new(), Inbox::default());
     let table = format!("kind = 'webhook'\nurl = '{}", inbox.serve(&bench));
     bench.write("rules.toml", &format!("[notify.a]\n{table}/a'\nunconfirmed = true\n[notify.b]\n{table}/b'"));

@@ -86,6 +86,8 @@ fn twins_with_wrong_clocks_give_one_flood_with_true_dates_and_it_lapses() {
         let sighting = UnconfirmedSighting {
             victim: "192.0.2.7/32".parse().unwrap(),
             entrances: vec![VantageId(4), VantageId(2)],
+            main_entrances: Vec::new(),
+            vectors: Default::default(),
             reported: floodwatch_model::attack::Rate { pps: 1, bps: 800 },
             first_seen_at: sent_at - Duration::from_secs(3),
             last_seen_at: sent_at,

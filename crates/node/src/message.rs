@@ -6,6 +6,7 @@ use floodwatch_model::attack::Unconfirmed;
 use floodwatch_model::finding::Finding;
 use floodwatch_model::names::{CellName, RegionName};
 use floodwatch_model::time::UnixMs;
+use floodwatch_model::unconfirmed::UnconfirmedSighting;
 use floodwatch_model::view::CellView;
 use floodwatch_model::wire::runs::RunsPage;
 use floodwatch_record::{ConfigVersion, Given};
@@ -85,6 +86,8 @@ pub(crate) enum Item {
     Maintenance(floodwatch_record::Rescheduling),
     /// An owner's page with its stamp, for the servers that may not hear that owner.
     Runs(UnixMs, RunsPage),
+    /// An unconfirmed flood in full, for the history of the servers that do not judge its cell.
+    Sighting(RegionName, UnconfirmedSighting),
 }
 
 impl Item {

@@ -8,7 +8,8 @@ use bytes::Bytes;
 use floodwatch_model::attack::Unconfirmed;
 use floodwatch_model::names::{CellName, RegionName, ServerName, VantageId};
 use floodwatch_model::time::Mono;
-use floodwatch_model::topology::Topology;
+use floodwatch_model::topology::{MAX_REGIONS, Topology};
+use floodwatch_model::unconfirmed::UnconfirmedSighting;
 use floodwatch_model::view::{CellView, Doubt, VantageState, VantageView};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +22,8 @@ const STATES_LIFE: Duration = Duration::from_secs(3);
 pub(crate) const STATES_PER_PART: usize = 900;
 /// The most unconfirmed floods that a status lists.
 pub(crate) const MAX_UNCONFIRMED: usize = 16;
+/// A list from each of several judges of every region.
+const MAX_SHARED_SIGHTINGS: usize = 8 * MAX_UNCONFIRMED * MAX_REGIONS;
 /// The most links that a reason names.
 const NAMED_LINKS: usize = 3;
 
@@ -104,12 +107,13 @@ pub(crate) struct Views {
     states: Gauges<(CellName, u32), States>,
     /// Each judge's, since each lists only the cells that it judges.
     unconfirmed: BTreeMap<RegionName, Gauges<ServerName, Vec<Unconfirmed>>>,
+    pub(crate) shared_sightings: Vec<(RegionName, UnconfirmedSighting)>,
 }
 
 impl Default for Views {
     fn default() -> Self {
         let (cells, unconfirmed) = (Gauges::new(VIEW_LIFE), BTreeMap::new());
-        Self { cells, states: Gauges::new(STATES_LIFE), unconfirmed }
+        Self { cells, states: Gauges::new(STATES_LIFE), unconfirmed, shared_sightings: Vec::new() }
     }
 }
 
@@ -137,6 +141,12 @@ impl Views {
     ) {
         let lists = self.unconfirmed.entry(region.clone()).or_insert_with(|| Gauges::new(VIEW_LIFE));
         lists.add(now, judge, judge.clone(), list.len(), list.to_vec());
+    }
+
+    pub(crate) fn add_shared_sighting(&mut self, region: &RegionName, sighting: &UnconfirmedSighting) {
+        if self.shared_sightings.len() < MAX_SHARED_SIGHTINGS {
+            self.shared_sightings.push((region.clone(), sighting.clone()));
+        }
     }
 
     pub(crate) fn view(&self, now: Mono, cell: &CellName) -> Option<&CellView> {

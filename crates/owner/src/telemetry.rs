@@ -67,6 +67,8 @@ fn neither_a_liar_nor_a_campaign_crowds_out_another_routers_sighting() {
     let sighting = |router| UnconfirmedSighting {
         victim: "192.0.2.1/32".parse().unwrap(),
         entrances: vec![VantageId(router)],
+        main_entrances: Vec::new(),
+        vectors: Default::default(),
         reported: Default::default(),
         first_seen_at: UnixMs(1),
         last_seen_at: UnixMs(2),

@@ -109,7 +109,17 @@ interface UnconfirmedFlood {
   began_ms: number;
   ended_ms: number | null;
   entrances: number[];
+  shown_by: {vantage: number, name: string | null, peak_pps: number, peak_bps: number}[];
+  vectors: string[];
   peak_reported_pps: number;
+  peak_reported_bps: number;
+}
+
+interface MoreUnconfirmed {
+  region: string;
+  vantage: number;
+  name: string | null;
+  floods: number;
   peak_reported_bps: number;
 }
 

@@ -12,6 +12,7 @@ import { showAlerts, showCluster, showSummary } from "./header.js";
 import { MitigationView } from "./mitigation-view.js";
 import { Mitigation } from "./mitigation.js";
 import { showNotices } from "./notices.js";
+import { pollUnconfirmed, showUnconfirmed } from "./open-unconfirmed.js";
 import { takeOrders } from "./order.js";
 import { isInContact } from "./poll.js";
 import { RegionPanel } from "./region.js";
@@ -37,6 +38,7 @@ let newestSeq = 0;
 let restores = 0;
 let wasInContact = true;
 let wasRefused = false;
+let hasUnconfirmed = false;
 /** @type {HTMLElement | undefined} where the keyboard last was on the wall */
 let place;
 
@@ -74,6 +76,7 @@ function draw() {
   const { mono, wall } = now();
   const readings = board.read({ mono: mono + DRAW_MS, wall: wall + DRAW_MS });
   const selected = readings.find(({ region }) => `#${region}` === location.hash);
+  hasUnconfirmed = readings.some(({ unconfirmed }) => unconfirmed.length);
   const isRestored = restores !== board.restores;
   if (panel?.region !== selected?.region || isRestored) panel = selected && new RegionPanel(selected.region);
   restores = board.restores;
@@ -95,7 +98,7 @@ function drawLists() {
   wasInContact = isInContact();
   showAlerts(floor, cluster.view);
   showNotices();
-  if (!floor.view) return [showCustomerList, showAttackList].forEach((showList) => showList(floor, panel?.region ?? ""));
+  if (!floor.view) return [showCustomerList, showAttackList, showUnconfirmed].forEach((showList) => showList(floor, panel?.region ?? ""));
   const body = floor.view.draw();
   show(byId("view-title"), floor.view.title);
   if (body) show(byId("view-body"), ...body);
@@ -138,6 +141,7 @@ every(2000, () => cluster.checkLedger());
 every(100, () => attacks.poll(cluster));
 every(1000, () => attacks.pollLargest(cluster));
 every(100, () => floor.mitigation.poll(cluster));
+every(100, () => (floor.view ? undefined : pollUnconfirmed(cluster, hasUnconfirmed, panel?.region ?? "")));
 every(1000, () => floor.routers.pollUnheard(cluster));
 every(1000, () => floor.routers.pollCoverage(cluster));
 every(250, () => floor.routers.pollNames(cluster));

@@ -6,7 +6,7 @@ import * as words from "./words.js";
 
 const POLL_MS = 5000;
 const ENTRANCES = 3;
-const HEADINGS = ["victim", "customer", "reported peak", "began (UTC)", "for", "region", "shown by"];
+const HEADINGS = ["victim", "customer", "vectors", "reported peak", "began (UTC)", "for", "region", "shown by"];
 
 export class UnconfirmedList {
   /** @type {{unconfirmed: UnconfirmedFlood[], next: string | null} & Listed | undefined} */
@@ -56,6 +56,7 @@ export class UnconfirmedList {
     return [
       words.victim(flood),
       flood.customer,
+      flood.vectors.length > 0 && words.vectors(flood),
       flood.victim ? words.size(flood.peak_reported_bps, flood.peak_reported_pps) : words.rate(flood.peak_reported_pps, "pps"),
       el("time", {}, words.date(flood.began_ms)),
       flood.ended_ms === null ? `${lasted} so far` : lasted,

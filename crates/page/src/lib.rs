@@ -31,6 +31,7 @@ pub fn asset(path: &str) -> Option<Asset> {
         "/mitigation-view.js" => (SCRIPT, include_str!("../assets/mitigation-view.js")),
         "/mitigation.js" => (SCRIPT, include_str!("../assets/mitigation.js")),
         "/notices.js" => (SCRIPT, include_str!("../assets/notices.js")),
+        "/open-unconfirmed.js" => (SCRIPT, include_str!("../assets/open-unconfirmed.js")),
         "/order.js" => (SCRIPT, include_str!("../assets/order.js")),
         "/outcome.js" => (SCRIPT, include_str!("../assets/outcome.js")),
         "/pager.js" => (SCRIPT, include_str!("../assets/pager.js")),

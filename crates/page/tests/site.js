@@ -68,6 +68,7 @@ export async function startSite(after, { regions, size, customers, rules, bgp = 
   const routes = () => run("birdc", "-s bird.sock show route table all");
   write("rules.toml", rules);
   const controller = start(BINARY, `controller --config site/tokens/ams.toml --rules rules.toml --state-dir controller --name ams-1 --metrics ${net}.9:7411`);
+  const startTwinController = () => start(BINARY, "controller --config site/tokens/ams.toml --rules rules.toml --state-dir twin --name ams-2");
   const { floods, stop } = play(routers, `${net}.8`, [`${net}.9`, ...ports]);
   stops.push(stop);
 
@@ -89,5 +90,5 @@ export async function startSite(after, { regions, size, customers, rules, bgp = 
   write("prometheus.yml", JSON.stringify({ global: { scrape_interval: "1s" }, scrape_configs }));
   start("prometheus", `--config.file prometheus.yml --storage.tsdb.path tsdb --web.listen-address ${net}.9:9090`);
   const query = async (query) => (await fetch(`http://${net}.9:9090/api/v1/query?${new URLSearchParams({ query })}`)).json();
-  return { floodwatch: (line) => run(BINARY, line), run, dir, query, browser, servers, restartServer, collector, startCollector, controller, routes, routers, floods, readToken, adminToken, noorsToken, direct: `https://${net}.1:7401/`, proxied: `http://${net}.9:8080/floodwatch/` };
+  return { floodwatch: (line) => run(BINARY, line), run, dir, query, browser, servers, restartServer, collector, startCollector, controller, startTwinController, routes, routers, floods, readToken, adminToken, noorsToken, direct: `https://${net}.1:7401/`, proxied: `http://${net}.9:8080/floodwatch/` };
 }

@@ -231,7 +231,7 @@ test("an alarm on whole links leads to the attack that explains it, and has no r
 });
 
 test("a router's unconfirmed floods are listed under its name, and their tile fits a phone", limit, async (t) => {
-  const flood = { victim: "203.0.113.9/32", region: "eu", began_ms: SERVER_TIME, ended_ms: null, entrances: [9], peak_reported_bps: 1, peak_reported_pps: 1 };
+  const flood = { victim: "203.0.113.9/32", region: "eu", began_ms: SERVER_TIME, ended_ms: null, entrances: [9], shown_by: [], vectors: [], peak_reported_bps: 1, peak_reported_pps: 1 };
   const { page, say, shows, go } = await start(t, { unconfirmed: [flood], vantages: [{ vantage: 9, name: "edge9.ams" }] });
   await page.setViewportSize({ width: 360, height: 640 });
   await say(0, "clear", 2, { unconfirmed: [flood] });
@@ -309,11 +309,11 @@ test("orders come and go with the stream, and a server that is behind brings non
 
 test("a search lists unconfirmed floods too, and the routers that show them are named", limit, async (t) => {
   const flood = { victim: "198.51.100.9/32", region: "eu", customer: "<b>acme", began_ms: SERVER_TIME - 70_000, ended_ms: SERVER_TIME - 10_000 };
-  const unconfirmed = [{ ...flood, entrances: [3], peak_reported_pps: 2e6, peak_reported_bps: 22e9 }];
+  const unconfirmed = [{ ...flood, entrances: [3], shown_by: [], vectors: ["ntp"], peak_reported_pps: 2e6, peak_reported_bps: 22e9 }];
   const vantages = [{ vantage: 3, name: "edge3", region: "eu", cell: "eu", state: "calm", unconfirmed: 1 }];
   const { page, shows, go } = await start(t, { attacks: [], unconfirmed, vantages });
   await go("#/search?prefix=198.51.100.0/24");
-  await shows("#unconfirmed", /198.51.100.9<b>acme22 Gbit\/s, 2 Mpps.*1 min 0 seuedge3/);
+  await shows("#unconfirmed", /198.51.100.9<b>acmeNTP22 Gbit\/s, 2 Mpps.*1 min 0 seuedge3/);
   await go("#/routers");
   await shows("#routers-unconfirmed", "edge3 1 flood");
   await page.click("#routers-unconfirmed a");

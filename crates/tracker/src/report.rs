@@ -2,10 +2,10 @@
 
 use floodwatch_model::attack::{Entrance, Rate};
 use floodwatch_model::ids::{CellId, GroupId};
-use floodwatch_model::run::{MAX_WITNESSES, OwnerClock, Period, Run, RunIds, SizeNow, Versions};
+use floodwatch_model::run::{MAX_WITNESSES, OwnerClock, Period, Run, RunIds, SizeNow, VectorSet, Versions};
 use floodwatch_model::shape::Size;
 use floodwatch_model::time::UnixMs;
-use floodwatch_model::unconfirmed::UnconfirmedSighting;
+use floodwatch_model::unconfirmed::{UnconfirmedSighting, main_entrances};
 use ipnet::IpNet;
 
 use crate::time::{Ms, mono};
@@ -25,6 +25,7 @@ pub enum Report {
 pub struct UnconfirmedFlood {
     pub group: GroupId,
     pub victim: IpNet,
+    pub vectors: VectorSet,
     /// The loudest first.
     pub entrances: Vec<Entrance>,
     pub since: UnixMs,
@@ -32,11 +33,13 @@ pub struct UnconfirmedFlood {
 }
 
 impl From<UnconfirmedFlood> for UnconfirmedSighting {
-    fn from(UnconfirmedFlood { victim, entrances, since, seen, .. }: UnconfirmedFlood) -> Self {
+    fn from(UnconfirmedFlood { victim, vectors, entrances, since, seen, .. }: UnconfirmedFlood) -> Self {
         let sum = |part: fn(&Entrance) -> u64| entrances.iter().map(part).fold(0, u64::saturating_add);
         Self {
             victim,
             entrances: entrances.iter().take(MAX_WITNESSES).map(|entrance| entrance.vantage).collect(),
+            main_entrances: main_entrances(&entrances),
+            vectors,
             reported: Rate { pps: sum(|it| it.pps), bps: sum(|it| it.bps) },
             first_seen_at: since,
             last_seen_at: seen,

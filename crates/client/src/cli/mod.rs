@@ -78,6 +78,7 @@ Examples:
     /// Search the floods of the last 30 days that too few routers showed to rule out a lie
     #[command(after_help = "\
 Examples:
+  floodwatch unconfirmed --config reader.toml --open
   floodwatch unconfirmed --config reader.toml --prefix 203.0.113.0/24
   floodwatch unconfirmed --config reader.toml --vantage 17 --since 1d")]
     Unconfirmed(unconfirmed::Args),

@@ -2,6 +2,8 @@
 //!
 //! A flood is an incident of its own, unless it comes among many. Those share a campaign, which hides none for long:
 //! one that is twice as large as any before it is told of at once, and the other newcomers every ten minutes.
+//!
+//! A liar chooses the sizes of unconfirmed floods, so among those it is a new router that stands out, and no size.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
@@ -17,6 +19,7 @@ use super::incidents::OpenIncident;
 use super::mitigation::{Told, Unprotected};
 use super::notice::{Flood, Notice, Severity, Step};
 use super::single::Single;
+use super::unconfirmed::Allowances;
 
 /// A first notice waits this long, in which most of a campaign is recorded.
 pub const GATHER_FOR: Duration = Duration::from_secs(2);
@@ -40,6 +43,8 @@ pub struct Digest {
     /// When each recent single began.
     #[serde(skip)]
     recent: VecDeque<Mono>,
+    #[serde(skip)]
+    allowances: Allowances,
     notices: Vec<Notice>,
 }
 
@@ -88,9 +93,8 @@ impl Scale {
     }
 
     fn has_grown(self, flood: &Flood, known_bps: u64) -> bool {
-        let turns_critical =
-            flood.id.is_some() && known_bps < self.critical_bps && self.critical_bps <= flood.peak_bps;
-        turns_critical || flood.peak_bps / GROWTH_WORTH_TELLING > known_bps
+        let turns_large = known_bps < self.critical_bps && self.critical_bps <= flood.peak_bps;
+        turns_large || flood.id.is_some() && flood.peak_bps / GROWTH_WORTH_TELLING > known_bps
     }
 }
 
@@ -141,8 +145,13 @@ impl Digest {
     pub fn set(&mut self, key: &SmolStr, flood: &Flood, scale: Scale, now: Mono) {
         if let Some(single) = self.singles.get_mut(key) {
             single.flood = flood.clone();
-            let has_grown = scale.severity(flood) > single.severity
-                || flood.peak_bps / GROWTH_WORTH_TELLING > single.told_bps;
+            let has_grown = match flood.id {
+                Some(_) => {
+                    scale.severity(flood) > single.severity
+                        || flood.peak_bps / GROWTH_WORTH_TELLING > single.told_bps
+                }
+                None => scale.has_grown(flood, single.told_bps),
+            };
             if has_grown && flood.ended_ms.is_none() {
                 (single.told_bps, single.severity) = (flood.peak_bps, scale.severity(flood));
                 self.notices.push(single.notice(Step::Grew));
@@ -156,8 +165,13 @@ impl Digest {
                 self.begin_single(key.clone(), flood.clone(), scale);
             } else if scale.has_grown(flood, known_bps) {
                 campaign.members.entry(key.clone()).and_modify(|bps| *bps = flood.peak_bps);
-                rank(&mut campaign.untold, flood);
+                campaign.note_untold(flood, &self.allowances);
+            } else if flood.id.is_none() && flood.ended_ms.is_none() && self.allowances.has_new_router(flood)
+            {
+                campaign.note_untold(flood, &self.allowances);
             }
+        } else if flood.confirmed_as.is_some() {
+            self.gathered.remove(key);
         } else {
             self.gathered.insert(key.clone(), flood.clone());
             self.gathers_until.get_or_insert(now + GATHER_FOR);
@@ -217,6 +231,7 @@ impl Digest {
 
     /// Call it several times a second, and not before `keep_only`.
     pub fn poll(&mut self, unread: &BTreeSet<RegionName>, scale: Scale, now: Mono) -> Vec<Notice> {
+        self.allowances.expire(now);
         self.gathers_until.take_if(|until| now >= *until);
         if self.gathers_until.is_none() {
             let (mut floods, mut passed): (Vec<_>, Vec<_>) =
@@ -243,11 +258,16 @@ impl Digest {
                 && (campaign.is_on_record || unread.is_empty());
             let quiet = now.since(*campaign.told_at.get_or_insert(now));
             let is_due = quiet >= if campaign.is_open(now) { RECENT } else { CLOSES_AFTER }
-                || campaign.untold.iter().any(|flood| scale.severity(flood) > campaign.severity);
+                || campaign.untold.iter().any(|flood| scale.severity(flood) > campaign.severity)
+                || quiet >= CLOSES_AFTER
+                    && campaign
+                        .untold
+                        .iter()
+                        .any(|own| own.id.is_none() && self.allowances.has_new_router(own));
             if is_over {
                 self.notices.push(campaign.notice(Step::Ended, campaign.largest.clone()));
             } else if is_due && !campaign.untold.is_empty() {
-                self.notices.push(campaign.tell(Step::Grew, scale, now));
+                self.notices.push(campaign.tell(Step::Grew, scale, &mut self.allowances, now));
             }
             self.notices.extend(campaign.tell_unprotected(now));
             !is_over
@@ -273,22 +293,49 @@ impl Digest {
         let sizes = HashMap::<_, _>::from_iter(floods.iter().map(|(_, flood)| (flood.victim, size(flood))));
         floods.sort_by_key(|(_, flood)| (Reverse(sizes[&flood.victim]), flood.began_ms));
         self.recent.retain(|began| now.since(*began) < RECENT);
+        let is_confirmed = floods.iter().all(|(_, flood)| flood.id.is_some());
+        if !is_confirmed {
+            floods = self.begin_allowed_singles(floods, scale, now);
+        }
         if let Some(place) = self.campaigns.iter().position(|own| own.is_open(now)) {
             for (key, flood) in floods {
                 match self.campaigns[place].stands_out(&flood, scale) {
                     true => self.begin_single(key, flood, scale),
-                    false => self.campaigns[place].join(key, &flood, now),
+                    false => self.campaigns[place].join(key, &flood, &self.allowances, now),
                 }
             }
-        } else if self.recent.len() + floods.len() <= MAX_RECENT || floods.len() == 1 && self.is_calm(now) {
+        } else if is_confirmed
+            && (self.recent.len() + floods.len() <= MAX_RECENT || floods.len() == 1 && self.is_calm(now))
+        {
             self.recent.extend(floods.iter().map(|_| now));
             floods.into_iter().for_each(|(key, flood)| self.begin_single(key, flood, scale));
         } else if let Some((key, first)) = floods.iter().min_by_key(|(key, flood)| (flood.began_ms, key)) {
             let mut campaign = Campaign::new(format_smolstr!("campaign-{key}-{}", first.began_ms.0));
-            floods.into_iter().for_each(|(key, flood)| campaign.join(key, &flood, now));
-            self.notices.push(campaign.tell(Step::Began, scale, now));
+            floods.into_iter().for_each(|(key, flood)| campaign.join(key, &flood, &self.allowances, now));
+            self.notices.push(campaign.tell(Step::Began, scale, &mut self.allowances, now));
             self.campaigns.push(campaign);
         }
+    }
+
+    /// Gives unconfirmed floods incidents of their own, each router's first before any one's second. Returns the others.
+    fn begin_allowed_singles(
+        &mut self,
+        mut floods: Vec<(SmolStr, Flood)>,
+        scale: Scale,
+        now: Mono,
+    ) -> Vec<(SmolStr, Flood)> {
+        for takes_any_router in [false, true] {
+            for (key, flood) in mem::take(&mut floods) {
+                let has_turn = takes_any_router || self.allowances.has_new_router(&flood);
+                if has_turn && self.recent.len() < MAX_RECENT && self.allowances.spend(&flood, now) {
+                    self.recent.push_back(now);
+                    self.begin_single(key, flood, scale);
+                } else {
+                    floods.push((key, flood));
+                }
+            }
+        }
+        floods
     }
 
     /// A campaign that began now would soon have closed with one flood, and be no fewer messages.
@@ -359,14 +406,30 @@ impl Campaign {
     }
 
     fn is_open(&self, now: Mono) -> bool {
-        self.joined_at.is_some_and(|joined_at| now.since(joined_at) < CLOSES_AFTER)
+        // A liar would otherwise have one begin and end every minute.
+        let lasts = if self.is_confirmed() { CLOSES_AFTER } else { RECENT };
+        self.joined_at.is_some_and(|joined_at| now.since(joined_at) < lasts)
     }
 
-    fn join(&mut self, key: SmolStr, flood: &Flood, now: Mono) {
+    fn is_confirmed(&self) -> bool {
+        self.largest.iter().all(|flood| flood.id.is_some())
+    }
+
+    /// The unconfirmed floods of routers that no message has named go before all others.
+    fn note_untold(&mut self, flood: &Flood, allowances: &Allowances) {
+        if flood.id.is_none() && allowances.has_new_router(flood) {
+            self.untold.retain(|own| allowances.has_new_router(own));
+        } else if flood.id.is_none() && self.untold.iter().any(|own| allowances.has_new_router(own)) {
+            return;
+        }
+        rank(&mut self.untold, flood);
+    }
+
+    fn join(&mut self, key: SmolStr, flood: &Flood, allowances: &Allowances, now: Mono) {
         (self.count, self.joined_at) = (self.count + 1, Some(now));
         self.last_began_ms = self.last_began_ms.max(flood.began_ms);
         self.customers.extend(flood.customer.clone());
-        rank(&mut self.untold, flood);
+        self.note_untold(flood, allowances);
         self.members.insert(key.clone(), flood.peak_bps);
         self.update(&key, flood);
     }
@@ -388,7 +451,9 @@ impl Campaign {
             None => !self.has_told_links,
             Some(_) => scale.severity(flood) == Severity::Critical && self.told_bps < scale.critical_bps,
         };
-        let stands_out = flood.ended_ms.is_none() && (flood.peak_bps / 2 > self.told_bps || is_graver);
+        let stands_out = flood.id.is_some()
+            && flood.ended_ms.is_none()
+            && (flood.peak_bps / 2 > self.told_bps || is_graver);
         if stands_out {
             self.raise_marks(flood);
         }
@@ -400,11 +465,14 @@ impl Campaign {
         self.has_told_links |= told.victim.is_none();
     }
 
-    fn tell(&mut self, event: Step, scale: Scale, now: Mono) -> Notice {
+    fn tell(&mut self, event: Step, scale: Scale, allowances: &mut Allowances, now: Mono) -> Notice {
         let floods = mem::take(&mut self.untold);
         for flood in &floods {
             self.severity = self.severity.max(scale.severity(flood));
             self.raise_marks(flood);
+            if flood.id.is_none() {
+                allowances.spend(flood, now);
+            }
         }
         self.told_at = Some(now);
         self.notice(event, floods)
@@ -425,7 +493,7 @@ impl Campaign {
             incident: self.incident.clone(),
             severity: self.severity,
             campaign: true,
-            confirmed: self.largest[0].id.is_some(),
+            confirmed: self.is_confirmed(),
             count: self.count,
             customers: self.customers.len(),
             unprotected: None,
@@ -440,7 +508,13 @@ fn size(flood: &Flood) -> (bool, u64) {
 }
 
 /// Keeps the largest few, each victim once. One on whole links always keeps a place, since it makes a campaign critical.
+/// Of unconfirmed floods, each router has one place.
 fn rank(largest: &mut Vec<Flood>, flood: &Flood) {
+    let is_rival = |own: &Flood| !flood.routers.is_empty() && own.routers == flood.routers;
+    if largest.iter().any(|own| is_rival(own) && size(own) > size(flood)) {
+        return;
+    }
+    largest.retain(|own| !is_rival(own));
     let is_same =
         |own: &mut Flood| (&own.id, own.victim) == (&flood.id, flood.victim) || own.is_one_with(flood);
     let others = largest.extract_if(.., is_same).filter(|own| own.region != flood.region);

@@ -8,13 +8,14 @@ use floodwatch_model::growth::GrowthPage;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{RegionStatus, VerdictPage};
 use floodwatch_model::time::{Mono, UnixMs};
-use floodwatch_model::unconfirmed::{UnconfirmedFlood, UnconfirmedPage};
+use floodwatch_model::unconfirmed::UnconfirmedPage;
 use smol_str::SmolStr;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::notice::Flood;
 use super::record::{Changed, Place, Record, Survey, survey};
+use super::unconfirmed;
 use crate::planner::is_watched;
 use crate::sizes::Sizes;
 
@@ -104,8 +105,7 @@ impl Floods {
         floods.read_unconfirmed();
         if !with_unconfirmed {
             // Former rules may have had some told of, which must end.
-            let none = UnconfirmedPage { unconfirmed: Vec::new(), next: None };
-            floods.reads.spawn(async { Read::Unconfirmed(Some(none)) });
+            floods.reads.spawn(async { Read::Unconfirmed(Some(UnconfirmedPage::default())) });
         }
         floods
     }
@@ -198,9 +198,8 @@ impl Floods {
             let Some(UnixMs(since)) = time.map(|time| time - UNCONFIRMED_SINCE) else {
                 return Read::Unconfirmed(None);
             };
-            Read::Unconfirmed(
-                client.fetch(&format!("/v1/unconfirmed?links=true&since={since}&limit=1000")).await.ok(),
-            )
+            let path = format!("/v1/unconfirmed?links=true&since={since}&per_router=100&limit=1000");
+            Read::Unconfirmed(client.fetch(&path).await.ok())
         });
     }
 
@@ -314,31 +313,17 @@ impl Floods {
     }
 
     fn on_unconfirmed(&mut self, page: UnconfirmedPage) -> Change {
-        let all = page.unconfirmed.into_iter().map(unconfirmed_flood).map(|flood| (flood.key(), flood));
-        let (open, mut ended): (Open, Open) = all.rev().partition(|(_, flood)| flood.ended_ms.is_none());
-        ended.retain(|key, _| self.unconfirmed.contains_key(key) && !open.contains_key(key));
-        (self.unconfirmed, self.is_read[Lane::Unconfirmed as usize]) = (open, true);
-        Change { lane: Lane::Unconfirmed, floods: ended.into_iter().collect(), is_replaced: true }
+        let statuses = self.subscription.board().statuses(clock::now());
+        let unheard = statuses.into_iter().filter(|status| !is_heard(status)).map(|status| status.region);
+        let now = self.cluster_time.unwrap_or_default();
+        let ended =
+            unconfirmed::update(&mut self.unconfirmed, page, &self.record.open, &unheard.collect(), now);
+        self.is_read[Lane::Unconfirmed as usize] = true;
+        Change { lane: Lane::Unconfirmed, floods: ended, is_replaced: true }
     }
 }
 
 /// A board keeps a region's last `seq` through an outage, so that shows nothing.
 fn is_heard(status: &RegionStatus) -> bool {
     is_watched(status) || status.alarm_open == Some(false)
-}
-
-fn unconfirmed_flood(flood: UnconfirmedFlood) -> Flood {
-    Flood {
-        also_in: BTreeSet::new(),
-        id: None,
-        region: flood.region,
-        victim: flood.victim,
-        customer: flood.customer,
-        vectors: Vec::new(),
-        began_ms: flood.began_ms,
-        ended_ms: flood.ended_ms,
-        peak_pps: flood.peak_reported_pps,
-        peak_bps: flood.peak_reported_bps,
-        mitigation: None,
-    }
 }

@@ -16,6 +16,7 @@ mod single;
 mod task;
 #[cfg(test)]
 mod tests;
+mod unconfirmed;
 
 use std::collections::BTreeMap;
 use std::path::Path;

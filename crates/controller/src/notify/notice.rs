@@ -32,6 +32,12 @@ pub struct Flood {
     /// As it last was while the flood was open. None if the controller only notifies, or has not read the ledger yet.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mitigation: Option<Mitigation>,
+    /// The main routers of an unconfirmed flood, the loudest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub routers: Vec<SmolStr>,
+    /// The attack that an unconfirmed flood has turned into, which ends it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub confirmed_as: Option<AttackId>,
 }
 
 impl Flood {
@@ -57,7 +63,21 @@ impl Flood {
         let regions = BTreeSet::from_iter(self.also_in.iter().chain([&self.region]).map(RegionName::as_str));
         let regions = Vec::from_iter(regions).join(" and ");
         let flood = words::flood(&self.vectors, self.victim, self.customer.as_deref());
-        format!("{flood} in {regions}, {}", words::size(self.peak_pps, self.peak_bps))
+        let routers = words::some_of(self.routers.iter().map(ToString::to_string), self.routers.len(), 2);
+        let through = if routers.is_empty() { routers } else { format!(" through {routers}") };
+        format!("{flood} in {regions}{through}, {}", words::size(self.peak_pps, self.peak_bps))
+    }
+
+    /// What the reader of an unconfirmed flood must know.
+    fn caveat(&self) -> Option<String> {
+        if let Some(id) = &self.confirmed_as {
+            return Some(format!("More routers show it now, and it goes on as attack {id}."));
+        }
+        let victim = self.victim.filter(|_| self.id.is_none() && self.ended_ms.is_none())?;
+        Some(format!(
+            "Too few routers show it to rule out a faulty one. If the customer is in trouble, divert it on the page, \
+             or with: floodwatch divert {victim} --for 2h"
+        ))
     }
 
     /// In a list of floods. Two of its sentences say why it has nothing, or what it has.
@@ -153,6 +173,7 @@ impl Message {
             Step::Grew => " has grown",
             Step::Mitigation if floods.iter().any(is_bare) => " is unprotected",
             Step::Mitigation => "'s mitigation has changed",
+            Step::Ended if !campaign && floods[0].confirmed_as.is_some() => " is now an attack",
             Step::Ended => " has ended",
         };
         let first = &floods[0];
@@ -175,15 +196,20 @@ impl Message {
             let first = floods.iter().fold(first.clone(), Flood::joined);
             let lasted = first
                 .ended_ms
+                .filter(|_| first.confirmed_as.is_none())
                 .map(|ended| format!(", and lasted {}", words::age(ended.since(first.began_ms))));
             let began =
                 format!("It began at {:.0}{}.", words::timestamp(first.began_ms), lasted.unwrap_or_default());
             (
                 first.words(),
-                [began].into_iter().chain(first.mitigation.iter().flat_map(Mitigation::lines)).collect(),
+                [began]
+                    .into_iter()
+                    .chain(first.caveat())
+                    .chain(first.mitigation.iter().flat_map(Mitigation::lines))
+                    .collect(),
             )
         };
-        let link = match &first.id {
+        let link = match first.id.as_ref().or(first.confirmed_as.as_ref()) {
             Some(id) if !campaign => format!("{page_url}/#/attack/{id}"),
             _ => format!("{page_url}/#{}", first.region),
         };
@@ -205,6 +231,8 @@ impl Message {
             peak_pps: 2_500_000,
             peak_bps: 10_000_000_000,
             mitigation: None,
+            routers: Vec::new(),
+            confirmed_as: None,
         };
         let incident = format_smolstr!("test-{}", now.0);
         let (severity, floods) = (Severity::Critical, vec![flood]);

@@ -393,5 +393,7 @@ fn wants(keys: &Common, flood: &Flood) -> bool {
         || flood.victim.is_none()
         || reaches(keys.from_pps, flood.peak_pps)
         || reaches(keys.from_bps, flood.peak_bps);
-    is_large && (keys.unconfirmed || flood.id.is_some()) && serves(keys, flood.customer.as_deref())
+    let is_believed =
+        flood.id.is_some() || keys.unconfirmed_from_bps().is_some_and(|from| flood.peak_bps >= from);
+    is_large && is_believed && serves(keys, flood.customer.as_deref())
 }

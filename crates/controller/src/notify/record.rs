@@ -182,6 +182,8 @@ fn flood_of(attack: &Attack) -> (SmolStr, Flood) {
         peak_pps: pps,
         peak_bps: bps,
         mitigation: None,
+        routers: Vec::new(),
+        confirmed_as: None,
     };
     (flood.key(), flood)
 }

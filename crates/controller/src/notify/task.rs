@@ -297,7 +297,7 @@ impl Task {
                 heir.take_over(&mut joined, &channels[name].keys);
             }
         }
-        let with_unconfirmed = channels.values().any(|channel| channel.keys.unconfirmed);
+        let with_unconfirmed = channels.values().any(|channel| channel.keys.unconfirmed_from_bps().is_some());
         let record = self.floods.take().map(|floods| floods.record).or(saved).unwrap_or_default();
         self.floods = (!channels.is_empty()).then(|| Floods::new(client, with_unconfirmed, record));
         // A notifier that is added later is owed nothing of the time without any.
@@ -346,7 +346,10 @@ impl Task {
             }
             self.is_unsaved |=
                 notifier.on_senior(channel.receiver.as_ref().and_then(|own| seniors.get(own)), &regions);
-            if let Some(notice) = notifier.start(now) {
+            if let Some(mut notice) = notifier.start(now) {
+                if channel.keys.customers.is_some() {
+                    notice.floods.iter_mut().for_each(|flood| flood.routers.clear());
+                }
                 self.is_unsaved = true;
                 let (name, message) = (name.clone(), Message::new(notice, &channel.page_url));
                 self.sending

@@ -248,9 +248,11 @@ fn a_liars_floods_are_never_critical_and_hide_no_attack() {
     let mut rig = Rig::new("unconfirmed = true");
     (0..100).for_each(|host| rig.set(&Flood { id: None, ..rig.flood(host, 1_000 * GIGA) }));
     rig.begin(200, 1);
-    assert_eq!(rig.wait(10), ["Attack", "Unconfirmed campaign"]);
-    assert_eq!(rig.told[1].severity, Severity::Warning);
+    assert_eq!(rig.wait(10), ["Attack", "Unconfirmed flood", "Unconfirmed flood", "Unconfirmed campaign"]);
+    assert!(rig.told[1..].iter().all(|notice| notice.severity == Severity::Warning));
 }
+
+mod unconfirmed;
 
 #[test]
 fn a_restart_repeats_nothing_and_ends_what_ended_meanwhile() {

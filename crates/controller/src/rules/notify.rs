@@ -22,7 +22,7 @@ pub struct Common {
     pub from_pps: Option<f64>,
     pub from_bps: Option<f64>,
     critical_bps: Option<f64>,
-    pub unconfirmed: bool,
+    unconfirmed: Option<bool>,
     #[serde(deserialize_with = "unquoted_url")]
     pub page_url: Option<Url>,
 }
@@ -111,6 +111,15 @@ impl NotifySettings {
 }
 
 impl Common {
+    /// From which size it tells of unconfirmed floods, if at all. One router can forge those, so by default a table that
+    /// may lead to customers tells of none.
+    pub fn unconfirmed_from_bps(&self) -> Option<u64> {
+        match self.unconfirmed {
+            Some(tells) => tells.then_some(0),
+            None => self.customers.is_none().then(|| self.critical_bps()),
+        }
+    }
+
     pub fn critical_bps(&self) -> u64 {
         self.critical_bps.unwrap_or(CRITICAL_BPS) as u64
     }

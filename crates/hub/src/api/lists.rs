@@ -34,6 +34,7 @@ use crate::zone::Request;
 pub struct Selection {
     region: Option<RegionName>,
     limit: Option<NonZeroUsize>,
+    per_router: Option<NonZeroUsize>,
     #[serde(default)]
     trouble: bool,
     #[serde(default)]
@@ -146,20 +147,25 @@ pub async fn unconfirmed(
     query: Result<Query<Selection>, QueryRejection>,
     parts: Parts,
 ) -> Answer<Result<Response, Response>> {
-    let Query(Selection { region, limit, .. }) = query?;
+    let Query(Selection { region, limit, per_router, .. }) = query?;
     let region = hub.searched_region(region);
     let gathered =
         hub.gather(hub.zones_of(region.as_ref()).await?, &Request::of_caller(&parts, Bytes::new())).await;
     Ok(gathered.map(|Gathered { answers, missed }| {
         let pages: Vec<UnconfirmedPage> = answers.into_iter().filter_map(|(_, page)| page).collect();
         let (has_more, limit) = (pages.iter().any(|page| page.next.is_some()), unconfirmed_page_len(limit));
+        let more = pages.iter().flat_map(|page| page.more.clone()).collect();
         let mut floods: Vec<_> = pages.into_iter().flat_map(|page| page.unconfirmed).collect();
+        if let Some(per_router) = per_router {
+            let all = UnconfirmedPage { unconfirmed: floods, next: None, more };
+            return listed(all.share_among_routers(per_router.get(), limit), &missed);
+        }
         let rank = |it: &UnconfirmedFlood| (it.began_ms, it.region.clone(), it.victim.unwrap_or(NO_VICTIM));
         floods.sort_by_key(|flood| Reverse(rank(flood)));
         let has_more = has_more || floods.len() > limit;
         floods.truncate(limit);
         let next = floods.last().filter(|_| has_more).map(|flood| rank_text(&rank(flood)));
-        listed(UnconfirmedPage { unconfirmed: floods, next }, &missed)
+        listed(UnconfirmedPage { unconfirmed: floods, next, more }, &missed)
     }))
 }
 

@@ -102,6 +102,8 @@ impl Judge {
         self.doubted_rise(now).map(|rise| UnconfirmedSighting {
             victim: NO_VICTIM,
             entrances: rise.vantages,
+            main_entrances: Vec::new(),
+            vectors: Default::default(),
             reported: Rate { pps: rise.reported_pps, bps: 0 },
             first_seen_at: rise.since_ms,
             last_seen_at: now,

@@ -6,6 +6,7 @@ use floodwatch_model::attack::Unconfirmed;
 use floodwatch_model::finding::Finding;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::time::{LEASE, Now};
+use floodwatch_model::unconfirmed::UnconfirmedSighting;
 use floodwatch_model::verdict::Ruling;
 use floodwatch_model::view::{CellView, VantageView};
 use floodwatch_model::wire::note::Relearn;
@@ -46,6 +47,18 @@ impl Node {
         let time = self.time(now);
         list.truncate(MAX_UNCONFIRMED);
         self.take_own(time, Item::Unconfirmed(region, list));
+    }
+
+    /// Tells the other servers of a few of the unconfirmed floods that this server's judge has.
+    pub fn share_sightings(&mut self, region: &RegionName, few: Vec<UnconfirmedSighting>) {
+        for sighting in few.into_iter().take(MAX_UNCONFIRMED) {
+            self.outbox.add(Item::Sighting(region.clone(), sighting));
+        }
+    }
+
+    /// What the other servers have shared since the last call.
+    pub fn take_shared_sightings(&mut self) -> Vec<(RegionName, UnconfirmedSighting)> {
+        std::mem::take(&mut self.views.shared_sightings)
     }
 
     /// Takes the gauges of one of this server's own judges, about four times a second.
@@ -135,6 +148,7 @@ impl Node {
             Item::Finding(finding) => _ = self.note_finding(time, finding, schedule),
             Item::Runs(stamp, page) => self.note_runs(time, *stamp, page),
             Item::Unconfirmed(name, list) => self.views.add_unconfirmed(time.mono, from, name, list),
+            Item::Sighting(name, sighting) => self.views.add_shared_sighting(name, sighting),
             Item::View(view) => self.views.add_view(time.mono, from, view),
             Item::States(cell, part, states) => {
                 self.views.add_states(time.mono, from, (cell.clone(), *part), states)

@@ -1,5 +1,6 @@
 //! Searches the unconfirmed floods.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
@@ -8,9 +9,11 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
+use floodwatch_model::attack::Entrance;
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::time::{LEASE, UnixMs};
-use floodwatch_model::unconfirmed::{NO_VICTIM, UnconfirmedFlood, UnconfirmedPage};
+use floodwatch_model::topology::Topology;
+use floodwatch_model::unconfirmed::{NO_VICTIM, ShownBy, UnconfirmedFlood, UnconfirmedPage};
 use ipnet::IpNet;
 use serde::Deserialize;
 use tokio::task::spawn_blocking;
@@ -44,6 +47,13 @@ pub struct Selection {
     /// Also the rises on a few links, whose `victim` is null. No `prefix` or `customer` matches those.
     #[serde(default)]
     links: bool,
+    /// Only those that are not over.
+    #[serde(default)]
+    open: bool,
+    /// At most this many of each router, its largest first, so that no router crowds out another. `more` sums up the
+    /// rest, and there is no next page.
+    #[param(value_type = Option<u64>, minimum = 1)]
+    per_router: Option<NonZeroUsize>,
     /// Only those that had not ended before this: Unix milliseconds, or RFC 3339.
     since: Option<String>,
     /// Only those that had begun by this.
@@ -67,12 +77,27 @@ pub async fn list(
     State(api): State<Arc<Api>>,
     query: Result<Query<Selection>, QueryRejection>,
 ) -> Answer<Json<UnconfirmedPage>> {
-    let Query(Selection { region, prefix, customer, vantage, links, since, until, before, limit }) = query?;
+    let Query(Selection {
+        region,
+        prefix,
+        customer,
+        vantage,
+        links,
+        open,
+        per_router,
+        since,
+        until,
+        before,
+        limit,
+    }) = query?;
+    if let Some(before) = before.as_ref().filter(|_| per_router.is_some()) {
+        return Err(parameters::refusal(before, "of use with per_router, which gives one page"));
+    }
     let (since, until) = parameters::period(since.as_deref(), until.as_deref())?;
     let prefix = prefix.as_deref().map(parameters::prefix).transpose()?;
     let before = before.as_deref().map(parse_rank).transpose()?;
     let (region, limit) = (api.searched_region(region), page_len(limit));
-    let now = api.call(|node, now| node.time(now).best).await?;
+    let (now, topology) = api.call(|node, now| (node.time(now).best, node.topology().clone())).await?;
     if let Some((region, feed)) = region.as_ref().zip(api.node.feeds.borrow().as_ref()) {
         super::check_region(feed, region)?;
     }
@@ -83,15 +108,25 @@ pub async fn list(
             && if row.victim == NO_VICTIM { links && prefix.is_none() } else { prefix.is_none_or(overlaps) }
             && customer.as_deref().is_none_or(is_named)
             && vantage.is_none_or(|vantage| row.entrances.contains(&vantage))
+            && (!open || now.since(row.last_seen_at) < OVER_AFTER)
             && since.is_none_or(|since| row.last_seen_at >= since)
             && until.is_none_or(|until| row.first_seen_at <= until)
     };
     let history = api.unconfirmed.clone();
+    let shown = move |rows: Vec<Row>| rows.into_iter().map(|row| shown(row, now, &topology)).collect();
+    if let Some(per_router) = per_router {
+        let share = move || {
+            let rows = history.lock().search(None, usize::MAX, is_wanted);
+            UnconfirmedPage { unconfirmed: shown(rows), ..Default::default() }
+                .share_among_routers(per_router.get(), limit)
+        };
+        return Ok(Json(api.compute(share).await?));
+    }
     let mut rows = api.compute(move || history.lock().search(before.as_ref(), limit + 1, is_wanted)).await?;
     let last = (rows.len() > limit).then(|| &rows[limit - 1]);
     let next = last.map(|row| rank_text(&(row.first_seen_at, row.region.clone(), row.victim)));
     rows.truncate(limit);
-    Ok(Json(UnconfirmedPage { unconfirmed: rows.into_iter().map(|row| shown(row, now)).collect(), next }))
+    Ok(Json(UnconfirmedPage { unconfirmed: shown(rows), next, more: Vec::new() }))
 }
 
 /// The victims of the floods that are not over. The statuses have the newest, which another server's history gets later.
@@ -160,11 +195,18 @@ fn parse_rank(text: &str) -> Answer<Rank> {
     parse().ok_or_else(|| parameters::refusal(text, "the next of a page"))
 }
 
-fn shown(row: Row, now: UnixMs) -> UnconfirmedFlood {
+fn shown(mut row: Row, now: UnixMs, topology: &Topology) -> UnconfirmedFlood {
+    row.main_entrances.sort_by_key(|own| Reverse(own.bps));
+    let shown_by = |Entrance { vantage, pps, bps }| {
+        let name = topology.seat(vantage).and_then(|(_, seat)| seat.name.clone());
+        ShownBy { vantage, name, peak_pps: pps, peak_bps: bps }
+    };
     UnconfirmedFlood {
         victim: (row.victim != NO_VICTIM).then_some(row.victim),
         region: row.region,
         customer: row.customer,
+        vectors: row.vectors.iter().collect(),
+        shown_by: row.main_entrances.into_iter().map(shown_by).collect(),
         began_ms: row.first_seen_at,
         ended_ms: Some(row.last_seen_at).filter(|&last| now.since(last) >= OVER_AFTER),
         entrances: row.entrances,

@@ -27,7 +27,7 @@ pub struct History {
     /// Drawn at each start, since the rows' numbers begin again.
     boot: u64,
     kept: Rows,
-    /// The new floods of this server's own judges, and since when each has been on trial.
+    /// The new floods that judges have told it of, and since when each has been on trial.
     on_trial: BTreeMap<(RegionName, IpNet), (UnixMs, Row)>,
     /// When the attacks that have just ended were last seen. Judges repeat a sighting for seconds after that.
     attacked_until: BTreeMap<(RegionName, IpNet), UnixMs>,
@@ -66,7 +66,9 @@ impl History {
         prefixes: &PrefixList,
         sightings: Vec<UnconfirmedSighting>,
     ) {
-        for UnconfirmedSighting { victim, entrances, reported, first_seen_at, last_seen_at } in sightings {
+        for sighting in sightings {
+            let UnconfirmedSighting { victim, entrances, reported, first_seen_at, last_seen_at, .. } =
+                sighting;
             let last_seen_at = last_seen_at.min(now);
             let listed = prefixes.longest(victim).filter(|_| victim != NO_VICTIM);
             let row = Row {
@@ -76,6 +78,8 @@ impl History {
                 first_seen_at: first_seen_at.min(last_seen_at),
                 last_seen_at,
                 entrances,
+                main_entrances: sighting.main_entrances,
+                vectors: sighting.vectors,
                 peak: reported,
                 confirmed_until: None,
             };

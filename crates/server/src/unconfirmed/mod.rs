@@ -1,21 +1,23 @@
 //! Keeps the unconfirmed floods for 30 days, beside the ledger. A liar can make any number, so none touches the log,
-//! the node's thread, or the links that carry votes.
+//! and only a few of each region use the links that carry votes.
 //!
-//! Each server notes those of its own judges, and copies from the other servers in turn. That one mechanism brings it
-//! the other cells' floods, what it missed while it was down, and all that its lost disk held.
+//! Each server notes those of its own judges, and copies from the other servers in turn. That brings it the other
+//! cells' floods, what it missed while it was down, and all that its lost disk held. Copying takes many seconds, so each
+//! server also tells the others at once of each router's largest floods.
 
 mod history;
 mod rows;
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_model::names::{RegionName, ServerName};
-use floodwatch_model::unconfirmed::UnconfirmedSighting;
+use floodwatch_model::unconfirmed::{UnconfirmedSighting, in_turns};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
@@ -32,6 +34,8 @@ const NOTE_EVERY: Duration = Duration::from_millis(500);
 const SAVE_EVERY: Duration = Duration::from_secs(2);
 /// The next try writes every row.
 const PAUSE_AFTER_FAILED_SAVE: Duration = Duration::from_secs(60);
+/// How many of a region's floods the other servers are told of each second.
+const SHARED: usize = 16;
 /// Each region's judge sends one list a second.
 const QUEUE: usize = 2 * floodwatch_model::topology::MAX_REGIONS;
 
@@ -65,7 +69,14 @@ impl Keeper {
 async fn keep_noting(history: SharedHistory, node: NodeHandle, mut sightings: mpsc::Receiver<Sightings>) {
     while let Some((time, topology)) = node.call(|node, now| (node.time(now), node.topology().clone())).await
     {
-        while let Ok((region, sightings)) = sightings.try_recv() {
+        let own = Vec::from_iter(std::iter::from_fn(|| sightings.try_recv().ok()));
+        let few = Vec::from_iter(own.iter().map(|(region, all)| (region.clone(), few_to_share(all))));
+        let exchange = node.call(|node, _| {
+            few.into_iter().for_each(|(region, few)| node.share_sightings(&region, few));
+            node.take_shared_sightings()
+        });
+        let others = exchange.await.into_iter().flatten().map(|(region, sighting)| (region, vec![sighting]));
+        for (region, sightings) in own.into_iter().chain(others) {
             history.lock().on_sightings(time.best, &region, topology.prefixes(), sightings);
         }
         history.lock().end_trials(time.best);
@@ -74,6 +85,14 @@ async fn keep_noting(history: SharedHistory, node: NodeHandle, mut sightings: mp
         }
         sleep(NOTE_EVERY).await;
     }
+}
+
+/// Routers take turns, each with its largest flood first.
+fn few_to_share(all: &[UnconfirmedSighting]) -> Vec<UnconfirmedSighting> {
+    let mut all = Vec::from_iter(all);
+    all.sort_by_key(|own| Reverse(own.reported.bps));
+    let all = in_turns(all, |own| own.main_entrances.iter().map(|by| (by.vantage, by.bps)).collect());
+    all.into_iter().take(SHARED).map(|(_, sighting)| sighting.clone()).collect()
 }
 
 /// One page from one peer at a time, so that a liar's endless floods take little of any link, and hold up no other peer.

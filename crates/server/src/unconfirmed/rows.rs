@@ -9,8 +9,9 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
-use floodwatch_model::attack::{MAX_ENTRANCES, Rate};
+use floodwatch_model::attack::{Entrance, MAX_ENTRANCES, Rate};
 use floodwatch_model::names::{RegionName, VantageId};
+use floodwatch_model::run::VectorSet;
 use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,11 @@ pub struct Row {
     pub first_seen_at: UnixMs,
     pub last_seen_at: UnixMs,
     pub entrances: Vec<VantageId>,
+    /// With each one's peak, by their numbers.
+    #[serde(default)]
+    pub main_entrances: Vec<Entrance>,
+    #[serde(default)]
+    pub vectors: VectorSet,
     pub peak: Rate,
     /// Up to this sight it was the beginning of an attack. The row stays, or a copy would bring it back.
     #[serde(default)]
@@ -52,6 +58,14 @@ impl Row {
         self.customer = self.customer.take().max(other.customer.clone());
         let entrances: BTreeSet<_> = self.entrances.iter().chain(&other.entrances).copied().collect();
         self.entrances = entrances.into_iter().take(MAX_ENTRANCES).collect();
+        self.vectors |= other.vectors;
+        let mut peaks = BTreeMap::<VantageId, Rate>::new();
+        for entrance in self.main_entrances.iter().chain(&other.main_entrances) {
+            let peak = peaks.entry(entrance.vantage).or_default();
+            *peak = peak.at_least(entrance.rate());
+        }
+        let peaks = peaks.into_iter().map(|(vantage, Rate { pps, bps })| Entrance { vantage, pps, bps });
+        self.main_entrances = peaks.take(MAX_ENTRANCES).collect();
     }
 }
 

@@ -21,6 +21,8 @@ fn row(host: u32, routers: &[u32], from_s: u64, until_s: u64) -> Row {
         first_seen_at: at(from_s),
         last_seen_at: at(until_s),
         entrances: routers.iter().copied().map(VantageId).collect(),
+        main_entrances: Vec::new(),
+        vectors: Default::default(),
         peak: Rate { pps: 1000, bps: 512_000 },
         confirmed_until: None,
     }
@@ -28,9 +30,17 @@ fn row(host: u32, routers: &[u32], from_s: u64, until_s: u64) -> Row {
 
 fn sight(
     history: &mut History,
-    Row { region, victim, first_seen_at, last_seen_at, entrances, peak, .. }: Row,
+    Row { region, victim, first_seen_at, last_seen_at, entrances, main_entrances, vectors, peak, .. }: Row,
 ) {
-    let sighting = UnconfirmedSighting { victim, entrances, reported: peak, first_seen_at, last_seen_at };
+    let sighting = UnconfirmedSighting {
+        victim,
+        entrances,
+        main_entrances,
+        vectors,
+        reported: peak,
+        first_seen_at,
+        last_seen_at,
+    };
     history.on_sightings(last_seen_at, &region, &PrefixList::default(), vec![sighting]);
     history.end_trials(last_seen_at);
 }
@@ -183,4 +193,21 @@ fn a_rise_on_links_is_kept_unless_an_attack_that_began_with_it_explains_it() {
         history.end_trials(at(100));
         assert_eq!(listed(&history).len(), usize::from(is_kept), "{attacked} {region} {began_s}");
     }
+}
+
+#[test]
+fn a_flood_keeps_all_its_vectors_and_each_routers_peak() {
+    use floodwatch_model::attack::{Entrance, Vector};
+
+    let mut history = History::new(1);
+    let entrance = |router, bps| Entrance { vantage: VantageId(router), pps: 1, bps };
+    for (s, vector, router, bps) in
+        [(1, Vector::Ntp, 7, 900), (2, Vector::Syn, 3, 50), (3, Vector::Ntp, 7, 80)]
+    {
+        let (vectors, main_entrances) = (vector.into(), vec![entrance(router, bps)]);
+        sight(&mut history, Row { vectors, main_entrances, ..row(1, &[router], s - 1, s) });
+    }
+    let [flood] = &listed(&history)[..] else { panic!() };
+    assert_eq!(Vec::from_iter(flood.vectors.iter()), [Vector::Syn, Vector::Ntp]);
+    assert_eq!(flood.main_entrances, [entrance(3, 50), entrance(7, 900)]);
 }

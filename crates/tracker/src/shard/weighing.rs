@@ -311,6 +311,7 @@ fn report_unconfirmed(context: Context, mut finding: Finding, since: Ms, reporte
     let flood = UnconfirmedFlood {
         group: finding.group.id(reporter.cell),
         victim: finding.kind.selector.victim.into(),
+        vectors: finding.kind.vectors,
         entrances: finding.entrances.into_iter().take(MAX_ENTRANCES).map(entrance).collect(),
         since: reporter.date(since.min(seen)),
         seen: reporter.date(seen),
