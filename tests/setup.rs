@@ -442,7 +442,7 @@ fn no_change_goes_unsaid() {
     run(dir.path(), "token add site proxy --role read").unwrap();
     let old = Deployment::open(&dir.path().join("site")).unwrap().cluster().clone();
     type Edit = (&'static str, fn(&mut ClusterFile));
-    let edits: [Edit; 15] = [
+    let edits: [Edit; 16] = [
         ("region of cells: fra", |it| it.cells[1].region = "us".parse().unwrap()),
         ("judges of cells: fra", |it| it.cells[1].judges = vec!["s0".parse().unwrap()]),
         ("names of vantages: 1", |it| it.routers[0].name = Some("other".into())),
@@ -462,6 +462,7 @@ fn no_change_goes_unsaid() {
         ("`state`", |it| it.collectors[0].state = Some("elsewhere".into())),
         ("tunnel ends", |it| it.tunnel_ends.push("10.9.0.0/16".parse().unwrap())),
         ("domain of servers: s0", |it| it.servers[0].domain = Some("rack".into())),
+        ("expiry of: proxy", |it| it.tokens[0].expires = vec!["2099-01-01".parse().unwrap()]),
         ("identity header of: proxy", |it| it.tokens[0].identity_header = Some("x-user".into())),
     ];
     let is_unsaid = |(words, edit): &&Edit| {

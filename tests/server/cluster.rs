@@ -59,7 +59,7 @@ fn made_up(seq: u64) -> Record {
         record.status = Ruling::Attack;
         record.began.push(Begin {
             victim,
-            customer: None,
+            customer: Some("acme".into()),
             basis: Basis::Cell,
             is_slow: false,
             began: at,

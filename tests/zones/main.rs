@@ -3,6 +3,7 @@
 mod administration;
 mod bases;
 mod convergence;
+mod customers;
 mod empty_collector;
 mod fleet;
 mod folders;

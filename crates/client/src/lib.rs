@@ -24,7 +24,6 @@ mod standing_orders;
 mod stream_clock;
 mod subscription;
 pub mod table;
-mod totals;
 pub mod words;
 
 pub use arrival::{Arrival, Event};

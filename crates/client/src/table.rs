@@ -10,11 +10,12 @@ use floodwatch_model::names::VantageId;
 use floodwatch_model::run::Size;
 use floodwatch_model::status::{RegionStatus, Status};
 use floodwatch_model::time::UnixMs;
+use floodwatch_model::totals;
 use floodwatch_model::verdict::{Evidence, Ruling, Verdict};
 
+use crate::Board;
 pub use crate::words::timestamp;
 use crate::words::{self, and_more, both_sizes, count, printable, size};
-use crate::{Board, totals};
 
 const TARGETS_IN_A_ROW: usize = 2;
 const ENTRANCES_IN_A_ROW: usize = 3;

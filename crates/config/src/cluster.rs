@@ -311,6 +311,7 @@ impl ClusterFile {
         if self.routers.iter().any(|it| it.overrule || !it.vrfs.is_empty())
             || !self.zone_keys.is_empty()
             || !self.profiles.is_default()
+            || self.tokens.iter().any(|it| it.customer.is_some() || !it.expires.is_empty())
         {
             self.version = self.version.max(ClusterVersion::WithVrfs);
         }

@@ -39,7 +39,7 @@ pub enum ClusterVersion {
     /// With the ids of renamed cells, or the settings of routers' exports.
     WithCellIds = 3,
     WithRevoked = 4,
-    /// With a router's `vrfs` or `overrule`, or with `zone_keys`.
+    /// With a router's `vrfs` or `overrule`, with `zone_keys`, or with a token's `customer` or `expires`.
     WithVrfs = 5,
 }
 

@@ -48,7 +48,9 @@ pub use revoked::Revoked;
 pub use rows::Rows;
 pub use secret::Secret;
 pub use server::{FoundingToken, Listen, ServerConfig, ServerFile};
-pub use tokens::{INITIAL_ADMIN, INITIAL_READER, InitialTokens, Role, TokenDigest, TokenEntry, TokenName};
+pub use tokens::{
+    Expiry, INITIAL_ADMIN, INITIAL_READER, InitialTokens, Role, TokenDigest, TokenEntry, TokenName,
+};
 pub use url::Url;
 pub use vantage::VantageFile;
 pub use voucher::Voucher;

@@ -1,4 +1,4 @@
-//! Revocation is final, and a token keeps the role that it was issued with.
+//! Revocation is final, and a token keeps the role and the customer that it was issued with.
 //!
 //! Each revision carries the list of all that earlier ones have revoked. The servers add to it themselves, so it does
 //! not matter whether the file that is applied has it. A folder keeps it too, so it outlasts a restore of an old backup.
@@ -66,8 +66,9 @@ impl ClusterFile {
     /// For a file that may be older than `last`. Releases before 0.7.0 listed no revoked token, but kept its name. So a
     /// known name gains only tokens that the file shows to be newer than one in force, or than a listed revocation.
     pub fn check_no_earlier_token(&self, last: &Self) -> Result<()> {
+        let by_name = BTreeMap::from_iter(last.tokens.iter().map(|old| (&old.name, old)));
         for entry in &self.tokens {
-            let Some(old) = last.tokens.iter().find(|old| old.name == entry.name) else { continue };
+            let Some(old) = by_name.get(&entry.name) else { continue };
             let is_known = |digest: &TokenDigest| self.revoked.tokens.contains(digest);
             let knows_revocation = old.digests.iter().any(is_known)
                 || old.digests.is_empty() && last.revoked.tokens.iter().any(is_known);
@@ -87,18 +88,20 @@ impl ClusterFile {
         let (before, mut revoked) = (last.all_tokens(), &self.revoked.tokens | &last.revoked.tokens);
         let mut roles: BTreeMap<_, _> = before
             .iter()
-            .flat_map(|entry| entry.digests.iter().map(|&digest| (digest, entry.role)))
+            .flat_map(|entry| entry.digests.iter().map(move |&digest| (digest, entry)))
             .collect();
+        let initials = Vec::from_iter(before.iter().filter(|old| old.initial));
         for entry in self.all_tokens() {
             let name = &entry.name;
-            let initial = before.iter().find(|old| old.name == *name && old.initial && entry.initial);
+            let initial = initials.iter().copied().find(|old| old.name == *name && entry.initial);
             ensure!(
                 entry.initial == initial.is_some() && !entry.digests.iter().any(|it| revoked.contains(it)),
                 "a token of {name} was revoked, and would count again: run `floodwatch token revoke` for {name} in \
                  this folder, or bring it up to date with `floodwatch export --force`"
             );
             let had = entry.digests.iter().filter_map(|digest| roles.remove(digest));
-            if let Some(role) = had.chain(initial.map(|old| old.role)).find(|&role| role != entry.role) {
+            let differs = |old: &&TokenEntry| (old.role, &old.customer) != (entry.role, &entry.customer);
+            if let Some(role) = had.chain(initial).find(differs).map(TokenEntry::rights) {
                 bail!(
                     "a token of {name} has the role {role}, and a token's role never changes: put that back, revoke \
                      the token, and add a new one"
@@ -205,6 +208,9 @@ mod tests {
             Some(4)
         );
         assert_eq!(refused(&[eve, token("bob", "admin")]), Some(1));
+        let of =
+            |customer| token("eve", "customer").replace("role", &format!("customer = '{customer}', role"));
+        assert_eq!(refused(&[of("acme"), of("acme"), of("ACME")]), Some(2));
         let reader = |rest| format!("token = [{{name = 'reader', digests = [], {rest}}}]");
         assert_eq!(refused(&["".into(), reader("role = 'read'"), "".into()]), Some(2));
         assert_eq!(refused(&["".into(), reader("role = 'admin', initial = true")]), Some(1));

@@ -2,9 +2,11 @@
 
 use std::collections::HashSet;
 use std::fmt;
+use std::str::FromStr;
 
-use anyhow::{Result, ensure};
-use floodwatch_model::names::ServerName;
+use anyhow::{Context, Result, ensure};
+use floodwatch_model::names::{ServerName, check_label};
+use floodwatch_model::time::UnixMs;
 use serde::{Deserialize, Serialize};
 
 /// The names of the two tokens that `init` writes into the servers' files.
@@ -29,11 +31,15 @@ pub enum Role {
     Admin,
     /// Read, and copy the ledger and the configuration
     Hub,
+    /// Read one customer's attacks and traffic, and nothing else
+    Customer,
 }
 
 impl Role {
     pub fn includes(self, other: Self) -> bool {
-        self == other || self == Self::Admin || other == Self::Read && self != Self::Provisioner
+        self == other
+            || self == Self::Admin
+            || other == Self::Read && !matches!(self, Self::Provisioner | Self::Customer)
     }
 }
 
@@ -52,6 +58,52 @@ impl TokenDigest {
     }
 }
 
+/// When a token stops counting. The earlier is the lesser.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub enum Expiry {
+    At(UnixMs),
+    Never,
+}
+
+impl Expiry {
+    pub fn has_passed(self, now: UnixMs) -> bool {
+        self <= Self::At(now)
+    }
+}
+
+impl fmt::Display for Expiry {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::At(time) => time.timestamp().fmt(f),
+            Self::Never => f.write_str("never"),
+        }
+    }
+}
+
+impl FromStr for Expiry {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let expiry = if text == "never" { Some(Self::Never) } else { UnixMs::from_plain(text).map(Self::At) };
+        expiry.with_context(|| format!("{text:?} is no expiry: write 2027-04-01, 2027-04-01T14:00Z or never"))
+    }
+}
+
+impl From<Expiry> for String {
+    fn from(expiry: Expiry) -> Self {
+        expiry.to_string()
+    }
+}
+
+impl TryFrom<String> for Expiry {
+    type Error = anyhow::Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        text.parse()
+    }
+}
+
 /// The digests of the tokens that `init` writes into the servers' files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -66,8 +118,13 @@ pub struct InitialTokens {
 pub struct TokenEntry {
     pub name: TokenName,
     pub role: Role,
+    /// For the role `customer`: the name, exactly as the prefix list has it.
+    pub customer: Option<String>,
     /// Oldest first: one, two during a rotation, or none once revoked.
     pub digests: Vec<TokenDigest>,
+    /// One for each digest, or none if no token expires.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub expires: Vec<Expiry>,
     /// For `reader` and `admin`: the token in the servers' files counts too. Without a table it always does.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub initial: bool,
@@ -78,7 +135,26 @@ pub struct TokenEntry {
 impl TokenEntry {
     /// With no token yet.
     pub fn new(name: TokenName, role: Role) -> Self {
-        Self { name, role, digests: Vec::new(), initial: false, identity_header: None }
+        let (digests, expires) = Default::default();
+        Self { name, role, customer: None, digests, expires, initial: false, identity_header: None }
+    }
+
+    /// The oldest first. The token in the servers' files is not among them.
+    pub fn tokens(&self) -> impl Iterator<Item = (TokenDigest, Expiry)> {
+        let expires = self.expires.iter().copied().chain(std::iter::repeat(Expiry::Never));
+        self.digests.iter().copied().zip(expires)
+    }
+
+    pub fn set_tokens(&mut self, tokens: Vec<(TokenDigest, Expiry)>) {
+        (self.digests, self.expires) = tokens.into_iter().unzip();
+        if self.expires.iter().all(|&expiry| expiry == Expiry::Never) {
+            self.expires.clear();
+        }
+    }
+
+    /// Its role, with the customer's name if it has one.
+    pub fn rights(&self) -> String {
+        self.customer.as_ref().map_or(self.role.to_string(), |name| format!("{} {name:?}", self.role))
     }
 }
 
@@ -96,7 +172,20 @@ pub(crate) fn with_initial(mut tokens: Vec<TokenEntry>) -> Vec<TokenEntry> {
 
 pub(crate) fn check(tokens: &[TokenEntry]) -> Result<()> {
     let (mut names, mut digests) = (HashSet::new(), HashSet::new());
-    for TokenEntry { name, digests: own, initial, identity_header, .. } in tokens {
+    for TokenEntry { name, role, customer, digests: own, expires, initial, identity_header } in tokens {
+        ensure!(
+            (*role == Role::Customer) == customer.is_some(),
+            "token {name} needs both the role customer and a customer's name, or neither: give --role customer --customer NAME"
+        );
+        customer
+            .as_deref()
+            .map(check_label)
+            .transpose()
+            .with_context(|| format!("in the customer of token {name}"))?;
+        ensure!(
+            expires.is_empty() || expires.len() == own.len(),
+            "token {name} needs as many times in `expires` as it has digests"
+        );
         ensure!(names.insert(name.as_str().to_lowercase()), "two tokens are named {name}: remove one");
         ensure!(own.iter().all(|digest| digests.insert(digest)), "a digest of token {name} is listed twice");
         let has_initial = [INITIAL_READER, INITIAL_ADMIN].contains(&name.as_str());
@@ -113,5 +202,14 @@ pub(crate) fn check(tokens: &[TokenEntry]) -> Result<()> {
             "identity_header of token {name} would put the token in the log: choose another"
         );
     }
+    let admins = || tokens.iter().filter(|entry| entry.role == Role::Admin);
+    let lasts =
+        |entry: &TokenEntry| entry.initial || entry.tokens().any(|(_, expiry)| expiry == Expiry::Never);
+    ensure!(
+        admins().all(|entry| entry.expires.is_empty())
+            || admins().any(lasts)
+            || !names.contains(INITIAL_ADMIN),
+        "every admin token would expire, and then nobody could add another: keep one that never does"
+    );
     Ok(())
 }

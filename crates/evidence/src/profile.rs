@@ -117,6 +117,10 @@ impl Profile {
         self.parts.values_mut().flat_map(|part| &mut part.headers)
     }
 
+    pub fn retain(&mut self, is_kept: impl Fn(&Header) -> bool) {
+        self.parts.values_mut().for_each(|part| part.headers.retain(&is_kept));
+    }
+
     /// A merge has at least the ranks of both its profiles.
     pub fn rank(&self) -> u64 {
         self.parts

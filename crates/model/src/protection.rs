@@ -46,7 +46,7 @@ impl<'a> RouteIndex<'a> {
 impl Diversion {
     /// Whether it is for an attack that its prefix overlaps. A route that is out serves every flood, and so does a
     /// person's own rule, as far as anyone can tell. A policy's rule serves only the kind that it was made for.
-    fn serves(&self, id: &AttackId, vectors: &[Vector]) -> bool {
+    pub(crate) fn serves(&self, id: &AttackId, vectors: &[Vector]) -> bool {
         let is_for_all = self.rule.is_none() || (self.by.is_some() && self.attacks.is_empty());
         (is_for_all && self.since_ms.is_some())
             || self.attacks.contains(id)

@@ -14,6 +14,14 @@ pub const LEASE: Duration = Duration::from_secs(1);
 /// How long a region must be calm before an alarm ends.
 pub const CALM_BEFORE_CLEAR: Duration = Duration::from_secs(2);
 
+/// Reads a length of time such as `90s`, `30m`, `2h` or `7d`.
+pub fn parse_seconds(text: &str) -> Option<u32> {
+    let units = [('s', 1), ('m', 60), ('h', 3_600), ('d', 86_400)];
+    units
+        .into_iter()
+        .find_map(|(unit, seconds)| text.strip_suffix(unit)?.parse::<u32>().ok()?.checked_mul(seconds))
+}
+
 /// Milliseconds of Unix time, by somebody's wall clock. Arithmetic saturates.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,

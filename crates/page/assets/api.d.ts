@@ -325,3 +325,36 @@ interface View {
   /** Undefined if nothing has changed. */
   draw(): import("./dom.js").Child[] | undefined;
 }
+
+interface OwnMitigation {
+  action: string;
+  prefix: string;
+  rule: string | null;
+  since_ms: number;
+  withdrawn_ms: number | null;
+  by_operator: boolean;
+}
+
+interface ReportedAttack extends Pick<Attack, "victim" | "vectors" | "began_ms" | "ended_ms"> {
+  ids: string[];
+  peak_reported_pps: number;
+  peak_reported_bps: number;
+  mitigation: OwnMitigation[];
+  offered_bytes: number | null;
+  discarded_bytes: number | null;
+}
+
+interface CustomerReport {
+  customer: string;
+  since_ms: number;
+  until_ms: number;
+  attack_count: number;
+  mitigated_count: number;
+  measured_count: number;
+  under_attack_ms: number;
+  peak_reported_pps: number;
+  peak_reported_bps: number;
+  discarded_bytes: number | null;
+  attacks: ReportedAttack[];
+  incomplete?: boolean;
+}

@@ -183,6 +183,7 @@ export class AttackView {
       ["Victim", victim ? search({ prefix: victim }, victim) : "None: whole links show the flood"],
       ["Same flood as", attack.explained_by && el("a", { href: `#/attack/${attack.explained_by}` }, `${attack.explained_by}, which names its victim`)],
       ["Customer", customer && search({ customer }, customer)],
+      ["Report", customer && el("a", { href: `report#${new URLSearchParams({ customer })}` }, "For this customer")],
       ["Began", `${words.date(began_ms)} UTC`],
       ["Ended", ended_ms !== null && `${words.date(ended_ms)} UTC`],
       [ended_ms === null ? "Open for" : "Lasted", words.age((ended_ms ?? this.#floor.time()) - began_ms, true)],
@@ -206,10 +207,7 @@ export class AttackView {
   #charts(attack, { diversions, past }) {
     const sizes = this.#sizes;
     if (!attack.victim || !sizes) return [];
-    // The calm that it took to end the attack is no part of it.
-    const steps = Math.ceil(((attack.ended_ms ?? Infinity) - sizes.from_ms) / sizes.step_ms) + 1;
-    const [bps, pps] = sizes.pps.length ? [sizes.reported_bps, sizes.reported_pps].map((values) => ({ ...sizes, values: values.slice(0, steps) })) : [];
-    const bits = this.#effect.chart((bps?.values.length ?? 0) * (bps?.step_ms ?? 0)) ?? bps;
+    const { bits, pps } = this.#effect.series(sizes, attack.ended_ms);
     if (!bits) {
       const why = attack.ended_ms === null ? "The chart starts in a moment." : "No server in reach holds this attack's chart. Its times and peak are kept for good.";
       return [el("p", { class: "quiet" }, why)];

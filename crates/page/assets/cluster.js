@@ -61,7 +61,7 @@ export class Cluster {
    * @param {import("./board.js").Board} board
    * @param {import("./attacks.js").Attacks} attacks
    * @param {import("./standing-orders.js").StandingOrders} orders
-   * @param {(hadToken: boolean) => void} onRefused called when a server wants another token
+   * @param {(hadToken: boolean, why?: string) => void} onRefused called when a server wants another token
    */
   constructor(board, attacks, orders, onRefused) {
     this.#orders = orders;
@@ -271,10 +271,14 @@ export class Cluster {
     // A proxy answers for a dead server too.
     if (response.ok) noteContact();
     if (response.ok && !post) this.isRefused = false;
+    const isDenied = [401, 403].includes(response.status) && !post;
+    const { code, error } = isDenied ? await response.clone().json().catch(() => ({})) : {};
+    // A customer may have been sent the link to an attack.
+    if (code === "not-for-customers") location.replace(location.hash.startsWith("#/attack/") ? location.hash.replace("#/attack/", "report#attack=") : "report");
     // While the token is being changed, one server at a time, a prompt would cover a wall that still works.
-    if ([401, 403].includes(response.status) && !post && token === this.token && !this.#live.size) {
+    if (isDenied && token === this.token && !this.#live.size) {
       this.isRefused = true;
-      this.#onRefused(Boolean(token));
+      this.#onRefused(Boolean(token), code === "expired" ? error : undefined);
     }
     // What a proxy refuses is no JSON, and so no `Refusal`.
     if (response.status >= 400 && response.status < 500) throw new Refusal(response.status, (await response.json()).error);

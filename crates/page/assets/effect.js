@@ -14,10 +14,23 @@ export class EffectSection {
   evidence = new Evidence("effect", ({ offered_bps }) => !offered_bps.length);
 
   /**
+   * What an attack's two charts show.
+   * @param {Sizes | undefined} sizes
+   * @param {number | null} ended_ms
+   */
+  series(sizes, ended_ms) {
+    if (!sizes) return {};
+    // The calm that it took to end the attack is no part of it.
+    const steps = Math.ceil(((ended_ms ?? Infinity) - sizes.from_ms) / sizes.step_ms) + 1;
+    const [bps, pps] = sizes.pps.length ? [sizes.reported_bps, sizes.reported_pps].map((values) => ({ ...sizes, values: values.slice(0, steps) })) : [];
+    return { bits: this.#chart((bps?.values.length ?? 0) * (bps?.step_ms ?? 0)) ?? bps, pps };
+  }
+
+  /**
    * Its steps, if they tell of drops, and cover at least half as much as the chart that they would replace.
    * @param {number} sizedMs
    */
-  chart(sizedMs) {
+  #chart(sizedMs) {
     if (!this.evidence.answer) return undefined;
     const { from_ms, step_ms, offered_bps, discarded_bps } = this.evidence.answer;
     const markedMs = known(discarded_bps).length * step_ms;

@@ -24,7 +24,7 @@ export class Evidence {
   }
 
   /**
-   * @param {import("./cluster.js").Cluster} cluster
+   * @param {Pick<import("./cluster.js").Cluster, "get">} cluster
    * @param {Attack} attack
    */
   async poll(cluster, { id, ended_ms }) {

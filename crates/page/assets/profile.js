@@ -14,7 +14,7 @@ export class ProfileSection {
   #hasDownloadFailed = false;
 
   /**
-   * @param {import("./cluster.js").Cluster} cluster
+   * @param {Pick<import("./cluster.js").Cluster, "getFile">} cluster
    * @param {string} id
    */
   async download(cluster, id) {

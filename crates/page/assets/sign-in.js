@@ -6,9 +6,10 @@ const login = /** @type {HTMLDialogElement} */ (byId("login"));
 const token = /** @type {HTMLInputElement} */ (byId("token"));
 /** Whatever the page shows of the cluster goes into an element that it was served with empty. */
 const filled = [...document.querySelectorAll("body [id]:empty")];
+const usualRefusal = byId("refused").textContent;
 const tabs = new BroadcastChannel("sign-out");
 
-/** @param {import("./cluster.js").Cluster} cluster */
+/** @param {{token: string}} cluster */
 export function takeTokens(cluster) {
   function signIn() {
     cluster.token = token.value.trim();
@@ -30,10 +31,14 @@ export function takeTokens(cluster) {
   });
 }
 
-/** @param {boolean} hadToken */
-export function askForToken(hadToken) {
+/**
+ * @param {boolean} hadToken
+ * @param {string} [why] in the server's words
+ */
+export function askForToken(hadToken, why) {
   if (login.open) return;
-  /** @type {HTMLDialogElement} */ (byId("order")).close();
+  for (const dialog of document.querySelectorAll("dialog")) dialog.close();
+  byId("refused").textContent = why ? `A server refuses this token: ${why}.` : usualRefusal;
   byId("refused").hidden = !hadToken;
   login.showModal();
   token.select();

@@ -10,6 +10,8 @@ pub fn asset(path: &str) -> Option<Asset> {
     const SCRIPT: &str = "text/javascript; charset=utf-8";
     let (content_type, body) = match path {
         "/" => ("text/html; charset=utf-8", include_str!("../assets/index.html")),
+        "/report" => ("text/html; charset=utf-8", include_str!("../assets/report.html")),
+        "/report.css" => ("text/css; charset=utf-8", include_str!("../assets/report.css")),
         "/style.css" => ("text/css; charset=utf-8", include_str!("../assets/style.css")),
         "/icon.svg" => ("image/svg+xml", include_str!("../assets/icon.svg")),
         "/attack-list.js" => (SCRIPT, include_str!("../assets/attack-list.js")),
@@ -39,6 +41,8 @@ pub fn asset(path: &str) -> Option<Asset> {
         "/prefixes.js" => (SCRIPT, include_str!("../assets/prefixes.js")),
         "/profile.js" => (SCRIPT, include_str!("../assets/profile.js")),
         "/region.js" => (SCRIPT, include_str!("../assets/region.js")),
+        "/report-views.js" => (SCRIPT, include_str!("../assets/report-views.js")),
+        "/report.js" => (SCRIPT, include_str!("../assets/report.js")),
         "/routers-view.js" => (SCRIPT, include_str!("../assets/routers-view.js")),
         "/routers.js" => (SCRIPT, include_str!("../assets/routers.js")),
         "/search-view.js" => (SCRIPT, include_str!("../assets/search-view.js")),

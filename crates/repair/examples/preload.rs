@@ -14,7 +14,7 @@ use floodwatch_model::attack::{Basis, Rate, Vector};
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::time::Epoch;
 use floodwatch_model::verdict::{Evidence, FloodKind, Ruling, Verdict};
-use floodwatch_record::{Begin, Change, End, Entry, Key, Profile, Record};
+use floodwatch_record::{Begin, Change, End, Entry, Key, PastAction, PastActions, Profile, Record};
 use floodwatch_store::{Folder, Founding, Store, Upkeep};
 
 #[derive(Parser)]
@@ -25,6 +25,9 @@ struct Args {
     /// Each two verdicts begin and end an attack, and the regions share each slot
     #[arg(long)]
     attacks: bool,
+    /// Each attack is diverted, and one in 50 is on the customer `busiest`
+    #[arg(long, requires = "attacks")]
+    routes: bool,
 }
 
 /// Alarms and clears in turn, with evidence as large as a real one's.
@@ -40,10 +43,11 @@ fn verdict(region: &RegionName, seq: u64) -> Verdict {
     Verdict::plain(region.clone(), seq, Epoch(30_000_000_000 + seq), status, evidence)
 }
 
-/// A verdict a minute, on hosts in 10.0.0.0/8. Each /20 is a customer.
-fn with_attack(mut record: Record, region: usize) -> Record {
+/// A verdict a minute, on hosts in 10.0.0.0/8. Each /20 is a customer, and so is 10.0.0.0/24.
+fn with_attack(mut record: Record, region: usize, has_busiest: bool) -> Record {
     let seq = record.seq - u64::from(record.seq.is_multiple_of(2));
     let host = ((seq << 8 | region as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) as u32;
+    let host = if has_busiest && host.is_multiple_of(50) { host >> 16 } else { host };
     let victim = Some(IpAddr::from(Ipv4Addr::from(10 << 24 | host)).into());
     let (vectors, entrances) = (vec![Vector::Ntp], vec![VantageId(1), VantageId(2)]);
     let peak = Rate { pps: 2_000_000, bps: 8_000_000_000 };
@@ -52,7 +56,8 @@ fn with_attack(mut record: Record, region: usize) -> Record {
     record.epoch = Epoch(34_000_000_000 + 1200 * record.seq);
     let at = record.epoch.start();
     if seq == record.seq {
-        let customer = Some(format!("customer-{}", host >> 12).into());
+        let customer =
+            Some(if host < 256 { "busiest".into() } else { format!("customer-{}", host >> 12).into() });
         record.began.push(Begin {
             victim,
             customer,
@@ -69,6 +74,17 @@ fn with_attack(mut record: Record, region: usize) -> Record {
     record
 }
 
+/// The diversions of the attacks that this verdict ends.
+fn routes(record: &Record) -> Result<Option<Entry>> {
+    let mut actions = PastActions::default();
+    for End { last, ended, .. } in &record.ended {
+        let route = serde_json::json!({"prefix": last.victim, "action": "divert", "state": "withdrawn", "controller": "one",
+            "output": "edge", "attacks": [last.key.id(&record.region)], "since_ms": ended.0 - 59_800, "withdrawn_ms": ended});
+        actions.push(&PastAction::Route(serde_json::from_value(route)?));
+    }
+    Ok((actions.count() > 0).then_some(Entry::Past(actions)))
+}
+
 fn main() -> Result<()> {
     let args = Args::parse();
     let config = ServerConfig::load(&args.config)?;
@@ -78,7 +94,9 @@ fn main() -> Result<()> {
     let mut founding = Founding::anew(&store)?;
     for (seq, place) in seqs.flat_map(|seq| (0..regions.len()).map(move |place| (seq, place))) {
         let record = Record::migrated(&verdict(&regions[place], seq));
-        founding.push(&Entry::Verdict(if args.attacks { with_attack(record, place) } else { record }))?;
+        let record = if args.attacks { with_attack(record, place, args.routes) } else { record };
+        let routes = if args.routes { routes(&record)? } else { None };
+        [Entry::Verdict(record)].into_iter().chain(routes).try_for_each(|entry| founding.push(&entry))?;
         if !args.attacks || place + 1 == regions.len() {
             founding.end_slot()?;
         }

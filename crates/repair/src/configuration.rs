@@ -132,8 +132,8 @@ pub fn print_tokens(cluster: &ClusterFile) {
     for token in cluster.all_tokens() {
         match token.digests.len() + usize::from(token.initial) {
             0 => {}
-            1 => println!("  {} ({})", token.name, token.role),
-            count => println!("  {} ({}), {count} tokens", token.name, token.role),
+            1 => println!("  {} ({})", token.name, token.rights()),
+            count => println!("  {} ({}), {count} tokens", token.name, token.rights()),
         }
     }
 }

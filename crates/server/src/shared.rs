@@ -1,11 +1,12 @@
 //! The parts that a hub shares with a server: the listener, access, refusals, the stream's text, and the disk.
 
-pub use crate::api::access::{Admission, NOT_AFTER, Permit, cors_for, guard, large_body};
+pub use crate::api::access::{Admission, FromPortal, NOT_AFTER, Permit, cors_for, guard, large_body};
 pub use crate::api::apply::MAX_SUBMISSION_BYTES;
 pub use crate::api::attacks::{DatedAttack, Selection as AttackSelection, as_of, newest_gaps, search_open};
 pub use crate::api::callers::Callers;
 pub use crate::api::computing::Computing;
 pub use crate::api::connection::Connection;
+pub use crate::api::customer_report;
 pub use crate::api::customers::{CustomerPage, Selection as CustomerSelection};
 pub use crate::api::error::{Answer, Refusal};
 pub use crate::api::events::EventWriter;
@@ -16,6 +17,7 @@ pub use crate::api::maintenance::{
 };
 pub use crate::api::order_key::{FirstTry, order_nonce};
 pub use crate::api::orders::{ORDER_EXPIRES, ORDER_STAMP, order_lasts, read_order};
+pub use crate::api::portal::{needs_a_token, with_portal};
 pub use crate::api::prefixes::Selection as PrefixSelection;
 pub use crate::api::provision::{
     EditOptions, MAX_BODY_BYTES as MAX_EDIT_BYTES, ROUTERS_MOVED, ROW_STAMP, read_body as read_edit,

@@ -111,13 +111,14 @@ pub fn changes(old: &Topology, new: &Topology) -> Vec<String> {
 pub fn changes_of_credentials(old: &ClusterFile, new: &ClusterFile) -> Vec<String> {
     let (before, after, mut lines) = (old.all_tokens(), new.all_tokens(), Vec::new());
     for (verb, from, to) in [("revokes", &before, &after), ("adds", &after, &before)] {
+        let by_name = BTreeMap::from_iter(to.iter().map(|twin| (&twin.name, twin)));
         let has_more = |entry: &&TokenEntry| {
-            let twin = to.iter().find(|twin| (&twin.name, twin.role) == (&entry.name, entry.role));
+            let twin = by_name.get(&entry.name).filter(|twin| twin.role == entry.role);
             entry.digests.iter().any(|digest| twin.is_none_or(|twin| !twin.digests.contains(digest)))
                 || entry.initial && twin.is_none_or(|twin| !twin.initial)
         };
         let names: Vec<_> =
-            from.iter().filter(has_more).map(|it| format!("{} ({})", it.name, it.role)).collect();
+            from.iter().filter(has_more).map(|it| format!("{} ({})", it.name, it.rights())).collect();
         lines.extend((!names.is_empty()).then(|| format!("{verb} a token of: {}", some_of(&names))));
     }
     for (verb, from, to) in [("retires", old, new), ("adds", new, old)] {
@@ -129,6 +130,8 @@ pub fn changes_of_credentials(old: &ClusterFile, new: &ClusterFile) -> Vec<Strin
     lines.extend((old.ca != new.ca).then(|| "changes the company's authorities".into()));
     let tokens = pairs(&before, &after, |token| token.name.clone());
     lines.extend(altered("the identity header of", &tokens, |token| token.identity_header.clone()));
+    let same = Vec::from_iter(tokens.into_iter().filter(|(_, old, new)| old.digests == new.digests));
+    lines.extend(altered("the expiry of", &same, |token| token.expires.clone()));
     lines.extend((old.profiles != new.profiles).then(|| "changes the settings of profiles".into()));
     lines.extend((old.tunnel_ends != new.tunnel_ends).then(|| "changes the tunnel ends".into()));
     let working =

@@ -3,12 +3,14 @@
 use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_config::{
-    ClientFile, ClusterFile, INITIAL_ADMIN, INITIAL_READER, Role, Secret, TokenDigest, TokenEntry, TokenName,
-    make_private_folder, replace_durably, write_toml,
+    ClientFile, ClusterFile, Expiry, INITIAL_ADMIN, INITIAL_READER, Role, Secret, TokenDigest, TokenEntry,
+    TokenName, make_private_folder, replace_durably, write_toml,
 };
+use floodwatch_model::time::{UnixMs, parse_seconds};
 
 use crate::secrets::random_token;
 use crate::turn::take_turn;
@@ -17,8 +19,9 @@ use crate::{Deployment, Revised, Scope, ZonedFolder};
 #[derive(clap::Subcommand)]
 #[command(after_help = "Examples:
   floodwatch token add prod alice --role operator    # writes prod/tokens/alice.toml
+  floodwatch token add prod acme-noc --role customer --customer acme --for 365d
   floodwatch token revoke prod alice
-  floodwatch apply prod --config prod/admin.toml     # after either")]
+  floodwatch apply prod --config prod/admin.toml     # after any of them")]
 pub enum Command {
     /// Issue a token. If the name has one already, both count until `revoke --old`
     Add {
@@ -26,12 +29,8 @@ pub enum Command {
         dir: PathBuf,
         /// Of the person or program, as logs and orders will show it
         name: TokenName,
-        /// [default: the role that the name has]
-        #[arg(long)]
-        role: Option<Role>,
-        /// For a proxy: the header in which it names the person behind each request
-        #[arg(long, value_name = "HEADER")]
-        identity_header: Option<String>,
+        #[command(flatten)]
+        terms: Terms,
     },
     /// Revoke a name's tokens. Those that `init` wrote are named reader and admin
     Revoke {
@@ -43,11 +42,41 @@ pub enum Command {
         #[arg(long)]
         old: bool,
     },
-    /// List the names and their roles
+    /// List the names, their roles, and when their tokens expire
     List {
         /// The deployment's folder
         dir: PathBuf,
     },
+}
+
+#[derive(clap::Args)]
+pub struct Terms {
+    /// [default: the role that the name has]
+    #[arg(long)]
+    role: Option<Role>,
+    /// For the role customer: the name, exactly as the prefix list has it
+    #[arg(long, value_name = "NAME")]
+    customer: Option<String>,
+    /// The token expires after this long, such as 12h or 90d
+    #[arg(long = "for", value_name = "TIME", value_parser = expiry_after)]
+    lasts: Option<Expiry>,
+    /// The token expires at the start of this date in UTC, at a time such as 2027-04-01T14:00Z, or never
+    #[arg(long, value_name = "TIME", conflicts_with = "lasts")]
+    until: Option<Expiry>,
+    /// For a proxy: the header in which it names the person behind each request
+    #[arg(long, value_name = "HEADER")]
+    identity_header: Option<String>,
+}
+
+fn now() -> UnixMs {
+    SystemTime::now().into()
+}
+
+/// In whole seconds, rounded up.
+fn expiry_after(text: &str) -> Result<Expiry> {
+    let seconds =
+        parse_seconds(text).filter(|&it| it > 0).context("write a time like 90s, 30m, 12h or 90d")?;
+    Ok(Expiry::At(UnixMs(now().0.next_multiple_of(1000)) + Duration::from_secs(seconds.into())))
 }
 
 /// In a folder with zones, every zone gets the same change.
@@ -56,13 +85,15 @@ pub fn run(command: Command) -> Result<()> {
     let (_turn, token) = (take_turn(dir)?, random_token());
     let zoned = ZonedFolder::open(dir)?;
     let folders = zoned.as_ref().map_or(vec![dir.clone()], |it| it.zones().map(|(_, dir)| dir).collect());
-    let (revised, said): (Result<Vec<_>>, _) = match &command {
+    let (named, revised, said): (_, Result<Vec<_>>, _) = match &command {
         Command::List { .. } => return list(Deployment::open(&folders[0])?.cluster()),
-        Command::Add { name, role, identity_header, .. } => (
-            folders.iter().map(|dir| add(dir, name, *role, identity_header.clone(), &token)).collect(),
+        Command::Add { name, terms, .. } => (
+            name,
+            folders.iter().map(|dir| add(dir, name, terms, &token)).collect(),
             format!("Wrote {}, for {name} only.", token_path(dir, name.as_str()).display()),
         ),
         Command::Revoke { name, old, .. } => (
+            name,
             folders.iter().map(|dir| revoke(dir, name, *old)).collect(),
             format!("Revoked the {}tokens of {name}.", if *old { "older " } else { "" }),
         ),
@@ -73,7 +104,9 @@ pub fn run(command: Command) -> Result<()> {
         if let Command::Add { name, .. } = &command {
             deployment.write_token(name, token.clone())?;
         }
-        deployment.write_clients()?;
+        deployment.write_clients_among(|own| {
+            [named.as_str(), INITIAL_READER, INITIAL_ADMIN].contains(&own.as_str())
+        })?;
         apply = deployment.apply_command();
     }
     if let Some(zoned) = zoned {
@@ -83,23 +116,28 @@ pub fn run(command: Command) -> Result<()> {
     Ok(writeln!(io::stdout(), "{said} Put that in force with:\n  {apply}")?)
 }
 
-fn add(
-    dir: &Path,
-    name: &TokenName,
-    role: Option<Role>,
-    identity_header: Option<String>,
-    token: &Secret,
-) -> Result<Revised> {
-    change(dir, name, role, |entry| {
+fn add(dir: &Path, name: &TokenName, terms: &Terms, token: &Secret) -> Result<Revised> {
+    let (Terms { role, customer, identity_header, .. }, expiry) = (terms, terms.lasts.or(terms.until));
+    if let Some(expiry) = expiry {
+        ensure!(!expiry.has_passed(now()), "{expiry} has passed, so the token would never count");
+    }
+    change(dir, name, *role, |entry| {
+        let role = role.unwrap_or(entry.role);
+        let customer = customer.clone().or(entry.customer.clone().filter(|_| role == Role::Customer));
         ensure!(
-            role.is_none_or(|role| role == entry.role) || entry.digests.is_empty() && !entry.initial,
+            (role, &customer) == (entry.role, &entry.customer) || entry.digests.is_empty() && !entry.initial,
             "{name} has a token with the role {}, and a token's role never changes: revoke it first, or \
              choose another name",
-            entry.role
+            entry.rights()
         );
-        entry.role = role.unwrap_or(entry.role);
-        entry.identity_header = identity_header.or(entry.identity_header.take());
-        entry.digests.push(TokenDigest::of(token.expose()));
+        ensure!(
+            expiry.is_some() || entry.tokens().last().is_none_or(|(_, last)| last == Expiry::Never),
+            "the last token of {name} has an expiry: give --for or --until, which may be `never`"
+        );
+        (entry.role, entry.customer) = (role, customer);
+        entry.identity_header = identity_header.clone().or(entry.identity_header.take());
+        let new = (TokenDigest::of(token.expose()), expiry.unwrap_or(Expiry::Never));
+        entry.set_tokens(entry.tokens().chain([new]).collect());
         Ok(())
     })
 }
@@ -107,7 +145,7 @@ fn add(
 fn revoke(dir: &Path, name: &TokenName, old: bool) -> Result<Revised> {
     change(dir, name, None, |entry| {
         ensure!(!old || !entry.digests.is_empty(), "{name} has no newer token: run `token add` first");
-        entry.digests.drain(..entry.digests.len() - usize::from(old));
+        entry.set_tokens(Vec::from_iter(entry.tokens().last().filter(|_| old)));
         entry.initial = false;
         Ok(())
     })
@@ -148,17 +186,21 @@ fn admin_tokens(cluster: &ClusterFile) -> Vec<Option<TokenDigest>> {
 }
 
 fn list(cluster: &ClusterFile) -> Result<()> {
-    for TokenEntry { name, role, digests, initial, identity_header } in cluster.all_tokens() {
-        let state = match digests.len() + usize::from(initial) {
+    let (now, mut out) = (now(), io::BufWriter::new(io::stdout()));
+    for entry in cluster.all_tokens() {
+        let state = match entry.digests.len() + usize::from(entry.initial) {
             0 => ", revoked".into(),
             1 => String::new(),
             count => format!(", {count} tokens"),
         };
-        let proxy =
-            identity_header.map(|header| format!(", a proxy that sends {header}")).unwrap_or_default();
-        writeln!(io::stdout(), "{name}: {role}{proxy}{state}")?;
+        let expires = String::from_iter(entry.expires.iter().map(|expiry| match expiry.has_passed(now) {
+            true => format!(", expired {expiry}"),
+            false => format!(", expires {expiry}"),
+        }));
+        let proxy = entry.identity_header.as_ref().map(|header| format!(", a proxy that sends {header}"));
+        writeln!(out, "{}: {}{}{state}{expires}", entry.name, entry.rights(), proxy.unwrap_or_default())?;
     }
-    Ok(())
+    Ok(out.flush()?)
 }
 
 fn token_path(dir: &Path, name: &str) -> PathBuf {
@@ -179,7 +221,12 @@ impl Deployment {
     /// Brings every client's file up to date with the servers' addresses and authorities, and removes those
     /// whose tokens are revoked.
     pub(crate) fn write_clients(&self) -> Result<()> {
-        for TokenEntry { name, digests, initial, .. } in self.cluster().all_tokens() {
+        self.write_clients_among(|_| true)
+    }
+
+    fn write_clients_among(&self, is_wanted: impl Fn(&TokenName) -> bool) -> Result<()> {
+        let wanted = self.cluster().all_tokens().into_iter().filter(|entry| is_wanted(&entry.name));
+        for TokenEntry { name, digests, initial, .. } in wanted {
             let path = self.token_path(name.as_str());
             let current = |path: &Path| {
                 let token = ClientFile::load(path).ok()?.token?;

@@ -7,6 +7,7 @@ use floodwatch_model::attack::{Attack, AttackId};
 use floodwatch_model::mitigation::OrderKind;
 use floodwatch_model::time::UnixMs;
 use floodwatch_record::{Entry, Key, PastAction, PastActions};
+use ipnet::IpNet;
 
 use crate::Store;
 use crate::error::{Result, StoreError};
@@ -76,12 +77,7 @@ impl Store {
     /// Each past action that names the attack, or touched its victim between its begin and `until`, and a few others.
     /// The oldest first.
     pub fn past_of(&self, attack: &Attack, until: Option<UnixMs>) -> Result<Vec<PastAction>> {
-        let index = &self.0.index;
-        // An attack that this disk lacks yet has no action that names it.
-        let begun = index.mark.lock().seqs.get(&attack.region).is_some_and(|&seq| attack.id.seq <= seq);
-        let number = begun.then(|| index.number_of(&attack.region, Key::of(&attack.id))).transpose()?;
-        let row = number.map(|number| index.begins.row(number).whole().ok_or_else(|| index.on_damage()));
-        let first_slot = row.transpose()?.map_or(index.mark.lock().link.number, |[slot, ..]| slot);
+        let first_slot = self.first_slot_of(attack)?;
         let (began, until) = (attack.began_ms.0, until.map_or(NEVER, |until| until.0));
         let (victim, bits) = (attack.victim.map(leading_bits), bits_of(&attack.id));
         self.past(first_slot, began, |row| {
@@ -89,6 +85,30 @@ impl Store {
             let is_named = row.slot >= first_slot && row.attacks & bits == bits;
             touches && (is_named || row.until >= began && row.from <= until)
         })
+    }
+
+    /// In one pass, each past action that touched one of these attacks' victims from the first begin on, and a few others.
+    /// The last of the attacks must be the first that was recorded.
+    pub fn past_around(&self, attacks: &[Attack]) -> Result<Vec<PastAction>> {
+        let Some(first) = attacks.last() else { return Ok(Vec::new()) };
+        let began = attacks.iter().fold(first.began_ms, |least, it| least.min(it.began_ms));
+        let victims = IpNet::aggregate(&attacks.iter().filter_map(|it| it.victim).collect());
+        let mut victims = Vec::from_iter(victims.into_iter().map(leading_bits));
+        victims.sort_unstable();
+        self.past(self.first_slot_of(first)?, began.0, |row| {
+            // No victim lies inside another, so one around the row comes just before it, and one inside it just after.
+            let place = victims.partition_point(|victim| victim.0 < row.prefix.0);
+            victims[place.saturating_sub(1)..].iter().take(2).any(|&victim| overlap(victim, row.prefix))
+        })
+    }
+
+    /// The slot that began it. An attack that this disk lacks yet has no action that names it.
+    fn first_slot_of(&self, attack: &Attack) -> Result<u64> {
+        let index = &self.0.index;
+        let begun = index.mark.lock().seqs.get(&attack.region).is_some_and(|&seq| attack.id.seq <= seq);
+        let number = begun.then(|| index.number_of(&attack.region, Key::of(&attack.id))).transpose()?;
+        let row = number.map(|number| index.begins.row(number).whole().ok_or_else(|| index.on_damage()));
+        Ok(row.transpose()?.map_or(index.mark.lock().link.number, |[slot, ..]| slot))
     }
 
     /// Each past action that was over at one of these times, which are sorted.

@@ -71,7 +71,12 @@ fn change(
         at_ms.plain(),
         words::word(state),
         format!("{action} {prefix}{rule}{reason}"),
-        format!("{} of {controller}", output.as_deref().unwrap_or("-")),
+        // A customer is told of neither.
+        if controller.is_empty() {
+            "-".into()
+        } else {
+            format!("{} of {controller}", output.as_deref().unwrap_or("-"))
+        },
         by.as_deref().unwrap_or("policy").into(),
     ]
 }

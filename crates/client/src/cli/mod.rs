@@ -18,6 +18,7 @@ mod outcome;
 mod profile;
 mod proposals;
 mod provision;
+mod report;
 mod status;
 mod times;
 mod unconfirmed;
@@ -82,6 +83,14 @@ Examples:
   floodwatch unconfirmed --config reader.toml --prefix 203.0.113.0/24
   floodwatch unconfirmed --config reader.toml --vantage 17 --since 1d")]
     Unconfirmed(unconfirmed::Args),
+    /// Print a customer's attacks in a period, what was done about them, and what routers dropped
+    #[command(after_help = "\
+Exits 0 only if the report is complete.
+
+Examples:
+  floodwatch report --config reader.toml --customer acme
+  floodwatch report --config reader.toml --customer acme --since 2027-01-01 --until 2027-02-01 --json")]
+    Report(report::Args),
     /// List the routers, and what their judges make of each
     #[command(after_help = "Example:\n  floodwatch vantages --config reader.toml --trouble")]
     Vantages(vantages::Args),
@@ -165,6 +174,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
             Command::History(args) => history::run(args).await?,
             Command::Attacks(args) => attacks::run(args).await?,
             Command::Unconfirmed(args) => unconfirmed::run(args).await?,
+            Command::Report(args) => report::run(args).await?,
             Command::Vantages(args) => vantages::run(args).await?,
             Command::Maintenance(command) => maintenance::run(command).await?,
             Command::Orders(command) => return orders::run(command).await,

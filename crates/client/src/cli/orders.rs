@@ -261,9 +261,8 @@ fn prefix(text: &str) -> Result<IpNet> {
 }
 
 pub(super) fn seconds(text: &str) -> Result<u32> {
-    let units = [('s', 1), ('m', 60), ('h', 3_600), ('d', 86_400)];
-    let read = |(unit, seconds)| text.strip_suffix(unit)?.parse::<u32>().ok()?.checked_mul(seconds);
-    let seconds = units.into_iter().find_map(read).context("write a time like 90s, 30m, 2h or 7d")?;
+    let seconds =
+        floodwatch_model::time::parse_seconds(text).context("write a time like 90s, 30m, 2h or 7d")?;
     ensure!(seconds > 0, "an order must stand for a second at least");
     Ok(seconds)
 }

@@ -4,6 +4,7 @@ mod attacks;
 mod base;
 mod changes;
 mod controllers;
+mod customer_report;
 mod customers;
 mod diversions;
 mod edits;
@@ -35,7 +36,7 @@ use floodwatch_model::time::TICK;
 use floodwatch_node::REVISION_GRACE;
 use floodwatch_server::shared::{
     Admission, Answer, Callers, Computing, Refusal, cors_for, guard, no_parameters, region_among,
-    with_common_routes,
+    with_common_routes, with_portal,
 };
 use futures_util::future::join_all;
 use serde::Serialize;
@@ -102,10 +103,7 @@ impl Hub {
     pub fn router(self: &Arc<Self>) -> Router {
         let admission =
             Admission { callers: self.callers.clone(), refused: self.metrics.access_refused.clone() };
-        let only = |role| {
-            let learn = map_request_with_state((self.clone(), role), tokens::learn_of_new_token);
-            (learn, from_fn_with_state((admission.clone(), role), guard))
-        };
+        let only = |role| from_fn_with_state((admission.clone(), role), guard);
         let read = Router::new()
             .route("/v1/regions", get(regions::statuses))
             .route("/v1/regions/{region}", get(regions::view))
@@ -126,6 +124,7 @@ impl Hub {
             .route("/v1/stream", get(stream::stream))
             .route("/v1/attacks", get(attacks::list))
             .route("/v1/customers", get(customers::list))
+            .route("/v1/report", get(customer_report::report))
             .route("/v1/growth", get(controllers::growth))
             .route("/v1/passing", get(lists::passing))
             .route("/v1/unconfirmed", get(lists::unconfirmed))
@@ -175,9 +174,9 @@ impl Hub {
             .merge(operate)
             .merge(provision)
             .merge(administer);
-        with_common_routes(routes)
+        with_portal(with_common_routes(routes).with_state(self.clone()), admission)
+            .layer(map_request_with_state(self.clone(), tokens::learn_of_new_token))
             .layer(cors_for(self.file.token_digests.reader.is_some()))
-            .with_state(self.clone())
     }
 
     fn view(&self) -> Arc<View> {

@@ -7,9 +7,11 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::{StatusCode, header};
-use floodwatch_config::{ClusterFile, InitialTokens, OwedTokens, Revoked, Role, TokenEntry};
-use floodwatch_server::shared::{Answer, Callers, MAX_EDIT_BYTES, Permit, Refusal, large_body};
+use axum::http::StatusCode;
+use floodwatch_config::{ClusterFile, InitialTokens, OwedTokens, Revoked, TokenEntry};
+use floodwatch_server::shared::{
+    Answer, Callers, MAX_EDIT_BYTES, Permit, Refusal, large_body, needs_a_token,
+};
 use futures_util::FutureExt;
 use futures_util::future::select_all;
 use serde::{Deserialize, Serialize};
@@ -65,13 +67,18 @@ fn callers(initial: InitialTokens, zones: &[Arc<Zone>], owed: &[Option<StandIn>]
 }
 
 /// A token may have come into force since the hub's last read, so the zones are asked before it is refused.
-pub async fn learn_of_new_token(State((hub, role)): State<(Arc<Hub>, Role)>, request: Request) -> Request {
+pub async fn learn_of_new_token(State(hub): State<Arc<Hub>>, request: Request) -> Request {
     let (headers, mut published) = (request.headers(), hub.callers.clone());
-    let admits = |callers: &Callers| callers.admit(headers, role).is_ok();
-    if headers.contains_key(header::AUTHORIZATION) && !admits(&published.borrow()) {
+    let unknown = published.borrow().unknown_token(headers).filter(|_| needs_a_token(request.uri().path()));
+    if let Some(digest) = unknown {
         hub.read(&hub.all_zones()).await;
-        if admits(&callers(hub.file.token_digests, &hub.zones, &hub.owed_tokens.borrow())) {
-            _ = timeout(READ_WITHIN, published.wait_for(admits)).await;
+        // Anybody can send a wrong token, so it must not cost a copy of all the right ones.
+        let lists = |tokens: &[TokenEntry]| tokens.iter().any(|entry| entry.digests.contains(&digest));
+        let is_listed = hub.zones.iter().any(|zone| zone.any_tokens(lists))
+            || hub.owed_tokens.borrow().iter().flatten().any(|owed| lists(&owed.tokens));
+        let knows = |callers: &Callers| callers.unknown_token(headers).is_none();
+        if is_listed && knows(&callers(hub.file.token_digests, &hub.zones, &hub.owed_tokens.borrow())) {
+            _ = timeout(READ_WITHIN, published.wait_for(knows)).await;
         }
     }
     request

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use floodwatch_config::{Configuration, Inventory, Parcel};
+use floodwatch_config::{Configuration, Inventory, Parcel, TokenEntry};
 use floodwatch_ledger::LedgerId;
 use floodwatch_model::topology::Topology;
 use floodwatch_server::shared::replica::{self, VersionTokens};
@@ -71,6 +71,12 @@ impl Zone {
         });
         let heard = self.heard_tokens.borrow().as_ref().map(|(_, tokens)| tokens.clone());
         copied.into_iter().chain(heard).max_by_key(|it| it.version)
+    }
+
+    /// Whether the tokens of the copy, or those of a read, pass the test.
+    pub fn any_tokens(&self, test: impl Fn(&[TokenEntry]) -> bool) -> bool {
+        self.known.borrow().as_ref().is_some_and(|known| test(&known.configuration.in_force().tokens))
+            || self.heard_tokens.borrow().as_ref().is_some_and(|(_, heard)| test(&heard.tokens))
     }
 
     /// The configuration, once it has every change that the hub had heard of at the call. That may be never.

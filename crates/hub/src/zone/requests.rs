@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use axum::body::{Body, Bytes};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
+use axum::http::{HeaderMap, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use floodwatch_client::clock;
+use floodwatch_server::shared::FromPortal;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
@@ -39,6 +40,8 @@ pub struct Request {
     pub path: String,
     pub headers: HeaderMap,
     pub body: Bytes,
+    /// It goes with the hub's own token.
+    pub is_own: bool,
 }
 
 pub struct Reply {
@@ -51,7 +54,8 @@ impl Request {
     /// It keeps the caller's token, so the zone checks the role itself, and its ledger says who gave an order.
     pub fn of_caller(parts: &Parts, body: Bytes) -> Self {
         let path = parts.uri.path_and_query().map_or("/", |path| path.as_str()).to_owned();
-        Self { method: parts.method.clone(), path, headers: passed_on(&parts.headers), body }
+        let is_own = parts.extensions.get::<FromPortal>().is_some();
+        Self { method: parts.method.clone(), path, headers: passed_on(&parts.headers), body, is_own }
     }
 }
 
@@ -85,9 +89,7 @@ impl IntoResponse for Reply {
 impl Zone {
     /// With the hub's own token.
     pub fn own_request(&self, method: Method, path: &str, body: Bytes) -> Request {
-        let token = HeaderValue::try_from(format!("Bearer {}", self.route().token()));
-        let headers = token.into_iter().map(|token| (header::AUTHORIZATION, token)).collect();
-        Request { method, path: path.into(), headers, body }
+        Request { method, path: path.into(), headers: HeaderMap::new(), body, is_own: true }
     }
 
     /// For a request that changes nothing. Servers race until one begins to answer. None if none does in time.
@@ -163,8 +165,9 @@ impl Route {
     }
 
     async fn send(&self, server: usize, request: &Request) -> Option<reqwest::Response> {
-        let Request { method, path, headers, body } = request.clone();
-        self.client.request(server, method, &path).headers(headers).body(body).send().await.ok()
+        let Request { method, path, headers, body, is_own } = request.clone();
+        let client = if is_own { &self.own_client } else { &self.client };
+        client.request(server, method, &path).headers(headers).body(body).send().await.ok()
     }
 }
 

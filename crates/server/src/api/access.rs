@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use axum::Extension;
 use axum::body::{Body, Bytes, HttpBody};
@@ -10,7 +10,7 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
-use floodwatch_config::{Role, ServerConfig};
+use floodwatch_config::{Expiry, Role, ServerConfig};
 use floodwatch_model::base;
 use floodwatch_model::time::UnixMs;
 use floodwatch_node::{Feed, REVISION_GRACE};
@@ -34,6 +34,8 @@ pub const NOT_AFTER: HeaderName = HeaderName::from_static("floodwatch-not-after"
 const MAX_BODY_BYTES: u64 = 1024;
 /// A release may name every region.
 const MAX_ORDER_BYTES: u64 = 64 << 10;
+/// A timer does not follow a step of the wall clock, so a stream's expiry is looked at this often at least.
+const EXPIRY_CHECK: Duration = Duration::from_secs(10);
 
 /// Who may ask now, and how many have been refused.
 #[derive(Clone)]
@@ -53,6 +55,16 @@ pub struct Permit {
     callers: watch::Receiver<Callers>,
     headers: HeaderMap,
     needed: Role,
+}
+
+/// Marks a request that the portal makes for a customer. It carries no token, and may read.
+#[derive(Clone)]
+pub struct FromPortal(Permit);
+
+impl FromPortal {
+    pub(super) fn new(callers: watch::Receiver<Callers>, headers: &HeaderMap) -> Self {
+        Self(Permit { callers, headers: credentials(headers), needed: Role::Customer })
+    }
 }
 
 impl Permit {
@@ -91,8 +103,17 @@ impl Permit {
         }
     }
 
+    /// Or until the token has expired.
     async fn until_revoked(mut self) {
-        _ = self.callers.wait_for(|callers| callers.admit(&self.headers, self.needed).is_err()).await;
+        while let Ok(Caller { expiry, .. }) = self.caller() {
+            let left = match expiry {
+                Expiry::At(end) => end.since(SystemTime::now().into()).min(EXPIRY_CHECK),
+                Expiry::Never => Duration::MAX,
+            };
+            if let Ok(Err(_)) = timeout(left, self.callers.changed()).await {
+                return;
+            }
+        }
     }
 }
 
@@ -127,6 +148,10 @@ pub async fn guard(
     mut request: Request,
     next: Next,
 ) -> Answer<Response> {
+    if let (Role::Read, Some(FromPortal(permit))) = (needed, request.extensions().get().cloned()) {
+        request.extensions_mut().insert(permit);
+        return Ok(next.run(request).await);
+    }
     let (method, uri) = (request.method().clone(), request.uri().clone());
     let from = request.extensions().get::<Source>().expect("every connection has one").0;
     // A provisioner reads nothing but the list that it keeps, and the base for its changes.

@@ -1,10 +1,11 @@
 //! Who is behind a request, by the tokens of one revision.
 
 use std::collections::HashMap;
+use std::time::SystemTime;
 
 use axum::http::{HeaderMap, StatusCode, header};
 use floodwatch_config::{
-    Address, ClusterFile, INITIAL_ADMIN, INITIAL_READER, InitialTokens, Role, Secret, ServerConfig,
+    Address, ClusterFile, Expiry, INITIAL_ADMIN, INITIAL_READER, InitialTokens, Role, Secret, ServerConfig,
     ServerFile, TokenDigest, TokenEntry,
 };
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,9 @@ pub struct Caller {
     pub role: Role,
     /// It is one of the tokens that `init` wrote, which says nothing of who holds it.
     pub is_shared: bool,
+    /// For the role `customer`: whose attacks it may read.
+    pub customer: Option<String>,
+    pub expiry: Expiry,
 }
 
 /// What a request has shown, in a form that may be kept on disk.
@@ -65,7 +69,8 @@ impl Callers {
     fn also_in(mut self, other: Self) -> Self {
         let lesser = |own: &mut Caller, other: &Caller| {
             own.role = if own.role.includes(other.role) { other.role } else { own.role };
-            other.role.includes(own.role)
+            own.expiry = own.expiry.min(other.expiry);
+            other.role.includes(own.role) && own.customer == other.customer
         };
         self.by_digest.retain(|digest, (own, header)| {
             other.by_digest.get(digest).is_some_and(|other| *header == other.1 && lesser(own, &other.0))
@@ -75,19 +80,30 @@ impl Callers {
     }
 
     fn with(initial: InitialTokens, cluster: &ClusterFile) -> Self {
-        let shared = |name: &str, role| Caller { name: name.into(), role, is_shared: true };
+        let shared = |name: &str, role| Caller {
+            name: name.into(),
+            role,
+            is_shared: true,
+            customer: None,
+            expiry: Expiry::Never,
+        };
         let mut by_digest = HashMap::new();
         for entry in cluster.all_tokens() {
-            let caller = match (entry.name.as_str(), entry.role) {
-                (name @ (INITIAL_READER | INITIAL_ADMIN), role) => shared(name, role),
-                (name, role) => Caller { name: name.into(), role, is_shared: false },
+            let caller = |expiry| Caller {
+                name: entry.name.to_string(),
+                role: entry.role,
+                is_shared: [INITIAL_READER, INITIAL_ADMIN].contains(&entry.name.as_str()),
+                customer: entry.customer.clone(),
+                expiry,
             };
             let initial = match entry.name.as_str() {
                 INITIAL_READER => initial.reader,
                 _ => Some(initial.admin),
             };
-            let digests = entry.digests.into_iter().chain(initial.filter(|_| entry.initial));
-            by_digest.extend(digests.map(|it| (it, (caller.clone(), entry.identity_header.clone()))));
+            let tokens =
+                entry.tokens().chain(initial.filter(|_| entry.initial).map(|it| (it, Expiry::Never)));
+            by_digest
+                .extend(tokens.map(|(it, expiry)| (it, (caller(expiry), entry.identity_header.clone()))));
         }
         let has_controller_token = cluster.tokens.iter().any(|entry| entry.role == Role::Controller);
         let tokenless_role = if has_controller_token { Role::Read } else { Role::Controller };
@@ -106,11 +122,26 @@ impl Callers {
             Some((proxy, Some(header))) => behind(proxy, header, headers, needed)?,
             None => self.stranger(headers, needed)?,
         };
+        if caller.expiry.has_passed(SystemTime::now().into()) {
+            let why = format!("the token of {} expired at {}: ask for a new one", caller.name, caller.expiry);
+            return Err(unauthorized(why).with_code("expired"));
+        }
         if !caller.role.includes(needed) {
             let Caller { name, role, .. } = caller;
             return Err(forbidden(format!("{name} has the role {role}: this needs {}", wanted(needed))));
         }
         Ok(caller)
+    }
+
+    /// Whether the request shows a customer's token, expired or not.
+    pub fn is_customer(&self, headers: &HeaderMap) -> bool {
+        let known = shown(headers).and_then(|digest| self.by_digest.get(&digest));
+        known.is_some_and(|(caller, _)| caller.role == Role::Customer)
+    }
+
+    /// The token that the request shows, unless it is among these.
+    pub fn unknown_token(&self, headers: &HeaderMap) -> Option<TokenDigest> {
+        shown(headers).filter(|digest| !self.by_digest.contains_key(digest))
     }
 
     /// Whether one that was admitted earlier still has that role.
@@ -163,10 +194,10 @@ fn behind(proxy: &Caller, header: &str, headers: &HeaderMap, needed: Role) -> An
     };
     // A proxy goes by a cookie, which a browser also sends on behalf of other sites' pages.
     let is_foreign = headers.get("sec-fetch-site").is_some_and(|site| site != "same-origin");
-    if is_foreign && needed != Role::Read {
+    if is_foreign && !matches!(needed, Role::Read | Role::Customer) {
         return Err(forbidden("another site's page cannot give orders through a proxy"));
     }
-    Ok(Caller { name: format!("{person} ({})", proxy.name), role: proxy.role, is_shared: false })
+    Ok(Caller { name: format!("{person} ({})", proxy.name), is_shared: false, ..proxy.clone() })
 }
 
 fn wanted(role: Role) -> &'static str {
@@ -177,6 +208,7 @@ fn wanted(role: Role) -> &'static str {
         Role::Provisioner => "a provisioner's token or the admin token",
         Role::Admin => "the admin token",
         Role::Hub => "a hub's token",
+        Role::Customer => "a customer's token",
     }
 }
 

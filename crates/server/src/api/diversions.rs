@@ -108,7 +108,7 @@ async fn find_order(api: &Api, id: u64) -> Answer<Order> {
 }
 
 /// A controller names only the customer of one attack, and none for a person's order.
-fn name_customers(row: &mut Arc<Diversion>, list: &PrefixList) {
+pub(super) fn name_customers(row: &mut Arc<Diversion>, list: &PrefixList) {
     let touched = list.longest(row.prefix).into_iter().chain(list.within(row.prefix).take(MOST_TOUCHED));
     let mut names = row.customer.iter().chain(touched.filter_map(|listed| listed.customer.as_ref()));
     let Some(first) = names.next().cloned() else { return };

@@ -12,6 +12,7 @@ pub mod computing;
 mod configure;
 pub mod connection;
 mod controllers;
+pub mod customer_report;
 pub mod customers;
 mod distant;
 mod diversions;
@@ -29,6 +30,7 @@ pub mod orders;
 mod page;
 mod parameters;
 mod past;
+pub mod portal;
 pub mod prefixes;
 mod profile;
 pub mod provision;
@@ -186,6 +188,7 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route("/v1/attacks/{id}/headers", get(headers::headers))
         .route("/v1/passing", get(effect::passing))
         .route("/v1/customers", get(customers::list))
+        .route("/v1/report", get(customer_report::report))
         .route("/v1/growth", get(growth::list))
         .route("/v1/unconfirmed", get(unconfirmed::list))
         .route("/v1/vantages", get(vantages::list))
@@ -228,6 +231,7 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route(replica::LEAST_STAMP, get(replica::least_stamp))
         .route(replica::UNWATCHED, get(replica::unwatched))
         .route(replica::SIZES, get(replica::sizes))
+        .route(customer_report::FOR_HUBS, get(customer_report::for_hub))
         .route(forwarding::ENDORSE, post(forwarding::endorse))
         .route(forwarding::FORWARD, post(forwarding::take))
         .route_layer(only(Role::Hub));
@@ -240,9 +244,8 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .merge(provision)
         .merge(administer)
         .merge(copy);
-    with_common_routes(routes)
+    portal::with_portal(with_common_routes(routes).with_state(api.clone()), admission)
         .layer(access::cors_for(api.revisions.config().read_token.is_some()))
-        .with_state(api)
 }
 
 /// The page, the API's description, and the rules for every request.

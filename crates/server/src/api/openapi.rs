@@ -6,9 +6,9 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
 use super::{
-    admin, apply, attacks, base, changes, customers, diversions, effect, growth, headers, maintenance,
-    orders, prefixes, profile, provision, regions, release, reports, sizes, state, stream, unconfirmed,
-    vantages,
+    admin, apply, attacks, base, changes, customer_report, customers, diversions, effect, growth, headers,
+    maintenance, orders, prefixes, profile, provision, regions, release, reports, sizes, state, stream,
+    unconfirmed, vantages,
 };
 
 #[derive(OpenApi)]
@@ -33,6 +33,7 @@ use super::{
         vantages::list,
         vantages::coverage,
         customers::list,
+        customer_report::report,
         diversions::list,
         growth::list,
         reports::list,
@@ -81,7 +82,7 @@ pub async fn document() -> Json<utoipa::openapi::OpenApi> {
     let is_open = |needs: &Vec<_>| needs.contains(&Default::default());
     for operation in operations.flatten().filter(|it| !it.security.as_ref().is_some_and(is_open)) {
         for (status, why) in [
-            ("401", "No token, or one that is unknown or revoked"),
+            ("401", "No token, or one that is unknown, revoked or expired"),
             ("403", "The token's role does not allow it"),
         ] {
             operation.responses.responses.insert(status.into(), refusal(why).into());

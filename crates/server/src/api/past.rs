@@ -87,6 +87,34 @@ impl Api {
         Ok(BTreeMap::from_iter(once).into_values().collect())
     }
 
+    /// Every route, withdrawn or not, that may have been sent for one of these attacks, and others. Some come twice.
+    /// The last of the attacks must be the first that was recorded.
+    pub(super) async fn routes_around(&self, attacks: Arc<[Attack]>) -> Answer<Vec<Arc<Diversion>>> {
+        let (heard, sought) = (self.controllers.heard.lock().clone(), attacks.clone());
+        // A route is taken from the unrecorded ones only once the store has it, so they must be read first.
+        let present = self.compute(move || {
+            let victims = IpNet::aggregate(&sought.iter().filter_map(|it| it.victim).collect());
+            let touches = |route: &&Arc<Diversion>| {
+                let place = victims.partition_point(|victim| victim.network() < route.prefix.network());
+                let mut near = victims[place.saturating_sub(1)..].iter().take(2);
+                near.any(|victim| victim.contains(&route.prefix) || route.prefix.contains(victim))
+            };
+            let mut routes = Vec::new();
+            for heard in heard.values() {
+                routes.extend(heard.unrecorded.lock().0.values().filter(touches).cloned());
+                routes.extend(heard.list.rows().map(|row| &row.diversion).filter(touches).cloned());
+            }
+            routes
+        });
+        let mut routes = present.await?;
+        for action in self.stored(move |store| store.past_around(&attacks)).await? {
+            if let PastAction::Route(route) = action {
+                routes.push(route);
+            }
+        }
+        Ok(routes)
+    }
+
     /// Each order that has left the state and may bear on the attack up to that time, and a few others.
     pub(super) async fn past_orders(&self, attack: &Attack, until: Option<UnixMs>) -> Answer<Vec<PastOrder>> {
         let (up_to, mut actions) =

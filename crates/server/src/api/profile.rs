@@ -7,14 +7,15 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
-use axum::http::header;
+use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use floodwatch_evidence::pcap;
-use floodwatch_evidence::subscriber::Subscriber;
+use floodwatch_evidence::subscriber::{Reading, Subscriber};
 use floodwatch_evidence::summary::{flood_of, summary};
 use floodwatch_evidence::wire::Subject;
 use floodwatch_model::attack::{Attack, AttackId};
 use floodwatch_model::flowspec::{Match, Rule};
+use floodwatch_model::groups::PrefixList;
 use floodwatch_model::mitigation::{Diversion, DiversionState};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::profile::AttackProfile;
@@ -24,6 +25,7 @@ use tokio::time::sleep;
 use super::Api;
 use super::error::{Answer, Refusal};
 use super::past::was_for;
+use super::portal::FOR_CUSTOMER;
 
 const FOLLOW_EVERY: Duration = Duration::from_millis(50);
 /// At a start, so many of each region's verdicts are read again, for the attacks that ended just before it.
@@ -39,7 +41,7 @@ type Id = Result<Path<AttackId>, PathRejection>;
     (status = 404, description = "No such attack", body = Refusal),
     (status = 503, description = "This server cannot vouch for the attack", body = Refusal),
 ))]
-pub async fn profile(State(api): State<Arc<Api>>, id: Id) -> Answer<Json<AttackProfile>> {
+pub async fn profile(State(api): State<Arc<Api>>, id: Id, asked: HeaderMap) -> Answer<Json<AttackProfile>> {
     let attack = api.attack_by_id(&id?.0).await?;
     let (reading, routes) = tokio::join!(
         api.profiles.read(&api.peers, &attack, &[Subject::Whole, Subject::Latest]),
@@ -48,6 +50,7 @@ pub async fn profile(State(api): State<Arc<Api>>, id: Id) -> Answer<Json<AttackP
     let (config, routes) = (api.revisions.config(), routes?);
     api.compute(move || {
         let rules = routes.as_deref().map(rules_among);
+        let reading = narrowed(reading, &asked, &attack, config.topology.prefixes());
         Json(summary((&reading.whole, &reading.latest), &attack, &config.topology, rules.as_deref()))
     })
     .await
@@ -59,7 +62,7 @@ pub async fn profile(State(api): State<Arc<Api>>, id: Id) -> Answer<Json<AttackP
     (status = 404, description = "No such attack", body = Refusal),
     (status = 503, description = "This server cannot vouch for the attack", body = Refusal),
 ))]
-pub async fn samples(State(api): State<Arc<Api>>, id: Id) -> Answer<Response> {
+pub async fn samples(State(api): State<Arc<Api>>, id: Id, asked: HeaderMap) -> Answer<Response> {
     let attack = api.attack_by_id(&id?.0).await?;
     let (reading, config) =
         (api.profiles.read(&api.peers, &attack, &[Subject::Whole]).await, api.revisions.config());
@@ -67,8 +70,24 @@ pub async fn samples(State(api): State<Arc<Api>>, id: Id) -> Answer<Response> {
         (header::CONTENT_TYPE, "application/vnd.tcpdump.pcap".to_owned()),
         (header::CONTENT_DISPOSITION, format!("attachment; filename=\"{}.pcap\"", attack.id)),
     ];
-    let write = move || pcap::write(&flood_of(&reading.whole, &attack, &config.topology));
+    let write = move || {
+        let reading = narrowed(reading, &asked, &attack, config.topology.prefixes());
+        pcap::write(&flood_of(&reading.whole, &attack, &config.topology))
+    };
     Ok((headers, api.compute(write).await?.map_err(Refusal::unavailable)?).into_response())
+}
+
+/// For a customer, only the packets to addresses that are its own now. A carpet may cover another customer's prefix, and a
+/// prefix may have changed hands since the attack began.
+fn narrowed(mut reading: Reading, asked: &HeaderMap, attack: &Attack, list: &PrefixList) -> Reading {
+    if asked.contains_key(FOR_CUSTOMER) {
+        for profile in [&mut reading.whole, &mut reading.latest] {
+            profile.retain(|it| {
+                list.longest(it.destination.into()).is_some_and(|row| row.customer == attack.customer)
+            });
+        }
+    }
+    reading
 }
 
 /// Has the senders watch each attack from its verdict on, and fetches its profile at its end.

@@ -2,9 +2,10 @@
 
 use std::collections::HashMap;
 
-use floodwatch_model::attack::Attack;
-use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
+
+use crate::attack::Attack;
+use crate::time::UnixMs;
 
 /// Each row stands where its first attack did. A row's attacks are of different regions, and were all on at some moment.
 pub fn rows<'a>(attacks: impl IntoIterator<Item = &'a Attack>) -> Vec<Vec<&'a Attack>> {

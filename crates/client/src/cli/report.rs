@@ -1,0 +1,104 @@
+//! `floodwatch report`.
+
+use std::io::{self, BufWriter, Write};
+use std::time::Duration;
+
+use anyhow::ensure;
+use floodwatch_model::customer::Mitigation;
+use floodwatch_model::customer_report::{CustomerReport, ReportedAttack};
+use floodwatch_model::names::list;
+use floodwatch_model::time::UnixMs;
+
+use super::profile::percent;
+use super::{ClusterArgs, times, write_json_line};
+use crate::table::columns;
+use crate::words::{self, timestamp};
+
+const HEADINGS: [&str; 8] =
+    ["ID", "VICTIM", "VECTORS", "BEGAN", "LASTED", "PEAK", "DROPPED", "WHAT WAS DONE"];
+/// Of one attack. `--json` has all.
+const MOST_ROUTES: usize = 4;
+
+#[derive(clap::Args)]
+#[group(id = "report")]
+pub struct Args {
+    /// Exactly as the prefix list has it. A customer's own token needs none
+    #[arg(long, value_name = "NAME")]
+    customer: Option<String>,
+    /// How long ago, such as 7d, or a time, such as 2027-01-05T14:00Z [default: 30 days before --until]
+    #[arg(long, value_name = "TIME", value_parser = times::parse)]
+    since: Option<UnixMs>,
+    /// [default: now]
+    #[arg(long, value_name = "TIME", value_parser = times::parse)]
+    until: Option<UnixMs>,
+    /// Print the API's answer
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let [since, until] = [args.since, args.until].map(|time| time.map(|time| time.0.to_string()));
+    let given = [("customer", args.customer), ("since", since), ("until", until)];
+    let given = given.into_iter().filter_map(|(name, value)| Some((name, value?)));
+    let query = form_urlencoded::Serializer::new(String::new()).extend_pairs(given).finish();
+    let report: CustomerReport = args.cluster.client()?.fetch(&format!("/v1/report?{query}")).await?;
+    let mut out = BufWriter::new(io::stdout());
+    match args.json {
+        true => write_json_line(&mut out, &report)?,
+        false => write!(out, "{}", in_words(&report))?,
+    }
+    out.flush()?;
+    ensure!(
+        !report.incomplete,
+        "a zone is out of reach or a part of the history is lost, so this report may lack attacks"
+    );
+    Ok(())
+}
+
+fn in_words(report: &CustomerReport) -> String {
+    let [since, until] = [report.since_ms, report.until_ms].map(timestamp);
+    let (count, customer) = (words::count(report.attack_count, "attack"), words::printable(&report.customer));
+    let title = format!("{count} on {customer} from {since:.0} until {until:.0}\n");
+    if report.attack_count == 0 {
+        return title;
+    }
+    let dropped = report.discarded_bytes.map_or("not known".into(), |bytes| {
+        format!("{}, known for {} of {count}", volume(bytes), report.measured_count)
+    });
+    format!(
+        "{title}\nUnder attack        {}\nLargest peak        {}\nMitigated           {} of {count}\nDropped by routers  {dropped}\n\n{}",
+        words::age(Duration::from_millis(report.under_attack_ms)),
+        words::size(report.peak_reported_pps, report.peak_reported_bps),
+        report.mitigated_count,
+        columns(HEADINGS, report.attacks.iter().map(row))
+    )
+}
+
+fn row(attack: &ReportedAttack) -> [String; 8] {
+    let step = |Mitigation { action, prefix, rule, since_ms, .. }: &Mitigation| {
+        let rule = rule.as_ref().map(|rule| format!(" ({rule})")).unwrap_or_default();
+        format!("{action} {prefix}{rule} after {:.1} s", since_ms.since(attack.began_ms).as_secs_f64())
+    };
+    let dropped = |(dropped, offered): (u64, u64)| {
+        format!("{} ({})", volume(dropped), percent((dropped as f64 / offered.max(1) as f64).min(1.0)))
+    };
+    [
+        list(&attack.ids),
+        words::victim(attack.victim),
+        words::mix(&attack.vectors),
+        format!("{:.0}", timestamp(attack.began_ms)),
+        attack.ended_ms.map_or("still open".into(), |ended| words::age(ended.since(attack.began_ms))),
+        words::size(attack.peak_reported_pps, attack.peak_reported_bps),
+        attack.discarded_bytes.zip(attack.offered_bytes).map_or("not known".into(), dropped),
+        match attack.mitigation.len() {
+            0 => "nothing".into(),
+            count => words::some_of(attack.mitigation.iter().map(step), count, MOST_ROUTES),
+        },
+    ]
+}
+
+fn volume(bytes: u64) -> String {
+    words::bit_rate(bytes).replace("bit/s", "B")
+}

@@ -1,0 +1,159 @@
+//! What a customer may know of the routes and rules for its attacks.
+
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::attack::Attack;
+use crate::effect::RouteChange;
+use crate::mitigation::{Action, Diversion, DiversionState};
+use crate::time::UnixMs;
+
+/// A route or a Flowspec rule, without who sent it to which routers.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+pub struct Mitigation {
+    pub action: Action,
+    #[schema(value_type = String)]
+    pub prefix: IpNet,
+    /// What a Flowspec rule matches and does, in words.
+    pub rule: Option<String>,
+    pub since_ms: UnixMs,
+    /// Null while it is in force.
+    pub withdrawn_ms: Option<UnixMs>,
+    /// Whether an operator ordered or confirmed it.
+    pub by_operator: bool,
+}
+
+impl Mitigation {
+    /// `routes` must have met the attack, and name the customers that they touch.
+    pub fn of<'a>(attack: &Attack, routes: impl IntoIterator<Item = &'a Diversion>) -> Vec<Self> {
+        Self::merged(routes.into_iter().filter_map(|route| Self::one(attack, route)))
+    }
+
+    /// The prefix and the times of a route that other customers share would tell of their attacks. So it is cut down to the
+    /// victim, and to the attack's time.
+    fn one(attack: &Attack, route: &Diversion) -> Option<Self> {
+        let (victim, since_ms) = (attack.victim?, route.since_ms?);
+        let is_withdrawn = route.state == DiversionState::Withdrawn;
+        let mut own = Self {
+            action: route.action,
+            prefix: route.prefix,
+            rule: route.rule.clone(),
+            since_ms,
+            withdrawn_ms: is_withdrawn.then(|| route.withdrawn_ms.unwrap_or(since_ms)),
+            by_operator: route.by.is_some(),
+        };
+        let names = || route.customer.iter().chain(&route.other_customers);
+        let is_own = |name| Some(name) == attack.customer.as_ref();
+        let is_shared = route.customer.is_none() || !names().all(is_own);
+        let is_around = route.prefix.contains(&victim);
+        // A rule lists only its newest attacks.
+        let serves = route.serves(&attack.id, &attack.vectors) || route.prefix == victim && !is_shared;
+        let touches = is_around || victim.contains(&route.prefix) && names().any(is_own);
+        if is_shared {
+            own.prefix = if is_around { victim } else { route.prefix };
+            own.since_ms = since_ms.max(attack.began_ms);
+            let end = own.withdrawn_ms.into_iter().chain(attack.ended_ms).min();
+            own.withdrawn_ms = end.map(|end| end.max(own.since_ms));
+        }
+        ((is_withdrawn || route.state.is_in_force()) && serves && touches).then_some(own)
+    }
+
+    /// Twin controllers and several outputs send the same route, so those that overlap in time are one. The oldest is first.
+    pub fn merged(all: impl IntoIterator<Item = Self>) -> Vec<Self> {
+        let mut all = Vec::from_iter(all);
+        all.sort_unstable();
+        all.dedup_by(|next, kept| {
+            let is_same = (kept.action, kept.prefix, &kept.rule) == (next.action, next.prefix, &next.rule)
+                && kept.withdrawn_ms.is_none_or(|end| next.since_ms <= end);
+            if is_same {
+                kept.withdrawn_ms = kept.withdrawn_ms.zip(next.withdrawn_ms).map(|(a, b)| a.max(b));
+                kept.by_operator |= next.by_operator;
+            }
+            is_same
+        });
+        all.sort_by_key(|own| own.since_ms);
+        all
+    }
+
+    /// As an attack's effect lists them.
+    pub fn changes(&self) -> impl Iterator<Item = RouteChange> {
+        let times = [
+            (Some(self.since_ms), DiversionState::Announced),
+            (self.withdrawn_ms, DiversionState::Withdrawn),
+        ];
+        times.into_iter().filter_map(|(at, state)| {
+            Some(RouteChange {
+                at_ms: at?,
+                action: self.action,
+                prefix: self.prefix,
+                rule: self.rule.clone(),
+                state,
+                by: self.by_operator.then(|| "operator".into()),
+                reason: None,
+                controller: "".into(),
+                output: None,
+            })
+        })
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use serde_json::{Value, from_value, json};
+
+    use super::*;
+
+    pub fn attack(id: &str, victim: &str, began_ms: u64, ended_ms: Option<u64>) -> Attack {
+        let attack = json!({"id": id, "region": &id[..2], "victim": victim, "customer": "acme", "vectors": ["ntp"],
+            "source_ports": [], "basis": "cell", "slow": false, "began_ms": began_ms, "ended_ms": ended_ms, "pps": 0, "bps": 0,
+            "peak_pps": 1, "peak_bps": 10, "routers": 2, "entrances": [], "entrance_rates": []});
+        from_value(attack).unwrap()
+    }
+
+    /// The attack lasts from 100 to 200, and a route by default from 50 to 900.
+    fn shown(victim: &str, routes: &[(&str, Value)]) -> Vec<String> {
+        let route = |(prefix, more): &(&str, Value)| {
+            let mut row = json!({"prefix": prefix, "action": "divert", "state": "withdrawn", "controller": "one",
+                "attacks": [], "customer": "acme", "since_ms": 50, "withdrawn_ms": 900});
+            row.as_object_mut().unwrap().extend(more.as_object().unwrap().clone());
+            from_value::<Diversion>(row).unwrap()
+        };
+        let all = Mitigation::of(
+            &attack("r0-1-1", victim, 100, Some(200)),
+            &Vec::from_iter(routes.iter().map(route)),
+        );
+        let text = |it: &Mitigation| format!("{} {}..{}", it.prefix, it.since_ms.0, json!(it.withdrawn_ms));
+        all.iter().map(text).collect()
+    }
+
+    #[test]
+    fn a_route_that_others_share_is_cut_down_to_the_victim_and_its_time() {
+        let host = |more| shown("10.0.0.1/32", &[("10.0.0.0/22", more)]);
+        assert_eq!(host(json!({})), ["10.0.0.0/22 50..900"]);
+        for shared in [
+            json!({"other_customers": ["bank"]}),
+            json!({"customer": "ACME", "state": "held", "withdrawn_ms": null}),
+            json!({"customer": null}),
+            json!({"customer": "bank", "rule": "discard udp", "merged_for": ["ntp"]}),
+        ] {
+            assert_eq!(host(shared), ["10.0.0.1/32 100..200"]);
+        }
+        assert_eq!(host(json!({"rule": "discard tcp", "merged_for": ["syn"]})), [""; 0]);
+        assert_eq!(host(json!({"state": "sending"})), [""; 0]);
+    }
+
+    #[test]
+    fn a_carpet_shows_no_route_of_a_customer_inside_it() {
+        let routes =
+            [("10.0.1.0/24", json!({})), ("10.0.2.0/24", json!({"customer": "bank", "attacks": ["r0-1-1"]}))];
+        assert_eq!(shown("10.0.0.0/22", &routes), ["10.0.1.0/24 50..900"]);
+    }
+
+    #[test]
+    fn the_same_route_at_several_outputs_is_one_unless_there_was_a_gap() {
+        let during = |since, until| ("10.0.0.1/32", json!({"since_ms": since, "withdrawn_ms": until}));
+        let routes = [during(160, 170), during(101, 140), during(102, 150)];
+        assert_eq!(shown("10.0.0.1/32", &routes), ["10.0.0.1/32 101..150", "10.0.0.1/32 160..170"]);
+    }
+}

@@ -1,0 +1,167 @@
+// What a customer sees: its report for a period, and each of its attacks.
+
+import { now } from "./clock.js";
+import { byId, el, table } from "./dom.js";
+import { EffectSection } from "./effect.js";
+import { ProfileSection } from "./profile.js";
+import { chartWidth, sizeChart } from "./size-chart.js";
+import * as words from "./words.js";
+
+/** @typedef {Pick<import("./cluster.js").Cluster, "ask" | "get" | "getFile">} Server */
+
+const HOUR_MS = 3_600_000;
+/** @type {[string, number][]} */
+const PERIODS = [["Last hour", 1], ["Last day", 24], ["Last 7 days", 168], ["Last 30 days", 720], ["Last year", 8760]];
+const MOST_ROWS = 500;
+const MOST_ROUTES = 4;
+const HEADINGS = ["victim", "vectors", "began (UTC)", "lasted", "peak", "dropped", "what was done"];
+
+/** @param {[string, import("./dom.js").Child][]} all */
+const facts = (all) => el("dl", {}, ...all.map(([name, fact]) => fact && el("div", { "data-key": name }, el("dt", {}, name), el("dd", {}, fact))));
+/** @param {Record<string, string>} query @param {string} text */
+const link = (query, text) => el("a", { href: `#${new URLSearchParams(query)}` }, text);
+/** @param {OwnMitigation} done */
+const what = ({ action, prefix, rule }) => `${action} ${prefix}${rule ? ` (${rule})` : ""}`;
+/** @param {{began_ms: number, ended_ms: number | null}} attack */
+const lasted = ({ began_ms, ended_ms }) => (ended_ms === null ? "still open" : words.age(ended_ms - began_ms, true));
+
+export class PeriodView {
+  /** @type {CustomerReport | undefined} */
+  #report;
+  /** @type {HTMLElement | SVGElement | undefined} it is long, so it is built once for each answer */
+  #table;
+  #query;
+  pauseMs = 0;
+
+  /** @param {URLSearchParams} query */
+  constructor(query) {
+    this.#query = Object.fromEntries([...query].filter(([name, value]) => value && ["customer", "since", "until"].includes(name)));
+  }
+
+  get title() {
+    return this.#report ? `Attacks on ${this.#report.customer}` : "Attacks";
+  }
+
+  /** @param {Server} server */
+  async poll(server) {
+    const began = now().mono;
+    /** @type {CustomerReport} */
+    const report = await server.ask(`/v1/report?${new URLSearchParams({ ...this.#query, limit: String(MOST_ROWS) })}`);
+    [this.#report, this.#table] = [report, table(HEADINGS, report.attacks.map(cells), report.attacks.map(({ ids }) => String(ids[0])))];
+    // Thousands of customers may leave the page open.
+    this.pauseMs = Math.max(report.attacks.some(({ ended_ms }) => ended_ms === null) ? 3000 : 15_000, 20 * (now().mono - began));
+  }
+
+  /** @param {boolean} isLive */
+  draw(isLive) {
+    const [report, { customer }] = [this.#report, this.#query];
+    const minute = 60_000 * Math.floor(Date.now() / 60_000);
+    const periods = el("p", { class: "periods" }, ...PERIODS.map(([label, hours]) => link({ ...(customer && { customer }), since: String(minute - hours * HOUR_MS) }, label)));
+    if (!report) return [periods, isLive && el("p", {}, "Loading…")];
+    const { attack_count: count, discarded_bytes: dropped } = report;
+    return [
+      periods,
+      el("div", {}, report.incomplete && el("p", { class: "advisory" }, "A part of the record cannot be read, so some attacks may be missing.")),
+      facts([
+        ["From", `${words.date(report.since_ms)} UTC`],
+        ["To", `${words.date(report.until_ms)} UTC`],
+        ["Attacks", words.number(count)],
+        ["Under attack", count > 0 && words.age(report.under_attack_ms, true)],
+        ["Largest peak", count > 0 && words.size(report.peak_reported_bps, report.peak_reported_pps)],
+        ["Mitigated", count > 0 && `${words.number(report.mitigated_count)} of ${words.count(count, "attack")}`],
+        ["Dropped by routers", count > 0 && (dropped === null ? "Not known" : `${words.rate(dropped, "B")}, known for ${words.number(report.measured_count)} of ${words.count(count, "attack")}`)],
+      ]),
+      el("section", { id: "report" }, count > 0 && this.#table?.cloneNode(true)),
+      count > report.attacks.length && el("p", { class: "quiet" }, `These are the newest ${MOST_ROWS}. Choose a shorter period for the others.`),
+    ];
+  }
+}
+
+/** @param {ReportedAttack} attack */
+function cells(attack) {
+  const { ids, began_ms, mitigation, offered_bytes: offered, discarded_bytes: dropped } = attack;
+  // An id begins with its region.
+  const regions = ids.length > 1 ? ids.flatMap((id) => [" ", link({ attack: id }, id.replace(/-\d+-\d+$/, ""))]) : [];
+  const steps = mitigation.slice(0, MOST_ROUTES).map((done) => `${what(done)} after ${(Math.max(0, done.since_ms - began_ms) / 1000).toFixed(1)} s`);
+  if (mitigation.length > MOST_ROUTES) steps.push(`and ${mitigation.length - MOST_ROUTES} more`);
+  return [
+    regions.length ? el("span", {}, `${words.victim(attack)} in`, ...regions) : link({ attack: ids[0] ?? "" }, words.victim(attack)),
+    words.vectors(attack),
+    el("time", {}, words.date(began_ms)),
+    lasted(attack),
+    words.size(attack.peak_reported_bps, attack.peak_reported_pps),
+    dropped === null || offered === null ? "not known" : `${words.rate(dropped, "B")} (${words.percent(Math.min(1, dropped / (offered || 1)))})`,
+    steps.length ? el("ul", {}, ...steps.map((step) => el("li", {}, step))) : "nothing",
+  ];
+}
+
+export class OwnAttackView {
+  /** @type {(Attack & {mitigation?: OwnMitigation[] | null}) | undefined} */
+  #attack;
+  /** @type {Sizes | undefined} */
+  #sizes;
+  #profile = new ProfileSection();
+  #effect = new EffectSection();
+  #id;
+
+  /** @param {string} id */
+  constructor(id) {
+    this.#id = id;
+  }
+
+  get title() {
+    return this.#attack ? `${words.vectors(this.#attack)} on ${words.victim(this.#attack)}` : "Attack";
+  }
+
+  get pauseMs() {
+    return this.#attack?.ended_ms === null ? 2000 : 15_000;
+  }
+
+  /** @param {Server} server */
+  async poll(server) {
+    const id = encodeURIComponent(this.#id);
+    /** @type {Attack & {mitigation?: OwnMitigation[] | null}} */
+    const attack = await server.ask(`/v1/attacks/${id}`);
+    // That is an operator's answer, who has a fuller view.
+    if (attack.mitigation === undefined) return location.replace(`./#/attack/${id}`);
+    this.#attack = attack;
+    for (const { evidence } of [this.#effect, this.#profile]) evidence.poll(server, attack);
+    this.#sizes = (await server.get(`/v1/attacks/${id}/sizes`)) ?? this.#sizes;
+  }
+
+  /** @param {Server} server */
+  downloadSamples(server) {
+    return this.#profile.download(server, this.#id);
+  }
+
+  /** @param {boolean} isLive */
+  draw(isLive) {
+    const [attack, all] = [this.#attack, el("p", { class: "periods" }, link({}, "All attacks"))];
+    if (!attack) return [all, isLive && el("p", {}, "Loading…")];
+    const { began_ms, ended_ms, mitigation } = attack;
+    const routes = mitigation?.map((done) => [what(done), words.date(done.since_ms), done.withdrawn_ms === null ? "in force" : words.date(done.withdrawn_ms), done.by_operator ? "operator" : "policy"]);
+    const none = el("p", { class: "quiet" }, routes ? "No route or rule has been announced for it." : "Not known just now.");
+    return [
+      all,
+      facts([
+        ["Began", `${words.date(began_ms)} UTC`],
+        ["Lasted", lasted(attack)],
+        ["Now", ended_ms === null && (isLive ? words.size(attack.reported_bps ?? attack.bps, attack.reported_pps ?? attack.pps) : "?")],
+        ["Peak", words.size(attack.peak_reported_bps || attack.peak_bps, attack.peak_reported_pps || attack.peak_pps)],
+        ["Region", attack.region],
+        ["Id", attack.id],
+      ]),
+      el("div", { class: "pair" }, ...this.#charts(mitigation?.map(({ since_ms }) => since_ms) ?? [], ended_ms)),
+      el("section", { id: "done" }, el("h3", {}, "What was done"), routes?.length ? table(["what", "from (UTC)", "until", "by"], routes) : none),
+      this.#effect.draw(attack, isLive),
+      this.#profile.draw(attack, isLive),
+    ];
+  }
+
+  /** @param {number[]} marks @param {number | null} ended_ms */
+  #charts(marks, ended_ms) {
+    const { bits, pps } = this.#effect.series(this.#sizes, ended_ms);
+    const width = chartWidth(byId("view-body"));
+    return [bits && sizeChart(bits, "bps", marks, width), pps && sizeChart(pps, "pps", marks, width)];
+  }
+}

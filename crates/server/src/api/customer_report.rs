@@ -1,0 +1,288 @@
+//! Gathers a customer's report: its attacks, the routes that were for them, and what routers dropped.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use axum::Json;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use floodwatch_evidence::effect::effect;
+use floodwatch_evidence::profile::Profile;
+use floodwatch_evidence::wire::{AttackKey, REACH, Subject};
+use floodwatch_model::attack::{Attack, AttackId};
+use floodwatch_model::customer::Mitigation;
+use floodwatch_model::customer_report::{AttackOutcome, CustomerReport};
+use floodwatch_model::mitigation::Diversion;
+use floodwatch_model::time::UnixMs;
+use floodwatch_store::Search;
+use futures_util::future::join_all;
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use utoipa::IntoParams;
+
+use super::attacks::as_of;
+use super::diversions::name_customers;
+use super::error::{Answer, Refusal};
+use super::past::was_for;
+use super::{Api, parameters};
+
+/// A zone's [`Findings`].
+pub const FOR_HUBS: &str = "/v1/replica/report";
+const DEFAULT_PERIOD: Duration = Duration::from_hours(30 * 24);
+/// In one zone. A campaign on 10,000 of one customer's hosts fits, in five regions.
+const MOST_ATTACKS: usize = 50_000;
+/// So many attacks or files are read in one turn, so that other requests get theirs in between.
+const AT_ONCE: usize = 1000;
+/// For so many of the newest attacks, the steps that this server's archive may lack are fetched.
+const MOST_FETCHED: usize = 32;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Selection {
+    /// Exactly as the prefix list has it. A customer's own token needs none.
+    customer: Option<String>,
+    /// Unix milliseconds, or RFC 3339. By default 30 days before `until`.
+    since: Option<String>,
+    /// By default now.
+    until: Option<String>,
+    /// List only so many of the newest attacks. The totals are still those of all.
+    limit: Option<usize>,
+}
+
+#[derive(Clone)]
+pub struct Wanted {
+    customer: String,
+    since: UnixMs,
+    until: UnixMs,
+    limit: usize,
+}
+
+/// What one ledger and its servers know.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Findings {
+    pub outcomes: Vec<AttackOutcome>,
+    /// Whether the prefix list names the customer.
+    pub is_listed: bool,
+    pub is_incomplete: bool,
+}
+
+impl Selection {
+    pub fn wanted(self) -> Answer<Wanted> {
+        let customer = self.customer.ok_or_else(|| Refusal::bad_parameter("give the customer's name"))?;
+        let (since, until) = parameters::period(self.since.as_deref(), self.until.as_deref())?;
+        let now = UnixMs::from(SystemTime::now());
+        let until = until.map_or(now, |until| until.min(now));
+        let since = since.unwrap_or(until - DEFAULT_PERIOD);
+        Ok(Wanted { customer, since, until: until.max(since), limit: self.limit.unwrap_or(usize::MAX) })
+    }
+}
+
+impl Wanted {
+    pub fn path_for_hubs(&self) -> String {
+        let customer = String::from_iter(form_urlencoded::byte_serialize(self.customer.as_bytes()));
+        format!("{FOR_HUBS}?customer={customer}&since={}&until={}", self.since.0, self.until.0)
+    }
+
+    /// A misspelt name must not read as a month without attacks.
+    pub fn answer(self, Findings { outcomes, is_listed, is_incomplete }: Findings) -> Answer<Response> {
+        if outcomes.is_empty() && !is_listed && !is_incomplete {
+            let why = format!(
+                "the prefix list has no customer {:?}, in just that spelling and case",
+                self.customer
+            );
+            return Err(Refusal::new(StatusCode::NOT_FOUND, why).with_code("no-customer"));
+        }
+        let mut report = CustomerReport::new(self.customer, (self.since, self.until), outcomes);
+        report.attacks.truncate(self.limit);
+        Ok(Json(CustomerReport { incomplete: is_incomplete, ..report }).into_response())
+    }
+}
+
+/// A customer's attacks in a period, what was done about them, and what routers dropped
+#[utoipa::path(get, path = "/v1/report", operation_id = "customer_report", params(Selection), responses(
+    (status = 200, description = "The report, which names no router, person or other customer", body = CustomerReport),
+    (status = 400, description = "A bad parameter, or a period with over 50,000 of the customer's attacks", body = Refusal),
+    (status = 404, description = "The customer has no prefix, and no attack in that period", body = Refusal),
+    (status = 503, description = "This server cannot vouch for the attacks", body = Refusal),
+))]
+pub(super) async fn report(
+    State(api): State<Arc<Api>>,
+    query: Result<Query<Selection>, QueryRejection>,
+) -> Answer<Response> {
+    let wanted = query?.0.wanted()?;
+    let findings = findings(&api, &wanted).await?;
+    api.compute(move || wanted.answer(findings)).await?
+}
+
+pub(super) async fn for_hub(
+    State(api): State<Arc<Api>>,
+    query: Result<Query<Selection>, QueryRejection>,
+) -> Answer<Response> {
+    let findings = findings(&api, &query?.0.wanted()?).await?;
+    api.compute(move || Json(findings).into_response()).await
+}
+
+async fn findings(api: &Arc<Api>, wanted: &Wanted) -> Answer<Findings> {
+    let (attacks, is_incomplete) = attacks_of(api, wanted).await?;
+    let attacks = Arc::<[Attack]>::from(attacks);
+    let (routes, bytes) = tokio::try_join!(api.routes_around(attacks.clone()), bytes_of(api, &attacks))?;
+    let (config, customer) = (api.revisions.config(), wanted.customer.clone());
+    api.compute(move || {
+        let (list, mut routes) = (config.topology.prefixes(), routes);
+        routes.iter_mut().for_each(|route| name_customers(route, list));
+        let history = RouteHistory::new(&routes);
+        let outcome = |(attack, [offered_bytes, discarded_bytes]): (&Attack, Bytes)| AttackOutcome {
+            mitigation: Mitigation::of(attack, history.of(attack)),
+            attack: Attack { entrances: Vec::new(), entrance_rates: Vec::new(), ..attack.clone() },
+            offered_bytes,
+            discarded_bytes,
+        };
+        let is_listed = list.values().any(|terms| terms.customer.as_deref() == Some(&customer));
+        Findings { outcomes: attacks.iter().zip(bytes).map(outcome).collect(), is_listed, is_incomplete }
+    })
+    .await
+}
+
+/// The last to be recorded first, and whether a lost slot may hide others.
+async fn attacks_of(
+    api: &Api,
+    Wanted { customer, since, until, .. }: &Wanted,
+) -> Answer<(Vec<Attack>, bool)> {
+    let open = api.open_attacks(None).await?;
+    api.stored_up_to(open.last_slot()).await?;
+    let search = Search {
+        customer: Some(customer.clone()),
+        since: Some(*since),
+        until: Some(*until),
+        ..Search::default()
+    };
+    let (mut attacks, mut is_incomplete, mut before) = (Vec::new(), false, None);
+    loop {
+        let search = search.clone();
+        let page = api.stored(move |store| {
+            Ok((store.search(&search, before.as_ref(), AT_ONCE)?, !store.lost().is_empty()))
+        });
+        let (found, has_lost) = page.await?;
+        is_incomplete |= found.is_incomplete;
+        for stored in found.attacks {
+            if stored.customer.as_deref() == Some(customer) && open.knows(&stored.id) {
+                match as_of(&open, stored) {
+                    Err(_) if has_lost => is_incomplete = true,
+                    attack => attacks.push(attack?),
+                }
+            }
+        }
+        if attacks.len() > MOST_ATTACKS {
+            return Err(Refusal::bad_parameter(format!(
+                "that period has over {MOST_ATTACKS} of this customer's attacks: ask for a shorter one"
+            )));
+        }
+        before = found.next;
+        if before.is_none() {
+            return Ok((attacks, is_incomplete));
+        }
+    }
+}
+
+/// Offered and discarded.
+type Bytes = [Option<u64>; 2];
+
+async fn bytes_of(api: &Arc<Api>, attacks: &Arc<[Attack]>) -> Answer<Vec<Bytes>> {
+    let (now, keeps) = (UnixMs::from(SystemTime::now()), api.profiles.keeps());
+    let may_lack = |attack: &Attack| !keeps || attack.ended_ms.is_none_or(|ended| now.since(ended) < REACH);
+    let lacking = attacks.iter().filter(|attack| may_lack(attack)).take(MOST_FETCHED);
+    let fetch = async |attack: &Attack| {
+        (attack.id.clone(), api.profiles.read(&api.peers, attack, &[Subject::Steps]).await.whole)
+    };
+    let fetched: Arc<HashMap<AttackId, Profile>> =
+        Arc::new(join_all(lacking.map(fetch)).await.into_iter().collect());
+    let mut all = Vec::new();
+    for first in (0..attacks.len()).step_by(AT_ONCE) {
+        let (profiles, attacks, fetched) = (api.profiles.clone(), attacks.clone(), fetched.clone());
+        let read = move || {
+            let senders = profiles.senders();
+            let bytes = |attack: &Attack, profile: &Profile| {
+                let effect = effect(profile, &Default::default(), attack, &senders);
+                let sum = |steps: Vec<Option<u64>>| steps.into_iter().flatten().reduce(u64::saturating_add);
+                [effect.offered_bps, effect.discarded_bps]
+                    .map(|it| Some((sum(it)? / 8).saturating_mul(effect.step_ms / 1000)))
+            };
+            Vec::from_iter(attacks[first..].iter().take(AT_ONCE).map(
+                |attack| match fetched.get(&attack.id) {
+                    Some(profile) => bytes(attack, profile),
+                    None => bytes(attack, &profiles.archive.profile(&AttackKey::of(attack))),
+                },
+            ))
+        };
+        all.extend(api.compute(read).await?);
+    }
+    Ok(all)
+}
+
+/// Finds each attack's routes in a few steps, even if one host has had thousands of attacks.
+#[derive(Default)]
+struct RouteHistory<'a> {
+    named: HashMap<&'a AttackId, Vec<&'a Diversion>>,
+    /// The first to be sent first, each with the time by which it and all before it had been withdrawn.
+    by_prefix: BTreeMap<IpNet, Vec<(UnixMs, &'a Diversion)>>,
+    lengths: BTreeSet<u8>,
+}
+
+impl<'a> RouteHistory<'a> {
+    fn new(routes: &'a [Arc<Diversion>]) -> Self {
+        let (mut history, mut routes) = (Self::default(), Vec::from_iter(routes));
+        routes.sort_by_key(|route| route.since_ms);
+        for route in routes {
+            route.attacks.iter().for_each(|id| history.named.entry(id).or_default().push(route));
+            history.lengths.insert(route.prefix.prefix_len());
+            let earlier = history.by_prefix.entry(route.prefix.trunc()).or_default();
+            let end = route.withdrawn_ms.unwrap_or(UnixMs(u64::MAX));
+            earlier.push((earlier.last().map_or(end, |last| last.0.max(end)), route));
+        }
+        history
+    }
+
+    /// Some come twice.
+    fn of(&self, attack: &Attack) -> Vec<&'a Diversion> {
+        let mut found = self.named.get(&attack.id).cloned().unwrap_or_default();
+        let Some(victim) = attack.victim else { return found };
+        let wider = self.lengths.range(..victim.prefix_len());
+        let around =
+            wider.filter_map(|&length| self.by_prefix.get(&IpNet::new(victim.addr(), length).ok()?.trunc()));
+        let inside = self.by_prefix.range(victim..).take_while(|(prefix, _)| victim.contains(*prefix));
+        for routes in around.chain(inside.map(|(_, routes)| routes)) {
+            let later =
+                routes[routes.partition_point(|(over, _)| *over < attack.began_ms)..].iter().map(|it| it.1);
+            let met =
+                later.take_while(|route| attack.ended_ms.is_none() || route.since_ms <= attack.ended_ms);
+            found.extend(met.filter(|route| was_for(route, attack)));
+        }
+        found
+    }
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn the_history_finds_what_a_look_at_every_route_does(
+        rows in proptest::collection::vec((0..5usize, 0..20u64, proptest::option::of(0..8u64), 0..4u8), 0..30),
+        (victim, began, lasted) in (0..5usize, 0..20u64, proptest::option::of(0..5u64)),
+    ) {
+        use serde_json::{from_value, json};
+        let nets = ["10.0.0.0/16", "10.0.0.0/24", "10.0.0.1/32", "10.0.1.1/32", "2001:db8::/48"];
+        let route = |(net, since, lasted, named): (usize, u64, Option<u64>, u8)| {
+            json!({"prefix": nets[net], "action": "divert", "state": "held", "controller": "one",
+                "attacks": [format!("r0-{named}-1")], "since_ms": since, "withdrawn_ms": lasted.map(|it| since + it)})
+        };
+        let routes: Vec<Arc<Diversion>> = rows.into_iter().map(|row| from_value(route(row)).unwrap()).collect();
+        let attack: Attack = from_value(json!({"id": "r0-1-1", "region": "r0", "victim": nets[victim], "vectors": [],
+            "source_ports": [], "basis": "cell", "slow": false, "began_ms": began, "ended_ms": lasted.map(|it| began + it),
+            "pps": 0, "bps": 0, "peak_pps": 1, "peak_bps": 1, "routers": 2, "entrances": [], "entrance_rates": []})).unwrap();
+        let found = BTreeSet::from_iter(RouteHistory::new(&routes).of(&attack).into_iter().map(std::ptr::from_ref));
+        assert_eq!(found, routes.iter().filter(|route| was_for(route, &attack)).map(Arc::as_ptr).collect());
+    }
+}
