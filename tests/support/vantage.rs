@@ -76,6 +76,7 @@ pub fn collector(topology: &Topology, key: SenderKey, number: u32) -> Collector 
         budget: topology.budget(),
         tolerance: topology.tolerance(),
         prefixes: topology.prefixes().clone(),
+        expected: Default::default(),
         tunnel_ends: Arc::default(),
         ring_bytes: None,
         lockstep_seed: None,

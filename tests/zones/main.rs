@@ -5,6 +5,7 @@ mod bases;
 mod convergence;
 mod customers;
 mod empty_collector;
+mod expected;
 mod fleet;
 mod folders;
 mod following;

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use floodwatch_model::expected::ExpectedList;
 use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::keys::CollectorKey;
 use floodwatch_model::names::{CellName, RegionName};
@@ -42,6 +43,8 @@ pub struct CollectorFile {
     pub other_servers: Vec<Address>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub tunnel_ends: Vec<IpNet>,
+    #[serde(default, skip_serializing_if = "ExpectedList::is_empty")]
+    pub expected: ExpectedList,
     pub key: CollectorKey,
     pub tolerance: Option<Tolerance>,
     #[serde(rename = "cell")]
@@ -81,6 +84,7 @@ impl CollectorFile {
         Self {
             needs_prefixes: false,
             tunnel_ends: Vec::new(),
+            expected: ExpectedList::default(),
             tolerance: None,
             cells: self.cells.into_iter().map(seeds).collect(),
             ..self

@@ -34,7 +34,10 @@ pub use certificates::{CertificateFiles, Identity, NextSecrets, PeerTls, peer_tl
 pub use client::ClientFile;
 pub use cluster::{CellEntry, CellIdEntry, ClusterFile, CollectorEntry, KeyEntry, RouterEntry, ServerEntry};
 pub use collector::{CollectorCell, CollectorFile};
-pub use configuration::{Configuration, HubRow, Inventory, Parcel, TableDigests, Tables, TakenBack, Writes};
+pub use configuration::{
+    Configuration, ExpectedEntry, ExpectedRows, HubRow, Inventory, Parcel, TableDigests, Tables, TakenBack,
+    Writes,
+};
 pub use credentials::SecretMark;
 pub use dscp::Dscp;
 pub use durable::{Draft, folder_of, make_private_folder, replace, replace_durably, replace_with_reserve};

@@ -139,7 +139,7 @@ impl ServerConfig {
         let own =
             self.configuration.as_ref().filter(|own| own.in_force().differ_only_in_prefixes(next.in_force()));
         match own.and_then(|_| self.topology.with_prefixes(&next.in_force().prefixes)) {
-            Some(topology) => Ok(topology.with_version(next.version())),
+            Some(topology) => Ok(next.complete(topology)),
             None => next.topology(),
         }
     }

@@ -8,6 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use floodwatch_model::expected::ExpectedList;
 use floodwatch_model::export::{Direction, Vrfs};
 use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::keys::VantageKey;
@@ -51,6 +52,8 @@ pub struct VantageFile {
     pub vrfs: Vrfs,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub tunnel_ends: Vec<IpNet>,
+    #[serde(default, skip_serializing_if = "ExpectedList::is_empty")]
+    pub expected: ExpectedList,
     pub key: VantageKey,
     pub tolerance: Option<Tolerance>,
     /// Only the files of releases up to 0.5.0 have the list itself.
@@ -70,6 +73,7 @@ impl VantageFile {
             roster: None,
             tolerance: None,
             tunnel_ends: Vec::new(),
+            expected: ExpectedList::default(),
             sampling_rate,
             active_timeout_s,
             direction,

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
+use floodwatch_model::expected::ExpectedList;
 use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::Sender;
@@ -23,6 +24,7 @@ pub struct Assignment {
     pub(crate) sources: Vec<Source>,
     pub(crate) tolerance: Tolerance,
     pub(crate) prefixes: Arc<PrefixList>,
+    pub(crate) expected: ExpectedList,
     pub(crate) budget: Budget,
 }
 
@@ -99,6 +101,7 @@ impl Assignment {
                 sources,
                 tolerance,
                 prefixes,
+                expected: topology.expected().clone(),
                 budget: topology.budget(),
             })
         };

@@ -284,18 +284,20 @@ impl RegionJudge {
         self.links.iter_mut().for_each(|judge| old.links.iter().for_each(|old| judge.succeed(old)));
     }
 
-    /// Takes `next` in place, if it differs in nothing but prefixes. A judge that is replaced must hear its senders
-    /// anew, which would leave a region unknown for as long as its prefixes keep changing.
+    /// Takes `next` in place, if it differs in nothing but prefixes and expected traffic. A judge that is replaced must
+    /// hear its senders anew, which would leave a region unknown for as long as its prefixes keep changing.
     pub fn carries_on_with(&mut self, next: &Assignment) -> bool {
         let can = next.region == self.assignment.region
             && *next
                 == Assignment {
                     prefixes: next.prefixes.clone(),
+                    expected: next.expected.clone(),
                     version: next.version,
                     ..self.assignment.clone()
                 };
         if can {
             (self.assignment.prefixes, self.assignment.version) = (next.prefixes.clone(), next.version);
+            self.assignment.expected = next.expected.clone();
             self.revise_owners();
         }
         can

@@ -13,7 +13,7 @@ use crate::sample::Sample;
 use crate::time::UnixMs;
 
 /// What a [`Sample`]'s length has beyond the IP packet: an Ethernet header and a checksum.
-const FRAMING_BYTES: u16 = 18;
+pub(crate) const FRAMING_BYTES: u16 = 18;
 const TCP_FLAGS: u8 = Sample::FIN | Sample::SYN | Sample::RST | Sample::PSH | Sample::ACK;
 
 /// One sampled packet, or one record of a flow cache. Files hold it, so any change is a new format of the archive.

@@ -7,6 +7,7 @@ pub mod controller_report;
 pub mod customer;
 pub mod customer_report;
 pub mod effect;
+pub mod expected;
 pub mod export;
 pub mod finding;
 pub mod flowspec;

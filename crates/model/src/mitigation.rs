@@ -20,6 +20,14 @@ use crate::time::UnixMs;
 /// A controller reports every second, so one that is silent for this long is down.
 pub const DOWN_AFTER: Duration = Duration::from_secs(5);
 
+pub const MAX_NAME_CHARS: usize = 64;
+pub const MAX_NOTE_CHARS: usize = 200;
+
+/// For a person's name or note, which goes into tables and logs.
+pub fn is_one_line(text: &str, most_chars: usize) -> bool {
+    (1..=most_chars).contains(&text.chars().count()) && !text.contains(char::is_control)
+}
+
 /// A controller's name goes into URLs and tables as it is.
 pub fn is_controller_name(name: &str) -> bool {
     let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte));

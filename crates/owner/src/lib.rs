@@ -12,6 +12,7 @@
 
 mod baselines;
 mod deposit;
+mod expected;
 mod group;
 mod groups;
 mod hearing;

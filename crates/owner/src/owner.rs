@@ -6,15 +6,18 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use floodwatch_model::expected::ExpectedList;
 use floodwatch_model::groups::PrefixList;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Handover, OwnerClock, Period, RunIds, Versions};
-use floodwatch_model::time::{LEASE, Mono, TICK, UnixMs};
-use floodwatch_stream::{Event, Playback, Stream, Told};
+use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
+use floodwatch_stream::time::millis;
+use floodwatch_stream::{Event, Playback, Stream, Summary, Told};
 use floodwatch_tracker::{Decided, Haste, Report, Roster, Settings, Snapshot, Spread, Tracker};
 
 use crate::baselines::Ages;
+use crate::expected::{ExpectedFilter, Origin};
 use crate::hearing::{Hearing, most_heard_at, most_heard_since};
 
 /// An owner's part of one version of the configuration.
@@ -26,6 +29,7 @@ pub struct Charge {
     pub decided: Decided,
     pub version: u64,
     pub prefixes: Arc<PrefixList>,
+    pub expected: ExpectedList,
     /// So many threads can weigh at once, if there is a `spread`.
     pub shards: usize,
     pub spread: Option<Spread>,
@@ -50,6 +54,9 @@ pub struct Owner {
     pub tracker: Option<Tracker>,
     playback: Playback,
     clock: OwnerClock,
+    /// Unlike `clock`, it follows a wall clock that is set right. Expected traffic expires by it.
+    wall_clock: OwnerClock,
+    expected: ExpectedFilter,
     ids: RunIds,
     ages: Ages,
     maintenance: BTreeSet<VantageId>,
@@ -68,6 +75,8 @@ impl Owner {
             tracker: None,
             playback: Playback::new(now),
             clock,
+            wall_clock: clock,
+            expected: ExpectedFilter::default(),
             ids,
             ages: Ages::default(),
             maintenance: BTreeSet::new(),
@@ -81,7 +90,7 @@ impl Owner {
     /// The routers that stay keep all that is known of them. It must have weighed all that it was given, since their
     /// places change. `seed` must be secret.
     pub fn revise(&mut self, charge: Charge, seed: u64) {
-        let Charge { cell, roster, decided, version, prefixes, shards, spread } = charge;
+        let Charge { cell, roster, decided, version, prefixes, expected, shards, spread } = charge;
         let tracker = self.tracker.get_or_insert_with(|| {
             self.ages.set_routers(&[]);
             let (roster, prefixes, memory_bytes) =
@@ -97,10 +106,21 @@ impl Owner {
         let known = |&vantage| self.ages.place_of(vantage).map(|place| self.hearing[place].clone());
         self.hearing = roster.routers.iter().map(|it| known(it).unwrap_or_default()).collect();
         self.ages.set_routers(&roster.routers);
+        self.expected.set_roster(millis(self.playback.clock()), &roster);
+        self.set_expected(&expected);
         self.set_prefixes(version, prefixes);
     }
 
+    pub fn set_expected(&mut self, list: &ExpectedList) {
+        self.expected.set_list(list);
+    }
+
+    pub fn set_wall_clock(&mut self, now: Now) {
+        self.wall_clock = OwnerClock::new(now);
+    }
+
     pub fn set_prefixes(&mut self, version: u64, prefixes: Arc<PrefixList>) {
+        self.expected.set_prefixes(prefixes.clone());
         if let Some(tracker) = &mut self.tracker {
             tracker.set_prefixes(self.playback.clock(), prefixes);
             // Notes do not number the maintenance that they tell of, so the fold holds each run against all of it.
@@ -125,13 +145,16 @@ impl Owner {
 
     /// Begins a turn. `on_flooded` is given a cold link's place, and the packets that it has carried to victims.
     pub fn count(&mut self, now: Mono, mut on_flooded: impl FnMut(usize, f32)) {
-        let Self { playback, tracker, hearing, .. } = self;
+        let Self { playback, tracker, hearing, expected, wall_clock, .. } = self;
         let is_busy = tracker.as_ref().is_some_and(Tracker::has_backlog);
         playback.turn(now, is_busy, |now, Told { router, event, .. }, samples, soon| {
             let Some(tracker) = tracker else { return };
             tracker.prefetch(soon);
             match event {
                 Event::Delivery { summary, is_link_cold } => {
+                    let origin = || Origin { now: millis(now), date: wall_clock.date(now), router, summary };
+                    let samples =
+                        if expected.is_empty() { samples } else { expected.unexcused(origin(), samples) };
                     tracker.on_thinned(now, router, summary, samples);
                     if is_link_cold {
                         let to_victims = samples.iter().filter(|it| tracker.is_flooded(it.destination()));
@@ -145,6 +168,11 @@ impl Owner {
                 Event::Grown => tracker.make_cold(router),
             }
         });
+        while let Some((tracker, (Origin { router, summary, .. }, sample))) =
+            tracker.as_mut().zip(expected.pop_overdue())
+        {
+            tracker.on_thinned(playback.clock(), router, Summary { packets: 0.0, ..summary }, &[sample]);
+        }
     }
 
     /// Ends the turn. None while it is behind.

@@ -42,6 +42,7 @@ impl Server {
             decided: Decided::Cell,
             version: 1,
             prefixes: Arc::default(),
+            expected: Default::default(),
             shards: 1,
             spread: None,
         };

@@ -10,6 +10,7 @@ pub use crate::api::customer_report;
 pub use crate::api::customers::{CustomerPage, Selection as CustomerSelection};
 pub use crate::api::error::{Answer, Refusal};
 pub use crate::api::events::EventWriter;
+pub use crate::api::expectations::read_request as expectation_request;
 pub use crate::api::forwarding;
 pub use crate::api::growth::{GrowthLog, Selection as GrowthSelection};
 pub use crate::api::maintenance::{

@@ -5,6 +5,7 @@ use std::fmt::Display;
 
 use anyhow::{Context, Result, bail, ensure};
 use floodwatch_config::{Rows, Tables, Writes};
+use floodwatch_model::expected::{ExpectationKey, MOST_EXPECTATIONS, NewExpectation};
 use floodwatch_model::groups::{ListingError, PrefixList, Terms};
 use floodwatch_model::names::{VantageId, list};
 use floodwatch_model::topology::Topology;
@@ -34,6 +35,7 @@ pub struct EditRequest {
 pub enum Edit {
     Prefixes(Patch<Terms>, Stated<IpNet>),
     Routers(BTreeMap<VantageId, Option<Router>>, Stated<VantageId>),
+    Expected(BTreeMap<ExpectationKey, Option<NewExpectation>>),
 }
 
 /// The columns that rows give, of those in which a value can mean the same as none, as `exempt=no` does.
@@ -69,6 +71,22 @@ impl Edit {
         ))
     }
 
+    pub fn of_expectations(request: &EditRequest) -> Result<Self> {
+        let count = request.add.len() + request.remove.len();
+        ensure!(count <= 2 * MOST_EXPECTATIONS, "a request may name {} rows at most", 2 * MOST_EXPECTATIONS);
+        let added = (1..).zip(&request.add).map(|(line, row)| {
+            let row = NewExpectation::deserialize(row).with_context(|| format!("added row {line}"))?;
+            row.check().map_err(anyhow::Error::msg)?;
+            Ok((row.key(), Some(row)))
+        });
+        let removed = (1..).zip(&request.remove).map(|(line, key)| {
+            Ok((ExpectationKey::deserialize(key).with_context(|| format!("removed row {line}"))?, None))
+        });
+        let rows: BTreeMap<_, _> = added.chain(removed).collect::<Result<_>>()?;
+        ensure!(rows.len() == count, "the request names one row twice");
+        Ok(Self::Expected(rows))
+    }
+
     /// Those that it names, whether or not it alters them.
     pub fn rows(&self) -> Rows {
         match self {
@@ -76,6 +94,7 @@ impl Edit {
                 Rows { prefixes: patch.edits().iter().map(|(net, _)| *net).collect(), ..Rows::default() }
             }
             Self::Routers(edits, _) => Rows { routers: edits.keys().copied().collect(), ..Rows::default() },
+            Self::Expected(rows) => Rows { expected: rows.keys().copied().collect(), ..Rows::default() },
         }
     }
 
@@ -84,6 +103,7 @@ impl Edit {
         let only_adds = match self {
             Self::Prefixes(patch, _) => patch.edits().iter().all(|(_, row)| row.is_some()),
             Self::Routers(edits, _) => edits.values().all(Option::is_some),
+            Self::Expected(rows) => rows.values().all(Option::is_some),
         };
         only_adds && writes.are_new(&self.rows(), in_force)
     }
@@ -119,6 +139,7 @@ impl Edit {
                     )
                 })
             }
+            Self::Expected(_) => Ok(()),
         }
     }
 
@@ -127,6 +148,7 @@ impl Edit {
         let patched = match self {
             Self::Prefixes(patch, _) => tables.with_prefixes(PrefixList(tables.prefixes.patched(patch))),
             Self::Routers(..) => tables.clone(),
+            Self::Expected(_) => return Ok((tables.clone(), topology.clone())),
         };
         if let Self::Prefixes(..) = self
             && let Some(topology) = topology.with_prefixes(&patched.prefixes)

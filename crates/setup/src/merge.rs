@@ -63,7 +63,7 @@ pub fn differing(one: &ClusterFile, other: &ClusterFile) -> Rows {
     }
     let [one, other] = [one, other].map(by_vantage);
     let routers = one.keys().chain(other.keys()).filter(|it| one.get(it) != other.get(it));
-    Rows { prefixes, routers: routers.copied().collect() }
+    Rows { prefixes, routers: routers.copied().collect(), ..Rows::default() }
 }
 
 /// The same, at a cost that does not grow with the differences between the lists.
@@ -94,7 +94,7 @@ pub fn name_all(rows: &Rows) -> Option<String> {
 
 fn named(rows: &Rows, prefixes: String, routers: String) -> Option<String> {
     match (rows.prefixes.is_empty(), rows.routers.is_empty()) {
-        (true, true) => None,
+        (true, true) => rows.expected.first().map(|key| format!("the expectation of {key}")),
         (false, true) => Some(format!("the prefixes {prefixes}")),
         (true, false) => Some(format!("the vantages {routers}")),
         (false, false) => Some(format!("the prefixes {prefixes}, and the vantages {routers}")),

@@ -5,9 +5,11 @@
 
 use std::sync::Arc;
 
+use floodwatch_model::expected::{ExpectedList, PacketTraits};
 use floodwatch_model::groups::PrefixList;
 use floodwatch_model::sample::{Delivery, Protection, Sample};
 use floodwatch_model::shape::{Class, FULL_SEGMENT};
+use floodwatch_model::time::UnixMs;
 use floodwatch_rule::survey::Header;
 
 use crate::chance::{Dice, mix};
@@ -280,6 +282,18 @@ impl Intake {
     /// For each sample of the last delivery.
     pub fn kinds(&self) -> &[(Class, Protection)] {
         &self.kinds[..self.delivered]
+    }
+
+    /// Marks the expected ones among the last delivery's [kinds](Self::kinds), so that they flood no whole link. Only an
+    /// owner can hold them against their ceiling, so they are kept for that.
+    pub fn exempt_expected(&mut self, expected: &ExpectedList, now: UnixMs, samples: &[Sample]) {
+        for (sample, (class, protection)) in samples.iter().zip(&mut self.kinds) {
+            let &Sample { destination, length, source_port, destination_port, .. } = sample;
+            let packet = PacketTraits { class: *class, length, source_port, destination_port };
+            if *protection == Protection::Protected && expected.find(now, destination, packet).is_some() {
+                *protection = Protection::Exempt;
+            }
+        }
     }
 
     /// Adds the samples that any key has a use for.

@@ -21,7 +21,7 @@ use crate::program::{Collector, Config, Disk, Machine, Message, Program, Server,
 use crate::{Change, Deployment, Fault, History, Lockstep, Plot};
 
 /// The true time at the start of the warm-up. The generator's routers keep the same time.
-const START: UnixMs = UnixMs(1_800_000_000_000);
+pub(crate) const START: UnixMs = UnixMs(1_800_000_000_000);
 /// The daemons do their timed work this often. They also poll after each batch, so they are a little faster.
 const STEP: Duration = Duration::from_millis(5);
 /// A program does its timed work after so many datagrams of a backlog, and does not wait for the rest.

@@ -5,6 +5,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use floodwatch_model::expected::Expectation;
 use floodwatch_model::export::ExportSettings;
 use floodwatch_model::groups::{Listing, PrefixList, Tolerance};
 use floodwatch_model::keys::{CollectorId, Sender};
@@ -26,6 +27,7 @@ pub struct Deployment {
     pub tolerance: Tolerance,
     pub prefixes: Arc<PrefixList>,
     pub tunnel_ends: Vec<IpNet>,
+    pub expected: Vec<Expectation>,
     /// The round trip between any two collectors or servers.
     pub rtt_ms: f64,
     pub lockstep: Option<Lockstep>,
@@ -126,6 +128,7 @@ impl Deployment {
             tolerance: carrier.tolerance,
             prefixes: carrier.prefix_list().into(),
             tunnel_ends: Vec::new(),
+            expected: Vec::new(),
             rtt_ms: scenario.network.rtt_ms,
             lockstep: None,
             pages_per_router_s: None,
@@ -185,6 +188,7 @@ impl Deployment {
             collectors: (0..self.collectors).map(collector).filter(|it| !it.vantages.is_empty()).collect(),
             prefixes: self.prefixes.clone(),
         })
+        .map(|topology| topology.with_expected(self.expected.clone().into()))
     }
 }
 

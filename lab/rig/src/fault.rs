@@ -2,12 +2,14 @@
 
 use std::ops::Range;
 
+use floodwatch_model::expected::Expectation;
 use floodwatch_model::export::ExportSettings;
 use floodwatch_model::groups::{Listing, PrefixList};
 use floodwatch_model::wire::{Envelope, Kind};
 use ipnet::IpNet;
 
 use crate::Deployment;
+use crate::cluster::START;
 use crate::program::{Machine, Message};
 use crate::spans::Span;
 
@@ -81,6 +83,13 @@ pub enum Change {
     /// The prefix list is replaced.
     Relist(Vec<Listing>),
     TunnelEnds(Vec<IpNet>),
+    /// One more row of expected traffic, which expires at that second of the scene.
+    Expect {
+        prefix: &'static str,
+        traffic: &'static str,
+        ceiling_pps: f64,
+        until_s: f64,
+    },
 }
 
 /// All that happens to a cluster, apart from its traffic.
@@ -190,6 +199,16 @@ impl Change {
                 deployment.prefixes = PrefixList::new(listings).expect("a valid list").into()
             }
             Self::TunnelEnds(ends) => deployment.tunnel_ends = ends,
+            Self::Expect { prefix, traffic, ceiling_pps, until_s } => deployment.expected.push(Expectation {
+                prefix: floodwatch_model::groups::prefix_or_address(prefix).expect("a valid prefix"),
+                traffic: traffic.parse().expect("a valid signature"),
+                ceiling_pps: ceiling_pps as u64,
+                ceiling_bps: u64::MAX,
+                given_ms: START,
+                expires_ms: START + std::time::Duration::from_secs_f64(until_s),
+                by: String::new(),
+                note: None,
+            }),
         }
     }
 }

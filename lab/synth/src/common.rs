@@ -40,6 +40,7 @@ impl<'a> Common<'a> {
             budget: self.budget,
             tolerance: self.topology.tolerance(),
             prefixes: self.topology.prefixes().clone(),
+            expected: Default::default(),
             tunnel_ends: Arc::default(),
             ring_bytes: Some(if self.has_rings { ring_bytes(&cell) } else { 0 }),
             threads: Default::default(),

@@ -9,6 +9,7 @@ mod configuration;
 mod csv;
 mod diversions;
 mod effect;
+mod expect;
 mod filter;
 mod history;
 mod losses;
@@ -105,6 +106,8 @@ Examples:
     Maintenance(maintenance::Command),
     #[command(flatten)]
     Orders(orders::Command),
+    #[command(flatten)]
+    Expect(expect::Command),
     /// Tell a cell's vantages that their present traffic is normal (needs an operator's token)
     #[command(after_help = "\
 Use it after a lasting, legitimate change, such as a rerouted link. A flood in progress is learned too.
@@ -178,6 +181,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
             Command::Vantages(args) => vantages::run(args).await?,
             Command::Maintenance(command) => maintenance::run(command).await?,
             Command::Orders(command) => return orders::run(command).await,
+            Command::Expect(command) => expect::run(command).await?,
             Command::Relearn { cell, force, cluster } => {
                 admin::relearn(&cluster.client()?, &cell, force).await?
             }

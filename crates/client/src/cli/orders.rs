@@ -256,7 +256,7 @@ pub(super) fn agrees(question: &str) -> Result<bool> {
     Ok(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()))
 }
 
-fn prefix(text: &str) -> Result<IpNet> {
+pub(super) fn prefix(text: &str) -> Result<IpNet> {
     prefix_or_address(text).context("write a prefix like 203.0.113.0/24, or an address")
 }
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 use floodwatch_config::{Address, CollectorFile, Dscp, RouterEntry, VantageFile};
 use floodwatch_daemon::parts::Edition;
+use floodwatch_model::expected::ExpectedList;
 use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::SenderKey;
@@ -34,6 +35,7 @@ pub(crate) struct Plan {
     pub(super) prefixes: Arc<PrefixList>,
     /// There is a list, and it has not come yet. Meanwhile the sender learns what is normal, and reports nothing.
     pub(super) lacks_prefixes: bool,
+    pub(super) expected: ExpectedList,
     pub(super) tunnel_ends: Vec<IpNet>,
     pub(super) cells: Vec<CellPlan>,
     pub(super) other_servers: Vec<Address>,
@@ -224,6 +226,7 @@ impl Plan {
             budget: file.budget,
             tolerance: file.tolerance.unwrap_or(UNTIL_TOLD),
             prefixes: file.prefixes,
+            expected: file.expected,
             tunnel_ends: file.tunnel_ends,
             cells: cells.collect(),
             other_servers: file.other_servers,
@@ -256,6 +259,7 @@ impl Plan {
             budget: file.budget,
             tolerance: file.tolerance.unwrap_or(UNTIL_TOLD),
             prefixes: file.prefixes,
+            expected: file.expected,
             tunnel_ends: file.tunnel_ends,
             other_servers: file.other_servers,
             cells: vec![CellPlan {

@@ -58,6 +58,7 @@ impl Revision {
             budget: plan.budget,
             tolerance: plan.tolerance,
             prefixes: plan.prefixes.clone(),
+            expected: plan.expected.clone(),
             tunnel_ends: TunnelEnds::new(plan.tunnel_ends.iter().copied()).into(),
             threads: legacy.threads,
             ring_bytes: legacy.ring_bytes,

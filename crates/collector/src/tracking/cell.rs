@@ -197,7 +197,7 @@ impl Collector {
         let decoding = |rank: usize| {
             let mut intake = Intake::new(plan.prefixes.clone(), seed.rotate_left(rank as u32));
             intake.is_in_lockstep = plan.lockstep_seed.is_some();
-            Decoding::new(feeds.exporters.clone(), intake).into()
+            Decoding::new(feeds.exporters.clone(), intake, plan.expected.clone()).into()
         };
         TrackedCell {
             plan: next.clone(),

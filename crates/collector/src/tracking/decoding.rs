@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use floodwatch_evidence::publisher::Recorder;
 use floodwatch_flow::{Refused, Scratch, is_netflow, prefetch};
+use floodwatch_model::expected::ExpectedList;
 use floodwatch_model::sample::Delivery;
-use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_score::Counts;
 use floodwatch_stream::{Event, Intake, Stream};
 
@@ -33,22 +34,35 @@ pub(super) struct Harvest {
     pub news: Vec<(usize, LinkNews)>,
     /// It copies samples for attacks' profiles, once a daemon has begun to take those.
     pub recorder: Option<Recorder>,
+    expected: ExpectedList,
+    /// When the last batch was read.
+    pub date: UnixMs,
 }
 
 impl Harvest {
     #[inline]
     fn add(&mut self, router: usize, arrived: Mono, delivery: &Delivery, counts: Option<&Counts>) {
         self.stream.push_delivery(&mut self.intake, router, arrived, delivery);
+        if self.expected.stands_at(self.date) {
+            self.intake.exempt_expected(&self.expected, self.date, delivery.samples);
+        }
         self.news.push((router, LinkNews::of(delivery, counts, self.intake.kinds())));
         self.recorder.iter_mut().for_each(|it| it.record(router, delivery));
     }
 }
 
 impl Decoding {
-    pub fn new(exporters: Arc<[SharedExporter]>, intake: Intake) -> Self {
+    pub fn new(exporters: Arc<[SharedExporter]>, intake: Intake, expected: ExpectedList) -> Self {
         Self {
             exporters,
-            harvest: Harvest { intake, stream: Stream::default(), news: Vec::new(), recorder: None },
+            harvest: Harvest {
+                intake,
+                stream: Stream::default(),
+                news: Vec::new(),
+                recorder: None,
+                expected,
+                date: UnixMs(0),
+            },
             checked_clock: None,
         }
     }
@@ -62,6 +76,7 @@ impl Decoding {
         scratch: &mut Scratch,
         mut on_new: impl FnMut(usize),
     ) {
+        self.harvest.date = now.wall;
         (0..2 * AHEAD).for_each(|place| self.prefetch(arrivals, place));
         for (place, arrival) in arrivals.iter().enumerate() {
             self.prefetch(arrivals, place + 2 * AHEAD);

@@ -139,6 +139,8 @@ impl Collector {
     /// describe only some of the packets.
     pub fn on_counted(&self, cell: usize, batch: &[(usize, Delivery, Option<&Counts>)]) {
         let mut decoding = self.cells[cell].free_decoding();
+        decoding.harvest.date =
+            batch.first().map(|(_, delivery, _)| self.clock.date(delivery.to)).unwrap_or_default();
         batch.iter().for_each(|(router, delivery, counts)| decoding.on_counted(*router, delivery, *counts));
         let mut feeds = self.cells[cell].feeds.lock();
         for (router, delivery, _) in batch {
@@ -242,7 +244,8 @@ impl Collector {
         };
         let weigher = &mut *weigher.lock();
         // The clock is read once, so that no stall passes unnoticed between the question and the turn.
-        let began = clock().mono;
+        let now @ Now { mono: began, .. } = clock();
+        weigher.owner.set_wall_clock(now);
         if feeds.lock().stall.is_catching_up(began) {
             return false;
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use floodwatch_flow::TunnelEnds;
+use floodwatch_model::expected::ExpectedList;
 use floodwatch_model::export::ExportSettings;
 use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::ids::CellId;
@@ -30,6 +31,7 @@ pub struct Plan {
     pub budget: Budget,
     pub tolerance: Tolerance,
     pub prefixes: Arc<PrefixList>,
+    pub expected: ExpectedList,
     pub tunnel_ends: Arc<TunnelEnds>,
     pub threads: Threads,
     /// The most that the ring holds. None is the default for its routers.

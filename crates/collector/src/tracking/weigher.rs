@@ -63,6 +63,7 @@ impl Weigher {
             decided: Decided::Cell,
             version: plan.version,
             prefixes: plan.prefixes.clone(),
+            expected: plan.expected.clone(),
             shards: plan.threads.count,
             spread: plan.threads.spread,
         };

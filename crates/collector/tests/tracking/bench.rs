@@ -81,6 +81,7 @@ pub fn plan(routers: u32, budget: Budget) -> Plan {
         budget,
         tolerance: TOLERANCE,
         prefixes: Arc::default(),
+        expected: Default::default(),
         tunnel_ends: Arc::default(),
         ring_bytes: None,
         lockstep_seed: None,

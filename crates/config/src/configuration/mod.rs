@@ -3,6 +3,7 @@
 //! The log names each version by the digest of a small manifest, and the manifest names the tables by theirs. So a
 //! version shares with the one before it all that has not changed, on disk and on the way between servers.
 
+mod expected;
 mod tables;
 mod taken_back;
 mod writes;
@@ -17,6 +18,7 @@ use floodwatch_model::topology::Topology;
 use floodwatch_tables::{Blob, Blobs, Digest, LoadError};
 use serde::{Deserialize, Serialize};
 
+pub use self::expected::{ExpectedEntry, ExpectedRows};
 pub use self::tables::{TableDigests, Tables};
 pub use self::taken_back::TakenBack;
 use self::writes::StoredWrites;
@@ -30,7 +32,7 @@ pub struct Configuration {
     in_force: Tables,
     applied: Tables,
     taken_back: TakenBack,
-    /// With the blob of the routers' entries. None if the manifest has no writes.
+    /// With the blob of the routers' entries and the expected traffic. None if the manifest has no writes.
     writes: Option<(Writes, Blob)>,
     leaving: BTreeMap<ServerName, Address>,
     manifest: Blob,
@@ -201,6 +203,7 @@ impl Configuration {
         let mut removed = Rows {
             prefixes: differences.filter(|it| it.new.is_none()).map(|it| it.net).collect(),
             routers: &self.applied.vantages() - &self.in_force.vantages(),
+            ..Rows::default()
         };
         removed.extend(self.taken_back.rows());
         Writes::of_file(self.version).with(&removed, Write { version: self.version, stamp: 0 })
@@ -213,7 +216,16 @@ impl Configuration {
     }
 
     pub fn topology(&self) -> Result<Topology> {
-        Ok(self.in_force.topology()?.with_version(self.version))
+        Ok(self.complete(self.in_force.topology()?))
+    }
+
+    /// Gives a topology of its tables what those do not hold.
+    pub fn complete(&self, topology: Topology) -> Topology {
+        topology.with_version(self.version).with_expected(self.expected().to_list())
+    }
+
+    pub fn expected(&self) -> ExpectedRows {
+        self.writes.as_ref().map(|(writes, _)| writes.expected().clone()).unwrap_or_default()
     }
 
     pub fn manifest(&self) -> &Blob {
@@ -282,7 +294,11 @@ fn short_digest(blob: &Blob) -> [u8; 8] {
 #[test]
 fn a_peer_with_any_earlier_version_or_none_gets_the_same_writes() {
     let tables = Tables::new(ClusterFile::new("a".parse().unwrap(), Vec::new(), Vec::new())).unwrap();
-    let rows = Rows { prefixes: ["192.0.2.0/24".parse().unwrap()].into(), routers: [VantageId(7)].into() };
+    let rows = Rows {
+        prefixes: ["192.0.2.0/24".parse().unwrap()].into(),
+        routers: [VantageId(7)].into(),
+        ..Rows::default()
+    };
     let version = |version, taken_back: &Rows, written: &Rows| {
         let writes = Writes::of_file(1).with(written, Write { version, stamp: 0 });
         Configuration::new(

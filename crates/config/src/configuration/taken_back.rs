@@ -25,7 +25,11 @@ impl TakenBack {
     }
 
     pub fn rows(&self) -> Rows {
-        Rows { prefixes: self.prefixes.iter().map(|row| row.net).collect(), routers: self.routers.clone() }
+        Rows {
+            prefixes: self.prefixes.iter().map(|row| row.net).collect(),
+            routers: self.routers.clone(),
+            ..Rows::default()
+        }
     }
 
     pub(super) fn is_empty(&self) -> bool {

@@ -10,13 +10,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodwatch_model::base::Write;
+use floodwatch_model::expected::ExpectationKey;
 use floodwatch_model::groups::{Guard, Terms};
 use floodwatch_model::names::VantageId;
+use floodwatch_model::time::UnixMs;
 use floodwatch_tables::{Blob, Blobs, Digest, LoadError, Table};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterFile, Rows};
+use crate::{ClusterFile, ExpectedEntry, ExpectedRows, Rows};
 
 /// The entries beyond one for each row in force. They take about 60 MB of memory.
 const MOST_REMOVED: usize = 1_000_000;
@@ -29,6 +31,8 @@ pub struct Writes {
     prefixes_from_hubs: Table<HubRow>,
     /// Those that a hub has added here, or removed from all zones.
     routers_from_hubs: Arc<BTreeSet<VantageId>>,
+    /// No file has these rows, so they are kept with their writes.
+    expected: ExpectedRows,
     marks: Marks,
 }
 
@@ -123,6 +127,20 @@ impl Writes {
         next
     }
 
+    pub fn with_expected(&self, written: Vec<(ExpectationKey, ExpectedEntry)>, now: UnixMs) -> Self {
+        let highest_stamp =
+            written.iter().map(|(_, it)| it.write.stamp).fold(self.marks.highest_stamp, u64::max);
+        Self {
+            expected: self.expected.with(written, now),
+            marks: Marks { highest_stamp, ..self.marks },
+            ..self.clone()
+        }
+    }
+
+    pub fn expected(&self) -> &ExpectedRows {
+        &self.expected
+    }
+
     pub fn with_file(mut self, write: Write, replaces_all_rows: bool) -> Self {
         self.marks.file = write.version;
         if replaces_all_rows {
@@ -162,7 +180,8 @@ impl Writes {
 
     pub fn of_rows(&self, rows: &Rows) -> impl Iterator<Item = Write> {
         let routers = rows.routers.iter().map(|&vantage| self.of_router(vantage));
-        rows.prefixes.iter().map(|&net| self.of_prefix(net)).chain(routers)
+        let expected = rows.expected.iter().map(|key| self.expected.last_write(key));
+        rows.prefixes.iter().map(|&net| self.of_prefix(net)).chain(routers).chain(expected)
     }
 
     fn last(&self, entry: Option<&Write>) -> Write {
@@ -184,6 +203,7 @@ impl Writes {
         Rows {
             prefixes: rows.prefixes.iter().copied().filter(|&net| test(self.of_prefix(net))).collect(),
             routers: rows.routers.iter().copied().filter(|&it| test(self.of_router(it))).collect(),
+            expected: rows.expected.iter().copied().filter(|it| test(self.expected.last_write(it))).collect(),
         }
     }
 
@@ -192,6 +212,7 @@ impl Writes {
         let is_new = |&net| self.prefixes.get(net).is_none() && in_force.prefixes.get(net).is_none();
         self.marks.forgotten.version == 0
             && rows.prefixes.iter().all(is_new)
+            && rows.expected.iter().all(|key| self.expected.last_write(key).version == 0)
             && rows.routers.iter().all(|vantage| !self.routers.contains_key(vantage))
             && (rows.routers.is_empty() || rows.routers.is_disjoint(&in_force.vantages()))
     }
@@ -231,9 +252,9 @@ impl Writes {
         }
     }
 
-    /// With the blob of the routers' entries.
+    /// With the blob of the routers' entries and the expected traffic.
     pub(super) fn store(&self) -> (StoredWrites, Blob) {
-        let routers = Blob::encode(&(&*self.routers, &*self.routers_from_hubs));
+        let routers = Blob::encode(&(&*self.routers, &*self.routers_from_hubs, &self.expected));
         let stored = StoredWrites {
             prefixes: self.prefixes.digest(),
             prefixes_from_hubs: self.prefixes_from_hubs.digest(),
@@ -250,12 +271,13 @@ impl Writes {
         like: Option<&Self>,
     ) -> Result<(Self, Blob), LoadError> {
         let (known, blob) = (like.cloned().unwrap_or_default(), blobs.get(&stored.routers)?);
-        let (routers, routers_from_hubs) = blob.decode()?;
+        let (routers, routers_from_hubs, expected) = blob.decode()?;
         let writes = Self {
             prefixes: known.prefixes.load(&stored.prefixes, blobs)?,
             routers: Arc::new(routers),
             prefixes_from_hubs: known.prefixes_from_hubs.load(&stored.prefixes_from_hubs, blobs)?,
             routers_from_hubs: Arc::new(routers_from_hubs),
+            expected,
             marks: stored.marks,
         };
         Ok((writes, blob.clone()))
@@ -274,6 +296,7 @@ mod tests {
         Rows {
             prefixes: prefixes.iter().map(|k| format!("10.{k}.0.0/16").parse().unwrap()).collect(),
             routers: routers.iter().copied().map(VantageId).collect(),
+            ..Rows::default()
         }
     }
 

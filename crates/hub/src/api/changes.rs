@@ -117,8 +117,9 @@ impl Hub {
         }
         let now = view.zones[index].time(began);
         request.headers.insert(NOT_AFTER, (now + ARRIVES_WITHIN).0.into());
-        let is_configuration =
-            ["prefixes", "routers", "cluster", "forward"].iter().any(|end| request.path.contains(end));
+        let is_configuration = ["prefixes", "routers", "expectations", "cluster", "forward"]
+            .iter()
+            .any(|end| request.path.contains(end));
         let give_up = async {
             sleep(ARRIVES_WITHIN).await;
             let within = if is_configuration { LARGE_ANSWER_WITHIN } else { ANSWER_WITHIN };

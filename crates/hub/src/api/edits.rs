@@ -1,4 +1,4 @@
-//! Changes of prefixes and routers.
+//! Changes of prefixes, routers and expected traffic.
 //!
 //! Each zone checks the request's base. So of two changes of one row that both succeed, the later knew of the earlier
 //! in every zone, and all zones have them in one order. One zone takes each change before the others get it, so of two
@@ -21,7 +21,8 @@ use floodwatch_model::listed::Edited;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::UnixMs;
 use floodwatch_server::shared::{
-    Answer, EditOptions, MAX_EDIT_BYTES, ROUTERS_MOVED, ROW_STAMP, Refusal, edit_request, read_edit,
+    Answer, EditOptions, MAX_EDIT_BYTES, ROUTERS_MOVED, ROW_STAMP, Refusal, edit_request,
+    expectation_request, read_edit,
 };
 use floodwatch_setup::{EditRequest, Home, Homes, Shares};
 
@@ -62,6 +63,17 @@ pub async fn routers(
         let (request, unread) = edit_request(headers, text, EditRequest::of_roster_file)?;
         Ok((homes.split_routers(&request)?, unread))
     };
+    edit(&hub, options?.0, parts, body, split).await
+}
+
+pub async fn expectations(
+    State(hub): State<Arc<Hub>>,
+    options: Options,
+    parts: Parts,
+    body: Body,
+) -> Answer<Response> {
+    let split: Split =
+        |homes, _, text| Ok((homes.split_expectations(&expectation_request(text)?)?, Vec::new()));
     edit(&hub, options?.0, parts, body, split).await
 }
 

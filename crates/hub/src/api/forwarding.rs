@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use tracing::{info, warn};
 
 use super::Hub;
-use crate::merge::{Reading, View, prefixes_owed, routers_owed};
+use crate::merge::{Reading, View, expected_owed, prefixes_owed, routers_owed};
 
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
 const ENDORSED_WITHIN: Duration = Duration::from_secs(10);
@@ -111,6 +111,11 @@ impl Hub {
                     routers_owed(&view.zones[to].name, &own.configuration, &others),
                     ROUTERS_AT_ONCE,
                     Wanted::Routers,
+                ));
+                owed.extend(in_parts(
+                    expected_owed(&own.configuration, &others),
+                    usize::MAX,
+                    Wanted::Expected,
                 ));
                 owed
             }

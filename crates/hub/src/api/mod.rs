@@ -8,6 +8,7 @@ mod customer_report;
 mod customers;
 mod diversions;
 mod edits;
+mod expectations;
 mod forwarding;
 mod lists;
 mod maintenance;
@@ -114,6 +115,7 @@ impl Hub {
             .route("/v1/attacks/{id}/effect", get(attacks::from_its_zone))
             .route("/v1/coverage", get(lists::coverage))
             .route("/v1/cluster", get(state::cluster))
+            .route("/v1/expectations", get(expectations::list))
             .route("/v1/maintenance", get(lists::maintenance))
             .route("/v1/base", get(base::present))
             .route("/zones/{zone}/v1/base", get(one_zone::pass_on))
@@ -144,6 +146,7 @@ impl Hub {
             .route("/v1/admin/orders/key", post(orders::issue_key))
             .route("/v1/admin/controllers/{name}", delete(controllers::forget))
             .route_layer(map_request(no_parameters))
+            .route("/v1/admin/expectations", post(edits::expectations))
             .route("/v1/admin/maintenance", post(maintenance::change))
             .route("/v1/admin/cells/{cell}/relearn", post(changes::relearn))
             .route(&format!("{}{{nonce}}", orders::RANKING), get(orders::ranking))

@@ -20,7 +20,7 @@ mod subscriber;
 mod view;
 
 pub use orders::{Dates, OrderBook};
-pub use owed_rows::{prefixes_owed, routers_owed};
+pub use owed_rows::{expected_owed, prefixes_owed, routers_owed};
 pub use replica::{HangUp, Replica, Ticket};
 pub use subscriber::{Refused, Step, Subscriber};
 pub use view::{Reading, View, ZoneView};

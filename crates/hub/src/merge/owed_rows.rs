@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodwatch_config::Configuration;
+use floodwatch_model::expected::ExpectationKey;
 use floodwatch_model::names::{VantageId, ZoneName};
 use floodwatch_model::time::UnixMs;
 use floodwatch_record::{Schedule, Window};
@@ -42,6 +43,18 @@ pub fn prefixes_owed(own: &Configuration, others: &[(usize, &Configuration)]) ->
     let (mut owed, others) = (Newest::of(newer).by_zone(), BTreeMap::from_iter(others.iter().copied()));
     owed.sort_by_cached_key(|(zone, net)| others[zone].in_force().prefixes.get(*net).is_some());
     owed
+}
+
+pub fn expected_owed(
+    own: &Configuration,
+    others: &[(usize, &Configuration)],
+) -> Vec<(usize, ExpectationKey)> {
+    let own = own.expected();
+    let theirs = Vec::from_iter(others.iter().map(|&(zone, other)| (zone, other.expected())));
+    let writes = theirs.iter().flat_map(|(zone, rows)| {
+        rows.entries().iter().filter(|(_, it)| it.is_from_hub).map(|(&key, it)| (key, it.write.stamp, *zone))
+    });
+    Newest::of(writes.filter(|(key, stamp, _)| *stamp > own.last_write(key).stamp)).by_zone()
 }
 
 /// The routers that the zone still has, though a hub has since removed them or put them in another. A zone that does not

@@ -67,6 +67,7 @@ impl Assignment {
             decided,
             version: self.version,
             prefixes: self.prefixes.clone(),
+            expected: self.expected.clone(),
             shards: 1,
             spread: None,
         };

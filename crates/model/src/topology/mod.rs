@@ -8,6 +8,7 @@ use std::hash::Hash;
 use std::sync::Arc;
 
 pub use self::parts::*;
+use crate::expected::ExpectedList;
 use crate::export::ExportSettings;
 use crate::groups::{PrefixList, Tolerance};
 use crate::ids::CellId;
@@ -27,6 +28,7 @@ pub struct Topology {
     cells: Vec<Cell>,
     collectors: Vec<Collector>,
     prefixes: Arc<PrefixList>,
+    expected: ExpectedList,
     joined: Vec<usize>,
     /// Only those that do not follow from the cells' names.
     cell_ids: BTreeMap<CellName, CellId>,
@@ -67,6 +69,7 @@ impl TryFrom<Parts> for Topology {
             cells,
             collectors: vec![],
             prefixes,
+            expected: ExpectedList::default(),
             joined: vec![],
             places,
         };
@@ -107,6 +110,7 @@ impl Topology {
             cells: Vec::new(),
             collectors: Vec::new(),
             prefixes: Arc::default(),
+            expected: ExpectedList::default(),
             joined: Vec::new(),
             cell_ids: BTreeMap::new(),
             places: Vec::new(),
@@ -198,6 +202,14 @@ impl Topology {
     pub fn with_prefixes(&self, prefixes: &Arc<PrefixList>) -> Option<Self> {
         (self.prefixes.guards() == prefixes.guards())
             .then(|| Self { prefixes: prefixes.clone(), ..self.clone() })
+    }
+
+    pub fn expected(&self) -> &ExpectedList {
+        &self.expected
+    }
+
+    pub fn with_expected(self, expected: ExpectedList) -> Self {
+        Self { expected, ..self }
     }
 
     /// Sorted by id.

@@ -125,6 +125,7 @@ impl Group {
             == (&new.sources, &new.charge.roster, &new.charge.decided)
         {
             self.owner.set_prefixes(setup.charge.version, setup.charge.prefixes.clone());
+            self.owner.set_expected(&setup.charge.expected);
             self.setup = setup;
             return;
         }
@@ -170,6 +171,7 @@ impl Group {
         mut recall: impl FnMut(SourceName, &[u8]),
     ) {
         let now = at.mono;
+        self.owner.set_wall_clock(at);
         match self.receiver.poll(now) {
             Some(stream) => {
                 let has_samples = stream.samples() > 0;

@@ -40,6 +40,7 @@ impl SecondInstance {
     ) -> Self {
         let replay = Replay::new(now, gap, live, setup.receiver());
         let mut owner = setup.owner(replay.clock(), ids, clock);
+        owner.set_wall_clock(now);
         owner.tracker.iter_mut().for_each(|tracker| tracker.restore(replay.clock(), baselines));
         Self { replay, owner, slice_work: None, runs: BTreeMap::new(), watched: Vec::new() }
     }

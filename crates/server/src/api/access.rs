@@ -11,8 +11,8 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header}
 use axum::middleware::Next;
 use axum::response::Response;
 use floodwatch_config::{Expiry, Role, ServerConfig};
-use floodwatch_model::base;
 use floodwatch_model::time::UnixMs;
+use floodwatch_model::{base, expected};
 use floodwatch_node::{Feed, REVISION_GRACE};
 use futures_util::StreamExt;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
@@ -223,7 +223,10 @@ pub async fn small_bodies(request: Request) -> Answer<Request> {
         Some(..=MAX_BODY_BYTES) => Ok(request),
         Some(..=MAX_ORDER_BYTES) if path.starts_with("/v1/admin/orders") => Ok(request),
         // Its handler reads the body, within a limit of its own, only after the token is checked.
-        _ if [apply::PATH, provision::PREFIXES, provision::ROUTERS].iter().any(|own| path.ends_with(own)) => {
+        _ if [apply::PATH, provision::PREFIXES, provision::ROUTERS, expected::EDIT_PATH]
+            .iter()
+            .any(|own| path.ends_with(own)) =>
+        {
             Ok(request)
         }
         _ if path.starts_with(replica::PREFIX) => Ok(request),

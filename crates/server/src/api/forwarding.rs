@@ -11,6 +11,7 @@ use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::StatusCode;
 use floodwatch_config::{Configuration, ServerConfig, ZoneKey};
+use floodwatch_model::expected::ExpectationKey;
 use floodwatch_model::names::{VantageId, ZoneName};
 use floodwatch_model::time::UnixMs;
 use floodwatch_record::{Given, OrderPick};
@@ -38,6 +39,7 @@ pub enum Wanted {
     Prefixes(Vec<IpNet>),
     Routers(Vec<VantageId>),
     Maintenance(Vec<VantageId>),
+    Expected(Vec<ExpectationKey>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -95,6 +97,9 @@ pub(super) async fn endorse(State(api): State<Arc<Api>>, body: Body) -> Answer<B
         }
         Wanted::Routers(routers) => {
             Excerpt::Rows(ForwardedRows::of_routers(&configuration(&api).await?, &routers))
+        }
+        Wanted::Expected(keys) => {
+            Excerpt::Rows(ForwardedRows::of_expected(&configuration(&api).await?, &keys))
         }
         Wanted::Maintenance(routers) => Excerpt::Maintenance(maintenance::to_forward(&api, routers).await?),
     };

@@ -19,6 +19,7 @@ mod diversions;
 mod effect;
 pub mod error;
 pub mod events;
+pub mod expectations;
 pub mod forwarding;
 pub mod growth;
 mod headers;
@@ -61,6 +62,7 @@ use axum::response::Response;
 use axum::routing::{delete, get, post, put};
 use floodwatch_config::Role;
 use floodwatch_model::base::latest_stamped_time;
+use floodwatch_model::expected;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Now, UnixMs};
 use floodwatch_node::{Feed, Node};
@@ -178,6 +180,7 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route("/v1/attacks/{id}/effect", get(effect::effect))
         .route("/v1/coverage", get(vantages::coverage))
         .route("/v1/cluster", get(state::cluster))
+        .route(expected::LIST_PATH, get(expectations::list))
         .route("/v1/maintenance", get(maintenance::list))
         .route(floodwatch_model::base::PATH, get(base::present))
         .merge(more_routes.with_state(()))
@@ -209,6 +212,7 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route("/v1/admin/orders/key", post(orders::issue_key))
         .route("/v1/admin/controllers/{name}", delete(reports::forget))
         .route_layer(map_request(no_parameters))
+        .route(expected::EDIT_PATH, post(expectations::change))
         .route("/v1/admin/maintenance", post(maintenance::change))
         .route("/v1/admin/cells/{cell}/relearn", post(admin::relearn))
         .route_layer(only(Role::Operator));

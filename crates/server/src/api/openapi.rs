@@ -6,9 +6,9 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
 use super::{
-    admin, apply, attacks, base, changes, customer_report, customers, diversions, effect, growth, headers,
-    maintenance, orders, prefixes, profile, provision, regions, release, reports, sizes, state, stream,
-    unconfirmed, vantages,
+    admin, apply, attacks, base, changes, customer_report, customers, diversions, effect, expectations,
+    growth, headers, maintenance, orders, prefixes, profile, provision, regions, release, reports, sizes,
+    state, stream, unconfirmed, vantages,
 };
 
 #[derive(OpenApi)]
@@ -40,6 +40,8 @@ use super::{
         reports::routes,
         reports::report,
         reports::forget,
+        expectations::list,
+        expectations::change,
         maintenance::list,
         maintenance::change,
         release::preview,

@@ -9,7 +9,9 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::{Extension, Json};
-use floodwatch_model::mitigation::{Approval, NewOrder, Order, OrderKey, OrderKind, OrderPage};
+use floodwatch_model::mitigation::{
+    Approval, MAX_NAME_CHARS, MAX_NOTE_CHARS, NewOrder, Order, OrderKey, OrderKind, OrderPage, is_one_line,
+};
 use floodwatch_model::names::{RegionName, ZoneName};
 use floodwatch_model::route::Treatment;
 use floodwatch_model::time::{TICK, UnixMs};
@@ -39,8 +41,6 @@ const COMMIT_WAIT: Duration = Duration::from_secs(3);
 const COMMIT_POLL: Duration = Duration::from_millis(5);
 /// It leaves most of the room in a proposal to the orders that are given meanwhile.
 const FORWARDED_IN_A_SLOT: usize = 16;
-const MAX_NAME_CHARS: usize = 64;
-const MAX_NOTE_CHARS: usize = 200;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -91,7 +91,7 @@ pub async fn give(
 ) -> Answer<Json<Order>> {
     let order = read_order(&body)?;
     let (shown, read) = (order.up_to.clone(), order.proposals.clone());
-    let (mut given, lasts) = checked(giver(&permit.caller()?, &order), order).map_err(invalid)?;
+    let (mut given, lasts) = checked(giver(&permit.caller()?, order.by.as_ref()), order).map_err(invalid)?;
     let stamp = time_in(&headers, &ORDER_STAMP, api.latest_stamped_time().await?)?;
     given.expires = time_in(&headers, &ORDER_EXPIRES, LATEST)?.map(UnixMs);
     if let Some(attack) = given.attack.as_ref().filter(|_| given.kind == OrderKind::Confirm) {
@@ -239,8 +239,8 @@ fn time_in(headers: &HeaderMap, name: &HeaderName, latest: UnixMs) -> Answer<Opt
 }
 
 /// Only the holder of a shared token is taken at their word.
-fn giver(caller: &Caller, order: &NewOrder) -> String {
-    let claimed = order.by.clone().filter(|_| caller.is_shared);
+pub(super) fn giver(caller: &Caller, claimed: Option<&String>) -> String {
+    let claimed = claimed.cloned().filter(|_| caller.is_shared);
     claimed.unwrap_or_else(|| caller.name.chars().take(MAX_NAME_CHARS).collect())
 }
 
@@ -281,11 +281,9 @@ fn checked(by: String, order: NewOrder) -> anyhow::Result<(Given, Option<Duratio
     ensure!(rule.is_some() == (kind == Filter), "this kind of order {} rule", needs(kind == Filter));
     ensure!(proposals.is_none() || kind == Confirm, "this kind of order takes no proposals");
     ensure!(for_s != Some(0), "for_s must be at least 1");
-    let fits =
-        |text: &str, most| (1..=most).contains(&text.chars().count()) && !text.contains(char::is_control);
-    ensure!(fits(&by, MAX_NAME_CHARS), "by must be one line of 1 to {MAX_NAME_CHARS} characters");
+    ensure!(is_one_line(&by, MAX_NAME_CHARS), "by must be one line of 1 to {MAX_NAME_CHARS} characters");
     let note = note.filter(|note| !note.is_empty());
-    let is_brief = note.as_ref().is_none_or(|note| fits(note, MAX_NOTE_CHARS));
+    let is_brief = note.as_ref().is_none_or(|note| is_one_line(note, MAX_NOTE_CHARS));
     ensure!(is_brief, "note must be one line of at most {MAX_NOTE_CHARS} characters");
 
     let (at, expires, up_to) = Default::default();

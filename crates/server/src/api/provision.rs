@@ -103,7 +103,7 @@ pub async fn routers(
     edit(&api, options?.0, permit, by_hub, body, read).await
 }
 
-async fn hub_stamp(api: &Api, headers: &HeaderMap) -> Answer<Option<HubStamp>> {
+pub(super) async fn hub_stamp(api: &Api, headers: &HeaderMap) -> Answer<Option<HubStamp>> {
     let Some(text) = headers.get(ROW_STAMP) else { return Ok(None) };
     let latest = api.latest_stamped_time().await?;
     let stamp = text.to_str().ok().and_then(|it| it.parse().ok()).filter(|&it| time_of_stamp(it) <= latest);
@@ -136,7 +136,7 @@ pub async fn read_body<T: Send + 'static>(
     spawn_blocking(read).await.expect("a panic aborts").map_err(Refusal::bad_row)
 }
 
-async fn edit(
+pub(super) async fn edit(
     api: &Arc<Api>,
     options: EditOptions,
     permit: Permit,

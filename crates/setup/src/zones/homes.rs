@@ -85,6 +85,14 @@ impl Homes {
         })
     }
 
+    /// Every zone gets every row, since a prefix's traffic may enter in any.
+    pub fn split_expectations(&self, request: &EditRequest) -> Result<Shares> {
+        Ok(Shares {
+            requests: vec![request.clone(); self.0.len()],
+            ..self.no_shares(Edit::of_expectations(request)?)
+        })
+    }
+
     /// A row goes to the zone of its region. Its router is removed in all others, whose rosters may have changed since
     /// they were read.
     pub fn split_routers(&self, request: &EditRequest) -> Result<Shares> {

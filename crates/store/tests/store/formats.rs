@@ -249,7 +249,9 @@ fn an_old_backup_mends_a_history_that_0_4_converted_region_by_region() {
 #[test]
 fn a_row_that_the_api_of_format_6_has_removed_is_not_taken_for_new() {
     let last = Backup::open(&fixture("backup-v6-provisioned.jsonl")).unwrap().versions().unwrap().remove(0);
-    let is_new = |prefixes, routers| last.writes().are_new(&Rows { prefixes, routers }, last.in_force());
+    let is_new = |prefixes, routers| {
+        last.writes().are_new(&Rows { prefixes, routers, ..Rows::default() }, last.in_force())
+    };
     let prefix = |k| is_new([format!("10.{k}.0.0/24").parse().unwrap()].into(), [].into());
     assert_eq!([0, 1, 2, 3, 4].map(prefix), [false, false, false, false, true]);
     assert_eq!(

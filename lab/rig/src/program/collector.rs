@@ -118,6 +118,7 @@ fn plan(sender: Sender, config: &Config) -> Plan {
         budget: config.budget(shares.first().map_or(1, |share| share.routers.len())),
         tolerance: topology.tolerance(),
         prefixes: topology.prefixes().clone(),
+        expected: topology.expected().clone(),
         tunnel_ends: config.tunnel_ends.clone(),
         threads: floodwatch_collector::tracking::Threads { count: config.shards, spread: None },
         ring_bytes: None,

@@ -61,6 +61,7 @@ pub struct Proposal {
 }
 
 /// The configuration between two requests.
+#[derive(Clone)]
 pub struct State {
     pub in_force: Tables,
     pub applied: Tables,
@@ -142,6 +143,11 @@ impl State {
                 let writes = if has_new_zone { writes.without_routers_from_hubs() } else { writes };
                 (Self { writes, ..next }, summary)
             }
+            Wish::Edit { edit: edit @ Edit::Expected(rows), by_hub, .. } => {
+                check_base(&edit.rows())?;
+                let write = Write { stamp: by_hub.map_or(write.stamp, |by| by.stamp), ..write };
+                self.with_expected(rows, &caller, write, by_hub.is_some(), around.now)?
+            }
             &Wish::Edit { ref edit, may_blank, by_hub } => {
                 let rows = edit.rows();
                 check_base(&rows)?;
@@ -151,9 +157,10 @@ impl State {
                 };
                 (next, Vec::new())
             }
-            Wish::Forwarded(zone, rows) => {
-                (self.with_forwarded(rows, version)?, vec![format!("catches up with zone {zone}")])
-            }
+            Wish::Forwarded(zone, rows) => (
+                self.with_forwarded(rows, version, around.now)?,
+                vec![format!("catches up with zone {zone}")],
+            ),
         };
         // The first version is the same whether the members start with its file, or are given that.
         if around.present.position.version == 0 {

@@ -5,9 +5,11 @@
 
 use std::sync::Arc;
 
-use floodwatch_config::{Configuration, HubRow, Writes};
+use floodwatch_config::{Configuration, ExpectedEntry, HubRow, Writes};
+use floodwatch_model::expected::ExpectationKey;
 use floodwatch_model::groups::{Guard, Terms};
 use floodwatch_model::names::VantageId;
+use floodwatch_model::time::UnixMs;
 use floodwatch_model::topology::Topology;
 use floodwatch_setup::Edit;
 use floodwatch_tables::Patch;
@@ -32,6 +34,7 @@ pub enum ForwardedRows {
     Prefixes(Vec<(IpNet, u64, Option<Terms>)>),
     /// Routers that no other zone may have, each with its stamp.
     Routers(Vec<(VantageId, u64)>),
+    Expected(Vec<(ExpectationKey, ExpectedEntry)>),
 }
 
 impl ForwardedRows {
@@ -50,6 +53,12 @@ impl ForwardedRows {
         Self::Routers(own.writes().routers_from_hubs().filter(|(it, _)| vantages.contains(it)).collect())
     }
 
+    pub fn of_expected(own: &Configuration, keys: &[ExpectationKey]) -> Self {
+        let all = own.expected();
+        let row = |key: &_| Some((*key, all.entries().get(key).filter(|entry| entry.is_from_hub)?.clone()));
+        Self::Expected(keys.iter().filter_map(row).collect())
+    }
+
     /// Those that are newer than a zone's own. None if there is none.
     pub fn newer_than(&self, writes: &Writes) -> Option<Self> {
         match self.clone() {
@@ -60,6 +69,10 @@ impl ForwardedRows {
             Self::Routers(mut rows) => {
                 rows.retain(|&(vantage, stamp)| stamp > writes.of_router(vantage).stamp);
                 (!rows.is_empty()).then_some(Self::Routers(rows))
+            }
+            Self::Expected(mut rows) => {
+                rows.retain(|(key, entry)| entry.write.stamp > writes.expected().last_write(key).stamp);
+                (!rows.is_empty()).then_some(Self::Expected(rows))
             }
         }
     }
@@ -94,10 +107,11 @@ impl State {
                     ..self.edited(edit, may_blank)?
                 })
             }
+            Edit::Expected(_) => unreachable!("a draft takes these apart"),
         }
     }
 
-    pub(super) fn with_forwarded(&self, rows: &ForwardedRows, version: u64) -> Answer<Self> {
+    pub(super) fn with_forwarded(&self, rows: &ForwardedRows, version: u64, now: UnixMs) -> Answer<Self> {
         let (edit, writes) =
             match rows.newer_than(&self.writes).ok_or_else(|| conflict("this zone has them"))? {
                 ForwardedRows::Prefixes(rows) => {
@@ -106,6 +120,11 @@ impl State {
                     let patch =
                         with_own_guards(rows.clone(), |guard| lies_in_one_region(guard, &self.topology));
                     (Edit::Prefixes(patch, Default::default()), self.writes.with_hub_prefixes(version, rows))
+                }
+                // Two zones that were apart may each be full, and must still become even.
+                ForwardedRows::Expected(mut rows) => {
+                    rows.iter_mut().for_each(|(_, entry)| entry.write.version = version);
+                    return Ok(Self { writes: self.writes.with_expected(rows, now), ..self.clone() });
                 }
                 ForwardedRows::Routers(rows) => {
                     let removals = rows.iter().map(|&(vantage, _)| (vantage, None)).collect();

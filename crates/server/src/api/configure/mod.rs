@@ -9,6 +9,7 @@
 //! written. So a request that comes late, however it was held up, undoes nothing that its client did not know of.
 
 mod draft;
+mod expected;
 mod from_hubs;
 mod hand_out;
 mod request;

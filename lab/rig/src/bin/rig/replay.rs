@@ -133,6 +133,7 @@ fn deployment(options: &Options) -> Result<Deployment> {
         tolerance: Tolerance { share: options.tolerated_liars, most: options.max_liars },
         prefixes: PrefixList::new(listings)?.into(),
         tunnel_ends: Vec::new(),
+        expected: Vec::new(),
         rtt_ms: 0.0,
         lockstep: None,
         shards: 1,

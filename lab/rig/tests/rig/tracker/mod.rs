@@ -9,6 +9,7 @@ mod cold_owners;
 mod cuts;
 mod edits;
 mod ends;
+mod expected;
 mod failovers;
 mod heavy_loss;
 mod liars;

@@ -1,0 +1,99 @@
+//! Expected traffic, from the command to every zone's collector.
+
+use serde_json::{Value, json};
+
+use crate::fleet::{EU, Fleet, HUBS, US, column};
+use crate::support::wait_for;
+
+const HOST: &str = "203.0.113.9";
+/// The fleet's floods are SYNs to that port.
+const EXPECT: &str = "expect 203.0.113.9 --protocol tcp --tcp-flags syn --port 443";
+
+fn open(fleet: &Fleet) -> String {
+    let attacks = fleet.list(HUBS[1], "/v1/attacks?open=true");
+    let mut open = Vec::from_iter(attacks["attacks"].as_array().unwrap().iter().map(|it| {
+        format!("{} {}", it["region"].as_str().unwrap(), it["victim"].as_str().unwrap_or("links"))
+    }));
+    open.sort();
+    open.join(", ")
+}
+
+fn expected(fleet: &Fleet, api: &str) -> String {
+    column(&fleet.get(api, "/v1/expectations").1["expectations"], "traffic")
+}
+
+#[test]
+fn a_row_ends_its_attacks_in_every_zone_outlasts_apply_and_restarts_and_expires_by_itself() {
+    let mut fleet = Fleet::start();
+    let both = "ams 203.0.113.9/32, nyc 203.0.113.9/32";
+    ["ams", "nyc"].into_iter().for_each(|region| fleet.flood(region, HOST));
+    wait_for("the false alarms", || open(&fleet) == both);
+    let said = fleet.insist(&format!("{EXPECT} --for 7d --note launch"));
+    assert!(
+        said.contains("tcp syn to port 443 on 203.0.113.9/32 is expected")
+            && said.contains("twice the peak of"),
+        "{said}"
+    );
+    fleet.until_reading(HUBS[0], "clear clear clear");
+
+    fleet.write("prefixes.csv", "prefix,customer\n203.0.113.0/24,other\n");
+    fleet.run("init . --update --prefixes prefixes.csv", 0);
+    fleet.insist("apply . --replace");
+    fleet.kill("eu");
+    fleet.start_servers("eu");
+    fleet.spawn("eu-collector", "collector --config eu/collectors/127.0.0.1-6343.toml");
+    wait_for("the row", || expected(&fleet, EU) == "tcp syn to port 443");
+    fleet.until_reading(EU, "clear clear");
+    assert_eq!(column(&fleet.list(EU, "/v1/attacks")["attacks"], "region"), "ams");
+    assert!(fleet.insist("expectations").contains("launch"));
+
+    assert!(fleet.insist(&format!("{EXPECT} --for 3s")).contains("stays as it was"));
+    let version = || fleet.list(HUBS[0], "/v1/expectations")["base"].clone();
+    let before = version();
+    wait_for("the attacks after its end", || open(&fleet) == both);
+    wait_for("an empty list", || expected(&fleet, HUBS[0]).is_empty());
+    assert_eq!(version(), before);
+}
+
+#[test]
+fn rows_need_a_base_once_written_and_reach_a_zone_that_missed_them() {
+    let fleet = Fleet::start();
+    let key = json!({"prefix": "203.0.113.0/24", "traffic": "udp to port 53"});
+    let row = |more: Value| {
+        let mut row = json!({"ceiling_pps": 5, "ceiling_bps": 5, "for_s": 600});
+        [key.clone(), more]
+            .iter()
+            .for_each(|it| row.as_object_mut().unwrap().extend(it.as_object().unwrap().clone()));
+        json!({"add": [row]})
+    };
+    let post = |api: &str, query: &str, body: &Value| {
+        let request =
+            fleet.http.post(format!("{api}/v1/admin/expectations{query}")).bearer_auth(&fleet.token);
+        request.json(body).send().unwrap().status().as_u16()
+    };
+    let removal = json!({"remove": [key]});
+    for bad in [
+        json!({"traffic": "all"}),
+        json!({"prefix": "203.0.113.1/24"}),
+        json!({"ceiling_pps": 0}),
+        json!({"x": 1}),
+    ] {
+        assert_eq!([HUBS[0], EU].map(|api| post(api, "", &row(bad.clone()))), [400; 2], "{bad}");
+    }
+    let old = format!("?base={}", fleet.list(HUBS[0], "/v1/base")["base"].as_str().unwrap());
+    assert_eq!(post(HUBS[0], "", &row(json!({}))), 200);
+    for api in [HUBS[1], EU] {
+        assert_eq!(
+            [post(api, "", &row(json!({}))), post(api, "", &removal), post(api, &old, &removal)],
+            [428, 428, 409]
+        );
+    }
+
+    fleet.cut_us(true);
+    wait_for("the cut", || fleet.get(HUBS[0], "/v1/expectations").1["incomplete"] == true);
+    fleet.attempt("expect 203.0.113.0/24 --protocol udp --port 53 --remove");
+    fleet.attempt("expect 203.0.113.0/24 --protocol gre --ceiling-pps 1e5 --ceiling-bps 1e9");
+    assert_eq!([EU, US].map(|api| expected(&fleet, api)), ["gre", "udp to port 53"]);
+    fleet.cut_us(false);
+    wait_for("the forwarded rows", || expected(&fleet, US) == "gre");
+}
