@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
+use floodwatch_copies::compression::{CODING, decompressed};
 use floodwatch_copies::{HEADER, Key, merged};
 use floodwatch_model::time::{LEASE, Mono, Now};
 use futures_util::stream::BoxStream;
-use futures_util::{Stream, StreamExt};
-use reqwest::header::HeaderValue;
-use reqwest::{Method, StatusCode};
+use futures_util::{Stream, StreamExt, TryStreamExt};
+use reqwest::header::{ACCEPT_ENCODING, CONTENT_ENCODING, HeaderValue};
+use reqwest::{Method, Response, StatusCode};
 use sse_stream::{Sse, SseByteStream};
 use tokio::time::{sleep, timeout};
 
@@ -131,24 +132,30 @@ impl Follower {
     async fn connect(&mut self) -> Result<RawEvent, Error> {
         sleep(self.pause).await;
         self.pause = (2 * self.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE);
-        let mut request =
-            self.client.request(self.server, Method::GET, self.contents.path()).header(HEADER, "?1");
+        let request = self.client.request(self.server, Method::GET, self.contents.path());
+        let mut request = request.header(HEADER, "?1").header(ACCEPT_ENCODING, CODING);
         if let Some(cursor) = &self.cursor {
             request = request.header("Last-Event-ID", cursor);
         }
         let asked = clock::now().mono;
         let response = timeout(CONNECT_TIMEOUT, self.client.send(self.server, request)).await;
         let response = response.map_err(|_| self.unavailable(anyhow!("no answer")))??;
-        let key = response.headers().get(HEADER).and_then(|key| Key::parse(key.as_bytes()));
-        let (copies, body) = (key.zip(response.remote_addr()), response.bytes_stream());
-        self.connection = Some(match copies {
-            Some((key, server)) => {
-                Connection::new(merged(body, key, server).await.map_err(|why| self.unavailable(why.into()))?)
-            }
-            None => Connection::new(body),
-        });
+        let text = text_of(response).await.map_err(|why| self.unavailable(why.into()))?;
+        self.connection = Some(Connection::new(text));
         Ok(RawEvent::Connected(asked))
     }
+}
+
+/// The server chooses whether to send copies, and whether to compress.
+async fn text_of(response: Response) -> io::Result<BoxStream<'static, io::Result<Bytes>>> {
+    let key = response.headers().get(HEADER).and_then(|key| Key::parse(key.as_bytes()));
+    let is_compressed = response.headers().get(CONTENT_ENCODING).is_some_and(|coding| coding == CODING);
+    let (copies, body) = (key.zip(response.remote_addr()), response.bytes_stream().map_err(io::Error::other));
+    let body = match copies {
+        Some((key, server)) => merged(body, key, server).await?.boxed(),
+        None => body.boxed(),
+    };
+    Ok(if is_compressed { decompressed(body)?.boxed() } else { body })
 }
 
 struct Connection {

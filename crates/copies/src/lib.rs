@@ -8,6 +8,7 @@
 //! are exactly TCP's, so the stream keeps its guarantees whatever becomes of the datagrams.
 //! `journal/across-sites.md` has the rivals.
 
+pub mod compression;
 mod datagram;
 mod merge;
 mod outbox;

@@ -36,8 +36,10 @@ def clock_ahead_s(reference: str) -> tuple[float, float] | None:
 
 
 def stamp(lines: Iterable[bytes], into: list[tuple[float, bytes]]) -> None:
+    """The end of the run may cut a reader's last line short."""
     for line in lines:
-        into.append((time.time(), line))
+        if line.endswith(b"\n"):
+            into.append((time.time(), line))
 
 
 def digest(stamped: list[tuple[float, bytes]], with_attacks: bool) -> dict[str, Any]:

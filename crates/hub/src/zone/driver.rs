@@ -18,6 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tracing::{error, info, warn};
 
+use super::attempts::Attempts;
 use super::{Zone, mending};
 use crate::merge::{HangUp, Replica, Ticket, View, ZoneView};
 
@@ -134,9 +135,16 @@ async fn follow_all(zone: Arc<Zone>) {
 /// Keeps a stream from one server flowing. Each new one starts after all that any server has brought.
 async fn follow(zone: Arc<Zone>, client: Client, (server, stream): (usize, usize)) {
     let (name, url, mut last_complaint) = (&zone.name, &client.servers()[server], String::new());
+    let mut attempts = Attempts::default();
+    let connect = || {
+        let mut follower = zone.follower(&client, server, zone.received.borrow().0);
+        async move { follower.next().await.map(|first| (first, follower)) }
+    };
     loop {
-        let follower = zone.follower(&client, server, zone.received.borrow().0);
-        let Err(why) = deliver(&zone, follower, stream, &mut last_complaint).await;
+        let Err(why) = match attempts.next(connect).await {
+            Ok((first, follower)) => deliver(&zone, first, follower, stream, &mut last_complaint).await,
+            Err(why) => Err(why.into()),
+        };
         let refusal = match why.downcast_ref() {
             Some(&ClientError::Refused { status, .. }) => Some(status),
             _ => None,
@@ -156,18 +164,25 @@ async fn follow(zone: Arc<Zone>, client: Client, (server, stream): (usize, usize
             None => warn!("zone {name}: {complaint}"),
         }
         last_complaint = complaint;
-        sleep(if refusal.is_some() || hang_up.is_some() { LONG_PAUSE } else { PAUSE }).await;
+        if refusal.is_some() || hang_up.is_some() {
+            attempts = Attempts::default();
+            sleep(LONG_PAUSE).await;
+        } else {
+            attempts.overlap();
+            sleep(PAUSE).await;
+        }
     }
 }
 
 async fn deliver(
     zone: &Zone,
+    mut event: (Now, RawEvent),
     mut follower: Follower,
     stream: usize,
     last_complaint: &mut String,
 ) -> Result<Infallible> {
     loop {
-        match follower.next().await? {
+        match event {
             (_, RawEvent::Connected(asked)) => _ = zone.inputs.send(Input::Connected(stream, asked)).await,
             (arrived, RawEvent::Update(json)) => {
                 let (shipment, (reply, outcome)) = (serde_json::from_str(&json)?, oneshot::channel());
@@ -177,5 +192,6 @@ async fn deliver(
             }
             _ => bail!("a server sends no slots"),
         }
+        event = follower.next().await?;
     }
 }

@@ -1,5 +1,6 @@
 //! All that a hub does for one zone: the thread that copies it, the reads, the configuration, and other requests.
 
+mod attempts;
 mod configuration;
 mod driver;
 mod mending;

@@ -1,15 +1,17 @@
 //! What keeps a distant reader's stream prompt when packets are lost. `journal/across-sites.md` has the figures.
 //!
-//! A reader that asks for it gets copies in datagrams. For any other, TCP is helped to notice a loss.
+//! A reader that asks for it gets copies in datagrams. For any other, TCP is helped to notice a loss. Either may also
+//! ask for compression.
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::http::HeaderValue;
+use axum::http::{HeaderMap, HeaderValue, header};
 use axum::response::Response;
 use bytes::Bytes;
+use floodwatch_copies::compression::{self, CODING, Compressor};
 use floodwatch_copies::{HEADER, Port};
 use floodwatch_daemon::bind;
 use futures_util::{StreamExt, stream};
@@ -18,6 +20,7 @@ use nix::sys::socket::getsockopt;
 use nix::{getsockopt_impl, libc, sockopt_impl};
 use socket2::SockRef;
 use tokio::net::{TcpStream, UdpSocket};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 use tracing::warn;
 
@@ -35,42 +38,96 @@ const COMMENT_EVERY: Duration = Duration::from_millis(15);
 /// With no blank line, so that not even a simple parser takes it for an event.
 const COMMENT: Bytes = Bytes::from_static(b":\n");
 
-/// The UDP port has the API's number. A configuration may give that to reports, and the server must still start.
-pub fn port_for_copies(api: SocketAddr) -> Option<Arc<Port>> {
-    let socket = bind::udp(api).and_then(UdpSocket::from_std);
-    socket
-        .inspect_err(|why| warn!("cannot use UDP {api}, so loss will delay distant readers: {why}"))
-        .ok()
-        .map(Port::start)
+/// Each compressed stream takes 1 MB, and a core compresses some 400 MB a second. Further streams go as they are.
+const MOST_COMPRESSED: usize = 128;
+/// No crowd of readers can take these from the hubs and the controllers.
+const KEPT_FOR_DAEMONS: usize = 32;
+
+/// What the connections of one API share.
+#[derive(Clone)]
+pub struct Means {
+    copies: Option<Arc<Port>>,
+    compressors: Arc<Semaphore>,
+}
+
+impl Means {
+    /// The UDP port has the API's number. A configuration may give that to reports, and the server must still start.
+    pub fn new(api: SocketAddr) -> Self {
+        let socket = bind::udp(api)
+            .and_then(UdpSocket::from_std)
+            .inspect_err(|why| warn!("cannot use UDP {api}, so loss will delay distant readers: {why}"));
+        Self { copies: socket.ok().map(Port::start), compressors: Semaphore::new(MOST_COMPRESSED).into() }
+    }
+
+    fn compressor(&self, is_daemon: bool) -> Option<(Compressor, OwnedSemaphorePermit)> {
+        (is_daemon || self.compressors.available_permits() > KEPT_FOR_DAEMONS).then_some(())?;
+        let place = self.compressors.clone().try_acquire_owned().ok()?;
+        Some((Compressor::new().ok()?, place))
+    }
+}
+
+/// What a request's headers ask for.
+#[derive(Clone, Copy, Default)]
+pub struct Wishes {
+    copies: bool,
+    compression: bool,
+}
+
+impl Wishes {
+    pub fn of(request: &HeaderMap) -> Self {
+        let mut codings = request.get_all(header::ACCEPT_ENCODING).iter();
+        Self {
+            copies: request.contains_key(HEADER),
+            compression: codings.any(|codings| codings.to_str().is_ok_and(compression::is_accepted)),
+        }
+    }
 }
 
 /// What can be done for one connection.
 #[derive(Clone, Default)]
 pub struct Path {
-    copies: Option<Arc<Port>>,
+    /// None for a near reader.
+    means: Option<Means>,
     /// BBR does not slow down for random loss. Under Cubic each lost comment would halve the window.
     has_bbr: bool,
 }
 
 impl Path {
     /// The round trip is 0 if the handshake gave no measure of it, as when it lost a packet.
-    pub fn of(tcp: &TcpStream, copies: &Option<Arc<Port>>) -> Self {
+    pub fn of(tcp: &TcpStream, means: &Means) -> Self {
         match getsockopt(tcp, TcpInfo) {
             Ok([.., 1..LEAST_ROUND_TRIP_US]) => Self::default(),
             _ => Self {
-                copies: copies.clone(),
+                means: Some(means.clone()),
                 has_bbr: SockRef::from(tcp).set_tcp_congestion(b"bbr").is_ok(),
             },
         }
     }
 
-    pub fn carry(self, stream: Response, reader: IpAddr, wants_copies: bool) -> Response {
-        match self.copies {
-            Some(port) if wants_copies => copied(stream, &port, reader),
-            _ if self.has_bbr => stream.map(with_comments),
-            _ => stream,
+    /// A hub or a controller `is_daemon`.
+    pub fn carry(self, mut stream: Response, reader: IpAddr, wishes: Wishes, is_daemon: bool) -> Response {
+        let Some(means) = self.means else { return stream };
+        let port = means.copies.as_ref().filter(|_| wishes.copies);
+        if port.is_none() && self.has_bbr {
+            stream = stream.map(with_comments);
+        }
+        if let Some(compressor) = wishes.compression.then(|| means.compressor(is_daemon)).flatten() {
+            stream = compressed(stream, compressor);
+        }
+        match port {
+            Some(port) => copied(stream, port, reader),
+            None => stream,
         }
     }
+}
+
+fn compressed(mut stream: Response, (mut compressor, place): (Compressor, OwnedSemaphorePermit)) -> Response {
+    stream.headers_mut().insert(header::CONTENT_ENCODING, HeaderValue::from_static(CODING));
+    let compress = move |chunk: Result<Bytes, axum::Error>| {
+        let _held = &place;
+        compressor.compress(&chunk?).map_err(axum::Error::new)
+    };
+    stream.map(|body| Body::from_stream(body.into_data_stream().map(compress)))
 }
 
 fn copied(mut stream: Response, port: &Arc<Port>, reader: IpAddr) -> Response {
@@ -103,10 +160,15 @@ fn with_comments(body: Body) -> Body {
 #[cfg(test)]
 mod tests {
     use floodwatch_copies::{Key, merged};
+    use futures_util::TryStreamExt;
     use tokio::net::TcpListener;
     use tokio::time::sleep;
 
     use super::*;
+
+    fn distant(copies: Option<Arc<Port>>, has_bbr: bool) -> Path {
+        Path { means: Some(Means { copies, compressors: Semaphore::new(MOST_COMPRESSED).into() }), has_bbr }
+    }
 
     fn events(chunks: &'static [&'static str], gap: Duration) -> Response {
         let chunks = stream::iter(chunks).then(move |&chunk| async move {
@@ -120,9 +182,10 @@ mod tests {
     async fn only_a_reader_that_asks_gets_copies_and_they_are_the_body() {
         let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
         let server = socket.local_addr().unwrap();
-        let path = Path { copies: Some(Port::start(socket)), has_bbr: true };
-        let answer = |asks| {
-            path.clone().carry(events(&["event: verdict", "lost"], 2 * COMMENT_EVERY), server.ip(), asks)
+        let path = distant(Some(Port::start(socket)), true);
+        let answer = |copies| {
+            let stream = events(&["event: verdict", "lost"], 2 * COMMENT_EVERY);
+            path.clone().carry(stream, server.ip(), Wishes { copies, compression: false }, false)
         };
         assert!(answer(false).headers().is_empty());
         let answer = answer(true);
@@ -145,7 +208,8 @@ mod tests {
         for (has_bbr, comments) in [(true, COMMENTS as usize), (false, 0)] {
             let stream =
                 events(&["event: status\n\n", "event: verdict\n\n", "event: status\n\n"], 99 * COMMENT_EVERY);
-            let stream = Path { copies: None, has_bbr }.carry(stream, [192, 0, 2, 1].into(), false);
+            let stream =
+                distant(None, has_bbr).carry(stream, [192, 0, 2, 1].into(), Wishes::default(), false);
             let text = stream.into_body().collect().await.unwrap().to_bytes();
             assert_eq!(text, [status, verdict, &":\n".repeat(comments), status].concat());
         }
@@ -156,8 +220,30 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let _reader = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let (tcp, _) = listener.accept().await.unwrap();
-        let port = port_for_copies("127.0.0.1:0".parse().unwrap());
-        let path = Path::of(&tcp, &port);
-        assert!(port.is_some() && path.copies.is_none() && !path.has_bbr);
+        let means = Means::new("127.0.0.1:0".parse().unwrap());
+        let path = Path::of(&tcp, &means);
+        assert!(means.copies.is_some() && path.means.is_none() && !path.has_bbr);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn streams_are_compressed_on_request_while_there_is_room_and_daemons_have_their_own() {
+        let (path, verdict) = (distant(None, true), "event: verdict\n\n");
+        let answer = |coding, is_daemon| {
+            let request = HeaderMap::from_iter([(header::ACCEPT_ENCODING, HeaderValue::from_static(coding))]);
+            let stream = events(&["event: verdict\n\n", "end"], 99 * COMMENT_EVERY);
+            path.clone().carry(stream, [192, 0, 2, 1].into(), Wishes::of(&request), is_daemon)
+        };
+        let is_compressed = |answer: &Response| answer.headers().contains_key(header::CONTENT_ENCODING);
+        assert!(!is_compressed(&answer("gzip", false)));
+        let crowd = |is_daemon| {
+            Vec::from_iter(std::iter::repeat_with(|| answer("br, zstd", is_daemon)).take_while(is_compressed))
+        };
+        let (mut readers, daemons) = (crowd(false), crowd(true));
+        assert_eq!([readers.len(), daemons.len()], [MOST_COMPRESSED - KEPT_FOR_DAEMONS, KEPT_FOR_DAEMONS]);
+
+        let body = readers.pop().unwrap().into_body().into_data_stream().map(|chunk| Ok(chunk.unwrap()));
+        let text: Vec<_> = compression::decompressed(body).unwrap().try_collect().await.unwrap();
+        assert_eq!(text.concat(), [verdict, &":\n".repeat(COMMENTS as usize), "end"].concat().as_bytes());
+        assert!(is_compressed(&answer("zstd", true)));
     }
 }

@@ -11,7 +11,6 @@ use axum::Router;
 use axum::body::HttpBody;
 use axum::http::{HeaderValue, Method, Request, header};
 use axum::response::{IntoResponse, Response};
-use floodwatch_copies::Port;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -28,7 +27,7 @@ use tracing::warn;
 
 use super::access::Source;
 use super::connection::Connection;
-use super::distant::{Path, port_for_copies};
+use super::distant::{Means, Path, Wishes};
 use super::error::Refusal;
 use super::metered::{Metered, charged};
 use super::replica;
@@ -77,16 +76,16 @@ pub fn listen(
 ) -> anyhow::Result<impl FnOnce(Router)> {
     let gate = Gate::bind(address, connection_limit()?, metrics)
         .with_context(|| format!("cannot serve the API on {address}"))?;
-    Ok(move |router| _ = tokio::spawn(serve(gate, port_for_copies(address), tls, router)))
+    Ok(move |router| _ = tokio::spawn(serve(gate, Means::new(address), tls, router)))
 }
 
-async fn serve(gate: Gate, copies: Option<Arc<Port>>, tls: Option<TlsAcceptor>, router: Router) {
+async fn serve(gate: Gate, means: Means, tls: Option<TlsAcceptor>, router: Router) {
     let room = Room::new(gate.most(), gate.refused());
     loop {
         let (tcp, pass) = gate.accept_any().await;
         let (tls, router, place) = (tls.clone(), router.clone(), room.enter(pass.source()));
         let from = Source(pass.from.ip().to_canonical());
-        let path = Path::of(&tcp, &copies);
+        let path = Path::of(&tcp, &means);
         tokio::spawn(async move {
             tokio::select! {
                 // A client that hangs up or talks nonsense is its own affair, and must not fill the log.
@@ -115,7 +114,7 @@ async fn answer(
     // The answer to a change must not be lost, and all of a hub's readers depend on its copy.
     let is_hub = request.uri().path().starts_with(replica::PREFIX);
     let may_wait = request.method() == Method::GET && !is_hub;
-    let wants_copies = request.headers().contains_key(floodwatch_copies::HEADER);
+    let wishes = Wishes::of(request.headers());
     let mut response = TowerToHyperService::new(router).call(request).await?;
     let is_stream =
         response.headers().get(header::CONTENT_TYPE).is_some_and(|kind| kind == "text/event-stream");
@@ -124,7 +123,7 @@ async fn answer(
             .into_response();
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     } else if is_stream {
-        response = path.carry(response, from.0, wants_copies);
+        response = path.carry(response, from.0, wishes, is_controller || is_hub);
     } else if may_wait
         && let Err(busy) = place.begin_transfer(response.size_hint().lower() as usize, is_controller)
     {
