@@ -18,6 +18,7 @@ pub mod prefix;
 mod queue;
 pub mod sampling;
 pub mod time;
+pub mod trie;
 
 pub use intake::{Intake, Summary, Survivor};
 pub use playback::{Playback, STALL};
