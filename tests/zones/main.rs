@@ -20,4 +20,5 @@ mod rosters;
 mod stale;
 #[path = "../support/mod.rs"]
 mod support;
+mod traffic;
 mod uneven;

@@ -101,7 +101,7 @@ pub fn printable(text: &str) -> String {
     text.replace(char::is_control, " ")
 }
 
-fn scaled(count: u64) -> String {
+pub(crate) fn scaled(count: u64) -> String {
     let units = [(1e12, "T"), (1e9, "G"), (1e6, "M"), (1e3, "k")];
     match units.into_iter().find(|&(unit, _)| count as f64 >= unit) {
         Some((unit, prefix)) => format!("{:.1} {prefix}", count as f64 / unit),

@@ -51,7 +51,7 @@ impl Side {
 }
 
 /// The routers that send to the same collectors, named by the lowest of them. A lone vantage is a set by itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RouterSet(pub VantageId);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

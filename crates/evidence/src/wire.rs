@@ -1,10 +1,11 @@
 //! What servers and senders say to each other. A datagram holds a list of [`Request`]s or of [`Item`]s.
 //!
-//! A sender greets every server with an empty list, which tells the server where to send its requests. Each request and
+//! A sender greets every server about once a second, which tells the server where to send its requests. Each request and
 //! each item stands by itself, so any datagram may be lost or repeated. An answer is a whole sample, never an addition to
 //! an earlier one, so neither side need know what the other has.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use floodwatch_model::attack::{Attack, AttackId};
@@ -21,6 +22,7 @@ use crate::header::Header;
 use crate::profile::{RouterSet, Side};
 use crate::rates::RouterRate;
 use crate::series::Series;
+use crate::traffic::wire::{Ask, Part};
 
 /// What a datagram has room for, beside its header, its encryption and the length of its list.
 const PAGE_BYTES: usize = 1320;
@@ -100,6 +102,8 @@ pub enum Request {
     Ask(Watch, Question),
     /// Sum these routers apart from others. Only a collector whose routers have different twins is told that.
     Set(RouterSet, Vec<VantageId>),
+    /// Send these parts of a statement of traffic, in place of any that are still to be sent.
+    Statement(Ask),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -177,6 +181,9 @@ pub enum Item {
     /// These go before that question's pieces too.
     Steps(u64, Stretch),
     Rates(u64, Vec<RouterRate>),
+    /// The steps for which the sender holds statements of traffic.
+    ClosedSteps(Range<u64>),
+    Statement(Part),
 }
 
 /// Some of the steps of one set of routers.

@@ -33,6 +33,7 @@ pub mod status;
 pub mod time;
 pub mod topology;
 pub mod totals;
+pub mod traffic;
 pub mod unconfirmed;
 pub mod update;
 pub mod verdict;

@@ -55,6 +55,7 @@ pub fn desk(
             Errand::FetchLastReport(known) => Outcome::LastReport(controllers.later_than(&known)),
             Errand::FetchProposals(attack) => Outcome::Proposals(controllers.proposed_for(&attack)),
             Errand::Profiles(lookup) => Outcome::Profiles(profiles.archive.look_up(lookup)),
+            Errand::Traffic(lookup) => Outcome::Traffic(profiles.look_up_traffic(lookup)),
             Errand::Upgrade(question) => Outcome::Upgrade(upgrade.answer(question)?),
         })
     }

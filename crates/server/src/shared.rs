@@ -1,6 +1,9 @@
 //! The parts that a hub shares with a server: the listener, access, refusals, the stream's text, and the disk.
 
 pub use crate::api::access::{Admission, FromPortal, NOT_AFTER, Permit, cors_for, guard, large_body};
+pub use floodwatch_evidence::traffic::busiest::Busiest;
+pub use floodwatch_evidence::traffic::series::LoadSeries;
+
 pub use crate::api::apply::MAX_SUBMISSION_BYTES;
 pub use crate::api::attacks::{DatedAttack, Selection as AttackSelection, as_of, newest_gaps, search_open};
 pub use crate::api::callers::Callers;
@@ -28,6 +31,7 @@ pub use crate::api::regions::{Range, page_of_verdicts};
 pub use crate::api::replica::{self, Head, Skip};
 pub use crate::api::serve::listen;
 pub use crate::api::stream::{Asked, REPLAY_BYTES, Selection as StreamSelection, event_stream, lost_cursor};
+pub use crate::api::traffic::{Selection as TrafficSelection, TopSelection};
 pub use crate::api::unconfirmed::{page_len as unconfirmed_page_len, rank_text};
 pub use crate::api::vantages::count_coverage;
 pub use crate::api::{no_parameters, region_among, with_common_routes};

@@ -22,6 +22,7 @@ mod provision;
 mod report;
 mod status;
 mod times;
+mod traffic;
 mod unconfirmed;
 mod vantages;
 mod watch;
@@ -92,6 +93,8 @@ Examples:
   floodwatch report --config reader.toml --customer acme
   floodwatch report --config reader.toml --customer acme --since 2027-01-01 --until 2027-02-01 --json")]
     Report(report::Args),
+    #[command(flatten)]
+    Traffic(traffic::Command),
     /// List the routers, and what their judges make of each
     #[command(after_help = "Example:\n  floodwatch vantages --config reader.toml --trouble")]
     Vantages(vantages::Args),
@@ -178,6 +181,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
             Command::Attacks(args) => attacks::run(args).await?,
             Command::Unconfirmed(args) => unconfirmed::run(args).await?,
             Command::Report(args) => report::run(args).await?,
+            Command::Traffic(command) => traffic::run(command).await?,
             Command::Vantages(args) => vantages::run(args).await?,
             Command::Maintenance(command) => maintenance::run(command).await?,
             Command::Orders(command) => return orders::run(command).await,

@@ -98,6 +98,7 @@ impl Collector {
             self.filter_by(&cell, &plan.prefixes);
             self.cells.push(cell);
         }
+        self.pass_on_recorders(now, &mut former);
         if !plan.cells.is_empty() {
             self.ring().set_size(plan.ring_size());
         }

@@ -1,13 +1,28 @@
-//! What attacks' profiles take from the cells.
+//! What attacks' profiles and the record of traffic take from the cells.
 
 use floodwatch_evidence::publisher::{Batch, Orders, Recorder, Routers};
+use floodwatch_evidence::traffic::Heard;
 use floodwatch_flow::Router;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::Mono;
 
 use super::Collector;
+use super::cell::TrackedCell;
 
 impl Collector {
+    /// Recording goes on in the new cells without a pause, and what the former ones hold joins the next batches.
+    pub(super) fn pass_on_recorders(&mut self, now: Mono, former: &mut [TrackedCell]) {
+        let decodings = former.iter_mut().flat_map(|cell| &mut cell.decodings);
+        let retired = Vec::from_iter(decodings.filter_map(|it| it.get_mut().harvest.recorder.take()));
+        for TrackedCell { plan, decodings, .. } in &mut self.cells {
+            for decoding in decodings {
+                let successor = retired.first().map(|it| it.successor(now, &plan.routers, rand::random()));
+                decoding.get_mut().harvest.recorder = successor;
+            }
+        }
+        self.last_batches.get_mut().extend(retired.into_iter().map(Recorder::into_batch));
+    }
+
     fn ask_decoder<T>(&self, vantage: VantageId, ask: impl FnOnce(&Router) -> T) -> Option<T> {
         let (cell, router) = self.place_of(vantage)?;
         let exporters = self.cells[cell].feeds.lock().exporters.clone();
@@ -22,7 +37,24 @@ impl Routers for Collector {
             let new = || Recorder::new(now, &cell.plan.routers, orders.clone(), rand::random());
             decoding.lock().harvest.recorder.get_or_insert_with(new).take_batch(now, orders.clone())
         });
-        batches.collect()
+        batches.chain(std::mem::take(&mut *self.last_batches.lock())).collect()
+    }
+
+    fn heard(&self) -> Vec<(VantageId, Heard)> {
+        let mut all = Vec::new();
+        for cell in &self.cells {
+            let (exporters, metered) = {
+                let feeds = cell.feeds.lock();
+                (
+                    feeds.exporters.clone(),
+                    Vec::from_iter(feeds.meters.iter().map(|it| Some(it.as_ref()?.heard))),
+                )
+            };
+            let heard =
+                exporters.iter().zip(metered).map(|(it, metered)| metered.unwrap_or_else(|| it.lock().heard));
+            all.extend(cell.plan.routers.iter().copied().zip(heard));
+        }
+        all
     }
 
     fn marks_discards(&self, vantage: VantageId) -> bool {

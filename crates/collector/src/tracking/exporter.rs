@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use floodwatch_evidence::traffic::Heard;
 use floodwatch_flow::Router;
 use floodwatch_model::link::Abstention;
 use floodwatch_model::sample::Coverage;
@@ -76,6 +77,7 @@ pub(super) struct Exporter {
     pub over_share: u64,
     /// The first tick that it has not had, while a stall's are made up.
     next_tick: Mono,
+    pub heard: Heard,
     pub decoder: Router,
 }
 
@@ -91,6 +93,7 @@ impl Exporter {
             cut_at: None,
             over_share: 0,
             next_tick: Mono::default(),
+            heard: Heard::default(),
             decoder,
         }
     }
@@ -135,7 +138,7 @@ impl Exporter {
     /// Gives the stretches that have become complete since the tick that was `due`, each with the time of its tick.
     pub fn tick(&mut self, due: Mono, now: Mono, mut push: impl FnMut(Mono, Coverage)) {
         self.make_up_ticks(due, Mono(now.0.saturating_sub(TICK / 2)), &mut push);
-        std::iter::from_fn(|| self.decoder.poll_coverage(now)).for_each(|it| push(now, it));
+        self.poll_coverage(now, push);
     }
 
     /// The same for the ticks before `until` that a stall has missed. All datagrams from before then must have been read.
@@ -144,8 +147,16 @@ impl Exporter {
         let step = TICK.max(until.since(self.next_tick) / MOST_MADE_UP_TICKS);
         while self.next_tick < until {
             let at = self.next_tick;
-            std::iter::from_fn(|| self.decoder.poll_coverage(at)).for_each(|it| push(at, it));
+            self.poll_coverage(at, &mut push);
             self.next_tick = at + step;
+        }
+    }
+
+    #[inline]
+    fn poll_coverage(&mut self, at: Mono, mut push: impl FnMut(Mono, Coverage)) {
+        while let Some(coverage) = self.decoder.poll_coverage(at) {
+            self.heard.add(&coverage);
+            push(at, coverage);
         }
     }
 

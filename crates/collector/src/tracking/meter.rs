@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use floodwatch_evidence::traffic::Heard;
 use floodwatch_model::link::Abstention;
 use floodwatch_model::sample::{Coverage, Delivery};
 use floodwatch_model::time::{LEASE, Mono};
@@ -15,11 +16,12 @@ pub(super) struct Meter {
     complete_until: Mono,
     /// How much of the time since then has been counted.
     counted: Duration,
+    pub heard: Heard,
 }
 
 impl Meter {
     pub fn new(from: Mono) -> Self {
-        Self { counted_until: None, complete_until: from, counted: Duration::ZERO }
+        Self { counted_until: None, complete_until: from, counted: Duration::ZERO, heard: Heard::default() }
     }
 
     /// Deliveries come in order, and do not overlap.
@@ -41,7 +43,9 @@ impl Meter {
         (until > self.complete_until).then(|| {
             let from = std::mem::replace(&mut self.complete_until, until);
             let share = std::mem::take(&mut self.counted).div_duration_f32(until.since(from)).min(1.0);
-            Coverage { from, complete_until: until, share, ..Coverage::default() }
+            let coverage = Coverage { from, complete_until: until, share, ..Coverage::default() };
+            self.heard.add(&coverage);
+            coverage
         })
     }
 }

@@ -30,6 +30,7 @@ mod weigher;
 
 use std::collections::BTreeMap;
 
+use floodwatch_evidence::publisher::Batch;
 use floodwatch_flow::Scratch;
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::{Incarnation, OwnerClock, Receipt, RunIds};
@@ -76,6 +77,8 @@ pub struct Collector {
     ring: Mutex<Ring>,
     /// The figures of relays that have been replaced.
     past_relays: Statistics,
+    /// What the recorders of former revisions held, until it is taken.
+    last_batches: Mutex<Vec<Batch>>,
     rng: Mutex<StdRng>,
 }
 
@@ -100,6 +103,7 @@ impl Collector {
             places: BTreeMap::new(),
             ring: Ring::new(now, machine.unwrap_or(MachineBoot(me.boot.0)), u64::MAX).into(),
             past_relays: Statistics::default(),
+            last_batches: Mutex::default(),
             rng: rng.into(),
         };
         collector.revise(now.mono, plan);

@@ -41,7 +41,7 @@ pub(super) fn read_head(path: &Path) -> Option<Head> {
     (head[0] == MAGIC && is_whole).then_some(Head { rank, is_masked: is_masked != 0 })
 }
 
-fn checksum(head: &[u8], body: &[u8]) -> [u8; 8] {
+pub(crate) fn checksum(head: &[u8], body: &[u8]) -> [u8; 8] {
     let hash = blake3::Hasher::new().update(head).update(body).finalize();
     *hash.as_bytes().first_chunk().expect("a hash is longer")
 }

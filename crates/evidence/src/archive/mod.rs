@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 
 use self::copying::ChangeLog;
 pub use self::copying::{Found, Lookup, Progress};
+pub(crate) use self::file::checksum;
 use crate::profile::Profile;
 use crate::wire::AttackKey;
 
@@ -159,7 +160,7 @@ fn blocks(length: u64) -> u64 {
     length.next_multiple_of(BLOCK_BYTES)
 }
 
-fn listed<T: Ord>(folder: &Path, parse: impl Fn(&str) -> Option<T>) -> Vec<T> {
+pub(crate) fn listed<T: Ord>(folder: &Path, parse: impl Fn(&str) -> Option<T>) -> Vec<T> {
     let entries = fs::read_dir(folder).into_iter().flatten().flatten();
     let mut parsed = Vec::from_iter(entries.filter_map(|entry| parse(entry.file_name().to_str()?)));
     parsed.sort_unstable();

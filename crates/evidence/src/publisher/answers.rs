@@ -3,6 +3,7 @@
 //! An answer is made only when the last one has nearly left. So a backlog holds questions, and never stale headers.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::Period;
@@ -18,6 +19,7 @@ use crate::header::{Header, packets};
 use crate::rates::{Marks, RouterRate};
 use crate::series::Series;
 use crate::thinning::thin;
+use crate::traffic::wire::Part;
 use crate::wire::{
     AttackKey, BURST_PAGES, Item, MOST_NAMES, PIECE_HEADERS, PROFILE_HEADERS, Piece, Question, RATES_IN_ITEM,
     STEPS_IN_ITEM, Stretch, Watch, greeting_period, next_page,
@@ -57,6 +59,8 @@ struct Lane {
 pub(super) struct Answers {
     /// The urgent one is the second.
     lanes: [Lane; 2],
+    /// Every greeting names them, and they are sent whenever they change.
+    closed_steps: Range<u64>,
     bucket: Bucket,
     greet_at: Mono,
     turn: usize,
@@ -65,7 +69,23 @@ pub(super) struct Answers {
 impl Answers {
     pub fn new(setup: &Setup) -> Self {
         let bucket = Bucket::new(setup.pages_per_s, BURST_PAGES);
-        Self { lanes: Default::default(), bucket, greet_at: Mono::default(), turn: 0 }
+        let (lanes, closed_steps, greet_at, turn) = Default::default();
+        Self { lanes, closed_steps, bucket, greet_at, turn }
+    }
+
+    pub fn set_closed_steps(&mut self, steps: Range<u64>) {
+        if steps != self.closed_steps {
+            let items = &mut self.lanes[0].items;
+            items.retain(|item| !matches!(item, Item::ClosedSteps(_)));
+            items.extend((!steps.is_empty()).then(|| Item::ClosedSteps(steps.clone())));
+            self.closed_steps = steps;
+        }
+    }
+
+    pub fn set_parts(&mut self, parts: Vec<Part>) {
+        let items = &mut self.lanes[0].items;
+        items.retain(|item| !matches!(item, Item::Statement(_)));
+        items.extend(parts.into_iter().map(Item::Statement));
     }
 
     pub fn on_question(&mut self, attack: AttackKey, question: Question) {
@@ -99,9 +119,12 @@ impl Answers {
                 true => self.bucket.has_more_than(KEPT_FOR_READERS, now),
                 false => self.turn.is_multiple_of(ARCHIVE_TURN) && !plain.items.is_empty(),
             };
-            let page = next_page(if is_plain { &mut plain.items } else { &mut urgent.items });
-            if page.is_empty() && now < self.greet_at {
-                break;
+            let mut page = next_page(if is_plain { &mut plain.items } else { &mut urgent.items });
+            if page.is_empty() {
+                if now < self.greet_at {
+                    break;
+                }
+                page.push(Item::ClosedSteps(self.closed_steps.clone()));
             }
             self.greet_at = now + greeting_period(setup.pages_per_s, servers);
             self.bucket.spend(now);

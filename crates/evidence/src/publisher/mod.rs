@@ -26,6 +26,8 @@ pub use self::recorder::{Batch, Orders, Recorder};
 use self::traffic::Traffic;
 pub use self::victims::Victims;
 use self::watches::Watches;
+use crate::traffic::Heard;
+use crate::traffic::statements::Statements;
 use crate::wire::{AttackKey, DATE_MARGIN, Item, Question, REACH, Request, Subject};
 
 /// How many samples a second are picked for each cell.
@@ -54,6 +56,9 @@ pub trait Routers {
     /// What each [`Recorder`] has copied since the last call. Nothing is copied before the first.
     fn take_batches(&self, now: Mono, orders: &Orders) -> Vec<Batch>;
 
+    /// How far each of the sender's routers has been heard.
+    fn heard(&self) -> Vec<(VantageId, Heard)>;
+
     /// Whether the router's export can say that a packet was dropped.
     fn marks_discards(&self, vantage: VantageId) -> bool;
 
@@ -67,6 +72,7 @@ pub struct Publisher<Server> {
     watches: Watches,
     traffic: Traffic,
     past: Past,
+    statements: Statements,
     known: KnownRouters,
     /// The routers that have marked a drop, on any traffic.
     have_marked: FxHashSet<VantageId>,
@@ -81,6 +87,7 @@ pub struct Publisher<Server> {
 impl<Server: Clone + Ord> Publisher<Server> {
     pub fn new(now: Mono, setup: Setup, seed: u64) -> Self {
         Self {
+            statements: Statements::new(setup.prefixes.clone()),
             setup,
             servers: BTreeMap::new(),
             watches: Watches::default(),
@@ -100,6 +107,7 @@ impl<Server: Clone + Ord> Publisher<Server> {
         if setup.pages_per_s != self.setup.pages_per_s {
             self.servers.values_mut().for_each(|own| *own = Answers::new(&setup));
         }
+        self.statements.set_list(&setup.prefixes);
         self.setup = setup;
     }
 
@@ -117,7 +125,11 @@ impl<Server: Clone + Ord> Publisher<Server> {
         }
         match request {
             Request::Watch(watch) => self.watches.renew(now, watch),
-            Request::Set(set, routers) => self.watches.sets.extend(routers.into_iter().map(|it| (it, set))),
+            Request::Set(set, routers) => {
+                self.statements.on_set(set, &routers);
+                self.watches.sets.extend(routers.into_iter().map(|it| (it, set)));
+            }
+            Request::Statement(ask) => answers.set_parts(self.statements.parts(ask)),
             Request::Ask(watch, question) => {
                 answers.on_question(watch.attack.clone(), question);
                 self.watches.renew(now, watch);
@@ -144,7 +156,7 @@ impl<Server: Clone + Ord> Publisher<Server> {
         routers: &impl Routers,
         mut send: impl FnMut(&Server, Vec<Item>),
     ) -> Option<Duration> {
-        let Self { setup, servers, watches, traffic, past, known, have_marked, rng, .. } = self;
+        let Self { setup, servers, watches, traffic, past, statements, known, have_marked, rng, .. } = self;
         let started = now.wall - now.mono.since(self.started_at);
         let (until, count) = (now.wall - now.mono.since(self.taken_at.unwrap_or(now.mono)), servers.len());
         let mut answer = |attack: &AttackKey, question: Question| {
@@ -175,6 +187,7 @@ impl<Server: Clone + Ord> Publisher<Server> {
             Some(items)
         };
         for (server, own) in servers.iter_mut() {
+            own.set_closed_steps(statements.closed_steps());
             own.send(now.mono, (setup, count), &mut answer, |page| send(server, page));
         }
         self.servers.values().any(Answers::has_backlog).then_some(BUSY_PAUSE)
@@ -196,11 +209,12 @@ impl<Server: Clone + Ord> Publisher<Server> {
                 picks_per_s,
                 victims: self.watches.victims(),
                 detailed: self.watches.detailed(now.mono),
+                counting: self.statements.counting(now, || routers.heard()),
             },
         );
         (self.taken_at, self.busy_recorders) =
             (Some(now.mono), batches.iter().filter(|batch| !batch.picks.is_empty()).count());
-        let Self { setup, watches, traffic, past, have_marked, rng, .. } = self;
+        let Self { setup, watches, traffic, past, statements, have_marked, rng, .. } = self;
         let present = past.present(now.mono, cells, rng);
         let former = present.len();
         present.extend(batches.iter().flat_map(|it| &it.picks).filter_map(|it| Pick::of(now, it, rng)));
@@ -209,6 +223,11 @@ impl<Server: Clone + Ord> Publisher<Server> {
         have_marked.extend(
             present[former..].iter().chain(&hits).filter(|it| it.is_discarded()).map(|it| it.vantage),
         );
+        present[former..]
+            .iter()
+            .for_each(|it| statements.on_pick(it.vantage, &it.sample, it.packets(), it.span()));
+        batches.iter().flat_map(|it| &it.counts).for_each(|counts| statements.on_counts(counts));
+        statements.close(setup.pages_per_s, rng);
         watches.take(now, setup, (past, &hits), rng);
         traffic.take(now, (past, &hits), rng);
     }

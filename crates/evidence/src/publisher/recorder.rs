@@ -1,4 +1,5 @@
-//! Copies a few thousand of a cell's samples a second. That is all that evidence costs the threads that detect floods.
+//! Copies a few thousand of a cell's samples a second. That and the [`Tally`] are all that evidence costs the threads
+//! that detect floods.
 //!
 //! *Picks* are drawn from all traffic, and a packet that is passed over is never read. *Hits* are the samples of victims
 //! that some server watches. While there is an attack, each sample pays for a bit test, and only one that is about to be
@@ -15,6 +16,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::victims::Victims;
+use crate::traffic::tally::{Counting, Counts, Tally};
 
 /// Chances follow the routers' rates over about this long.
 const RATE_MEMORY: Duration = Duration::from_secs(1);
@@ -34,6 +36,7 @@ pub struct Recorder {
     gauges: Vec<Gauge>,
     /// The second is for the detailed victims, so that a campaign does not thin theirs.
     banks: [Bank; 2],
+    tally: Tally,
     orders: Orders,
     batch: Batch,
     changed_at: Mono,
@@ -49,6 +52,7 @@ pub struct Orders {
     pub victims: Arc<Victims>,
     /// Some of those.
     pub detailed: Arc<Victims>,
+    pub(super) counting: Counting,
 }
 
 /// What a recorder has copied since it was last asked.
@@ -56,6 +60,7 @@ pub struct Orders {
 pub struct Batch {
     pub(super) picks: Vec<Copied>,
     pub(super) hits: Vec<Copied>,
+    pub(super) counts: Vec<Counts>,
 }
 
 #[derive(Clone, Copy)]
@@ -100,12 +105,23 @@ impl Recorder {
                 .map(|&vantage| Gauge { vantage, usual_chance: 1.0, ..Gauge::default() })
                 .collect(),
             banks: [(); 2].map(|()| Bank { slots: vec![Slot::default(); SLOTS], hits_each: HITS_EACH[1] }),
+            tally: Tally::new(routers, orders.counting.clone()),
             orders,
             batch: Batch::default(),
             changed_at: now,
             settled_at: now,
             rng: SmallRng::seed_from_u64(seed),
         }
+    }
+
+    /// One with the same orders, for a cell of the next revision.
+    pub fn successor(&self, now: Mono, routers: &[VantageId], seed: u64) -> Self {
+        Self::new(now, routers, self.orders.clone(), seed)
+    }
+
+    /// All that it still holds.
+    pub fn into_batch(mut self) -> Batch {
+        Batch { counts: self.tally.take_all(), ..self.batch }
     }
 
     /// What [`Self::record`] reads for each of the router's deliveries, so that it can be fetched from memory ahead.
@@ -117,6 +133,7 @@ impl Recorder {
     /// `router` is a place in the cell.
     #[inline]
     pub fn record(&mut self, router: usize, delivery: &Delivery) {
+        self.tally.count(router, delivery);
         let (gauge, count) = (&mut self.gauges[router], delivery.samples.len());
         gauge.seen += count as f32;
         match &mut gauge.next {
@@ -196,8 +213,9 @@ impl Recorder {
             self.settled_at = now;
             self.banks.iter_mut().for_each(Bank::settle);
         }
+        let counts = self.tally.take(orders.counting.clone());
         self.orders = orders;
-        batch
+        Batch { counts, ..batch }
     }
 }
 

@@ -11,6 +11,7 @@ use floodwatch_relay::bucket::Bucket;
 
 use super::answer::Answer;
 use super::queue::Queue;
+use crate::traffic::wire::Ask;
 use crate::wire::{
     AttackKey, BURST_PAGES, Item, Question, REACH, Request, Subject, Watch, greeting_period, next_page,
 };
@@ -98,6 +99,12 @@ impl Link {
         }
     }
 
+    /// It takes the place of an earlier one that has not left.
+    pub fn ask_for_parts(&mut self, ask: Ask) {
+        self.requests.retain(|request| !matches!(request, Request::Statement(_)));
+        self.requests.push_back(Request::Statement(ask));
+    }
+
     pub fn fetch(&mut self, now: Mono, watch: &Arc<Watch>, most_headers: u16) {
         let new = || Fetch { watch: watch.clone(), most_headers, queued_at: now, tries: 0 };
         let fetch = self.fetches.entry(&watch.attack, new);
@@ -157,6 +164,7 @@ impl Link {
                         own.answer.on_rates(rates);
                     }
                 }
+                Item::ClosedSteps(_) | Item::Statement(_) => {}
                 Item::Piece(piece) => {
                     let number = piece.question;
                     let Some(Awaited { answer, .. }) = self.awaited.get_mut(&number) else { continue };

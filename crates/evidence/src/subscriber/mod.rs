@@ -28,6 +28,9 @@ pub use self::reads::{Progress, Reading};
 pub use self::senders::Senders;
 pub use self::traffic::traffic_of;
 use crate::profile::Profile;
+use crate::traffic::Row;
+use crate::traffic::busiest::Busiest;
+use crate::traffic::fetches::Fetches;
 use crate::wire::{AttackKey, Item, REACH, Request, Subject, Watch};
 
 /// So many of the largest attacks are sampled in detail, and so is any that somebody reads.
@@ -65,13 +68,28 @@ pub struct Subscriber {
     links: BTreeMap<Sender, Link>,
     reads: BTreeMap<Subject, HashMap<AttackKey, Read>>,
     unsaved: Queue<Profile>,
+    /// None at a server that keeps no record of traffic.
+    traffic: Option<Fetches>,
     reviewed_at: Mono,
 }
 
 impl Subscriber {
     pub fn new(senders: Arc<Senders>, keeps: bool) -> Self {
         let (open, links, reads, unsaved, reviewed_at) = Default::default();
-        Self { senders, keeps, open, links, reads, unsaved, reviewed_at }
+        Self { senders, keeps, open, links, reads, unsaved, traffic: None, reviewed_at }
+    }
+
+    pub fn keep_traffic(&mut self, keeps: bool) {
+        self.traffic = keeps.then(|| self.traffic.take().unwrap_or_default());
+    }
+
+    /// A step of every customer's traffic that is new or has grown, with its number.
+    pub fn take_unsaved_step(&mut self) -> Option<(u64, Row)> {
+        self.traffic.as_mut()?.take_unsaved()
+    }
+
+    pub fn busiest(&self) -> Arc<Busiest> {
+        self.traffic.as_ref().map(Fetches::busiest).unwrap_or_default()
     }
 
     pub fn reconfigure(&mut self, senders: Arc<Senders>, keeps: bool) {
@@ -79,6 +97,7 @@ impl Subscriber {
         // Their routers may have other senders now.
         self.open.values_mut().for_each(|own| own.entrances.clear());
         self.open.retain(|_, _| keeps);
+        self.traffic.iter_mut().filter(|_| !senders.has_sets_of(&self.senders)).for_each(Fetches::begin_anew);
         (self.senders, self.keeps) = (senders, keeps);
     }
 
@@ -158,7 +177,14 @@ impl Subscriber {
         mut send: impl FnMut(Sender, Vec<Request>),
     ) -> bool {
         let link = link_to(&mut self.links, &self.senders, now, sender);
+        let (of_traffic, items) =
+            items.into_iter().partition(|it| matches!(it, Item::ClosedSteps(_) | Item::Statement(_)));
         let answers = link.on_items(now.mono, items);
+        if let Some(ask) =
+            self.traffic.as_mut().and_then(|it| it.on_items(now, sender, of_traffic, &self.senders))
+        {
+            link.ask_for_parts(ask);
+        }
         link.tell_sets(now.mono, self.senders.requests_of_sets(sender));
         link.send(now.mono, self.unsaved.len() < MOST_UNSAVED, |page| send(sender, page));
         answers.iter().for_each(|answer| self.take(now, sender, answer));
@@ -209,6 +235,9 @@ impl Subscriber {
                 }
                 false => own.renew_at = now.mono + RENEW_EVERY,
             }
+        }
+        for (sender, ask) in self.traffic.iter_mut().flat_map(|it| it.review(now, &self.senders)) {
+            link_to(&mut self.links, &self.senders, now, sender).ask_for_parts(ask);
         }
         let links = self.links.iter_mut();
         let partial =

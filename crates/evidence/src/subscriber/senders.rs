@@ -7,8 +7,11 @@ use floodwatch_model::keys::{CollectorId, Sender};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::budget::Budget;
+use rustc_hash::FxHashMap;
+use smol_str::SmolStr;
 
 use crate::profile::RouterSet;
+use crate::traffic::Account;
 use crate::wire::{ROUTERS_IN_REQUEST, Request, pages_per_s};
 
 pub struct Senders {
@@ -19,6 +22,8 @@ pub struct Senders {
     /// How many routers each has.
     sizes: HashMap<CollectorId, usize>,
     sets: HashMap<CollectorId, BTreeMap<RouterSet, Vec<VantageId>>>,
+    roster: u32,
+    customers: FxHashMap<Account, SmolStr>,
 }
 
 impl Senders {
@@ -38,7 +43,10 @@ impl Senders {
             collector.vantages.iter().for_each(|it| own.entry(collectors[it].0).or_default().push(*it));
             (collector.id, own)
         });
+        let names = topology.prefixes().values().filter_map(|terms| terms.customer.clone());
         Self {
+            roster: (collectors.len() + topology.lone_vantages().count()) as u32,
+            customers: names.map(|name| (Account::of(&name), name)).collect(),
             budget: topology.budget(),
             sets: sets.collect(),
             collectors,
@@ -69,12 +77,41 @@ impl Senders {
         self.collectors.get(&vantage).map_or(RouterSet(vantage), |(set, _)| *set)
     }
 
-    pub(super) fn sets_of(&self, sender: Sender) -> impl Iterator<Item = RouterSet> {
+    pub(crate) fn sets_of(&self, sender: Sender) -> impl Iterator<Item = RouterSet> {
         let (lone, sets) = match sender {
             Sender::Vantage(own) => (Some(RouterSet(own)), None),
             Sender::Collector(id) => (None, self.sets.get(&id)),
         };
         lone.into_iter().chain(sets.into_iter().flat_map(BTreeMap::keys).copied())
+    }
+
+    pub(super) fn has_sets_of(&self, other: &Self) -> bool {
+        (self.roster, &self.sets) == (other.roster, &other.sets)
+    }
+
+    /// How many routers it has.
+    pub(crate) fn size_of(&self, set: RouterSet) -> u32 {
+        let Some((_, own)) = self.collectors.get(&set.0) else { return 1 };
+        self.sets[&own[0]].get(&set).map_or(0, |routers| routers.len() as u32)
+    }
+
+    pub(crate) fn has_twins(&self, set: RouterSet) -> bool {
+        self.collectors.get(&set.0).is_some_and(|(_, own)| own.len() > 1)
+    }
+
+    /// How many routers there are in all.
+    pub(crate) fn roster(&self) -> u32 {
+        self.roster
+    }
+
+    pub fn customer(&self, account: Account) -> Option<&SmolStr> {
+        self.customers.get(&account)
+    }
+
+    /// The listed name that is the same, or else the first that differs only in case.
+    pub fn customer_named(&self, name: &str) -> Option<&SmolStr> {
+        let alike = || self.customers.values().filter(|own| own.eq_ignore_ascii_case(name)).min();
+        self.customer(Account::of(name)).or_else(alike)
     }
 
     /// They tell a collector its sets, if it has several.

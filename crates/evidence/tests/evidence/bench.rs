@@ -12,13 +12,14 @@ use floodwatch_evidence::profile::Profile;
 use floodwatch_evidence::publisher::{Batch, Orders, Publisher, Recorder, Routers, Setup};
 use floodwatch_evidence::subscriber::{Progress, Reading, Senders, Subscriber};
 use floodwatch_evidence::summary::{flood_of, summary};
+use floodwatch_evidence::traffic::{Heard, Row};
 use floodwatch_evidence::wire::{AttackKey, Item, Request, Subject};
 use floodwatch_model::attack::Attack;
 use floodwatch_model::groups::{Listing, PrefixList, prefix_or_address};
 use floodwatch_model::keys::{CollectorId, Sender};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::profile::AttackProfile;
-use floodwatch_model::sample::{Delivery, Sample};
+use floodwatch_model::sample::{Coverage, Delivery, Sample};
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::topology::Topology;
 use rand::rngs::SmallRng;
@@ -69,6 +70,7 @@ pub struct Bench {
     pub open: Vec<Attack>,
     /// What the server would have written to its disk.
     pub saved: BTreeMap<AttackKey, Profile>,
+    pub steps: BTreeMap<u64, Row>,
     /// Of the datagrams each way.
     pub loss: f64,
     /// Routers export what they have cached once in so long, if it is set.
@@ -88,17 +90,24 @@ pub struct Station {
     pub pages_sent: usize,
     pub requests: Vec<Request>,
     pub lie: Lie,
+    /// Whether the routers' exports fail to reach it.
+    pub is_deaf: bool,
 }
 
 struct Decoders {
     routers: Vec<VantageId>,
     recorder: RefCell<Option<Recorder>>,
+    heard: Heard,
 }
 
 impl Routers for Decoders {
     fn take_batches(&self, now: Mono, orders: &Orders) -> Vec<Batch> {
         let new = || Recorder::new(now, &self.routers, orders.clone(), self.routers.len() as u64);
         vec![self.recorder.borrow_mut().get_or_insert_with(new).take_batch(now, orders.clone())]
+    }
+
+    fn heard(&self) -> Vec<(VantageId, Heard)> {
+        self.routers.iter().map(|&router| (router, self.heard)).collect()
     }
 
     /// Router 4 exports flows with no forwarding status.
@@ -117,17 +126,27 @@ impl Station {
             Sender::Collector(CollectorId(id)) => [1..=2, 1..=5, 3..=5][id as usize - 1].clone(),
             Sender::Vantage(VantageId(own)) => own..=own,
         };
-        let setup = Setup {
-            pages_per_s: PAGES_PER_S as f64,
-            cells: 1,
-            regions: Default::default(),
-            prefixes: prefixes(),
-        };
-        let mut publisher = Publisher::new(now, setup, routers.clone().sum::<u32>().into());
+        let mut publisher = Publisher::new(now, setup(prefixes()), routers.clone().sum::<u32>().into());
         publisher.set_servers([()]);
-        let decoders = Decoders { routers: routers.map(VantageId).collect(), recorder: None.into() };
-        Self { decoders, publisher, due: now, pages_sent: 0, requests: Vec::new(), lie: Box::new(|_| {}) }
+        let decoders = Decoders {
+            routers: routers.map(VantageId).collect(),
+            recorder: None.into(),
+            heard: Heard::default(),
+        };
+        Self {
+            decoders,
+            publisher,
+            due: now,
+            pages_sent: 0,
+            requests: Vec::new(),
+            lie: Box::new(|_| {}),
+            is_deaf: false,
+        }
     }
+}
+
+fn setup(prefixes: Arc<PrefixList>) -> Setup {
+    Setup { pages_per_s: PAGES_PER_S as f64, cells: 1, regions: Default::default(), prefixes }
 }
 
 fn prefixes() -> Arc<PrefixList> {
@@ -185,6 +204,7 @@ impl Bench {
             streams: Vec::new(),
             open: Vec::new(),
             saved: BTreeMap::new(),
+            steps: BTreeMap::new(),
             loss: 0.0,
             cache_timeout: None,
             delivered_at: now.mono,
@@ -197,6 +217,19 @@ impl Bench {
 
     pub fn restart_server(&mut self) {
         self.server = Subscriber::new(Senders::of(self.topology.clone()).into(), true);
+    }
+
+    /// The list becomes the /24s from 11.0.0.0 on, of the customers `c0`, `c1` and so on.
+    pub fn list_customers(&mut self, count: u32) {
+        let listing = |k: u32| Listing {
+            net: format!("11.{}.{}.0/24", k >> 8, k & 255).parse().unwrap(),
+            customer: Some(format!("c{k}").into()),
+            ..Listing::default()
+        };
+        let prefixes = Arc::new(PrefixList::new((0..count).map(listing).collect()).unwrap());
+        self.senders.values_mut().for_each(|it| it.publisher.reconfigure(setup(prefixes.clone())));
+        self.topology = ClusterFile { prefixes, ..parse_toml(CLUSTER).unwrap() }.topology().unwrap().into();
+        self.server.reconfigure(Senders::of(self.topology.clone()).into(), true);
     }
 
     pub fn play(&mut self, routers: &[u32], per_s: u32, sample: Sample) {
@@ -239,6 +272,7 @@ impl Bench {
                 self.server.on_changed_attacks(self.now, &self.open, |_| false);
             }
             self.exchange();
+            self.steps.extend(std::iter::from_fn(|| self.server.take_unsaved_step()));
             while let Some((attack, profile)) = self.server.take_unsaved() {
                 let saved = self.saved.entry(attack).or_default();
                 saved.merge(profile);
@@ -250,11 +284,22 @@ impl Bench {
     fn deliver(&mut self) {
         let from = std::mem::replace(&mut self.delivered_at, self.now.mono);
         let (span, is_slow) = (self.now.mono.since(from), self.cache_timeout.is_some());
+        for Station { decoders, is_deaf, .. } in self.senders.values_mut() {
+            let share = f32::from(!*is_deaf);
+            decoders.heard.add(&Coverage {
+                from,
+                complete_until: self.now.mono,
+                share,
+                ..Coverage::default()
+            });
+        }
         for Stream { routers, per_s, sample } in &self.streams {
             for &router in routers {
                 let count = (f64::from(*per_s) * span.as_secs_f64() + self.rng.random::<f64>()) as usize;
                 let samples = &Vec::from_iter((0..count).map(|_| sample(&mut self.rng)));
-                for Decoders { routers, recorder } in self.senders.values().map(|it| &it.decoders) {
+                for Decoders { routers, recorder, .. } in
+                    self.senders.values().filter(|it| !it.is_deaf).map(|it| &it.decoders)
+                {
                     let place = routers.iter().position(|it| it.0 == router);
                     if let Some((place, recorder)) = place.zip(recorder.borrow_mut().as_mut()) {
                         recorder.record(place, &Delivery { from, to: self.now.mono, samples, is_slow });

@@ -2,8 +2,10 @@
 
 mod archive;
 mod bench;
+mod customers;
 mod effect;
 mod liars;
 mod pcap;
 mod profiles;
+mod store;
 mod traffic;

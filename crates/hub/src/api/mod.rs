@@ -21,6 +21,7 @@ mod search;
 mod state;
 mod stream;
 mod tokens;
+mod traffic;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -127,6 +128,8 @@ impl Hub {
             .route("/v1/attacks", get(attacks::list))
             .route("/v1/customers", get(customers::list))
             .route("/v1/report", get(customer_report::report))
+            .route("/v1/traffic", get(traffic::graph))
+            .route("/v1/top", get(traffic::top))
             .route("/v1/growth", get(controllers::growth))
             .route("/v1/passing", get(lists::passing))
             .route("/v1/unconfirmed", get(lists::unconfirmed))

@@ -47,6 +47,7 @@ pub mod serve;
 mod sizes;
 mod state;
 pub mod stream;
+pub mod traffic;
 pub mod unconfirmed;
 pub mod vantages;
 
@@ -192,6 +193,8 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route("/v1/passing", get(effect::passing))
         .route("/v1/customers", get(customers::list))
         .route("/v1/report", get(customer_report::report))
+        .route("/v1/traffic", get(traffic::graph))
+        .route("/v1/top", get(traffic::top))
         .route("/v1/growth", get(growth::list))
         .route("/v1/unconfirmed", get(unconfirmed::list))
         .route("/v1/vantages", get(vantages::list))

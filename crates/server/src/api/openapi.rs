@@ -8,7 +8,7 @@ use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use super::{
     admin, apply, attacks, base, changes, customer_report, customers, diversions, effect, expectations,
     growth, headers, maintenance, orders, prefixes, profile, provision, regions, release, reports, sizes,
-    state, stream, unconfirmed, vantages,
+    state, stream, traffic, unconfirmed, vantages,
 };
 
 #[derive(OpenApi)]
@@ -34,6 +34,8 @@ use super::{
         vantages::coverage,
         customers::list,
         customer_report::report,
+        traffic::graph,
+        traffic::top,
         diversions::list,
         growth::list,
         reports::list,

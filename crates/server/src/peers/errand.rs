@@ -14,6 +14,7 @@ use floodwatch_tables::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::api::approval::Proposed;
+use crate::profiles::{TrafficFound, TrafficLookup};
 use crate::unconfirmed;
 
 #[derive(Serialize, Deserialize)]
@@ -43,6 +44,8 @@ pub enum Errand {
     FetchProposals(AttackId),
     /// List or send the files of attacks' profiles.
     Profiles(Lookup),
+    /// Read the record of customers' traffic, or send the files of it that I lack.
+    Traffic(TrafficLookup),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -63,6 +66,7 @@ pub enum Outcome {
     Downloading(bool),
     Proposals(Vec<Proposed>),
     Profiles(Found),
+    Traffic(TrafficFound),
 }
 
 /// A refusal is in words for the operator.

@@ -17,8 +17,8 @@ use crate::peers::{Errand, Outcome, Peers};
 use crate::rota::Rota;
 
 /// Each errand costs both servers a TLS handshake, so peers are asked less often while they have nothing new.
-const IDLE_PAUSE: Duration = Duration::from_secs(8);
-const READER_WAIT: Duration = Duration::from_millis(600);
+pub(super) const IDLE_PAUSE: Duration = Duration::from_secs(8);
+pub(super) const READER_WAIT: Duration = Duration::from_millis(600);
 
 impl Profiles {
     pub(super) async fn keep_copying(self: Arc<Self>, mut rota: Rota) {

@@ -1,10 +1,11 @@
-//! The thread and the tasks around this server's profiles of attacks.
+//! The thread and the tasks around this server's profiles of attacks, and its record of customers' traffic.
 //!
 //! The readers of the report port only check a datagram's key and queue it. Nothing here touches the node's thread or
 //! the ledger's files, and the subscriber is never locked while the disk is used.
 
 mod asns;
 mod copying;
+mod customers;
 mod port;
 mod traffic;
 mod upkeep;
@@ -17,15 +18,17 @@ use floodwatch_config::ServerConfig;
 use floodwatch_evidence::archive::Archive;
 use floodwatch_evidence::profile::Profile;
 use floodwatch_evidence::subscriber::{Progress, Reading, Senders, Subscriber};
+use floodwatch_evidence::traffic::store::Store;
 use floodwatch_evidence::wire::{AttackKey, REACH, Subject};
 use floodwatch_model::attack::{Attack, AttackId};
-use floodwatch_model::time::Now;
+use floodwatch_model::time::{Now, UnixMs};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use self::asns::Asns;
+pub use self::customers::{TrafficFound, TrafficLookup};
 pub use self::port::{Event, Inlet};
 use crate::driver::NodeHandle;
 use crate::host::Clock;
@@ -45,6 +48,9 @@ const TURNS: usize = 2;
 pub struct Profiles {
     pub archive: Archive,
     pub inlet: Arc<Inlet>,
+    traffic: Store,
+    /// When the other members last had nothing to add to that.
+    traffic_current_at: Mutex<Option<std::time::Instant>>,
     clock: Clock,
     subscriber: Mutex<Subscriber>,
     /// Rung when a reader's answer has come.
@@ -59,7 +65,11 @@ pub struct Profiles {
 
 /// The ledger's members keep profiles, so that those outlive as many failures as the verdicts do.
 fn keeps(config: &ServerConfig) -> bool {
-    config.cluster.profiles.days > 0 && config.topology.members().any(|member| *member == config.name)
+    config.cluster.profiles.days > 0 && is_member(config)
+}
+
+fn is_member(config: &ServerConfig) -> bool {
+    config.topology.members().any(|member| *member == config.name)
 }
 
 impl Profiles {
@@ -70,15 +80,19 @@ impl Profiles {
     ) -> (Arc<Self>, Receiver<Event>) {
         let (config, (events, queue)) = (configs.borrow().clone(), mpsc::sync_channel(QUEUE));
         let senders = Arc::new(Senders::of(config.topology.clone().into()));
+        let mut subscriber = Subscriber::new(senders.clone(), keeps(&config));
+        subscriber.keep_traffic(is_member(&config));
         let profiles = Self {
             archive: Archive::open(
                 &config.data_dir,
                 upkeep::limits(&config, clock.now().wall, &disk),
                 rand::random(),
             ),
-            inlet: Inlet::new(events, senders.clone()).into(),
+            inlet: Inlet::new(events, senders).into(),
+            traffic: Store::open(&config.data_dir),
+            traffic_current_at: None.into(),
             clock,
-            subscriber: Subscriber::new(senders, keeps(&config)).into(),
+            subscriber: subscriber.into(),
             answered: Notify::new(),
             configs,
             disk,
@@ -95,6 +109,8 @@ impl Profiles {
         tokio::spawn(self.clone().keep_following());
         tokio::spawn(self.clone().keep_saving(node.clone()));
         tokio::spawn(self.clone().keep_loading_asns());
+        tokio::spawn(self.clone().keep_saving_traffic());
+        tokio::spawn(self.clone().keep_copying_traffic(Rota::new(node.clone(), peers.clone())));
         tokio::spawn(self.clone().keep_copying(Rota::new(node, peers)));
     }
 
@@ -105,7 +121,9 @@ impl Profiles {
             let reconfigure = move |own: &Self| {
                 let senders = Arc::new(Senders::of(config.topology.clone().into()));
                 own.inlet.reconfigure(senders.clone());
-                own.subscriber.lock().reconfigure(senders, keeps(&config));
+                let mut subscriber = own.subscriber.lock();
+                subscriber.reconfigure(senders, keeps(&config));
+                subscriber.keep_traffic(is_member(&config));
             };
             self.blocking(reconfigure).await;
             sleep(FOLLOW_EVERY).await;
@@ -114,6 +132,10 @@ impl Profiles {
 
     fn config(&self) -> Arc<ServerConfig> {
         self.configs.borrow().clone()
+    }
+
+    pub fn now(&self) -> UnixMs {
+        self.clock.now().wall
     }
 
     pub fn keeps(&self) -> bool {

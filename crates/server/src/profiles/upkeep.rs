@@ -29,8 +29,12 @@ pub(super) fn limits(config: &ServerConfig, now: UnixMs, disk: &DiskMetrics) -> 
         since: if days == 0 { UnixMs(u64::MAX) } else { now - Duration::from_hours(24 * u64::from(days)) },
         bytes: u64::from(disk_mib) << 20,
         masks: mask_addresses,
-        has_room: disk.free_bytes.get() >= LEFT_TO_THE_LEDGER_BYTES.min(disk.size_bytes.get() / 10),
+        has_room: has_room(disk),
     }
+}
+
+pub(super) fn has_room(disk: &DiskMetrics) -> bool {
+    disk.free_bytes.get() >= LEFT_TO_THE_LEDGER_BYTES.min(disk.size_bytes.get() / 10)
 }
 
 impl Profiles {

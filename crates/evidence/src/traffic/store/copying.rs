@@ -1,0 +1,75 @@
+//! Copies between members' stores. One says all that it holds, and the other sends the files that would add to that.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::Result;
+use floodwatch_model::time::UnixMs;
+use serde::{Deserialize, Serialize};
+
+use super::file::Head;
+use super::{Name, Store, TIERS};
+
+/// One answer holds about this much, so that it takes little of a link that votes need too.
+const BYTES_PER_ANSWER: usize = 2 << 20;
+/// The asker is about to work out a step that ended so lately.
+const FRESH: Duration = Duration::from_secs(15);
+
+/// For each tier, the runs of steps that have the same rank, in order. That is a few bytes while nothing fails.
+#[derive(Serialize, Deserialize)]
+pub struct Holdings([Vec<(Range<u64>, u64)>; TIERS.len()]);
+
+#[derive(Serialize, Deserialize)]
+pub struct Copies {
+    files: Vec<(Name, Vec<u8>)>,
+    /// Whether the peer has no more to add.
+    pub is_all: bool,
+}
+
+impl Store {
+    pub fn holdings(&self) -> Holdings {
+        Holdings(self.index().lock().0.each_ref().map(|heads| {
+            let mut runs = Vec::<(Range<u64>, u64)>::new();
+            for (&number, head) in heads {
+                match runs.last_mut() {
+                    Some((run, rank)) if (run.end, *rank) == (number, head.rank) => run.end += 1,
+                    _ => runs.push((number..number + 1, head.rank)),
+                }
+            }
+            runs
+        }))
+    }
+
+    /// The longest steps come first, since they hold the most history.
+    pub fn copies_for(&self, now: UnixMs, Holdings(theirs): &Holdings) -> Copies {
+        let index = self.index().lock().clone();
+        let mut lacking = (0..TIERS.len()).rev().flat_map(|tier| {
+            let (runs, (step_ms, kept)) = (&theirs[tier], TIERS[tier]);
+            let first_kept = runs.iter().rev().flat_map(|(run, _)| run.clone().rev()).nth(kept as usize - 1);
+            let rank_of = |number: u64| {
+                let (run, rank) = runs.get(runs.partition_point(|(run, _)| run.end <= number))?;
+                run.contains(&number).then_some(*rank)
+            };
+            let newest = index.0[tier].iter().rev().take(kept as usize);
+            let settled = newest.filter(move |(number, _)| **number < (now - FRESH).0 / step_ms);
+            let wanted = settled.filter(move |&(&number, head)| {
+                first_kept <= Some(number) && rank_of(number) < Some(head.rank)
+            });
+            wanted.map(move |(&number, _)| Name(tier, number))
+        });
+        let (mut files, mut bytes) = (Vec::new(), 0);
+        while bytes < BYTES_PER_ANSWER {
+            let Some(name) = lacking.next() else { return Copies { files, is_all: true } };
+            let Some((_, file)) = self.read(name) else { continue };
+            bytes += file.len().max(4096);
+            files.push((name, file));
+        }
+        Copies { files, is_all: false }
+    }
+
+    pub fn take_copies(&self, copies: &Copies) -> Result<()> {
+        let known = copies.files.iter().filter(|(name, _)| name.0 < TIERS.len());
+        let mut checked = known.filter_map(|(name, bytes)| Some((*name, Head::checked(bytes)?, bytes)));
+        checked.try_for_each(|(name, head, bytes)| self.put(name, head, bytes))
+    }
+}
