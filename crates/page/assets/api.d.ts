@@ -70,6 +70,28 @@ interface Effect {
   leaking: { vantage: number; router: string | null; bps: number; note: string | null }[];
 }
 
+interface TrafficSeries {
+  customer: string | null;
+  from_ms: number;
+  step_ms: number;
+  pps: (number | null)[];
+  bps: (number | null)[];
+}
+
+interface TopRow {
+  customer: string | null;
+  pps: number;
+  bps: number;
+}
+
+interface Top {
+  from_ms: number | null;
+  step_ms: number;
+  customers: TopRow[];
+  hosts: (TopRow & { host: string })[];
+  missing_routers: number;
+}
+
 interface AttackProfile {
   samples: number;
   sources: { prefix: string; share: number }[];

@@ -12,6 +12,7 @@ import { Poll, pauseAfter } from "./poll.js";
 import { ProfileSection } from "./profile.js";
 import { chartWidth, sizeChart } from "./size-chart.js";
 import { rowsOf, totalPeak } from "./totals.js";
+import { customerLink } from "./traffic-view.js";
 import * as words from "./words.js";
 
 /** A server that has restarted lacks the earlier sizes, so several are asked. */
@@ -182,7 +183,7 @@ export class AttackView {
     const facts = [
       ["Victim", victim ? search({ prefix: victim }, victim) : "None: whole links show the flood"],
       ["Same flood as", attack.explained_by && el("a", { href: `#/attack/${attack.explained_by}` }, `${attack.explained_by}, which names its victim`)],
-      ["Customer", customer && search({ customer }, customer)],
+      ["Customer", customerLink(customer, ended_ms === null ? undefined : began_ms)],
       ["Report", customer && el("a", { href: `report#${new URLSearchParams({ customer })}` }, "For this customer")],
       ["Began", `${words.date(began_ms)} UTC`],
       ["Ended", ended_ms !== null && `${words.date(ended_ms)} UTC`],

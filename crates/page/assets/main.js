@@ -20,6 +20,7 @@ import { RoutersView } from "./routers-view.js";
 import { Routers } from "./routers.js";
 import { SearchView } from "./search-view.js";
 import { askForToken, showAccess, takeTokens } from "./sign-in.js";
+import { TrafficView } from "./traffic-view.js";
 import { offerRoster, pollTrial } from "./trial.js";
 import { UnconfirmedList } from "./unconfirmed-list.js";
 import { showWall } from "./wall.js";
@@ -49,6 +50,7 @@ function chosenView() {
   if (name === "attack") return new AttackView(floor, id);
   if (name === "search") return new SearchView(floor, query);
   if (name === "unconfirmed") return new UnconfirmedList(floor, query);
+  if (name === "traffic") return new TrafficView(floor, query);
   if (name === "routers") return new RoutersView(floor, query.get("region"));
   return name === "mitigation" ? new MitigationView(floor) : undefined;
 }
@@ -57,6 +59,7 @@ function chosenView() {
 async function turn(movesFocus) {
   const view = (floor.view = chosenView());
   [byId("floor").hidden, byId("view").hidden, byId("search").hidden] = [Boolean(view), !view, !(view instanceof SearchView)];
+  byId("traffic").hidden = !(view instanceof TrafficView);
   for (const link of byId("views").querySelectorAll("a")) {
     link.ariaCurrent = String(link.hash ? location.hash.startsWith(link.hash) : !view);
   }

@@ -47,7 +47,7 @@ export class PeriodView {
     const began = now().mono;
     /** @type {CustomerReport} */
     const report = await server.ask(`/v1/report?${new URLSearchParams({ ...this.#query, limit: String(MOST_ROWS) })}`);
-    [this.#report, this.#table] = [report, table(HEADINGS, report.attacks.map(cells), report.attacks.map(({ ids }) => String(ids[0])))];
+    [this.#report, this.#table] = [report, attackTable(report.attacks, (id, text) => link({ attack: id }, text))];
     // Thousands of customers may leave the page open.
     this.pauseMs = Math.max(report.attacks.some(({ ended_ms }) => ended_ms === null) ? 3000 : 15_000, 20 * (now().mono - began));
   }
@@ -77,15 +77,20 @@ export class PeriodView {
   }
 }
 
-/** @param {ReportedAttack} attack */
-function cells(attack) {
+/** @typedef {(id: string, text: string) => Element} AttackLink */
+
+/** @param {ReportedAttack[]} attacks @param {AttackLink} linkTo */
+export const attackTable = (attacks, linkTo) => table(HEADINGS, attacks.map((attack) => cells(attack, linkTo)), attacks.map(({ ids }) => String(ids[0])));
+
+/** @param {ReportedAttack} attack @param {AttackLink} linkTo */
+function cells(attack, linkTo) {
   const { ids, began_ms, mitigation, offered_bytes: offered, discarded_bytes: dropped } = attack;
   // An id begins with its region.
-  const regions = ids.length > 1 ? ids.flatMap((id) => [" ", link({ attack: id }, id.replace(/-\d+-\d+$/, ""))]) : [];
+  const regions = ids.length > 1 ? ids.flatMap((id) => [" ", linkTo(id, id.replace(/-\d+-\d+$/, ""))]) : [];
   const steps = mitigation.slice(0, MOST_ROUTES).map((done) => `${what(done)} after ${(Math.max(0, done.since_ms - began_ms) / 1000).toFixed(1)} s`);
   if (mitigation.length > MOST_ROUTES) steps.push(`and ${mitigation.length - MOST_ROUTES} more`);
   return [
-    regions.length ? el("span", {}, `${words.victim(attack)} in`, ...regions) : link({ attack: ids[0] ?? "" }, words.victim(attack)),
+    regions.length ? el("span", {}, `${words.victim(attack)} in`, ...regions) : linkTo(ids[0] ?? "", words.victim(attack)),
     words.vectors(attack),
     el("time", {}, words.date(began_ms)),
     lasted(attack),

@@ -11,6 +11,7 @@ const STEPS_BY_KEY = { ArrowLeft: -1, ArrowRight: 1, Home: -Infinity, End: Infin
 
 /** When the step that was chosen with a key or a finger begins. Each chart that has it tells its value. */
 let chosen = NaN;
+export const chosenStep = () => chosen;
 
 document.addEventListener("click", ({ target }) => {
   if (target instanceof SVGRectElement && target.closest(".sizes")) chosen = Number(target.dataset["at"]);
@@ -25,13 +26,13 @@ document.addEventListener("keydown", (event) => {
 });
 
 /**
- * @param {{from_ms: number, step_ms: number, values: (number | null)[], dropped?: (number | null)[]}} sizes `dropped` is a part of `values`
+ * @param {{from_ms: number, step_ms: number, values: (number | null)[], dropped?: (number | null)[], attacks?: {began_ms: number, ended_ms: number | null}[]}} sizes `dropped` is a part of `values`
  * @param {"bps" | "pps"} key
  * @param {number[]} marks when routes and rules were sent
  * @param {number} width in pixels, so that its text is never scaled
  */
 export function sizeChart(sizes, key, marks, width) {
-  const { from_ms, step_ms, values, dropped } = sizes;
+  const { from_ms, step_ms, values, dropped, attacks = [] } = sizes;
   const [title, unit] = key === "bps" ? ["Bits a second", "bit/s"] : ["Packets a second", "pps"];
   const span = values.length * step_ms;
   const highest = Math.max(1, ...values.map((value) => value ?? 0));
@@ -62,6 +63,11 @@ export function sizeChart(sizes, key, marks, width) {
     times.push(el("text", { class: "time", x: x(at), y: HEIGHT - 4 }, label));
   }
   const sent = [...new Set(marks.filter((at) => at >= from_ms && at <= from_ms + span).map(x))];
+  const shown = attacks.filter(({ began_ms, ended_ms }) => began_ms < from_ms + span && (ended_ms ?? Infinity) >= from_ms);
+  const shades = shown.map(({ began_ms, ended_ms }) => {
+    const left = x(Math.max(began_ms, from_ms));
+    return `M${left} ${TOP}H${Math.max(left + 1, x(Math.min(ended_ms ?? Infinity, from_ms + span)))}V${y(0)}H${left}Z`;
+  });
   const readouts = steps.map(({ value, k, at }) => {
     const box = { x: x(at), y: 0, width: x(at + step_ms) - x(at), height: y(0) };
     const part = dropped?.[k] ?? null;
@@ -79,6 +85,7 @@ export function sizeChart(sizes, key, marks, width) {
       told,
       dropped && el("span", { class: "value" }, "━ offered"),
       dropped && el("span", { class: "dropped" }, "■ dropped"),
+      shades.length > 0 && el("span", { class: "attacked" }, "■ under attack"),
       sent.length > 0 && el("span", { class: "mark" }, "┊ mitigation sent"),
     ),
     el(
@@ -86,6 +93,7 @@ export function sizeChart(sizes, key, marks, width) {
       { viewBox: `0 0 ${width} ${HEIGHT}`, role: "img", tabindex: 0, "aria-label": `${title}, up to ${words.rate(highest, unit)}` },
       ...grid,
       ...times,
+      shades.length > 0 && el("path", { class: "attacked", d: shades.join("") }),
       el("path", { class: "dropped", d: outline(dropped ?? []).join("") }),
       el("path", { class: "value", d: outline(values).join("") }),
       el("path", { class: "mark", d: sent.map((at) => `M${at} ${TOP}V${y(0)}`).join("") }),

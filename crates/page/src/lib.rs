@@ -52,6 +52,8 @@ pub fn asset(path: &str) -> Option<Asset> {
         "/standing-orders.js" => (SCRIPT, include_str!("../assets/standing-orders.js")),
         "/stream-clock.js" => (SCRIPT, include_str!("../assets/stream-clock.js")),
         "/totals.js" => (SCRIPT, include_str!("../assets/totals.js")),
+        "/traffic-chart.js" => (SCRIPT, include_str!("../assets/traffic-chart.js")),
+        "/traffic-view.js" => (SCRIPT, include_str!("../assets/traffic-view.js")),
         "/trial.js" => (SCRIPT, include_str!("../assets/trial.js")),
         "/unconfirmed-list.js" => (SCRIPT, include_str!("../assets/unconfirmed-list.js")),
         "/wall.js" => (SCRIPT, include_str!("../assets/wall.js")),

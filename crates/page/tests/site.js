@@ -54,7 +54,7 @@ export async function startSite(after, { regions, size, customers, rules, bgp = 
     servers[k] = startServer(k);
   }
   const startCollector = (port) => start(BINARY, `collector --config site/collectors/${net}.9-${port}.toml`);
-  const [collector] = ports.map(startCollector);
+  const [collector, twin] = ports.map(startCollector);
   if (bgp) {
     const channels = "ipv4 { import all; export none; }; flow4 { table rules; import all; export none; };";
     const session = `local ${net}.10 port 1790 as 64500; neighbor ${net}.11 as 64500; strict bind; passive; ${channels}`;
@@ -90,5 +90,5 @@ export async function startSite(after, { regions, size, customers, rules, bgp = 
   write("prometheus.yml", JSON.stringify({ global: { scrape_interval: "1s" }, scrape_configs }));
   start("prometheus", `--config.file prometheus.yml --storage.tsdb.path tsdb --web.listen-address ${net}.9:9090`);
   const query = async (query) => (await fetch(`http://${net}.9:9090/api/v1/query?${new URLSearchParams({ query })}`)).json();
-  return { floodwatch: (line) => run(BINARY, line), run, dir, query, browser, servers, restartServer, collector, startCollector, controller, startTwinController, routes, routers, floods, readToken, adminToken, noorsToken, direct: `https://${net}.1:7401/`, proxied: `http://${net}.9:8080/floodwatch/` };
+  return { floodwatch: (line) => run(BINARY, line), run, dir, query, browser, servers, restartServer, collector, twin, startCollector, controller, startTwinController, routes, routers, floods, readToken, adminToken, noorsToken, direct: `https://${net}.1:7401/`, proxied: `http://${net}.9:8080/floodwatch/` };
 }
