@@ -57,7 +57,17 @@ A fold, its commit and its application are still one after the other, at some 45
 
 ## Memory
 
-With 2,500 short floods a second, a server kept up on about one core, and real floods took 158 ms at most. It grew from 135 to 214 MB over 100,000 of them, and fell to 190 MB afterwards. **That is 0.8 KB for each, and no plateau yet.** By their sizes, the remembered ends and the checkpoints that hold them explain a third. Those stop at 524,288 attacks. The rest is not traced: the profiles' queues and the allocator are the suspects.
+With 2,500 short floods a second, a server kept up on about one core, and real floods took 158 ms at most. It grew from 135 to 214 MB over 100,000 of them, and fell to 190 MB afterwards. **That is 0.8 KB for each, and no plateau yet.** By their sizes, the remembered ends and the checkpoints that hold them explain a third. Those stop at 524,288 attacks. A sampling allocator later traced the live heap of a server, among 1,200 short floods a second. After some 60,000 it had 89 MB:
+
+| | MB | its bound |
+|---|---|---|
+| Open attacks, with their runs and indexes | about 22 | what is open |
+| Charts | 13 | 20,000 attacks |
+| The remembered ends | 10 | 524,288 attacks, or an hour |
+| Recent slots and their verdicts | 9 | 4 MiB of slots |
+| The profiles' watches and queues | 9 | 24,000 watches, and 32,768 in each queue |
+
+The rest was in small parts. So most of the early growth is caches that fill to their bounds. Only the remembered ends were seen to follow the number of floods, at about 200 bytes each, and the checkpoints hold them again. The plateau itself has not been reached: that run's one collector was starved from then on, and open attacks piled up.
 
 Remembering fewer would flatten the curve sooner. But a twin that returns after a larger storm would then have its floods recorded twice, so that was not done.
 

@@ -19,4 +19,9 @@ Every storm still misses a limit. A bare loop that receives and counts took 265 
 
 Three results are worse, and none is traced: the webhook's routes, the servers' CPU among 10,000 attacks, and the innocent victim, whose address that run did not keep. The suspect for the last is [thinning at a full socket](what-reading-costs.md#overload), which had already named one. On a busy machine, 100,000 hosts left 37,759 attacks open with nearly the same code.
 
+Profiles of the storm on 10,000 hosts, on a busy machine and without LTO, later showed this:
+
+- **The webhook's delay looks like a queue that fills sooner.** In their busiest second, 0.7.0's servers named 3,400 hosts and the newer ones 5,500 to 6,400. The controller took 0.28 and 0.32 ms of CPU for each route. In the table above, the last name and the delay add up to 2.0 s for both. No part of planning stood out: HTTP took 43% of the controller, the plan 34%, and the state folder 16%. A large flood's route took 25 ms at most. A run of the old controller behind the new servers was void for lack of CPU.
+- **A server spends about 13% on profiles,** which 0.7.0 lacks, and 20% on the sizes and charts of open attacks. Folding and applying take 20%. That explains about half of its rise, and nothing was changed.
+
 The same build dropped 99.9% or more of the floods of three workloads through a real BIRD, with no calm traffic lost and a large flood's first rule within 95 ms. The campaign ran on three fresh seeds, and the other two on one. That was before [the miner was made more careful](mining-again.md).

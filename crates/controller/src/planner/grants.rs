@@ -2,6 +2,7 @@
 //!
 //! A grant is made when a budget admits a route, whether or not the route is ever delivered. Once its attack has
 //! ended, a grant can only shrink. So a hold announces nothing new, and what a release or a budget took stays away.
+//! The exception is a host under another attack: a full budget may merge the diversion that it keeps into its block.
 
 use std::collections::{BTreeMap, BTreeSet};
 
