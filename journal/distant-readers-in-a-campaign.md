@@ -31,6 +31,8 @@ A hub is sent the ledger's slots, which hold every run of every victim: 1.4 KB f
 
 In the last run the machine was starved during the loss, and the zone's own readers took 254 / 673 ms.
 
+A harder run of the last build had 10,000 victims in the one zone, a hub 220 ms from it, and a cut of 32 s, on 9 cores. The far reader's worst was 863 ms at the onset and 429 ms under loss. It had the cut's floods 3.3 s after the heal, so **a heal still misses the target of 1 s.**
+
 **Compression** halved the wait at the onset. The gain under loss was not expected. The likely cause is that a stream's copies in datagrams hold 32 pieces, and what does not fit is left to TCP. Copies are now made of the compressed bytes.
 
 A compressor keeps about 1 MB, and compresses for one reader. So an API has 128, only for streams from 5 ms away or more, and the last 32 only for hubs and controllers. Compressing each verdict once for all readers would lose what repeats between verdicts. Chromium and `curl --compressed` read each event as it came, 160 ms from a real server. No other browser was tried.

@@ -61,7 +61,7 @@ With 2,500 short floods a second, a server kept up on about one core, and real f
 
 | | MB | its bound |
 |---|---|---|
-| Open attacks, with their runs and indexes | about 22 | what is open |
+| Open attacks, with their runs and indexes | about 18 | what is open |
 | Charts | 13 | 20,000 attacks |
 | The remembered ends | 10 | 524,288 attacks, or an hour |
 | Recent slots and their verdicts | 9 | 4 MiB of slots |
