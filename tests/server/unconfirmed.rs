@@ -29,6 +29,12 @@ fn an_unconfirmed_flood_is_kept_through_a_restart_and_reaches_a_server_that_was_
     fleet.flood_one(true);
     let file = cluster.path("data/s0/unconfirmed.jsonl");
     wait_for("it to be saved", || file.exists());
+    // Lone vantages' trackers are in the servers.
+    let explanation = order(&cluster, &format!("explain {VICTIM}"));
+    assert!(
+        explanation.contains("has an unconfirmed flood") && explanation.contains(", at all routers"),
+        "{explanation}"
+    );
     drop(fleet);
     SERVERS.for_each(|server| cluster.kill(server));
     SERVERS.for_each(|server| cluster.restart(server));

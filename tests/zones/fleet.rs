@@ -168,6 +168,7 @@ impl Fleet {
         (answer.status().as_u16(), answer.json().unwrap())
     }
 
+    /// Through a region, or through the one router with that number.
     pub fn flood(&self, region: &'static str, victim: &str) {
         self.floods.lock().unwrap().insert((region, victim.parse().unwrap()));
     }
@@ -273,7 +274,7 @@ fn export(floods: Weak<Floods>) {
         for router in 1..=12_u32 {
             let (region, _, port) = REGIONS[(router as usize - 1) / 4];
             let calm = (0..10).map(|k| (0xc612_0000 | ((round * 10 + k) * 977 % 65_536), 1000, 0x10));
-            let own = floods.iter().filter(|flood| flood.0 == region);
+            let own = floods.iter().filter(|flood| flood.0 == region || flood.0.parse() == Ok(router));
             let packets: Vec<_> =
                 calm.chain(own.flat_map(|flood| [(flood.1.to_bits(), 40, 0x02); 2])).collect();
             let mut words = vec![5, 1, 0x0a00_0000 | router, 0, round, round * 20, packets.len() as u32];

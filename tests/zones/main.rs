@@ -6,6 +6,7 @@ mod convergence;
 mod customers;
 mod empty_collector;
 mod expected;
+mod explain;
 mod fleet;
 mod folders;
 mod following;

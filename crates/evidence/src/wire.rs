@@ -5,10 +5,12 @@
 //! an earlier one, so neither side need know what the other has.
 
 use std::collections::VecDeque;
+use std::net::IpAddr;
 use std::ops::Range;
 use std::time::Duration;
 
 use floodwatch_model::attack::{Attack, AttackId};
+use floodwatch_model::explain::GroupTrials;
 use floodwatch_model::flowspec::Match;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Period, VectorSet};
@@ -104,6 +106,8 @@ pub enum Request {
     Set(RouterSet, Vec<VantageId>),
     /// Send these parts of a statement of traffic, in place of any that are still to be sent.
     Statement(Ask),
+    /// For a collector's trackers, and not for its publisher.
+    Explain(IpAddr),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -184,6 +188,8 @@ pub enum Item {
     /// The steps for which the sender holds statements of traffic.
     ClosedSteps(Range<u64>),
     Statement(Part),
+    /// For whoever has asked to explain that address, and not for the subscriber.
+    Explained(IpAddr, GroupTrials),
 }
 
 /// Some of the steps of one set of routers.

@@ -8,6 +8,7 @@ pub mod customer;
 pub mod customer_report;
 pub mod effect;
 pub mod expected;
+pub mod explain;
 pub mod export;
 pub mod finding;
 pub mod flowspec;

@@ -4,9 +4,11 @@
 //! with a day added, as [`TrackerNews::clock`] does, and all times are converted here.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use floodwatch_model::explain::GroupTrials;
 use floodwatch_model::groups::PrefixList;
 use floodwatch_model::ids::{CellId, GroupId};
 use floodwatch_model::names::{RegionName, VantageId};
@@ -146,6 +148,10 @@ impl Groups {
                 handovers.push(handover.clone());
             }
         }
+    }
+
+    pub fn explain(&self, address: IpAddr) -> Vec<GroupTrials> {
+        self.all.values().flat_map(|group| group.owner.explain(address)).collect()
     }
 
     /// Every active run is unheard, until its flood is seen again.

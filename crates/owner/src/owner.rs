@@ -4,9 +4,11 @@
 //! nothing out, and vouches for no calm, until it has caught up.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use floodwatch_model::expected::ExpectedList;
+use floodwatch_model::explain::GroupTrials;
 use floodwatch_model::groups::PrefixList;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::names::VantageId;
@@ -226,6 +228,11 @@ impl Owner {
     /// Whether it gets anything to learn from.
     pub fn hears_any_router(&self) -> bool {
         self.serving().any(|router| router.at.is_some())
+    }
+
+    /// Empty while it hears no router, since it cannot tell then.
+    pub fn explain(&self, address: IpAddr) -> Vec<GroupTrials> {
+        self.tracker.iter().filter(|_| self.hears_any_router()).flat_map(|it| it.explain(address)).collect()
     }
 
     pub fn is_warm(&self) -> bool {

@@ -137,6 +137,31 @@ interface UnconfirmedFlood {
   peak_reported_bps: number;
 }
 
+interface Explanation {
+  address: string;
+  prefix: string | null;
+  customer: string | null;
+  reason: string;
+  floor: {pps: number, bps: number};
+  ceiling: {pps: number, bps: number};
+  groups: {region: string, name: string, routers: number, liars: number, has_baselines: boolean, traffic: ExplainedTraffic[]}[];
+  expected: {prefix: string, traffic: string, ceiling_pps: number, ceiling_bps: number, expires_ms: number, by: string}[];
+  unanswered: string[];
+  attacks: Pick<Attack, "id" | "victim" | "began_ms" | "ended_ms" | "vectors" | "basis" | "routers" | "pps" | "bps" | "peak_pps" | "peak_bps">[];
+}
+
+interface ExplainedTraffic {
+  victim: string;
+  shape: string;
+  with_loudest: boolean;
+  pps: number;
+  bps: number;
+  baseline_pps: number;
+  limit: {pps: number, bps: number} | null;
+  share_of_limit: number | null;
+  reason: string;
+}
+
 interface MoreUnconfirmed {
   region: string;
   vantage: number;

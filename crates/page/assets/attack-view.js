@@ -5,6 +5,7 @@ import { now } from "./clock.js";
 import { Refusal } from "./cluster.js";
 import { byId, el, table } from "./dom.js";
 import { EffectSection } from "./effect.js";
+import { explainLink } from "./explain-view.js";
 import { diversionTable } from "./mitigation-view.js";
 import { extent, newestReports } from "./mitigation.js";
 import { orderButton } from "./order.js";
@@ -157,6 +158,7 @@ export class AttackView {
       acknowledged && el("span", { "data-key": "acknowledged" }, `Acknowledged by ${acknowledged.by}`),
       ...kinds.map((kind) => kind && el("span", { "data-key": kind }, orderButton(kind, attack))),
       widest && el("span", { "data-key": "release" }, orderButton("release", { id: attack.id, victim: widest, meant: attack.victim })),
+      attack.victim && el("a", { "data-key": "explain", href: explainLink(attack.victim.split("/")[0] ?? "") }, "Explain"),
     );
   }
 

@@ -8,6 +8,7 @@ import { now, sleep } from "./clock.js";
 import { Cluster } from "./cluster.js";
 import { showCustomerList } from "./customer-list.js";
 import { byId, show } from "./dom.js";
+import { ExplainView } from "./explain-view.js";
 import { showAlerts, showCluster, showSummary } from "./header.js";
 import { MitigationView } from "./mitigation-view.js";
 import { Mitigation } from "./mitigation.js";
@@ -49,6 +50,7 @@ function chosenView() {
   const query = new URLSearchParams(search);
   if (name === "attack") return new AttackView(floor, id);
   if (name === "search") return new SearchView(floor, query);
+  if (name === "explain") return new ExplainView(query.get("address") ?? "");
   if (name === "unconfirmed") return new UnconfirmedList(floor, query);
   if (name === "traffic") return new TrafficView(floor, query);
   if (name === "routers") return new RoutersView(floor, query.get("region"));

@@ -2,6 +2,7 @@
 
 import { chips } from "./chips.js";
 import { byId, el, show, table } from "./dom.js";
+import { explainLink } from "./explain-view.js";
 import { orderButton } from "./order.js";
 import { Poll } from "./poll.js";
 import * as words from "./words.js";
@@ -76,7 +77,7 @@ function summaries(more) {
 function row(floor, flood) {
   const others = flood.entrances.length - flood.shown_by.length;
   return [
-    el("span", { class: "victim" }, words.victim(flood)),
+    el("a", { class: "victim", href: explainLink(flood.victim?.split("/")[0] ?? "") }, words.victim(flood)),
     flood.customer,
     words.vectors(flood),
     words.size(flood.peak_reported_bps, flood.peak_reported_pps),

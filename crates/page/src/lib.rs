@@ -26,6 +26,7 @@ pub fn asset(path: &str) -> Option<Asset> {
         "/dom.js" => (SCRIPT, include_str!("../assets/dom.js")),
         "/effect.js" => (SCRIPT, include_str!("../assets/effect.js")),
         "/evidence.js" => (SCRIPT, include_str!("../assets/evidence.js")),
+        "/explain-view.js" => (SCRIPT, include_str!("../assets/explain-view.js")),
         "/header.js" => (SCRIPT, include_str!("../assets/header.js")),
         "/long-list.js" => (SCRIPT, include_str!("../assets/long-list.js")),
         "/losses.js" => (SCRIPT, include_str!("../assets/losses.js")),

@@ -1,5 +1,6 @@
 // A deployment as the docs set one up, on loopback: three servers with TLS, a collector, a controller, nginx and Prometheus.
 // With `bgp`, an ExaBGP at `relay.sock` speaks to a BIRD. With `twins`, every router also sends to a second collector.
+// With `split`, each of two collectors hears every other router.
 
 import { execFileSync, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
@@ -14,8 +15,8 @@ import { play } from "./sflow.js";
 const LOCATION = /```nginx\n(.*?)```/s.exec(readFileSync(new URL("../../../docs/page.md", import.meta.url), "utf8"))[1];
 
 /** Region k has `size` routers and the addresses 10.k.0.0/16. `customers` name the first /24s of each. */
-export async function startSite(after, { regions, size, customers, rules, bgp = false, twins = false }) {
-  const ports = twins ? [6343, 6344] : [6343];
+export async function startSite(after, { regions, size, customers, rules, bgp = false, twins = false, split = false, hosts = 3 }) {
+  const ports = twins || split ? [6343, 6344] : [6343];
   const dir = mkdtempSync(join(tmpdir(), "floodwatch-page-"));
   const net = `127.${randomInt(128, 255)}.${randomInt(256)}`;
   const [children, stops] = [[], []];
@@ -36,17 +37,18 @@ export async function startSite(after, { regions, size, customers, rules, bgp = 
   const routers = regions.flatMap((region, k) =>
     Array.from({ length: size }, (_, n) => ({ region, name: `edge${n + 1}.${region}`, agent: `172.16.${k}.${n + 1}`, hosts: `10.${k}` })),
   );
-  const roster = routers.map(({ region, name, agent }, n) => `${n + 1},${region},${name},${net}.8,${agent},${ports.map((port) => `${net}.9:${port}`).join(" ")}\n`);
+  const roster = routers.map(({ region, name, agent }, n) => `${n + 1},${region},${name},${net}.8,${agent},${(split ? [ports[n % 2]] : ports).map((port) => `${net}.9:${port}`).join(" ")}\n`);
   write("roster.csv", `vantage,region,name,exporter,agent,collectors\n${roster.join("")}`);
   const prefixes = regions.flatMap((_, k) => [`10.${k}.0.0/16,\n`, ...customers.map((name, n) => `10.${k}.${n}.0/24,${name}\n`)]);
   write("prefixes.csv", `prefix,customer\n${prefixes.join("")}`);
-  run(BINARY, `init site --name example --hosts ${net}.1,${net}.2,${net}.3 --roster roster.csv --prefixes prefixes.csv --max-liars 1`);
+  const addresses = Array.from({ length: hosts }, (_, k) => `${net}.${k + 1}`);
+  run(BINARY, `init site --name example --hosts ${addresses} --roster roster.csv --prefixes prefixes.csv --max-liars 1`);
   write("site/cluster.toml", read("site/cluster.toml").replaceAll("http://", "https://").replace("[[collector]]", `$&\nmetrics = "${net}.9:7410"`));
   run(BINARY, "init site --update");
   run(BINARY, "token add site noor --role operator");
   run(BINARY, "token add site ams --role controller");
   const startServer = (k) => start(BINARY, `server --config site/server-s${k}.toml`);
-  const servers = [0, 1, 2].map(startServer);
+  const servers = addresses.map((_, k) => startServer(k));
   async function restartServer(k, ...lost) {
     servers[k].kill("SIGKILL");
     await once(servers[k], "exit");
@@ -90,5 +92,5 @@ export async function startSite(after, { regions, size, customers, rules, bgp = 
   write("prometheus.yml", JSON.stringify({ global: { scrape_interval: "1s" }, scrape_configs }));
   start("prometheus", `--config.file prometheus.yml --storage.tsdb.path tsdb --web.listen-address ${net}.9:9090`);
   const query = async (query) => (await fetch(`http://${net}.9:9090/api/v1/query?${new URLSearchParams({ query })}`)).json();
-  return { floodwatch: (line) => run(BINARY, line), run, dir, query, browser, servers, restartServer, collector, twin, startCollector, controller, startTwinController, routes, routers, floods, readToken, adminToken, noorsToken, direct: `https://${net}.1:7401/`, proxied: `http://${net}.9:8080/floodwatch/` };
+  return { floodwatch: (line) => run(BINARY, line), run, dir, addresses, query, browser, servers, restartServer, collector, twin, startCollector, controller, startTwinController, routes, routers, floods, readToken, adminToken, noorsToken, direct: `https://${net}.1:7401/`, proxied: `http://${net}.9:8080/floodwatch/` };
 }

@@ -50,7 +50,6 @@ test("it gets a row and a message beside a liar's larger floods, and nothing is 
   t.diagnostic(`the message after ${Math.round(performance.now() - began)} ms`);
   assert.match(told()[0], /^Unconfirmed flood: ntp on 10\.0\.0\.77\/32 \(acme\) in ams through edge3\.ams, .*Gbit/);
   assert.deepEqual(JSON.parse(floodwatch("diversions --json")).diversions, []);
-  if (process.env.SCREENSHOT) await page.screenshot({ path: process.env.SCREENSHOT });
   await page.setViewportSize({ width: 360, height: 700 });
   await assertFitsAPhone(page);
   await page.setViewportSize({ width: 1280, height: 720 });
@@ -67,4 +66,29 @@ test("its row diverts it, and twin controllers tell of it and of its end once", 
   // The younger controller has dropped its copies once nothing waits for either.
   await until(t, () => JSON.parse(floodwatch("diversions --json")).controllers.every(({ outputs }) => outputs.every(({ queued }) => !queued)));
   assert.deepEqual(told().map((title) => title.split(":")[0]), ["Unconfirmed flood", "Unconfirmed flood has ended"]);
+});
+
+test("the page and the command explain a calm host, an unconfirmed flood and an attack", limit, async (t) => {
+  const shows = (text) => page.locator("#view", { hasText: text }).waitFor();
+  const victim = "10.0.0.9";
+  const own = { vector: "syn", victim, routers: [site.routers[1]], samples: 100 };
+  site.floods.add({ vector: "web", victim, routers: site.routers, samples: 10 }).add(own);
+  await page.locator("#open-unconfirmed").getByRole("link", { name: victim }).click();
+  await shows(/has an unconfirmed flood.*\(acme\).*In cell ams of ams.*TCP SYN, at all routers.*too few routers show it.*TCP downloads/);
+  own.routers = site.routers;
+  await shows(/is under attack.*TCP SYN.*It is an attack.*Its latest attacks.*open/);
+  const text = floodwatch(`explain ${victim}`);
+  t.diagnostic(text);
+  assert.match(text, /^10\.0\.0\.9 is under attack[^]*^TCP SYN +[\d.]+ Mpps.* \d+% +It is an attack/m);
+  if (process.env.SCREENSHOT) await page.screenshot({ path: process.env.SCREENSHOT });
+  await page.setViewportSize({ width: 360, height: 700 });
+  await assertFitsAPhone(page);
+  site.floods.delete(own);
+  await shows(/is not under attack.*Its latest attacks.*SYN, .* routers of a cell/);
+  assert.equal(JSON.parse(floodwatch(`explain ${victim} --json`)).finding, "no-attack");
+  for (const [address, answer] of [["<b>x", /"<b>x" is not one address/], ["192.0.2.1", /lies in no listed prefix/]]) {
+    await page.fill("#explain-address", address);
+    await page.keyboard.press("Enter");
+    await shows(answer);
+  }
 });

@@ -9,7 +9,7 @@ use floodwatch_tables::LoadError;
 use tokio::sync::watch;
 
 use crate::api::Controllers;
-use crate::ingest::Baselines;
+use crate::ingest::{Baselines, Ingest};
 use crate::peers::{Desk, Errand, Outcome};
 use crate::profiles::Profiles;
 use crate::revisions::Revisions;
@@ -23,7 +23,7 @@ pub fn desk(
     unconfirmed: SharedHistory,
     controllers: Arc<Controllers>,
     profiles: Arc<Profiles>,
-    baselines: Arc<Baselines>,
+    (baselines, ingest): (Arc<Baselines>, Arc<Ingest>),
 ) -> impl Desk {
     move |errand| {
         Ok(match errand {
@@ -56,6 +56,7 @@ pub fn desk(
             Errand::FetchProposals(attack) => Outcome::Proposals(controllers.proposed_for(&attack)),
             Errand::Profiles(lookup) => Outcome::Profiles(profiles.archive.look_up(lookup)),
             Errand::Traffic(lookup) => Outcome::Traffic(profiles.look_up_traffic(lookup)),
+            Errand::Explain(address) => Outcome::Explained(ingest.explain(address)),
             Errand::Upgrade(question) => Outcome::Upgrade(upgrade.answer(question)?),
         })
     }

@@ -114,30 +114,28 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
     let baselines = Arc::new(Baselines::open(&revisions.config().data_dir));
     let (profiles, evidence) =
         Profiles::open(revisions.watch(), cluster_clock.over(clock.clone()), metrics.disk.clone());
-    let (config, desk) = (
-        revisions.config(),
-        desk::desk(
-            revisions.clone(),
-            upgrade.clone(),
-            feeds.clone(),
-            unconfirmed.history.clone(),
-            controllers.clone(),
-            profiles.clone(),
-            baselines.clone(),
-        ),
-    );
+    let config = revisions.config();
     let links = revisions.links();
     metrics.set_configuration(config.configuration.as_ref());
     // Reports come first: the peers can do without their UDP port, if a configuration gives both one number.
     let ingest = Ingest::start(
         &config,
-        baselines,
+        baselines.clone(),
         cluster_clock.over(clock.clone()),
         metrics.ingest.clone(),
         inputs.clone(),
         sightings,
     )?;
     profiles.start_thread(ingest.pass_evidence_to(profiles.inlet.clone()), evidence)?;
+    let desk = desk::desk(
+        revisions.clone(),
+        upgrade.clone(),
+        feeds.clone(),
+        unconfirmed.history.clone(),
+        controllers.clone(),
+        profiles.clone(),
+        (baselines, ingest.clone()),
+    );
     let peers = Peers::start(
         revisions.watch_links(),
         revisions.logged(),

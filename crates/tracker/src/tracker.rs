@@ -1,8 +1,10 @@
 //! The tracker of one cell: its routers, and the shards that their samples go to.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::sync::Arc;
 
+use floodwatch_model::explain::GroupTrials;
 use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::ids::CellId;
 use floodwatch_model::names::VantageId;
@@ -340,6 +342,12 @@ impl Tracker {
                 .listed
                 .get(&self.cell.listings, address)
                 .is_ok_and(|listed| shard.is_flooded(address, listed.length))
+    }
+
+    /// Why the address is a victim or is none, in each of its groups, as of the last poll.
+    pub fn explain(&self, address: IpAddr) -> Vec<GroupTrials> {
+        let host = Prefix::from(ipnet::IpNet::from(address));
+        self.shards.of(host).explain(self.cell.context(), self.cell.id, host)
     }
 
     /// The baselines. They hold no flood, so they can be taken at any time.

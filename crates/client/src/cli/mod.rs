@@ -10,6 +10,7 @@ mod csv;
 mod diversions;
 mod effect;
 mod expect;
+mod explain;
 mod filter;
 mod history;
 mod losses;
@@ -95,6 +96,9 @@ Examples:
     Report(report::Args),
     #[command(flatten)]
     Traffic(traffic::Command),
+    /// Say why an address is under attack or is not, with its baselines, rates and limits
+    #[command(after_help = "Example:\n  floodwatch explain 203.0.113.77 --config reader.toml")]
+    Explain(explain::Args),
     /// List the routers, and what their judges make of each
     #[command(after_help = "Example:\n  floodwatch vantages --config reader.toml --trouble")]
     Vantages(vantages::Args),
@@ -182,6 +186,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
             Command::Unconfirmed(args) => unconfirmed::run(args).await?,
             Command::Report(args) => report::run(args).await?,
             Command::Traffic(command) => traffic::run(command).await?,
+            Command::Explain(args) => explain::run(args).await?,
             Command::Vantages(args) => vantages::run(args).await?,
             Command::Maintenance(command) => maintenance::run(command).await?,
             Command::Orders(command) => return orders::run(command).await,

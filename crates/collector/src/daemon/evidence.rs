@@ -1,7 +1,7 @@
 //! The thread that answers the servers' requests for sampled headers. Detection never waits for it.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::net::{SocketAddr, UdpSocket};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,7 +9,7 @@ use std::{io, thread};
 
 use floodwatch_daemon::{dns, sealed};
 use floodwatch_evidence::publisher::{Publisher, Setup};
-use floodwatch_evidence::wire::{Request, STAMP_LIFE, pages_per_s};
+use floodwatch_evidence::wire::{Item, Request, STAMP_LIFE, next_page, pages_per_s};
 use floodwatch_model::wire::{self, Envelope, Kind};
 use nix::poll::{PollFd, PollFlags, poll};
 use nix::time::{ClockId, clock_gettime};
@@ -22,6 +22,8 @@ use super::uplink::socket_towards;
 
 /// So that junk cannot keep the thread from its work.
 const REQUESTS_AT_ONCE: usize = 256;
+/// Trackers stand still while they explain, so a server must ask again for more.
+const EXPLAINED_AT_ONCE: usize = 4;
 /// Gathering takes one part in so many of a core at most, and so does answering. A collector with one core needs the rest
 /// for detection.
 const CORE_PARTS: u32 = 10;
@@ -33,12 +35,13 @@ struct Publishing {
     plan: Arc<Plan>,
     /// Each server's socket, and the number of the last datagram to it.
     servers: BTreeMap<SocketAddr, (UdpSocket, u32)>,
+    to_explain: Vec<(SocketAddr, IpAddr)>,
 }
 
 pub(super) fn start(shared: Arc<Shared>) -> io::Result<()> {
     let plan = shared.revision.read().plan.clone();
     let publisher = Publisher::new(clock::now().mono, setup_of(&plan), rand::random());
-    let mut own = Publishing { publisher, plan, servers: BTreeMap::new() };
+    let mut own = Publishing { publisher, plan, servers: BTreeMap::new(), to_explain: Vec::new() };
     let run = move || {
         let mut gather_at = Instant::now();
         loop {
@@ -82,20 +85,33 @@ impl Publishing {
                     .filter(|it| now.wall.since(it.header.stamp) < STAMP_LIFE);
                 let requests: Option<Vec<Request>> =
                     fresh.and_then(|it| sealed::open(&it, Kind::EvidenceRequests, &self.plan.key));
-                requests.into_iter().flatten().for_each(|it| self.publisher.on_request(now.mono, server, it));
+                for request in requests.into_iter().flatten() {
+                    match request {
+                        Request::Explain(address) => self.to_explain.push((*server, address)),
+                        other => self.publisher.on_request(now.mono, server, other),
+                    }
+                }
             }
         }
     }
 
     fn answer(&mut self, cells: &Cells) -> Option<Duration> {
         self.follow(&cells.revision);
-        let (Self { publisher, plan, servers }, now) = (self, clock::now());
-        publisher.answer(now, &*cells.collector, |server, items| {
-            let (socket, sequence) = servers.get_mut(server).expect("the publisher was given these servers");
+        let (Self { publisher, plan, servers, to_explain }, now) = (self, clock::now());
+        let mut send = |server: &SocketAddr, items: Vec<Item>| {
+            let Some((socket, sequence)) = servers.get_mut(server) else { return };
             *sequence = sequence.wrapping_add(1);
             let header = sealed::header(Kind::Evidence, now.wall, *sequence);
             _ = socket.send_to(&sealed::seal(header, &plan.key, &items), server);
-        })
+        };
+        for (server, address) in to_explain.drain(..).take(EXPLAINED_AT_ONCE) {
+            let groups = cells.collector.explain(address).into_iter();
+            let mut items = VecDeque::from_iter(groups.map(|group| Item::Explained(address, group)));
+            while !items.is_empty() {
+                send(&server, next_page(&mut items));
+            }
+        }
+        publisher.answer(now, &*cells.collector, send)
     }
 
     fn follow(&mut self, revision: &Revision) {

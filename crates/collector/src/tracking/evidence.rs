@@ -1,8 +1,11 @@
 //! What attacks' profiles and the record of traffic take from the cells.
 
+use std::net::IpAddr;
+
 use floodwatch_evidence::publisher::{Batch, Orders, Recorder, Routers};
 use floodwatch_evidence::traffic::Heard;
 use floodwatch_flow::Router;
+use floodwatch_model::explain::GroupTrials;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::Mono;
 
@@ -21,6 +24,12 @@ impl Collector {
             }
         }
         self.last_batches.get_mut().extend(retired.into_iter().map(Recorder::into_batch));
+    }
+
+    /// It waits for each cell's weighing, which then waits for it.
+    pub fn explain(&self, address: IpAddr) -> Vec<GroupTrials> {
+        let weighers = self.cells.iter().flat_map(|cell| &cell.weigher);
+        weighers.flat_map(|weigher| weigher.lock().owner.explain(address)).collect()
     }
 
     fn ask_decoder<T>(&self, vantage: VantageId, ask: impl FnOnce(&Router) -> T) -> Option<T> {

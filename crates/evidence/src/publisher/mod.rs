@@ -124,6 +124,7 @@ impl<Server: Clone + Ord> Publisher<Server> {
             self.traffic.on_watch(now, watch);
         }
         match request {
+            Request::Explain(_) => {}
             Request::Watch(watch) => self.watches.renew(now, watch),
             Request::Set(set, routers) => {
                 self.statements.on_set(set, &routers);

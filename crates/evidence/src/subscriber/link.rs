@@ -164,7 +164,7 @@ impl Link {
                         own.answer.on_rates(rates);
                     }
                 }
-                Item::ClosedSteps(_) | Item::Statement(_) => {}
+                Item::ClosedSteps(_) | Item::Statement(_) | Item::Explained(..) => {}
                 Item::Piece(piece) => {
                     let number = piece.question;
                     let Some(Awaited { answer, .. }) = self.awaited.get_mut(&number) else { continue };

@@ -9,6 +9,7 @@ mod customers;
 mod diversions;
 mod edits;
 mod expectations;
+mod explain;
 mod forwarding;
 mod lists;
 mod maintenance;
@@ -132,6 +133,7 @@ impl Hub {
             .route("/v1/top", get(traffic::top))
             .route("/v1/growth", get(controllers::growth))
             .route("/v1/passing", get(lists::passing))
+            .route(floodwatch_model::explain::PATH, get(explain::explain))
             .route("/v1/unconfirmed", get(lists::unconfirmed))
             .route("/v1/vantages", get(lists::vantages))
             .route("/v1/diversions", get(diversions::list))

@@ -6,8 +6,10 @@ mod run_lease;
 mod setups;
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use floodwatch_model::explain::GroupTrials;
 use floodwatch_model::groups::PrefixList;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::Sender;
@@ -131,6 +133,10 @@ impl Owners {
     /// As [`Groups::lacking_baselines`].
     pub fn lacking_baselines(&self, now: Now) -> Vec<(VantageId, UnixMs)> {
         self.lock(now).groups.lacking_baselines(now)
+    }
+
+    pub fn explain(&self, now: Now, address: IpAddr) -> Vec<GroupTrials> {
+        self.lock(now).groups.explain(address)
     }
 
     /// As [`Groups::on_baselines`].

@@ -281,3 +281,23 @@ fn a_judge_that_missed_an_end_does_not_end_the_next_attack_with_its_old_calm() {
     cluster.run(5000);
     assert_eq!(cluster.story(), story(&["+A", "-A clear", "+A"]));
 }
+
+#[test]
+fn a_shared_sighting_reaches_every_other_server_once() {
+    let mut cluster = Cluster::calm();
+    let sighting = floodwatch_model::unconfirmed::UnconfirmedSighting {
+        victim: net(A),
+        entrances: vec![floodwatch_model::names::VantageId(1)],
+        main_entrances: Vec::new(),
+        vectors: Default::default(),
+        reported: Default::default(),
+        first_seen_at: START,
+        last_seen_at: START,
+    };
+    cluster.hosts[3].node.share_sightings(&east(), vec![sighting.clone()]);
+    cluster.run(200);
+    for host in &mut cluster.hosts[..3] {
+        assert_eq!(host.node.take_shared_sightings(), [(east(), sighting.clone())]);
+        assert_eq!(host.node.take_shared_sightings(), []);
+    }
+}

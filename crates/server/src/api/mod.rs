@@ -20,6 +20,7 @@ mod effect;
 pub mod error;
 pub mod events;
 pub mod expectations;
+mod explain;
 pub mod forwarding;
 pub mod growth;
 mod headers;
@@ -196,6 +197,7 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route("/v1/traffic", get(traffic::graph))
         .route("/v1/top", get(traffic::top))
         .route("/v1/growth", get(growth::list))
+        .route(floodwatch_model::explain::PATH, get(explain::explain))
         .route("/v1/unconfirmed", get(unconfirmed::list))
         .route("/v1/vantages", get(vantages::list))
         .route("/v1/diversions", get(diversions::list))

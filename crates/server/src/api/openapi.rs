@@ -7,8 +7,8 @@ use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
 use super::{
     admin, apply, attacks, base, changes, customer_report, customers, diversions, effect, expectations,
-    growth, headers, maintenance, orders, prefixes, profile, provision, regions, release, reports, sizes,
-    state, stream, traffic, unconfirmed, vantages,
+    explain, growth, headers, maintenance, orders, prefixes, profile, provision, regions, release, reports,
+    sizes, state, stream, traffic, unconfirmed, vantages,
 };
 
 #[derive(OpenApi)]
@@ -29,6 +29,7 @@ use super::{
         headers::headers,
         effect::effect,
         effect::passing,
+        explain::explain,
         unconfirmed::list,
         vantages::list,
         vantages::coverage,

@@ -134,10 +134,13 @@ pub(super) async fn open_victims(api: &Api) -> Answer<BTreeSet<IpNet>> {
     let (now, history) = (api.call(|node, now| node.time(now).best).await?, api.unconfirmed.clone());
     let is_open = move |row: &Row| row.victim != NO_VICTIM && now.since(row.last_seen_at) < OVER_AFTER;
     let rows = api.compute(move || history.lock().search(None, usize::MAX, is_open)).await?;
+    Ok(victims_in_statuses(api).into_iter().chain(rows.iter().map(|row| row.victim)).collect())
+}
+
+pub(super) fn victims_in_statuses(api: &Api) -> Vec<IpNet> {
     let feed = api.node.feeds.borrow().clone();
     let statuses = feed.iter().flat_map(|feed| &feed.statuses().regions);
-    let newest = statuses.flat_map(|status| &status.unconfirmed).map(|flood| flood.victim);
-    Ok(newest.chain(rows.iter().map(|row| row.victim)).collect())
+    statuses.flat_map(|status| &status.unconfirmed).map(|flood| flood.victim).collect()
 }
 
 /// Tells the history of each attack that begins or ends from now on.

@@ -5,6 +5,7 @@
 
 mod baselines;
 mod borrowing;
+mod explain;
 mod judges;
 mod owners;
 mod parts;
@@ -86,6 +87,7 @@ impl Ingest {
             baselines,
             are_owners_ready: false.into(),
             orders: Mutex::default(),
+            explains_from: Instant::now().into(),
             clock,
             inputs,
             unconfirmed,

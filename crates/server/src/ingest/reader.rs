@@ -43,6 +43,7 @@ pub struct Shared {
     pub are_owners_ready: AtomicBool,
     /// Emptied at each step.
     pub orders: Mutex<Vec<Order>>,
+    pub explains_from: Mutex<Instant>,
     pub clock: Clock,
     pub inputs: mpsc::Sender<Input>,
     pub unconfirmed: mpsc::Sender<Sightings>,

@@ -1,6 +1,7 @@
 //! What one server may ask of another outside the log. These are rare, and may be large.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -8,6 +9,7 @@ use floodwatch_config::{Inventory, Parcel};
 use floodwatch_evidence::archive::{Found, Lookup};
 use floodwatch_migrate::ledger::upgrade;
 use floodwatch_model::attack::AttackId;
+use floodwatch_model::explain::GroupTrials;
 use floodwatch_model::names::{ServerName, VantageId};
 use floodwatch_model::time::UnixMs;
 use floodwatch_tables::Digest;
@@ -46,6 +48,8 @@ pub enum Errand {
     Profiles(Lookup),
     /// Read the record of customers' traffic, or send the files of it that I lack.
     Traffic(TrafficLookup),
+    /// What your owners make of this address.
+    Explain(IpAddr),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -67,6 +71,7 @@ pub enum Outcome {
     Proposals(Vec<Proposed>),
     Profiles(Found),
     Traffic(TrafficFound),
+    Explained(Vec<GroupTrials>),
 }
 
 /// A refusal is in words for the operator.

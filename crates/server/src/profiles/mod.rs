@@ -10,6 +10,7 @@ mod port;
 mod traffic;
 mod upkeep;
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
@@ -21,9 +22,10 @@ use floodwatch_evidence::subscriber::{Progress, Reading, Senders, Subscriber};
 use floodwatch_evidence::traffic::store::Store;
 use floodwatch_evidence::wire::{AttackKey, REACH, Subject};
 use floodwatch_model::attack::{Attack, AttackId};
+use floodwatch_model::explain::GroupTrials;
 use floodwatch_model::time::{Now, UnixMs};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, broadcast, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -51,6 +53,8 @@ pub struct Profiles {
     traffic: Store,
     /// When the other members last had nothing to add to that.
     traffic_current_at: Mutex<Option<std::time::Instant>>,
+    /// What collectors say when they are asked to explain an address.
+    pub explained: broadcast::Sender<(IpAddr, GroupTrials)>,
     clock: Clock,
     subscriber: Mutex<Subscriber>,
     /// Rung when a reader's answer has come.
@@ -91,6 +95,7 @@ impl Profiles {
             inlet: Inlet::new(events, senders).into(),
             traffic: Store::open(&config.data_dir),
             traffic_current_at: None.into(),
+            explained: broadcast::Sender::new(QUEUE),
             clock,
             subscriber: subscriber.into(),
             answered: Notify::new(),

@@ -1,6 +1,7 @@
 //! The thread that exchanges evidence with the senders, on the report port.
 
 use std::collections::HashMap;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender};
 use std::time::{Duration, Instant};
@@ -8,7 +9,7 @@ use std::{io, thread};
 
 use floodwatch_daemon::sealed;
 use floodwatch_evidence::subscriber::Senders;
-use floodwatch_evidence::wire::{BURST_PAGES, Request, STAMP_LIFE};
+use floodwatch_evidence::wire::{BURST_PAGES, Item, Request, STAMP_LIFE};
 use floodwatch_model::keys::{Sender, SenderKey};
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::wire::{DropReason, Envelope, Kind};
@@ -24,6 +25,8 @@ pub enum Event {
     Datagram(SenderKey, Origin, Vec<u8>),
     /// There are requests to send.
     Wake,
+    /// Ask every collector.
+    Explain(IpAddr),
 }
 
 /// Where the readers of the port leave datagrams. No sender can take more of the queue, or of the thread, than its budget.
@@ -56,6 +59,11 @@ impl Inlet {
     pub fn queue(&self, key: SenderKey, origin: Origin, datagram: &[u8]) -> Result<(), DropReason> {
         self.allowances.lock().spend(Instant::now(), key.sender)?;
         self.events.try_send(Event::Datagram(key, origin, datagram.into())).or(Err(DropReason::Excess))
+    }
+
+    /// The answers come as [`Profiles::explained`].
+    pub fn ask_to_explain(&self, address: IpAddr) {
+        _ = self.events.try_send(Event::Explain(address));
     }
 
     pub fn wake(&self) {
@@ -122,6 +130,10 @@ impl Profiles {
                 Ok(Event::Datagram(key, origin, bytes)) => {
                     _ = self.take(now, (port, &mut contacts), key, origin, &bytes)
                 }
+                Ok(Event::Explain(address)) => {
+                    let collectors = contacts.0.keys().filter(|it| matches!(it, Sender::Collector(_)));
+                    collectors.for_each(|&to| contacts.send(port, to, &[Request::Explain(address)]));
+                }
                 Ok(Event::Wake) | Err(_) => due = now.mono,
             }
             if now.mono >= due {
@@ -139,8 +151,14 @@ impl Profiles {
         bytes: &[u8],
     ) -> Option<()> {
         let envelope = Envelope::parse(bytes).ok()?;
-        let items = sealed::open(&envelope, Kind::Evidence, &key)?;
+        let items: Vec<Item> = sealed::open(&envelope, Kind::Evidence, &key)?;
         contacts.admit(now, Contact { key, origin, stamp: envelope.header.stamp })?;
+        for item in &items {
+            // A lone vantage has no tracker, and may lie.
+            if let (Item::Explained(address, group), Sender::Collector(_)) = (item, envelope.sender) {
+                _ = self.explained.send((*address, group.clone()));
+            }
+        }
         if self
             .subscriber
             .lock()

@@ -12,6 +12,7 @@ pub mod baseline;
 mod drift;
 pub mod ending;
 mod excuse;
+mod explain;
 mod latest_samples;
 mod likeness;
 mod limits;

@@ -1,5 +1,6 @@
 //! Each router's figures for one shape in one window: its samples, and how many of them are usual or explained.
 
+use floodwatch_model::explain::Reason;
 use floodwatch_model::shape::{Class, Shape, Size};
 use floodwatch_rule::poisson::{Count, by_chance, rise_nats};
 use floodwatch_rule::sieve::{self, Sieve, Sorted};
@@ -516,9 +517,18 @@ impl<'a> Evidence<'a> {
 
     /// Whether the counts alone are enough. Few shapes get further than this.
     pub fn stands(&self, trust: Trust, demand: &Demand) -> bool {
-        self.sum(trust.loudest, |router| router.samples) >= demand.samples
-            && self.unexplained(trust, demand) >= demand.samples
-            && self.rise_nats(trust) >= demand.nats
+        self.lack_in_counts(trust, demand).is_none()
+    }
+
+    pub fn lack_in_counts(&self, trust: Trust, demand: &Demand) -> Option<Reason> {
+        let samples = self.sum(trust.loudest, |router| router.samples);
+        match samples >= demand.samples {
+            true if self.unexplained(trust, demand) >= demand.samples => {
+                if self.rise_nats(trust) >= demand.nats { None } else { Some(Reason::NoRise) }
+            }
+            true => Some(Reason::ExplainedByOthers),
+            false => Some(Reason::FewSamples { seen: samples, needed: demand.samples }),
+        }
     }
 
     /// A bound on [`Self::stands`] for any trust, which needs no sorting.

@@ -12,6 +12,7 @@ mod company;
 mod division;
 pub mod evidence;
 mod excuses;
+mod explain;
 pub mod finding;
 mod gate;
 mod loud;
@@ -27,6 +28,7 @@ mod tunnels;
 mod unnamed;
 pub mod window;
 
+use floodwatch_model::explain::Trial;
 use floodwatch_model::shape::Shape;
 use floodwatch_rule::tiers::Demand;
 
@@ -97,6 +99,8 @@ pub struct Outcome {
     pub tunnel: Option<Shape>,
     /// How many samples were looked at.
     pub work: usize,
+    /// None unless the key is weighed to [`explain`] it.
+    pub trials: Option<Vec<Trial>>,
 }
 
 impl Outcome {
@@ -247,7 +251,9 @@ fn weigh_window(window: &Window, risen: ClassSet, outcome: &mut Outcome) {
         }
         let least = suspicion.as_ref().unwrap_or(&demand);
         let victims = match evidence.victim.is_host() {
-            true => Vec::from_iter(evidence.could_stand(least).then(|| evidence.clone())),
+            true => Vec::from_iter(
+                (evidence.could_stand(least) || outcome.trials.is_some()).then(|| evidence.clone()),
+            ),
             false => division::find(&evidence, least, outcome),
         };
         for evidence in victims {
@@ -274,15 +280,19 @@ fn weigh_victim(mut plain: Evidence, demand: &Demand, suspicion: Option<&Demand>
     }
     let presuming = plain.with_presumed_baseline();
     let evidence = presuming.as_ref().unwrap_or(&plain);
-    match evidence.judge(trust, demand) {
+    let ruling = evidence.judge(trust, demand);
+    if let Some(trials) = &mut outcome.trials {
+        trials.push(evidence.explain(ruling, demand, presuming.as_ref().map(|_| &plain)));
+    }
+    match ruling {
         Ruling::Flood(timing) => return outcome.confirmed.extend(evidence.describe(liars, timing)),
         Ruling::Unripe(wait_ms) if length_ms == WINDOWS_MS[0] => {
             let lag_ms = Some(weighing.now - plain.window.ends_at).filter(|&it| it <= POLL_LAG_MS);
             let wait_ms = wait_ms - lag_ms.unwrap_or(0);
             outcome.unripe_ms = Some(outcome.unripe_ms.map_or(wait_ms, |other| other.min(wait_ms)));
         }
-        Ruling::Short(share) => outcome.fall_short(evidence.window, share),
-        Ruling::Unripe(_) | Ruling::NoFlood => {}
+        Ruling::Short(share, _) => outcome.fall_short(evidence.window, share),
+        Ruling::Unripe(_) | Ruling::NoFlood(_) => {}
     }
     if presuming.is_some() && outcome.doubted_ms.is_none() && plain.judge(trust, demand).is_flood() {
         // What has stood level from the start is becoming its own baseline, so waiting for that tells nothing.

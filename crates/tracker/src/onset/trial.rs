@@ -3,6 +3,7 @@
 //! Every figure is trimmed by its own size, so a liar gains nothing by being loud in one and quiet in another.
 
 use floodwatch_model::attack::Vector;
+use floodwatch_model::explain::Reason;
 use floodwatch_model::shape::{Shape, Size};
 use floodwatch_rule::poisson::{difference_nats, sure_share};
 use floodwatch_rule::sources::{Traffic, is_like_early_quic};
@@ -11,6 +12,7 @@ use floodwatch_rule::tiers::{self, Demand};
 use super::evidence::{Evidence, Trust};
 use super::timing::Timing;
 use crate::key::naming::Fringe;
+use crate::report::rate_of;
 use crate::thresholds::{BURST_MS, SURE_DEVIATIONS};
 use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
 
@@ -20,8 +22,8 @@ pub enum Ruling {
     /// It could still be one burst. A sample that surely passed this long from now, or later, can show that it is not.
     Unripe(Ms),
     /// It would pass if its samples grew by this share.
-    Short(f32),
-    NoFlood,
+    Short(f32, Reason),
+    NoFlood(Reason),
 }
 
 impl Ruling {
@@ -32,8 +34,11 @@ impl Ruling {
 
 impl Evidence<'_> {
     pub fn judge(&self, trust: Trust, demand: &Demand) -> Ruling {
-        if !(self.stands(trust, demand) && self.outweighs_a_lull(trust.loudest, demand)) {
-            return Ruling::NoFlood;
+        if let Some(reason) = self.lack_in_counts(trust, demand) {
+            return Ruling::NoFlood(reason);
+        }
+        if !self.outweighs_a_lull(trust.loudest, demand) {
+            return Ruling::NoFlood(Reason::NoRise);
         }
         let is_ramp = self.window.length_ms == LONGEST_WINDOW_MS
             && tiers::is_never_learned(self.shape())
@@ -43,7 +48,7 @@ impl Evidence<'_> {
                 Ruling::Unripe(BURST_MS + 1 - timing.first_ms)
             }
             Some(timing) => self.judge_size_and_sources(trust, demand, timing),
-            None => Ruling::NoFlood,
+            None => Ruling::NoFlood(Reason::Stopped),
         }
     }
 
@@ -85,12 +90,19 @@ impl Evidence<'_> {
         let unexplained = self.unexplained(trust, demand);
         let shortfall = f32::max(needed / counted, samples_needed / unexplained) - 1.0;
         if shortfall > 0.0 {
-            return Ruling::Short(shortfall);
+            let reason = match counted < needed {
+                true => Reason::UnderLimit {
+                    limit: rate_of(tiers::times(limit, needed)),
+                    reached: counted / needed,
+                },
+                false => Reason::FewUnexplained { seen: unexplained.floor(), needed: samples_needed },
+            };
+            return Ruling::Short(shortfall, reason);
         }
         let may_be_luck =
             self.window.length_ms < LONGEST_WINDOW_MS && counted < (SURE_DEVIATIONS * noise).exp();
         if may_be_luck && self.is_standing(trust.loudest) || self.is_tail_of_a_burst(timing, trust.loudest) {
-            return Ruling::NoFlood;
+            return Ruling::NoFlood(Reason::MayBeChance);
         }
 
         let is_to_host = self.victim.is_host();
@@ -121,9 +133,12 @@ impl Evidence<'_> {
             is_like_quic,
         }
         .sources_needed(*demand);
-        match sources_needed == 0.0 || self.sources(trust.loudest, unexplained) >= sources_needed {
+        let sources = if sources_needed == 0.0 { 0.0 } else { self.sources(trust.loudest, unexplained) };
+        match sources >= sources_needed {
             true => Ruling::Flood(timing),
-            false => Ruling::NoFlood,
+            false => {
+                Ruling::NoFlood(Reason::FewSources { seen: sources.floor(), needed: sources_needed.ceil() })
+            }
         }
     }
 }

@@ -7,6 +7,7 @@
 mod agenda;
 mod calendar;
 mod counting;
+mod explain;
 mod floods;
 pub mod haste;
 mod host_history;

@@ -3,6 +3,7 @@
 mod bounds;
 mod caches;
 mod cell;
+mod explain;
 mod handovers;
 mod overload;
 mod snapshots;
