@@ -1,7 +1,10 @@
 //! The controller, with commands and webhooks as its outputs.
 
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
+use axum::extract::ConnectInfo;
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Json, Router, routing::post};
 use nix::sys::signal::Signal;
@@ -324,11 +327,18 @@ fn a_run_and_its_children_die_with_a_controller_that_is_killed() {
 fn no_event_is_sent_on_a_connection_that_a_firewall_may_have_forgotten() {
     let (bench, heard) = (Bench::new(), Arc::new(Mutex::new(Vec::new())));
     let own = heard.clone();
-    let hear = async move || own.lock().unwrap().push(());
+    let hear = async move |ConnectInfo(from): ConnectInfo<SocketAddr>| own.lock().unwrap().push(from);
     let url = bench.cluster.serve(Router::new().route("/", post(hear)));
     bench.write("rules.toml", &format!("[output.hook]\nkind = 'webhook'\nurl = '{url}'"));
     let _controller = bench.controller("state");
     bench.until("two verdicts arrive", || heard.lock().unwrap().len() >= 2);
+    // A connection is used for 100 ms after its first answer. A busy machine only makes this pause longer.
+    std::thread::sleep(Duration::from_secs(1));
+    let before = heard.lock().unwrap().len();
+    bench.cluster.attack("r0", &[A]);
+    bench.until("the attack arrives", || heard.lock().unwrap().len() > before);
+    let senders = heard.lock().unwrap().clone();
+    assert!(!senders[before..].contains(&senders[0]), "{senders:?}");
     // The receiver would keep an idle connection for ever. State 01 is ESTABLISHED.
     let port: u16 = url.rsplit(':').next().unwrap().parse().unwrap();
     let to_receiver = format!(" 0100007F:{port:04X} 01 ");

@@ -108,7 +108,8 @@ impl FakeCluster {
     pub fn serve(&self, router: Router) -> String {
         let listener = self.runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
-        self.runtime.spawn(axum::serve(listener, router).into_future());
+        let service = router.into_make_service_with_connect_info::<std::net::SocketAddr>();
+        self.runtime.spawn(axum::serve(listener, service).into_future());
         url
     }
 

@@ -21,6 +21,8 @@ use crate::{Process, floodwatch, init, wait_for};
 pub enum Traffic {
     Calm,
     Flood,
+    /// The flood, marked as dropped.
+    Dropped,
     /// Calm, from an address that is not the exporter's.
     Foreign,
     /// Only the counters of a port that carries nothing.
@@ -133,7 +135,7 @@ fn start(dir: &TempDir) -> (Process, SocketAddr) {
 
 /// A TCP packet to some customer and, in a flood, ten times as many SYNs to 203.0.113.7, as decoded records.
 pub fn datagram(sequence: u32, traffic: Traffic) -> Vec<u8> {
-    let sample = |rate, size, destination, flags| {
+    let sample = |rate, size, destination, flags, output| {
         [
             1,
             72,
@@ -143,7 +145,7 @@ pub fn datagram(sequence: u32, traffic: Traffic) -> Vec<u8> {
             0,
             0,
             1,
-            2,
+            output,
             1,
             3,
             32,
@@ -157,14 +159,16 @@ pub fn datagram(sequence: u32, traffic: Traffic) -> Vec<u8> {
             0,
         ]
     };
-    let flood = traffic == Traffic::Flood;
+    let flood = matches!(traffic, Traffic::Flood | Traffic::Dropped);
+    // Format 1 is a discard, and 258 says that an access list made it.
+    let output = if traffic == Traffic::Dropped { 1 << 30 | 258 } else { 2 };
     let mut words = vec![5, 1, 1, 0, sequence, 0, if flood { 11 } else { 1 }];
     if traffic == Traffic::Idle {
         words.extend([2, 108, sequence, 1, 1, 1, 88, 1].into_iter().chain([0; 21]));
     } else {
-        words.extend(sample(100, 1000, 0xc612_0000 | (sequence % 256) << 8, 0x10));
+        words.extend(sample(100, 1000, 0xc612_0000 | (sequence % 256) << 8, 0x10, 2));
     }
-    words.extend(sample(100, 40, 0xcb00_7107, 0x02).repeat(if flood { 10 } else { 0 }));
+    words.extend(sample(100, 40, 0xcb00_7107, 0x02, output).repeat(if flood { 10 } else { 0 }));
     words.into_iter().flat_map(u32::to_be_bytes).collect()
 }
 

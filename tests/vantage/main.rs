@@ -2,6 +2,7 @@
 
 mod capture;
 mod daemon;
+mod escalation;
 mod forward;
 mod pmacct;
 mod profiles;

@@ -15,7 +15,7 @@ use floodwatch_model::sample::Sample;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-use crate::traffic::{Network, Source, VICTIMS, first_rules, ip, matched, one_of, tcp, udp, words};
+use crate::traffic::{Network, Source, VICTIMS, first_rules, from, ip, matched, one_of, tcp, udp, words};
 
 const RUNS: u64 = 20;
 
@@ -29,6 +29,7 @@ fn header(hex: &str) -> Header {
         Sample::UDP if !is_later => udp(word(payload), word(payload + 2), length),
         protocol => ip(protocol, length),
     };
+    let header = from(u32::from(word(12)) << 16 | u32::from(word(14)), header);
     let is_first = word(6) & 0x2000 != 0;
     Header { fragment: is_later.then_some(Fragment::Later).or(is_first.then_some(Fragment::First)), ..header }
 }

@@ -91,6 +91,7 @@ impl Caution {
     pub fn forbids_fixed(traffic: &Traffic, rule: Match, is_needed: bool) -> bool {
         let overruled = if is_needed { traffic.liars.iter().sum() } else { 0 };
         Self::objections(traffic, rule, overruled) >= SAMPLES_AGAINST_FIXED
+            && !(is_needed && has_begun_lately(traffic, rule))
     }
 
     /// How many calm samples the rule matches, or none if they are under 1% of the calm.
@@ -106,9 +107,8 @@ impl Caution {
     /// What forbids adding `rule` to the `others`.
     pub fn obstacle(self, traffic: &Traffic, others: &[Match], rule: Match) -> Option<Obstacle> {
         let only_vital = !self.spares_ordinary;
-        if let Some(kind) =
-            ordinary::harmed_by(rule, others, self.ordinary_allowance, traffic.is_ipv6, only_vital)
-        {
+        let kind = ordinary::harmed_by(rule, others, self.ordinary_allowance, traffic.is_ipv6, only_vital);
+        if let Some(kind) = kind.or_else(|| ordinary::quic_harmed_by(rule).filter(|_| traffic.spares_quic)) {
             return Some(Field::ALL.map(|field| field.span(kind)));
         }
         let is_hit =
@@ -125,8 +125,10 @@ impl Caution {
             // Liars could use several values to fit a rule between honest samples, unless it spares ordinary traffic anyway.
             let most = if self.spares_ordinary && field != Field::Length { MOST_DOUBTFUL_PORTS } else { 1 };
             let is_doubtful = common.doubtful.iter().take(most).any(|&own| own == median);
-            let is_common =
-                common.sure.contains(&median) || (is_doubtful && self.overruled < traffic.most_liars());
+            let is_well_known = field != Field::Length && ordinary::SERVER_PORTS.contains(&median);
+            let is_common = is_well_known
+                || common.sure.contains(&median)
+                || (is_doubtful && self.overruled < traffic.most_liars());
             if is_common { field.exactly(median) } else { field.cell(median) }
         }))
     }
@@ -165,6 +167,19 @@ impl Caution {
     }
 }
 
+/// Whether the rule's packets are only in the later half of the calm, as those of a flood are that began too thin to be
+/// noticed. Each router's calm is halved by itself, so that no liar moves another's middle.
+fn has_begun_lately(traffic: &Traffic, rule: Match) -> bool {
+    let early = traffic.calm.chunk_by(same_router).flat_map(|own| {
+        let (matched, mut others): (Vec<&Point>, Vec<_>) =
+            own.iter().partition(|it| may_match(traffic, rule, it));
+        others.sort_by_key(|it| it.header.at_ms);
+        let middle = others.get(others.len() / 2).map(|it| it.header.at_ms);
+        matched.into_iter().filter(move |it| middle.is_none_or(|middle| it.header.at_ms <= middle))
+    });
+    traffic.sure_count(early) == 0.0
+}
+
 /// By weight, since a liar that is not overruled has no more of that than an honest router, but may have more samples.
 fn weighted_median(points: &[&Point], field: Field) -> u16 {
     let mut values =
@@ -180,7 +195,7 @@ fn weighted_median(points: &[&Point], field: Field) -> u16 {
 
 /// A packet whose flags the export does not give may have had any. A client's next SYN comes from another port, so
 /// a wide range of source ports that misses this one does not spare it.
-fn may_match(traffic: &Traffic, mut rule: Match, point: &Point) -> bool {
+pub(crate) fn may_match(traffic: &Traffic, mut rule: Match, point: &Point) -> bool {
     let is_wide = Field::SourcePort.span(rule).len() as f64 > ordinary::MOST_MATCHED * ANY.len() as f64;
     if is_wide && traffic.is_opening(point) {
         rule.source_port = None;

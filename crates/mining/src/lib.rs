@@ -7,20 +7,25 @@
 //!
 //! Any f routers of a cell or guard may make up all that they show. So a rule gains only what it matches without those
 //! that are loudest, and is narrowed to the values that more routers show. Up to f routers whose calm headers forbid it
-//! are overruled, if the flood cannot be stopped otherwise.
+//! are overruled, if the flood cannot be stopped otherwise, and `narrowing` then spares what it cheaply can of theirs too.
+//! `transfers` that begin during the attack are no part of its flood.
 
 mod caution;
 mod fields;
+mod narrowing;
+mod openers;
 pub mod ordinary;
 mod search;
 mod services;
 mod sightings;
 mod traffic;
+mod transfers;
 
 use floodwatch_model::flowspec::Match;
 
 use self::caution::Caution;
 pub use self::fields::contains;
+use self::narrowing::narrowed;
 pub use self::ordinary::spares_ordinary;
 pub use self::sightings::Sightings;
 pub use self::traffic::Traffic;
@@ -44,6 +49,7 @@ pub enum Maturity {
 ///
 /// A rule whose flood is gone stays while there is room, since routers that sample after they filter hide what it drops.
 pub fn mine(traffic: &Traffic, in_force: &[Match], maturity: Maturity) -> Vec<Match> {
+    let traffic = &traffic.without_transfers(in_force, maturity);
     let least_gain = match maturity {
         Maturity::Provisional => search::LEAST_SHARE,
         Maturity::Settled => PRICE_OF_CHANGE + traffic.noise_of(PRICE_OF_CHANGE),
@@ -51,13 +57,18 @@ pub fn mine(traffic: &Traffic, in_force: &[Match], maturity: Maturity) -> Vec<Ma
     // A rule may have been mined before all of the calm had been read.
     let in_force = &Vec::from_iter(in_force.iter().copied().filter(|&rule| !Caution::forbids(traffic, rule)));
     if let Some(rules) = without_overruling(traffic, in_force) {
-        return rules;
+        return narrowed(traffic, rules);
     }
+    // Each read would be another chance for a cut to seem cheap, so settled rules are not cut.
+    let in_force = &match maturity {
+        Maturity::Provisional => narrowed(traffic, in_force.clone()),
+        Maturity::Settled => in_force.clone(),
+    };
     let unmatched = traffic.unmatched_share(in_force);
     if unmatched < least_gain {
         return in_force.to_vec();
     }
-    let (caution, fresh) = most_cautious_cover(traffic);
+    let (caution, fresh) = most_cautious_cover(traffic, maturity);
     let standing = |rule| in_force.iter().find(|&&old| contains(old, rule)).copied().unwrap_or(rule);
     let mut rules = Vec::new();
     for rule in fresh.iter().flat_map(|&rule| [standing(rule), rule]).chain(in_force.iter().copied()) {
@@ -67,6 +78,7 @@ pub fn mine(traffic: &Traffic, in_force: &[Match], maturity: Maturity) -> Vec<Ma
             rules.push(rule);
         }
     }
+    let rules = narrowed(traffic, rules);
     if unmatched - traffic.unmatched_share(&rules) >= least_gain { rules } else { in_force.to_vec() }
 }
 
@@ -76,21 +88,22 @@ fn without_overruling(traffic: &Traffic, in_force: &[Match]) -> Option<Vec<Match
     let is_contested = |&rule: &Match| traffic.objects_to(rule, false) && traffic.needs(rule);
     let (contested, others): (Vec<Match>, Vec<Match>) = in_force.iter().copied().partition(is_contested);
     contested.first()?;
-    let (caution, fresh) = most_cautious_cover(traffic);
+    let (caution, fresh) = most_cautious_cover(traffic, Maturity::Settled);
     let kept = others.into_iter().filter(|&old| !fresh.iter().any(|&rule| contains(rule, old)));
     let rules = fresh.iter().copied().chain(kept).take(MAX_RULES).collect();
-    (!caution.overrules() && traffic.is_mitigated_by(&fresh)).then_some(rules)
+    (!caution.overrules() && traffic.is_mitigated_by(&fresh, Maturity::Settled)).then_some(rules)
 }
 
-fn most_cautious_cover(traffic: &Traffic) -> (Caution, Vec<Match>) {
+fn most_cautious_cover(traffic: &Traffic, maturity: Maturity) -> (Caution, Vec<Match>) {
     let (mut best, mut least_unmatched) = ((Caution::UTMOST, Vec::new()), f64::INFINITY);
     for caution in Caution::ladder(traffic) {
-        if least_unmatched <= PRICE_OF_BOLDNESS || (caution.overrules() && traffic.is_mitigated_by(&best.1)) {
+        if least_unmatched <= PRICE_OF_BOLDNESS
+            || (caution.overrules() && traffic.is_mitigated_by(&best.1, maturity))
+        {
             break;
         }
         let rules = search::cover(traffic, caution);
-        // Each rule fits its samples a little better than it fits the flood.
-        let overfit = (rules.len() * (traffic.most_liars() + 1)) as f64 / traffic.flood_count.max(1.0);
+        let overfit = rules.len() as f64 * traffic.overfit();
         let unmatched =
             traffic.unmatched_share(&rules) + overfit.min(PRICE_OF_BOLDNESS * rules.len() as f64 / 2.0);
         if unmatched + PRICE_OF_BOLDNESS < least_unmatched {

@@ -6,6 +6,7 @@ use std::sync::LazyLock;
 use floodwatch_model::flowspec::Match;
 use floodwatch_model::flowspec::Protocol::{Gre, Icmp, Other, Tcp, Udp};
 use floodwatch_model::flowspec::TcpFlags::{self, Only};
+use floodwatch_model::header::Header;
 use floodwatch_model::sample::Sample;
 
 use crate::fields::Field::{self, DestinationPort, Length, SourcePort};
@@ -79,6 +80,20 @@ fn kinds(is_ipv6: bool) -> Vec<Kind> {
     }
     kinds.extend(OTHER_PROTOCOLS.map(|number| kind(of(Other(number), ANY, ANY, ANY), &[])));
     kinds
+}
+
+/// Whether any host may get such a packet.
+pub(crate) fn includes(header: &Header) -> bool {
+    KINDS[usize::from(header.destination.is_ipv6())]
+        .iter()
+        .any(|kind| header.passes(kind.packets) == Some(true))
+}
+
+/// The packets of QUIC servers, if the rule matches over the allowed share of them.
+pub(crate) fn quic_harmed_by(rule: Match) -> Option<Match> {
+    let udp = Match { protocol: Some(Udp), ..Match::default() };
+    let packets = DestinationPort.with(SourcePort.with(udp, 443..=443), CLIENT_PORTS);
+    (share_matched(packets, &[DestinationPort], rule) > MOST_MATCHED).then_some(packets)
 }
 
 /// The share of such `packets` that the rule matches, if they are `spread` evenly in those fields.

@@ -14,6 +14,7 @@ use floodwatch_model::header::Fragment;
 use crate::MAX_RULES;
 use crate::caution::{Caution, Obstacle};
 use crate::fields::{ANY, Field, LENGTH_GRID, Span, contains};
+use crate::openers::rules_for_openers;
 use crate::ordinary::{CLIENT_PORTS, SERVER_PORTS};
 use crate::traffic::{FEWEST_SAMPLES, Point, Traffic, recurring};
 
@@ -45,6 +46,8 @@ pub fn cover(traffic: &Traffic, caution: Caution) -> Vec<Match> {
         search.rules.retain(|&earlier| !contains(rule, earlier));
         search.rules.push(rule);
     }
+    let openers = rules_for_openers(traffic, &search.rules);
+    search.rules.extend(openers.into_iter().take(MAX_RULES - search.rules.len()));
     // The later rules may together match all that an earlier one does.
     let mut rules = search.rules;
     for place in (0..rules.len()).rev() {

@@ -8,14 +8,18 @@ use floodwatch_model::header::{AttackHeaders, Header};
 use floodwatch_model::sample::Sample;
 use floodwatch_model::shape::Class;
 
+use crate::Maturity;
 use crate::caution::Caution;
 use crate::fields::{Field, Span};
 use crate::services::services;
+use crate::transfers::{Transfers, streams};
 
 /// Traffic at one router is the victim's own while it is under this many times what it was.
 const ORDINARY_GROWTH: f64 = 3.0;
 /// Fewer samples may be alike by chance.
 pub(crate) const FEWEST_SAMPLES: f64 = 3.0;
+/// Fewer cannot tell a twentieth of a flood from a tenth.
+const SAMPLES_FOR_A_SHARE: f64 = 150.0;
 /// Rules that match less of a flood have not mitigated it.
 const ENOUGH_MATCHED: f64 = 0.9;
 /// A difference counts from this many standard deviations of the sampling.
@@ -30,9 +34,12 @@ pub(crate) struct Point {
     pub header: Header,
     /// Whether it is of a vector that detection has named.
     pub is_named: bool,
+    /// Whether it is an ordinary packet whose source and one of whose ports recur.
+    pub is_stream: bool,
 }
 
 /// Each list is sorted by group and router.
+#[derive(Clone, Default)]
 pub struct Traffic {
     /// By the groups' places.
     pub(crate) liars: Vec<usize>,
@@ -54,6 +61,8 @@ pub struct Traffic {
     served_ports: BTreeSet<u16>,
     /// The sure count of the calm SYNs to those ports.
     pub(crate) opening_count: f64,
+    /// Whether rules keep clear of QUIC servers' packets, whatever the calm shows.
+    pub(crate) spares_quic: bool,
 }
 
 impl Traffic {
@@ -63,7 +72,7 @@ impl Traffic {
         for (group, own) in headers.groups.values().enumerate() {
             let points = |headers: &[Header], is_named| {
                 let sound = headers.iter().filter(|header| header.weight > 0.0 && header.weight.is_finite());
-                Vec::from_iter(sound.map(|&header| Point { group, header, is_named }))
+                Vec::from_iter(sound.map(|&header| Point { group, header, is_named, is_stream: false }))
             };
             recent.extend([points(&own.flood, true), points(&own.other, false)].concat());
             calm.extend(points(&own.calm, false));
@@ -71,27 +80,25 @@ impl Traffic {
         for points in [&mut recent, &mut calm] {
             points.sort_by_key(Point::router);
         }
+        let mut traffic = Self {
+            liars: headers.groups.values().map(|group| group.liars).collect(),
+            is_ipv6: recent.first().is_some_and(|own| own.header.destination.is_ipv6()),
+            recent,
+            calm,
+            ..Self::default()
+        };
+        for (is_stream, point) in streams(&traffic).into_iter().zip(&mut traffic.recent) {
+            point.is_stream = is_stream;
+        }
+        let Self { recent, calm, .. } = &traffic;
         let calm_at = |router| {
             let first = calm.partition_point(|own| own.router() < router);
             &calm[first..calm.partition_point(|own| own.router() <= router)]
         };
         let risen = recent.chunk_by(same_router).flat_map(|own| unexplained(own, calm_at(own[0].router())));
-        let risen = Vec::from_iter(risen);
-        let (covered, flood): (Vec<Point>, _) = risen.iter().partition(|own| own.is_matched_by(fixed));
-        let mut traffic = Self {
-            liars: headers.groups.values().map(|group| group.liars).collect(),
-            is_ipv6: recent.first().is_some_and(|own| own.header.destination.is_ipv6()),
-            recent,
-            risen,
-            flood,
-            fixed_load: 0.0,
-            flood_count: 0.0,
-            calm,
-            common_values: Default::default(),
-            services: Vec::new(),
-            served_ports: BTreeSet::new(),
-            opening_count: 0.0,
-        };
+        traffic.risen = risen.collect();
+        let covered: Vec<Point>;
+        (covered, traffic.flood) = traffic.risen.iter().partition(|own| own.is_matched_by(fixed));
         (traffic.fixed_load, traffic.flood_count) =
             (traffic.sure_load(&covered), traffic.sure_count(&traffic.risen));
         traffic.common_values = Field::ALL.map(|field| traffic.common_values(field));
@@ -105,6 +112,14 @@ impl Traffic {
         traffic.served_ports = served.map(|(port, _)| port).collect();
         traffic.opening_count = traffic.sure_count(traffic.calm.iter().filter(|own| traffic.is_opening(own)));
         traffic
+    }
+
+    /// The same traffic, with no transfer that the `rules` pass counted as flood.
+    pub(crate) fn without_transfers(&self, rules: &[Match], maturity: Maturity) -> Self {
+        let transfers = Transfers::new(self, rules, maturity);
+        let flood = self.flood.iter().filter(|own| !transfers.have(own)).copied().collect();
+        let flood_count = self.sure_count(self.risen.iter().filter(|own| !transfers.have(own)));
+        Self { flood, flood_count, spares_quic: transfers.has_quic, ..self.clone() }
     }
 
     /// Whether some router that cannot be lying has sent samples.
@@ -128,10 +143,17 @@ impl Traffic {
             && self.served_ports.contains(&point.header.destination_port)
     }
 
-    /// Whether the rules match enough of the flood that the rest is not worth a service that enters by one router.
-    pub(crate) fn is_mitigated_by(&self, rules: &[Match]) -> bool {
-        let tolerated = 1.0 - ENOUGH_MATCHED;
-        self.unmatched_share(rules) + self.noise_of(tolerated).min(tolerated / 2.0) <= tolerated
+    /// Whether the rules match enough of the flood that the rest is not worth a service that enters by one router. An
+    /// attack's first samples cannot tell, so half of it is enough until there are more.
+    pub(crate) fn is_mitigated_by(&self, rules: &[Match], maturity: Maturity) -> bool {
+        let (unmatched, tolerated) = (self.unmatched_share(rules), 1.0 - ENOUGH_MATCHED);
+        // Liars can have each rule end where the flood's samples happen to be few.
+        let lengths = BTreeSet::from_iter(rules.iter().map(|rule| (rule.longer_than, rule.shorter_than)));
+        let overfit = lengths.len().saturating_sub(1) as f64 * self.overfit();
+        match maturity == Maturity::Provisional && self.flood_count < SAMPLES_FOR_A_SHARE {
+            true => unmatched <= 0.5,
+            false => unmatched + overfit + self.noise_of(tolerated).min(tolerated / 2.0) <= tolerated,
+        }
     }
 
     /// Whether a flood is seen, and these and the fixed rules match nine tenths of it.
@@ -142,11 +164,13 @@ impl Traffic {
     /// Whether over a tenth of the named vectors passes the rules, whatever f routers say. The victim's own traffic of
     /// the same classes is taken to go on as it was.
     pub fn falls_short(&self, rules: &[Match]) -> bool {
-        let class = |point: &Point| Class::of(&point.header.to_sample());
-        let named = BTreeSet::from_iter(self.recent.iter().filter(|own| own.is_named).map(class));
-        let calm = self.calm.iter().map(|own| (-1.0, named.contains(&class(own)), own));
+        let transfers = Transfers::new(self, rules, Maturity::Settled);
+        let may_be_a_vector = transfers.may_be_a_vector(self);
+        let is_named = |point: &Point| point.is_named && (may_be_a_vector || !transfers.have(point));
+        let named = BTreeSet::from_iter(self.recent.iter().filter(|own| is_named(own)).map(Point::class));
+        let calm = self.calm.iter().map(|own| (-1.0, named.contains(&own.class()), own));
         let mut groups = BTreeMap::<usize, BTreeMap<_, (f64, f64)>>::new();
-        for (sign, is_named, point) in self.recent.iter().map(|own| (1.0, own.is_named, own)).chain(calm) {
+        for (sign, is_named, point) in self.recent.iter().map(|own| (1.0, is_named(own), own)).chain(calm) {
             let excess = match point.is_matched_by(rules) {
                 true => (ENOUGH_MATCHED - 1.0) * point.load(),
                 false => ENOUGH_MATCHED * f64::from(is_named) * point.load(),
@@ -222,6 +246,11 @@ impl Traffic {
         Some(if low == high { field.exactly(low) } else { field.cells(low, high) })
     }
 
+    /// The share by which a rule fits the flood's samples better than it fits the flood.
+    pub(crate) fn overfit(&self) -> f64 {
+        (self.most_liars() + 1) as f64 / self.flood_count.max(1.0)
+    }
+
     /// By how much chance may raise such a share of the flood's samples.
     pub(crate) fn noise_of(&self, share: f64) -> f64 {
         SIGNIFICANCE * (share / self.flood_count.max(1.0)).sqrt()
@@ -240,6 +269,10 @@ impl Traffic {
 impl Point {
     fn router(&self) -> (usize, u32) {
         (self.group, self.header.vantage.0)
+    }
+
+    pub fn class(&self) -> Class {
+        Class::of(&self.header.to_sample())
     }
 
     pub fn pps(&self) -> f64 {
@@ -271,8 +304,8 @@ fn unexplained(recent: &[Point], calm: &[Point]) -> Vec<Point> {
         room_pps: f64,
         recent_samples: usize,
     }
-    let keys = |Point { header, .. }: &Point| {
-        let class = Class::of(&header.to_sample());
+    let keys = |point @ Point { header, .. }: &Point| {
+        let class = point.class();
         [
             (class, None, None),
             (class, Some(header.source_port), None),
@@ -296,7 +329,7 @@ fn unexplained(recent: &[Point], calm: &[Point]) -> Vec<Point> {
 }
 
 /// The values of one field that the calm traffic has often.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct CommonValues {
     /// Those that recur without f routers.
     pub sure: Vec<u16>,

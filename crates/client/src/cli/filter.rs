@@ -188,7 +188,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_source_of_every_address_is_no_condition() {
+    fn a_source_of_every_address_is_no_condition_and_a_length_that_no_packet_has_is_refused() {
         #[derive(clap::Parser)]
         struct Command {
             #[command(flatten)]
@@ -200,6 +200,9 @@ mod tests {
         };
         assert_eq!(rule("filter --source 0.0.0.0/0"), rule("filter"));
         assert_ne!(rule("filter --source 0.0.0.0/1"), rule("filter"));
+        let is_taken =
+            ["0", "0-19", "0-20"].map(|length| rule(&format!("filter --length {length}")).is_some());
+        assert_eq!(is_taken, [false, false, true]);
     }
 
     #[test]

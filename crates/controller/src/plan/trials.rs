@@ -1,7 +1,8 @@
 //! Tries each merged rule on the calm traffic of all that it covers, and takes it off the addresses that it would harm.
 //!
 //! A merged rule spares ordinary traffic of any kind, so it goes out untried. But an address may have a service of its
-//! own that looks like the flood, as a poller of SNMP has.
+//! own that looks like the flood, as a poller of SNMP has. If no more than f routers show that service, they may be lying
+//! to use up the budget. Such an address is spared only while every victim still gets its rules.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -56,6 +57,9 @@ impl Plan {
         }
         *next_at = now + TRY_EVERY;
         let merged = BTreeSet::from_iter(self.planner.merged_rules());
+        if merged.is_empty() {
+            self.planner.forget_doubtful();
+        }
         tried.retain(|rule, _| merged.contains(rule));
         let due = |rule| Some((tried.get(&rule).copied().unwrap_or(Some(Mono::default()))?, rule));
         let (_, rule) = merged.into_iter().filter_map(due).min().filter(|&(at, _)| at <= now)?;
@@ -76,18 +80,23 @@ impl Plan {
         (!attacks.is_empty()).then_some(Trial { rule, attacks })
     }
 
-    /// An address counts only if more routers show such traffic than may lie. A victim's may be the start of its flood.
+    /// A victim's own such traffic may be the start of its flood, and does not count.
     pub fn on_trial(&mut self, Trial { rule, .. }: &Trial, answers: &[AttackHeaders]) {
         self.trials.tried.insert(*rule, None);
-        let mut harmed = BTreeSet::new();
+        let (mut harmed, mut doubtful) = (BTreeSet::new(), BTreeSet::new());
         for group in answers.iter().flat_map(|answer| answer.groups.values()) {
             let sights = BTreeSet::from_iter(group.calm.iter().map(|own| (own.destination, own.vantage)));
             let sights = Vec::from_iter(sights);
-            let vouched = sights.chunk_by(|a, b| a.0 == b.0).filter(|routers| routers.len() > group.liars);
-            harmed.extend(vouched.map(|routers| IpNet::from(routers[0].0)));
+            for routers in sights.chunk_by(|a, b| a.0 == b.0) {
+                let hosts = if routers.len() > group.liars { &mut harmed } else { &mut doubtful };
+                hosts.insert(IpNet::from(routers[0].0));
+            }
         }
         let is_victim = |host| self.planner.victims().overlapping(host).any(|victim| victim.is_confirmed);
-        harmed.retain(|&host| rule.prefix.contains(&host) && !is_victim(host));
+        let is_bystander = |host: &IpNet| rule.prefix.contains(host) && !is_victim(*host);
+        harmed.retain(is_bystander);
+        doubtful.retain(|host| is_bystander(host) && !harmed.contains(host));
+        harmed.extend(self.planner.admit_doubtful(*rule, doubtful, harmed.len()));
         if !harmed.is_empty() {
             tracing::info!(
                 "a merged rule on {} leaves out {} of its addresses, whose own traffic it matches",

@@ -220,6 +220,16 @@ impl Tables {
         self.outputs.values().flat_map(|output| output.table.merged_rules())
     }
 
+    /// The least that any output with merged rules has.
+    pub fn room_for_rules(&self) -> usize {
+        let filtering = self.outputs.values().filter(|own| own.table.merged_rules().next().is_some());
+        filtering.map(|output| output.table.room_for_rules()).min().unwrap_or(0)
+    }
+
+    pub fn lacks_rules(&self) -> bool {
+        self.outputs.values().any(|output| output.table.lacks_rules())
+    }
+
     /// The prefixes of the Flowspec rules that `source` asks for in vain.
     pub fn unfiltered(&self, source: &Source) -> BTreeSet<IpNet> {
         let queued =

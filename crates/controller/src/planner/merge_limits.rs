@@ -6,7 +6,7 @@ use ipnet::IpNet;
 
 use super::{Planner, Reason};
 use crate::event::Target;
-use crate::rules::Rows;
+use crate::rules::{MergeLimits, Rows};
 use crate::state::{Grant, Victim};
 
 /// Beyond so many spared addresses, all are forgotten. The next merged rule over one finds it again.
@@ -41,6 +41,36 @@ impl Planner {
         }
         spared.extend(hosts.into_iter().map(|host| (filter, host)));
         self.reconsider(affected, "it matches the own traffic of an address that has no flood");
+    }
+
+    /// Those of the doubtful `hosts` that the budget has room to spare, beside so many `others`.
+    pub fn admit_doubtful(&mut self, rule: Target, hosts: BTreeSet<IpNet>, others: usize) -> Vec<IpNet> {
+        let limits = &mut self.rules.merge_limits;
+        // Leaving out one address takes at most one more rule for each bit of it that the prefix lacks.
+        let places_each = usize::from(rule.prefix.max_prefix_len() - rule.prefix.prefix_len()).max(1);
+        let room = if limits.is_crowded { 0 } else { self.tables.room_for_rules() };
+        let hosts = Vec::from_iter(hosts.into_iter().take((room / places_each).saturating_sub(others)));
+        limits.doubtful.extend(hosts.iter().filter_map(|&host| Some((rule.filter?, host))));
+        hosts
+    }
+
+    /// Takes back the places of the doubtful addresses, if a victim lacks a rule. Returns whether it did.
+    pub(super) fn reclaim_from_doubtful(&mut self) -> bool {
+        let is_needed = !self.rules.merge_limits.doubtful.is_empty() && self.tables.lacks_rules();
+        if is_needed {
+            self.forget_doubtful();
+            self.rules.merge_limits.is_crowded = true;
+        }
+        is_needed
+    }
+
+    pub fn forget_doubtful(&mut self) {
+        let MergeLimits { spared, doubtful, is_crowded, .. } = &mut self.rules.merge_limits;
+        *is_crowded = false;
+        if !doubtful.is_empty() {
+            std::mem::take(doubtful).iter().for_each(|own| _ = spared.remove(own));
+            self.reconsider(self.victims.select(|_, _| true), "it was merged into a wider route");
+        }
     }
 
     /// An earlier run left this rule, and may have merged it for the attacks inside it that are not on record in full. It

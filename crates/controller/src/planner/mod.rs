@@ -238,6 +238,7 @@ impl Planner {
             // rules could still be merged.
             let has_more = self.regrant(Table::regrants, None)
                 || self.regrant(Table::rule_merges, merged())
+                || self.reclaim_from_doubtful()
                 || self
                     .regrant(Table::partings, Some(Reason::own("its victims' own rules fit the budget now")))
                 || self.note_unfiltered(mem::take(&mut with_fallback))

@@ -19,6 +19,10 @@ pub struct MergeLimits {
     pub rows: Option<Rows>,
     /// The addresses whose calm traffic has that match.
     pub spared: BTreeSet<(Match, IpNet)>,
+    /// Those of them for which only f routers or fewer speak.
+    pub doubtful: BTreeSet<(Match, IpNet)>,
+    /// Whether victims have needed the places that those took. No more are then spared while any rule stays merged.
+    pub is_crowded: bool,
 }
 
 impl Rules {
@@ -26,7 +30,7 @@ impl Rules {
     /// policies throughout, may be touched, and has no address that the rule must spare.
     /// Until the list has been read, it goes by the rest alone.
     pub fn merge_limit(&self, rule: Target) -> Option<IpNet> {
-        let (MergeLimits { rows, spared }, filter) = (&self.merge_limits, rule.filter?);
+        let (MergeLimits { rows, spared, .. }, filter) = (&self.merge_limits, rule.filter?);
         let is_permitted = |&length: &u8| {
             let wide = widened(rule.prefix, length);
             rows.as_ref().is_none_or(|rows| rows.covers(wide) && !rows.divides(wide))

@@ -5,6 +5,7 @@ mod liars;
 mod services;
 mod stops;
 mod traffic;
+mod transfers;
 
 use std::collections::BTreeSet;
 

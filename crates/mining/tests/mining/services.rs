@@ -3,13 +3,15 @@
 use floodwatch_mining::Maturity::{Provisional, Settled};
 use floodwatch_mining::mine;
 use floodwatch_mining::ordinary::bare_syns;
+use floodwatch_model::flowspec::Rule;
 use floodwatch_model::header::Header;
+use floodwatch_model::time::UnixMs;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use crate::floods::{bare_syn, perfect_syn};
+use crate::floods::{bare_syn, ntp, perfect_syn};
 use crate::traffic::{
-    ACK, Network, SYN, Source, first_rules, high, matched, one_of, tcp, traffic, udp, words,
+    ACK, Network, SYN, Source, first_rules, from, high, matched, one_of, tcp, traffic, udp, words,
 };
 use crate::{WEB, networks, seeds};
 
@@ -56,7 +58,7 @@ fn assert_spared(flood: Source, service: Source, others: Option<Source>, judged:
         let seen = traffic(&samples, flood, random);
         // The first few samples may have given a rule that overrules the router.
         let hasty = first_rules(network, flood, others, random);
-        assert!(matched(&hasty, service, random) > 0.9);
+        assert!(matched(&hasty, service, random) > 0.9, "{:?}", words(&hasty));
         for rules in [mine(&seen, &[], Provisional), mine(&seen, &hasty, Settled)] {
             let (dropped, harm) = (matched(&rules, judged, random), matched(&rules, service, random));
             assert!(dropped >= 0.95 && harm <= 0.01, "{dropped}, {harm}, {:?}", words(&rules));
@@ -78,4 +80,98 @@ fn two_feeds_by_one_router_are_left_out_of_a_rule_for_their_length() {
     let flood = |r: &mut SmallRng| udp(high(r), high(r), 1_344);
     let feeds = |r: &mut SmallRng| one_of(r, &[udp(40_001, 5_000, 1_344), udp(40_002, 6_000, 1_344)]);
     assert_spared(&flood, &feeds, None, &flood);
+}
+
+#[test]
+fn one_routers_calls_keep_their_signalling_too() {
+    let flood = |r: &mut SmallRng| udp(high(r), high(r), r.random_range(60..1_460));
+    let calls = |r: &mut SmallRng| match r.random_ratio(1, 15) {
+        true => udp(5_060, 5_060, r.random_range(450..960)),
+        false => udp(high(r), r.random_range(16_384..17_406), one_of(r, &[70, 120, 200, 200])),
+    };
+    let longer = |r: &mut SmallRng| udp(high(r), high(r), r.random_range(201..1_460));
+    assert_spared(&flood, &calls, Some(WEB), &longer);
+}
+
+#[test]
+fn a_service_of_one_or_two_calm_samples_is_left_out_by_its_port() {
+    let tunnel: [Source; 2] = [&|r| udp(high(r), high(r), 1_428), &|_| udp(41_641, 41_641, 1_428)];
+    let feed: [Source; 2] = [&crate::scattered_udp, &|r| udp(40_001, 5_000, r.random_range(500..1_400))];
+    let devices: [Source; 2] = [&bare_syn, &|r| tcp(high(r), 8_883, SYN, 44)];
+    for (network, ref mut random) in networks(3) {
+        for ([flood, service], calm_samples, sights) in [(tunnel, 100, 1), (feed, 840, 1), (devices, 840, 2)]
+        {
+            let mut samples = Network { calm_samples, ..network }.sample(flood, Some(&upload), random);
+            samples.routers[2].calm.extend((0..sights).map(|_| service(random)));
+            let first = Vec::from_iter((sights == 2).then(|| bare_syns(false)));
+            let rules = mine(&traffic(&samples, flood, random), &first, Provisional);
+            let (dropped, harm) = (matched(&rules, flood, random), matched(&rules, service, random));
+            assert!(dropped >= 0.9 && harm == 0.0, "{dropped}, {harm}, {:?}", words(&rules));
+        }
+    }
+}
+
+#[test]
+fn a_liars_calm_cuts_no_rule_whose_flood_is_hidden() {
+    for (network, ref mut random) in networks(2) {
+        let rules = first_rules(network, &ntp, Some(WEB), random);
+        let mut samples = Network { flood_pps: 0.0, ..network }.sample(&ntp, Some(WEB), random);
+        samples.routers[0].calm = (0..300).map(|_| ntp(random)).collect();
+        assert_eq!(mine(&traffic(&samples, &ntp, random), &rules, Provisional), rules);
+    }
+}
+
+#[test]
+fn a_trickle_before_the_attacks_date_withholds_no_fixed_rule_as_an_older_service_does() {
+    let rule = "discard udp from port 123 over 300 bytes".parse::<Rule>().unwrap().filter;
+    for ref mut random in seeds(5) {
+        for (first_s, is_withheld) in [(400, false), (0, true)] {
+            let mut samples = Network::SMALL.sample(&ntp, Some(WEB), random);
+            for router in &mut samples.routers {
+                let mut since = |first_s: u64, header| Header {
+                    at_ms: UnixMs(1_000 * random.random_range(first_s..600)),
+                    ..header
+                };
+                router.calm.iter_mut().for_each(|header| *header = since(0, *header));
+                router.calm.extend([udp(123, 4_000, 468); 20].map(|header| since(first_s, header)));
+            }
+            // A liar says that it has always had such packets.
+            samples.routers[3].calm.push(ntp(random));
+            assert_eq!(traffic(&samples, &ntp, random).objects_to(rule, true), is_withheld);
+        }
+    }
+}
+
+#[test]
+fn ordinary_syns_are_dropped_from_an_address_that_sends_much_of_the_flood_unless_it_is_a_client() {
+    let opener = |r: &mut SmallRng| from(0xc612_0001, perfect_syn(r));
+    let flood = |r: &mut SmallRng| if r.random_bool(0.3) { opener(r) } else { bare_syn(r) };
+    for (network, ref mut random) in networks(2) {
+        for is_client in [false, true] {
+            let mut samples = network.sample(&flood, Some(WEB), random);
+            samples.routers[0].calm.extend(is_client.then(|| from(0xc612_0001, upload(random))));
+            let rules = mine(&traffic(&samples, &flood, random), &[], Provisional);
+            assert_eq!(matched(&rules, &opener, random), f64::from(!is_client), "{:?}", words(&rules));
+            assert_eq!(matched(&rules, &perfect_syn, random), 0.0);
+        }
+    }
+}
+
+#[test]
+fn one_routers_calls_are_spared_from_a_floods_first_samples_and_no_rule_slips_between_theirs() {
+    let flood = |r: &mut SmallRng| udp(high(r), high(r), r.random_range(60..1_460));
+    let calls = |r: &mut SmallRng| udp(high(r), r.random_range(16_384..17_406), r.random_range(60..=200));
+    let network = Network { routers: 12, falloff: 1.0, ..Network::SMALL };
+    for ref mut random in seeds(20) {
+        let mut rules = Vec::new();
+        let calm = network.sample(&flood, Some(WEB), random).routers;
+        for recent_samples in [36, 72, 144] {
+            let mut samples = Network { recent_samples, ..network }.sample(&flood, Some(WEB), random);
+            samples.routers.iter_mut().zip(&calm).for_each(|(own, first)| own.calm.clone_from(&first.calm));
+            samples.routers[0].calm = (0..70).map(|_| calls(random)).collect();
+            rules = mine(&traffic(&samples, &flood, random), &rules, Provisional);
+            assert!(matched(&rules, &calls, random) <= 0.01, "{recent_samples}: {:?}", words(&rules));
+        }
+        assert!(matched(&rules, &flood, random) >= 0.8, "{:?}", words(&rules));
+    }
 }

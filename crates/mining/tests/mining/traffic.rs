@@ -1,5 +1,8 @@
 //! Victims' own traffic, and how routers sample it beside a flood.
 
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+
 use floodwatch_mining::{Maturity, Traffic, mine};
 use floodwatch_model::flowspec::Match;
 use floodwatch_model::header::{AttackHeaders, Fragment, GroupHeaders, Header};
@@ -43,6 +46,16 @@ pub fn high(random: &mut SmallRng) -> u16 {
 
 pub fn one_of<T: Copy>(random: &mut SmallRng, values: &[T]) -> T {
     *values.choose(random).unwrap()
+}
+
+pub fn from(source: u32, header: Header) -> Header {
+    Header { source: std::net::Ipv4Addr::from_bits(source).into(), ..header }
+}
+
+/// Leaves a packet's source alone if it has one.
+fn from_anywhere(header: Header) -> Header {
+    static NEXT: AtomicU32 = AtomicU32::new(1 << 24);
+    if header.source.is_unspecified() { from(NEXT.fetch_add(1, Relaxed), header) } else { header }
 }
 
 /// Each has a trickle of scans, pings and answers to its own lookups.
@@ -166,8 +179,8 @@ impl Network {
             let any = |_| match victim
                 .filter(|_| random.random::<f32>() * (calm_pps + self.flood_pps) < calm_pps)
             {
-                Some(own) => own(random),
-                None => flood(random),
+                Some(own) => from_anywhere(own(random)),
+                None => from_anywhere(flood(random)),
             };
             RouterHeaders {
                 recent: (0..self.recent_samples / self.routers).map(any).collect(),

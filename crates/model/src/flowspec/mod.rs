@@ -78,8 +78,9 @@ impl Match {
     /// Refuses a match that no packet can pass.
     pub fn check(self) -> Result<(), &'static str> {
         let has_ports = self.source_port.or(self.destination_port).is_some();
-        let is_empty = self.lengths().is_some_and(|lengths| lengths.is_empty());
-        if is_empty || self.longer_than == Some(u16::MAX) || self.shorter_than == Some(0) {
+        // An IP header alone has 20 bytes.
+        let is_empty = self.lengths().is_some_and(|lengths| lengths.is_empty() || *lengths.end() < 20);
+        if is_empty || self.longer_than == Some(u16::MAX) {
             Err("no packet has such a length")
         } else if has_ports && !matches!(self.protocol, None | Some(Protocol::Tcp | Protocol::Udp)) {
             Err("only tcp and udp have ports")

@@ -242,3 +242,37 @@ fn a_merged_rule_leaves_out_an_address_whose_calm_traffic_over_f_routers_show_it
         assert_eq!(rig.plan.start_trial().is_none(), expected == whole);
     }
 }
+
+#[test]
+fn an_address_that_one_router_speaks_for_is_left_out_until_victims_need_the_places() {
+    let mut rig = with_budget(12, "", "otherwise = 'divert'");
+    let hosts = Vec::from_iter((0..14).map(|place| format!("10.0.1.{}", 1 + 18 * place)));
+    flood(&mut rig, Ssdp, &Vec::from_iter(hosts.iter().map(String::as_str)));
+    let bystanders = ["10.0.1.100", "10.0.1.120", "10.0.1.200"];
+    let sight = |address: &str| {
+        let destination = Sample::destination_of(address.parse().unwrap());
+        Header::of(&Sample { destination, ..Sample::default() }, VantageId(1), Default::default())
+    };
+    let calm = bystanders.map(sight).into();
+    let answers = [AttackHeaders {
+        groups: [("c0".into(), GroupHeaders { liars: 1, calm, ..Default::default() })].into(),
+    }];
+    let try_all = |rig: &mut Rig| {
+        for _ in 0..10 {
+            rig.plan.start_trial().into_iter().for_each(|trial| rig.plan.on_trial(&trial, &answers));
+            rig.wait(1);
+        }
+    };
+    let is_covered = |rig: &Rig, host: &str| {
+        prefixes(rig).iter().any(|own| net(own).contains(&net(&format!("{host}/32"))))
+    };
+    try_all(&mut rig);
+    assert!(!is_covered(&rig, bystanders[0]) && hosts.iter().all(|host| is_covered(&rig, host)));
+
+    // Nothing can be merged with these, and one rule for the first campaign is all that fits beside them.
+    let others = Vec::from_iter((0..11).map(|place| format!("10.2.{place}.1")));
+    flood(&mut rig, Ssdp, &Vec::from_iter(others.iter().map(String::as_str)));
+    try_all(&mut rig);
+    assert_eq!(rig.count("divert"), 0);
+    assert!(hosts.iter().chain(&others).all(|host| is_covered(&rig, host)), "{:?}", prefixes(&rig));
+}

@@ -47,6 +47,18 @@ impl Table {
         self.merged.demand <= self.budgets.rules.places / 2
     }
 
+    /// How many more rules would fit, if all were merged that can be.
+    pub fn room_for_rules(&self) -> usize {
+        let Budget { places, placed, queued, blocks } = &self.budgets.rules;
+        let saved = blocks.best_first().map(|saving| saving.places).sum::<usize>();
+        (places + saved).saturating_sub(placed.len() + queued.len())
+    }
+
+    /// Whether an open attack waits for a rule's place.
+    pub fn lacks_rules(&self) -> bool {
+        self.budgets.rules.queued.last().is_some_and(|own| own.rank.class >= Class::Open)
+    }
+
     pub fn merged_rules(&self) -> impl Iterator<Item = Target> {
         self.merged.granted.iter().map(|&(filter, prefix)| Target { prefix, filter: Some(filter) })
     }
