@@ -59,10 +59,14 @@ fn a_customer_reads_its_own_attacks_and_nothing_else_by_any_path() {
     fleet.run("token add . portal --role read --customer acme", 2);
     fleet.run("token add . portal --role customer --customer acme", 0);
     fleet.run("token add . portal --customer shop", 2);
-    fleet.run("token add . heir --role customer --customer shop", 0);
+    fleet.write("list.csv", "name,customer\nheir,shop\nportal,acme\n");
+    assert!(fleet.run("token import . list.csv --out list.csv", 2).contains("cannot write a new file"));
+    fleet.run("token import . list.csv --out issued.csv", 0);
+    let issued = std::fs::read_to_string(fleet.path("issued.csv")).unwrap();
+    let heir = issued.lines().find_map(|row| row.strip_prefix("heir,")).unwrap();
     fleet.insist("apply .");
     fleet.insist("prefixes add 192.0.2.0/24 customer=ACME");
-    let (acme, shop) = (Holder::of(&fleet, "portal"), Holder::of(&fleet, "heir"));
+    let (acme, shop) = (Holder::of(&fleet, "portal"), Holder(&fleet, heir.into()));
     [("ams", "203.0.113.9"), ("fra", "203.0.113.9"), ("nyc", "203.0.113.9"), ("ams", "192.0.2.9")]
         .into_iter()
         .for_each(|it| fleet.flood(it.0, it.1));

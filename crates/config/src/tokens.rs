@@ -139,6 +139,15 @@ impl TokenEntry {
         Self { name, role, customer: None, digests, expires, initial: false, identity_header: None }
     }
 
+    /// What holds for `reader` or `admin` while it has no table. None for any other name.
+    pub fn initial(name: &str) -> Option<Self> {
+        let role = [(INITIAL_READER, Role::Read), (INITIAL_ADMIN, Role::Admin)]
+            .into_iter()
+            .find(|it| it.0 == name)?
+            .1;
+        Some(Self { initial: true, ..Self::new(name.parse().ok()?, role) })
+    }
+
     /// The oldest first. The token in the servers' files is not among them.
     pub fn tokens(&self) -> impl Iterator<Item = (TokenDigest, Expiry)> {
         let expires = self.expires.iter().copied().chain(std::iter::repeat(Expiry::Never));
@@ -159,12 +168,9 @@ impl TokenEntry {
 }
 
 pub(crate) fn with_initial(mut tokens: Vec<TokenEntry>) -> Vec<TokenEntry> {
-    for (name, role) in [(INITIAL_READER, Role::Read), (INITIAL_ADMIN, Role::Admin)] {
+    for name in [INITIAL_READER, INITIAL_ADMIN] {
         if tokens.iter().all(|entry| entry.name.as_str() != name) {
-            tokens.push(TokenEntry {
-                initial: true,
-                ..TokenEntry::new(name.parse().expect("it is a name"), role)
-            });
+            tokens.extend(TokenEntry::initial(name));
         }
     }
     tokens

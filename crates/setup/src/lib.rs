@@ -27,6 +27,7 @@ mod rotate;
 mod secrets;
 mod senders;
 mod table;
+mod token_import;
 mod tokens;
 mod turn;
 mod zones;

@@ -1,11 +1,12 @@
 //! `floodwatch token`.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use floodwatch_config::{
     ClientFile, ClusterFile, Expiry, INITIAL_ADMIN, INITIAL_READER, Role, Secret, TokenDigest, TokenEntry,
     TokenName, make_private_folder, replace_durably, write_toml,
@@ -14,7 +15,7 @@ use floodwatch_model::time::{UnixMs, parse_seconds};
 
 use crate::secrets::random_token;
 use crate::turn::take_turn;
-use crate::{Deployment, Revised, Scope, ZonedFolder};
+use crate::{Deployment, Revised, Scope, ZonedFolder, token_import};
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "Examples:
@@ -31,6 +32,18 @@ pub enum Command {
         name: TokenName,
         #[command(flatten)]
         terms: Terms,
+    },
+    /// Issue a customer's token for each row of a CSV file with the columns name and customer
+    Import {
+        /// The deployment's folder
+        dir: PathBuf,
+        /// If a name has a token already, both count until the older expires or is revoked
+        file: PathBuf,
+        /// Write the names and their tokens to this new CSV file, and nowhere else
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+        #[command(flatten)]
+        lifetime: Lifetime,
     },
     /// Revoke a name's tokens. Those that `init` wrote are named reader and admin
     Revoke {
@@ -57,15 +70,21 @@ pub struct Terms {
     /// For the role customer: the name, exactly as the prefix list has it
     #[arg(long, value_name = "NAME")]
     customer: Option<String>,
+    #[command(flatten)]
+    lifetime: Lifetime,
+    /// For a proxy: the header in which it names the person behind each request
+    #[arg(long, value_name = "HEADER")]
+    identity_header: Option<String>,
+}
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct Lifetime {
     /// The token expires after this long, such as 12h or 90d
     #[arg(long = "for", value_name = "TIME", value_parser = expiry_after)]
     lasts: Option<Expiry>,
     /// The token expires at the start of this date in UTC, at a time such as 2027-04-01T14:00Z, or never
     #[arg(long, value_name = "TIME", conflicts_with = "lasts")]
     until: Option<Expiry>,
-    /// For a proxy: the header in which it names the person behind each request
-    #[arg(long, value_name = "HEADER")]
-    identity_header: Option<String>,
 }
 
 fn now() -> UnixMs {
@@ -81,31 +100,52 @@ fn expiry_after(text: &str) -> Result<Expiry> {
 
 /// In a folder with zones, every zone gets the same change.
 pub fn run(command: Command) -> Result<()> {
-    let (Command::Add { dir, .. } | Command::Revoke { dir, .. } | Command::List { dir }) = &command;
+    let (Command::Add { dir, .. }
+    | Command::Import { dir, .. }
+    | Command::Revoke { dir, .. }
+    | Command::List { dir }) = &command;
     let (_turn, token) = (take_turn(dir)?, random_token());
     let zoned = ZonedFolder::open(dir)?;
     let folders = zoned.as_ref().map_or(vec![dir.clone()], |it| it.zones().map(|(_, dir)| dir).collect());
-    let (named, revised, said): (_, Result<Vec<_>>, _) = match &command {
+    let in_each = |edit: &dyn Fn(&mut Entries) -> Result<()>| -> Result<Vec<_>> {
+        folders.iter().map(|dir| change(dir, edit)).collect()
+    };
+    let (named, revised, said) = match &command {
         Command::List { .. } => return list(Deployment::open(&folders[0])?.cluster()),
         Command::Add { name, terms, .. } => (
-            name,
-            folders.iter().map(|dir| add(dir, name, terms, &token)).collect(),
+            Some(name),
+            in_each(&|entries| add(entries, name, terms, &token))?,
             format!("Wrote {}, for {name} only.", token_path(dir, name.as_str()).display()),
         ),
+        Command::Import { file, out, lifetime, .. } => {
+            let (rows, role) = (token_import::read(file)?, Some(Role::Customer));
+            let terms = |customer| Terms {
+                role,
+                customer: Some(customer),
+                lifetime: *lifetime,
+                identity_header: None,
+            };
+            let revised = in_each(&|entries| {
+                rows.iter()
+                    .try_for_each(|row| add(entries, &row.name, &terms(row.customer.clone()), &row.token))
+            })?;
+            token_import::write(out, &rows)?;
+            (None, revised, format!("Wrote the tokens to {}.", out.display()))
+        }
         Command::Revoke { name, old, .. } => (
-            name,
-            folders.iter().map(|dir| revoke(dir, name, *old)).collect(),
+            Some(name),
+            in_each(&|entries| revoke(entries, name, *old))?,
             format!("Revoked the {}tokens of {name}.", if *old { "older " } else { "" }),
         ),
     };
     let mut apply = String::new();
-    for revised in revised? {
+    for revised in revised {
         let deployment = revised.write()?;
         if let Command::Add { name, .. } = &command {
             deployment.write_token(name, token.clone())?;
         }
         deployment.write_clients_among(|own| {
-            [named.as_str(), INITIAL_READER, INITIAL_ADMIN].contains(&own.as_str())
+            Some(own) == named || [INITIAL_READER, INITIAL_ADMIN].contains(&own.as_str())
         })?;
         apply = deployment.apply_command();
     }
@@ -116,59 +156,68 @@ pub fn run(command: Command) -> Result<()> {
     Ok(writeln!(io::stdout(), "{said} Put that in force with:\n  {apply}")?)
 }
 
-fn add(dir: &Path, name: &TokenName, terms: &Terms, token: &Secret) -> Result<Revised> {
-    let (Terms { role, customer, identity_header, .. }, expiry) = (terms, terms.lasts.or(terms.until));
+/// The tables of `cluster.toml`.
+type Entries = BTreeMap<TokenName, TokenEntry>;
+
+/// With a role, the name may be new.
+fn entry<'a>(entries: &'a mut Entries, name: &TokenName, role: Option<Role>) -> Result<&'a mut TokenEntry> {
+    if !entries.contains_key(name) {
+        let new = TokenEntry::initial(name.as_str()).or(role.map(|role| TokenEntry::new(name.clone(), role)));
+        entries.extend(new.map(|new| (name.clone(), new)));
+    }
+    entries
+        .get_mut(name)
+        .with_context(|| format!("no token is named {name}: a new one needs `token add --role`"))
+}
+
+fn add(entries: &mut Entries, name: &TokenName, terms: &Terms, token: &Secret) -> Result<()> {
+    let Terms { role, customer, identity_header, lifetime } = terms;
+    let expiry = lifetime.lasts.or(lifetime.until);
     if let Some(expiry) = expiry {
         ensure!(!expiry.has_passed(now()), "{expiry} has passed, so the token would never count");
     }
-    change(dir, name, *role, |entry| {
-        let role = role.unwrap_or(entry.role);
-        let customer = customer.clone().or(entry.customer.clone().filter(|_| role == Role::Customer));
-        ensure!(
-            (role, &customer) == (entry.role, &entry.customer) || entry.digests.is_empty() && !entry.initial,
-            "{name} has a token with the role {}, and a token's role never changes: revoke it first, or \
+    let entry = entry(entries, name, *role)?;
+    let role = role.unwrap_or(entry.role);
+    let customer = customer.clone().or(entry.customer.clone().filter(|_| role == Role::Customer));
+    ensure!(
+        (role, &customer) == (entry.role, &entry.customer) || entry.digests.is_empty() && !entry.initial,
+        "{name} has a token with the role {}, and a token's role never changes: revoke it first, or \
              choose another name",
-            entry.rights()
-        );
-        ensure!(
-            expiry.is_some() || entry.tokens().last().is_none_or(|(_, last)| last == Expiry::Never),
-            "the last token of {name} has an expiry: give --for or --until, which may be `never`"
-        );
-        (entry.role, entry.customer) = (role, customer);
-        entry.identity_header = identity_header.clone().or(entry.identity_header.take());
-        let new = (TokenDigest::of(token.expose()), expiry.unwrap_or(Expiry::Never));
-        entry.set_tokens(entry.tokens().chain([new]).collect());
-        Ok(())
-    })
+        entry.rights()
+    );
+    ensure!(
+        expiry.is_some() || entry.tokens().last().is_none_or(|(_, last)| last == Expiry::Never),
+        "the last token of {name} has an expiry: give --for or --until, which may be `never`"
+    );
+    (entry.role, entry.customer) = (role, customer);
+    entry.identity_header = identity_header.clone().or(entry.identity_header.take());
+    let new = (TokenDigest::of(token.expose()), expiry.unwrap_or(Expiry::Never));
+    entry.set_tokens(entry.tokens().chain([new]).collect());
+    Ok(())
 }
 
-fn revoke(dir: &Path, name: &TokenName, old: bool) -> Result<Revised> {
-    change(dir, name, None, |entry| {
-        ensure!(!old || !entry.digests.is_empty(), "{name} has no newer token: run `token add` first");
-        entry.set_tokens(Vec::from_iter(entry.tokens().last().filter(|_| old)));
-        entry.initial = false;
-        Ok(())
-    })
+fn revoke(entries: &mut Entries, name: &TokenName, old: bool) -> Result<()> {
+    let entry = entry(entries, name, None)?;
+    ensure!(!old || !entry.digests.is_empty(), "{name} has no newer token: run `token add` first");
+    entry.set_tokens(Vec::from_iter(entry.tokens().last().filter(|_| old)));
+    entry.initial = false;
+    Ok(())
 }
 
-/// With a role, the name may be new.
-fn change(
-    dir: &Path,
-    name: &TokenName,
-    role: Option<Role>,
-    edit: impl FnOnce(&mut TokenEntry) -> Result<()>,
-) -> Result<Revised> {
+fn change(dir: &Path, edit: impl FnOnce(&mut Entries) -> Result<()>) -> Result<Revised> {
     Deployment::revise(dir, Scope::default(), |cluster, in_force| {
-        let known = cluster.all_tokens().into_iter().find(|entry| entry.name == *name);
-        let entry = known.or(role.map(|role| TokenEntry::new(name.clone(), role)));
-        let mut entry =
-            entry.with_context(|| format!("no token is named {name}: a new one needs `token add --role`"))?;
-        let before = entry.digests.clone();
-        edit(&mut entry)?;
-        cluster.revoke_tokens(before.into_iter().filter(|digest| !entry.digests.contains(digest)));
-        cluster.tokens.retain(|other| other.name != *name);
-        cluster.tokens.push(entry);
-        cluster.tokens.sort_by(|a, b| a.name.cmp(&b.name));
+        let digests = |cluster: &ClusterFile| {
+            BTreeSet::from_iter(cluster.tokens.iter().flat_map(|it| it.digests.clone()))
+        };
+        let (earlier, mut entries) = (digests(cluster), Entries::new());
+        for entry in cluster.tokens.drain(..) {
+            if let Some(twin) = entries.insert(entry.name.clone(), entry) {
+                bail!("two tokens are named {}: remove one", twin.name);
+            }
+        }
+        edit(&mut entries)?;
+        cluster.tokens = entries.into_values().collect();
+        cluster.revoke_tokens(&earlier - &digests(cluster));
         // A folder that has applied nothing cannot tell whether its servers run, so its first revision counts.
         let (before, after) = (admin_tokens(in_force), admin_tokens(cluster));
         ensure!(
@@ -251,6 +300,8 @@ impl Deployment {
 
 pub(crate) fn write_or_remove(path: &Path, file: Option<&ClientFile>) -> Result<()> {
     match file {
+        // There may be a file for each of 20,000 customers.
+        Some(file) if fs::read_to_string(path).ok() == Some(toml::to_string(file)?) => Ok(()),
         Some(file) => write_toml(path, file),
         None if path.exists() => {
             fs::remove_file(path).with_context(|| format!("cannot remove {}", path.display()))

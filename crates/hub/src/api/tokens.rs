@@ -40,21 +40,25 @@ pub fn follow(initial: InitialTokens, zones: &[Arc<Zone>]) -> (watch::Receiver<C
     let (sender, mut owed) = watch::channel(Vec::from_iter(zones.iter().map(|zone| zone.read_note(FILE))));
     let mut sources: Vec<_> =
         zones.iter().map(|it| (it.known.subscribe(), it.heard_tokens.subscribe())).collect();
-    let (zones, (publish, admitted)) =
-        (zones.to_vec(), watch::channel(callers(initial, zones, &owed.borrow())));
+    let (zones, mut last) = (zones.to_vec(), tokens_of(zones, &owed.borrow()));
+    let (publish, admitted) = watch::channel(Callers::of_zones(initial, last.iter().cloned()));
     tokio::spawn(async move {
         loop {
             let of_zones = sources
                 .iter_mut()
                 .flat_map(|(known, heard)| [known.changed().boxed(), heard.changed().boxed()]);
             let (Ok(()), ..) = select_all(of_zones.chain([owed.changed().boxed()])).await else { return };
-            publish.send_replace(callers(initial, &zones, &owed.borrow()));
+            let next = tokens_of(&zones, &owed.borrow());
+            if next != last {
+                publish.send_replace(Callers::of_zones(initial, next.iter().cloned()));
+                last = next;
+            }
         }
     });
     (admitted, sender)
 }
 
-fn callers(initial: InitialTokens, zones: &[Arc<Zone>], owed: &[Option<StandIn>]) -> Callers {
+fn tokens_of(zones: &[Arc<Zone>], owed: &[Option<StandIn>]) -> Vec<Vec<TokenEntry>> {
     let tokens = |(zone, owed): (&Arc<Zone>, &Option<StandIn>)| {
         let own = zone.tokens()?;
         Some(
@@ -63,7 +67,7 @@ fn callers(initial: InitialTokens, zones: &[Arc<Zone>], owed: &[Option<StandIn>]
                 .map_or(own.tokens, |owed| owed.tokens.clone()),
         )
     };
-    Callers::of_zones(initial, zones.iter().zip(owed).filter_map(tokens))
+    zones.iter().zip(owed).filter_map(tokens).collect()
 }
 
 /// A token may have come into force since the hub's last read, so the zones are asked before it is refused.
@@ -77,7 +81,7 @@ pub async fn learn_of_new_token(State(hub): State<Arc<Hub>>, request: Request) -
         let is_listed = hub.zones.iter().any(|zone| zone.any_tokens(lists))
             || hub.owed_tokens.borrow().iter().flatten().any(|owed| lists(&owed.tokens));
         let knows = |callers: &Callers| callers.unknown_token(headers).is_none();
-        if is_listed && knows(&callers(hub.file.token_digests, &hub.zones, &hub.owed_tokens.borrow())) {
+        if is_listed && tokens_of(&hub.zones, &hub.owed_tokens.borrow()).iter().all(|own| lists(own)) {
             _ = timeout(READ_WITHIN, published.wait_for(knows)).await;
         }
     }

@@ -119,13 +119,26 @@ impl Permit {
 
 /// The callers of each revision, as it comes into force.
 pub fn follow(mut configs: watch::Receiver<Arc<ServerConfig>>) -> watch::Receiver<Callers> {
-    let (sender, callers) = watch::channel(Callers::of(&configs.borrow_and_update()));
+    let mut last = configs.borrow_and_update().clone();
+    let (sender, callers) = watch::channel(Callers::of(&last));
     tokio::spawn(async move {
         while configs.changed().await.is_ok() {
-            sender.send_replace(Callers::of(&configs.borrow_and_update()));
+            let next = configs.borrow_and_update().clone();
+            // Most versions change only prefixes, and there may be a token for each of 20,000 customers.
+            match has_same_tokens(&last, &next) {
+                true => sender.send_modify(|callers| callers.version = next.topology.version()),
+                false => _ = sender.send_replace(Callers::of(&next)),
+            }
+            last = next;
         }
     });
     callers
+}
+
+fn has_same_tokens(last: &ServerConfig, next: &ServerConfig) -> bool {
+    (1..=next.topology.version()).contains(&last.topology.version())
+        && (last.cluster.revision, &last.cluster.tokens) == (next.cluster.revision, &next.cluster.tokens)
+        && (&last.file.read_token, &last.file.admin_token) == (&next.file.read_token, &next.file.admin_token)
 }
 
 /// Lets one server's page read the others. Browsers never add a bearer token by themselves, so

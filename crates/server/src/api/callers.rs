@@ -41,6 +41,8 @@ impl Bearer {
 pub struct Callers {
     /// The configuration version that defines these tokens, or 0.
     pub version: u64,
+    /// They and the revision have been the same since this version at least.
+    pub same_since: u64,
     /// Only digests are compared, so the time that a lookup takes says nothing about any token.
     by_digest: HashMap<TokenDigest, (Caller, Option<String>)>,
     /// On loopback, reading needs no token. Nor does reporting, until a controller has one.
@@ -108,11 +110,12 @@ impl Callers {
         let has_controller_token = cluster.tokens.iter().any(|entry| entry.role == Role::Controller);
         let tokenless_role = if has_controller_token { Role::Read } else { Role::Controller };
         let anybody = initial.reader.is_none().then(|| shared("anybody", tokenless_role));
-        Self { version: 0, by_digest, anybody, has_only_seeds: cluster.is_seeds() }
+        Self { version: 0, same_since: 0, by_digest, anybody, has_only_seeds: cluster.is_seeds() }
     }
 
     pub fn of(config: &ServerConfig) -> Self {
-        Self { version: config.topology.version(), ..Self::new(&config.file, &config.cluster) }
+        let version = config.topology.version();
+        Self { version, same_since: version, ..Self::new(&config.file, &config.cluster) }
     }
 
     /// The caller, if it may do what needs that role.

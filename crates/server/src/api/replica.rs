@@ -44,7 +44,7 @@ pub struct Head {
     pub now_ms: UnixMs,
     /// That of the configuration. A hub must follow it even while it can store no slot.
     pub version: u64,
-    /// If the hub lacks their version. The rest of that can take minutes to fetch, and no revocation may wait for it.
+    /// If they may have changed since the hub's version. The rest of that can take minutes to fetch, and no revocation may wait for it.
     pub tokens: Option<VersionTokens>,
 }
 
@@ -85,7 +85,9 @@ pub(super) async fn head(
 ) -> Answer<Json<Head>> {
     let (feed, own) = (api.confirmed_read().await?, api.revisions.config());
     let (version, revision) = (own.topology.version(), own.cluster.revision);
-    let is_news = version > options.tokens_of.unwrap_or(0) && version == feed.config_version();
+    let changed_in =
+        Some(api.callers.borrow()).filter(|it| it.version == version).map_or(version, |it| it.same_since);
+    let is_news = changed_in > options.tokens_of.unwrap_or(0) && version == feed.config_version();
     let ledger = feed.ledger().ok_or_else(|| Refusal::unavailable("this server holds no ledger yet"))?;
     Ok(Json(Head {
         ledger,
