@@ -9,9 +9,10 @@ use crate::fleet::{EU, Fleet, HUBS, column};
 use crate::support::{eventually, wait_for};
 
 const OPEN_TO_ALL: [&str; 2] = ["/healthz", "/readyz"];
-const OWN: [&str; 7] = [
+const OWN: [&str; 8] = [
     "/v1/attacks",
     "/v1/report",
+    "/v1/traffic",
     "/v1/attacks/{id}",
     "/v1/attacks/{id}/sizes",
     "/v1/attacks/{id}/profile",
@@ -59,6 +60,8 @@ fn a_customer_reads_its_own_attacks_and_nothing_else_by_any_path() {
     fleet.run("token add . portal --role read --customer acme", 2);
     fleet.run("token add . portal --role customer --customer acme", 0);
     fleet.run("token add . portal --customer shop", 2);
+    fleet.run("token add . misspelt --role customer --customer SHOP", 0);
+    let misspelt = Holder::of(&fleet, "misspelt");
     fleet.write("list.csv", "name,customer\nheir,shop\nportal,acme\n");
     assert!(fleet.run("token import . list.csv --out list.csv", 2).contains("cannot write a new file"));
     fleet.run("token import . list.csv --out issued.csv", 0);
@@ -108,6 +111,8 @@ fn a_customer_reads_its_own_attacks_and_nothing_else_by_any_path() {
         for (path, status) in [
             ("/v1/report?customer=shop", 403),
             ("/v1/attacks?customer=shop", 403),
+            ("/v1/traffic?customer=shop", 403),
+            ("/v1/traffic?addable=true", 400),
             ("/v1/unheard-of", 403),
             ("/v1/replica/report?customer=acme", 403),
             ("/zones/eu/v1/base", 403),
@@ -119,7 +124,14 @@ fn a_customer_reads_its_own_attacks_and_nothing_else_by_any_path() {
         ] {
             assert_eq!(acme.ask("get", &format!("{base}{path}")).0, status, "{path}");
         }
-        assert_eq!(acme.json(&format!("{base}/v1/report?customer=ACME"))["customer"], "acme");
+        for path in ["report", "traffic"] {
+            assert_eq!(acme.json(&format!("{base}/v1/{path}?customer=ACME"))["customer"], "acme");
+            assert_eq!(
+                misspelt.ask("get", &format!("{base}/v1/{path}")).0,
+                404,
+                "it must not read those of shop"
+            );
+        }
         let first = acme.json(&format!("{base}/v1/attacks?limit=1"));
         assert_eq!(first["next"], first["attacks"][0]["id"]);
         let second =

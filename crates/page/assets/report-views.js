@@ -5,6 +5,7 @@ import { byId, el, table } from "./dom.js";
 import { EffectSection } from "./effect.js";
 import { ProfileSection } from "./profile.js";
 import { chartWidth, sizeChart } from "./size-chart.js";
+import { trafficCharts } from "./traffic-chart.js";
 import * as words from "./words.js";
 
 /** @typedef {Pick<import("./cluster.js").Cluster, "ask" | "get" | "getFile">} Server */
@@ -30,6 +31,8 @@ export class PeriodView {
   #report;
   /** @type {HTMLElement | SVGElement | undefined} it is long, so it is built once for each answer */
   #table;
+  /** @type {TrafficSeries | undefined} */
+  #traffic;
   #query;
   pauseMs = 0;
 
@@ -48,6 +51,8 @@ export class PeriodView {
     /** @type {CustomerReport} */
     const report = await server.ask(`/v1/report?${new URLSearchParams({ ...this.#query, limit: String(MOST_ROWS) })}`);
     [this.#report, this.#table] = [report, attackTable(report.attacks, (id, text) => link({ attack: id }, text))];
+    const period = { customer: report.customer, since: String(report.since_ms), until: String(report.until_ms) };
+    this.#traffic = (await server.get(`/v1/traffic?${new URLSearchParams(period)}`)) ?? this.#traffic;
     // Thousands of customers may leave the page open.
     this.pauseMs = Math.max(report.attacks.some(({ ended_ms }) => ended_ms === null) ? 3000 : 15_000, 20 * (now().mono - began));
   }
@@ -71,8 +76,20 @@ export class PeriodView {
         ["Mitigated", count > 0 && `${words.number(report.mitigated_count)} of ${words.count(count, "attack")}`],
         ["Dropped by routers", count > 0 && (dropped === null ? "Not known" : `${words.rate(dropped, "B")}, known for ${words.number(report.measured_count)} of ${words.count(count, "attack")}`)],
       ]),
+      el("section", { id: "traffic" }, ...this.#trafficParts(report)),
       el("section", { id: "report" }, count > 0 && this.#table?.cloneNode(true)),
       count > report.attacks.length && el("p", { class: "quiet" }, `These are the newest ${MOST_ROWS}. Choose a shorter period for the others.`),
+    ];
+  }
+
+  /** @param {CustomerReport} report */
+  #trafficParts({ attacks }) {
+    if (!this.#traffic) return [];
+    const isPartial = "incomplete" in this.#traffic;
+    return [
+      el("h3", {}, "All traffic"),
+      isPartial && el("p", { class: "advisory" }, "A part of the network cannot be read, so there may have been more."),
+      trafficCharts(this.#traffic, attacks, chartWidth(byId("view-body"))),
     ];
   }
 }

@@ -46,6 +46,8 @@ test("a customer signs in at the usual address, and sees its attack, what was do
   await customer.locator("#report tr", { hasText: /10\.0\.0\.77.*still open.*GB \((9\d|100)%\).*flowspec 10\.0\.0\.77\/32 \(discard udp.* after [\d.]+ s/ }).waitFor();
   assert.equal(await customer.locator("#view-title").innerText(), `Attacks on ${CUSTOMER}`);
   await shows(customer, "Mitigated", "1 of 1 attack");
+  await customer.getByRole("link", { name: "Last hour" }).click();
+  await customer.locator("#traffic rect title", { hasText: /[MG]bit\/s/ }).first().waitFor({ state: "attached" });
   assert.ok(await customer.locator("#whose").isHidden());
   await customer.setViewportSize({ width: 360, height: 700 });
   await customer.waitForFunction(() => [...document.querySelectorAll("#view figure svg")].every((chart) => chart.viewBox.baseVal.width < 360));
@@ -62,7 +64,7 @@ test("a customer signs in at the usual address, and sees its attack, what was do
   const [download] = await Promise.all([customer.waitForEvent("download"), customer.getByRole("button", { name: "Download the pcap" }).click()]);
   const rows = site.run("tshark", `-n -r ${await download.path()} -T fields -e ip.dst -e eth.src -e vlan.id`);
   assert.deepEqual(new Set(rows.split("\n")), new Set(["10.0.0.77\t02:00:00:00:00:01\t", ""]));
-  const printed = [`attacks ${id}`, `attacks ${id} --effect --json`, "attacks --all --csv", "report"].map((line) => floodwatch(line, "tokens/portal"));
+  const printed = [`attacks ${id}`, `attacks ${id} --effect --json`, "attacks --all --csv", "traffic", "report"].map((line) => floodwatch(line, "tokens/portal"));
   for (const text of [...printed, ...(await Promise.all(answers)), await customer.locator("body").innerText()]) assert.doesNotMatch(text, HIDDEN);
 });
 

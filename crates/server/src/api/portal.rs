@@ -38,6 +38,8 @@ const SIZES_FIELDS: &str = "from_ms step_ms pps bps reported_pps reported_bps";
 const PROFILE_FIELDS: &str = "samples sources asns protocols source_ports destination_ports lengths tcp_flags \
     fragment_share matched_share discarded_share";
 const EFFECT_FIELDS: &str = "from_ms step_ms offered_bps discarded_bps";
+const TRAFFIC_FIELDS: &str = "customer from_ms step_ms pps bps incomplete";
+const TRAFFIC_PARAMETERS: &str = "since until step_ms";
 const LIST_PARAMETERS: &str = "open sort region prefix since until before limit";
 const REPORT_PARAMETERS: &str = "since until limit";
 const DEFAULT_PAGE: usize = 100;
@@ -152,6 +154,13 @@ impl Visit {
                 check_parameters(&parameters, "")?;
                 self.attack(id, part.first().copied()).await
             }
+            ["traffic"] => {
+                check_parameters(&parameters, TRAFFIC_PARAMETERS)?;
+                let series = self.read(&self.with_query("traffic", &parameters)).await?;
+                // For a name that is not listed, the API takes one that differs in case.
+                let own = (series["customer"] == *self.customer).then(|| only(&series, TRAFFIC_FIELDS, &[]));
+                Ok(Json(own.ok_or_else(|| self.not_listed())?).into_response())
+            }
             ["report"] => {
                 check_parameters(&parameters, REPORT_PARAMETERS)?;
                 // It is made to be handed to its customer. A hub's headers name zones.
@@ -179,12 +188,14 @@ impl Visit {
                 parsed::<Value>(response).await?["error"].as_str().unwrap_or_default(),
             )),
             StatusCode::NOT_FOUND if path.starts_with("attacks") => Err(no_attack()),
-            StatusCode::NOT_FOUND => {
-                let why = format!("no prefix is listed for the customer {:?}", self.customer);
-                Err(Refusal::new(StatusCode::NOT_FOUND, why).with_code("no-customer"))
-            }
+            StatusCode::NOT_FOUND => Err(self.not_listed()),
             _ => Err(Refusal::unavailable("that cannot be read just now: try again")),
         }
+    }
+
+    fn not_listed(&self) -> Refusal {
+        let why = format!("no prefix is listed for the customer {:?}", self.customer);
+        Refusal::new(StatusCode::NOT_FOUND, why).with_code("no-customer")
     }
 
     async fn read(&self, path: &str) -> Answer<Value> {
