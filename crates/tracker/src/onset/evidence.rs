@@ -5,7 +5,7 @@ use floodwatch_model::shape::{Class, Shape, Size};
 use floodwatch_rule::poisson::{Count, by_chance, rise_nats};
 use floodwatch_rule::sieve::{self, Sieve, Sorted};
 use floodwatch_rule::tiers::{self, Demand, FLOOR};
-use floodwatch_rule::trim::{excess_of_each, trimmed};
+use floodwatch_rule::trim::{excess, excess_of_each, trimmed};
 
 use super::Weighing;
 use super::ramps::KnownHalves;
@@ -500,7 +500,10 @@ impl<'a> Evidence<'a> {
         );
         is_thinned && !self.victim.is_host() && weighing.is_warm() && {
             let samples = self.sum(liars, |router| router.samples);
+            // Each router can seem to have an unexplained sample by chance, so hundreds of calm ones have that many.
+            let risen = || excess(self.routers.iter().map(RouterEvidence::excess), liars, liars, 1.0);
             self.unexplained(Trust { loudest: liars, liars }, demand) >= PROMISING_SAMPLES.max(samples / 2.0)
+                && risen() > self.shared_expected
         }
     }
 

@@ -17,7 +17,7 @@ use floodwatch_rule::trim::trimmed;
 use super::Weighing;
 use super::anchor::Anchor;
 use super::evidence::{Evidence, Trust};
-use super::gate::narrowest_carpet;
+use super::gate::narrowest_victim;
 use super::window::Window;
 use crate::classes::ClassSet;
 use crate::group::Group;
@@ -108,7 +108,7 @@ impl Evidence<'_> {
     /// How many more samples of full frames would give it the lowest ceiling that its key names.
     fn short_of_the_ceiling(&self) -> f32 {
         let Weighing { key, terms, .. } = self.window.of;
-        let narrowest = if key.prefix.is_host() { key.prefix } else { narrowest_carpet(key.prefix) };
+        let narrowest = narrowest_victim(key.prefix);
         let most = tiers::times(tiers::ceiling(narrowest.into(), &terms.limits), self.window.seconds());
         let packets = f32::min(
             most.pps - self.sum(0, |it| it.packets),

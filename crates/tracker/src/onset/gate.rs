@@ -171,14 +171,14 @@ impl Weighing<'_> {
     }
 
     /// Nothing is left of f samples without the f loudest routers, so only the search for unconfirmed floods can use
-    /// those. On a cold block, that finds only what outgrows any service that the block may always have had.
+    /// those. On a cold key, that finds only what outgrows any service that the key may always have had.
     fn could_be_found(&self, group: &Group, totals: &Totals, window: usize, class: Class) -> bool {
         let (key, liars) = (self.key, group.liars(self.routers));
-        let is_presumed = key.is_cold_block(self.routers) && key.rise.naming.baseline_around.is_none();
+        let is_presumed = !self.is_warm() && key.rise.naming.baseline_around.is_none();
         let outgrows = |shape: Shape| {
             let sum = |figure: fn(&Total) -> f32| totals.sum(window, sieve::classes(shape), figure);
             let presumed = match is_presumed {
-                true => tiers::presumed(shape, narrowest_carpet(key.prefix).into(), &self.terms.limits),
+                true => tiers::presumed(shape, narrowest_victim(key.prefix).into(), &self.terms.limits),
                 false => Size::default(),
             };
             let usual = tiers::times(presumed, seconds(WINDOWS_MS[window]));
@@ -234,9 +234,9 @@ fn shapes_of(class: Class) -> impl Iterator<Item = Shape> {
     lengths.map(move |it| Shape::OneSize(class, it)).chain(whole).chain(others.iter().copied())
 }
 
-/// Of the carpets that are the block's to name, one with the lowest limits.
-pub(super) fn narrowest_carpet(block: Prefix) -> Prefix {
-    Prefix::new(block.first(), block.narrower_block_length().unwrap_or(128) - 1)
+/// Of the victims that are the key's to name, one with the lowest limits.
+pub(super) fn narrowest_victim(key: Prefix) -> Prefix {
+    if key.is_host() { key } else { Prefix::new(key.first(), key.narrower_block_length().unwrap_or(128) - 1) }
 }
 
 #[test]

@@ -204,7 +204,12 @@ pub fn host(address: Ipv4Addr) -> Prefix {
 }
 
 pub fn new_tracker(routers: usize, memory_bytes: usize) -> Tracker {
-    let tolerance = Tolerance { share: 0.25, most: Some(1) };
+    tracker_tolerating(Some(1), routers, memory_bytes)
+}
+
+/// A quarter of its routers may lie, or the `most`.
+pub fn tracker_tolerating(most: Option<u32>, routers: usize, memory_bytes: usize) -> Tracker {
+    let tolerance = Tolerance { share: 0.25, most };
     let mut tracker = Tracker::with_shards(
         Settings {
             cell: Default::default(),

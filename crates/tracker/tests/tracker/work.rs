@@ -9,12 +9,9 @@ use floodwatch_tracker::{Haste, Tracker};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::cell::new_tracker;
+use crate::cell::tracker_tolerating;
 
-const ROUTERS: usize = 64;
 const STEP: Duration = Duration::from_millis(10);
-/// So many routers each send a datagram in a step.
-const DATAGRAMS: usize = 32;
 const DATAGRAM_SAMPLES: usize = 6;
 
 /// Uneven hosts in 512 uneven /24s, of which a quarter serve and the others download. One host has 2% of it all.
@@ -64,24 +61,39 @@ struct Calm {
     ids: RunIds,
     now: Mono,
     rng: SmallRng,
+    routers: usize,
+    /// So many routers each send a datagram in a step.
+    datagrams: usize,
 }
 
 impl Calm {
+    fn new(routers: usize, most_liars: Option<u32>, datagrams: usize) -> Self {
+        Self {
+            tracker: tracker_tolerating(most_liars, routers, Tracker::DEFAULT_MEMORY_BYTES),
+            ids: RunIds::new(Incarnation { owner: Owner::Judge(JudgeId(0)), boot: Boot(0) }),
+            now: Mono::default(),
+            rng: SmallRng::seed_from_u64(1),
+            routers,
+            datagrams,
+        }
+    }
+
     fn cost_until(&mut self, until_s: u64) -> Cost {
         let (before, mut steps, mut keen) = (self.tracker.statistics(), 0, 0);
         while self.now.0.as_secs() < until_s {
             let (from, to) = (self.now, self.now + STEP);
-            for _ in 0..DATAGRAMS {
+            for _ in 0..self.datagrams {
                 let samples = [(); DATAGRAM_SAMPLES].map(|()| calm_sample(&mut self.rng));
                 let delivery = Delivery { from, to, samples: &samples, is_slow: false };
-                self.tracker.on_delivery(to, self.rng.random_range(0..ROUTERS), &delivery);
+                self.tracker.on_delivery(to, self.rng.random_range(0..self.routers), &delivery);
             }
             let coverage = Coverage { from, complete_until: to, share: 1.0, ..Coverage::default() };
-            (0..ROUTERS).for_each(|router| self.tracker.on_coverage(router, coverage));
+            (0..self.routers).for_each(|router| self.tracker.on_coverage(router, coverage));
             self.tracker.poll(to, &mut self.ids, drop);
             (self.now, steps, keen) = (to, steps + 1, keen + usize::from(self.tracker.haste() > Haste::Calm));
         }
-        let (after, samples) = (self.tracker.statistics(), (steps * DATAGRAMS * DATAGRAM_SAMPLES) as f64);
+        let (after, samples) =
+            (self.tracker.statistics(), (steps * self.datagrams * DATAGRAM_SAMPLES) as f64);
         assert_eq!(after.floods, 0);
         Cost {
             visits: (after.visits - before.visits) as f64 / samples,
@@ -93,14 +105,17 @@ impl Calm {
 
 #[test]
 fn a_calm_sample_takes_little_work_whether_the_tracker_is_cold_or_warm() {
-    let mut calm = Calm {
-        tracker: new_tracker(ROUTERS, Tracker::DEFAULT_MEMORY_BYTES),
-        ids: RunIds::new(Incarnation { owner: Owner::Judge(JudgeId(0)), boot: Boot(0) }),
-        now: Mono::default(),
-        rng: SmallRng::seed_from_u64(1),
-    };
+    let mut calm = Calm::new(64, Some(1), 32);
     let [cold, _, warm] = [30, 60, 90].map(|until_s| calm.cost_until(until_s));
     println!("cold: {cold:?}, warm: {warm:?}");
     assert!(cold.visits < 1.2 && cold.work < 5.0, "{cold:?}");
     assert!(warm.visits < 1.2 && warm.work < 1.3 && warm.keen_share < 0.1, "{warm:?}");
+}
+
+/// A block that asks for finer samples has each of them visited again.
+#[test]
+fn a_calm_cell_with_hundreds_of_possible_liars_searches_few_cold_hosts_and_asks_for_no_finer_samples() {
+    let mut calm = Calm::new(1250, None, 200);
+    let [cold, young] = [15, 20].map(|until_s| calm.cost_until(until_s));
+    assert!(cold.work < 11.0 && young.visits < 1.0, "cold: {cold:?}, young: {young:?}");
 }
