@@ -1,6 +1,8 @@
 //! The record lists the times in which nobody watched, and no others.
 
 use floodwatch_rig::prelude::*;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 const LAYOUTS: [Layout; 4] = [Layout::Twins, Layout::Split, Layout::Scattered, Layout::Lone];
 /// A crash also loses the ring's last second.
@@ -52,4 +54,47 @@ fn time_that_comes_late_is_not_listed() {
             assert_unwatched(Scene::new(45.0).servers(1).fault(WARM..until_s, fault.clone()), None);
         }
     }
+}
+
+/// Plays pulses while all senders crash in or beside an outage of the servers, which may then be short of time. Gives the
+/// parts of those that are neither recorded nor listed.
+fn silent_losses(seed: u64) -> Vec<String> {
+    let rng = &mut SmallRng::seed_from_u64(seed);
+    let (mut scene, mut pulses) = (Scene::new(100.0).seed(seed).servers(1), Vec::new());
+    for victim in (1..=6).map(|block| format!("10.{block}.1.9")) {
+        let (first, mut at_s) = (rng.random_range(0..6), WARM + rng.random_range(0.0..10.0));
+        while at_s < 60.0 {
+            let span = at_s..at_s + rng.random_range(0.0..4.5f64).exp2();
+            at_s = span.end + rng.random_range(3.5..9.0);
+            scene =
+                scene.with(flood(Vector::Syn, &victim, 3e5).through(first..first + 3).during(span.clone()));
+            pulses.push((victim.clone(), span));
+        }
+    }
+    let outage = rng.random_range(35.0..40.0)..rng.random_range(42.0..58.0);
+    let crash_s = rng.random_range(outage.start - 3.0..outage.end + 3.0);
+    let busy = Fault::Overloaded(Servers(0..1), rng.random_range(0.0..100.0));
+    let scene = scene
+        .fault(crash_s..crash_s + rng.random_range(0.3..8.0), Fault::Kill(Collectors(0..8)))
+        .fault(outage.end..outage.end + rng.random_range(-10.0..12.0), busy)
+        .fault(outage, Fault::Kill(Servers(0..1)));
+    let outcome = scene.layout(LAYOUTS[1 + seed as usize % 3]).checked_every(2000).run();
+    let lost = pulses.into_iter().filter_map(|(victim, span)| {
+        let known = [outcome.flooded(&victim), outcome.history.unwatched.clone()].concat();
+        let is_known = |at_s: &f64| known.iter().any(|it| it.contains(at_s));
+        let moments = (0..).map(|tenth| span.start + 0.1 * f64::from(tenth)).take_while(|&it| it < span.end);
+        let lost_s = 0.1 * moments.filter(|it| !is_known(it)).count() as f64;
+        (lost_s > ERROR_S).then(|| {
+            format!(
+                "seed {seed}: {lost_s:.1} s of {victim} in {span:.1?}, beside {known:.1?}: {:.1?}",
+                outcome.plot.faults
+            )
+        })
+    });
+    lost.collect()
+}
+
+#[test]
+fn each_flood_round_a_crash_of_all_senders_in_an_outage_is_recorded_or_its_time_is_listed() {
+    assert_eq!(Vec::from_iter((0..6).flat_map(silent_losses)), [""; 0]);
 }
