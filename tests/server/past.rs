@@ -51,3 +51,37 @@ fn an_attacks_withdrawn_routes_outlast_its_controllers_list_and_a_lost_disk() {
         });
     }
 }
+
+#[test]
+fn a_note_and_a_dismissal_outlast_the_orders_that_the_state_holds_and_a_lost_disk() {
+    let cluster = Cluster::write("http");
+    cluster.preload(2);
+    let mut cluster = cluster.started();
+    let give = |order: Value| {
+        let send = || cluster.as_admin(Method::POST, 0, "/v1/admin/orders").json(&order).send();
+        wait_for("the order", || send().is_ok_and(|answer| answer.status().is_success()));
+    };
+    give(json!({"kind": "note", "attack": "r0-1-1", "note": "ransom letter", "key": "note"}));
+    give(json!({"kind": "dismiss", "attack": "r0-1-1", "by": "kim", "key": "dismiss"}));
+    std::thread::scope(|scope| {
+        for thread in 0..32 {
+            scope.spawn(move || {
+                (0..126).for_each(|k| give(json!({"kind": "resume", "key": format!("{thread} {k}")})))
+            });
+        }
+    });
+    cluster.kill(2);
+    std::fs::remove_dir_all(cluster.path("data/s2")).unwrap();
+    cluster.restart(2);
+
+    for server in [0, 2] {
+        let read = |path: &str| {
+            eventually(path, || {
+                cluster.get(server, path).send().ok()?.error_for_status().ok()?.json::<Value>().ok()
+            })
+        };
+        assert_eq!(read("/v1/orders?all=true")["orders"][0]["kind"], "resume");
+        assert_eq!(read("/v1/attacks/r0-1-1/notes")["notes"][0]["text"], "ransom letter");
+        assert_eq!(read("/v1/attacks/r0-1-1")["dismissed"]["by"], "kim");
+    }
+}

@@ -1,9 +1,9 @@
-//! Expected traffic, from the command to every zone's collector.
+//! Expected traffic, from the command to every zone's collector, and dismissals and notes at a hub.
 
 use serde_json::{Value, json};
 
 use crate::fleet::{EU, Fleet, HUBS, US, column};
-use crate::support::wait_for;
+use crate::support::{eventually, wait_for};
 
 const HOST: &str = "203.0.113.9";
 /// The fleet's floods are SYNs to that port.
@@ -96,4 +96,33 @@ fn rows_need_a_base_once_written_and_reach_a_zone_that_missed_them() {
     assert_eq!([EU, US].map(|api| expected(&fleet, api)), ["gre", "udp to port 53"]);
     fleet.cut_us(false);
     wait_for("the forwarded rows", || expected(&fleet, US) == "gre");
+}
+
+#[test]
+fn a_hub_dismisses_a_flood_in_all_its_regions_and_bounds_its_notes() {
+    let fleet = Fleet::start();
+    ["ams", "nyc"].into_iter().for_each(|region| fleet.flood(region, HOST));
+    wait_for("the false alarms", || open(&fleet) == "ams 203.0.113.9/32, nyc 203.0.113.9/32");
+    let id = column(&fleet.list(US, "/v1/attacks")["attacks"], "id");
+    fleet.insist(&format!("dismiss {id} --expect 1h --by kim"));
+    fleet.until_reading(HUBS[0], "clear clear clear");
+    for api in [HUBS[1], EU, US] {
+        let attacks = fleet.list(api, "/v1/attacks")["attacks"].take();
+        assert!(attacks.as_array().unwrap().iter().all(|it| it["dismissed"]["by"] == "kim"), "{attacks}");
+        assert_eq!(column(&fleet.list(api, "/v1/orders")["orders"], "kind"), "release");
+    }
+
+    let note = |attack: &str, text: &str| {
+        let order =
+            json!({"kind": "note", "attack": attack, "note": text, "key": text.get(..9).unwrap_or(text)});
+        eventually("an answer", || {
+            Some(fleet.post(HUBS[0], "orders", order.clone()).0).filter(|&it| it != 503)
+        })
+    };
+    assert_eq!([" ", "a\nb", &"x".repeat(1001)].map(|text| note(&id, text)), [400; 3]);
+    assert_eq!(note("nyc-99-1", "a"), 404);
+    (1..=100).for_each(|k| assert_eq!(note(&id, &k.to_string()), 200));
+    assert_eq!([note(&id, "101"), note(&id, "100")], [409, 200]);
+    let notes = column(&fleet.list(HUBS[1], &format!("/v1/attacks/{id}/notes"))["notes"], "text");
+    assert_eq!(notes, Vec::from_iter((1..=100).map(|k| k.to_string())).join(" "));
 }

@@ -362,5 +362,6 @@ pub fn begun(began: Began) -> Attack {
         entrances,
         entrance_rates: Vec::new(),
         explained_by: None,
+        dismissed: None,
     }
 }

@@ -62,6 +62,7 @@ fn attack_row(mut parts: Vec<&Attack>, names: &Names, now: UnixMs) -> [String; 9
     let began = all().map(|attack| attack.began_ms).fold(largest.began_ms, UnixMs::min);
     let until = all().map(|attack| attack.ended_ms.unwrap_or(now)).fold(began, UnixMs::max);
     let explanation = largest.explained_by.as_ref().map(|id| format!(", see {id}"));
+    let explanation = explanation.or(all().all(|it| it.dismissed.is_some()).then(|| ", dismissed".into()));
     [
         Vec::from_iter(all().map(|attack| attack.id.to_string())).join(","),
         words::victim(largest.victim) + &explanation.unwrap_or_default(),

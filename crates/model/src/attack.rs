@@ -11,6 +11,7 @@ use smol_str::SmolStr;
 use utoipa::ToSchema;
 
 use crate::names::{CellName, RegionName, VantageId};
+use crate::remarks::Dismissal;
 use crate::run::Size;
 use crate::time::UnixMs;
 
@@ -109,6 +110,9 @@ pub struct Attack {
     /// For an alarm on whole links that only came before its victim's name: the attack on that victim. Both are one flood.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub explained_by: Option<AttackId>,
+    /// Who has called it a false alarm, and when. Absent if nobody has, or if another vector has joined it since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dismissed: Option<Dismissal>,
 }
 
 impl Attack {

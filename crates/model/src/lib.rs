@@ -26,6 +26,7 @@ pub mod names;
 pub mod order_rule;
 pub mod profile;
 pub mod protection;
+pub mod remarks;
 pub mod route;
 pub mod run;
 pub mod sample;

@@ -51,9 +51,18 @@ pub enum OrderKind {
     Resume,
     /// Announce a Flowspec `rule` for `prefix`, attacked or not.
     Filter,
+    /// Mark `attack`, open or ended, as a false alarm. It changes no route: a `release` does that.
+    Dismiss,
+    /// Add `note` to the record of `attack`, open or ended.
+    Note,
 }
 
 impl OrderKind {
+    /// Whether it only adds to an attack's record. Such an order never stands, so no controller gets it.
+    pub fn is_remark(self) -> bool {
+        matches!(self, Self::Dismiss | Self::Note)
+    }
+
     /// Whether it asks for a route or rule of its own.
     pub fn announces(self) -> bool {
         matches!(self, Self::Divert | Self::Blackhole | Self::Filter)

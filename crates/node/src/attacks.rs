@@ -8,7 +8,7 @@ use floodwatch_model::names::RegionName;
 use floodwatch_model::run::{RunId, Size};
 use floodwatch_model::time::UnixMs;
 use floodwatch_record::folded::{Victim, VictimState};
-use floodwatch_record::{Begin, Key, State};
+use floodwatch_record::{Begin, Dismissals, Key, State};
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 
@@ -30,6 +30,7 @@ pub struct OpenAttacks {
     cursor: Cursor,
     regions: BTreeMap<RegionName, OpenInRegion>,
     sizes: SizesNow,
+    dismissals: Dismissals,
 }
 
 /// How a later list differs from an earlier one.
@@ -58,7 +59,12 @@ impl OpenAttacks {
             let (attacks, runs) = (state.open().clone(), state.folds().victims().clone());
             Some((name.clone(), OpenInRegion { seq: state.head()?.seq, attacks, runs }))
         });
-        Self { cursor, regions: regions.collect(), sizes: SizesNow::default() }
+        Self {
+            cursor,
+            regions: regions.collect(),
+            sizes: SizesNow::default(),
+            dismissals: state.dismissals().clone(),
+        }
     }
 
     pub fn with_sizes(self, sizes: SizesNow) -> Self {
@@ -104,7 +110,13 @@ impl OpenAttacks {
         runs.filter(|run| run.is_active()).map(|run| run.id)
     }
 
+    /// For an attack from the store, which knows no dismissal.
+    pub fn marked(&self, attack: Attack) -> Attack {
+        self.dismissals.mark(attack)
+    }
+
     fn with_size(&self, attack: Attack) -> Attack {
+        let attack = self.marked(attack);
         let runs = self.regions[&attack.region].runs.get(&attack.victim);
         let now = runs.and_then(|runs| self.sizes.of(&attack.region, runs));
         let Some(SizeOfAttack { size, entrances: entrance_rates }) = now else { return attack };

@@ -37,6 +37,7 @@ interface Attack {
   entrances: number[];
   entrance_rates: Entrance[];
   explained_by?: string;
+  dismissed?: { by: string; at_ms: number };
 }
 
 interface Unwatched {
@@ -221,7 +222,7 @@ type OrderKind = "divert" | "blackhole" | "release" | "confirm" | "acknowledge" 
 
 interface Order {
   id: number;
-  kind: OrderKind | "filter";
+  kind: OrderKind | "filter" | "dismiss" | "note";
   prefix: string | null;
   /** The one route of that prefix which a release names: its rule, or else its action. */
   only?: string;

@@ -11,6 +11,7 @@ import { extent, newestReports } from "./mitigation.js";
 import { orderButton } from "./order.js";
 import { Poll, pauseAfter } from "./poll.js";
 import { ProfileSection } from "./profile.js";
+import { RemarksSection, addNote, dismiss } from "./remarks.js";
 import { chartWidth, sizeChart } from "./size-chart.js";
 import { rowsOf, totalPeak } from "./totals.js";
 import { customerLink } from "./traffic-view.js";
@@ -33,6 +34,7 @@ export class AttackView {
   #sizes;
   #profile = new ProfileSection();
   #effect = new EffectSection();
+  #remarks = new RemarksSection();
   #error = "";
   #poll = new Poll();
   #floor;
@@ -77,6 +79,7 @@ export class AttackView {
     // No poll waits for a server that is out of reach.
     if (!this.#error) cluster.getEach(`/v1/attacks/${id}/sizes`, SERVERS_FOR_SIZES, keepIfFuller);
     if (!this.#error && this.#attack?.victim) for (const { evidence } of [this.#effect, this.#profile]) evidence.poll(cluster, this.#attack);
+    if (!this.#error && this.#attack) this.#remarks.evidence.poll(cluster, this.#attack);
     await this.#poll.rest(this.#error ? undefined : 1);
   }
 
@@ -101,9 +104,16 @@ export class AttackView {
     this.#searchAt = now().mono + pauseAfter(found.length);
   }
 
-  /** @param {import("./cluster.js").Cluster} cluster */
-  downloadSamples(cluster) {
-    return this.#profile.download(cluster, this.#id);
+  /**
+   * @param {import("./cluster.js").Cluster} cluster
+   * @param {HTMLElement} target
+   */
+  onClick(cluster, { id, dataset }) {
+    if (id === "download-samples") this.#profile.download(cluster, this.#id);
+    if (!this.#attack || !this.#done) return;
+    const hasRoutes = [...this.#done.diversions, ...this.#done.waiting].some(({ attacks }) => attacks.includes(this.#id));
+    if (dataset["remark"] === "note") addNote(cluster, this.#attack);
+    if (dataset["remark"] === "dismiss") dismiss(cluster, this.#floor, [this.#attack, ...(this.#elsewhere ?? [])], hasRoutes);
   }
 
   get #isLive() {
@@ -127,6 +137,7 @@ export class AttackView {
       el("div", { class: "pair" }, ...this.#charts(attack, done)),
       el("section", { id: "mitigation-now" }, mitigation && el("h3", {}, "Mitigation now"), mitigation),
       // Their heights change by themselves, so they come after the buttons that release a route.
+      this.#remarks.draw(),
       this.#effect.draw(attack, this.#isLive),
       this.#profile.draw(attack, this.#isLive),
       el(
@@ -159,6 +170,7 @@ export class AttackView {
       ...kinds.map((kind) => kind && el("span", { "data-key": kind }, orderButton(kind, attack))),
       widest && el("span", { "data-key": "release" }, orderButton("release", { id: attack.id, victim: widest, meant: attack.victim })),
       attack.victim && el("a", { "data-key": "explain", href: explainLink(attack.victim.split("/")[0] ?? "") }, "Explain"),
+      ...this.#remarks.buttons(attack),
     );
   }
 
@@ -245,7 +257,7 @@ const unbroken = (size) => el("div", {}, ...size.split(/(?<=,) | (?=\()/).flatMa
 function timeline({ began_ms, ended_ms }, { diversions, past, orders }) {
   /** @type {[number | null, string, string | null][]} */
   const events = [[began_ms, "The flood began", null], [ended_ms, "The flood was last seen", null]];
-  for (const order of orders) events.push([order.given_ms, words.order(order), order.by]);
+  for (const order of orders.filter(({ kind }) => kind !== "note")) events.push([order.given_ms, words.order(order), order.by]);
   for (const { action, prefix, rule, output, controller, by, reason, since_ms, withdrawn_ms } of [...past, ...diversions]) {
     const what = `${action} ${prefix}${rule ? ` (${rule})` : ""}`;
     events.push([since_ms, `Sent to ${output} by ${controller}: ${what}`, by ?? "policy"]);

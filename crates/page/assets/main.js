@@ -9,6 +9,7 @@ import { Cluster } from "./cluster.js";
 import { showCustomerList } from "./customer-list.js";
 import { byId, show } from "./dom.js";
 import { ExplainView } from "./explain-view.js";
+import { ExpectedView } from "./expected-view.js";
 import { showAlerts, showCluster, showSummary } from "./header.js";
 import { MitigationView } from "./mitigation-view.js";
 import { Mitigation } from "./mitigation.js";
@@ -53,6 +54,7 @@ function chosenView() {
   if (name === "explain") return new ExplainView(query.get("address") ?? "");
   if (name === "unconfirmed") return new UnconfirmedList(floor, query);
   if (name === "traffic") return new TrafficView(floor, query);
+  if (name === "expected") return new ExpectedView();
   if (name === "routers") return new RoutersView(floor, query.get("region"));
   return name === "mitigation" ? new MitigationView(floor) : undefined;
 }
@@ -122,7 +124,7 @@ byId("newer").addEventListener("click", () => panel?.turn(1, newestSeq));
 byId("to-attacks").addEventListener("click", () => byId("attacks").focus());
 document.addEventListener("click", ({ target }) => {
   if (!(target instanceof HTMLElement)) return;
-  if (floor.view instanceof AttackView && target.id === "download-samples") floor.view.downloadSamples(cluster);
+  if (floor.view instanceof AttackView || floor.view instanceof ExpectedView) floor.view.onClick(cluster, target);
   if (panel) panel.cell = target.dataset["cell"] ?? panel.cell;
   if (floor.view instanceof SearchView && byId("view").contains(target)) floor.view.pager.turn(target);
 });

@@ -188,7 +188,7 @@ export class SearchView {
     const [began, ended] = [beganOf(parts), Math.max(...parts.map(({ ended_ms }) => ended_ms ?? Infinity))];
     const [{ explained_by }] = parts;
     return [
-      explained_by ? el("span", {}, attackLink(parts[0]), ", see ", el("a", { href: `#/attack/${explained_by}` }, explained_by)) : attackLink(parts[0]),
+      explained_by ? el("span", {}, attackLink(parts[0]), ", see ", el("a", { href: `#/attack/${explained_by}` }, explained_by)) : el("span", {}, attackLink(parts[0]), parts.every(({ dismissed }) => dismissed) && ", dismissed"),
       parts[0].customer,
       words.vectors(vectorsOf(parts)),
       parts[0].victim && upTo(parts) + words.bothSizes(totalPeak(parts)),

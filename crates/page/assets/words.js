@@ -100,6 +100,6 @@ export function mitigation({ action, state, reason }) {
 
 /** @param {Order} order */
 export function order({ kind, prefix, only, rule, attack, note }) {
-  const what = kind === "acknowledge" ? "Acknowledged" : kind === "confirm" ? "Confirmed" : `Ordered: ${kind}`;
+  const what = kind === "acknowledge" ? "Acknowledged" : kind === "confirm" ? "Confirmed" : kind === "dismiss" ? "Dismissed as a false alarm" : `Ordered: ${kind}`;
   return `${what}${prefix && !attack ? ` ${prefix}` : ""}${only ? `, only ${only}` : ""}${rule ? `, ${rule}` : ""}${note ? ` (“${note}”)` : ""}`;
 }

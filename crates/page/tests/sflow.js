@@ -14,6 +14,7 @@ const VECTORS = {
   web: () => [6, randomInt(2) ? 1500 : randomInt(52, 900), 443, randomInt(1024, 65_536), 0x10],
   syn: () => [6, 60, randomInt(1024, 65_536), 443, 0x02],
   ntp: () => [17, 468, 123, randomInt(1024, 65_536)],
+  video: () => [17, 1382, 7000, 5004],
   dns: () => [17, 1400, 53, randomInt(1024, 65_536)],
 };
 

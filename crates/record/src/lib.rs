@@ -3,6 +3,7 @@
 //! These types are stored and hashed, in postcard, so their layout never changes: a new kind of entry
 //! is a new variant at the end. Readers are sent the types of `floodwatch_model::verdict` instead.
 
+mod dismissals;
 mod entry;
 pub mod folded;
 mod maintenance;
@@ -16,6 +17,7 @@ mod stored_order;
 mod targets;
 mod version;
 
+pub use dismissals::{Dismissals, MOST_DISMISSED};
 pub use entry::{BadBytes, Entry, Revision};
 pub use maintenance::{Absences, Rescheduling, Schedule, Window};
 pub use net_index::NetIndex;

@@ -304,6 +304,11 @@ impl Orders {
         self.kept.iter_mut().zip(stamps).for_each(|(kept, stamped)| kept.stamped = stamped);
     }
 
+    /// Whether any order has ever left the state.
+    pub fn has_retired(&self) -> bool {
+        self.count > self.kept.len() as u64
+    }
+
     pub fn retired(&self) -> impl Iterator<Item = &PastOrder> {
         self.retired.iter()
     }
@@ -403,7 +408,10 @@ impl Kept {
     }
 
     fn is_unended(&self) -> bool {
-        self.ended_by.is_none() && !self.marks.has_expired && self.given.kind != Resume
+        self.ended_by.is_none()
+            && !self.marks.has_expired
+            && self.given.kind != Resume
+            && !self.given.kind.is_remark()
     }
 
     /// Its end may have missed another zone, and then only this copy tells the hubs that it is over.

@@ -226,6 +226,7 @@ impl Begin {
             entrances,
             entrance_rates: Vec::new(),
             explained_by: None,
+            dismissed: None,
         }
     }
 }

@@ -9,6 +9,7 @@ use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::time::UnixMs;
 use serde::{Deserialize, Serialize};
 
+use crate::dismissals::Dismissals;
 use crate::entry::{self, BadBytes, Entry, Retired, Revision};
 use crate::folded::verdict::BeginExtras;
 use crate::folded::{Fold, FoldState};
@@ -34,6 +35,7 @@ pub struct State {
     is_revision_recovered: bool,
     regions: BTreeMap<RegionName, RegionState>,
     orders: Orders,
+    dismissals: Dismissals,
     maintenance: Schedule,
     maintenance_writes: BTreeMap<VantageId, Write>,
     absences: Absences,
@@ -83,6 +85,7 @@ enum Part<C, F> {
     RevisionIsRecovered,
     RetiredOrders(PastActions),
     MaintenanceWrites(BTreeMap<VantageId, Write>),
+    Dismissals(Dismissals),
 }
 
 impl State {
@@ -107,7 +110,13 @@ impl State {
                 self.orders.apply(given, Some(*stamp), Keeps::EndedRoutes, |id| is_open(&self.regions, id))
             }
             Entry::Ordered(given, stamp) => {
-                self.orders.apply(given, *stamp, Keeps::EndingsToo, |id| is_open(&self.regions, id))
+                let last = self.orders.last_id();
+                self.orders.apply(given, *stamp, Keeps::EndingsToo, |id| is_open(&self.regions, id));
+                if let Some(id) = given.attack.as_ref().filter(|_| self.orders.last_id() > last) {
+                    let open =
+                        self.regions.get(&id.region).and_then(|region| region.open().get(&Key::of(id)));
+                    self.dismissals.apply(given, open.map(|begin| &**begin));
+                }
             }
             Entry::Order(given) => self.orders.apply_format_2(given),
             Entry::Maintenance(schedule)
@@ -181,6 +190,10 @@ impl State {
         &self.orders
     }
 
+    pub fn dismissals(&self) -> &Dismissals {
+        &self.dismissals
+    }
+
     pub fn maintenance(&self) -> &Schedule {
         &self.maintenance
     }
@@ -246,6 +259,7 @@ impl State {
             touched: self.touched.clone(),
             regions: self.regions.iter().map(|(name, it)| (name.clone(), it.without_indexes())).collect(),
             orders: self.orders.clone(),
+            dismissals: self.dismissals.clone(),
             maintenance: self.maintenance.clone(),
             maintenance_writes: self.maintenance_writes.clone(),
             absences: self.absences.clone(),
@@ -288,6 +302,7 @@ impl State {
                 .chain(self.is_revision_recovered.then_some(Part::RevisionIsRecovered))
                 .chain(self.orders.to_retired().map(Part::RetiredOrders))
                 .chain(writes)
+                .chain((self.dismissals.count() > 0).then(|| Part::Dismissals(self.dismissals.clone())))
                 .collect::<Vec<_>>(),
         )
     }
@@ -308,6 +323,7 @@ impl State {
                 Part::RevisionIsRecovered => state.is_revision_recovered = true,
                 Part::RetiredOrders(retired) => state.orders.take_retired(&retired)?,
                 Part::Orders(orders) => state.orders = orders,
+                Part::Dismissals(dismissals) => state.dismissals = dismissals,
                 Part::Maintenance(schedule) => state.maintenance = schedule,
                 Part::MaintenanceWrites(writes) => state.maintenance_writes = writes,
                 Part::Revision(revision) => {

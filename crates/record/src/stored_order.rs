@@ -42,6 +42,8 @@ enum Kind {
     Confirm(Approval),
     ReleaseOnly(Treatment),
     Filter(Option<Treatment>),
+    Dismiss,
+    Note,
 }
 
 impl From<Given> for StoredOrder {
@@ -58,6 +60,8 @@ impl From<Given> for StoredOrder {
             OrderKind::Pause => Kind::Pause,
             OrderKind::Resume => Kind::Resume,
             OrderKind::Filter => Kind::Filter(only),
+            OrderKind::Dismiss => Kind::Dismiss,
+            OrderKind::Note => Kind::Note,
         };
         Self { nonce, kind, prefix, attack, by, note, at, expires, up_to }
     }
@@ -80,6 +84,8 @@ impl From<StoredOrder> for Given {
             Kind::Pause => (OrderKind::Pause, None),
             Kind::Resume => (OrderKind::Resume, None),
             Kind::Filter(_) => (OrderKind::Filter, None),
+            Kind::Dismiss => (OrderKind::Dismiss, None),
+            Kind::Note => (OrderKind::Note, None),
             Kind::Confirm(approval) | Kind::ConfirmFormat6(approval, _) => {
                 (OrderKind::Confirm, Some(approval))
             }

@@ -327,3 +327,25 @@ fn an_order_that_leaves_the_state_waits_with_its_end_until_the_log_has_it_as_pas
     log.state.apply(&Entry::decode(&bytes).unwrap());
     assert_eq!(log.state.orders().retired().count(), 0);
 }
+
+#[test]
+fn a_dismissal_outlasts_its_order_in_checkpoints_until_a_confirmation_takes_it_back() {
+    let (mut log, id) = (Log::new(), "r-1-1".parse().unwrap());
+    let [dismissal, confirmation, note] =
+        [Dismiss, Confirm, Note].map(|kind| Log::new().give(kind, "r-1-1", None));
+    let mut give = |given: &Given, nonce: u128| {
+        log.state.apply(&Entry::Ordered(Given { nonce: nonce.to_be_bytes(), ..given.clone() }, None));
+        log.state.clone()
+    };
+    let is_marked = |state: State| {
+        let state = State::restore(&state.checkpoint()).unwrap();
+        let begin = &state.region(&"r".parse().unwrap()).open()[&floodwatch_record::Key::of(&id)];
+        state.dismissals().mark(begin.to_attack(id.clone(), begin.profile.clone(), None)).dismissed.is_some()
+    };
+    assert!(is_marked(give(&dismissal, 1)));
+    assert!(!is_marked(give(&confirmation, 2)) && !is_marked(give(&dismissal, 1)));
+    give(&dismissal, 3);
+    let last = (4..4010).map(|nonce| give(&note, nonce)).last().unwrap();
+    assert!(last.orders().has_retired() && is_marked(last));
+    assert_eq!(log.standing(0), [vec![2], vec![]]);
+}

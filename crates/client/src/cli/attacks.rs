@@ -147,6 +147,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     write!(out, "{}", table::attacks(&attacks, &names, clock::now().wall))?;
     if let (Some(_), [attack]) = (&args.id, &attacks[..]) {
         write!(out, "\n{}", details(attack, &names))?;
+        write!(out, "{}", super::remarks::in_words(&client, attack).await)?;
         if attack.victim.is_some() {
             let (paths, is_open) =
                 ([effect_path(&attack.id), profile_path(&attack.id)], attack.ended_ms.is_none());

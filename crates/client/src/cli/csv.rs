@@ -12,7 +12,7 @@ use crate::words::{self, printable, word};
 
 pub const ATTACK_HEADING: &str = "id,region,victim,customer,vectors,source_ports,basis,began_at,ended_at,\
     began_ms,ended_ms,pps,bps,peak_pps,peak_bps,routers,entrances,\
-    reported_pps,reported_bps,peak_reported_pps,peak_reported_bps,explained_by";
+    reported_pps,reported_bps,peak_reported_pps,peak_reported_bps,explained_by,dismissed_by";
 pub const VERDICT_HEADING: &str =
     "decided_at,region,seq,status,event,attack,victim,customer,vectors,pps,bps,reported_pps,reported_bps";
 
@@ -41,7 +41,7 @@ pub fn attack(out: &mut impl Write, attack: &Attack, names: &Names) -> io::Resul
             .chain(sizes)
             .chain([joined(entrances)])
             .chain(reported)
-            .chain([joined(&attack.explained_by)]),
+            .chain([joined(&attack.explained_by), joined(attack.dismissed.as_ref().map(|it| &it.by))]),
     )
 }
 

@@ -158,6 +158,24 @@ pub(super) fn confirmation(row: &NewExpectation) -> String {
     format!("{} is expected until {:.0}, up to {ceiling}", row.key(), words::timestamp(until))
 }
 
+/// The command that gives this row.
+pub(super) fn command_for(row: &NewExpectation) -> String {
+    let filter @ Match { protocol, tcp_flags, source_port, destination_port, .. } = row.traffic.filter();
+    let lengths = filter.lengths().map(|it| Ports { first: *it.start(), last: *it.end() });
+    let options = [
+        protocol.map(|it| format!("--protocol {it}")),
+        tcp_flags.map(|it| format!("--tcp-flags {it}")),
+        source_port.map(|it| format!("--source-port {it}")),
+        destination_port.map(|it| format!("--port {it}")),
+        lengths.map(|it| format!("--length {it}")),
+    ];
+    format!(
+        "floodwatch expect {} {} --for 7d",
+        row.prefix,
+        Vec::from_iter(options.into_iter().flatten()).join(" ")
+    )
+}
+
 /// With its reason, for people. A row that stands has ended its attack, so it keeps its ceiling unless an attack is open.
 async fn default_ceiling(client: &Client, key: ExpectationKey) -> Result<(Rate, String)> {
     let search = async |selection: &str| {

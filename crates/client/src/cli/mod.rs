@@ -20,6 +20,7 @@ mod outcome;
 mod profile;
 mod proposals;
 mod provision;
+mod remarks;
 mod report;
 mod status;
 mod times;
@@ -115,6 +116,8 @@ Examples:
     Orders(orders::Command),
     #[command(flatten)]
     Expect(expect::Command),
+    #[command(flatten)]
+    Remarks(remarks::Command),
     /// Tell a cell's vantages that their present traffic is normal (needs an operator's token)
     #[command(after_help = "\
 Use it after a lasting, legitimate change, such as a rerouted link. A flood in progress is learned too.
@@ -191,6 +194,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
             Command::Maintenance(command) => maintenance::run(command).await?,
             Command::Orders(command) => return orders::run(command).await,
             Command::Expect(command) => expect::run(command).await?,
+            Command::Remarks(command) => return remarks::run(command).await,
             Command::Relearn { cell, force, cluster } => {
                 admin::relearn(&cluster.client()?, &cell, force).await?
             }

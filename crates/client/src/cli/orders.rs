@@ -147,14 +147,22 @@ pub struct Giver {
     key: Option<String>,
     /// Print the API's answer, and do not wait for the controllers
     #[arg(long)]
-    json: bool,
+    pub(super) json: bool,
     #[command(flatten)]
-    cluster: ClusterArgs,
+    pub(super) cluster: ClusterArgs,
 }
 
 impl Giver {
+    /// With nothing but what the options say.
+    pub(super) fn order(&self, kind: OrderKind) -> NewOrder {
+        let (by, note, key) =
+            (self.by.clone().filter(|by| !by.is_empty()), self.note.clone(), self.key.clone());
+        let (prefix, attack, for_s, up_to, only, rule, proposals) = Default::default();
+        NewOrder { kind, prefix, attack, for_s, by, note, key, up_to, only, rule, proposals }
+    }
+
     /// A script is never asked: it gives no terminal, or takes what is printed.
-    fn is_a_person(&self) -> bool {
+    pub(super) fn is_a_person(&self) -> bool {
         !self.json && io::stdin().is_terminal() && io::stderr().is_terminal()
     }
 }
@@ -205,10 +213,8 @@ pub async fn run(command: Command) -> Result<ExitCode> {
         }
         Command::Acknowledge { attack, giver } => (OrderKind::Acknowledge, None, Some(attack), None, giver),
     };
-    let (client, by) = (giver.cluster.client()?, giver.by.filter(|by| !by.is_empty()));
-    let key = giver.key;
-    let order =
-        NewOrder { kind, prefix, attack, for_s, by, note: giver.note, key, up_to, only, rule, proposals };
+    let client = giver.cluster.client()?;
+    let order = NewOrder { prefix, attack, for_s, up_to, only, rule, proposals, ..giver.order(kind) };
     let order = give(&client, order).await?;
     if giver.json {
         write_json_line(&mut io::stdout(), &order)?;
@@ -222,7 +228,7 @@ pub async fn run(command: Command) -> Result<ExitCode> {
 }
 
 /// A hub ranks the order as it issues the key, so every try counts as the first.
-async fn give(client: &Client, mut order: NewOrder) -> Result<Order> {
+pub(super) async fn give(client: &Client, mut order: NewOrder) -> Result<Order> {
     let issue = async |server| Ok(client.order_key(server, &order).await?);
     let (_, key) = in_turn(client, issue).await.context("nothing was ordered")?;
     order.key = Some(key.clone());

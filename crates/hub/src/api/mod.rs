@@ -115,6 +115,8 @@ impl Hub {
             .route("/v1/attacks/{id}/profile", get(attacks::from_its_zone))
             .route("/v1/attacks/{id}/samples.pcap", get(attacks::from_its_zone))
             .route("/v1/attacks/{id}/effect", get(attacks::from_its_zone))
+            .route("/v1/attacks/{id}/notes", get(attacks::from_its_zone))
+            .route("/v1/attacks/{id}/expectation", get(attacks::from_its_zone))
             .route("/v1/coverage", get(lists::coverage))
             .route("/v1/cluster", get(state::cluster))
             .route("/v1/expectations", get(expectations::list))

@@ -2,6 +2,7 @@
 
 mod ceiling;
 mod list;
+mod offer;
 mod signature;
 
 use ipnet::IpNet;
@@ -10,6 +11,7 @@ use utoipa::ToSchema;
 
 pub use self::ceiling::{DefaultCeiling, LOOKS_BACK};
 pub use self::list::ExpectedList;
+pub use self::offer::ExpectationOffer;
 pub use self::signature::{PacketTraits, Signature};
 use crate::base::Base;
 use crate::mitigation::{MAX_NAME_CHARS, MAX_NOTE_CHARS, is_one_line};

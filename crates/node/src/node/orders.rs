@@ -5,7 +5,7 @@ use std::time::Duration;
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::{Order, OrderKind, OrderPage};
 use floodwatch_model::time::{Now, UnixMs};
-use floodwatch_record::{Given, Key, MOST_ROUTES, MOST_STANDING, Orders};
+use floodwatch_record::{Given, Key, MOST_DISMISSED, MOST_ROUTES, MOST_STANDING, Orders};
 
 use super::Node;
 
@@ -21,6 +21,8 @@ pub enum OrderError {
     TooManyRoutes,
     #[error("{MOST_STANDING} orders of this kind stand: wait for some to end, or release a wider prefix")]
     TooMany,
+    #[error("{MOST_DISMISSED} attacks are dismissed, which is the limit")]
+    TooManyDismissed,
 }
 
 impl OrderError {
@@ -46,7 +48,10 @@ impl Node {
         given.at = time.best;
         // It must not run out early, whichever of the clocks turns out to be right.
         given.expires = given.expires.or(lasts.map(|lasts| time.at_most() + lasts));
-        if let Some(id) = &given.attack {
+        if given.kind == OrderKind::Dismiss && self.state.dismissals().count() >= MOST_DISMISSED {
+            return Err(OrderError::TooManyDismissed);
+        }
+        if let Some(id) = given.attack.as_ref().filter(|_| !given.kind.is_remark()) {
             let begin = self.state.region(&id.region).open().get(&Key::of(id));
             given.prefix = begin.ok_or_else(|| OrderError::NotOpen(id.clone()))?.victim;
         }

@@ -170,7 +170,9 @@ pub async fn one(
 
 /// The store may be ahead of `open`, which decides.
 pub fn as_of(open: &OpenAttacks, stored: Attack) -> Answer<Attack> {
-    let attack = open.get(&stored.id).or(Some(stored).filter(|stored| stored.ended_ms.is_some()));
+    let attack = open
+        .get(&stored.id)
+        .or(Some(stored).filter(|stored| stored.ended_ms.is_some()).map(|stored| open.marked(stored)));
     attack.ok_or_else(|| Refusal::unavailable("this server's index of attacks is damaged: ask another"))
 }
 

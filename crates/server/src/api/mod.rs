@@ -39,6 +39,7 @@ pub mod provision;
 mod recorded;
 pub mod regions;
 mod release;
+mod remarks;
 pub mod replica;
 mod reports;
 mod room;
@@ -180,6 +181,8 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route("/v1/attacks/{id}/profile", get(profile::profile))
         .route("/v1/attacks/{id}/samples.pcap", get(profile::samples))
         .route("/v1/attacks/{id}/effect", get(effect::effect))
+        .route("/v1/attacks/{id}/notes", get(remarks::notes))
+        .route("/v1/attacks/{id}/expectation", get(remarks::expectation))
         .route("/v1/coverage", get(vantages::coverage))
         .route("/v1/cluster", get(state::cluster))
         .route(expected::LIST_PATH, get(expectations::list))

@@ -7,8 +7,8 @@ use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
 use super::{
     admin, apply, attacks, base, changes, customer_report, customers, diversions, effect, expectations,
-    explain, growth, headers, maintenance, orders, prefixes, profile, provision, regions, release, reports,
-    sizes, state, stream, traffic, unconfirmed, vantages,
+    explain, growth, headers, maintenance, orders, prefixes, profile, provision, regions, release, remarks,
+    reports, sizes, state, stream, traffic, unconfirmed, vantages,
 };
 
 #[derive(OpenApi)]
@@ -43,6 +43,8 @@ use super::{
         reports::routes,
         reports::report,
         reports::forget,
+        remarks::notes,
+        remarks::expectation,
         expectations::list,
         expectations::change,
         maintenance::list,

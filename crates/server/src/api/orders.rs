@@ -13,6 +13,7 @@ use floodwatch_model::mitigation::{
     Approval, MAX_NAME_CHARS, MAX_NOTE_CHARS, NewOrder, Order, OrderKey, OrderKind, OrderPage, is_one_line,
 };
 use floodwatch_model::names::{RegionName, ZoneName};
+use floodwatch_model::remarks::MAX_TEXT_CHARS;
 use floodwatch_model::route::Treatment;
 use floodwatch_model::time::{TICK, UnixMs};
 use floodwatch_node::OrderError;
@@ -79,8 +80,8 @@ pub async fn list(
 #[utoipa::path(post, path = "/v1/admin/orders", security(("operator" = [])), request_body = NewOrder, responses(
     (status = 200, description = "The ledger holds it", body = Order),
     (status = 400, description = "It is not a valid order", body = Refusal),
-    (status = 404, description = "The attack is not open", body = Refusal),
-    (status = 409, description = "Too many orders stand", body = Refusal),
+    (status = 404, description = "There is no such attack, or this kind of order needs an open one", body = Refusal),
+    (status = 409, description = "Too many orders stand, or the attack has too many notes", body = Refusal),
     (status = 503, description = "This server has no quorum", body = Refusal),
 ))]
 pub async fn give(
@@ -100,6 +101,7 @@ pub async fn give(
             None => proposals(&api, attack).await,
         }));
     }
+    api.place_remark(&mut given).await?;
     let caller = permit.caller_in(&*api.confirmed_read().await?).await?;
     let first_try_at = given.expires.zip(lasts).map(|(end, lasts)| end - lasts);
     if let Some(shown) = shown {
@@ -168,7 +170,9 @@ pub(super) async fn take_forwarded(api: &Api, zone: &ZoneName, orders: Vec<(Give
 fn refusal(error: OrderError) -> Refusal {
     match error {
         OrderError::NotOpen(_) => Refusal::new(StatusCode::NOT_FOUND, error).with_code("no-attack"),
-        OrderError::TooManyRoutes | OrderError::TooMany => Refusal::new(StatusCode::CONFLICT, error),
+        OrderError::TooManyRoutes | OrderError::TooMany | OrderError::TooManyDismissed => {
+            Refusal::new(StatusCode::CONFLICT, error)
+        }
     }
 }
 
@@ -256,14 +260,14 @@ fn unreadable(error: serde_json::Error) -> Refusal {
 
 /// With how long it stands.
 fn checked(by: String, order: NewOrder) -> anyhow::Result<(Given, Option<Duration>)> {
-    use OrderKind::{Acknowledge, Confirm, Filter, Pause, Release};
+    use OrderKind::{Acknowledge, Confirm, Filter, Note, Pause, Release};
     use anyhow::ensure;
 
     let (nonce, lasts, named_route) = (order_nonce(&order), order_lasts(&order), order.named_route());
     let NewOrder { kind, prefix, attack, for_s, note, up_to, only, rule, proposals, .. } = order;
     let needs = |needed| if needed { "needs" } else { "takes no" };
     let (needs_prefix, needs_attack) =
-        (kind.announces() || kind == Release, matches!(kind, Confirm | Acknowledge));
+        (kind.announces() || kind == Release, matches!(kind, Confirm | Acknowledge) || kind.is_remark());
     ensure!(prefix.is_some() == needs_prefix, "this kind of order {} prefix", needs(needs_prefix));
     ensure!(attack.is_some() == needs_attack, "this kind of order {} attack", needs(needs_attack));
     if let Some(prefix) = prefix {
@@ -283,8 +287,13 @@ fn checked(by: String, order: NewOrder) -> anyhow::Result<(Given, Option<Duratio
     ensure!(for_s != Some(0), "for_s must be at least 1");
     ensure!(is_one_line(&by, MAX_NAME_CHARS), "by must be one line of 1 to {MAX_NAME_CHARS} characters");
     let note = note.filter(|note| !note.is_empty());
-    let is_brief = note.as_ref().is_none_or(|note| is_one_line(note, MAX_NOTE_CHARS));
-    ensure!(is_brief, "note must be one line of at most {MAX_NOTE_CHARS} characters");
+    let most = if kind == Note { MAX_TEXT_CHARS } else { MAX_NOTE_CHARS };
+    let is_brief = note.as_ref().is_none_or(|note| is_one_line(note, most));
+    ensure!(is_brief, "note must be one line of at most {most} characters");
+    ensure!(
+        kind != Note || note.as_ref().is_some_and(|note| !note.trim().is_empty()),
+        "the note has no text"
+    );
 
     let (at, expires, up_to) = Default::default();
     let given = Given {
