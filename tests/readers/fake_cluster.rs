@@ -209,6 +209,7 @@ impl World {
             alarm_open: confirmed.then_some(head.status == Ruling::Attack),
             valid_until_ms: known.then_some(now_ms + LEASE),
             cached_only: confirmed && self.cached_only,
+            calm_as_of_ms: None,
             partly_watched: false,
             unconfirmed: self.unconfirmed.clone(),
         });

@@ -271,6 +271,11 @@ impl Board {
                 cached_only: self
                     .current(now, region)
                     .any(|said| said.cached_only && said.seq == region.seq()),
+                calm_as_of_ms: self
+                    .current(now, region)
+                    .filter(|said| said.seq == region.seq())
+                    .filter_map(|said| said.calm_as_of_ms)
+                    .max(),
                 unconfirmed,
             },
         }

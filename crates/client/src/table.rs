@@ -206,7 +206,9 @@ fn detail(status: &RegionStatus, flood: Option<String>) -> String {
         }
         _ => None,
     };
-    let parts = [status.reason.as_deref().map(printable), alarm, words::unconfirmed(&status.unconfirmed)];
+    let calm = status.calm_as_of_ms.map(|time| format!("calm as of {:.0}", timestamp(time)));
+    let parts =
+        [calm, status.reason.as_deref().map(printable), alarm, words::unconfirmed(&status.unconfirmed)];
     parts.into_iter().flatten().collect::<Vec<_>>().join("; ")
 }
 

@@ -32,6 +32,7 @@ fn statuses(ms: u64, seq: u64, clock_error: i64) -> Statuses {
         alarm_open: Some(attack),
         valid_until_ms: Some(UnixMs(T0 + ms + LEASE_LEFT)),
         cached_only: false,
+        calm_as_of_ms: None,
         partly_watched: false,
         unconfirmed: Vec::new(),
     };

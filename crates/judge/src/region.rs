@@ -162,7 +162,7 @@ impl RegionJudge {
             self.sources[place].unvouched =
                 if looked_until + TICK * 2 < stamp { source.vantages.len() } else { 0 };
         }
-        let level = wire::links::read(body, |vantage, age_ms, report| {
+        let level = wire::links::read_with_lags(body, |vantage, age_ms, report, lag_ms| {
             let seat = span.seat(vantage).or_else(|| {
                 span = source.span_near(vantage);
                 span.seat(vantage)
@@ -170,6 +170,9 @@ impl RegionJudge {
             if let Some(seat) = seat {
                 let end = UnixMs(stamp.0.saturating_sub(age_ms));
                 links.on_vouched_report(now, span.copy.into(), seat, end, report, looked_until);
+                if let Some(lag) = lag_ms.map(Duration::from_millis) {
+                    links.on_cache((span.copy.into(), seat), stamp, stamp - lag, looked_until);
+                }
             }
         })?;
         if let Some((vantage, level)) = level.filter(|it| source.span_near(it.0).seat(it.0).is_some()) {

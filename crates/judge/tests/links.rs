@@ -240,6 +240,22 @@ fn routers_that_can_never_vote_do_not_deny_the_quorum() {
 }
 
 #[test]
+fn cached_routers_show_calm_only_as_a_quorum_and_once_the_tracker_has_looked_at_their_records() {
+    let mut court = Court::of_100();
+    court.hear(0..100, LinkReport::Abstaining(Abstention::Slow)).ruling();
+    let (now, [looked, stamp]) = (court.now, [900, 400].map(|ms| court.now.wall - Duration::from_millis(ms)));
+    let mut page = |seats: std::ops::Range<usize>, lag_s: u64, looked_until| {
+        let exported_until = stamp - Duration::from_secs(lag_s);
+        seats.for_each(|seat| court.judge.on_cache((0, seat), stamp, exported_until, looked_until));
+        court.judge.view(now).calm_as_of_ms.map(|as_of| stamp.since(as_of).as_secs())
+    };
+    assert_eq!([page(0..100, 60, looked), page(0..100, 30, looked)], [None, None]);
+    assert_eq!(page(0..100, 30, stamp), Some(60));
+    assert_eq!(page(0..25, 30, stamp), Some(60), "those may all lie");
+    assert_eq!(page(25..90, 30, stamp), Some(30));
+}
+
+#[test]
 fn the_view_says_whether_calm_and_cached_routers_make_a_quorum_together() {
     for (slow, calm, expected) in [(100, 0, true), (50, 20, true), (50, 5, false), (25, 0, false)] {
         let mut court = Court::of_100();

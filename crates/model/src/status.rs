@@ -36,6 +36,9 @@ pub struct RegionStatus {
     /// Whether it is unknown only because its routers export cached flows. They would show a flood, but late.
     #[serde(default)]
     pub cached_only: bool,
+    /// If so, the time up to which all of its cells are known to have been calm. Null if there is none since its last verdict.
+    #[serde(default)]
+    pub calm_as_of_ms: Option<UnixMs>,
     /// Whether it reads `attack` while too few routers are heard to be sure of seeing another flood, or one is not recorded yet.
     #[serde(default)]
     pub partly_watched: bool,

@@ -59,6 +59,9 @@ pub struct CellView {
     /// Whether the calm vantages and those whose cached exports are arriving would make a quorum together.
     #[serde(default)]
     pub calm_or_cached: bool,
+    /// The latest time for which those have all reported, and no flood was found.
+    #[serde(default)]
+    pub calm_as_of_ms: Option<UnixMs>,
     pub distance: Deviations,
     /// Null while too few are heard for the distance test.
     pub distance_threshold: Option<Deviations>,

@@ -133,6 +133,7 @@ mod tests {
                 alarm_open: Some(region < alarms_at(ms)),
                 valid_until_ms: Some(UnixMs(ms + 1000)),
                 cached_only: false,
+                calm_as_of_ms: None,
                 partly_watched: false,
                 unconfirmed: Vec::new(),
             };

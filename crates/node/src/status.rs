@@ -107,6 +107,7 @@ pub(crate) fn confirmed(region: &RegionName, state: &RegionState, lease: &Lease)
         alarm_open: Some(state.is_alarm_open()),
         valid_until_ms: lease.as_ref().ok().copied(),
         cached_only: false,
+        calm_as_of_ms: None,
         partly_watched: false,
         unconfirmed: Vec::new(),
     }
@@ -123,6 +124,7 @@ pub(crate) fn unconfirmed(region: &RegionName, was_alarm_open: bool, reason: &Re
         alarm_open: was_alarm_open.then_some(true),
         valid_until_ms: None,
         cached_only: false,
+        calm_as_of_ms: None,
         partly_watched: false,
         unconfirmed: Vec::new(),
     }

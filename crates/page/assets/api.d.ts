@@ -179,6 +179,7 @@ interface RegionStatus {
   epoch: number | null;
   alarm_open: boolean | null;
   valid_until_ms: number | null;
+  calm_as_of_ms?: number | null;
   unconfirmed?: Unconfirmed[];
 }
 
@@ -351,6 +352,8 @@ interface Reading {
   reason: string;
   seq: number;
   alarmOpen: boolean;
+  /** For a region of cached flows. Otherwise 0. */
+  calmAsOf: number;
   /** The best supported first. */
   unconfirmed: Unconfirmed[];
 }

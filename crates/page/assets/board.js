@@ -127,6 +127,7 @@ export class Board {
         region: name,
         status,
         reason: status !== "unknown" ? "" : words.includes("doubted") ? CLOCKS_DISAGREE : whyUnknown(region.seq, current),
+        calmAsOf: status !== "unknown" ? 0 : Math.max(0, ...current.map((said) => ((said.seq ?? 0) === region.seq && said.calm_as_of_ms) || 0)),
         seq: region.seq,
         alarmOpen: region.alarmOpen || (status === "unknown" && current.some((said) => (said.seq ?? 0) === region.seq && said.alarm_open)),
         unconfirmed: floods.filter(({ victim }, index) => floods.findIndex((flood) => flood.victim === victim) === index),

@@ -120,8 +120,8 @@ export class RegionPanel {
 }
 
 /** @param {Reading} reading */
-function unknown({ status, reason, alarmOpen }) {
-  return status === "unknown" && el("p", { class: "advisory" }, `Unknown: ${reason}.`, alarmOpen && " An alarm is open.");
+function unknown({ status, reason, calmAsOf, alarmOpen }) {
+  return status === "unknown" && el("p", { class: "advisory" }, `Unknown: ${reason}.`, alarmOpen && " An alarm is open.", calmAsOf > 0 && ` It was calm as of ${words.date(calmAsOf)} UTC.`);
 }
 
 /**

@@ -28,7 +28,7 @@ export function showWall(readings, floor, selected) {
  * @param {boolean} selected
  */
 function tile(reading, open, { attacks, mitigation, routers }, selected) {
-  const { region, status, reason, alarmOpen, unconfirmed } = reading;
+  const { region, status, reason, calmAsOf, alarmOpen, unconfirmed } = reading;
   const largest = status === "attack" && open[0];
   const { bps } = totalNow(open);
   const size = attacks.isFresh && bps ? ` · ${words.rate(bps, "bit/s")}` : "";
@@ -42,6 +42,7 @@ function tile(reading, open, { attacks, mitigation, routers }, selected) {
     el("span", { class: region.length > 12 ? "name long" : "name" }, region),
     el("span", { class: "state" }, words.state(reading)),
     status === "unknown" && alarmOpen && el("span", { class: "badge attack" }, "▲ alarm open"),
+    calmAsOf > 0 && el("span", { class: "note" }, `calm as of ${words.date(calmAsOf).slice(11)} UTC`),
     reason && el("span", { class: "note reason", title: reason }, reason),
     largest && el("span", { class: "note" }, `${words.count(open.length, "attack")}${size}`),
     largest && el("span", { class: "note largest" }, `${words.vectors(largest)} on ${words.victim(largest)}`),

@@ -43,3 +43,38 @@ export function playIpfix(from, [host, port], oneIn) {
   }, TICK_MS);
   return router;
 }
+
+/**
+ * A router with a flow cache, which exports each of its 1,000 downloads once in a timeout, at 1 in 1,000. From the Unix
+ * time `floodSince`, 100 reflectors flood 10.9.0.7.
+ */
+export function playCache(from, [host, port], timeoutMs) {
+  const socket = createSocket("udp4").bind(0, from);
+  const [FLOWS, SWEEPS] = [1000, 50];
+  const record = ({ source, victim, protocol, sourcePort, length }, packets, start, end) => [
+    [8, 4, source], [12, 4, 0x0a09_0000 + victim], [4, 1, protocol], [7, 2, sourcePort], [11, 2, 40_000], [6, 1, protocol === 6 ? 0x10 : 0],
+    [2, 4, packets], [1, 4, packets * length], [34, 4, 1000], [152, 8, start], [153, 8, end],
+  ];
+  const flow = (k, kind) => ({ source: (50 << 24) + 4099 * k, exportedAt: Date.now(), sweep: k % SWEEPS, ...kind });
+  const downloads = Array.from({ length: FLOWS }, (_, k) => flow(k, { victim: 256 + 61 * k, protocol: 6, sourcePort: 443, length: 1400 }));
+  const reflections = Array.from({ length: 100 }, (_, k) => flow(FLOWS + k, { victim: 7, protocol: 17, sourcePort: 123, length: 468 }));
+  const elements = record(downloads[0], 0, 0, 0).flatMap(([element, length]) => [[2, element], [2, length]]);
+  const template = set(2, pack([[2, TEMPLATE], [2, elements.length / 2], ...elements]));
+  let [sequence, sweep] = [0, 0];
+  const router = { pps: FLOWS * 2 * 1000, floodSince: Infinity, stop: () => (clearInterval(timer), socket.close()) };
+  const timer = setInterval(() => {
+    const [now, own] = [Date.now(), sweep++ % SWEEPS];
+    const due = (flows, since, perSecond) =>
+      flows.filter((it) => it.sweep === own).flatMap((it) => {
+        const start = Math.max(since, it.exportedAt);
+        const packets = Math.floor((perSecond * (now - start)) / 1000 + Math.random());
+        it.exportedAt = now;
+        return packets > 0 ? [record(it, packets, start, now)] : [];
+      });
+    const records = [...due(downloads, 0, 2), ...due(reflections, router.floodSince, 20)];
+    const body = Buffer.concat([template, set(TEMPLATE, pack(records.flat().map(([, length, value]) => [length, value])))]);
+    socket.send(Buffer.concat([pack([[2, 10], [2, 16 + body.length], [4, Math.floor(now / 1000)], [4, sequence], [4, 1]]), body]), port, host);
+    sequence += records.length;
+  }, timeoutMs / SWEEPS);
+  return router;
+}

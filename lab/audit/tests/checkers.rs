@@ -89,6 +89,7 @@ fn status(verdict: &Verdict, ms: u64) -> RegionStatus {
         alarm_open: Some(attack),
         valid_until_ms: Some(UnixMs(T0 + ms + 900)),
         cached_only: false,
+        calm_as_of_ms: None,
         partly_watched: false,
         unconfirmed: vec![],
     }

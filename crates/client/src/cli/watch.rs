@@ -179,6 +179,7 @@ impl View for Lines {
         let dropped = self.shown.values().filter(|shown| statuses.iter().all(|it| it.region != shown.region));
         let dropped = dropped.filter_map(|shown| board.status(now, &shown.region)).map(|last| RegionStatus {
             reason: Some("the servers no longer list this region".into()),
+            calm_as_of_ms: None,
             ..last
         });
         statuses.extend(Vec::from_iter(dropped));

@@ -28,6 +28,8 @@ const LEAST_BURST: u32 = 96_000;
 const FLOWS_PER_SAMPLE: usize = 4;
 /// A cached flow that is left out may be all that tells of a flood until its next record, a timeout later.
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(62);
+/// A stretch of which less was delivered says nothing of calm.
+const SHOWING_SHARE: f32 = 0.5;
 /// A longer silence in a stall has longer ticks, so that the work of making them up is bounded.
 const MOST_MADE_UP_TICKS: u32 = 64;
 
@@ -78,6 +80,8 @@ pub(super) struct Exporter {
     /// The first tick that it has not had, while a stall's are made up.
     next_tick: Mono,
     pub heard: Heard,
+    /// The last time whose traffic it has delivered well enough to show a flood.
+    pub shown_until: Option<Mono>,
     pub decoder: Router,
 }
 
@@ -94,6 +98,7 @@ impl Exporter {
             over_share: 0,
             next_tick: Mono::default(),
             heard: Heard::default(),
+            shown_until: None,
             decoder,
         }
     }
@@ -156,6 +161,10 @@ impl Exporter {
     fn poll_coverage(&mut self, at: Mono, mut push: impl FnMut(Mono, Coverage)) {
         while let Some(coverage) = self.decoder.poll_coverage(at) {
             self.heard.add(&coverage);
+            if coverage.share >= SHOWING_SHARE && !coverage.has_unread {
+                let until = Mono(coverage.complete_until.0.saturating_sub(coverage.longest_hole));
+                self.shown_until = self.shown_until.max(Some(until));
+            }
             push(at, coverage);
         }
     }

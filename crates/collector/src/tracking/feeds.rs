@@ -65,6 +65,8 @@ pub(super) struct Feeds {
     /// What each router's decoder last said. It stands while a reader holds that decoder, since all readers would wait
     /// with the pages if that one had lost its core.
     known: Vec<Cell<Result<Mono, Abstention>>>,
+    /// Likewise, until when each slow router has shown its traffic.
+    shown_until: Vec<Cell<Option<Mono>>>,
     pub stall: Stall,
     /// What the weigher's last turn found, and when that began.
     haste: Haste,
@@ -102,6 +104,7 @@ impl Feeds {
             next_try: now,
             checked_clock: None,
             known: vec![Cell::new(Err(Abstention::NoSamples)); cell.exports.len()],
+            shown_until: vec![Cell::new(None); cell.exports.len()],
             stall: Stall::default(),
             haste: Haste::default(),
             handed_over_at: Mono::default(),
@@ -260,8 +263,16 @@ impl Feeds {
             let known = &self.known[router];
             if let Some(exporter) = self.exporters[router].try_lock() {
                 known.set(known_until(now, &self.meters[router], &exporter));
+                if known.get() == Err(Abstention::Slow) {
+                    self.shown_until[router].set(exporter.shown_until);
+                }
             }
-            vantage.report(now, known.get().map(|until| until.min(passed_on_until)), now)
+            match vantage.report(now, known.get().map(|until| until.min(passed_on_until)), now) {
+                (_, slow @ LinkReport::Abstaining(Abstention::Slow)) => {
+                    (self.shown_until[router].get().map_or(Duration::ZERO, |until| now.since(until)), slow)
+                }
+                other => other,
+            }
         };
         let head = &mut [0; MAX_HEAD_BYTES];
         let contents = Contents { head: self.calm(now).write(head), report: &report };

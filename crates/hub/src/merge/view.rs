@@ -168,7 +168,13 @@ impl View {
 }
 
 fn unknown(status: RegionStatus, why: &str) -> RegionStatus {
-    RegionStatus { status: Status::Unknown, reason: Some(why.into()), valid_until_ms: None, ..status }
+    RegionStatus {
+        status: Status::Unknown,
+        reason: Some(why.into()),
+        valid_until_ms: None,
+        calm_as_of_ms: None,
+        ..status
+    }
 }
 
 impl Reading {

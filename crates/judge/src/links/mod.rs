@@ -8,6 +8,7 @@
 //! - A rise that is in doubt denies the clear, and needs more than f + e witnesses as well.
 //! - A clear quorum is larger than f and no larger than the honest part of the roster.
 
+mod caches;
 mod count;
 mod median;
 mod normals;

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use floodwatch_model::link::Abstention;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::time::{LEASE, Mono, Now};
+use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
 use floodwatch_model::verdict::{Evidence, Ruling};
 use floodwatch_model::view::{Abstaining, CellView, Doubt, MAX_SUSPECTS, VantageState};
 
+use super::caches::CachedCalm;
 use super::{Bounds, Judge};
 
 /// The distance can be most of the cost of a tick, so one that is only shown may be this old. Dissent
@@ -25,11 +26,18 @@ pub(super) struct Gauges {
     dissent: Vec<u8>,
     /// A lease after each vantage's last late report came.
     late_until: Vec<Mono>,
+    /// For each vantage's two senders.
+    caches: Vec<[CachedCalm; 2]>,
 }
 
 impl Gauges {
     pub fn new(roster: usize) -> Self {
-        Self { dissent: vec![0; roster], late_until: vec![Mono::default(); roster], ..Self::default() }
+        Self {
+            dissent: vec![0; roster],
+            late_until: vec![Mono::default(); roster],
+            caches: vec![Default::default(); roster],
+            ..Self::default()
+        }
     }
 
     pub fn on_late(&mut self, seat: usize, now: Mono) {
@@ -93,6 +101,7 @@ impl Judge {
         let late = late.len().min(bounds.roster - count.heard());
         let suspects =
             (0..self.vantages.len()).filter(|&seat| self.is_suspect(seat)).map(|seat| self.vantages[seat]);
+        let (calm_or_cached, calm_as_of_ms) = self.calm_with_caches(now);
         CellView {
             region: self.region.clone(),
             cell: self.cell.clone(),
@@ -105,7 +114,8 @@ impl Judge {
             witnesses: evidence.witnesses,
             witnesses_needed: needed as u32,
             clear_quorum: bounds.clear_quorum as u32,
-            calm_or_cached: self.is_calm_or_cached(now),
+            calm_or_cached,
+            calm_as_of_ms,
             distance: evidence.distance,
             distance_threshold: bounds.distance_threshold(count.heard()).map(|most| f64::from(most).into()),
             unconfirmed,
@@ -115,12 +125,32 @@ impl Judge {
         }
     }
 
-    fn is_calm_or_cached(&self, now: Now) -> bool {
-        let count =
-            |why| (0..self.seats.len()).filter(|&seat| self.abstention(now, seat) == Some(why)).count();
-        let slow = count(Abstention::Slow);
-        let serving = (self.count.serving + slow).saturating_sub(count(Abstention::Sparse));
-        self.count.calm + slow >= Bounds::in_service(self.seats.len(), serving, self.tolerance).clear_quorum
+    /// A slow router's page of that stamp says that its cache has exported all traffic until `exported_until`.
+    pub fn on_cache(
+        &mut self,
+        (copy, seat): (usize, usize),
+        stamp: UnixMs,
+        exported_until: UnixMs,
+        looked_until: UnixMs,
+    ) {
+        self.gauges.caches[seat][copy & 1].on_page(stamp, exported_until, looked_until);
+    }
+
+    /// Whether the calm and the slow routers make a quorum together, and the latest time at which a quorum was calm.
+    fn calm_with_caches(&self, now: Now) -> (bool, Option<UnixMs>) {
+        let seats = |why| (0..self.seats.len()).filter(move |&seat| self.abstention(now, seat) == Some(why));
+        let shown = |seat: usize| self.gauges.caches[seat].iter().map(CachedCalm::until).max().flatten();
+        let mut times = Vec::from_iter(seats(Abstention::Slow).map(shown));
+        let serving = (self.count.serving + times.len()).saturating_sub(seats(Abstention::Sparse).count());
+        let quorum = Bounds::in_service(self.seats.len(), serving, self.tolerance).clear_quorum;
+        times.sort_unstable_by_key(|&time| std::cmp::Reverse(time));
+        // A calm report is a lease old at most.
+        let oldest_calm = Some(now.wall - LEASE);
+        let as_of = match quorum.checked_sub(self.count.calm + 1) {
+            Some(last_needed) => times.get(last_needed).copied().flatten().min(oldest_calm),
+            None => oldest_calm,
+        };
+        (self.count.calm + times.len() >= quorum, as_of)
     }
 
     fn abstaining(&self, now: Now) -> Option<Abstaining> {

@@ -26,6 +26,9 @@ const ABSTENTIONS: [Abstention; 7] = [
     Abstention::Slow,
     Abstention::Vanished,
 ];
+/// The first byte of a router with a flow cache, if two more say how long ago it last showed all its traffic.
+const DATED_CACHE: u8 = u8::MAX;
+const LAG_STEP_MS: u64 = 100;
 const QUIET: LinkReport = LinkReport::Voting { anomalous: 0, scores: 0, rises: [Rise::NONE; 2] };
 
 /// Cuts a sorted roster into the fewest pages that fit whatever their vantages say.
@@ -49,6 +52,7 @@ pub fn pages_after(head_bytes: usize, vantages: &[VantageId]) -> Vec<Range<usize
 }
 
 /// Writes one of [`pages`]. `report` is asked by place in `vantages`, and gives an age with the report.
+/// For a slow router that is the lag of its cache, or zero if none is known.
 pub fn write(
     body: &mut [u8],
     vantages: &[VantageId],
@@ -64,6 +68,7 @@ pub fn write(
         put(&[run.len() as u8]);
         for _ in run {
             let (age, report) = report(place);
+            let lag = || u16::try_from(age.as_micros().div_ceil(1000 * u128::from(LAG_STEP_MS)));
             // Rounded up, so that no lease is stretched.
             let age = (age.as_micros() as u64).div_ceil(1000 * AGE_STEP_MS).min(u64::from(AGES) - 1) as u8;
             match report {
@@ -72,6 +77,10 @@ pub fn write(
                     put(&[AGES + age, anomalous]);
                     put(&scores.to_le_bytes());
                     put(&rises.map(|rise| rise.0));
+                }
+                LinkReport::Abstaining(Abstention::Slow) if let Ok(lag @ 1..) = lag() => {
+                    put(&[DATED_CACHE]);
+                    put(&lag.to_le_bytes());
                 }
                 LinkReport::Abstaining(why) => put(&[2 * AGES + why as u8]),
             }
@@ -99,12 +108,21 @@ pub fn split_carried(body: &[u8]) -> Result<(&[u8], &[u8]), DropReason> {
 
 /// Hands each report to `each`, with its age in milliseconds. Those before a fault are handed over too.
 /// Gives the normal that ends the page, if one does.
+#[inline]
+pub fn read(
+    body: &[u8],
+    mut each: impl FnMut(VantageId, u64, LinkReport),
+) -> Result<Option<(VantageId, Level)>, DropReason> {
+    read_with_lags(body, |vantage, age_ms, report, _| each(vantage, age_ms, report))
+}
+
+/// As [`read`], but a slow router's report comes with the lag of its cache in milliseconds, if that is known.
 ///
 /// Which vantages have scores follows no pattern that a processor can learn, so nothing branches on that.
 #[inline]
-pub fn read(
+pub fn read_with_lags(
     mut body: &[u8],
-    mut each: impl FnMut(VantageId, u64, LinkReport),
+    mut each: impl FnMut(VantageId, u64, LinkReport, Option<u64>),
 ) -> Result<Option<(VantageId, Level)>, DropReason> {
     while !body.is_empty() {
         let (&[first @ .., count], rest) =
@@ -125,6 +143,8 @@ pub fn read(
                     select_unpredictable(is_quiet, code, code.wrapping_sub(AGES)),
                     LinkReport::Voting { anomalous: rest as u8, scores: (rest >> 8) as u32, rises },
                 )
+            } else if code == DATED_CACHE {
+                (3, 0, LinkReport::Abstaining(Abstention::Slow))
             } else {
                 let why = ABSTENTIONS.get(usize::from(code - 2 * AGES)).ok_or(DropReason::Malformed)?;
                 (1, 0, LinkReport::Abstaining(*why))
@@ -134,6 +154,7 @@ pub fn read(
                 VantageId(u32::from_le_bytes(first).wrapping_add(offset)),
                 u64::from(age) * AGE_STEP_MS,
                 report,
+                (code == DATED_CACHE).then(|| u64::from((entry >> 8) as u16) * LAG_STEP_MS),
             );
         }
     }

@@ -222,7 +222,18 @@ impl Node {
                     && state.is_alarm_open()
                     && (!self.topology.cells_of(name).all(is_heard)
                         || self.grounds[name].is_overdue(time, self.in_touch_since));
-                RegionStatus { cached_only, partly_watched, ..status::confirmed(name, state, &lease) }
+                let as_of = |cell: &Cell| self.views.view(time.mono, &cell.name)?.calm_as_of_ms;
+                // An earlier time could lie in an attack that has ended.
+                let calm_as_of_ms = (cached_only && !state.is_alarm_open())
+                    .then(|| self.topology.cells_of(name).map(as_of).min()?)
+                    .flatten()
+                    .filter(|&as_of| state.head().is_none_or(|head| head.epoch.start() <= as_of));
+                RegionStatus {
+                    cached_only,
+                    calm_as_of_ms,
+                    partly_watched,
+                    ..status::confirmed(name, state, &lease)
+                }
             }
             None => match self.standing() {
                 Standing::Ready => status::unconfirmed(name, state.is_alarm_open(), &Reason::NoQuorum),

@@ -4,6 +4,7 @@ use floodwatch_model::link::Abstention;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::status::Status::{Attack, Clear, Unknown};
 use floodwatch_model::time::LEASE;
+use floodwatch_model::time::UnixMs;
 use floodwatch_model::view::{Abstaining, CellView, VantageState};
 
 use crate::cluster::{A, Cluster, ms};
@@ -129,6 +130,7 @@ pub fn abstaining(cell: &str, why: Abstention, calm_or_cached: bool) -> CellView
         witnesses_needed: 1,
         clear_quorum: 1,
         calm_or_cached,
+        calm_as_of_ms: None,
         distance: Default::default(),
         distance_threshold: None,
         unconfirmed: None,
@@ -150,6 +152,26 @@ fn unknown_says_when_cached_flows_are_its_only_reason() {
         cluster.run(300);
         let status = cluster.east_on(2);
         assert_eq!((status.status, status.cached_only), (Unknown, is_second_watched));
+    }
+}
+
+#[test]
+fn a_region_of_cached_flows_is_calm_as_of_its_slowest_cell_but_never_from_before_its_last_verdict() {
+    let mut cluster = Cluster::calm();
+    ["e1", "e2"].into_iter().for_each(|cell| cluster.find(0, cell, None));
+    cluster.run(3000);
+    let decided = cluster.east_on(2).epoch.unwrap().start().0;
+    for (second, wanted) in [(Some(decided + 5), Some(decided + 5)), (None, None), (Some(decided - 1), None)]
+    {
+        let now = cluster.now(0);
+        for (cell, as_of) in [("e1", Some(decided + 900)), ("e2", second)] {
+            let view =
+                CellView { calm_as_of_ms: as_of.map(UnixMs), ..abstaining(cell, Abstention::Slow, true) };
+            cluster.hosts[0].node.on_view(now, view);
+        }
+        cluster.run(300);
+        let status = cluster.east_on(2);
+        assert_eq!((status.status, status.calm_as_of_ms), (Unknown, wanted.map(UnixMs)));
     }
 }
 

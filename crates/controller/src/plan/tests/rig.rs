@@ -381,6 +381,7 @@ impl Rig {
                 alarm_open: Some(is_open),
                 valid_until_ms: None,
                 cached_only: self.is_cached,
+                calm_as_of_ms: None,
                 partly_watched: self.is_partly_watched,
                 unconfirmed: if name == "r0" { self.unconfirmed.clone() } else { Vec::new() },
                 region,
