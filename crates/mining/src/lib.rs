@@ -36,6 +36,10 @@ pub const MAX_RULES: usize = 8;
 const PRICE_OF_BOLDNESS: f64 = 0.02;
 /// Settled rules change only to match this much more, beyond the noise of sampling.
 const PRICE_OF_CHANGE: f64 = 0.03;
+/// Fewer samples cannot tell a twentieth of a flood from a tenth.
+const SAMPLES_FOR_A_SHARE: f64 = 150.0;
+/// So much of a flood may pass before rules have settled, if that overrules no router.
+const MOST_UNMATCHED_AT_FIRST: f64 = 0.5;
 
 /// How readily the rules in force are changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,7 +72,10 @@ pub fn mine(traffic: &Traffic, in_force: &[Match], maturity: Maturity) -> Vec<Ma
     if unmatched < least_gain {
         return in_force.to_vec();
     }
-    let (caution, fresh) = most_cautious_cover(traffic, maturity);
+    // One unlucky read must not cost a service its packets until the next, so overruling waits for rules to settle.
+    let is_patient = maturity == Maturity::Provisional
+        && (traffic.flood_count < SAMPLES_FOR_A_SHARE || unmatched <= MOST_UNMATCHED_AT_FIRST);
+    let (caution, fresh) = most_cautious_cover(traffic, is_patient);
     let standing = |rule| in_force.iter().find(|&&old| contains(old, rule)).copied().unwrap_or(rule);
     let mut rules = Vec::new();
     for rule in fresh.iter().flat_map(|&rule| [standing(rule), rule]).chain(in_force.iter().copied()) {
@@ -88,18 +95,20 @@ fn without_overruling(traffic: &Traffic, in_force: &[Match]) -> Option<Vec<Match
     let is_contested = |&rule: &Match| traffic.objects_to(rule, false) && traffic.needs(rule);
     let (contested, others): (Vec<Match>, Vec<Match>) = in_force.iter().copied().partition(is_contested);
     contested.first()?;
-    let (caution, fresh) = most_cautious_cover(traffic, Maturity::Settled);
+    let (caution, fresh) = most_cautious_cover(traffic, false);
     let kept = others.into_iter().filter(|&old| !fresh.iter().any(|&rule| contains(rule, old)));
     let rules = fresh.iter().copied().chain(kept).take(MAX_RULES).collect();
-    (!caution.overrules() && traffic.is_mitigated_by(&fresh, Maturity::Settled)).then_some(rules)
+    (!caution.overrules() && traffic.is_mitigated_by(&fresh)).then_some(rules)
 }
 
-fn most_cautious_cover(traffic: &Traffic, maturity: Maturity) -> (Caution, Vec<Match>) {
+fn most_cautious_cover(traffic: &Traffic, is_patient: bool) -> (Caution, Vec<Match>) {
+    let is_enough = |rules: &[Match]| match is_patient {
+        true => traffic.unmatched_share(rules) <= MOST_UNMATCHED_AT_FIRST,
+        false => traffic.is_mitigated_by(rules),
+    };
     let (mut best, mut least_unmatched) = ((Caution::UTMOST, Vec::new()), f64::INFINITY);
     for caution in Caution::ladder(traffic) {
-        if least_unmatched <= PRICE_OF_BOLDNESS
-            || (caution.overrules() && traffic.is_mitigated_by(&best.1, maturity))
-        {
+        if least_unmatched <= PRICE_OF_BOLDNESS || (caution.overrules() && is_enough(&best.1)) {
             break;
         }
         let rules = search::cover(traffic, caution);

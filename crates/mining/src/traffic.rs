@@ -18,8 +18,6 @@ use crate::transfers::{Transfers, streams};
 const ORDINARY_GROWTH: f64 = 3.0;
 /// Fewer samples may be alike by chance.
 pub(crate) const FEWEST_SAMPLES: f64 = 3.0;
-/// Fewer cannot tell a twentieth of a flood from a tenth.
-const SAMPLES_FOR_A_SHARE: f64 = 150.0;
 /// Rules that match less of a flood have not mitigated it.
 const ENOUGH_MATCHED: f64 = 0.9;
 /// A difference counts from this many standard deviations of the sampling.
@@ -143,17 +141,13 @@ impl Traffic {
             && self.served_ports.contains(&point.header.destination_port)
     }
 
-    /// Whether the rules match enough of the flood that the rest is not worth a service that enters by one router. An
-    /// attack's first samples cannot tell, so half of it is enough until there are more.
-    pub(crate) fn is_mitigated_by(&self, rules: &[Match], maturity: Maturity) -> bool {
-        let (unmatched, tolerated) = (self.unmatched_share(rules), 1.0 - ENOUGH_MATCHED);
+    /// Whether the rules match enough of the flood that the rest is not worth a service that enters by one router.
+    pub(crate) fn is_mitigated_by(&self, rules: &[Match]) -> bool {
+        let tolerated = 1.0 - ENOUGH_MATCHED;
         // Liars can have each rule end where the flood's samples happen to be few.
         let lengths = BTreeSet::from_iter(rules.iter().map(|rule| (rule.longer_than, rule.shorter_than)));
         let overfit = lengths.len().saturating_sub(1) as f64 * self.overfit();
-        match maturity == Maturity::Provisional && self.flood_count < SAMPLES_FOR_A_SHARE {
-            true => unmatched <= 0.5,
-            false => unmatched + overfit + self.noise_of(tolerated).min(tolerated / 2.0) <= tolerated,
-        }
+        self.unmatched_share(rules) + overfit + self.noise_of(tolerated).min(tolerated / 2.0) <= tolerated
     }
 
     /// Whether a flood is seen, and these and the fixed rules match nine tenths of it.

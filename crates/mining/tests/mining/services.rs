@@ -165,7 +165,7 @@ fn one_routers_calls_are_spared_from_a_floods_first_samples_and_no_rule_slips_be
     for ref mut random in seeds(20) {
         let mut rules = Vec::new();
         let calm = network.sample(&flood, Some(WEB), random).routers;
-        for recent_samples in [36, 72, 144] {
+        for recent_samples in [36, 72, 168, 168] {
             let mut samples = Network { recent_samples, ..network }.sample(&flood, Some(WEB), random);
             samples.routers.iter_mut().zip(&calm).for_each(|(own, first)| own.calm.clone_from(&first.calm));
             samples.routers[0].calm = (0..70).map(|_| calls(random)).collect();
