@@ -12,8 +12,8 @@ use std::ops::Range;
 
 use super::stretch::Trimmed;
 use crate::thresholds::{
-    BULK_FACTOR, EDGE_MS, END_NATS, FOLLOW_S, JOINT_END_MS, JOINT_END_NATS, LEAST_CALM_MS, MOST_CALM_MS,
-    SIGHT_NATS, SURE_DEVIATIONS, THINNEST_PER_S,
+    BULK_FACTOR, EDGE_MS, END_NATS, FOLLOW_S, JOINT_END_MS, JOINT_END_NATS, LEAST_CALM_MS, MIXED_SAMPLES,
+    MOST_CALM_MS, SIGHT_NATS, SURE_DEVIATIONS, THINNEST_PER_S,
 };
 use crate::time::{Ms, seconds};
 
@@ -30,6 +30,10 @@ pub struct EndTest {
     pps: f32,
     /// What each of its samples stands for.
     weight: f32,
+    /// The mean weight of its last [`MIXED_SAMPLES`] or so, and how many those are. A coarse router can carry most of a
+    /// flood, and yet have no sample in a step.
+    mean_weight: f32,
+    mixed_samples: f32,
     /// When another flood on its victim stopped, unless this one has been seen to outlast that.
     sibling_stopped_at: Option<Ms>,
 }
@@ -76,7 +80,19 @@ pub fn sure_pps(pps: f32, samples: f32) -> f32 {
 
 impl EndTest {
     pub fn new(pps: f32, weight: f32) -> Self {
-        Self { pps, weight, sibling_stopped_at: None }
+        Self { pps, weight, mean_weight: weight, mixed_samples: 0.0, sibling_stopped_at: None }
+    }
+
+    /// A run begins on so many samples. The mix of an earlier run that went unheard still holds.
+    pub fn on_begun(&mut self, pps: f32, weight: f32, samples: f32) {
+        (self.pps, self.sibling_stopped_at) = (pps, None);
+        self.mix_in(weight, samples);
+    }
+
+    fn mix_in(&mut self, weight: f32, samples: f32) {
+        self.mixed_samples = (self.mixed_samples + samples).min(MIXED_SAMPLES);
+        self.mean_weight += (weight - self.mean_weight) * (samples / self.mixed_samples.max(1.0)).min(1.0);
+        self.weight = weight.max(self.mean_weight);
     }
 
     /// For a flood of which it is known only how much calm its former owner would have needed.
@@ -153,8 +169,8 @@ impl EndTest {
         let Trimmed { excess_samples, weight, .. } = lull.samples;
         let seen_s = seconds(covered_ms.min(seen.end - seen.start));
         if seen_s > 0.0 {
-            self.weight = weight;
-            let (pps, gain) = (self.weight * excess_samples / seen_s, -(-seen_s / FOLLOW_S).exp_m1());
+            self.mix_in(weight, excess_samples);
+            let (pps, gain) = (weight * excess_samples / seen_s, -(-seen_s / FOLLOW_S).exp_m1());
             self.pps *= (pps / self.pps).powf(gain);
         }
         self.sibling_stopped_at.take_if(|at| seen.end > *at + JOINT_END_MS);

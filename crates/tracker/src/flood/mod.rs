@@ -154,7 +154,7 @@ impl Onset {
             pps,
             steady_share: 1.0,
             samples,
-            weight: stretch.median_weight(),
+            weight: stretch.median_weight().max(trimmed.weight),
             entrances: stretch.entrances(),
         }
     }

@@ -20,7 +20,8 @@ use super::{KEEN_MS, Onset, TrackScope};
 use crate::names::open::stands_out;
 use crate::report::{Report, Reporter};
 use crate::thresholds::{
-    BURST_MS, GRACE_MS, JOINT_END_MS, LASTING_SHARE_OF_FLOOR, LEAST_CALM_MS, LISTED_MS, SILENCE_HOLDS_MS,
+    BURST_MS, END_NATS, GRACE_MS, JOINT_END_MS, LASTING_SHARE_OF_FLOOR, LEAST_CALM_MS, LISTED_MS,
+    SILENCE_HOLDS_MS,
 };
 use crate::time::{LATEST_MS, LONG_AGO, LONGEST_WINDOW_MS, Ms, seconds};
 
@@ -178,7 +179,12 @@ impl Track {
         let first_seen = self.first_sight(scope, &onset);
         (self.last_seen, self.tested_until) = (onset.seen_at, onset.seen_at);
         self.forget_until(first_seen - 1);
-        self.test = EndTest::new(onset.pps, onset.weight);
+        if self.is_quiet() {
+            self.test = EndTest::new(onset.pps, onset.weight);
+        }
+        // A carpet is named by a block's thinned samples, and from then on it gets all.
+        let samples = if scope.facts.kind.selector.victim.is_host() { onset.samples } else { 0.0 };
+        self.test.on_begun(onset.pps, onset.weight, samples);
         self.raise_sure(sure_pps(onset.pps, onset.samples), scope.facts.packet_bits);
         let witness = |&(router, size): &(_, Size)| Witness::new(router, size.pps, onset.seen_at);
         let lasted_s = seconds((onset.seen_at - first_seen).max(BURST_MS));
@@ -372,6 +378,7 @@ impl Track {
         let all = Stretch::new(scope, lately.clone(), self.tallies.within(lately.clone()));
         let pps = all.excess_pps(0);
         self.test.has_lost_its_bulk(self.witnesses.total_pps(), pps)
+            && self.witnesses.loudest_samples_per_s(scope) * seconds(LEAST_CALM_MS) >= END_NATS
             && !self.witnesses.are_silent(scope, lately)
     }
 

@@ -237,6 +237,12 @@ impl Witnesses {
         self.list.iter().map(|witness| witness.pps).sum()
     }
 
+    /// How many samples a second the f loudest take of the flood.
+    pub fn loudest_samples_per_s(&self, scope: &TrackScope) -> f32 {
+        let weight = |it: &Witness| it.flood_weight.unwrap_or_else(|| scope.weight_of(it.router));
+        self.list.iter().take(scope.liars).map(|it| it.pps / weight(it)).sum()
+    }
+
     /// What a sample of the median witness stands for now. Liars cannot lower it.
     pub fn typical_weight(&self, scope: &TrackScope) -> f32 {
         self.median_bounds(scope, |it| scope.weight_of(it.router))[1]

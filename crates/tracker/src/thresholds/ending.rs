@@ -22,6 +22,8 @@ pub const SIGHT_NATS: f32 = 9.0;
 pub const EDGE_MS: Ms = 250;
 /// The estimate of a flood's rate follows a change in about this long.
 pub const FOLLOW_S: f32 = 1.0;
+/// So many of a flood's samples show its mix of sampling rates: a router with a tenth of them is missing once in 600 tries.
+pub const MIXED_SAMPLES: f32 = 64.0;
 /// A flood goes on while it has this share of a limit that keeps services out, so that one at the limit does not flap.
 pub const LASTING_SHARE: f32 = 0.75;
 /// A flood goes on while it has this share of the default floor, which only marks what is too small to matter.

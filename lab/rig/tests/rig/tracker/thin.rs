@@ -116,3 +116,18 @@ fn no_least_baseline_hides_thin_answers_from_coarse_routers() {
     let named = run(long_scene(215.0).with_all(floods)).attacks().len();
     assert!(named >= 40, "only {named} are named");
 }
+
+/// Each of the two has a sample in two seconds, and the others together have under half of the floor.
+#[test]
+fn a_flood_that_two_coarse_routers_carry_goes_on_between_their_samples() {
+    let parts = (0..8).map(|router| (router, if router < 2 { 30.0 } else { 1.0 }));
+    let floods =
+        flood(Vector::Syn, "10.64.0.0/10", 24.0 * 88e3).scattered(24, 32).split(parts).during(WARM..90.0);
+    let scene = scene(90.0).sampling(0..2, 65_536).checked_every(199).with(floods);
+    let bursts = (0..40).map(|turn| 35.0 + 1.37 * f64::from(turn));
+    let lossy = bursts.fold(scene.clone(), |it, at_s| it.fault(at_s..at_s + 0.27, Fault::Silence(0..8)));
+    for outcome in [scene, lossy].map(run) {
+        let attacks = outcome.attacks();
+        assert!(attacks.len() == 24 && attacks.iter().all(|it| it.shown.end > 90.0), "{outcome}");
+    }
+}
