@@ -77,11 +77,19 @@ pub struct Names {
 
 /// The `hits` must be sorted, and lie in the block. The cost is their number times the tree's depth.
 pub fn choose(scope: &Scope, hits: &[Hit]) -> Names {
+    choose_among(scope, hits, 0.0)
+}
+
+/// For a block that may have so many `unlearned` calm samples beyond its baseline. It passes the rule by its densest
+/// names, so what those leave must outnumber these to get a name too.
+pub fn choose_among(scope: &Scope, hits: &[Hit], unlearned: f32) -> Names {
     let (mut names, mut counter, mut rest) = (Names::default(), Counter::new(scope.liars), None::<Vec<Hit>>);
     let mut holes = scope.holes.to_vec();
     for round in 1..=ROUNDS {
         let hits = rest.as_deref().unwrap_or(hits);
+        let calm = |prefix| (scope.calm)(prefix) + if round > 1 { unlearned } else { 0.0 };
         let scope = Scope {
+            calm: &calm,
             taken_victims: scope.taken_victims + names.victims.len() as f32,
             holes: &holes,
             ..*scope

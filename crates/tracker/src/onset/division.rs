@@ -113,7 +113,7 @@ fn divide<'a>(whole: &Evidence<'a>, demand: &Demand) -> Division<'a> {
     let hits = hits(block);
     let has_onset = timing.first_ms < window.length_ms * 3 / 4 || window.length_ms == LONGEST_WINDOW_MS;
     let (names, undecided) = with_scope(block, loudest, timing, |scope| {
-        let names = names::choose(&scope, &hits);
+        let names = names::choose_among(&scope, &hits, whole.unlearned(loudest));
         let undecided =
             (has_onset && loudest == window.liars).then(|| undecided(block, timing, &scope, &hits, &names));
         (names, undecided)

@@ -416,6 +416,11 @@ impl<'a> Evidence<'a> {
                 && of.key.former_pps_of(of.now, self.victim, self.shape()).is_none()
     }
 
+    /// How many of the samples may be calm ones of routers that have no baseline: those that other traffic explains.
+    pub fn unlearned(&self, loudest: usize) -> f32 {
+        self.sum(loudest, |it| if self.is_cold(it) { it.explained.max(0.0) } else { 0.0 })
+    }
+
     /// The same evidence with a presumed baseline for the routers that have none, or None if all have one.
     ///
     /// Together they are taken to have had a third of what [may be a service](tiers::presumed), and each a share of its other traffic. So a flood

@@ -131,3 +131,17 @@ fn a_flood_that_two_coarse_routers_carry_goes_on_between_their_samples() {
         assert!(attacks.len() == 24 && attacks.iter().all(|it| it.shown.end > 90.0), "{outcome}");
     }
 }
+
+/// The /16's own handshakes are over its floor, and have yet to be learned.
+#[test]
+fn a_heavy_carpet_in_a_cold_start_is_named_at_once_and_without_the_block_around_it() {
+    let carpets = Vec::from_iter((0..8).map(|turn| format!("10.0.{}.0/24", 3 + 32 * turn)));
+    let onset_s = |turn: u32| 2.0 + 1.1 * f64::from(turn);
+    let floods = (0..)
+        .zip(&carpets)
+        .map(|(turn, carpet)| flood(Vector::Syn, carpet, 3e7).during(onset_s(turn)..onset_s(turn) + 0.9));
+    let scene = scene(12.0).routers(64).carrier(|it| (it.median_gbps, it.sampling) = (5.0, Some(4096)));
+    let outcome = run(scene.checked_every(199).with_all(floods));
+    let attacks = outcome.assert_victims(carpets.iter().map(String::as_str)).attacks();
+    assert!((0..).zip(attacks).all(|(turn, it)| it.shown.start < onset_s(turn) + 0.2), "{outcome}");
+}
