@@ -29,6 +29,13 @@ impl Undecided {
 
     /// Adds what another shape or group of the same weighing has found.
     pub fn extend(&mut self, other: Self) {
+        // A long window that leaves nothing undecided must not lend its time to a short one's doubts.
+        if other.shares.is_empty() {
+            return;
+        }
+        if self.shares.is_empty() {
+            return *self = other;
+        }
         self.prefixes.extend(other.prefixes);
         self.shares.extend(other.shares);
         self.onset = self.onset.into_iter().chain(other.onset).min();
@@ -183,4 +190,13 @@ fn only_a_window_that_holds_a_floods_onset_decides_its_prefix() {
     assert_eq!(undecided.prefixes, [prefix]);
     undecided.update(1040, 600, Undecided::default());
     assert_eq!(undecided.prefixes, []);
+}
+
+#[test]
+fn a_window_that_leaves_nothing_undecided_prolongs_no_wait() {
+    let (block, host) = (Prefix::new(0, 120), Prefix::host(1));
+    let mut naming = Naming::default();
+    naming.undecided.extend(Undecided::new(vec![block], vec![(block, 1e3)], 10_000, 100));
+    naming.undecided.extend(Undecided::new(vec![], vec![], 10_000, 9000));
+    assert_eq!([10_100, 10_400].map(|now| naming.may_contain(now, host, 4.0, 2e4)), [true, false]);
 }

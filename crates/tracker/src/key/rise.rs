@@ -237,6 +237,13 @@ impl Rise {
             }
     }
 
+    /// Whether its samples have grown by a fixed share since the last weighing.
+    #[inline]
+    pub fn has_many_more(&self) -> bool {
+        let before = self.weighed_samples;
+        self.samples - before > if before < FEW_SAMPLES { before / 8 } else { before / 2 }
+    }
+
     /// When to look again, if it has only just risen and its flood lacks only time.
     pub fn ripe_at(&self, now: Ms) -> Option<Ms> {
         (self.is_ripening && now < self.since + 2 * WINDOWS_MS[0])
@@ -276,9 +283,7 @@ impl Rise {
     /// Whether enough has come since the last weighing to change what it found.
     #[inline]
     pub fn has_news(&self) -> bool {
-        let before = self.weighed_samples;
-        let step = if before < FEW_SAMPLES { before / 8 } else { before / 2 };
-        self.samples - before > step
+        self.has_many_more()
             || self.has_outlasted
             || self.awaited_samples.iter().any(|&awaited| self.samples >= awaited)
     }

@@ -192,13 +192,17 @@ impl Shard {
     ) -> usize {
         let blocks: Vec<_> = self.blocks_risen_in(id, classes).collect();
         let weigh = |block| {
-            if self.keys[block].rise.is_worth_asking(context.now) {
-                self.weigh(context, block, reporter)
-            } else {
-                0
-            }
+            if self.is_worth_asking(context.now, block) { self.weigh(context, block, reporter) } else { 0 }
         };
         blocks.into_iter().rev().map(weigh).sum()
+    }
+
+    /// Once a shard is behind, a block has news for each victim that asks, and the asking keeps the shard behind. So one
+    /// that has already yielded a crowd of victims waits for its own turn, unless its samples have grown far.
+    fn is_worth_asking(&self, now: Ms, block: KeyId) -> bool {
+        let rise = &self.keys[block].rise;
+        let has_yielded = self.workload.is_behind(now) && rise.naming.taken_victims(now) > CROWD;
+        rise.is_worth_asking(now) && (!has_yielded || rise.has_many_more())
     }
 
     /// Among a carpet's many parts, some outlast a burst or have enough samples a moment before the whole does. Those
