@@ -23,7 +23,7 @@ A row lists only 32 attacks, so the page first showed the others under a merged 
 
 **A hang.** A merged rule that had just been displaced was still in the index, so its victims joined it again, and lost it again. The random test found that at once, once it had a prefix list. I had run it without a time limit.
 
-In four of six runs, the same campaign had 100% of each flood's bits dropped, by four rules, with no calm traffic lost. The table stood still once the last victims had been named. In the other two the cores were contended, and detection named up to half of the hosts 12 to 25 s late. The rules of the few that it had named fitted the budget, so they were not merged, and 76% and 43% of the worst flood was dropped. Both were on the later of two builds, which had four of the runs, and the cause is not known. A seventh run was void.
+In four of six runs, the same campaign had 100% of each flood's bits dropped, by four rules, with no calm traffic lost. The table stood still once the last victims had been named. In the other two the cores were contended, and detection named up to half of the hosts 12 to 25 s late. The rules of the few that it had named fitted the budget, so they were not merged, and 76% and 43% of the worst flood was dropped. Both were on the later of two builds, which had four of the runs, and [the cause](what-a-campaign-lost.md#a-tracker-that-was-behind-weighed-a-16-for-each-host) was found later. A seventh run was void.
 
 ## Fragments
 

@@ -40,8 +40,8 @@ In both runs all 40 readers got every verdict once, in order and in one form. No
 
 1. **130 alarms with no victim, after a server returned** (run 1). [The cause](a-judge-that-returns-in-a-campaign.md) is cured, and run 2 had none.
 2. **Distant readers wait 2 to 4.5 s** when the campaign begins and when the cut heals. In run 1 the hubs had such a flood 0.3 to 1.1 s after the campaign's onset, and the readers 160 ms from a hub up to 2.1 s later. A stream is in order, and 10,000 attacks are megabytes of JSON. The guess is TCP's slow start on the long link, which compression would shorten. Nothing has been tried. In run 2, a wait of 2.8 s also came in mid-cut, a second before the orders.
-3. **11 of the campaign's floods were never recorded** in run 2, and none was lost in run 1. They gave 9 to 18 samples a second for three minutes, and ten were in one region whose generator kept time. The seeds differ, and the tracker was made cheaper between the runs, so this may be a regression. In virtual time, that tracker missed 1 of 4,448 such floods. The same scene on the tracker before those changes did not finish in the time given.
-4. **Five of the campaign's attacks were ended in mid-flood and begun again** in run 2. Four were in the regions that lost samples.
+3. **11 of the campaign's floods were never recorded** in run 2, and none was lost in run 1. They gave 9 to 18 samples a second for three minutes, and ten were in one region whose generator kept time. A regression was suspected, but [they were under the floor](what-a-campaign-lost.md) without their loudest router.
+4. **Five of the campaign's attacks were ended in mid-flood and begun again** in run 2. Four were in the regions that lost samples. [A cause](what-a-campaign-lost.md#thin-floods-through-coarse-routers-were-ended-in-mid-flood) has since been found in virtual time, and cured.
 5. **The median leaves no room.** A calm flood takes 115 ms here, against 85 on loopback, and four hops of 5 to 10 ms explain most of that. The p99 of 160 ms was missed even before the campaign. The generator's own lag, of 40 to 150 ms at worst on the better hosts, has not been told apart from the product's.
 
 Not measured: how the samples that are served grow with collectors and zones.

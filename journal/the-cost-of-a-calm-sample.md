@@ -65,7 +65,7 @@ With a large f the trimmed count is small or zero, so few keys get one. A mark t
 
 On a population of 80 floods in warm cells, 78 were named before and after, with the same victims and within 0.2 s of each other. That run had the first form of the excuses.
 
-In six cold starts with 72 floods of 0.9 s, 27 runs began, with the same victims before and after. **But 3 of the 21 carpets were named later, by 0.23, 0.28 and 1.19 s.** Builds without excuses give the old times. In the worst case the gauges filled at once, and the /24 passed the rule after 110 ms, but was then put off thousands of times. It seems to have waited for a cold block around it, which had left a wider prefix undecided. Such a block used to have a stale rise, and was not asked out of turn. That last step is inferred, and is not cured.
+In six cold starts with 72 floods of 0.9 s, 27 runs began, with the same victims before and after. **But 3 of the 21 carpets were named later, by 0.23, 0.28 and 1.19 s.** Builds without excuses give the old times. In the worst case the gauges filled at once, and the /24 passed the rule after 110 ms, but was then put off thousands of times. It seems to have waited for a cold block around it, which had left a wider prefix undecided. Such a block used to have a stale rise, and was not asked out of turn. [The cause](what-a-campaign-lost.md#a-cold-block-took-its-own-handshakes-for-a-carpet) has since been cured.
 
 ## Why logs stayed
 

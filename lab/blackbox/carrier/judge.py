@@ -27,6 +27,8 @@ class Flood:
     victim: IPv4Address
     onset: float
     end: float
+    # Without its loudest router. A flood is confirmed only if this is over the floor.
+    believed_pps: float
     verdicts: list[Name] = field(default_factory=list)
 
     @property
@@ -76,7 +78,8 @@ class Run:
         for event in json.loads((folder / "truth.json").read_text())["events"]:
             clock = clocks[f"routers{event['cell']}"]
             onset = clock.true(clock.t0 + event["at"] - WARM_UP_S)
-            self.floods.append(Flood(f"r{event['cell']}", IPv4Network(event["dst"])[0], onset, onset + event["for"]))
+            region, victim = f"r{event['cell']}", IPv4Network(event["dst"])[0]
+            self.floods.append(Flood(region, victim, onset, onset + event["for"], event["believed_pps"]))
         self.floods.sort(key=lambda flood: flood.victim)
         self.forms: dict[Name, int] = {}
         self.readers = [
@@ -126,7 +129,7 @@ class Run:
                 self.wrong["ended in mid-flood"] += [f"{what} at {ended:.1f} s"] * (ended < end)
                 self.wrong["left open"] += [f"{what} until {ended:.1f} s"] * (ended > end + LINGER_S)
         for flood in self.floods:
-            what = f"{flood.victim} from {flood.onset:.1f} s"
+            what = f"{flood.victim} from {flood.onset:.1f} s, with {flood.believed_pps:.0f} pps beyond its loudest"
             self.wrong["never recorded"] += [what] * (not flood.verdicts)
             self.wrong["recorded twice"] += [what] * (len(flood.verdicts) > 1)
 

@@ -71,6 +71,7 @@ fn event(script: &Script, event: &Event, order: usize) -> Value {
         "pps": event.pps, "bps": event.bps, "cell_pps": carrier.region_pps(event.region),
         "share": entrances as f64 / carrier.entrances(event.region).len() as f64, "loss": 0,
         "cell_samples": attack.map_or(0.0, |attack| attack.cell_samples),
+        "believed_pps": attack.map_or(0.0, |attack| event.pps * attack.believed),
         "guard_samples": attack.map_or(0.0, |attack| attack.guard_samples),
         "is_plain": attack.is_some_and(|attack| attack.is_plain()),
     })
