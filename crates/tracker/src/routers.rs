@@ -59,6 +59,8 @@ pub struct Router {
     /// When overload last thinned its samples, and the most weight that they had in that overload.
     thinned_at: Ms,
     thinned_weight: f32,
+    /// Its weight, as a mean that is as slow as a baseline.
+    mean_weight: f32,
 }
 
 impl Router {
@@ -78,6 +80,7 @@ impl Router {
             exposure_ms: 0,
             thinned_at: LONG_AGO,
             thinned_weight: 0.0,
+            mean_weight: 0.0,
         }
     }
 
@@ -106,13 +109,19 @@ impl Router {
 
     /// Takes a sampling weight as the one that its baselines were learned at.
     pub fn set_weight(&mut self, weight: f32) {
-        self.weight = weight;
+        (self.weight, self.mean_weight) = (weight, weight);
         self.learned_density = self.density();
     }
 
     /// The weight that its samples have had for minutes.
     pub fn learned_weight(&self) -> f32 {
         self.learned_density.recip()
+    }
+
+    /// The weight at which its packets are learned as samples. Once its samples are finer, the levels must follow as
+    /// quickly as its learned weight does.
+    pub fn pooling_weight(&self) -> f32 {
+        if self.is_slow { self.learned_weight() } else { self.learned_density.max(self.density()).recip() }
     }
 
     /// Makes it cold. Nothing that it has shown up to `now` is learned.
@@ -193,6 +202,9 @@ pub struct Routers {
     pub typical_weight: f32,
     /// How many times more samples the same traffic gives now than while it was learned. It is at least 1.
     pub refinement: f32,
+    /// How many times more the baselines vary than if they had been learned from samples like today's, by the median
+    /// router. A few seconds of heavy samples raise it, where they hardly change the refinement.
+    pub coarseness: f32,
     doubt_per_s: f32,
     /// The oldest watermark of any router in service.
     pub all_complete_until: Ms,
@@ -218,6 +230,7 @@ impl Routers {
             mean_learnable_ms: [0; LEARNING_HISTORY],
             typical_weight: FINEST_WEIGHT,
             refinement: 1.0,
+            coarseness: 1.0,
             all_complete_until: LONG_AGO,
             caches: Caches::default(),
             are_marks_stale: false,
@@ -371,6 +384,7 @@ impl Routers {
             router.exposure_ms += heard_ms;
             let gain = heard_ms as f32 / router.exposure_ms.clamp(1, MEMORY_MS) as f32;
             router.learned_density += (router.density() - router.learned_density) * gain.min(1.0);
+            router.mean_weight += (router.weight - router.mean_weight) * gain.min(1.0);
         }
         self.mean_learnable_ms[next] = self.mean_learnable_ms[last] + all_heard_ms / lately_heard.max(1);
         self.learnable_ms[next] = self.learnable_ms[last] + most_heard_ms;
@@ -391,11 +405,15 @@ impl Routers {
         // The liars could claim any change of their rates, so it takes one router more.
         let mut changes: Vec<_> = serving().map(|router| router.density() / router.learned_density).collect();
         changes.sort_unstable_by(f32::total_cmp);
+        let prompt = serving().filter(|router| !router.is_slow);
+        let mut falls: Vec<_> = prompt.map(|router| router.mean_weight / router.weight).collect();
+        falls.sort_unstable_by(f32::total_cmp);
         let honest_place = changes.len().saturating_sub(self.liars() + 1);
         let watermarks = serving().map(|router| router.coverage.complete_until());
         self.caches = Caches::of(serving().map(|router| &router.coverage), self.liars());
         self.all_complete_until = watermarks.min().unwrap_or(LONG_AGO);
         self.refinement = changes.get(honest_place).map_or(1.0, |change| change.max(1.0));
+        self.coarseness = falls.get(falls.len().saturating_sub(1) / 2).map_or(1.0, |fall| fall.max(1.0));
         self.typical_weight = weights.get(weights.len() / 2).copied().unwrap_or(FINEST_WEIGHT);
     }
 }

@@ -68,11 +68,8 @@ impl AreaGauges {
 
     /// Whether the sample's class has risen in its area.
     #[inline]
-    pub fn add(
-        &mut self,
-        Arrival { now, entry, is_late, doubt_per_s, key: block, .. }: Arrival,
-        surpluses: &Surpluses,
-    ) -> bool {
+    pub fn add(&mut self, arrival: Arrival, surpluses: &Surpluses) -> bool {
+        let Arrival { now, entry, is_late, doubt_per_s, key: block, .. } = arrival;
         let mut has_risen = false;
         for depth in 0..MOST_GRIDS {
             let has_each = depth == 0 && self.has_each;
@@ -90,7 +87,7 @@ impl AreaGauges {
                 + BUSY_MARK_SAMPLES / 32.0;
             let leak = Leak { per_s, mark: BUSY_MARK_SAMPLES, credit_s: if is_late { LUMP_S } else { 0.0 } };
             let mut bucket = gauge.bucket;
-            let is_full = bucket.add(now, 1.0, leak);
+            let is_full = bucket.add(arrival.fills_at(), 1.0, leak);
             // A surplus is costly to look up, and matters only to a gauge that is filling.
             if bucket.level > leak.mark / 3.0 && surpluses.has_area_of(quiet.grid, block, entry) {
                 continue;

@@ -1,6 +1,6 @@
 //! A leaky bucket.
 
-use crate::time::Ms;
+use crate::time::{Ms, PROMPT_MS};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Bucket {
@@ -19,9 +19,11 @@ pub struct Leak {
 }
 
 impl Bucket {
-    /// Whether it is now up to the mark.
+    /// Whether it is now up to the mark. Prompt samples may come out of order, and then nothing drains.
     #[inline]
     pub fn add(&mut self, now: Ms, amount: f32, leak: Leak) -> bool {
+        let is_out_of_order = self.at.wrapping_sub(now as u32) <= PROMPT_MS as u32;
+        let now = if is_out_of_order { self.at.into() } else { now };
         let drained = (now as u32).wrapping_sub(self.at) as f32 * 1e-3 * leak.per_s;
         let left = (self.level - drained).max(-leak.credit_s * leak.per_s);
         *self = Self { level: left.min(1.5 * leak.mark) + amount, at: now as u32 };

@@ -91,6 +91,15 @@ pub struct Arrival<'a> {
     pub policy: SamplingPolicy,
 }
 
+impl Arrival<'_> {
+    /// The time at which it fills a bucket. If a long turn's samples all came at its end, every busy key would rise, and
+    /// weighing those would make the next turn as long.
+    #[inline]
+    pub fn fills_at(&self) -> Ms {
+        if self.is_late { self.now } else { self.entry.at }
+    }
+}
+
 impl Gauges {
     #[inline]
     fn of(&self, class: Class) -> Option<&ClassGauges> {
@@ -209,8 +218,9 @@ impl Gauges {
         let mut all_per_s = baselines.shared.each_ref().map(|it| it.prior + it.pool_baseline);
         let mut busy = Vec::new();
         for row in &baselines.rows {
-            // The baselines of [absent](super::absent) routers can count for as little as half.
-            let share = if routers[row.router].is_in_service() { 1.0 } else { 0.5 };
+            // The baselines of [absent](super::absent) routers count only as far as they exceed the others'. With half of
+            // them, the gauge could drain as fast as a flood of three baselines fills it.
+            let share = if routers[row.router].is_in_service() { 1.0 } else { 0.25 };
             let per_s = share * row.baseline_pps / policy.thinned(row.class, routers[row.router].weight);
             match per_s >= SELDOM_PER_S {
                 true => busy.push((row, per_s)),
@@ -251,10 +261,11 @@ impl Gauges {
 impl ClassGauges {
     /// Whether the class has risen, and has a good part of the floor.
     #[inline]
-    fn add(&mut self, Arrival { now, entry, is_late, doubt_per_s, policy, .. }: Arrival) -> bool {
+    fn add(&mut self, arrival: Arrival) -> bool {
+        let Arrival { now, entry, is_late, doubt_per_s, policy, .. } = arrival;
         let least = policy.least_floor_s(entry.class);
         let leak = Leak { per_s: least, mark: least / 8.0, credit_s: 0.0 };
-        if !self.volume.add(now, floor_seconds(entry.weight, entry.length), leak) {
+        if !self.volume.add(arrival.fills_at(), floor_seconds(entry.weight, entry.length), leak) {
             return false;
         }
         let least_rise = policy.least_rise(entry.class);
@@ -272,6 +283,6 @@ impl ClassGauges {
             mark: (1.5 + baseline_per_s * seconds(LONGEST_WINDOW_MS)).min(BUSY_MARK_SAMPLES).max(least_rise),
             credit_s: if is_late { LUMP_S } else { 0.0 },
         };
-        bucket.add(now, 1.0, leak)
+        bucket.add(arrival.fills_at(), 1.0, leak)
     }
 }

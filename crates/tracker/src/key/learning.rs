@@ -225,7 +225,7 @@ impl Key {
                     shared.add(Some(Grid { class, depth }), position.area(depth), router, pps);
                 }
                 if learns_lengths && has_lengths(class) {
-                    let per_s = pps / policy.thinned(class, routers[router].weight);
+                    let per_s = pps / policy.thinned(class, routers[router].pooling_weight());
                     shared.add(None, length_place(class, length) as u8, router, per_s);
                 }
                 let (samples, added_pps) = &mut additions[class as usize];
@@ -233,7 +233,7 @@ impl Key {
             }
             let mut own;
             (own, rows) = rows.split_at(rows.iter().take_while(|row| row.router == router).count());
-            let router_weight = routers[router].learned_weight();
+            let router_weight = routers[router].pooling_weight();
             for class in own.iter().fold(classes, |classes, row| classes | row.class.into()).iter() {
                 let (gain, (samples, added_pps)) =
                     (gain_of(class), std::mem::take(&mut additions[class as usize]));

@@ -13,8 +13,10 @@ use super::window::{RouterSamples, Window};
 use crate::baseline::{Row, doubt_per_s};
 use crate::intake::Entry;
 use crate::prefix::Prefix;
+use crate::sampling::{Breadth, SamplingPolicy};
 use crate::thresholds::{
-    AMONG_OTHERS_SHARE, PROMISING_SAMPLES, RARE_ANSWERS_SHARE, RISE, RISEN_SHARE, YOUNG_BASELINE_MS,
+    AMONG_OTHERS_SHARE, PROMISING_SAMPLES, RARE_ANSWERS_SHARE, REFINED_FACTOR, RISE, RISEN_SHARE,
+    YOUNG_BASELINE_MS,
 };
 
 #[derive(Clone, Copy)]
@@ -123,9 +125,12 @@ impl<'a> Evidence<'a> {
         let most_in =
             |&part: &Prefix| drawn_on.clone().map(move |it| key.most_pps_in(part, it, weighing.routers));
         let most_pps: f32 = parts.iter().flat_map(most_in).sum();
+        let shared_weight = match self.refinement() {
+            Some(_) => self.sum(liars, |it| it.packets) / self.sum(liars, |it| it.samples),
+            None => self.window.weight_of(self.class(), weighing.routers.typical_weight),
+        };
         let usual_packets = self.sum(liars, |router| router.expected * router.weight)
-            + (self.shared_expected - doubt)
-                * self.window.weight_of(self.class(), weighing.routers.typical_weight);
+            + (self.shared_expected - doubt) * shared_weight;
         let share = (most_pps * self.window.seconds() / usual_packets.max(0.0)).min(1.0);
         self.shared_expected = doubt + share * (self.shared_expected - doubt);
         let surpluses_in =
@@ -355,10 +360,14 @@ impl<'a> Evidence<'a> {
                     / weight_of(self.class());
             }
         }
-        let finer = self.window.fineness(self.class()) * self.logged_share();
+        let refinement = self.refinement();
+        let finer = refinement.map_or_else(
+            || self.window.fineness(self.class()) * self.logged_share(),
+            |own| own / weighing.routers.refinement,
+        );
         self.shared_expected = finer
             * self.window.expected(expected_per_s + self.rare_share() * credit_per_s)
-            + self.doubt_per_s() * self.window.seconds();
+            + refinement.unwrap_or(1.0) * self.doubt_per_s() * self.window.seconds();
         let of_carpet = weighing.key.rise.naming.share_of_carpet(self.shape(), self.victim);
         let pps = of_carpet.map_or(0.0, |it| it.mean_pps(self.window.ends_at, self.window.length_ms));
         if pps > 0.0 && self.victim.is_host() {
@@ -368,6 +377,23 @@ impl<'a> Evidence<'a> {
         // The shared baseline of other traffic can only cancel other traffic that is there.
         let explained = trimmed(self.routers.iter().map(|router| router.explained.max(0.0)), liars);
         self.shared_credit = (finer * self.window.expected(credit_per_s)).min(explained);
+    }
+
+    /// How many samples of the shape it has for each that the same packets gave while the baselines were learned. None
+    /// unless they are finer than any were then. It goes by their own weights, since an overload's thinning ends at once.
+    fn refinement(&self) -> Option<f32> {
+        let (policy, liars) = (self.window.of.key.policy(), self.window.liars);
+        let samples = self.sum(liars, |it| it.samples);
+        let against = |policy: SamplingPolicy| {
+            // A cached flow has a weight of its own.
+            let as_learned = |it: &RouterEvidence| match it.own.router {
+                router if router.is_slow || it.samples == 0.0 => it.samples,
+                router => it.packets / policy.thinned(self.class(), router.learned_weight()),
+            };
+            samples / self.sum(liars, as_learned)
+        };
+        (against(SamplingPolicy { breadth: Breadth::Host, ..policy }) > REFINED_FACTOR)
+            .then(|| against(policy))
     }
 
     /// A log that is short of room keeps only this share of its routers' samples, and so also of the usual ones.

@@ -13,7 +13,7 @@ use super::evidence::{Evidence, Trust};
 use super::timing::Timing;
 use crate::key::naming::Fringe;
 use crate::report::rate_of;
-use crate::thresholds::{BURST_MS, SURE_DEVIATIONS};
+use crate::thresholds::{BURST_MS, REFINED_FACTOR, SURE_DEVIATIONS};
 use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
 
 #[derive(Clone, Copy, Debug)]
@@ -53,15 +53,16 @@ impl Evidence<'_> {
     }
 
     /// Thousands of blocks have standing traffic of a service's shape, and a young baseline may be a lull in any of
-    /// them. So there the baseline counts as the few samples that it is made of, and not as a known rate.
+    /// them. So there the baseline counts as the few samples that it is made of, and not as a known rate. So it does for
+    /// every shape if it was learned from coarser samples, as in an overload.
     fn outweighs_a_lull(&self, loudest: usize, demand: &Demand) -> bool {
         let of = self.window.of;
-        if !of.is_warm()
-            || tiers::presumed(self.shape(), self.victim.into(), &of.terms.limits).pps.is_finite()
-        {
+        let is_of_no_service =
+            || tiers::presumed(self.shape(), self.victim.into(), &of.terms.limits).pps.is_finite();
+        if !of.is_warm() || of.routers.coarseness < REFINED_FACTOR && is_of_no_service() {
             return true;
         }
-        let windows = seconds(of.key.baselines.exposure_ms) / self.window.seconds();
+        let windows = seconds(of.key.baselines.exposure_ms) / self.window.seconds() / of.routers.coarseness;
         let samples = self.sum(loudest, |router| router.samples);
         difference_nats(samples, self.expected(loudest), windows) >= demand.nats
     }

@@ -31,3 +31,5 @@ pub const SLIGHT_SHARE: f32 = 1.0 / 4.0;
 pub const AMONG_OTHERS_SHARE: f32 = 1.0 / 12.0;
 /// A resolver has a few large answers, even if none has been sampled yet: this share of what its others explain.
 pub const RARE_ANSWERS_SHARE: f32 = 1.0 / 32.0;
+/// Samples count as finer than a baseline's from this factor on. A smaller one takes little from a rise's margin.
+pub const REFINED_FACTOR: f32 = 1.25;

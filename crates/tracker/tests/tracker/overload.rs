@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 
 use floodwatch_tracker::Tracker;
 
-use crate::cell::{Cell, Overload, Stream, gre};
+use crate::cell::{ALWAYS, Cell, Overload, Stream, gre};
 
 const VICTIMS: usize = 2000;
 
@@ -82,4 +82,40 @@ fn the_work_for_an_open_flood_and_for_its_end_is_bounded() {
         let work = [(steady - named) / 15, ended - steady].map(|all| all / u64::from(FLOODS));
         assert!(work[0] <= most[0] && work[1] <= most[1], "{work:?} for {per_s} samples a second");
     }
+}
+
+/// So many hosts get steady traffic through 400 routers, each of which seldom samples any one host.
+fn large_cell(hosts: u32, pps: f64) -> Cell {
+    let usual = Stream { hosts, routers: 0..400, ..gre(Ipv4Addr::new(10, 0, 0, 1), pps, ALWAYS) };
+    Cell::of(400, 256 << 20, [usual])
+}
+
+fn start_in_an_overload(thinning: f32) {
+    let mut cell = large_cell(200, 2e5);
+    cell.overload = Some(Overload { seconds: 0.0..40.0, steps_per_poll: 1, thinning });
+    cell.run(60.0).assert_calm();
+}
+
+#[test]
+fn the_finer_samples_after_an_overload_are_no_flood() {
+    start_in_an_overload(10.0);
+}
+
+#[test]
+#[should_panic = "runs, such as"]
+fn known_bug_the_finer_samples_after_a_first_start_on_one_in_thirty_are_floods() {
+    start_in_an_overload(30.0);
+}
+
+#[test]
+fn long_turns_make_no_more_work_of_calm_traffic() {
+    let work = |steps_per_poll| {
+        let mut cell = large_cell(200, 2e5);
+        let before = cell.run(30.0).tracker.statistics().work;
+        cell.overload = Some(Overload { seconds: ALWAYS, steps_per_poll, thinning: 1.0 });
+        cell.run(40.0).assert_calm();
+        cell.tracker.statistics().work - before
+    };
+    let [short, long] = [1, 20].map(work);
+    assert!(long <= short, "{long} against {short}");
 }
