@@ -53,6 +53,7 @@ pub use secret::Secret;
 pub use server::{FoundingToken, Listen, ServerConfig, ServerFile};
 pub use tokens::{
     Expiry, INITIAL_ADMIN, INITIAL_READER, InitialTokens, Role, TokenDigest, TokenEntry, TokenName,
+    with_initial,
 };
 pub use url::Url;
 pub use vantage::VantageFile;

@@ -167,7 +167,8 @@ impl TokenEntry {
     }
 }
 
-pub(crate) fn with_initial(mut tokens: Vec<TokenEntry>) -> Vec<TokenEntry> {
+/// Adds `reader` and `admin`, if they have no table.
+pub fn with_initial(mut tokens: Vec<TokenEntry>) -> Vec<TokenEntry> {
     for name in [INITIAL_READER, INITIAL_ADMIN] {
         if tokens.iter().all(|entry| entry.name.as_str() != name) {
             tokens.extend(TokenEntry::initial(name));

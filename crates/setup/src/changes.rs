@@ -109,7 +109,9 @@ pub fn changes(old: &Topology, new: &Topology) -> Vec<String> {
 
 /// The same, for what a topology does not hold.
 pub fn changes_of_credentials(old: &ClusterFile, new: &ClusterFile) -> Vec<String> {
-    let (before, after, mut lines) = (old.all_tokens(), new.all_tokens(), Vec::new());
+    let [before, after] =
+        if old.tokens == new.tokens { Default::default() } else { [old, new].map(ClusterFile::all_tokens) };
+    let mut lines = Vec::new();
     for (verb, from, to) in [("revokes", &before, &after), ("adds", &after, &before)] {
         let by_name = BTreeMap::from_iter(to.iter().map(|twin| (&twin.name, twin)));
         let has_more = |entry: &&TokenEntry| {

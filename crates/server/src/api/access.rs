@@ -10,7 +10,7 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
-use floodwatch_config::{Expiry, Role, ServerConfig};
+use floodwatch_config::{ClusterFile, Expiry, Role, ServerConfig, ServerFile};
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::{base, expected};
 use floodwatch_node::{Feed, REVISION_GRACE};
@@ -70,15 +70,16 @@ impl FromPortal {
 impl Permit {
     /// By the revision in force now.
     pub fn caller(&self) -> Answer<Caller> {
-        self.caller_among(&self.callers.borrow())
+        self.callers.borrow().admit(&self.headers, self.needed)
     }
 
     pub fn bearer(&self) -> Bearer {
         Bearer::of(&self.headers)
     }
 
-    pub fn caller_among(&self, callers: &Callers) -> Answer<Caller> {
-        callers.admit(&self.headers, self.needed)
+    /// By a configuration that may not be in force yet.
+    pub fn caller_by(&self, file: &ServerFile, cluster: &ClusterFile) -> Answer<Caller> {
+        Callers::for_bearer(file, cluster, self.bearer()).admit(&self.headers, self.needed)
     }
 
     /// By the revision that the log names in this feed, which the server may be about to take.
@@ -204,7 +205,7 @@ pub(super) async fn check_after_catching_up(
     match confirmed().filter(|_| was_behind) {
         Some(feed) => permit.caller_in(&feed).await,
         None if api.callers.borrow().version < running.topology.version() => {
-            permit.caller_among(&Callers::of(&running))
+            permit.caller_by(&running.file, &running.cluster)
         }
         None => permit.caller(),
     }?;

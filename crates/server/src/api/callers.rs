@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use axum::http::{HeaderMap, StatusCode, header};
 use floodwatch_config::{
     Address, ClusterFile, Expiry, INITIAL_ADMIN, INITIAL_READER, InitialTokens, Role, Secret, ServerConfig,
-    ServerFile, TokenDigest, TokenEntry,
+    ServerFile, TokenDigest, TokenEntry, with_initial,
 };
 use serde::{Deserialize, Serialize};
 
@@ -52,19 +52,26 @@ pub struct Callers {
 }
 
 impl Callers {
-    pub fn new(file: &ServerFile, cluster: &ClusterFile) -> Self {
+    fn of_server(file: &ServerFile, cluster: &ClusterFile, tokens: Vec<TokenEntry>) -> Self {
         let digest = |token: &Secret| TokenDigest::of(token.expose());
         let initial =
             InitialTokens { reader: file.read_token.as_ref().map(digest), admin: digest(&file.admin_token) };
-        Self::with(initial, cluster)
+        Self { has_only_seeds: cluster.is_seeds(), ..Self::with(initial, tokens) }
+    }
+
+    /// Enough to admit or refuse that one bearer. It leaves out other customers, who may be 20,000.
+    pub fn for_bearer(file: &ServerFile, cluster: &ClusterFile, Bearer { token }: Bearer) -> Self {
+        let matters = |entry: &&TokenEntry| {
+            entry.role != Role::Customer
+                || [INITIAL_READER, INITIAL_ADMIN].contains(&entry.name.as_str())
+                || token.is_some_and(|own| entry.digests.contains(&own))
+        };
+        Self::of_server(file, cluster, cluster.tokens.iter().filter(matters).cloned().collect())
     }
 
     /// For a hub: those whom every one of these zones admits, with the least of their roles.
     pub fn of_zones(initial: InitialTokens, zones: impl Iterator<Item = Vec<TokenEntry>>) -> Self {
-        let of = |tokens| {
-            let bare = ClusterFile::new("zone".parse().expect("it is a name"), Vec::new(), Vec::new());
-            Self::with(initial, &ClusterFile { tokens, ..bare })
-        };
+        let of = |tokens| Self::with(initial, tokens);
         zones.map(of).reduce(Self::also_in).unwrap_or_else(|| Self { has_only_seeds: true, ..of(Vec::new()) })
     }
 
@@ -81,7 +88,7 @@ impl Callers {
         self
     }
 
-    fn with(initial: InitialTokens, cluster: &ClusterFile) -> Self {
+    fn with(initial: InitialTokens, tokens: Vec<TokenEntry>) -> Self {
         let shared = |name: &str, role| Caller {
             name: name.into(),
             role,
@@ -89,8 +96,9 @@ impl Callers {
             customer: None,
             expiry: Expiry::Never,
         };
-        let mut by_digest = HashMap::new();
-        for entry in cluster.all_tokens() {
+        let has_controller_token = tokens.iter().any(|entry| entry.role == Role::Controller);
+        let mut by_digest = HashMap::with_capacity(tokens.len());
+        for entry in with_initial(tokens) {
             let caller = |expiry| Caller {
                 name: entry.name.to_string(),
                 role: entry.role,
@@ -107,15 +115,18 @@ impl Callers {
             by_digest
                 .extend(tokens.map(|(it, expiry)| (it, (caller(expiry), entry.identity_header.clone()))));
         }
-        let has_controller_token = cluster.tokens.iter().any(|entry| entry.role == Role::Controller);
         let tokenless_role = if has_controller_token { Role::Read } else { Role::Controller };
         let anybody = initial.reader.is_none().then(|| shared("anybody", tokenless_role));
-        Self { version: 0, same_since: 0, by_digest, anybody, has_only_seeds: cluster.is_seeds() }
+        Self { version: 0, same_since: 0, by_digest, anybody, has_only_seeds: false }
     }
 
     pub fn of(config: &ServerConfig) -> Self {
         let version = config.topology.version();
-        Self { version, same_since: version, ..Self::new(&config.file, &config.cluster) }
+        Self {
+            version,
+            same_since: version,
+            ..Self::of_server(&config.file, &config.cluster, config.cluster.tokens.clone())
+        }
     }
 
     /// The caller, if it may do what needs that role.

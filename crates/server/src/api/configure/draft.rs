@@ -15,7 +15,6 @@ use super::hand_out::Handout;
 use super::request::{Request, Wish};
 use super::succession::{conflict, describe};
 use crate::api::base::Present;
-use crate::api::callers::Callers;
 use crate::api::error::{Answer, Refusal};
 use crate::api::maintenance::check_service;
 
@@ -125,7 +124,7 @@ impl State {
     /// The token is checked against the very version that the change follows, so none outlives its revocation.
     fn take(&mut self, own: &ServerConfig, around: &Surroundings, request: &Request) -> Answer<ConfigChange> {
         let permit = &request.permit;
-        let caller = permit.caller_among(&Callers::new(&own.file, &self.in_force))?;
+        let caller = permit.caller_by(&own.file, &self.in_force)?;
         let known = request.known_version(self, around)?;
         let check_base =
             |rows: &_| known.map_or(Ok(()), |known| request.check_base(known, rows, self, around));
@@ -172,7 +171,7 @@ impl State {
             (&next.topology, out),
             "end the maintenance of its other routers first",
         )?;
-        if permit.caller_among(&Callers::new(&own.file, &next.in_force)).is_err() {
+        if permit.caller_by(&own.file, &next.in_force).is_err() {
             return Err(conflict(
                 "this revision revokes the token that applies it: use one that stays, so that you are not locked out",
             ));
