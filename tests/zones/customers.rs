@@ -164,6 +164,24 @@ fn a_customer_reads_its_own_attacks_and_nothing_else_by_any_path() {
         let (code, text) = fleet.attempt("report --config tokens/portal.toml");
         code == 2 && text.contains(&own) && text.contains("may lack attacks")
     });
+
+    fleet.cut_us(false);
+    fleet.insist(&format!("dismiss {own} --by kim --note private"));
+    for base in [EU, HUBS[0]] {
+        for path in ["attacks", "report"] {
+            wait_for("the false alarm to go", || {
+                !acme.json(&format!("{base}/v1/{path}")).to_string().contains(&own)
+            });
+        }
+        for part in ["", "/effect"] {
+            let (status, text) = acme.ask("get", &format!("{base}/v1/attacks/{own}{part}"));
+            assert!(
+                status == 200 && !["kim", "admin", "private"].iter().any(|it| text.contains(it)),
+                "{text}"
+            );
+        }
+        assert_eq!(acme.json(&format!("{base}/v1/attacks/{own}"))["dismissed"]["by"], "operator");
+    }
 }
 
 #[test]

@@ -170,6 +170,7 @@ export class OwnAttackView {
         ["Lasted", lasted(attack)],
         ["Now", ended_ms === null && (isLive ? words.size(attack.reported_bps ?? attack.bps, attack.reported_pps ?? attack.pps) : "?")],
         ["Peak", words.size(attack.peak_reported_bps || attack.peak_bps, attack.peak_reported_pps || attack.peak_pps)],
+        ["False alarm", attack.dismissed && "An operator has found that this was no attack"],
         ["Region", attack.region],
         ["Id", attack.id],
       ]),

@@ -147,7 +147,7 @@ async fn findings(api: &Arc<Api>, wanted: &Wanted) -> Answer<Findings> {
     .await
 }
 
-/// The last to be recorded first, and whether a lost slot may hide others.
+/// The last to be recorded first, without false alarms. Also says whether a lost slot may hide others.
 async fn attacks_of(
     api: &Api,
     Wanted { customer, since, until, .. }: &Wanted,
@@ -172,7 +172,7 @@ async fn attacks_of(
             if stored.customer.as_deref() == Some(customer) && open.knows(&stored.id) {
                 match as_of(&open, stored) {
                     Err(_) if has_lost => is_incomplete = true,
-                    attack => attacks.push(attack?),
+                    attack => attacks.extend(Some(attack?).filter(|it| it.dismissed.is_none())),
                 }
             }
         }

@@ -132,7 +132,11 @@ fn only(answer: &Value, fields: &str, emptied: &[&str]) -> Value {
 }
 
 fn shown(attack: &Value) -> Value {
-    only(attack, ATTACK_FIELDS, &["entrances", "entrance_rates"])
+    let mut own = only(attack, ATTACK_FIELDS, &["entrances", "entrance_rates"]);
+    if let Some(dismissal) = attack.get("dismissed") {
+        own["dismissed"] = json!({"by": "operator", "at_ms": dismissal["at_ms"]});
+    }
+    own
 }
 
 fn check_parameters(parameters: &Parameters, known: &str) -> Answer<()> {
@@ -263,11 +267,10 @@ impl Visit {
         parameters.insert("limit".into(), (limit + 1).to_string());
         // The API's cursor counts every region's verdicts, and is of no use without the stream.
         let (mut attacks, mut answer) = (Vec::new(), json!({"cursor": ""}));
+        let is_listed = |attack: &&Value| self.is_own(attack) && attack["dismissed"].is_null();
         while attacks.len() <= limit {
             let page = self.read(&self.with_query("attacks", &parameters)).await?;
-            attacks.extend(
-                page["attacks"].as_array().into_iter().flatten().filter(|it| self.is_own(it)).map(shown),
-            );
+            attacks.extend(page["attacks"].as_array().into_iter().flatten().filter(is_listed).map(shown));
             if page["incomplete"] == true {
                 answer["incomplete"] = true.into();
             }
