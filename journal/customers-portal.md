@@ -44,8 +44,8 @@ The store has two turns, which controllers that catch up need too. So the portal
 ## 20,000 tokens
 
 - Three checks of a revision searched the list of tokens for each token. They now use maps.
-- `token add` takes 1.3 to 1.7 s against 0.05, and `apply` 2 to 4 s against 0.15. The profile is flat, in TOML and the allocator. So adding all one by one would take hours, and `token import` does it in one revision.
-- Each change of a prefix sent all tokens to every hub, and had servers and hubs build their tables again. `prefixes add` took 0.19 to 0.32 s against 0.05 to 0.10. Now that happens only for a new revision.
+- `token add` takes 1.3 to 1.7 s against 0.05, and `apply` 2 to 4 s against 0.15. The profile is flat, in TOML and the allocator. So adding all one by one would take hours, and `token import` does it in one revision, in 1.7 s in a development build. In that build `token add` takes 3 to 4 s and `apply` 6 to 10 s.
+- `prefixes add` took 0.19 to 0.32 s against 0.05 to 0.10. Wrong guess: that this came from sending all tokens to every hub with each version, and building the servers' and hubs' tables again. That now happens only for a new revision, but a development build still took 0.53 to 0.82 s against 0.06. A profile showed a table of all tokens built to check each change's one token, and all tokens compared for its summary. Without those it takes 0.31 to 0.34 s, and 0.73 s just after an `apply`. Each version still copies the list of tokens several times.
 - A hub built its whole table for each request with a wrong token, which anybody can send. Now it first scans for the digest.
 
 ## Expiry
