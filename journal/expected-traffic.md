@@ -1,38 +1,65 @@
-# Traffic that an operator expects
+# Expected traffic, dismissals and notes
 
-## The problem
+**The problem.** In a trial, a new video service of 1.7 Gbit/s got its /24 diverted. The only cure was to raise the prefix's floors, and a later NTP flood of 1 Gbit/s on that host then went unseen. An earlier `expect` (removed by `8861f949`) was an order. It reached collectors by three paths of its own, and hid matching traffic at any rate.
 
-A false alarm, such as a backup, could be cured only by an admin who raised the victim's floor. That also hid real floods on it.
+## Where the traffic is taken out
 
-## Options
-
-| option | finding |
+| option | outcome |
 |---|---|
-| Raise the floor for a while | Not built. It hides every flood below the new floor |
-| Hide the attack at the servers | Not built. A flood that begins during the backup joins the hidden attack |
-| Keep the expected samples from detection, in the collector | Chosen. All other traffic to the victim is judged as before |
+| In the sender's intake, as before | A sender of a split cell sees only its own routers, so it cannot apply a ceiling. Rejected. |
+| In the tracker's rule, as an excuse for one shape | The service would still enter the baseline, and hide any flood of its class under three times its size. Rejected without building it. |
+| **In the owner, before the tracker** | It sees the whole group, in a collector or a judge, and the tracker does not change. Chosen. |
 
-`expect` is an order in the ledger. The judges pass it to the collectors in the notes that they send anyway, four to a note and 128 at most. A collector saves them, so that a restart raises no alarm.
-With nothing expected, the cost is one test of an empty list for each delivery. The cost with a full list was not measured.
+The sender still marks matching samples as exempt for its link scores. Otherwise a large service would trade its attack for an alarm on whole links. Links apply no ceiling: above it the owner names the victim.
 
-`dismiss` expects the protocol and port that 90% of an attack's samples share. If the attack ends within 20 s of the order, its routes go without their hold.
+An owner has a sample's class, ports and length, but neither its protocol number nor its source. A signature is therefore a set of classes. That turned out to be wanted: `udp to port 5004` read literally also matches NTP answers that are aimed at that port, which is the trial's blind spot again. So amplifiers' answers, SYNs and resets match only if the row names them.
 
-## What an independent test found
+## The ceiling
 
-A model ran the daemons through restarts with expectations in force.
+Each router has six decaying sums, from 0.25 to 256 s. A row is lifted when one of them, without the f loudest routers, is four deviations above the ceiling. Counting the loudest as the next loudest would be more exact, but lets a liar double a service that enters by one router. Leaving them out alone would hide any flood through one router, so a router that passes the ceiling by itself loses the excuse for its own samples.
 
-| fault | cause | cure |
+A sum cannot say when to excuse again: one of 4 s remembers a flood of 100 times the ceiling for 20 s. A plain mean over a period does that.
+
+What failed, in virtual time with 8 routers and a service at half of its ceiling:
+
+| | first version | with the change |
 |---|---|---|
-| A flood whose expectation had ended got no mined rule. After restarts it got no diversion either | Telemetry records the expected samples, so they were the victim's calm traffic. After a restart they were all of it, and nothing seemed to leak | The server leaves out the calm headers that were expected then and are not now. The rule came 0.3 s after the onset, in one run |
-| A collector on an empty disk raised attacks of 0.2 s, whose rules stood for a hold | It read traffic before any note had come. With 128 expectations the notes take 8 s | It first fetches the whole list, and waits 400 ms at most |
-| `report` dated rules by the restart of a controller that had lost its folder | Servers filed a route only at its withdrawal or its attack's end, and by then the new run's list had replaced the old | They file the old list when a new run reports |
-| A dismissed attack returned after 4,000 notes | The state kept only the last 4,000 remarks | It keeps the id of every dismissed attack, in about 10 bytes |
+| Named at twice the ceiling | 0.56 s, dated 0.46 s late | 0.48 s, dated 0.20 s late |
+| Named at 5.5 times, sampled 1 in 32,768 | 2.3 s | under 2 s |
+| That attack's end | still open after 20 s | within 20 s |
 
-The same log showed a fault that the test had not flagged. A mined rule was withdrawn in mid-attack, because a job that began before the last report was read replaced the rules from it.
+The first two lost the samples that had been excused while the sum rose. A row now keeps its last 256, and hands over those of the window that rose. At 5.5 times the ceiling and the usual sampling, the attack is named in 0.08 s. The third waited for 32 samples of the thin service in each period, which now lasts as long as the ceiling takes to give 32.
 
-My first fetch changed nothing in that script. A collector's file lists no routers, so it had no cell yet to give the list to. My own test passed all the same, most likely because its routers came first.
+**The default was first twice the attack's peak, and that was a wrong guess.** A script gives `expect` just after the alarm. On a real trial, the recorded peak of a flood of 10 to 200 samples a second was 0.60 to 0.71 of the truth after 2 s, and once still 0.64 after 5 s. That left the service at 83% of its ceiling. The command now waits until the attack is 3 s old, and takes three times the peak, which is also what a flood needs over a service that has been learned.
 
-A collector with a saved state waits only a hundredth of that state's age. A fixed wait would make it deaf for 400 ms in just the outage in which its outbox matters most.
-The fold cannot refuse such runs instead, since a run does not say to which port its packets went. Dating a route by the last run's report was not built either: a withdrawal's key has that date in it, and could then be used twice.
+## Where the rows are kept
 
-A lone capture vantage's own counts are not sifted.
+In `cluster.toml` they would have needed the three-way merge, exports, and an answer for `apply --replace`. They are beside the rows' writes in the ledger's configuration instead, so no file can lose them, and they use the prefixes' own code for bases, stamps and forwarding. Senders get them in their own part of a revision. Expiry goes by the wall clock of each turn. The owner's clock would not do, since it keeps the error that the machine had at its start.
+
+## Cost
+
+Instructions for each sample, by `valgrind --tool=cachegrind`, in a collector without its decoders: 50 routers, 100,000 samples a second in deliveries of 10, a release build without LTO.
+
+| | before | first version | now |
+|---|---|---|---|
+| No row | 671 | 676 | 670 |
+| 1,000 rows that match nothing | | 932 | 723 |
+| The same, and a tenth of the samples is one row's | 982, as an attack | 1,106 | 925 |
+
+The 5 more with no row came from a second call of `Tracker::on_thinned`, which stopped its inlining. With rows, each sample paid a binary search, which a test of its class and port now spares most of them.
+
+Through a trial on three shared cores, in the tests' build:
+
+| | 10 customers | 20,000 |
+|---|---|---|
+| `expect`, `dismiss`, `note` | 46, 58, 35 ms | 61, 84, 49 ms |
+| From `expect` to the attack's end | 2.4 s | 2.5 s |
+| From a removal to the attack | 0.7 s | 0.7 s |
+| API: add 998 rows, list 1,000 | 49, 16 ms | 54, 17 ms |
+| Page: load with 999 rows, open the dismissal | 1.3, 0.16 s | 1.2, 0.16 s |
+
+## Dismissals and notes
+
+Both are orders that never stand, so they last in the log's past actions and no controller plans with them. Every list of attacks must show a dismissal, so the state also holds those for good.
+
+The old dismissal had a meaning of its own in the controller. Now the command and the page give an ordinary release, limited by `up_to` to the dismissed attack's verdict. The price is that an open attack whose traffic is not expected stays released for an hour, whatever joins it. The page therefore ticks the row by default, and a new vector lifts the mark, so that a real flood never drops out of a customer's report.

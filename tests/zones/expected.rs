@@ -31,7 +31,7 @@ fn a_row_ends_its_attacks_in_every_zone_outlasts_apply_and_restarts_and_expires_
     let said = fleet.insist(&format!("{EXPECT} --for 7d --note launch"));
     assert!(
         said.contains("tcp syn to port 443 on 203.0.113.9/32 is expected")
-            && said.contains("twice the peak of"),
+            && said.contains("three times the peak of"),
         "{said}"
     );
     fleet.until_reading(HUBS[0], "clear clear clear");

@@ -13,7 +13,7 @@ import * as words from "./words.js";
 /** An attack's first sizes are too low to set a ceiling by. */
 const MEASURED_AFTER_MS = 3000;
 /** As the servers choose a ceiling for one region. */
-const TIMES_THE_PEAK = 2;
+const TIMES_THE_PEAK = 3;
 
 export class RemarksSection {
   /** @type {Evidence<{notes: {by: string, at_ms: number, text: string}[]}>} */

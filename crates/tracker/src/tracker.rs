@@ -199,7 +199,7 @@ impl Tracker {
     }
 
     /// Takes what an [`Intake`] has kept of a delivery.
-    #[inline]
+    #[inline(always)]
     pub fn on_thinned(&mut self, now: Mono, router: usize, summary: Summary, kept: &[Survivor]) {
         self.cell.set_time(now);
         let Some(index) = self.indices[router].filter(|&it| self.cell.routers[it].is_in_service()) else {

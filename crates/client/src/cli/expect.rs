@@ -30,8 +30,8 @@ pub enum Command {
 An open attack that is only this traffic ends. Other floods on the prefix are still attacks, and so is this traffic above
 its ceiling. SYNs, resets and amplifiers' answers are excused only if you name their --tcp-flags or --source-port.
 
-By default the ceiling is twice the peak of the prefix's open attacks of this kind, or of its last one within a day, and
-at least 40,000 packets and 60 Mbit a second. With no such attack it is 400,000 packets and 4 Gbit a second.
+By default the ceiling is three times the peak of the prefix's open attacks of this kind, or of its last one within a day,
+and at least 40,000 packets and 60 Mbit a second. With no such attack it is 400,000 packets and 4 Gbit a second.
 
 Examples:
   floodwatch expect --config admin.toml 203.0.113.77 --protocol udp --port 27015 --for 7d
@@ -199,8 +199,8 @@ async fn default_ceiling(client: &Client, key: ExpectationKey) -> Result<(Rate, 
     }
     let source = match ceiling.attacks.len() {
         0 => "that of any service, since the prefix has had no such attack within a day".into(),
-        1..=3 => format!("twice the peak of attack {}, or the least default", list(&ceiling.attacks)),
-        count => format!("twice the peak of {count} attacks together"),
+        1..=3 => format!("three times the peak of attack {}, or the least default", list(&ceiling.attacks)),
+        count => format!("three times the peak of {count} attacks together"),
     };
     Ok((ceiling.rate, format!("\nA ceiling that you have not named is {source}.")))
 }

@@ -8,7 +8,8 @@ use crate::attack::{Attack, AttackId, Rate};
 
 /// An attack that ended longer ago says nothing of the traffic now.
 pub const LOOKS_BACK: Duration = Duration::from_hours(24);
-const TIMES_THE_PEAK: u64 = 2;
+/// A flood must be as many times a service that has been learned. A new attack's recorded peak may be 60% of the truth.
+const TIMES_THE_PEAK: u64 = 3;
 /// Twice the default floor of a host.
 const LEAST: Rate = Rate { pps: 40_000, bps: 60_000_000 };
 /// The default ceiling of a host, which is as much as any service may have.
@@ -71,5 +72,5 @@ fn it_follows_the_open_attacks_of_that_traffic_and_no_other_flood() {
     let key =
         ExpectationKey { prefix: "10.0.0.0/24".parse().unwrap(), traffic: "udp to port 9".parse().unwrap() };
     let rates = [&attacks[..], &attacks[3..], &attacks[3..5]].map(|own| DefaultCeiling::of(key, own).rate);
-    assert_eq!(rates, [Rate { pps: 300_000, bps: 2_400_000_000 }, LEAST, WITH_NO_ATTACK]);
+    assert_eq!(rates, [Rate { pps: 450_000, bps: 3_600_000_000 }, LEAST, WITH_NO_ATTACK]);
 }

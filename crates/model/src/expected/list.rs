@@ -19,6 +19,10 @@ pub struct ExpectedList {
     rows: Arc<[Expectation]>,
     /// The first address of each stretch of addresses, in order, with the places of the rows that hold it.
     stretches: Arc<[(u128, Vec<usize>)]>,
+    /// For each destination port, a bit for each class that some row matches. It spares most samples the search.
+    classes_by_port: Arc<[u32]>,
+    /// Those of any port. This keeps the larger table out of the cache.
+    classes: u32,
     last_expiry: UnixMs,
 }
 
@@ -29,7 +33,15 @@ impl From<Vec<Expectation>> for ExpectedList {
         let edges = BTreeSet::from_iter(ranges.iter().flat_map(|it| [*it.start(), it.end().wrapping_add(1)]));
         let holding =
             |first| (first, (0..ranges.len()).filter(|&row| ranges[row].contains(&first)).collect());
+        let mut classes_by_port = vec![0; if rows.is_empty() { 0 } else { 1 << 16 }];
+        for (ports, classes) in BTreeSet::from_iter(rows.iter().map(|row| row.traffic.ports_and_classes())) {
+            classes_by_port[ports.first.into()..=ports.last.into()]
+                .iter_mut()
+                .for_each(|all| *all |= classes);
+        }
         Self {
+            classes: classes_by_port.iter().fold(0, |all, classes| all | classes),
+            classes_by_port: classes_by_port.into(),
             stretches: edges.into_iter().map(holding).collect(),
             last_expiry: rows.iter().map(|row| row.expires_ms).max().unwrap_or_default(),
             rows: rows.into(),
@@ -62,6 +74,13 @@ impl ExpectedList {
     /// The place of the narrowest row that stands and matches.
     #[inline]
     pub fn find(&self, now: UnixMs, destination: u128, packet: PacketTraits) -> Option<usize> {
+        let has_class = |classes: u32| classes >> packet.class as u32 & 1 == 1;
+        let may_match =
+            has_class(self.classes) && has_class(self.classes_by_port[usize::from(packet.destination_port)]);
+        if may_match { self.search(now, destination, packet) } else { None }
+    }
+
+    fn search(&self, now: UnixMs, destination: u128, packet: PacketTraits) -> Option<usize> {
         let stretch = self.stretches.partition_point(|(first, _)| *first <= destination).checked_sub(1)?;
         let matches =
             |&row: &usize| now < self.rows[row].expires_ms && self.rows[row].traffic.matches(packet);

@@ -96,6 +96,11 @@ impl Signature {
         }
     }
 
+    /// Its destination ports, and a bit for each class that can match.
+    pub(super) fn ports_and_classes(&self) -> (Ports, u32) {
+        (self.filter.destination_port.unwrap_or(Ports { first: 0, last: u16::MAX }), self.classes)
+    }
+
     pub fn filter(&self) -> Match {
         self.filter
     }
