@@ -76,11 +76,22 @@ impl Shard {
 
     /// Begins every flood that the key shows, one shape after another, each from the samples that the last has left.
     pub(super) fn weigh(&mut self, context: Context, id: KeyId, reporter: &mut Reporter) -> usize {
+        self.weigh_at_least(context, id, 1, reporter)
+    }
+
+    /// However hurried the key is, so many of its windows are weighed if they are due.
+    fn weigh_at_least(
+        &mut self,
+        context: Context,
+        id: KeyId,
+        least_windows: usize,
+        reporter: &mut Reporter,
+    ) -> usize {
         let Context { now, routers, listings, .. } = context;
         let key = &self.keys[id];
         let windows = key.rise.windows_due(now, (!key.is_cold_block(routers)).then(|| key.log.len()));
         let is_hurried = self.is_hurried(now, id);
-        let windows = if is_hurried && key.rise.is_dense(now) { 1 } else { windows };
+        let windows = if is_hurried && key.rise.is_dense(now) { windows.min(least_windows) } else { windows };
         let Some(terms) = listings.terms(self.keys[id].prefix) else {
             self.keys[id].rise.on_weighed(now, windows, 0, None);
             return 1;
@@ -127,7 +138,9 @@ impl Shard {
                 && !self.is_lone(context, id, &outcome.confirmed[0])
             {
                 let carpets = self.floods.carpet_count();
-                work += self.weigh_blocks_around(context, id, classes, reporter);
+                // A block that is given fewer windows than its part would lose its name to that part.
+                let least_windows = if self.keys[id].prefix.is_host() { 1 } else { windows };
+                work += self.weigh_blocks_around(context, id, classes, least_windows, reporter);
                 if self.floods.carpet_count() > carpets {
                     continue;
                 }
@@ -188,11 +201,16 @@ impl Shard {
         context: Context,
         id: KeyId,
         classes: ClassSet,
+        least_windows: usize,
         reporter: &mut Reporter,
     ) -> usize {
         let blocks: Vec<_> = self.blocks_risen_in(id, classes).collect();
         let weigh = |block| {
-            if self.is_worth_asking(context.now, block) { self.weigh(context, block, reporter) } else { 0 }
+            if self.is_worth_asking(context.now, block) {
+                self.weigh_at_least(context, block, least_windows, reporter)
+            } else {
+                0
+            }
         };
         blocks.into_iter().rev().map(weigh).sum()
     }

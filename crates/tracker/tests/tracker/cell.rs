@@ -26,8 +26,9 @@ pub const ALWAYS: Range<f64> = 0.0..f64::MAX;
 #[derive(Clone, Debug)]
 pub struct Stream {
     pub first: Ipv4Addr,
-    /// Each lies in a /24 of its own.
     pub hosts: u32,
+    /// How far apart their addresses are.
+    pub spacing: u32,
     /// To each host.
     pub pps: f64,
     pub protocol: u8,
@@ -39,7 +40,17 @@ pub struct Stream {
 
 /// Through four routers that do not lie.
 pub fn gre(first: Ipv4Addr, pps: f64, seconds: Range<f64>) -> Stream {
-    Stream { first, hosts: 1, pps, protocol: Sample::GRE, length: 600, weight: 4096, routers: 1..5, seconds }
+    Stream {
+        first,
+        hosts: 1,
+        spacing: 256,
+        pps,
+        protocol: Sample::GRE,
+        length: 600,
+        weight: 4096,
+        routers: 1..5,
+        seconds,
+    }
 }
 
 impl Stream {
@@ -47,7 +58,7 @@ impl Stream {
         let packets = self.pps * f64::from(self.hosts) * STEP.as_secs_f64() / self.routers.len() as f64;
         let count = rng.sample(Poisson::new(packets / f64::from(self.weight)).unwrap());
         out.extend((0..count as usize).map(|_| Sample {
-            destination: Sample::ipv4(self.first.to_bits() + 256 * rng.random_range(0..self.hosts)),
+            destination: Sample::ipv4(self.first.to_bits() + self.spacing * rng.random_range(0..self.hosts)),
             source: Sample::ipv4(rng.random()),
             weight: self.weight,
             length: self.length,

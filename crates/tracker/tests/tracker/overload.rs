@@ -2,9 +2,10 @@
 
 use std::net::Ipv4Addr;
 
+use floodwatch_model::sample::Sample;
 use floodwatch_tracker::Tracker;
 
-use crate::cell::{ALWAYS, Cell, Overload, Stream, gre};
+use crate::cell::{ALWAYS, Cell, Overload, Stream, gre, tracker_tolerating};
 
 const VICTIMS: usize = 2000;
 
@@ -118,4 +119,23 @@ fn long_turns_make_no_more_work_of_calm_traffic() {
     };
     let [short, long] = [1, 20].map(work);
     assert!(long <= short, "{long} against {short}");
+}
+
+/// The shortest window has too few routers to name them. The second class makes one block's rise young again.
+#[test]
+fn carpets_are_not_named_in_pieces_by_a_tracker_that_is_behind() {
+    const ROUTERS: usize = 1250;
+    let carpet = |third| Stream {
+        hosts: 4096,
+        spacing: 1,
+        protocol: Sample::UDP,
+        routers: 800..ROUTERS,
+        ..gre(Ipv4Addr::new(10, 200, third, 0), 4e4, 22.0..24.0)
+    };
+    let pings = Stream { protocol: Sample::ICMP, pps: 50.0, seconds: 22.9..24.0, ..carpet(16) };
+    let mut cell = Cell::of(ROUTERS, Tracker::DEFAULT_MEMORY_BYTES, [carpet(16), carpet(96), pings]);
+    cell.tracker = tracker_tolerating(None, ROUTERS, Tracker::DEFAULT_MEMORY_BYTES);
+    cell.overload = Some(Overload { seconds: 21.0..24.5, steps_per_poll: 1, thinning: 1.0 });
+    let addresses = Vec::from_iter(cell.run(24.6).runs().iter().map(|(victim, _)| victim.addresses()));
+    assert_eq!(addresses, [4096.0; 2]);
 }
