@@ -50,6 +50,8 @@ While a shard is behind, a block that has yielded over two victims is now asked 
 
 The quarter and the tenth are a model, whose clock moves by four or ten times the tracker's CPU time. On a tenth, one turn lasts over 2.4 s. A block's rise is then over between two turns, which probably wipes its count of victims.
 
+On real processes, with the whole cluster and its routers on three cores of a busy machine, the slowest customer's rules came after 20.1 s before and 1.8 s after, in one run each. On two cores, both runs with the cure were void, since the simulated routers stalled.
+
 A few hosts also waited for up to 19 s for their /24. Its shortest window found a few samples of several hosts undecided, and the longest window, which had decided, lent that doubt its own 4.8 s.
 
 ## A cold block took its own handshakes for a carpet
