@@ -1,4 +1,4 @@
-//! An attack's profile from four lone vantages, on three real servers.
+//! An attack's profile, and all traffic, from four lone vantages, on three real servers.
 
 use std::fs;
 use std::net::UdpSocket;
@@ -90,6 +90,8 @@ fn a_profile_from_lone_vantages_outlasts_them_and_each_servers_files_in_turn() {
         })
     };
     wait_for("its files", || (0..3).all(is_filed));
+    let has_traffic = |server| get(server, "traffic")["pps"][0].as_u64() > Some(0);
+    wait_for("a step of all traffic", || (0..3).all(has_traffic) && get(2, "top")["missing_routers"] == 0);
     drop(vantages);
     wait_for("the saved profile", || (0..3).all(is_whole));
     for (k, own) in servers.iter_mut().enumerate() {

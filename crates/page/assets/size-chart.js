@@ -59,7 +59,7 @@ export function sizeChart(sizes, key, marks, width) {
   const tick = TICKS_S.map((s) => s * 1000).find((ms) => ms >= least) ?? Math.ceil(least / 86_400_000) * 86_400_000;
   const times = [];
   for (let at = Math.ceil(from_ms / tick) * tick; x(at) < width - 30; at += tick) {
-    const label = span > 86_400_000 ? words.date(at).slice(5, 16) : words.date(at).slice(11, tick < 60_000 ? 19 : 16);
+    const label = tick >= 86_400_000 ? words.date(at).slice(0, 10) : span > 86_400_000 ? words.date(at).slice(5, 16) : words.date(at).slice(11, tick < 60_000 ? 19 : 16);
     times.push(el("text", { class: "time", x: x(at), y: HEIGHT - 4 }, label));
   }
   const sent = [...new Set(marks.filter((at) => at >= from_ms && at <= from_ms + span).map(x))];

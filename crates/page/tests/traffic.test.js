@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { existsSync, readdirSync } from "node:fs";
+import { existsSync, readdirSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -63,10 +63,13 @@ test("another time has no attack, and a misspelt name is no calm customer", limi
   assert.equal(await page.locator("#report").textContent(), "");
 });
 
-test("a twin's death leaves no dip, and the record outlasts each server's disk in turn", limit, async () => {
+test("neither a twin's death nor a new router leaves a dip, and the record outlasts each server's disk in turn", limit, async () => {
   const first = steps().pps.length;
   site.collector.kill("SIGKILL");
-  await until(() => steps().pps.length >= first + 2);
+  const host = new URL(site.proxied).hostname;
+  writeFileSync(join(site.dir, "new.csv"), `vantage,region,exporter,collectors\n5,ams,192.0.2.5,${host}:6343 ${host}:6344\n`);
+  site.floodwatch("routers add --file new.csv --config site/admin.toml");
+  await until(() => steps().pps.length >= first + 3);
   const before = steps();
   assert.ok(before.pps.slice(first).every(isFlooded), JSON.stringify(before));
   // No sender is left that holds those steps.

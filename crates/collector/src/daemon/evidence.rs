@@ -39,13 +39,16 @@ struct Publishing {
 }
 
 pub(super) fn start(shared: Arc<Shared>) -> io::Result<()> {
-    let plan = shared.revision.read().plan.clone();
-    let publisher = Publisher::new(clock::now().mono, setup_of(&plan), rand::random());
-    let mut own = Publishing { publisher, plan, servers: BTreeMap::new(), to_explain: Vec::new() };
     let run = move || {
+        // Compiling a long prefix list takes a while, so it holds no lock and is left to this thread.
+        let present_plan = || shared.revision.read().plan.clone();
+        let plan = present_plan();
+        let publisher = Publisher::new(clock::now().mono, setup_of(&plan), rand::random());
+        let mut own = Publishing { publisher, plan, servers: BTreeMap::new(), to_explain: Vec::new() };
         let mut gather_at = Instant::now();
         loop {
             let ((), reading) = timed(|| own.read_requests());
+            own.follow_plan(present_plan());
             let cells = shared.cells_for_long();
             if Instant::now() >= gather_at {
                 let ((), work) = timed(|| own.publisher.gather(clock::now(), &*cells.collector));
@@ -96,7 +99,7 @@ impl Publishing {
     }
 
     fn answer(&mut self, cells: &Cells) -> Option<Duration> {
-        self.follow(&cells.revision);
+        self.follow_servers(&cells.revision);
         let (Self { publisher, plan, servers, to_explain }, now) = (self, clock::now());
         let mut send = |server: &SocketAddr, items: Vec<Item>| {
             let Some((socket, sequence)) = servers.get_mut(server) else { return };
@@ -114,12 +117,15 @@ impl Publishing {
         publisher.answer(now, &*cells.collector, send)
     }
 
-    fn follow(&mut self, revision: &Revision) {
-        if !Arc::ptr_eq(&self.plan, &revision.plan) {
-            self.servers.retain(|_, _| self.plan.dscp == revision.plan.dscp);
-            self.plan = revision.plan.clone();
+    fn follow_plan(&mut self, plan: Arc<Plan>) {
+        if !Arc::ptr_eq(&self.plan, &plan) {
+            self.servers.retain(|_, _| self.plan.dscp == plan.dscp);
+            self.plan = plan;
             self.publisher.reconfigure(setup_of(&self.plan));
         }
+    }
+
+    fn follow_servers(&mut self, revision: &Revision) {
         let others = self.plan.other_servers.iter().filter_map(|server| dns::known(server).first().copied());
         let judges = revision.uplinks.iter().filter_map(|uplink| uplink.address());
         let addresses = BTreeSet::from_iter(judges.chain(others).filter(|_| self.plan.has_routers()));

@@ -12,6 +12,7 @@ use floodwatch_stream::trie::{Leaves, Trie};
 use rustc_hash::FxHashMap;
 
 use super::Account;
+use super::blocks::Blocks;
 use crate::profile::Side;
 
 /// The leaf of the addresses that are not protected.
@@ -22,6 +23,7 @@ const SPARE_LEAVES: usize = 1024;
 pub struct Accounts {
     pub list: Arc<PrefixList>,
     trie: Trie,
+    blocks: Blocks,
     leaves: LeafTable,
     /// For each router of any guard, a bit for each guard list that it is in.
     guarding: FxHashMap<VantageId, GuardBits>,
@@ -85,7 +87,7 @@ impl Leaves for Numbering<'_> {
 
 impl Accounts {
     pub fn of(list: Arc<PrefixList>) -> Self {
-        Self::completed(list, Trie::default(), LeafTable::default())
+        Self::completed(list, &[Prefix::default()], Default::default())
     }
 
     /// It compiles only what has changed.
@@ -93,13 +95,15 @@ impl Accounts {
         if self.trie.is_overgrown(&list, 0) || self.len() > 2 * list.values().count() + SPARE_LEAVES {
             return Self::of(list);
         }
-        let mut trie = self.trie.clone();
-        changes(&self.list, &list).into_iter().for_each(|prefix| trie.forget(prefix));
-        Self::completed(list, trie, self.leaves.clone())
+        let changed = changes(&self.list, &list);
+        Self::completed(list, &changed, (self.trie.clone(), self.blocks.clone(), self.leaves.clone()))
     }
 
-    fn completed(list: Arc<PrefixList>, mut trie: Trie, mut leaves: LeafTable) -> Self {
+    fn completed(list: Arc<PrefixList>, changed: &[Prefix], former: (Trie, Blocks, LeafTable)) -> Self {
+        let (mut trie, mut blocks, mut leaves) = former;
+        changed.iter().for_each(|&prefix| trie.forget(prefix));
         trie.complete(&mut Numbering(&list, &mut leaves));
+        blocks.update(changed, &list, &trie);
         let mut bits = FxHashMap::<VantageId, Vec<u64>>::default();
         for (guards, &number) in &leaves.guard_lists {
             for &vantage in guards.iter().flat_map(|guard| &guard.vantages) {
@@ -110,7 +114,7 @@ impl Accounts {
         }
         let guarding =
             bits.into_iter().map(|(vantage, own)| (vantage, GuardBits(Some(own.into())))).collect();
-        Self { list, trie, leaves, guarding }
+        Self { list, trie, blocks, leaves, guarding }
     }
 
     /// How many leaves there are.
@@ -120,7 +124,21 @@ impl Accounts {
     }
 
     #[inline(always)]
+    pub fn prefetch_leaf(&self, destination: u128) {
+        self.blocks.prefetch(destination);
+    }
+
+    pub fn has_guards(&self) -> bool {
+        !self.guarding.is_empty()
+    }
+
+    #[inline(always)]
     pub fn leaf(&self, destination: u128) -> usize {
+        self.blocks.find(destination).unwrap_or_else(|| self.walk(destination))
+    }
+
+    #[inline(never)]
+    fn walk(&self, destination: u128) -> usize {
         self.trie.find(destination).filter(|_| destination != 0).unwrap_or(UNLISTED)
     }
 
@@ -137,5 +155,49 @@ impl Accounts {
         let Some(bits) = &router.0 else { return Side::Entering };
         let number = self.leaves.guards[leaf] as usize;
         if bits[number / 64] >> (number % 64) & 1 == 1 { Side::Guard } else { Side::Entering }
+    }
+}
+
+#[test]
+fn every_address_has_the_account_and_side_of_its_longest_row_through_any_edits() {
+    use floodwatch_model::groups::Listing;
+    use floodwatch_model::sample::Sample;
+    use rand::{Rng, SeedableRng};
+
+    let (rng, mut rows) = (&mut rand::rngs::SmallRng::seed_from_u64(1), std::collections::BTreeMap::new());
+    let mut accounts = Accounts::of(Arc::default());
+    for added in [0, 1, 3, 30, 2000, 2, 300, 0, 1] {
+        rows.retain(|_, _| added > 0 && rng.random_bool(0.9));
+        for _ in 0..added {
+            let (middle, bits) =
+                [(Sample::ipv4(0x0a01_0203), 32), (0x2001_0db8 << 96, 120)][rng.random_range(0..2)];
+            let address = middle ^ rng.random::<u128>() >> (127 - rng.random_range(0..bits));
+            rows.insert(
+                Prefix::new(address, 128 - rng.random_range(0..=bits) / rng.random_range(1..3)),
+                rng.random_range(0..200),
+            );
+        }
+        let listing = |(&net, &k): (&Prefix, &u32)| Listing {
+            net: net.into(),
+            customer: (k > 0).then(|| format!("c{}", k / 2).into()),
+            guards: vec![vec![VantageId(k % 3), VantageId(100 + k)]],
+            ..Listing::default()
+        };
+        let list = Arc::new(PrefixList::new(rows.iter().map(listing).collect()).unwrap());
+        accounts = accounts.with_list(list.clone());
+        let edges = rows.keys().flat_map(|row| [[row.first(), row.last()], row.beside()]).flatten();
+        for address in edges.chain([Sample::ipv4(0x0a01_0203), 1]) {
+            let row = list.longest(Prefix::host(address).into()).map(|row| Terms::clone(row));
+            let wanted = row.or(list.is_empty().then(Terms::default)).map(|terms| {
+                (
+                    terms.customer.as_deref().map_or(Account::NO_CUSTOMER, Account::of),
+                    terms.is_guard(VantageId(1)),
+                )
+            });
+            let (leaf, router) = (accounts.leaf(address), accounts.guard_bits(VantageId(1)));
+            let found = (leaf != UNLISTED)
+                .then(|| (accounts.account(leaf), accounts.side(leaf, &router) == Side::Guard));
+            assert_eq!(found, wanted, "{:?}", Prefix::host(address));
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! Adds every sample to its customer's count, in the thread that has decoded it.
 //!
-//! A sample costs one walk of the trie and one addition. Memory is taken only for the first sample of a step.
+//! A sample costs one lookup and one addition. Memory is taken only for the first sample of a step.
 
 use std::sync::Arc;
 
@@ -10,13 +10,14 @@ use floodwatch_model::time::Mono;
 use rustc_hash::FxHashMap;
 
 use super::accounts::{Accounts, GuardBits, UNLISTED};
+use super::blocks::prefetch;
 use super::{Account, Load, STEP_MS, steps_of};
 use crate::profile::{RouterSet, Side};
 
 /// Counts are taken for so many steps from the first open one. So they stay few even if nobody takes them.
 const MOST_OPEN_STEPS: u64 = 32;
-/// The samples of a delivery are looked up so many at a time, so that the misses of their counts overlap.
-const AT_ONCE: usize = 16;
+/// Samples are counted so many at a time.
+const AT_ONCE: usize = 64;
 
 pub type Sets = FxHashMap<VantageId, RouterSet>;
 
@@ -46,6 +47,19 @@ pub struct Tally {
     seats: Vec<(Option<RouterSet>, GuardBits)>,
     /// The newest last.
     open: Vec<Counts>,
+    waiting: Vec<Waiting>,
+}
+
+/// A sample that is yet to be counted.
+struct Waiting {
+    destination: u128,
+    packets: f32,
+    /// Its place in [`Counts::by_leaf`], once that is known.
+    cell: u32,
+    router: u32,
+    length: u16,
+    /// In [`Tally::open`].
+    place: u16,
 }
 
 /// One step's samples of one set of routers.
@@ -61,7 +75,13 @@ pub struct Counts {
 
 impl Tally {
     pub fn new(routers: &[VantageId], counting: Counting) -> Self {
-        Self { seats: seats(routers, &counting), routers: routers.into(), counting, open: Vec::new() }
+        Self {
+            seats: seats(routers, &counting),
+            routers: routers.into(),
+            counting,
+            open: Vec::new(),
+            waiting: Vec::with_capacity(AT_ONCE),
+        }
     }
 
     #[inline]
@@ -77,49 +97,75 @@ impl Tally {
     #[inline(never)]
     fn spread(&mut self, router: usize, samples: &[Sample], from_ms: u64, until_ms: u64) {
         let steps = steps_of(from_ms.max(until_ms.saturating_sub(MOST_OPEN_STEPS * STEP_MS)), until_ms);
-        steps.for_each(|(step, share)| self.add(router, samples, step, share));
+        steps.for_each(|(step, share)| self.add(router, samples, step, share as f32));
     }
 
     #[inline]
-    fn add(&mut self, router: usize, samples: &[Sample], step: u64, share: f64) {
-        let set = self.seats[router].0;
+    fn add(&mut self, router: usize, samples: &[Sample], step: u64, share: f32) {
+        let set = if self.counting.sets.is_empty() { None } else { self.seats[router].0 };
         let found = self.open.iter().rposition(|it| it.step == step && it.set == set);
         let Some(place) = found.or_else(|| self.begin(step, set)) else { return };
-        let (counts, accounts, guard) =
-            (&mut self.open[place], &*self.counting.accounts, &self.seats[router].1);
-        let (mut cells, mut all_packets) = ([0; AT_ONCE], 0.0);
+        let packets: u64 = samples.iter().map(|sample| u64::from(sample.weight)).sum();
+        self.open[place].packets_by_router[router] += packets as f64 * f64::from(share);
         for some in samples.chunks(AT_ONCE) {
-            for (cell, sample) in cells.iter_mut().zip(some) {
-                let leaf = accounts.leaf(sample.destination);
-                *cell = accounts.side(leaf, guard) as usize * accounts.len() + leaf;
+            if self.waiting.len() + some.len() > AT_ONCE {
+                self.add_waiting();
             }
-            for (&cell, sample) in cells.iter().zip(some) {
-                let (own, packets) = (&mut counts.by_leaf[cell], f64::from(sample.weight) * share);
-                *own = [own[0] + packets, own[1] + packets * f64::from(sample.length)];
-                all_packets += packets;
+            self.waiting.extend(some.iter().map(|sample| Waiting {
+                destination: sample.destination,
+                packets: sample.weight as f32 * share,
+                cell: 0,
+                router: router as u32,
+                length: sample.length,
+                place: place as u16,
+            }));
+        }
+    }
+
+    /// Each pass asks for the memory that the next one needs, so that all the samples' cache misses overlap.
+    #[inline(never)]
+    fn add_waiting(&mut self) {
+        let Self { counting: Counting { accounts, .. }, seats, open, waiting, .. } = self;
+        let (accounts, leaves) = (&**accounts, accounts.len());
+        for it in waiting.iter() {
+            accounts.prefetch_leaf(it.destination);
+        }
+        for it in waiting.iter_mut() {
+            it.cell = accounts.leaf(it.destination) as u32;
+            prefetch(&open[usize::from(it.place)].by_leaf, it.cell as usize);
+        }
+        if accounts.has_guards() {
+            for it in waiting.iter_mut() {
+                it.cell +=
+                    accounts.side(it.cell as usize, &seats[it.router as usize].1) as u32 * leaves as u32;
             }
         }
-        counts.packets_by_router[router] += all_packets;
+        for Waiting { packets, cell, length, place, .. } in waiting.drain(..) {
+            let (own, packets) = (&mut open[usize::from(place)].by_leaf[cell as usize], f64::from(packets));
+            *own = [own[0] + packets, own[1] + packets * f64::from(length)];
+        }
     }
 
     #[cold]
     fn begin(&mut self, step: u64, set: Option<RouterSet>) -> Option<usize> {
         let Counting { accounts, first_open, .. } = &self.counting;
-        (*first_open..first_open + MOST_OPEN_STEPS).contains(&step).then(|| {
-            self.open.push(Counts {
-                step,
-                set,
-                accounts: accounts.clone(),
-                by_leaf: vec![[0.0; 2]; 2 * accounts.len()],
-                routers: self.routers.clone(),
-                packets_by_router: vec![0.0; self.routers.len()],
-            });
-            self.open.len() - 1
-        })
+        ((*first_open..first_open + MOST_OPEN_STEPS).contains(&step) && self.open.len() <= u16::MAX.into())
+            .then(|| {
+                self.open.push(Counts {
+                    step,
+                    set,
+                    accounts: accounts.clone(),
+                    by_leaf: vec![[0.0; 2]; 2 * accounts.len()],
+                    routers: self.routers.clone(),
+                    packets_by_router: vec![0.0; self.routers.len()],
+                });
+                self.open.len() - 1
+            })
     }
 
     /// Gives the counts that are not added to from now on.
     pub fn take(&mut self, counting: Counting) -> Vec<Counts> {
+        self.add_waiting();
         let former = std::mem::replace(&mut self.counting, counting);
         let Counting { accounts, sets, first_open, .. } = &self.counting;
         if !Arc::ptr_eq(accounts, &former.accounts) || !Arc::ptr_eq(sets, &former.sets) {
@@ -131,6 +177,7 @@ impl Tally {
     }
 
     pub fn take_all(&mut self) -> Vec<Counts> {
+        self.add_waiting();
         std::mem::take(&mut self.open)
     }
 }

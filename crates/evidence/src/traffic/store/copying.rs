@@ -11,7 +11,7 @@ use super::file::Head;
 use super::{Name, Store, TIERS};
 
 /// One answer holds about this much, so that it takes little of a link that votes need too.
-const BYTES_PER_ANSWER: usize = 2 << 20;
+const BYTES_PER_ANSWER: usize = 4 << 20;
 /// The asker is about to work out a step that ended so lately.
 const FRESH: Duration = Duration::from_secs(15);
 
