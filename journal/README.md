@@ -3,7 +3,7 @@
 One file for each key decision: the problem, the options and their numbers, and what went wrong. Figures, file names and words are as they
 were at the time. [The manual](../docs/README.md) has the present ones.
 
-[`bugs/`](bugs/) has a file for each bug of 0.4.0 that has been worked on, and [limits-of-the-ledger](limits-of-the-ledger.md) says why some of the ledger's stay.
+[open-bugs-in-detail](open-bugs-in-detail.md) lists each bug that 0.8.0 still has. [`bugs/`](bugs/) has a file for each bug of 0.4.0 that has been worked on, and [limits-of-the-ledger](limits-of-the-ledger.md) says why some of the ledger's stay.
 
 Where 0.4 replaced an entry's mechanism, the last column names its successor. The old entry stays for its measurements and mistakes.
 
@@ -62,6 +62,16 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [what-the-first-fixes-of-0.8-cost](what-the-first-fixes-of-0.8-cost.md) | What the first fixes of 0.8 cost |
 | [what-was-done-in-the-ledger](what-was-done-in-the-ledger.md) | What was done about an attack is in the ledger |
 | [zones-converge](zones-converge.md) | Zones converge with no person |
+| [an-overload-that-fed-itself](an-overload-that-fed-itself.md) | An overload that fed itself, and the false attacks after it |
+| [a-large-cell-overloaded-its-owner](a-large-cell-overloaded-its-owner.md) | Why the split drills failed |
+| [what-a-campaign-lost](what-a-campaign-lost.md) | Four causes of lost, parted and late floods in a campaign |
+| [distant-readers-in-a-campaign](distant-readers-in-a-campaign.md) | Compressed streams, and how soon a hub notices a heal |
+| [growth-with-collectors-and-zones](growth-with-collectors-and-zones.md) | Growth with collectors and zones |
+| [a-flood-through-one-router](a-flood-through-one-router.md) | Showing unconfirmed floods, with a share for each router |
+| [explaining-an-address](explaining-an-address.md) | The tracker gives its own reason |
+| [expected-traffic](expected-traffic.md) | Traffic that an operator expects |
+| [customers-traffic](customers-traffic.md) | Each customer's traffic, for 13 months |
+| [customers-portal](customers-portal.md) | What a customer's token reads, and where its report is built |
 
 | the designs of 0.6 | decision |
 |---|---|
@@ -81,7 +91,6 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [dating-an-onset](dating-an-onset.md) | The same samples give the same onset |
 | [mining-rules](mining-rules.md) | Flowspec rules from a flood's own samples |
 | [mining-again](mining-again.md) | Mined rules with borrowed signatures, services and stepping down |
-| [expected-traffic](expected-traffic.md) | Traffic that an operator expects |
 | [one-try](one-try.md) | Standing traffic gets one try at a name |
 | [notifications](notifications.md) | Telling people |
 | [trial](trial.md) | A trial that writes its own roster |
@@ -124,6 +133,12 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [watermark](watermark.md) | Time has a watermark |
 | [overtaken-and-forgotten](overtaken-and-forgotten.md) | Exports keep their order and their history |
 | [what-links-can-tell](what-links-can-tell.md) | Which faults of whole links had a cure |
+| [changes-that-knew](changes-that-knew.md) | Only a request that knew of a change may undo it |
+| [orders-across-zones](orders-across-zones.md) | Orders across zones |
+| [notifier-follows-the-history](notifier-follows-the-history.md) | The notifier follows the history |
+| [releasing-tapes](releasing-tapes.md) | When a sender may drop its tape |
+| [checks-of-routes-that-are-wrong](checks-of-routes-that-are-wrong.md) | Outside checks of routes that show no fault of Floodwatch |
+| [second-review-of-limits-and-tests](second-review-of-limits-and-tests.md) | A second review of the changed limits and tests |
 
 | routers and collectors | decision | replaced in 0.4 by |
 |---|---|---|

@@ -10,7 +10,7 @@
 
 **What did not work.** Comparing with an older sample was dropped on paper: a service that follows another would raise an alarm for as long as the lag. The first version passed for short UDP, but on real processes its attack on the usual mix kept ending. I blamed stalls and the backlog. In fact one SYN in a datagram with no time of its own seemed to be the whole rise, which reset the count.
 
-**Cost.** A link keeps about 260 more bytes. The alarm comes at about the fourth block. Large services that follow each other in three blocks with no pause can raise one. The time for each sample was not measured. Walks through two blocks, and slow ones, are still [missed](../../docs/known-issues.md#floods-on-whole-links).
+**Cost.** A link keeps about 260 more bytes. The alarm comes at about the fourth block. Large services that follow each other in three blocks with no pause can raise one. The time for each sample was not measured. Walks through two blocks, and slow ones, are still [missed](../open-bugs-in-detail.md#floods-on-whole-links).
 
 **Test.** `a_flood_that_walks_from_block_to_block_is_no_service` in `lab/rig/tests/rig/links.rs`, and `a_walk_through_blocks_is_a_rise_throughout_and_one_crowd_after_another_is_none` in `crates/score/tests/link.rs`.
 

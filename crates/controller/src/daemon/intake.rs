@@ -48,7 +48,7 @@ pub enum Input {
     Passing(Asked, Option<Passing>),
     Trial(Trial, Option<Vec<AttackHeaders>>),
     LastRun(Option<Box<LastRun>>),
-    /// With no twins, the read has failed.
+    /// The other controllers' reports. `None` if they could not be fetched.
     Seniors(Seniors, Option<Vec<Twin>>),
     Proof(Clocks, Option<Statuses>),
     /// The copy comes back, with what the policies need of it if it has changed, and when a read that worked began.
