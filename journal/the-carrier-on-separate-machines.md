@@ -45,3 +45,7 @@ In both runs all 40 readers got every verdict once, in order and in one form. No
 5. **The median leaves no room.** A calm flood takes 115 ms here, against 85 on loopback, and four hops of 5 to 10 ms explain most of that. The p99 of 160 ms was missed even before the campaign. The generator's own lag, of 40 to 150 ms at worst on the better hosts, has not been told apart from the product's.
 
 Not measured: how the samples that are served grow with collectors and zones.
+
+## The second question
+
+Do [compressed streams](distant-readers-in-a-campaign.md) and [the campaign's fixes](what-a-campaign-lost.md) meet the targets on the same 32 machines? And does [the overload's fix](an-overload-that-fed-itself.md) hold there? The routers' hosts get 8 cores, so that their lag counts for less.
