@@ -413,7 +413,10 @@ impl Routers {
         self.caches = Caches::of(serving().map(|router| &router.coverage), self.liars());
         self.all_complete_until = watermarks.min().unwrap_or(LONG_AGO);
         self.refinement = changes.get(honest_place).map_or(1.0, |change| change.max(1.0));
-        self.coarseness = falls.get(falls.len().saturating_sub(1) / 2).map_or(1.0, |fall| fall.max(1.0));
+        // Among flow caches, the liars can be most of the prompt routers.
+        let honest_fall =
+            falls.len().checked_sub(self.liars() + 1).map(|last| falls[last.min((falls.len() - 1) / 2)]);
+        self.coarseness = honest_fall.map_or(1.0, |fall| fall.max(1.0));
         self.typical_weight = weights.get(weights.len() / 2).copied().unwrap_or(FINEST_WEIGHT);
     }
 }
@@ -432,4 +435,19 @@ impl std::ops::IndexMut<RouterIndex> for Routers {
     fn index_mut(&mut self, index: RouterIndex) -> &mut Router {
         &mut self.all[usize::from(index)]
     }
+}
+
+#[test]
+fn a_prompt_liar_among_flow_caches_cannot_make_the_baselines_seem_coarse() {
+    let coarseness = |prompt: usize| {
+        let mut routers = Routers::new(Tolerance { share: 0.25, most: Some(1) });
+        routers.roster = routers.enrol(&Vec::from_iter((0..12).map(VantageId))).len();
+        for (place, router) in routers.iter_mut().enumerate() {
+            router.set_weight(4096.0);
+            (router.weight, router.is_slow) = (64.0, place >= prompt);
+        }
+        routers.summarize();
+        routers.coarseness
+    };
+    assert_eq!([1, 2].map(coarseness), [1.0, 64.0]);
 }
