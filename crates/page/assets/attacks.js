@@ -1,5 +1,6 @@
 // The open attacks: fetched again and again for their sizes, and begun and ended at once by verdicts.
 
+import { now } from "./clock.js";
 import { Poll } from "./poll.js";
 import { peakBps } from "./totals.js";
 
@@ -16,8 +17,8 @@ export class Attacks {
   /** @type {Set<string>} the regions of which some list has had the news */
   #wasListed = new Set();
   #poll = new Poll();
-  /** The servers' time less the page's. */
-  offset = 0;
+  /** The servers' time less the page's. Until a server has told its time, the browser's own stands in. */
+  offset = now().wall - now().mono;
   /** @type {string[] | undefined} the zones whose news the last list lacked */
   missed;
   /** @type {(region: string) => boolean} whether a region is in one of those */

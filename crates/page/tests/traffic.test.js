@@ -42,6 +42,7 @@ test("the busiest customer leads to its traffic, its attack and the rule that wa
   await page.locator("#graph rect title", { hasText: /: 1\.[123]\d? Mpps$/ }).first().waitFor({ state: "attached" });
   await page.locator("#report tr", { hasText: /10\.0\.0\.77NTP.*still open.*flowspec 10\.0\.0\.77\/32/ }).waitFor();
   assert.ok(await page.locator("#graph path.attacked").first().evaluate((path) => path.getBBox().width > 1));
+  assert.equal(JSON.parse(floodwatch("traffic --step 1d --json")).step_ms, 86_400_000);
   assert.match(floodwatch("traffic --customer ACME --at 1m"), /Gbit\/s +1\.\d+ Mpps +ams-\d+-1 .*10\.0\.0\.77/);
   await page.setViewportSize({ width: 360, height: 700 });
   await page.waitForFunction(() => [...document.querySelectorAll("#view figure svg")].every((chart) => chart.viewBox.baseVal.width < 360));
@@ -50,6 +51,11 @@ test("the busiest customer leads to its traffic, its attack and the rule that wa
   await page.locator("#report").getByRole("link", { name: "10.0.0.77" }).click();
   await page.locator('[data-key="Customer"]').getByRole("link", { name: "acme" }).click();
   await page.locator("#view-title", { hasText: "Customer acme" }).waitFor();
+});
+
+test("a link to a customer never asks about 1970, before the page knows the servers' time", limit, async () => {
+  const [request] = await Promise.all([page.waitForRequest(/v1\/report/), page.reload()]);
+  assert.ok(Number(new URL(request.url()).searchParams.get("since")) > Date.now() - 2 * 3_600_000, request.url());
 });
 
 test("another time has no attack, and a misspelt name is no calm customer", limit, async () => {

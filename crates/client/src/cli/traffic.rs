@@ -24,7 +24,7 @@ pub enum Command {
     #[command(after_help = "\
 Examples:
   floodwatch traffic --config reader.toml --customer acme --at 2027-01-05T14:00Z
-  floodwatch traffic --config reader.toml --customer acme --since 30d --step 24h --json")]
+  floodwatch traffic --config reader.toml --customer acme --since 30d --step 1d --json")]
     Traffic(TrafficArgs),
     /// List the customers and hosts that receive the most traffic now
     #[command(after_help = "Example:\n  floodwatch top --config reader.toml --by pps --limit 20")]
@@ -57,14 +57,18 @@ pub struct TrafficArgs {
     /// The ten minutes before and after this time
     #[arg(long, value_name = "TIME", value_parser = times::parse, conflicts_with_all = ["since", "until"])]
     at: Option<UnixMs>,
-    /// Print steps of at least this length: 10s, 5m, 1h or 24h
-    #[arg(long, value_name = "LENGTH")]
-    step: Option<jiff::SignedDuration>,
+    /// Print steps of at least this length: 10s, 5m, 1h or 1d
+    #[arg(long, value_name = "LENGTH", value_parser = step_s)]
+    step: Option<u32>,
     /// Print the API's answer
     #[arg(long)]
     json: bool,
     #[command(flatten)]
     cluster: ClusterArgs,
+}
+
+fn step_s(text: &str) -> Result<u32, &'static str> {
+    floodwatch_model::time::parse_seconds(text).ok_or("write a length like 10s, 5m, 1h or 1d")
 }
 
 pub async fn run(command: Command) -> anyhow::Result<()> {
@@ -85,7 +89,7 @@ async fn traffic(
 ) -> anyhow::Result<()> {
     let (client, mut out) = (cluster.client()?, io::stdout());
     let period = at.map_or([since, until], |at| [Some(at - AROUND), Some(at + AROUND)]);
-    let step = ("step_ms", step.map(|step| step.unsigned_abs().as_millis().to_string()));
+    let step = ("step_ms", step.map(|step| (1000 * u64::from(step)).to_string()));
     let answer = client.fetch(&path("traffic", customer.as_deref(), period, step)).await?;
     if json {
         return Ok(write_json_line(&mut out, &answer)?);
