@@ -20,7 +20,7 @@ pub struct Mitigation {
     pub since_ms: UnixMs,
     /// Null while it is in force.
     pub withdrawn_ms: Option<UnixMs>,
-    /// Whether an operator ordered or confirmed it.
+    /// Whether it began with an operator's order or confirmation.
     pub by_operator: bool,
 }
 
@@ -68,7 +68,6 @@ impl Mitigation {
                 && kept.withdrawn_ms.is_none_or(|end| next.since_ms <= end);
             if is_same {
                 kept.withdrawn_ms = kept.withdrawn_ms.zip(next.withdrawn_ms).map(|(a, b)| a.max(b));
-                kept.by_operator |= next.by_operator;
             }
             is_same
         });
@@ -141,6 +140,18 @@ pub(crate) mod tests {
         }
         assert_eq!(host(json!({"rule": "discard tcp", "merged_for": ["syn"]})), [""; 0]);
         assert_eq!(host(json!({"state": "sending"})), [""; 0]);
+    }
+
+    #[test]
+    fn a_later_order_does_not_take_the_credit_for_a_policys_route() {
+        let route = |by: Value, since_ms: u64| {
+            let row = json!({"prefix": "10.0.0.1/32", "action": "divert", "state": "announced", "controller": "one",
+                "attacks": [], "customer": "acme", "since_ms": since_ms, "by": by});
+            from_value::<Diversion>(row).unwrap()
+        };
+        let routes = [route(json!("noc"), 150), route(Value::Null, 101)];
+        let all = Mitigation::of(&attack("r0-1-1", "10.0.0.1/32", 100, None), &routes);
+        assert_eq!(Vec::from_iter(all.iter().map(|it| (it.since_ms.0, it.by_operator))), [(101, false)]);
     }
 
     #[test]

@@ -65,12 +65,14 @@ test("a customer signs in at the usual address, and sees its attack, what was do
   const rows = site.run("tshark", `-n -r ${await download.path()} -T fields -e ip.dst -e eth.src -e vlan.id`);
   assert.deepEqual(new Set(rows.split("\n")), new Set(["10.0.0.77\t02:00:00:00:00:01\t", ""]));
   const printed = [`attacks ${id}`, `attacks ${id} --effect --json`, "attacks --all --csv", "traffic", "report"].map((line) => floodwatch(line, "tokens/portal"));
+  assert.doesNotMatch(printed[0], /ENTRANCE +VANTAGE/);
   for (const text of [...printed, ...(await Promise.all(answers)), await customer.locator("body").innerText()]) assert.doesNotMatch(text, HIDDEN);
 });
 
 test("the report outlasts the attack, its routes and a server, and an operator reads the same one", limit, async () => {
   site.floods.clear();
   await shows(customer, "Lasted", /\d/);
+  assert.throws(() => floodwatch("report --since 2999-01-01", "tokens/portal"), /since is in the future/);
   floodwatch("release 10.0.0.0/23");
   await customer.locator("#done tr", { hasText: "in force" }).first().waitFor({ state: "detached" });
   const before = JSON.parse(floodwatch("report --json", "tokens/portal")).attacks[0];

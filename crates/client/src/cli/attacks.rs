@@ -248,6 +248,11 @@ fn details(attack: &Attack, names: &Names) -> String {
         let size = rate(vantage).map_or("-".into(), |rate| words::size(rate.pps, rate.bps));
         [table::name(names, vantage), vantage.to_string(), size]
     };
-    let entrances = table::columns(["ENTRANCE", "VANTAGE", "NOW"], attack.entrances.iter().map(row));
-    format!("Confirmed by: {}. Source ports: {ports}.\n\n{entrances}", words::word(&attack.basis))
+    let entrances = match attack.entrances.is_empty() {
+        true => String::new(),
+        false => {
+            format!("\n{}", table::columns(["ENTRANCE", "VANTAGE", "NOW"], attack.entrances.iter().map(row)))
+        }
+    };
+    format!("Confirmed by: {}. Source ports: {ports}.\n{entrances}", words::word(&attack.basis))
 }

@@ -77,7 +77,10 @@ impl Selection {
         let now = UnixMs::from(SystemTime::now());
         let until = until.map_or(now, |until| until.min(now));
         let since = since.unwrap_or(until - DEFAULT_PERIOD);
-        Ok(Wanted { customer, since, until: until.max(since), limit: self.limit.unwrap_or(usize::MAX) })
+        if since > now {
+            return Err(Refusal::bad_parameter("since is in the future"));
+        }
+        Ok(Wanted { customer, since, until, limit: self.limit.unwrap_or(usize::MAX) })
     }
 }
 
