@@ -63,3 +63,5 @@ Through a trial on three shared cores, in the tests' build:
 Both are orders that never stand, so they last in the log's past actions and no controller plans with them. Every list of attacks must show a dismissal, so the state also holds those for good.
 
 The old dismissal had a meaning of its own in the controller. Now the command and the page give an ordinary release, limited by `up_to` to the dismissed attack's verdict. The price is that an open attack whose traffic is not expected stays released for an hour, whatever joins it. The page therefore ticks the row by default, and a new vector lifts the mark, so that a real flood never drops out of a customer's report.
+
+Taking the row did not close that gap. On real processes the attack ends 2.6 s after the row, and an NTP flood that began in between joined it and got no route. With the row, the release therefore lasts two minutes, which leaves room for a flow cache's timeout. The same flood was then diverted after 120 s, and the route of a false alarm that had ended did not return. Ending the release when a vector joins would be better, but the controller cannot tell a dismissal's release from any other.

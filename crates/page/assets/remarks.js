@@ -14,6 +14,8 @@ import * as words from "./words.js";
 const MEASURED_AFTER_MS = 3000;
 /** As the servers choose a ceiling for one region. */
 const TIMES_THE_PEAK = 3;
+/** Expecting its traffic ends an attack well within this. One that is still open then has been joined by a real flood. */
+const RELEASE_OF_EXPECTED_S = 120;
 
 export class RemarksSection {
   /** @type {Evidence<{notes: {by: string, at_ms: number, text: string}[]}>} */
@@ -81,8 +83,12 @@ export async function dismiss(cluster, floor, [attack, ...elsewhere], hasRoutes)
     row.ceiling_pps = Math.max(row.ceiling_pps, ...attacks.map(({ peak_pps }) => TIMES_THE_PEAK * peak_pps));
     row.ceiling_bps = Math.max(row.ceiling_bps, ...attacks.map(({ peak_bps }) => TIMES_THE_PEAK * peak_bps));
   }
-  /** @param {string} line */
-  const isOthers = (line) => !/^(divert|blackhole|flowspec) /.test(line) && attacks.every(({ id }) => !line.includes(` of ${id} `));
+  const up_to = Object.fromEntries(attacks.map(({ id, region }) => [region, Number(id.split("-").at(-2))]));
+  /** The release spares later attacks, and those of other regions. @param {string} line */
+  const isOthers = (line) => {
+    const [, other, region = "", seq] = /^the protection of ((\S+)-(\d+)-\d+) on /.exec(line) ?? [];
+    return other ? Number(seq) <= (up_to[region] ?? 0) && attacks.every(({ id }) => id !== other) : !/^(divert|blackhole|flowspec) /.test(line);
+  };
   const others = !lost || lost instanceof Refusal ? [] : [...lost.lasting, ...lost.lines.filter(isOthers)];
   const effect = [
     "It stays on record as a false alarm, and is left out of its customer's reports.",
@@ -103,8 +109,8 @@ export async function dismiss(cluster, floor, [attack, ...elsewhere], hasRoutes)
     if (submission.value("expects")) await expect(cluster, submission);
     for (const { id } of attacks) await give(submission, { kind: "dismiss", attack: id });
     if (!released) return;
-    const up_to = Object.fromEntries(attacks.map(({ id, region }) => [region, Number(id.split("-").at(-2))]));
-    const release = await give(submission, { kind: "release", prefix: released, up_to });
+    const for_s = submission.value("expects") ? RELEASE_OF_EXPECTED_S : undefined;
+    const release = await give(submission, { kind: "release", prefix: released, up_to, for_s });
     follow(cluster, floor, `dismiss ${id}`, `${id} is dismissed, and released by order ${release.id}.`, release);
   });
 }

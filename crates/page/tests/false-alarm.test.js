@@ -20,6 +20,7 @@ const read = (line) => JSON.parse(floodwatch(`${line} --json`));
 const shows = (selector, text) => page.locator(selector, { hasText: text }).first().waitFor();
 const go = (hash) => page.evaluate((hash) => (location.hash = hash), hash);
 const field = (name) => page.locator(`dialog.form [name="${name}"]`);
+const lastReleaseMs = () => read("diversions").orders.filter(({ kind }) => kind === "release").map((it) => it.expires_ms - it.given_ms).at(-1);
 // A new collector names such traffic only above the ceiling.
 const video = { vector: "video", victim: "10.0.0.77", routers: site.routers, samples: 80 };
 const ntp = { ...video, vector: "ntp", samples: 15 };
@@ -62,6 +63,7 @@ test("one step marks a false alarm, withdraws its route and expects its traffic"
   await shows('[data-key="state"]', "ended");
   await shows("#timeline", "Dismissed as a false alarm (“<b>a launch”)");
   await until(() => read("diversions").diversions.length === 0);
+  assert.equal(lastReleaseMs(), 120_000);
   await go("#/search?customer=acme");
   await shows("#view tr", "10.0.0.77, dismissed");
 });
@@ -107,10 +109,12 @@ test("rows are listed, added and removed, and a removed one's traffic is an atta
 test("a flood that joins a dismissed attack lifts the mark, and the command can expect too", limit, async () => {
   assert.match(floodwatch(`dismiss ${id}`), /It stays open/);
   assert.equal(read(`attacks ${id}`).dismissed.by, "noor");
+  assert.equal(lastReleaseMs(), 3_600_000);
   site.floods.add(ntp);
   await until(() => !read(`attacks ${id}`).dismissed);
   const other = await nextAttack({ ...video, victim: "10.0.9.9" });
   await until(() => read(`attacks ${other.id} --profile`).samples > 20);
   assert.match(floodwatch(`dismiss ${other.id} --expect 1h`), /udp to port 5004 on 10\.0\.9\.9\/32 is expected until/);
+  assert.equal(lastReleaseMs(), 120_000);
   await until(() => read(`attacks ${other.id}`).ended_ms);
 });

@@ -202,7 +202,9 @@ pub async fn run(command: Command) -> Result<ExitCode> {
         }
         Command::Release { prefix, all, only: route, yes, for_s, giver } => {
             only = route;
-            up_to = losses::warn(&giver.cluster.client()?, prefix, only, !yes && giver.is_a_person()).await?;
+            up_to =
+                losses::warn(&giver.cluster.client()?, prefix, only, !yes && giver.is_a_person(), |_| true)
+                    .await?;
             (if all { OrderKind::Pause } else { OrderKind::Release }, prefix, None, for_s, giver)
         }
         Command::Resume(giver) => (OrderKind::Resume, None, None, None, giver),

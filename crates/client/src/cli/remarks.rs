@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use floodwatch_model::attack::{Attack, AttackId, AttackPage, Rate};
 use floodwatch_model::expected::{DefaultCeiling, ExpectationOffer, NewExpectation};
 use floodwatch_model::mitigation::{DiversionPage, NewOrder, Order, OrderKind, ReleasePreview};
-use floodwatch_model::names::list;
+use floodwatch_model::names::{RegionName, list};
 use floodwatch_model::remarks::{AttackNote, NotePage};
 use ipnet::IpNet;
 use serde_json::json;
@@ -16,6 +16,9 @@ use serde_json::json;
 use super::orders::{Giver, agrees, give, seconds};
 use super::{expect, losses, outcome, write_json_line};
 use crate::{Client, table, words};
+
+/// Expecting its traffic ends an attack well within this. One that is still open then has been joined by a real flood.
+const RELEASE_OF_EXPECTED_S: u32 = 120;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -101,16 +104,16 @@ async fn dismiss(id: &AttackId, expect_s: Option<u32>, yes: bool, giver: &Giver)
     }
     let say = |line: String| if giver.json { Ok(()) } else { writeln!(io::stdout(), "{line}") };
     say(format!("dismissed as a false alarm: {}", list(attacks.iter().map(|attack| &attack.id))))?;
-    let mut release: Option<Order> = None;
-    if let Some(victim) = released {
-        let up_to = BTreeMap::from_iter(attacks.iter().map(|attack| (attack.region.clone(), attack.id.seq)));
-        let new = NewOrder { prefix: Some(victim), up_to: Some(up_to), ..order(OrderKind::Release) };
-        release = Some(give(&client, new).await.context("its routes are not released: run this again")?);
-    }
     if let Some(row) = offer.as_ref().filter(|_| asks && expected.is_none()) {
         let ceiling = words::size(row.ceiling_pps, row.ceiling_bps);
         expected =
             agrees(&format!("Expect {} for 7 days, up to {ceiling}?", row.key()))?.then(|| row.clone());
+    }
+    let mut release: Option<Order> = None;
+    if let Some(victim) = released {
+        let (up_to, for_s) = (Some(up_to(&attacks)), expected.as_ref().map(|_| RELEASE_OF_EXPECTED_S));
+        let new = NewOrder { prefix: Some(victim), up_to, for_s, ..order(OrderKind::Release) };
+        release = Some(give(&client, new).await.context("its routes are not released: run this again")?);
     }
     if let Some(row) = &expected {
         expect::change(&client, json!({"add": [row]}))
@@ -152,6 +155,11 @@ async fn same_flood(client: &Client, id: &AttackId) -> Result<Vec<Attack>> {
     Ok(attacks)
 }
 
+/// The release spares later attacks, and those of other regions.
+fn up_to(attacks: &[Attack]) -> BTreeMap<RegionName, u64> {
+    attacks.iter().map(|attack| (attack.region.clone(), attack.id.seq)).collect()
+}
+
 /// The victim, unless the attack has ended and holds no route. It warns if the release would take more than the attacks'.
 async fn to_release(client: &Client, attacks: &[Attack], asks: bool) -> Result<Option<IpNet>> {
     let Attack { id, victim: Some(victim), ended_ms, .. } = &attacks[0] else { return Ok(None) };
@@ -163,11 +171,13 @@ async fn to_release(client: &Client, attacks: &[Attack], asks: bool) -> Result<O
         }
     }
     let preview: ReleasePreview = client.fetch(&format!("/v1/release-preview?prefix={victim}")).await?;
-    let is_other = |id: &AttackId| attacks.iter().all(|own| own.id != *id);
+    let up_to = up_to(attacks);
+    let is_other =
+        |id: &AttackId| up_to.get(&id.region) >= Some(&id.seq) && attacks.iter().all(|own| own.id != *id);
     if preview.unprotected.iter().any(|it| is_other(&it.id))
         || preview.withdrawn.iter().any(|it| it.attacks.is_empty())
     {
-        losses::warn(client, Some(*victim), None, asks).await?;
+        losses::warn(client, Some(*victim), None, asks, is_other).await?;
     }
     Ok(Some(*victim))
 }
@@ -197,6 +207,8 @@ pub(super) async fn in_words(client: &Client, attack: &Attack) -> String {
         Ok(NotePage { notes }) => {
             format!("\n{}", table::columns(["NOTED", "BY", "TEXT"], notes.into_iter().map(row)))
         }
+        // Customers never see them.
+        Err(why) if why.is_refused_with(&[403]) => String::new(),
         Err(why) => {
             eprintln!("warning: the attack's notes cannot be read: {why}");
             String::new()
