@@ -91,9 +91,7 @@ export class TrafficView {
 
   get #period() {
     const length = Number(this.#query.minutes) * MINUTE_MS;
-    // The servers' time is known only once a stream has begun.
-    const present = this.#floor.attacks.offset ? this.#floor.time() : Date.now();
-    const until = Math.floor(Math.min(present, Date.parse(`${this.#query.at}Z`) + length / 2 || Infinity));
+    const until = Math.floor(Math.min(this.#floor.time(), Date.parse(`${this.#query.at}Z`) + length / 2 || Infinity));
     return { since: String(Math.max(0, until - length)), until: String(Math.max(0, until)) };
   }
 
