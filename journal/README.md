@@ -72,6 +72,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [expected-traffic](expected-traffic.md) | Traffic that an operator expects |
 | [customers-traffic](customers-traffic.md) | Each customer's traffic, for 13 months |
 | [customers-portal](customers-portal.md) | What a customer's token reads, and where its report is built |
+| [what-is-new-is-not-flood](what-is-new-is-not-flood.md) | Transfers, cuts around small services, and rules for one source |
 
 | the designs of 0.6 | decision |
 |---|---|

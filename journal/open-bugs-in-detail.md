@@ -140,16 +140,16 @@
 - A merged rule reaches the routers before it is tried on calm traffic, so an address whose own service it matches loses that for a moment. The controller forgets such addresses when it restarts, and finds them again.
 - Two controllers can exceed the budget of a shared receiver for up to 2 s, if they give the last places to different attacks.*
 - One liar's calm can veto [a mined rule](../docs/filtering.md#lying-routers) that rests on 250 to 400 calm samples, or that comes close to one of the victim's services.
-- A mined rule can be widened onto a QUIC download that begins during a flood of UDP, and drop all of it. That took 3 to 15 s with no liar, and 0.7 s with one that echoed the download.
-- A merged rule drops a bystander's service that enters by f routers or fewer, for the whole campaign.
-- If only one honest router marks drops, a liar's false marks can get a rule withdrawn for 0.4 s.
-- One liar can get a stream dropped by a mined rule, if the stream begins at an honest router during an attack and the liar echoes it.
-- A mined rule can drop all of a service that has under about 0.5% of the victim's packets, unless that is TCP or DNS answers.
-- A mined rule can drop all of a service that enters by f routers or fewer. Calls by one router were lost under UDP of 60 to 1,460 bytes, although a rule for longer packets would have done. A service that is spared may still be dropped for the first half second, or throughout if routers hide what they drop.
-- On a seldom sampled victim, a mined rule for UDP of one length drops the full-size packets of a tunnel that has that length and no well-known port, such as Tailscale's.
-- The rule for bare SYNs shuts out clients that send such, if the calm has under three of their SYNs beyond those of f routers, or shows no connections at their port.
+- A liar's calm can let about a tenth of a flood past the mined rules, and half in its first 1.5 s.
+- A mined rule can drop all of a service that no calm sample shows, or that shares the flood's ports and lengths. That holds for a stream that begins during the flood too, unless it is QUIC.
+- A mined rule can cover lengths that the few samples of a one-router service lack. Calls lost up to 6.5%. If routers hide what they drop, such a service is spared only if it has its own port.
+- The rule for bare SYNs shuts out clients that send such SYNs to the flooded port, or that have under two calm samples. In one run of 14 it did so for no known reason.
+- If a liar echoes new traffic from over four addresses at an honest router, that is mined as flood, unless rules must spare it anyway. A liar can also bring about `otherwise` with a transfer that is a third of the attack's traffic.
+- A later UDP vector from up to four addresses, or from port 443, gets no mined rule, and no `otherwise` while it is under a third of the attack.
+- A merged rule drops a bystander's service that enters by f routers or fewer, if `max_rules` has no room. Cutting the rule, which a liar can cause, uncovers flooded addresses until they have attacks of their own.
+- With `adaptive`, a flood that ran unnoticed through over half of the ten minutes before its date, or on an idle victim, can have its fixed rule withheld. A shorter one can keep a mined rule away.
+- After a controller's restart, a liar's false marks can get a rule withdrawn for a moment, if one honest router marks drops and the others hide them.
 - A fixed rule that matches the victim's own traffic drops it until the attack's samples are read, which in a campaign may be never. Without `adaptive` it drops it throughout, even if a liar has made up the attack by echoing that traffic.
-- With `adaptive`, a flood that ran unnoticed before its attack's date can pass for the victim's own traffic. Even its fixed rule is then withheld, and it needs `otherwise`.
 - A mined rule for a carpet can drop over 1% of a quiet host's traffic, while it keeps within 1% of the carpet's.
 - The ordinary SYNs in a flood on a seldom sampled victim get no rule.*
 - Behind flow caches, or routers that have never marked a drop, [rules are slow to fail](../docs/effect.md#when-rules-have-failed) or never do. A collector forgets at a restart which routers mark drops, so `otherwise` waits for their next mark unless its twin remembers.
@@ -176,7 +176,7 @@
 
 ## Dismissals and expected traffic
 
-- A dismissed attack that stays open, because its traffic was not expected, is released for an hour. A flood that joins it meanwhile is recorded and lifts the mark, but is not mitigated. Take the offered row, or run `confirm`.
+- A dismissed attack that stays open, because its traffic was not expected, is released for an hour. A flood that joins it meanwhile is recorded and lifts the mark, but is not mitigated. Take the offered row, or run `confirm`. With the row, a flood that joins in the 3 s or so before the attack ends waits two minutes for its route.
 - The dismissal of an attack that has ended cannot be taken back.
 - Expected traffic counts for no flood on whole links at any rate, so above its ceiling only the search for victims finds it. A lone vantage that captures from an interface still counts it on its link.
 - A row for a protocol's number excuses every protocol but TCP, UDP, ICMP and GRE.
