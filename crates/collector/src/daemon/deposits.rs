@@ -106,5 +106,5 @@ async fn with<T: Send + 'static>(
     work: impl FnOnce(&Collector) -> T + Send + 'static,
 ) -> Result<T> {
     let shared = shared.clone();
-    Ok(spawn_blocking(move || work(&shared.cells_for_long().collector)).await?)
+    Ok(spawn_blocking(move || work(&shared.cells_for_copying().collector)).await?)
 }

@@ -49,7 +49,7 @@ pub(super) fn start(shared: Arc<Shared>) -> io::Result<()> {
         loop {
             let ((), reading) = timed(|| own.read_requests());
             own.follow_plan(present_plan());
-            let cells = shared.cells_for_long();
+            let cells = shared.cells_for_copying();
             if Instant::now() >= gather_at {
                 let ((), work) = timed(|| own.publisher.gather(clock::now(), &*cells.collector));
                 gather_at = Instant::now() + (CORE_PARTS - 1) * work;

@@ -24,6 +24,7 @@ mod shared;
 mod state;
 mod survey;
 mod tap;
+mod turns;
 mod uplink;
 mod weighers;
 
@@ -101,7 +102,7 @@ pub(crate) fn run(config: &Path, local: Local, tap: Option<Arc<dyn Tap>>) -> Res
     let save = move || {
         let sender = saving.revision.read().plan.key.sender;
         let unrestored = saving.unrestored.lock().clone();
-        unrestored.unwrap_or_else(|| State::of(&saving.cells_for_long().collector)).save(&path, sender)
+        unrestored.unwrap_or_else(|| State::of(&saving.cells_for_copying().collector)).save(&path, sender)
     };
     match save() {
         Err(error) if state::is_disk_fault(&error, &local.state) => warn!("{error:#}"),

@@ -21,6 +21,7 @@ use super::plan::Plan;
 use super::revision::Revision;
 use super::state::State;
 use super::tap::Tap;
+use super::turns::Turns;
 use super::weighers::Weighers;
 use super::{clock, deposits};
 use crate::tracking::{Baselines, Collector};
@@ -28,8 +29,8 @@ use crate::tracking::{Baselines, Collector};
 const MOST_STRANGERS: usize = 256;
 
 pub(super) struct Shared {
-    /// Read for any long work on the cells. A revision waits for that here, where the readers do not queue behind it.
-    long_work: RwLock<()>,
+    /// A revision waits here for long work on the cells, where the readers do not queue behind it.
+    turns: Turns,
     /// These two are read once for each batch of datagrams, and written together, once for each revision.
     pub(super) revision: RwLock<Revision>,
     collector: RwLock<Collector>,
@@ -57,7 +58,7 @@ pub(super) struct Shared {
 pub(super) struct Cells<'a> {
     pub(super) revision: RwLockReadGuard<'a, Revision>,
     pub(super) collector: RwLockReadGuard<'a, Collector>,
-    _long_work: Option<RwLockReadGuard<'a, ()>>,
+    _turn: Option<RwLockReadGuard<'a, ()>>,
 }
 
 impl Cells<'_> {
@@ -83,7 +84,7 @@ impl Shared {
         tap: Option<Arc<dyn Tap>>,
     ) -> Self {
         Self {
-            long_work: RwLock::default(),
+            turns: Turns::default(),
             version: revision.plan.version.into(),
             early_exports: (!revision.plan.has_routers() && tap.is_none()).then(EarlyExports::default).into(),
             revision: revision.into(),
@@ -101,13 +102,19 @@ impl Shared {
     }
 
     pub(super) fn cells(&self) -> Cells<'_> {
-        Cells { revision: self.revision.read(), collector: self.collector.read(), _long_work: None }
+        Cells { revision: self.revision.read(), collector: self.collector.read(), _turn: None }
     }
 
     /// For work that weighs, or may wait for a weigher.
     pub(super) fn cells_for_long(&self) -> Cells<'_> {
-        let long_work = self.long_work.read();
-        Cells { _long_work: Some(long_work), ..self.cells() }
+        let long_work = self.turns.long_work();
+        Cells { _turn: Some(long_work), ..self.cells() }
+    }
+
+    /// For copies of baselines or samples. A revision waits for those without holding up the weighers.
+    pub(super) fn cells_for_copying(&self) -> Cells<'_> {
+        let copying = self.turns.copying();
+        Cells { _turn: Some(copying), ..self.cells() }
     }
 
     /// A tracker takes a microsecond for each row that changes, and weighs nothing meanwhile. So a long change is taken
@@ -138,7 +145,7 @@ impl Shared {
 
     /// Returns for how long traffic waited. `baselines` are for [the first](Self::is_first).
     pub(super) fn put_in_use(&self, mut next: Revision, baselines: &[Baselines]) -> Duration {
-        let _no_long_work = self.long_work.write();
+        let _no_long_work = self.turns.revising();
         let caught_up = self.is_first(&next).then(|| self.catch_up(&next, baselines));
         let (began, mut current) = (Instant::now(), self.revision.write());
         if let Some((collector, reached)) = caught_up {

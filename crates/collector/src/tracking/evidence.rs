@@ -15,15 +15,19 @@ use super::cell::TrackedCell;
 impl Collector {
     /// Recording goes on in the new cells without a pause, and what the former ones hold joins the next batches.
     pub(super) fn pass_on_recorders(&mut self, now: Mono, former: &mut [TrackedCell]) {
-        let decodings = former.iter_mut().flat_map(|cell| &mut cell.decodings);
-        let retired = Vec::from_iter(decodings.filter_map(|it| it.get_mut().harvest.recorder.take()));
+        let mut retired = Vec::new();
+        for TrackedCell { plan, decodings, .. } in former {
+            let recorders = decodings.iter_mut().map(|it| it.get_mut().harvest.recorder.take()).enumerate();
+            retired.extend(recorders.filter_map(|(rank, it)| Some(((plan.id, rank), it?))));
+        }
         for TrackedCell { plan, decodings, .. } in &mut self.cells {
-            for decoding in decodings {
-                let successor = retired.first().map(|it| it.successor(now, &plan.routers, rand::random()));
+            for (rank, decoding) in decodings.iter_mut().enumerate() {
+                let before = retired.iter().find(|(place, _)| *place == (plan.id, rank)).or(retired.first());
+                let successor = before.map(|(_, it)| it.successor(now, &plan.routers, rand::random()));
                 decoding.get_mut().harvest.recorder = successor;
             }
         }
-        self.last_batches.get_mut().extend(retired.into_iter().map(Recorder::into_batch));
+        self.last_batches.get_mut().extend(retired.into_iter().map(|(_, it)| it.into_batch()));
     }
 
     /// It waits for each cell's weighing, which then waits for it.

@@ -86,6 +86,7 @@ struct Gauge {
     picked: usize,
 }
 
+#[derive(Clone)]
 struct Bank {
     slots: Vec<Slot>,
     hits_each: usize,
@@ -114,9 +115,11 @@ impl Recorder {
         }
     }
 
-    /// One with the same orders, for a cell of the next revision.
+    /// One with the same orders, for a cell of the next revision. It thins the hits alike, or each revision in a campaign
+    /// would have every sample of the floods copied.
     pub fn successor(&self, now: Mono, routers: &[VantageId], seed: u64) -> Self {
-        Self::new(now, routers, self.orders.clone(), seed)
+        let fresh = Self::new(now, routers, self.orders.clone(), seed);
+        Self { banks: self.banks.clone(), settled_at: self.settled_at, ..fresh }
     }
 
     /// All that it still holds.
@@ -259,4 +262,30 @@ impl Copied {
             cached_for: is_slow.then_some(span),
         }
     }
+}
+
+#[test]
+fn a_successor_copies_no_more_of_a_flood_than_its_predecessor() {
+    use floodwatch_model::time::{Now, UnixMs};
+
+    let now = Now { mono: Mono::default(), wall: UnixMs(1_000_000) };
+    let victim = "2001:db8::1".parse::<std::net::Ipv6Addr>().unwrap();
+    let orders = Orders {
+        picks_per_s: 1.0,
+        victims: Arc::new([(0, std::net::IpAddr::from(victim).into())].into_iter().collect()),
+        detailed: Arc::new([].into_iter().collect()),
+        counting: crate::traffic::statements::Statements::new(Arc::default()).counting(now, Vec::new),
+    };
+    let routers = Vec::from_iter((1..=2000).map(VantageId));
+    let samples = [Sample { destination: victim.into(), weight: 1, ..Sample::default() }; 100];
+    let hits_in_round = |recorder: &mut Recorder, round: u32| {
+        let delivery = Delivery { from: now.mono, to: now.mono, samples: &samples, is_slow: false };
+        (0..routers.len()).for_each(|router| recorder.record(router, &delivery));
+        recorder.take_batch(now.mono + ROUND * round, orders.clone()).hits.len()
+    };
+    let mut recorder = Recorder::new(now.mono, &routers, orders.clone(), 1);
+    let hits = Vec::from_iter((1..=5).map(|round| hits_in_round(&mut recorder, round)));
+    assert!(hits[0] > 10 * hits[4], "{hits:?}");
+    let after = hits_in_round(&mut recorder.successor(now.mono + ROUND * 5, &routers, 2), 6);
+    assert!(after < 2 * hits[4], "{after} after {hits:?}");
 }
