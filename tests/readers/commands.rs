@@ -84,9 +84,28 @@ fn history_starts_at_a_time_and_spreadsheets_get_plain_times() {
     let [heading, row] = &lines("attacks --csv")[..] else { panic!("one attack is open") };
     assert!(
         heading.split(',').count() == row.split(',').count()
-            && row.ends_with(",2 edge1,1200000,500000000,1200000,500000000,"),
+            && row.ends_with(",2 edge1,1200000,500000000,1200000,500000000,,"),
         "{row}"
     );
+}
+
+#[test]
+fn a_long_spreadsheet_of_attacks_is_written_as_it_comes() {
+    let bench = Bench::new();
+    bench.cluster.attack("r1", &[A]);
+    bench.cluster.world().past_attacks = 20_010;
+    for (option, first_readable, code, oldest) in
+        [("", 1, 0, 1), (" --limit 20003", 1, 0, 8), ("", 11, 2, 11)]
+    {
+        bench.cluster.world().first_readable_attack = first_readable;
+        let run = bench.run(&format!("attacks --all --csv{option}"));
+        let ids = run.out.lines().skip(1).map(|row| row.split(',').next().unwrap());
+        assert!(
+            ids.eq((oldest..=20_010).rev().map(|seq| format!("r1-{seq}-1"))),
+            "{option} {first_readable}"
+        );
+        assert_eq!(run.code, code);
+    }
 }
 
 #[test]

@@ -12,7 +12,7 @@ use axum::response::sse::{Event, Sse};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
 use axum::{Json, Router, body::Body};
-use floodwatch_model::attack::{Attack, AttackPage, Unconfirmed};
+use floodwatch_model::attack::{Attack, AttackId, AttackPage, Unconfirmed};
 use floodwatch_model::controller_report::ControllerReport;
 use floodwatch_model::status::{RegionStatus, Status, Statuses, VerdictPage};
 use floodwatch_model::time::{Epoch, LEASE, UnixMs};
@@ -48,6 +48,10 @@ pub struct World {
     pub ledger: Vec<Verdict>,
     /// The place in it of a verdict that no server has any more.
     pub lost: Option<usize>,
+    /// If not 0, a list of attacks has so many copies of the open one, in pages, with `seq` counting down.
+    pub past_attacks: u64,
+    /// A page below this `seq` is refused.
+    pub first_readable_attack: u64,
     pub modes: [Mode; 3],
     /// Whether regions read unknown, though their verdicts are confirmed.
     pub drowning: bool,
@@ -302,13 +306,25 @@ fn paced(body: Body, world: Arc<Mutex<World>>) -> Body {
     }))
 }
 
-async fn open_attacks(State((index, world)): State<Server>) -> Result<Json<AttackPage>, StatusCode> {
+async fn open_attacks(
+    State((index, world)): State<Server>,
+    Query(query): Query<BTreeMap<String, String>>,
+) -> Result<Json<AttackPage>, StatusCode> {
     let world = world.lock().unwrap();
+    let (mut attacks, mut next) = (world.open(), None);
+    if world.past_attacks > 0 {
+        let before =
+            query.get("before").map_or(world.past_attacks + 1, |id| id.parse::<AttackId>().unwrap().seq);
+        let like = |seq| Attack { id: AttackId { seq, ..attacks[0].id.clone() }, ..attacks[0].clone() };
+        let seqs = (world.first_readable_attack.max(1)..before).rev();
+        attacks = seqs.take(query["limit"].parse::<usize>().unwrap().min(1000)).map(like).collect();
+        next = Some(attacks.last().ok_or(StatusCode::NOT_FOUND)?.id.clone()).filter(|id| id.seq > 1);
+    }
     let page = AttackPage {
         unwatched: Vec::new(),
-        attacks: world.open(),
+        attacks,
         cursor: world.cursor(world.ledger.len()),
-        next: None,
+        next,
         incomplete: false,
         copied: [].into(),
     };

@@ -63,5 +63,10 @@ fn a_campaign_in_every_zone_is_listed_and_streamed_once_though_a_hub_dies_in_it(
     }
     let listed = ids(&fleet, HUBS[0], "limit=37");
     assert_eq!(listed, ids(&fleet, HUBS[1], "limit=1000"));
+    // One region's attacks may fill a page by themselves.
+    for limit in [2, 37, 450] {
+        let page = fleet.list(HUBS[1], &format!("/v1/attacks?limit={limit}"));
+        assert!(column(&page["attacks"], "id").split_whitespace().eq(&listed[..limit]), "{limit}");
+    }
     assert_eq!(sorted(listed), recorded);
 }

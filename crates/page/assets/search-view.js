@@ -44,8 +44,8 @@ function unixMs(text) {
 async function namesakes(cluster, part) {
   if (!part) return [];
   /** @type {{prefixes: {customer?: string | null}[]} | undefined} */
-  const list = await cluster.get("/v1/prefixes");
-  const names = list && [...new Set(list.prefixes.map(({ customer }) => customer ?? ""))];
+  const list = await cluster.get(`/v1/prefixes?${new URLSearchParams({ name_part: part })}`);
+  const names = list?.prefixes.map(({ customer }) => customer ?? "");
   return names?.filter((name) => name.length > part.length && name.toLowerCase().includes(part)).sort();
 }
 

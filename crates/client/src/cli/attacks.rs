@@ -12,6 +12,7 @@ use floodwatch_model::names::{RegionName, list};
 use floodwatch_model::status::VantagePage;
 use floodwatch_model::time::UnixMs;
 use futures_util::future::join_all;
+use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use super::{ClusterArgs, csv, effect, profile, times, write_json_line};
@@ -20,6 +21,8 @@ use crate::{Client, clock, words};
 
 /// Of past attacks, unless they go to a spreadsheet.
 const DEFAULT_LIMIT: usize = 100;
+/// A spreadsheet's rows are held and written so many at a time. All open attacks fit.
+const CSV_ROWS_AT_ONCE: usize = 20_000;
 
 #[derive(clap::Args)]
 #[group(id = "attacks")]
@@ -104,46 +107,21 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
         return Ok(out.flush()?);
     }
-    let page = match &args.id {
-        Some(id) => {
-            let attack = client.fetch(&format!("/v1/attacks/{id}")).await?;
-            AttackPage {
-                attacks: vec![attack],
-                cursor: String::new(),
-                next: None,
-                incomplete: false,
-                unwatched: Vec::new(),
-                copied: [].into(),
-            }
-        }
-        None => args.list(&client).await?,
-    };
-    // The client has named any zone that a hub cannot reach.
-    if page.incomplete && !client.has_missed_a_zone() {
-        eprintln!("warning: every server has lost a part of the history, so this list may lack attacks");
+    if args.csv {
+        return args.write_csv(&client, out).await;
     }
-    if let Some(name) = args.search.customer.as_ref().filter(|_| page.attacks.is_empty())
-        && let Ok(false) = client.lists_customer(name).await
-    {
-        eprintln!("warning: the prefix list has no customer {name:?}");
-    }
-    for gap in &page.unwatched {
-        eprintln!("warning: {}, so a flood there would be missing", words::unwatched(gap));
-    }
+    let limit =
+        args.limit.map_or(if args.is_only_open() { usize::MAX } else { DEFAULT_LIMIT }, NonZeroUsize::get);
     if args.json {
+        let page = args.first_page::<Value>(&client, limit).await?;
         match args.id {
             Some(_) => write_json_line(&mut out, &page.attacks[0])?,
             None => write_json_line(&mut out, &page)?,
         }
         return Ok(out.flush()?);
     }
-    let attacks = page.attacks.into_iter().map(serde_json::from_value).collect::<Result<Vec<Attack>, _>>()?;
+    let AttackPage { attacks, next, .. } = args.first_page::<Attack>(&client, limit).await?;
     let names = names(&client, attacks.iter().map(|attack| attack.region.clone()).collect()).await;
-    if args.csv {
-        writeln!(out, "{}", csv::ATTACK_HEADING)?;
-        attacks.iter().try_for_each(|attack| csv::attack(&mut out, attack, &names))?;
-        return Ok(out.flush()?);
-    }
     write!(out, "{}", table::attacks(&attacks, &names, clock::now().wall))?;
     if let (Some(_), [attack]) = (&args.id, &attacks[..]) {
         write!(out, "\n{}", details(attack, &names))?;
@@ -164,16 +142,95 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             }
         }
     }
-    if let Some(next) = page.next {
+    if let Some(next) = next {
         writeln!(out, "There are older ones: add --before {next}")?;
     }
     Ok(out.flush()?)
 }
 
+/// An attack in a page. `--json` keeps the fields that this release does not know.
+trait Listed: DeserializeOwned {
+    fn began_ms(&self) -> Option<u64>;
+}
+
+impl Listed for Attack {
+    fn began_ms(&self) -> Option<u64> {
+        Some(self.began_ms.0)
+    }
+}
+
+impl Listed for Value {
+    fn began_ms(&self) -> Option<u64> {
+        self["began_ms"].as_u64()
+    }
+}
+
+fn warn_of_lost_history(client: &Client) {
+    // The client has named any zone that a hub cannot reach.
+    if !client.has_missed_a_zone() {
+        eprintln!("warning: every server has lost a part of the history, so this list may lack attacks");
+    }
+}
+
 impl Args {
+    fn is_only_open(&self) -> bool {
+        self.open || (self.search.parameters().is_empty() && !self.all)
+    }
+
+    async fn write_csv(&self, client: &Client, mut out: impl Write) -> anyhow::Result<()> {
+        let mut left = self.limit.map_or(usize::MAX, NonZeroUsize::get);
+        let mut page = self.first_page::<Attack>(client, left.min(CSV_ROWS_AT_ONCE)).await?;
+        let (mut routers, mut regions, mut has_warned) = (Names::default(), BTreeSet::new(), page.incomplete);
+        writeln!(out, "{}", csv::ATTACK_HEADING)?;
+        loop {
+            let new = page.attacks.iter().map(|it| it.region.clone()).filter(|it| regions.insert(it.clone()));
+            routers.extend(names(client, new.collect()).await);
+            left = left.saturating_sub(page.attacks.len());
+            page.attacks.into_iter().try_for_each(|attack| csv::attack(&mut out, &attack, &routers))?;
+            out.flush()?;
+            let Some(next) = page.next.filter(|_| left > 0) else { return Ok(()) };
+            page = self.list(client, Some(&next), left.min(CSV_ROWS_AT_ONCE)).await?;
+            if page.incomplete && !std::mem::replace(&mut has_warned, true) {
+                warn_of_lost_history(client);
+            }
+        }
+    }
+
+    /// It warns of what the page may lack.
+    async fn first_page<A: Listed>(&self, client: &Client, limit: usize) -> anyhow::Result<AttackPage<A>> {
+        let page = match &self.id {
+            Some(id) => AttackPage {
+                attacks: vec![client.fetch(&format!("/v1/attacks/{id}")).await?],
+                cursor: String::new(),
+                next: None,
+                incomplete: false,
+                unwatched: Vec::new(),
+                copied: [].into(),
+            },
+            None => self.list(client, self.before.as_ref(), limit).await?,
+        };
+        if page.incomplete {
+            warn_of_lost_history(client);
+        }
+        if let Some(name) = self.search.customer.as_ref().filter(|_| page.attacks.is_empty())
+            && let Ok(false) = client.lists_customer(name).await
+        {
+            eprintln!("warning: the prefix list has no customer {name:?}");
+        }
+        for gap in &page.unwatched {
+            eprintln!("warning: {}, so a flood there would be missing", words::unwatched(gap));
+        }
+        Ok(page)
+    }
+
     /// Each hub may lack another zone. Then each region is asked for by itself, unless the list has further pages.
-    async fn list(&self, client: &Client) -> anyhow::Result<AttackPage<Value>> {
-        let first = self.list_in(client, None).await?;
+    async fn list<A: Listed>(
+        &self,
+        client: &Client,
+        before: Option<&AttackId>,
+        limit: usize,
+    ) -> anyhow::Result<AttackPage<A>> {
+        let first = self.list_in::<A>(client, None, before, limit).await?;
         if !first.incomplete
             || !client.has_missed_a_zone()
             || first.next.is_some()
@@ -183,37 +240,39 @@ impl Args {
         }
         let (regions, mut attacks, mut unwatched) =
             (client.regions_at_any_hub().await, Vec::new(), Vec::new());
-        for page in join_all(regions.iter().map(|region| self.list_in(client, Some(region)))).await {
+        for page in
+            join_all(regions.iter().map(|region| self.list_in::<A>(client, Some(region), before, limit)))
+                .await
+        {
             let Ok(page @ AttackPage { incomplete: false, next: None, .. }) = page else { return Ok(first) };
             attacks.extend(page.attacks);
             unwatched.extend(page.unwatched);
         }
-        if regions.is_empty() || self.limit.is_some_and(|most| attacks.len() > most.get()) {
+        if regions.is_empty() || (self.limit.is_some() && attacks.len() > limit) {
             return Ok(first);
         }
-        attacks.sort_by_key(|attack| Reverse(attack["began_ms"].as_u64()));
+        attacks.sort_by_key(|attack| Reverse(attack.began_ms()));
         Ok(AttackPage { attacks, unwatched, incomplete: false, copied: [].into(), ..first })
     }
 
     /// Joins the server's pages, which a search may leave short or empty. The cursor is the first one's.
-    async fn list_in(
+    async fn list_in<A: Listed>(
         &self,
         client: &Client,
         region: Option<&RegionName>,
-    ) -> anyhow::Result<AttackPage<Value>> {
+        before: Option<&AttackId>,
+        limit: usize,
+    ) -> anyhow::Result<AttackPage<A>> {
         let mut parameters = self.search.parameters();
-        let only_open = self.open || (parameters.is_empty() && !self.all);
-        parameters.extend(only_open.then(|| ("open", "true".into())));
+        parameters.extend(self.is_only_open().then(|| ("open", "true".into())));
         parameters.extend(region.map(|region| ("region", region.to_string())));
-        let default = if only_open || self.csv { usize::MAX } else { DEFAULT_LIMIT };
-        let limit = self.limit.map_or(default, NonZeroUsize::get);
         let fetch = async |before: Option<&AttackId>, limit: usize| {
             let mut query = form_urlencoded::Serializer::new(String::new());
             query.extend_pairs(&parameters).append_pair("limit", &limit.to_string());
             let query = query.extend_pairs(before.map(|id| ("before", id.to_string()))).finish();
-            client.fetch::<AttackPage<Value>>(&format!("/v1/attacks?{query}")).await
+            client.fetch::<AttackPage<A>>(&format!("/v1/attacks?{query}")).await
         };
-        let mut all = fetch(self.before.as_ref(), limit).await?;
+        let mut all = fetch(before, limit).await?;
         while all.attacks.len() < limit && all.next.is_some() {
             let page = fetch(all.next.as_ref(), limit - all.attacks.len()).await?;
             ensure!(page.next != all.next, "the server's pages do not go on");

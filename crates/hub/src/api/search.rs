@@ -23,6 +23,8 @@ struct Share {
     attacks: Vec<(Rank, Attack)>,
     /// It may have further matches below this.
     horizon: Option<Rank>,
+    /// It has as many as were asked for, so its search has not given up.
+    is_full: bool,
     /// The zone has lost a slot, in which an attack may have begun or ended.
     has_lost: bool,
 }
@@ -44,25 +46,50 @@ pub async fn recorded(
         }
         None => None,
     };
-    let mut shares = Vec::new();
+    let mut regions = Vec::new();
     for &zone in zones {
         let Some(open) = &view.zones[zone].open else { continue };
         let heads = view.zones[zone].feed.heads().regions.into_iter();
-        for (region, head) in
-            heads.filter(|(name, head)| *head > 0 && search.region.as_ref().is_none_or(|it| it == name))
-        {
-            let (search, before) = (search.clone(), before.clone());
-            let share =
-                hub.zones[zone].archive.read(move |store| share(store, region, head, search, before, limit));
-            let mut share = share.await.map_err(Refusal::unavailable)?;
-            let in_view = share.attacks.into_iter().filter(|(_, stored)| open.knows(&stored.id));
-            let told = in_view.map(|(rank, stored)| Ok((rank, as_of(open, stored)?)));
-            share.attacks =
-                told.filter(|it: &Answer<_>| it.is_ok() || !share.has_lost).collect::<Answer<_>>()?;
-            shares.push(share);
-        }
+        let searched =
+            heads.filter(|(name, head)| *head > 0 && search.region.as_ref().is_none_or(|it| it == name));
+        regions.extend(searched.map(|(region, head)| (zone, open, region, head)));
+    }
+    let read = async |place: usize, before: Option<Rank>, limit: usize| {
+        let ((zone, open, region, head), search) = (regions[place].clone(), search.clone());
+        let share =
+            hub.zones[zone].archive.read(move |store| share(store, region, head, search, before, limit));
+        let mut share = share.await.map_err(Refusal::unavailable)?;
+        let in_view = share.attacks.into_iter().filter(|(_, stored)| open.knows(&stored.id));
+        let told = in_view.map(|(rank, stored)| Ok((rank, as_of(open, stored)?)));
+        share.attacks = told.filter(|it: &Answer<_>| it.is_ok() || !share.has_lost).collect::<Answer<_>>()?;
+        Ok::<_, Refusal>(share)
+    };
+    // Each region gives an even part of the page at first, and only those that are behind give more.
+    let (mut shares, part) = (Vec::new(), limit.div_ceil(regions.len().max(1)));
+    for place in 0..regions.len() {
+        shares.push(read(place, before.clone(), part).await?);
+    }
+    while let Some((place, more)) = holding_up(&shares, limit) {
+        let older = read(place, shares[place].horizon.clone(), more).await?;
+        shares[place].extend(older);
     }
     Ok(page(shares, limit))
+}
+
+impl Share {
+    fn extend(&mut self, older: Self) {
+        self.attacks.extend(older.attacks);
+        (self.horizon, self.is_full) = (older.horizon, older.is_full);
+        self.has_lost |= older.has_lost;
+    }
+}
+
+/// The share whose horizon keeps the page short, if it can give more, and how many to ask for.
+fn holding_up(shares: &[Share], limit: usize) -> Option<(usize, usize)> {
+    let (place, share) = shares.iter().enumerate().max_by_key(|(_, share)| &share.horizon)?;
+    let horizon = share.horizon.as_ref().filter(|_| share.is_full)?;
+    let certain = shares.iter().flat_map(|share| &share.attacks).filter(|(rank, _)| rank >= horizon).count();
+    (certain < limit).then(|| (place, share.attacks.len().clamp(1, limit - certain)))
 }
 
 fn page(shares: Vec<Share>, limit: usize) -> Found {
@@ -103,9 +130,9 @@ fn share(
         if let Some(last) = found.attacks.last() {
             let horizon = found.next.is_some().then(|| rank(last)).transpose()?;
             let matches = found.attacks.into_iter().filter(|attack| search.matches(attack));
-            let attacks =
+            let attacks: Vec<_> =
                 matches.map(|attack| Ok((rank(&attack)?, attack))).collect::<Result<_, StoreError>>()?;
-            return Ok(Share { attacks, horizon, has_lost });
+            return Ok(Share { is_full: attacks.len() == limit, attacks, horizon, has_lost });
         }
         from = found.next;
     }

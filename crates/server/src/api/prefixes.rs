@@ -1,5 +1,6 @@
 //! The prefix list. A controller reads it to keep to the policies of every customer inside a route.
 
+use std::collections::HashSet;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
@@ -15,6 +16,7 @@ use floodwatch_model::names::{VantageId, ZoneName};
 use ipnet::IpNet;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
 use utoipa::{IntoParams, ToSchema};
 
 use super::Api;
@@ -43,6 +45,8 @@ pub struct Selection {
     from: Option<IpNet>,
     /// Only this customer's rows: the whole name, in either case.
     customer: Option<String>,
+    /// Only a page's first row of each customer whose name contains this text, in either case.
+    name_part: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -129,10 +133,13 @@ impl Selection {
     }
 
     pub fn check(&self) -> Answer<()> {
-        let is_partial = self.limit.is_some() || self.from.is_some() || self.customer.is_some();
+        let is_partial = self.limit.is_some()
+            || self.from.is_some()
+            || self.customer.is_some()
+            || self.name_part.is_some();
         if self.since.is_some() && is_partial {
             return Err(Refusal::bad_parameter(
-                "since is for a copy of the whole list: leave out limit, from and customer",
+                "since is for a copy of the whole list: leave out limit, from, customer and name_part",
             ));
         }
         Ok(())
@@ -172,7 +179,13 @@ impl Selection {
             let removed = nets.filter(|&net| list.get(net).is_none()).collect();
             return Json(Page { prefixes: Some(rows), removed: Some(removed), ..blank }).into_response();
         }
+        let names_with = |part: String| {
+            let (names, part) =
+                (list.values().filter_map(|terms| terms.customer.clone()), part.to_lowercase());
+            names.filter(|name| name.to_lowercase().contains(&part)).collect()
+        };
         let writer = Writer {
+            names_left: self.name_part.map(names_with),
             list: list.clone(),
             customer: self.customer,
             rows_left: self.limit.map_or(usize::MAX, NonZeroUsize::get),
@@ -187,6 +200,8 @@ impl Selection {
 struct Writer {
     list: PrefixList,
     customer: Option<String>,
+    /// For `name_part`: the customers that have yet to get their row.
+    names_left: Option<HashSet<SmolStr>>,
     rows_left: usize,
     /// What follows the rows, until that is written. Its `next` is where the next piece begins.
     rest: Option<Page>,
@@ -204,10 +219,23 @@ impl Iterator for Writer {
             self.customer.as_deref().is_none_or(is_named)
         };
         let from = rest.next?;
-        let mut wanted = self.list.get(from).into_iter().chain(self.list.after(from)).filter(is_wanted);
-        let rows = Vec::from_iter(wanted.by_ref().take(self.rows_left.min(PIECE_ROWS)).map(Row::from));
+        let (mut rows, most) = (Vec::new(), self.rows_left.min(PIECE_ROWS));
+        rest.next = None;
+        for row in self.list.get(from).into_iter().chain(self.list.after(from)).filter(is_wanted) {
+            let name = row.customer.as_ref();
+            if self.names_left.as_ref().is_some_and(|left| !name.is_some_and(|name| left.contains(name))) {
+                continue;
+            }
+            if rows.len() == most {
+                rest.next = Some(row.net);
+                break;
+            }
+            if let Some((left, name)) = self.names_left.as_mut().zip(name) {
+                left.remove(name);
+            }
+            rows.push(Row::from(row));
+        }
         self.rows_left -= rows.len();
-        rest.next = wanted.next().map(|row| row.net);
         let mut piece = std::mem::replace(&mut self.opening, ",").to_owned() + &without_brackets(&rows);
         if self.rows_left > 0 && rest.next.is_some() {
             self.rest = Some(rest);
@@ -262,6 +290,10 @@ async fn a_long_list_comes_in_short_pieces_that_make_up_one_page() {
         (json!({"limit": 2000, "from": net(7)}), (7..2007).step_by(1), Some(2007)),
         (json!({"limit": 1001, "customer": "ODD"}), (1..2003).step_by(2), Some(2003)),
         (json!({"customer": "nobody"}), (0..0).step_by(1), None),
+        (json!({"name_part": "VE"}), (0..1).step_by(1), None),
+        (json!({"name_part": "", "from": net(7)}), (7..9).step_by(1), None),
+        (json!({"name_part": "", "limit": 1}), (0..1).step_by(1), Some(1)),
+        (json!({"name_part": "d", "customer": "even"}), (0..0).step_by(1), None),
     ] {
         let (selection, lists) = (Selection::deserialize(query).unwrap(), Lists::new(list.clone()).into());
         let body =

@@ -104,13 +104,13 @@ fn preview_of(
         let Some(released) = released.filter(|released| !released.contains(&route.prefix)) else {
             return true;
         };
-        let is_ordered = orders
-            .iter()
-            .any(|order| order.route().zip(route.route()).is_some_and(|(ordered, own)| ordered == own));
-        let mut served = route.attacks.iter().filter_map(|id| victims.get(id));
-        let is_earned_only_inside =
-            !route.attacks.is_empty() && served.all(|victim| released.contains(victim));
-        route.prefix.contains(&released) && is_earned_only_inside && !is_ordered
+        let is_earned_only_inside = || {
+            let mut served = route.attacks.iter().filter_map(|id| victims.get(id));
+            !route.attacks.is_empty() && served.all(|victim| released.contains(victim))
+        };
+        let is_ordered = || route.route().is_some_and(|own| orders.iter().any(|it| it.route() == Some(own)));
+        // Few routes lie around the prefix, and only those are worth a pass over the orders.
+        route.prefix.contains(&released) && is_earned_only_inside() && !is_ordered()
     };
     routes.retain(|route| {
         matches!(route.state, DiversionState::Announced | DiversionState::Held | DiversionState::Sending)

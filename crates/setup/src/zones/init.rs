@@ -10,7 +10,7 @@ use floodwatch_config::{
     Address, ClientFile, ClusterFile, HubEntry, MAX_ZONES, Role, Version, make_private_folder, read_toml,
     replace_durably,
 };
-use floodwatch_model::groups::{Listing, PrefixList};
+use floodwatch_model::groups::{Guard, Prefix, PrefixList, Terms};
 use floodwatch_model::names::{RegionName, VantageId, ZoneName};
 use floodwatch_model::topology::TopologyError;
 
@@ -191,9 +191,9 @@ fn inputs_by_zone(
     let inputs = |(zone, seats): (&ZoneName, &HashMap<_, _>)| {
         let routers = rosters.as_mut().and_then(|rosters| rosters.remove(zone));
         let prefixes = list.as_ref().map(|list| with_guards_among(list, |it| seats.contains_key(&it)));
-        Ok((zone.clone(), Inputs { routers, prefixes: prefixes.transpose()?, zone_keys: None }))
+        (zone.clone(), Inputs { routers, prefixes, zone_keys: None })
     };
-    regions.iter().map(inputs).collect()
+    Ok(regions.iter().map(inputs).collect())
 }
 
 /// No zone sees a guard that lies in none, or in two.
@@ -215,12 +215,14 @@ fn check_guards<'a>(
 }
 
 /// A flood may enter anywhere, so every zone protects every prefix.
-fn with_guards_among(list: &PrefixList, is_own: impl Fn(VantageId) -> bool) -> Result<PrefixList> {
-    let own = |mut listing: Listing| {
-        listing.guards.retain(|guard| is_own(guard[0]));
-        listing
+fn with_guards_among(list: &PrefixList, is_own: impl Fn(VantageId) -> bool) -> PrefixList {
+    let is_own = |guard: &Guard| is_own(guard.vantages[0]);
+    let without_others = |row: &Prefix| {
+        let guards = row.guards.iter().filter(|guard| is_own(guard)).cloned().collect();
+        (row.net, Some(Terms { guards, ..Terms::clone(row) }.into()))
     };
-    Ok(PrefixList::new(list.iter().map(Listing::from).map(own).collect())?)
+    let changed = list.iter().filter(|row| !row.guards.iter().all(is_own));
+    PrefixList(list.patched(&changed.map(without_others).collect()))
 }
 
 fn new_folder(args: &Args) -> Result<ZonedFolder> {
@@ -305,7 +307,7 @@ fn follow_settings(like: &ClusterFile, bare: &mut ClusterFile, inputs: &mut Inpu
     (bare.ca, bare.tunnel_ends) = (like.ca.clone(), like.tunnel_ends.clone());
     bare.tokens = like.tokens.iter().filter(|entry| entry.role != Role::Hub).cloned().collect();
     if inputs.prefixes.is_none() {
-        inputs.prefixes = Some(with_guards_among(&like.prefixes, |_| false)?);
+        inputs.prefixes = Some(with_guards_among(&like.prefixes, |_| false));
     }
     Ok(())
 }
