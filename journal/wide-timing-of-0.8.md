@@ -78,6 +78,6 @@ My first guess blamed the saver alone, since a profile of one `apply` showed it.
 - `changes` reads the whole log if that has fewer changes than it may print. Half of the time is decoding, so only an index would cure it. The newest changes come at once.
 - With attacks open, a hub waits for all their sizes before any answer about attacks, even ended ones. A search for something rare reads its index once for each region.
 - Every screen of the operators' page loads all open attacks and routes, which is 26 MB of JSON here.
-- The page's search for an unknown customer took 5.6 s at the hub in its one run after the fix, and 1.6 s at a server. The API's answers do not explain that, and it is not traced.
+- The page's search for an unknown customer took 5.6 s at the hub in its one run in the campaign after the fix, and 1.6 s at a server. With no floods running, three repeats at the hub took 1.2 to 1.6 s. The slow run is not traced.
 - `backup` and `history` grow with the history, and `init` and `token add` with the prefixes.
 - `preload` gives every ledger the same identity. With two preloaded zones, a hub therefore refused changes as being of another ledger.
