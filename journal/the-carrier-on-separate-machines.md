@@ -49,3 +49,23 @@ Not measured: how the samples that are served grow with collectors and zones.
 ## The second question
 
 Do [compressed streams](distant-readers-in-a-campaign.md) and [the campaign's fixes](what-a-campaign-lost.md) meet the targets on the same 32 machines? And does [the overload's fix](an-overload-that-fed-itself.md) hold there? The routers' hosts get 8 cores, so that their lag counts for less.
+
+**They do not meet the targets, but all three figures are better, and no answer was wrong.** This is one run, of 743dceeb with LTO and seed 3. The faults came at 65, 124 and 159 s, and the generators' lag was not told apart.
+
+| ms at p50 / p99 | floods | the zone's slowest reader | the router | every reader |
+|---|---|---|---|---|
+| before the campaign | 94 | 119 / 155 | 119 / 148 | 227 / 294 |
+| its first 5 s | 23 | 144 / 259 | 144 / 242 | 656 / **1,882** |
+| before any fault | 187 | 119 / 192 | 122 / 189 | 236 / 313 |
+| the loss of power, and the return | 163 | 127 / 342 | 131 / 354 | 256 / 436 |
+| 2% loss | 163 | 132 / 355 | 132 / 429 | 247 / 422 |
+| the cut | 149 | 126 / 299 | 127 / 317 | 202 / 318 |
+| the 9 s after it heals | 36 | 127 / 212 | 127 / 205 | 272 / **2,162** |
+| **all** | 927 | **124 / 293** | **126 / 343** | **236 / 1,445** |
+
+- No zone's reader ever saw unknown. No attack was ended in mid-flood or recorded twice, and no innocent address was named.
+- The judge reports three floods as never recorded. Two of the campaign's have 13 and 17 kpps beyond their loudest router, which is under the floor. The third is a timed flood that drew a campaign's victim, whose attack was open. It counts as infinite above.
+- The campaign's own victims were in their zones' readers after 0.7 s at the median, and 2.3 s at p99.
+- A collector took up to 0.9 cores and 0.9 GB, a server 0.8 cores and 0.46 GB, and a hub 0.7 cores and 0.7 GB.
+- In namespaces, compression had brought the campaign's onset under 0.9 s. Here it is 1.9 s. A hub of two cores then also takes three zones' verdicts through the tunnel, but nothing shows that to be the cause.
+- The tail inside a zone is not traced. It is 155 ms in calm, so the target leaves 5 ms for a campaign and a failure.
