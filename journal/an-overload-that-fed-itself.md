@@ -40,6 +40,11 @@ A plainer scene, of 200 steady hosts behind 400 routers that are thinned for the
 
 The baselines of those 17 are about a third of the truth, which is beyond chance. My guess is that such a key is picked late, and that its prior is bounded by a rate that thinned samples cannot reach.
 
+## What the cure broke at first
+
+- A tester found that one liar could set `coarseness`, if it was the only prompt router among flow caches, and so hide every flood. It now takes more than f routers.
+- A test found a cold carpet that read clear. Its samples came from a finely sampled port, which was taken for the end of an overload. The window's own weights now count only for routers that were thinned within the baselines' memory. The socket's thinning does not mark its routers so, and has only `coarseness`.
+
 ## Rejected
 
 - **Learn nothing while thinned.** A relay's budget can thin for good, and its cell would never be warm.

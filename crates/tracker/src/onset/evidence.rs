@@ -13,6 +13,7 @@ use super::window::{RouterSamples, Window};
 use crate::baseline::{Row, doubt_per_s};
 use crate::intake::Entry;
 use crate::prefix::Prefix;
+use crate::routers::{MEMORY_MS, Router};
 use crate::sampling::{Breadth, SamplingPolicy};
 use crate::thresholds::{
     AMONG_OTHERS_SHARE, PROMISING_SAMPLES, RARE_ANSWERS_SHARE, REFINED_FACTOR, RISE, RISEN_SHARE,
@@ -384,10 +385,12 @@ impl<'a> Evidence<'a> {
     fn refinement(&self) -> Option<f32> {
         let (policy, liars) = (self.window.of.key.policy(), self.window.liars);
         let samples = self.sum(liars, |it| it.samples);
+        let was_thinned =
+            |router: &Router| router.thinned_weight_since(self.window.ends_at - MEMORY_MS) > 0.0;
         let against = |policy: SamplingPolicy| {
-            // A cached flow has a weight of its own.
+            // A cached flow has a weight of its own, and so may a flood that enters by a finely sampled port.
             let as_learned = |it: &RouterEvidence| match it.own.router {
-                router if router.is_slow || it.samples == 0.0 => it.samples,
+                router if it.samples == 0.0 || router.is_slow || !was_thinned(router) => it.samples,
                 router => it.packets / policy.thinned(self.class(), router.learned_weight()),
             };
             samples / self.sum(liars, as_learned)
