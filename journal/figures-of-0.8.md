@@ -32,7 +32,7 @@ For these, 0.7.0's figures are from [earlier](what-0.7-costs.md) [runs](what-the
 
 ## Raw results
 
-Only these summaries were kept. `1G+` counts the floods caught from 1 Gbit/s. The routers' cores and memory are of calm traffic, and their p99 is infinite if any flood is missed. `sized 0%` in `failover` may mean that no flood of 2 s counts as steady; that was not checked. `growth` passed its time limit of 130 s, and its times were lost.
+Only these summaries were kept. `1G+` counts the floods caught from 1 Gbit/s. The routers' cores and memory are of calm traffic, and their p99 is infinite if any flood is missed. `sized 0%` in `failover` means nothing: only floods of 3 s or more are judged for size, and that workload has none. `growth` passed its time limit of 130 s, and its times were lost.
 
 ```text
 round 1
