@@ -9,6 +9,9 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 
 | the designs of 0.8 | decision |
 |---|---|
+| [the-round-of-0.8](the-round-of-0.8.md) | What 0.8 gained, cost and missed |
+| [figures-of-0.8](figures-of-0.8.md) | 0.8.0 beside 0.7.0, with the raw results |
+| [wide-timing-of-0.8](wide-timing-of-0.8.md) | Every command, path and screen on large inputs |
 | [a-block-with-no-name](a-block-with-no-name.md) | A block with no name |
 | [a-floods-size-after-a-silence](a-floods-size-after-a-silence.md) | The next flood's size in an open attack, and a lost pulse |
 | [one-state-and-its-snapshots](one-state-and-its-snapshots.md) | The servers in a storm: one state, the sampler, and who folds |

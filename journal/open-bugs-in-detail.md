@@ -13,6 +13,7 @@
 - A crowd that starts just as a flood of its kind of packet stops can hold the attack open for as long as it stays.*
 - A DNS flood still ends if 16 times as many short answers join it while its ports or lengths become random, or if it has random ports and under 8 samples a second.*
 - About 2% of the floods with 15 samples are not named, where the aim is 1%. Half of those are game-like UDP just above the ceiling.
+- With no guards, [one run of the realistic mix](figures-of-0.8.md) caught 87% of its floods, where 0.7.0 caught 91 to 94% on other seeds. All misses were under 1 Gbit/s. The cause is not traced.
 - Upgrading a zone's only collector from 0.6.0 after its servers can date the ends of that time late, by the new servers' start, and so join a victim's floods. 0.6.0 stores no last sight of an open flood.
 - A carpet around a host whose usual traffic is over half of it is named in pieces, without that host's neighbours.* A piece still has no name after 19 s in one case of ten at twice its floor, and in four at 1.6 times.
 - If a collector crashes within 7 s of its first start, a flood that has just begun is learned.* For a victim that was already busy, that is 15 s.
@@ -48,18 +49,23 @@
 ## Heavy load
 
 - If a collector is so overloaded in its first start that it thins to one sample in 30, [busy hosts are named as attacks](an-overload-that-fed-itself.md) when the thinning ends.* That gave 17 false floods among 200 steady hosts, and none at one in 10.
+- Of 50 collectors with one cell of 5,000 routers and a million samples a second, [two read unknown for most of their run](growth-with-collectors-and-zones.md), and named floods up to 3 s late. The cause is not traced.
+- A change of routers, expected traffic or tokens pauses a collector's reading, for 30 to 280 ms at 8,000 routers in a campaign.
+- In two of three campaigns on 2,000 hosts, `/v1/customers` gave a customer's 300 Gbit/s as 223 and 224, 11 s after its floods began.
+- Every screen of the operators' page loads all open attacks and routes, which is 26 MB of JSON with 10,000 of each.
+- `floodwatch changes` reads the whole ledger if that has fewer changes than its limit, which takes 6 s for a million attacks.
 - A tracker with about a tenth of a core names only half of a campaign on 2,000 neighbouring hosts while it lasts. With a quarter, the last takes 10.6 s. Such a campaign's onset takes some 5 s of CPU, mostly in weighing blocks.
-- After a cut heals in a campaign, a hub 160 ms from the zone needs [about 2 s to catch up](distant-readers-in-a-campaign.md), and that zone's new floods wait meanwhile. It took 3.3 s at 220 ms, after a cut of 32 s with 10,000 victims. On separate machines, distant readers waited up to 4.5 s before streams were compressed, and once 2.8 s in mid-cut, which is not explained.
+- After a cut heals in a campaign, a hub 160 ms from the zone needs [about 2 s to catch up](distant-readers-in-a-campaign.md), and that zone's new floods wait meanwhile. It took 3.3 s at 220 ms, after a cut of 32 s with 10,000 victims. On separate machines, distant readers waited up to 2.2 s as a campaign began and as a cut healed. In an earlier run they once waited 2.8 s in mid-cut, which is not explained.
 - In a campaign's first 1.3 s, a large flood takes 210 to 460 ms to reach a reader in its own zone, on shared cores.
 - Only 96 readers of each server or hub, and 32 more hubs and controllers, get a compressed stream.
 - The collectors of 10,000 routers take 6.4 cores and 3.5 GB soon after a start with no baselines. That is over twice the memory of 0.6.0.
 - While all owners of a relayed cell are too slow even to read its pages, a flood raises only an alarm on whole links. Its victim is recorded afterwards.
 - A server grew by 0.8 KB for each of 135,000 short floods, and no run has reached a plateau. [No leak was found](one-state-and-its-snapshots.md#memory): it keeps about 200 bytes for an hour for each of up to 524,288 ended attacks, and has bounded caches.
 - One router's junk once took a collector to 500 MB. That is not traced.
-- With 100,000 victims at once, the last takes 10 s to name, and a large new flood 0.23 s. On a busy machine the last took 20 s, and a third of the attacks stayed open for over 25 s after their floods.
+- With 100,000 victims at once, the last takes 10 to 11.4 s to name, and a large new flood up to 0.28 s. On a busy machine the last took 20 s, and a third of the attacks stayed open for over 25 s after their floods.
 - An overloaded collector can need 15 s of calm to end an attack, so closer pulses become one.
 - When one collector stalled while its twin restarted, 792 of 3,500 floods were once recorded twice. The cause is not known.
-- At 6 million sFlow samples a second on six cores, floods take up to 0.26 s to name, and on a busy machine samples are lost. An innocent address was named there in [one run of one](what-the-speed-work-gained.md). [Its probable cause](an-overload-that-fed-itself.md) is fixed.
+- At 6 million sFlow samples a second on six cores, floods take up to 0.26 s to name, and samples can be lost, as 0.93% were in one run. An innocent address was named there in [one run of one](what-the-speed-work-gained.md). [Its probable cause](an-overload-that-fed-itself.md) is fixed.
 - When forty readers polled one server as 5,000 attacks began, 7 to 14 had the whole list within 35 s. In one run of 0.7.0, 28 had. On four cores of their own all forty had, so the machine was probably starved.
 - In a campaign, a large new flood once took 0.24 s while a server was stalled. If the server that folds the campaign dies, its other victims can wait 1 s.
 - Carpets on 500 /24s at once take 0.4 s to name. On a busy machine they took 0.8 s, and a collector lost 3% of their samples.
@@ -78,7 +84,8 @@
 - A carpet that widens in an outage can be dated as ended a second before the wider one begins.* The cause is in the tracker, so a whole cell may do the same.
 - A liar that falls silent and returns can delay by up to 3 s the alarm of a flood that needs it as a witness.
 - After an outage of its judges or of a sender, a carpet's /24s can be recorded beside it, and it can then be dated short.*
-- The drill of 100,000 vantages fills 32 cores and fails. It breaks the deadline or the promise that readers are served, or does not finish.
+- The drill of 100,000 vantages fills 32 cores and fails. It breaks the deadline or the promise that readers are served, or does not finish. [Its last run](figures-of-0.8.md), on a busy host, had 38 false alarms and was 72% available, and 126 of 512 floods began while an alarm was still open.
+- The drill of 4,000 sampling vantages, 20 ms from five servers that fail in turn, misses its deadline of 240 ms. Its median was 257 ms and its worst 869, where 0.7.0 had 169 and 268. The cause is not traced.
 - A drill with 1,000 lying lone vantages and 20 ms between machines holds on 32 cores. On 8 cores of a busy machine, half of which its generator takes, its largest region seldom reads clear, where 0.6.0 passed on an idle one. The drills `split-drowning` and `split-starved` run 24 trackers, and fail on 12 and 14 cores of a busy machine, where regions read unknown as the baselines come into use. They have not been played on more. [Three causes](a-large-cell-overloaded-its-owner.md) are fixed.
 - A growing crowd on one /24 can take over a core in each tracker that hears it. If the tracker falls behind, its region reads unknown while the crowd stays, and the reason says that routers are late. That left split cells 98.6% and 99.25% available in two runs of harmless traffic.
 - A thin carpet can be named as its halves. A short, weak one can raise an alarm with no victim, so the drill `late-alarm` fails, as it did in 0.5.0.
