@@ -26,7 +26,7 @@ For these, 0.7.0's figures are from [earlier](what-0.7-costs.md) [runs](what-the
 | The drill at a distance: median; p99, ms | 168 to 170; 235 to 268 | **257; 869** | 240 |
 | 100,000 vantages: false alarms | 9, 3, 2, by the drill's count | **38,** by the observer's, on a busy host | none |
 
-**None of the worse results is traced.** The drill at a distance matters most, since its host was quiet. The mix with no guards has one seed, and its options were rebuilt from the manual's description: `cells=8 guards=0 routers=250 samples=60 max_liars=1 senders=2`.
+**None of the worse results is traced.** The drill at a distance matters most, since its host was quiet. The mix with no guards has one seed, and its options were rebuilt from the manual's description: `cells=8 guards=0 routers=250 samples=60 max_liars=1 senders=2`. A later run of `86846547`, with four regions and seed 5511 on a busy machine, caught 93.1% with no wrong verdict. The run of `4bd9e24a` beside it was void.
 
 **Six of nine runs of the outside routers were void.** Four had a busy host. The other two fell just over 0.5 s behind on a quiet one, with eight regions on 6 cores, which they shared with the cluster. Next time, give such a run 8 cores or more, and start the workloads a few seconds apart.
 

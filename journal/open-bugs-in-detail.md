@@ -13,7 +13,7 @@
 - A crowd that starts just as a flood of its kind of packet stops can hold the attack open for as long as it stays.*
 - A DNS flood still ends if 16 times as many short answers join it while its ports or lengths become random, or if it has random ports and under 8 samples a second.*
 - About 2% of the floods with 15 samples are not named, where the aim is 1%. Half of those are game-like UDP just above the ceiling.
-- With no guards, [one run of the realistic mix](figures-of-0.8.md) caught 87% of its floods, where 0.7.0 caught 91 to 94% on other seeds. All misses were under 1 Gbit/s. The cause is not traced.
+- With no guards, [one run of the realistic mix](figures-of-0.8.md) caught 87% of its floods, where 0.7.0 caught 91 to 94% on other seeds. All misses were under 1 Gbit/s. A later run, with four regions and another seed, caught 93%, so it may be chance.
 - Upgrading a zone's only collector from 0.6.0 after its servers can date the ends of that time late, by the new servers' start, and so join a victim's floods. 0.6.0 stores no last sight of an open flood.
 - A carpet around a host whose usual traffic is over half of it is named in pieces, without that host's neighbours.* A piece still has no name after 19 s in one case of ten at twice its floor, and in four at 1.6 times.
 - If a collector crashes within 7 s of its first start, a flood that has just begun is learned.* For a victim that was already busy, that is 15 s.
