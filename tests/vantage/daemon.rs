@@ -112,8 +112,12 @@ impl Rig {
                     let header = Header { kind: Kind::Recall, ..page.header };
                     self.judge.send_to(header.seal(&self.key, &mut [0; _], write), vantage).unwrap();
                 } else if page.header.kind == Kind::Recalled {
-                    let ((_, answered, step, _), records): ((u16, u64, u64, UnixMs), _) =
+                    let ((tag, answered, step, _), records): ((u16, u64, u64, UnixMs), _) =
                         postcard::take_from_bytes(page.open(&self.key).unwrap()).unwrap();
+                    // Answers to the recall before this one may still be on their way.
+                    if tag != until.0 as u16 {
+                        continue;
+                    }
                     has_victim |= records.windows(4).any(|it| it == [203, 0, 113, 7]);
                     cursor += if answered == cursor { step } else { 0 };
                     if records.is_empty() && answered == cursor {
