@@ -58,7 +58,7 @@ fn a_page_opens_only_whole_and_under_its_own_key() {
 
 #[test]
 fn a_report_of_an_earlier_release_is_refused_by_its_version() {
-    for magic in [b"FWR\x01", b"FWR\x02", b"FWR\x03", b"FWR\x04"] {
+    for magic in [b"FWR\x01", b"FWR\x02", b"FWR\x03", b"FWR\x04", b"FWR\x05"] {
         let old = [&magic[..], &[0; 98]].concat();
         assert_eq!(open(&old, &key()), Err(DropReason::Version));
     }

@@ -52,4 +52,4 @@ pub use store::Store;
 pub use upkeep::Upkeep;
 
 /// Of the files and the backups that this release writes. Only backups have had format 4.
-const FORMAT: u32 = 7;
+const FORMAT: u32 = 8;

@@ -17,7 +17,7 @@ use crate::names::{CellName, VantageId};
 use crate::time::UnixMs;
 
 /// The first bytes of every datagram; the last of them is the version.
-pub const MAGIC: [u8; 4] = *b"FWR\x05";
+pub const MAGIC: [u8; 4] = *b"FWR\x06";
 /// Where the flags, the sender's number and the sequence number stand, for a server's socket filter.
 pub const FLAGS_AT: usize = 4;
 pub const SENDER_AT: usize = 8;

@@ -21,7 +21,7 @@ pub struct Logged {
 }
 
 /// Rises when the framing or the encoding of messages changes, or the state that follows from a log.
-const PROTOCOL: u32 = 6;
+const PROTOCOL: u32 = 7;
 
 /// Sent as JSON, so that any two versions can at least tell each other why they disagree.
 #[derive(Clone, Serialize, Deserialize)]

@@ -164,7 +164,7 @@ fn a_backup_that_is_cut_short_changed_or_of_a_later_format_is_refused() {
         assert!(matches!(open(&whole[..end]), Err(StoreError::BadBackup(_))));
     }
     assert!(matches!(open(&whole.replace("acme", "acmf")), Err(StoreError::BadBackup(_))));
-    assert!(matches!(open(r#"{"floodwatch_backup":8}"#), Err(StoreError::LaterFormat)));
+    assert!(matches!(open(r#"{"floodwatch_backup":9}"#), Err(StoreError::LaterFormat)));
 }
 
 #[test]

@@ -120,7 +120,7 @@ fn a_later_format_and_another_clusters_folder_are_refused_untouched() {
         fs::write(dir.path().join("ledger.redb"), bytes).unwrap();
         assert!(matches!(refusal(dir.path()), StoreError::LaterFormat));
     }
-    fs::copy(fixture("format-8"), new.path().join("log/format")).unwrap();
+    fs::copy(fixture("format-9"), new.path().join("log/format")).unwrap();
     assert!(matches!(refusal(new.path()), StoreError::LaterFormat));
 }
 
@@ -141,13 +141,13 @@ fn format_2_still_opens() {
 }
 
 #[test]
-fn a_folder_of_format_2_is_labelled_7_at_its_first_write() {
+fn a_folder_of_format_2_is_labelled_8_at_its_first_write() {
     let dir = copy_of(&fixture("data-v2"));
     let format = || fs::read(dir.path().join("log/format")).unwrap()[16];
     drop(Store::open(Folder::read_only(dir.path()).unwrap(), &cluster()).unwrap());
     assert_eq!(format(), 2);
     drop(open(dir.path()));
-    assert_eq!(format(), 7);
+    assert_eq!(format(), 8);
 }
 
 /// An IPv6 address can spell an empty frame. It is laid bare when the head of its record is overwritten.

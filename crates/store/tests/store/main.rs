@@ -7,6 +7,7 @@ mod history;
 mod holes;
 mod past;
 mod release_0_6;
+mod release_0_8;
 mod search;
 mod server;
 mod spare;
