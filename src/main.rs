@@ -7,7 +7,7 @@ use std::panic;
 use std::process::{self, ExitCode};
 
 use clap::{CommandFactory, Parser};
-use floodwatch_daemon::{log, systemd};
+use floodwatch_daemon::{hops, log, systemd};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
 /// Tells network operators which regions are under flood attack.
@@ -60,7 +60,7 @@ fn main() -> ExitCode {
         // In every build, so that no daemon lives on with a thread missing.
         process::abort();
     }));
-    let (code, last_words) = match run(command) {
+    let (code, last_words) = match hops::init().and_then(|()| run(command)) {
         Ok(code) => (code, String::new()),
         Err(error) => (systemd::exit_code(&error), format!("error: {error:#}\n")),
     };

@@ -4,6 +4,7 @@ pub mod bind;
 pub mod certificate;
 pub mod dns;
 pub mod health;
+pub mod hops;
 pub mod log;
 pub mod parts;
 pub mod probes;

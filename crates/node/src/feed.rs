@@ -181,6 +181,12 @@ impl Feed {
         Heads { regions: names.map(|name| (name.clone(), self.head(name))).collect() }
     }
 
+    /// The newest verdict of each region that has had one since `earlier`, as `REGION,SEQ`.
+    pub fn heads_since(&self, earlier: &Self) -> Vec<String> {
+        let newer = self.tail.regions.iter().filter(|(name, (seq, _))| *seq > earlier.head(name));
+        newer.map(|(name, (seq, _))| format!("{name},{seq}")).collect()
+    }
+
     /// All of the region's verdicts after `after`, or none if the first of them is only in the store.
     pub fn verdicts_after(&self, region: &RegionName, after: u64) -> Option<Vec<Arc<Shared<Verdict>>>> {
         let missed = usize::try_from(self.head(region).saturating_sub(after)).ok()?;

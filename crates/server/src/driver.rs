@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Error, Result};
 use floodwatch_config::{ServerConfig, ServerFile};
+use floodwatch_daemon::hops;
 use floodwatch_daemon::systemd::Pulse;
 use floodwatch_model::names::CellName;
 use floodwatch_model::time::{Now, TICK, UnixMs};
@@ -236,6 +237,7 @@ impl Driver {
         self.ingest.confirm_revision(feed.is_confirmed().then(|| feed.config_version()));
         self.pulse.beat(trouble(&feed).or(self.ingest.trouble()));
         let last = self.feeds.send_replace(Some(feed.clone()));
+        hops::stamp("shown", || last.iter().flat_map(|last| feed.heads_since(last)));
         match trouble(&feed) {
             trouble_now if last.is_some_and(|last| trouble(&last) == trouble_now) => {}
             Some(trouble) => warn!("not ready: {trouble}"),

@@ -1,8 +1,10 @@
 //! The recorder's thread. Runs are folded here, so that no campaign holds up a vote or a lease.
 
 use std::sync::{Arc, mpsc};
+use std::time::Instant;
 use std::{io, thread};
 
+use floodwatch_daemon::hops;
 use floodwatch_node::{OpenAttacks, Outcome, Recorder, Round};
 use tokio::sync::watch;
 
@@ -22,7 +24,10 @@ pub fn start(
     let ((rounds, taken), (done, outcomes)) = (mpsc::channel(), tokio::sync::mpsc::channel(1));
     let work = move || {
         for round in taken {
+            let began = Instant::now();
             let mut outcome = recorder.run(round);
+            hops::stamp("folded", || [began.elapsed().as_micros()]);
+            hops::stamp("offered", || outcome.offered_victims());
             let (receipts, attacks) = (outcome.take_receipts(), outcome.take_open_attacks());
             _ = done.blocking_send(outcome.into());
             ingest.send_receipts(&receipts);

@@ -12,7 +12,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-from . import witnesses
+from . import meters, witnesses
 from .layout import BGP_PORT, END_S, HOSTS, HUB_ZONES, ORDERS, WARM_UP_S, Layout, split, zone_of
 
 # One process of the generator plays this many routers.
@@ -41,7 +41,9 @@ class Host:
     def start(self, label: str, command: str, stdout: int | None = None) -> "subprocess.Popen[bytes]":
         with (self.out / f"{self.name}-{label}.log").open("ab") as log:
             words = [str(self.binary), *command.split()]
-            process = self.processes[label] = subprocess.Popen(words, cwd=self.folder, stdout=stdout or log, stderr=log)
+            env = os.environ | {"FLOODWATCH_HOPS": str(self.out / f"{self.name}-{label}.hops")}
+            process = subprocess.Popen(words, cwd=self.folder, env=env, stdout=stdout or log, stderr=log)
+        self.processes[label] = process
         self.exits.callback(process.wait)
         self.exits.callback(process.kill)
         return process
@@ -97,15 +99,10 @@ class Host:
             time.sleep(2)
 
     def note_usage(self) -> None:
-        """Appends each process's CPU seconds and resident bytes."""
-        usage = {}
-        for label, process in list(self.processes.items()):
-            if process.poll() is None:
-                fields = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()
-                cpu_s = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-                usage[label] = cpu_s, int(fields[21]) * os.sysconf("SC_PAGESIZE")
+        running = {label: it.pid for label, it in list(self.processes.items()) if it.poll() is None}
+        usage = {label: meters.of_process(pid) for label, pid in running.items()}
         with (self.out / f"{self.name}.usage").open("a") as file:
-            print(json.dumps([time.time() - self.t0, usage]), file=file)
+            print(json.dumps([time.time() - self.t0, usage, meters.of_cores()]), file=file)
 
     def run(self) -> None:
         with self.exits:

@@ -7,10 +7,13 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 from ipaddress import IPv4Address, IPv4Network
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
+from .hops import BRANCHES, CAUSES, LEGS, Stamps
 from .layout import CUT_ZONE, END_S, HOSTS, ORDERED, PROBE_S, WARM_UP_S, ZONES, zone_of
+from .meters import print_usage
 
 # The p99 from a probe's onset to its zone's slowest reader, to that zone's router, and to the slowest reader of all.
 TARGETS_MS = {"zone": 160, "router": 250, "all": 1000}
@@ -81,6 +84,7 @@ class Run:
             region, victim = f"r{event['cell']}", IPv4Network(event["dst"])[0]
             self.floods.append(Flood(region, victim, onset, onset + event["for"], event["believed_pps"]))
         self.floods.sort(key=lambda flood: flood.victim)
+        self.stamps = Stamps(out, lambda host, at: clocks[host].true(at))
         self.forms: dict[Name, int] = {}
         self.readers = [
             self.reader(host, label, seen, clocks[host])
@@ -163,6 +167,25 @@ class Run:
         router_ms = 1000 * (routed.get(f"{flood.victim}/32", math.inf) - flood.onset)
         return {"zone": took(near), "router": router_ms, "all": took(near + far)}
 
+    def path_ms(self, flood: Flood, took: dict[str, float], cut: tuple[float, float]) -> dict[str, float]:
+        def hosts(kind: str) -> list[str]:
+            return [host for host in HOSTS if host.startswith(kind) and zone_of(host) == flood.zone]
+
+        stamps, verdict = self.stamps, flood.verdicts[0]
+        zone, router, everyone = (flood.onset + took[to] / 1000 for to in TARGETS_MS)
+        hubs = [host for host in HOSTS if host.startswith("hub")]
+        if cut[0] <= flood.onset <= cut[1]:
+            hubs = [host for host in hubs if (zone_of(host) == CUT_ZONE) == (flood.zone == CUT_ZONE)]
+        shown, read = (min(stamps.shown(hosts(kind), *verdict)) for kind in ("server", "controller"))
+        at_hubs = max(stamps.shown(hubs, *verdict))
+        times = [flood.onset, *stamps.up_to_offer(f"{flood.victim}/32", flood.onset), shown, zone]
+        seconds = [end - start for start, end in pairwise(times)]
+        seconds += [read - shown, router - read, at_hubs - shown, everyone - at_hubs]
+        # A frame's lag is stamped at its end.
+        seconds.append(stamps.longest("exported", [f"routers{flood.region[1:]}"], flood.onset, times[2] + 0.05))
+        seconds += [stamps.longest(hop, hosts("server"), times[5], shown) for hop in ("folded", "synced")]
+        return dict(zip(LEGS | BRANCHES | CAUSES, (1000 * it for it in seconds), strict=True)) | took
+
     def unknown_share(self, start: float, end: float) -> float:
         """Of its own zone's regions, at the worst placed reader."""
 
@@ -177,16 +200,19 @@ def percentile(values: list[float], share: float) -> float:
     return sorted(values)[math.ceil(len(values) * share) - 1]
 
 
-def print_usage(out: Path, start: float, end: float) -> None:
-    cores, sizes = defaultdict[str, list[float]](list), defaultdict[str, list[float]](list)
-    for path in out.rglob("*.usage"):
-        rows = [usage for at, usage in map(json.loads, path.read_text().splitlines()) if start <= at <= end]
-        for label in rows[0].keys() & rows[-1].keys() if len(rows) > 1 else ():
-            role = label.split("-")[0]
-            cores[role].append((rows[-1][label][0] - rows[0][label][0]) / (len(rows) - 1))
-            sizes[role].append(rows[-1][label][1] / 1e6)
-    roles = [role for role in ("collector", "server", "controller", "hub", "routers") if role in cores]
-    print("    most cores and MB:", ", ".join(f"{it} {max(cores[it]):.2f} {max(sizes[it]):.0f}" for it in roles))
+def print_hops(paths: list[tuple[Flood, dict[str, float]]]) -> None:
+    """The slowest hundredth is judged twice: by the zone's slowest reader, and by the slowest of all."""
+    print(f"\n{len(paths)} probes by hop. Milliseconds at p50, p90, p99 and most, and the mean of the slowest 1%")
+    slowest = {to: sorted(paths, key=lambda it: -it[1][to])[: math.ceil(len(paths) / 100)] for to in ("zone", "all")}
+    for name, words in (LEGS | {"zone": "all of the above"} | BRANCHES | {"all": "from the onset"} | CAUSES).items():
+        figures = [percentile([path[name] for _, path in paths], share) for share in (0.5, 0.9, 0.99, 1)]
+        tail = slowest["all" if name in ("hubs", "far stream", "all") else "zone"]
+        figures.append(sum(path[name] for _, path in tail) / len(tail))
+        print(f"{name:11}", *(f"{it:7.1f}" for it in figures), words)
+    for to, tail in slowest.items():
+        print(f"The slowest to {to}:")
+        for flood, path in tail:
+            print(f"    {flood.region} at {flood.onset:5.1f} s:", ", ".join(f"{k} {ms:.0f}" for k, ms in path.items()))
 
 
 def judge(folder: Path, out: Path, phases: Phases) -> bool:
@@ -209,6 +235,8 @@ def judge(folder: Path, out: Path, phases: Phases) -> bool:
         print_usage(out, start, end)
     print_row("all probes", [took for _, took in probes])
     print_row("the campaign", [took for flood, took in delays if not flood.is_probe])
+    named = [(flood, took) for flood, took in delays if flood.is_probe and flood.verdicts]
+    print_hops([(flood, run.path_ms(flood, took, cut)) for flood, took in named])
     wrong = {kind: cases for kind, cases in run.wrong.items() if cases}
     for kind, cases in wrong.items():
         print(f"WRONG: {len(cases)} {kind}, such as {'; '.join(cases[:3])}")

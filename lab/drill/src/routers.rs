@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use floodwatch_audit::UnixUs;
+use floodwatch_daemon::hops;
 use floodwatch_routers::{Carrier, Datagram, Player, Script};
 use hdrhistogram::Histogram;
 use nix::libc::{in_addr, in_pktinfo};
@@ -103,6 +104,7 @@ impl Exports {
         while at(self.player.clock_s()) < end {
             clock::block_until(at(self.player.clock_s()));
             self.rules.follow(&mut self.player.filters)?;
+            let mut worst_lag = Duration::ZERO;
             self.player.step(|Datagram { at_s, router, bytes }| {
                 let (due, router) = (at(at_s), &self.script.carrier.routers[router]);
                 if due > clock::now() + SOON {
@@ -115,8 +117,11 @@ impl Exports {
                         Err(_) => self.tally.unsent += 1,
                     }
                 }
-                _ = self.lag_us.record(clock::now().since(due).as_micros() as u64);
+                let lag = clock::now().since(due);
+                _ = self.lag_us.record(lag.as_micros() as u64);
+                worst_lag = worst_lag.max(lag);
             });
+            hops::stamp("exported", || [worst_lag.as_micros()]);
         }
         Ok(())
     }

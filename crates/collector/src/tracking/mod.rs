@@ -30,6 +30,7 @@ mod weigher;
 
 use std::collections::BTreeMap;
 
+use floodwatch_daemon::hops;
 use floodwatch_evidence::publisher::Batch;
 use floodwatch_flow::Scratch;
 use floodwatch_model::names::{RegionName, VantageId};
@@ -319,6 +320,11 @@ impl Collector {
         };
         let unplaced = std::mem::take(&mut weigher.unplaced).into_values().map(Report::Run);
         outcome.findings.reports.splice(..0, unplaced);
+        let reports = outcome.findings.reports.iter();
+        hops::stamp_runs(
+            "named",
+            reports.filter_map(|it| if let Report::Run(run) = it { Some(run) } else { None }),
+        );
         self.regions[name].lock().reporter.take(now, cell.id, outcome.findings);
     }
 

@@ -1,5 +1,6 @@
 //! One region's runs, on their way out within the cells' budgets.
 
+use floodwatch_daemon::hops;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::run::{Incarnation, Lane, OwnerClock};
 use floodwatch_model::time::{Mono, Now};
@@ -39,6 +40,7 @@ impl Region {
         };
         self.reporter.poll(now.mono, room, |news| {
             let page = RunsPage { region: self.name.clone(), news };
+            hops::stamp_runs("sent", page.new_runs());
             carriers().for_each(|cell| send_page(now, &page, cell, send));
         });
     }

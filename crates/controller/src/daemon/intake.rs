@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use floodwatch_client::cli::ClusterArgs;
 use floodwatch_client::{AttackFeed, AttackUpdate, Client, Error, PrefixCopy, clock, is_confirmed};
+use floodwatch_daemon::hops;
 use floodwatch_model::effect::Passing;
 use floodwatch_model::growth::{Growth, GrowthPage};
 use floodwatch_model::header::AttackHeaders;
@@ -174,6 +175,7 @@ impl Intake {
     pub fn take(&mut self, input: Input, plan: &mut Plan) -> Result<Option<Renewal>> {
         match input {
             Input::Feed(AttackUpdate::Verdict { verdict, age }) if !self.is_behind => {
+                hops::stamp("read", || [format!("{},{}", verdict.region, verdict.seq)]);
                 self.backlog.push(verdict, age, plan);
             }
             Input::Feed(AttackUpdate::Verdict { .. }) => {}

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Error, Result, bail};
 use floodwatch_client::{Client, Error as ClientError, Follower, RawEvent, clock};
+use floodwatch_daemon::hops;
 use floodwatch_model::time::{Mono, Now, TICK};
 use floodwatch_model::topology::Topology;
 use floodwatch_node::Shipment;
@@ -107,6 +108,7 @@ impl Driver {
     fn publish(&self, views: &watch::Sender<Arc<View>>, own: ZoneView) {
         let (index, trouble) = (self.zone.index, own.trouble.clone());
         let is_news = views.borrow().zones[index].trouble != trouble;
+        hops::stamp("shown", || own.feed.heads_since(&views.borrow().zones[index].feed));
         views.send_modify(|view| *view = view.with(clock::now(), index, own).into());
         match trouble.filter(|_| is_news) {
             Some(why) => warn!("{why}"),

@@ -5,7 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{DropReason, MAX_BODY};
 use crate::names::{MAX_NAME_LEN, RegionName};
-use crate::run::{Batch, Handover, Incarnation, MAX_SOURCE_PORTS, MAX_WITNESSES, Receipt, Run, SizeNow};
+use crate::run::{
+    Batch, Handover, Incarnation, Lane, MAX_SOURCE_PORTS, MAX_WITNESSES, Receipt, Run, SizeNow,
+};
 use crate::time::UnixMs;
 use crate::unconfirmed::UnconfirmedSighting;
 
@@ -48,6 +50,14 @@ pub struct ReceiptPage {
 }
 
 impl RunsPage {
+    /// The runs of a batch that tells of new floods.
+    pub fn new_runs(&self) -> &[Run] {
+        match &self.news {
+            News::Batch(batch) if batch.id.lane == Lane::New => &batch.runs,
+            _ => &[],
+        }
+    }
+
     /// Its lists must fit [`ITEM_BYTES`].
     pub fn write(&self, body: &mut [u8]) -> usize {
         write(self, body)

@@ -106,6 +106,14 @@ pub struct Outcome {
 }
 
 impl Outcome {
+    /// The victims whose attacks would begin if its offer were chosen.
+    pub fn offered_victims(&self) -> Vec<String> {
+        let offered = self.offer.iter().flat_map(|offer| &offer.entries).filter(|entry| entry.begins > 0);
+        let entries: Vec<_> = offered.filter_map(|entry| Entry::decode(&entry.bytes).ok()).collect();
+        let begins = entries.iter().filter_map(Entry::verdict).flat_map(|record| &record.began);
+        begins.filter_map(|begin| Some(begin.victim?.to_string())).collect()
+    }
+
     /// For a shell that sends them from the recorder's thread. Any that stay come out of [`crate::Node::take_receipts`].
     pub fn take_receipts(&mut self) -> Vec<ReceiptPage> {
         std::mem::take(&mut self.receipts)

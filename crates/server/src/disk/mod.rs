@@ -10,6 +10,7 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result};
+use floodwatch_daemon::hops;
 use floodwatch_ledger::{Gap, Slot, Stored, Write};
 use floodwatch_model::names::{ClusterName, ServerName};
 use floodwatch_node::KeptWrite;
@@ -69,6 +70,7 @@ impl Disk {
         let writes = worker("disk-write", 1, move |write| {
             let began = Instant::now();
             let written = until_there_is_space(Some(&metrics.full), || own.write(&write));
+            hops::stamp("synced", || [began.elapsed().as_micros()]);
             done(written.map_or_else(failure, |()| DiskEvent::Synced));
             metrics.write_seconds.observe(began.elapsed().as_secs_f64());
             upkeep.unpark();

@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
 
+use floodwatch_daemon::hops;
 use floodwatch_judge::{Output, RegionJudge, Verified};
 use floodwatch_model::keys::Sender;
 use floodwatch_model::time::{Mono, Now};
@@ -113,6 +114,7 @@ impl floodwatch_udp::Reader for Reader {
                 match shared.judge_page(now, &mut judge.lock(), &page, Some(*origin))? {
                     // Its owner repeats a batch until the ledger holds it, so no reader waits for room.
                     Some(runs) => {
+                        hops::stamp_runs("received", runs.new_runs());
                         shared.inputs.try_send(Input::Runs(page.stamp(), runs)).or(Err(DropReason::Excess))?
                     }
                     None => self.with_news.extend(page.is_urgent().then_some(page.region())),
