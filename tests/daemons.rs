@@ -102,6 +102,17 @@ fn crowds_lock_out_neither_probes_nor_a_controller_and_take_bounded_memory() {
     let _idle = Vec::from_iter((0..600).map(|_| server.send("GET")));
     assert!(server.get("/healthz").contains(" 200 ") && server.get("/metrics").contains("subscribers 4096"));
     assert!(server.subscribe("Floodwatch-Role: controller\r\n").is_some());
+    let floodwatch =
+        |arguments| support::floodwatch(&server.dir, arguments).output().unwrap().status.success();
+    assert!(floodwatch("token add . alice --role read") && floodwatch("apply . --config admin.toml"));
+    let alice = floodwatch_config::ClientFile::load(&server.dir.path().join("tokens/alice.toml")).unwrap();
+    let alice = format!("Authorization: Bearer {}\r\n", alice.token.unwrap().expose());
+    assert!(
+        io::read_to_string(server.send(&format!("GET /v1/regions HTTP/1.0\r\n{alice}\r\n")))
+            .unwrap()
+            .contains(" 200 ")
+    );
+    assert!(server.subscribe(&format!("{alice}Floodwatch-Role: controller\r\n")).is_none());
     let token =
         floodwatch_config::ClientFile::load(&server.dir.path().join("admin.toml")).unwrap().token.unwrap();
     let request = format!(

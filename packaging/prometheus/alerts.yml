@@ -123,7 +123,7 @@ groups:
         expr: floodwatch_disk_full == 1
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} cannot vote until its disk has space"
+          summary: "{{ $labels.instance }} has a full disk, on which it cannot go on voting"
           action: "Make space, but delete nothing in its data folder"
           runbook_url: file:///usr/share/doc/floodwatch/docs/runbooks.md#a-full-or-failing-disk
       - alert: FloodwatchDiskFilling

@@ -115,7 +115,7 @@ fn a_file_that_was_never_applied_gives_way_to_the_ledger() {
 
 #[test]
 #[ignore = "needs root"]
-fn a_revision_is_applied_beside_a_full_disk() {
+fn a_revocation_is_applied_beside_a_full_disk_and_no_restart_undoes_it() {
     unshare(CloneFlags::CLONE_NEWNS).unwrap();
     run("mount", "--make-rprivate /");
     let mut site = Site::write("http");
@@ -123,9 +123,33 @@ fn a_revision_is_applied_beside_a_full_disk() {
     run("mount", &format!("-t tmpfs -o size=8m,mode=700 small {}", site.data(0).display()));
     site.start(&TRIO);
     site.wait_until_reading(Status::Clear);
-    fs::write(site.data(0).join("filler"), vec![0; 8 << 20]).unwrap_err();
     site.run("token add . alice --role read", 0);
     site.apply(0);
+    let data = site.data(0);
+    let has_saved = |revision| SavedVersions::peek(&data).is_some_and(|it| it.revision() == revision);
+    wait_for("s0 to save it", || has_saved(2));
+    let alice = floodwatch_config::ClientFile::load(&site.path("tokens/alice.toml")).unwrap().token.unwrap();
+    let request = site.http().get(format!("{}v1/regions", site.api(0))).bearer_auth(alice.expose());
+    let status = || request.try_clone().unwrap().send().ok().map(|answer| answer.status().as_u16());
+    // The server's cluster.toml is as old as its disk.
+    let before = fs::read(site.path("cluster.toml")).unwrap();
+    fs::write(data.join("filler"), vec![0; 8 << 20]).unwrap_err();
+    site.run("token revoke . alice", 0);
+    site.apply(0);
+    wait_for("the revocation", || status() == Some(401));
+    fs::write(site.path("cluster.toml"), before).unwrap();
+    let status_after_a_lone_start = |site: &mut Site| {
+        site.kill(&TRIO);
+        site.start(&[0]);
+        crate::support::eventually("an answer", status)
+    };
+    assert_eq!(status_after_a_lone_start(&mut site), 503);
+
+    site.start(&[1, 2]);
+    wait_for("its peers' word", || status() == Some(401));
+    fs::remove_file(data.join("filler")).unwrap();
+    wait_for("s0 to save the revocation", || has_saved(3));
+    assert_eq!(status_after_a_lone_start(&mut site), 401);
 }
 
 #[test]

@@ -236,20 +236,46 @@ fn a_lost_zone_is_not_rebuilt_without_the_slots_that_wait_for_a_hubs_disk() {
 
 #[test]
 #[ignore = "needs root"]
-fn a_hub_with_a_full_disk_learns_of_a_revocation() {
-    let fleet = with_a_small_disk_at_the_second_hub();
+fn a_hub_with_a_full_disk_learns_of_a_revocation_and_no_restart_undoes_it() {
+    let mut fleet = with_a_small_disk_at_the_second_hub();
     fleet.run("token add . alice --role admin", 0);
     fleet.insist("apply . --config admin.toml");
     let alice = ClientFile::load(&fleet.path("tokens/alice.toml")).unwrap().token.unwrap();
+    let http = fleet.http.clone();
     let backup = || {
-        let request = fleet.http.post(format!("{}/zones/eu/v1/admin/backup", HUBS[1]));
-        request.bearer_auth(alice.expose()).send().unwrap().status()
+        let request = http.post(format!("{}/zones/eu/v1/admin/backup", HUBS[1]));
+        request.bearer_auth(alice.expose()).send().map_or(0, |answer| answer.status().as_u16())
     };
     wait_for("her token", || backup() == 200);
+    let data = fleet.path("data/h1");
+    let has_saved = |revision| {
+        ["eu", "us"].iter().all(|zone| {
+            floodwatch_store::SavedVersions::peek(&data.join(zone))
+                .is_some_and(|it| it.revision() == revision)
+        })
+    };
+    wait_for("it to be saved", || has_saved(2));
     fill_the_second_hubs_disk(&fleet);
     fleet.run("token revoke . alice", 0);
     fleet.insist("apply . --config admin.toml");
     wait_for("the revocation", || backup() == 401);
+    wait_for("a write to wait", || fleet.metrics(HUBS[1]).contains("disk_full 1"));
+    let cut = |fleet: &Fleet, is_cut| {
+        fleet.links[1].iter().for_each(|link| link.is_cut.store(is_cut, std::sync::atomic::Ordering::Relaxed))
+    };
+    let status_after_a_restart_in_a_cut = |fleet: &mut Fleet| {
+        fleet.kill("h1");
+        cut(fleet, true);
+        fleet.spawn("h1", "hub --config relayed-h1.toml");
+        crate::support::eventually("an answer", || Some(backup()).filter(|status| *status > 0))
+    };
+    assert_eq!(status_after_a_restart_in_a_cut(&mut fleet), 503);
+
+    cut(&fleet, false);
+    wait_for("the zones' word", || backup() == 401);
+    fs::remove_file(data.join("filler")).unwrap();
+    wait_for("the revocation to be saved", || has_saved(3));
+    assert_eq!(status_after_a_restart_in_a_cut(&mut fleet), 401);
 }
 
 #[test]

@@ -142,6 +142,7 @@ fn found(config: &ServerConfig, store: &Store, mut founding: Founding, known: Kn
     print_tokens(configuration.in_force());
     founding.finish(members)?;
     saved.put_in_force(&configuration)?;
+    store.note_tokens_revision(number)?;
     Upkeep::finish(store)?;
     println!("Founded a new ledger on this history, with revision {number} and the members {names}. {NEXT}");
     Ok(ExitCode::SUCCESS)

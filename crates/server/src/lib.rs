@@ -106,8 +106,10 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
     };
     let (upgrade, disk, stored) = opened?;
     space::keep_measuring(config.data_dir.clone(), metrics.disk.clone())?;
-    let revisions =
-        Arc::new(Revisions::open(config, disk.store().clone(), &stored).map_err(bad_configuration)?);
+    let revisions = Arc::new(
+        Revisions::open(config, disk.store().clone(), &stored, &metrics.disk.full)
+            .map_err(bad_configuration)?,
+    );
     let former = revisions.former();
     let (unconfirmed, sightings) = unconfirmed::Keeper::open(&revisions.config().data_dir);
     let controllers = Arc::new(api::Controllers::open(&revisions.config().data_dir));

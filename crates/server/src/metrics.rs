@@ -23,6 +23,7 @@ use prometheus_client::registry::{Metric, Registry};
 use rustc_hash::FxHashMap;
 
 use crate::deaf::DeafCells;
+use crate::disk::Fullness;
 use crate::gate::GateMetrics;
 
 pub type Labelled<M> = Family<Vec<(&'static str, String)>, M>;
@@ -83,7 +84,7 @@ pub struct IngestMetrics {
 #[derive(Clone)]
 pub struct DiskMetrics {
     pub write_seconds: Histogram,
-    pub full: Gauge,
+    pub full: Fullness,
     pub free_bytes: Gauge,
     pub size_bytes: Gauge,
     pub damage_found: Counter,
@@ -257,7 +258,7 @@ impl DiskMetrics {
         r.register("disk_write_seconds", "Time to write and sync one batch", write_seconds.clone());
         Self {
             write_seconds,
-            full: add(r, "disk_full", "1 while a write waits for space"),
+            full: Fullness::shown_by(add(r, "disk_full", "1 while a write waits for space")),
             free_bytes: add(r, "disk_free_bytes", "Room left on the file system of the ledger"),
             size_bytes: add(r, "disk_size_bytes", "The size of that file system"),
             damage_found: add(r, "disk_damage_found", "Pieces of the ledger that failed their checksum"),

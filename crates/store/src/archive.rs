@@ -30,7 +30,7 @@ pub struct Archive {
 impl Archive {
     pub fn open(folder: &Folder) -> Result<Self> {
         let slots = folder.file(FILES[0])?;
-        Ok(Self { end: slots.len()?.into(), slots, places: Table(folder.file(FILES[1])?) })
+        Ok(Self { end: slots.len()?.into(), slots, places: Table::new(folder.file(FILES[1])?) })
     }
 
     /// Stores slots with consecutive numbers, and does not sync.
@@ -61,12 +61,12 @@ impl Archive {
 
     pub fn sync(&self) -> Result<()> {
         self.slots.sync()?;
-        self.places.0.sync()
+        self.places.sync()
     }
 
     pub fn clear(&self) -> Result<()> {
         let mut end = self.end.lock();
-        self.places.0.clear()?;
+        self.places.clear()?;
         self.slots.clear()?;
         *end = 0;
         Ok(())

@@ -162,6 +162,16 @@ impl Folder {
         self.sync_names()
     }
 
+    /// Durably replaces a value of fixed length where it lies, which takes no space once the file is there.
+    pub(crate) fn overwrite<const N: usize>(&self, name: &str, value: [u8; N]) -> Result<()> {
+        if !self.path_of(name).exists() {
+            return self.save_bytes(name, &value);
+        }
+        let file = self.file(name)?;
+        file.write(0, &frame::twice(&value))?;
+        file.sync()
+    }
+
     /// What was saved, unless both of its copies are damaged.
     pub(crate) fn load<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
         let _turn = self.saving.lock();

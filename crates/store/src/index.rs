@@ -103,10 +103,10 @@ impl Index {
         Ok(Self {
             folder: folder.clone(),
             verdicts: Mutex::default(),
-            begins: Table(folder.file("index-begins")?),
-            ends: Table(folder.file("index-ends")?),
-            keys: Table(folder.file("index-keys")?),
-            past: Table(folder.file("index-past")?),
+            begins: Table::buffered(folder.file("index-begins")?),
+            ends: Table::buffered(folder.file("index-ends")?),
+            keys: Table::buffered(folder.file("index-keys")?),
+            past: Table::buffered(folder.file("index-past")?),
             mark: Mark::load(folder).unwrap_or_default().into(),
             is_damaged: false.into(),
         })
@@ -115,7 +115,10 @@ impl Index {
     pub fn verdicts(&self, region: &RegionName) -> Result<Arc<Table<3>>> {
         let mut tables = self.verdicts.lock();
         if !tables.contains_key(region) {
-            tables.insert(region.clone(), Table(self.folder.file(&format!("index-of-{region}"))?).into());
+            tables.insert(
+                region.clone(),
+                Table::buffered(self.folder.file(&format!("index-of-{region}"))?).into(),
+            );
         }
         Ok(tables[region].clone())
     }
@@ -201,11 +204,11 @@ impl Index {
     pub fn save(&self) -> Result<()> {
         let mark = self.mark.lock().clone();
         let tables: Vec<_> = self.verdicts.lock().values().cloned().collect();
-        tables
-            .iter()
-            .map(|table| &table.0)
-            .chain([&self.begins.0, &self.ends.0, &self.keys.0, &self.past.0])
-            .try_for_each(|file| file.sync())?;
+        tables.iter().try_for_each(|table| table.sync())?;
+        self.begins.sync()?;
+        self.ends.sync()?;
+        self.keys.sync()?;
+        self.past.sync()?;
         self.folder.sync_names()?;
         self.folder.save(MARK, &(&mark, &mark.holes, mark.past))
     }

@@ -21,6 +21,7 @@ pub const PREFIX: &str = "revision-";
 const IN_FORCE: &str = "revision-in-force";
 const FORMER: &str = "revision-former";
 const REMOVED_BY: &str = "revision-removed-by";
+const TOKENS: &str = "revision-of-tokens";
 const BLOBS: &str = "revision-blobs-";
 /// A few megabytes. The other small files wait while one is written.
 const BLOBS_IN_A_FILE: usize = 512;
@@ -202,6 +203,16 @@ impl Store {
     /// Durably notes that an applied revision no longer lists this server.
     pub fn note_removal(&self, number: u64) -> Result<()> {
         self.folder().save(REMOVED_BY, &number)
+    }
+
+    /// Durably notes which revision last changed the tokens. After the first call this works on a full disk too.
+    pub fn note_tokens_revision(&self, number: u64) -> Result<()> {
+        self.folder().overwrite(TOKENS, number.to_le_bytes())
+    }
+
+    /// 0 if none is noted.
+    pub fn tokens_revision(&self) -> u64 {
+        self.folder().load(TOKENS).map_or(0, u64::from_le_bytes)
     }
 
     pub fn removed_by(&self) -> Option<u64> {

@@ -40,17 +40,24 @@ pub fn follow(initial: InitialTokens, zones: &[Arc<Zone>]) -> (watch::Receiver<C
     let (sender, mut owed) = watch::channel(Vec::from_iter(zones.iter().map(|zone| zone.read_note(FILE))));
     let mut sources: Vec<_> =
         zones.iter().map(|it| (it.known.subscribe(), it.heard_tokens.subscribe())).collect();
-    let (zones, mut last) = (zones.to_vec(), tokens_of(zones, &owed.borrow()));
-    let (publish, admitted) = watch::channel(Callers::of_zones(initial, last.iter().cloned()));
+    let zones = zones.to_vec();
+    // In this order, since tokens that have become current stay so.
+    let present =
+        move |owed: &[_]| (zones.iter().any(|zone| zone.are_tokens_outdated()), tokens_of(&zones, owed));
+    let callers_of = move |(are_outdated, tokens): &(bool, Vec<_>)| {
+        Callers::of_zones(initial, tokens.iter().cloned()).outdated_if(*are_outdated)
+    };
+    let mut last = present(&owed.borrow());
+    let (publish, admitted) = watch::channel(callers_of(&last));
     tokio::spawn(async move {
         loop {
             let of_zones = sources
                 .iter_mut()
                 .flat_map(|(known, heard)| [known.changed().boxed(), heard.changed().boxed()]);
             let (Ok(()), ..) = select_all(of_zones.chain([owed.changed().boxed()])).await else { return };
-            let next = tokens_of(&zones, &owed.borrow());
+            let next = present(&owed.borrow());
             if next != last {
-                publish.send_replace(Callers::of_zones(initial, next.iter().cloned()));
+                publish.send_replace(callers_of(&next));
                 last = next;
             }
         }

@@ -73,6 +73,31 @@ impl Zone {
         copied.into_iter().chain(heard).max_by_key(|it| it.version)
     }
 
+    /// Whether the hub had later tokens before its restart, could not save them, and has not heard the zone's since.
+    pub fn are_tokens_outdated(&self) -> bool {
+        let copied = self.known.borrow().as_ref().map_or(0, |known| known.configuration.revision());
+        self.heard_tokens.borrow().is_none() && copied < self.saver.tokens_revision()
+    }
+
+    /// Notes on the disk which revision last changed the tokens. A rebuilt zone may have gone back to an earlier one.
+    pub(super) async fn keep_noting_tokens(self: Arc<Self>, mut last: Option<VersionTokens>) {
+        let (mut known, mut heard) = (self.known.subscribe(), self.heard_tokens.subscribe());
+        loop {
+            if let Some(next) = self.tokens().filter(|_| !self.are_tokens_outdated()) {
+                if next.revision < self.saver.tokens_revision()
+                    || last.is_none_or(|last| last.tokens != next.tokens)
+                {
+                    self.saver.note_tokens_revision(next.revision);
+                }
+                last = Some(next);
+            }
+            tokio::select! {
+                _ = known.changed() => {}
+                _ = heard.changed() => {}
+            }
+        }
+    }
+
     /// Whether the tokens of the copy, or those of a read, pass the test.
     pub fn any_tokens(&self, test: impl Fn(&[TokenEntry]) -> bool) -> bool {
         self.known.borrow().as_ref().is_some_and(|known| test(&known.configuration.in_force().tokens))
@@ -144,15 +169,13 @@ impl Zone {
                 "the server has yet to take the newest version"
             );
             let known = Arc::new(Known::of(fetched, held.as_deref())?);
-            // A revoked token is refused from now on, even while the disk is full.
             zone.known.send_replace(Some(known.clone()));
-            let saved = zone.saved.lock().put_in_force(&known.configuration);
-            anyhow::Ok((known, saved))
+            zone.saver.save(known.configuration.clone(), None);
+            anyhow::Ok(known)
         };
-        let (known, saved) = spawn_blocking(take).await??;
+        let known = spawn_blocking(take).await??;
         info!("zone {} runs version {} of its configuration", self.name, known.configuration.version());
         _ = self.inputs.send(Input::Topology(known.topology.clone())).await;
-        self.reroute(None)?;
-        saved.context("it will be fetched again after a restart")
+        self.reroute(None)
     }
 }

@@ -21,8 +21,7 @@ use floodwatch_model::names::{ClusterName, ZoneName};
 use floodwatch_model::time::Mono;
 use floodwatch_server::SystemHost;
 use floodwatch_server::shared::replica::VersionTokens;
-use floodwatch_server::shared::{Archive, Disk, DiskMetrics, keep_measuring};
-use floodwatch_store::SavedVersions;
+use floodwatch_server::shared::{Archive, Disk, DiskMetrics, Saver, keep_measuring};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -55,7 +54,7 @@ pub struct Zone {
     entry: Mutex<ZoneEntry>,
     route: watch::Sender<Arc<Route>>,
     inputs: mpsc::Sender<Input>,
-    saved: Mutex<SavedVersions>,
+    saver: Saver,
     is_read_wanted: Notify,
     are_sizes_wanted: Notify,
     sizes: watch::Sender<Option<Arc<Sizes>>>,
@@ -71,14 +70,15 @@ impl Zone {
             Disk::open(&dir, &entry.cluster, Arc::new(SystemHost::default()), metrics.clone(), disk_events)?;
         metrics.slots_missing.set(0);
         keep_measuring(dir.clone(), metrics.clone())?;
-        let saved = SavedVersions::open(disk.store());
-        let known = saved.in_force().map(|saved| Known::of(saved.clone(), None)).transpose()?;
+        let saver = Saver::open(disk.store(), &metrics.full);
+        let saved = saver.on_disk().in_force().cloned();
+        let known = saved.as_ref().map(|saved| Known::of(saved.clone(), None)).transpose()?;
         let place = file.place_of(&entry.name).expect("the file has this zone");
         let mut replica = Replica::open(entry.name.clone(), place, &entry.regions, &stored);
         known.iter().for_each(|known| replica.on_topology(known.topology.clone()));
 
-        let route = Route::new(&entry, saved.in_force().map(|saved| &**saved.in_force()))
-            .map_err(bad_configuration)?;
+        let route =
+            Route::new(&entry, saved.as_ref().map(|saved| &**saved.in_force())).map_err(bad_configuration)?;
         let ((inputs, inbox), (fresh, fresh_as_of)) = (mpsc::channel(QUEUE), watch::channel(None));
         let zone = Arc::new(Self {
             index,
@@ -89,7 +89,7 @@ impl Zone {
             heard_tokens: watch::Sender::new(None),
             route: watch::Sender::new(route.into()),
             inputs,
-            saved: saved.into(),
+            saver,
             is_read_wanted: Notify::new(),
             are_sizes_wanted: Notify::new(),
             sizes: watch::Sender::new(None),
@@ -120,6 +120,7 @@ impl Zone {
 
     /// Starts its tasks on the API's runtime, whose connections they keep open.
     pub fn start(self: &Arc<Self>, views: watch::Receiver<Arc<View>>) {
+        tokio::spawn(self.clone().keep_noting_tokens(self.tokens()));
         tokio::spawn(self.clone().keep_reading(views.clone()));
         tokio::spawn(self.clone().keep_sampling());
         tokio::spawn(self.clone().keep_configuration(views));

@@ -48,6 +48,10 @@ pub struct Admission {
 #[derive(Clone, Copy)]
 pub struct Source(pub IpAddr);
 
+/// On a response: the role of the caller whom it answers.
+#[derive(Clone, Copy)]
+pub struct Admitted(pub Role);
+
 /// What a request has shown. A body or a quorum can take any time to come, so a handler asks again just before
 /// its request takes effect.
 #[derive(Clone)]
@@ -118,17 +122,24 @@ impl Permit {
     }
 }
 
-/// The callers of each revision, as it comes into force.
-pub fn follow(mut configs: watch::Receiver<Arc<ServerConfig>>) -> watch::Receiver<Callers> {
+/// The callers of each revision, as it comes into force. The tokens of one before `tokens_revision` are outdated.
+pub fn follow(
+    mut configs: watch::Receiver<Arc<ServerConfig>>,
+    tokens_revision: u64,
+) -> watch::Receiver<Callers> {
+    let callers_of = move |config: &ServerConfig| {
+        let revision = if config.cluster.is_seeds() { 0 } else { config.cluster.revision };
+        Callers::of(config).outdated_if(revision < tokens_revision)
+    };
     let mut last = configs.borrow_and_update().clone();
-    let (sender, callers) = watch::channel(Callers::of(&last));
+    let (sender, callers) = watch::channel(callers_of(&last));
     tokio::spawn(async move {
         while configs.changed().await.is_ok() {
             let next = configs.borrow_and_update().clone();
             // Most versions change only prefixes, and there may be a token for each of 20,000 customers.
             match has_same_tokens(&last, &next) {
                 true => sender.send_modify(|callers| callers.version = next.topology.version()),
-                false => _ = sender.send_replace(Callers::of(&next)),
+                false => _ = sender.send_replace(callers_of(&next)),
             }
             last = next;
         }
@@ -181,7 +192,8 @@ pub async fn guard(
     let permit = Permit { callers, headers: credentials(request.headers()), needed };
     let revoked = uri.path().ends_with("/stream").then(|| permit.clone().until_revoked());
     request.extensions_mut().insert(permit);
-    let response = next.run(request).await;
+    let mut response = next.run(request).await;
+    response.extensions_mut().insert(Admitted(caller.role));
     if is_logged {
         info!("{} from {from}: {method} {uri}: {}", caller.name, response.status());
     }

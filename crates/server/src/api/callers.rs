@@ -49,6 +49,8 @@ pub struct Callers {
     anybody: Option<Caller>,
     /// Until the server has fetched the configuration, it cannot tell a named token from a wrong one.
     has_only_seeds: bool,
+    /// Later tokens were in force before a restart, and were not saved. So any of these may have been revoked.
+    is_outdated: bool,
 }
 
 impl Callers {
@@ -117,7 +119,7 @@ impl Callers {
         }
         let tokenless_role = if has_controller_token { Role::Read } else { Role::Controller };
         let anybody = initial.reader.is_none().then(|| shared("anybody", tokenless_role));
-        Self { version: 0, same_since: 0, by_digest, anybody, has_only_seeds: false }
+        Self { version: 0, same_since: 0, by_digest, anybody, has_only_seeds: false, is_outdated: false }
     }
 
     pub fn of(config: &ServerConfig) -> Self {
@@ -129,11 +131,24 @@ impl Callers {
         }
     }
 
+    pub fn outdated_if(self, is_outdated: bool) -> Self {
+        Self { is_outdated, ..self }
+    }
+
     /// The caller, if it may do what needs that role.
     pub fn admit(&self, headers: &HeaderMap, needed: Role) -> Answer<Caller> {
-        let caller = match shown(headers).and_then(|digest| self.by_digest.get(&digest)) {
-            Some((caller, None)) => caller.clone(),
-            Some((proxy, Some(header))) => behind(proxy, header, headers, needed)?,
+        let caller = match shown(headers).map(|digest| self.by_digest.get(&digest)) {
+            Some(known) if self.is_outdated || self.has_only_seeds && known.is_none() => {
+                return Err(Refusal::unavailable("this server has yet to fetch the tokens: ask another"));
+            }
+            Some(Some((caller, None))) => caller.clone(),
+            Some(Some((proxy, Some(header)))) => behind(proxy, header, headers, needed)?,
+            Some(None) => {
+                return Err(unauthorized(format!(
+                    "that token is unknown or revoked: {}",
+                    how_to_ask(needed)
+                )));
+            }
             None => self.stranger(headers, needed)?,
         };
         if caller.expiry.has_passed(SystemTime::now().into()) {
@@ -160,24 +175,14 @@ impl Callers {
 
     /// Whether one that was admitted earlier still has that role.
     pub fn gives(&self, bearer: Bearer, role: Role) -> bool {
-        let known = bearer.token.and_then(|token| self.by_digest.get(&token)).map(|(caller, _)| caller);
-        known.or(self.anybody.as_ref()).is_some_and(|caller| caller.role.includes(role))
+        let known = |token| self.by_digest.get(&token).map(|(caller, _)| caller);
+        bearer.token.map_or(self.anybody.as_ref(), known).is_some_and(|caller| caller.role.includes(role))
     }
 
+    /// One who shows no token.
     fn stranger(&self, headers: &HeaderMap, needed: Role) -> Answer<Caller> {
         let Some(anybody) = self.anybody.as_ref().filter(|anybody| anybody.role.includes(needed)) else {
-            if self.has_only_seeds && headers.contains_key(header::AUTHORIZATION) {
-                return Err(Refusal::unavailable("this server has yet to fetch the tokens: ask another"));
-            }
-            let known = if headers.contains_key(header::AUTHORIZATION) {
-                "that token is unknown or revoked: "
-            } else {
-                ""
-            };
-            return Err(unauthorized(format!(
-                "{known}send {} as `Authorization: Bearer TOKEN`",
-                wanted(needed)
-            )));
+            return Err(unauthorized(how_to_ask(needed)));
         };
         // A web page could otherwise point its own name at loopback, and read through the browser.
         match headers.get(header::HOST).is_none_or(|host| is_loopback(host.as_bytes())) {
@@ -214,6 +219,10 @@ fn behind(proxy: &Caller, header: &str, headers: &HeaderMap, needed: Role) -> An
     Ok(Caller { name: format!("{person} ({})", proxy.name), is_shared: false, ..proxy.clone() })
 }
 
+fn how_to_ask(needed: Role) -> String {
+    format!("send {} as `Authorization: Bearer TOKEN`", wanted(needed))
+}
+
 fn wanted(role: Role) -> &'static str {
     match role {
         Role::Read => "the read token, or any other that may read",
@@ -243,4 +252,37 @@ fn forbidden(why: impl ToString) -> Refusal {
 pub fn is_loopback(place: &[u8]) -> bool {
     let address = |uri: axum::http::Uri| format!("{}:80", uri.host()?).parse::<Address>().ok();
     axum::http::Uri::try_from(place).ok().and_then(address).is_some_and(|address| address.is_loopback())
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::response::IntoResponse;
+
+    use super::*;
+
+    fn headers(token: Option<&str>) -> HeaderMap {
+        token
+            .map(|token| (header::AUTHORIZATION, format!("Bearer {token}").parse().unwrap()))
+            .into_iter()
+            .collect()
+    }
+
+    fn statuses(callers: &Callers) -> [u16; 3] {
+        [None, Some("admin"), Some("revoked")].map(|token| {
+            let admitted = callers.admit(&headers(token), Role::Read);
+            admitted.map_or_else(|refusal| refusal.into_response().status().as_u16(), |_| 200)
+        })
+    }
+
+    #[test]
+    fn a_token_that_is_shown_grants_nothing_unless_it_is_known_to_count() {
+        for (reader, anybody) in [(None, 200), (Some(TokenDigest::of("reader")), 401)] {
+            let initial = InitialTokens { reader, admin: TokenDigest::of("admin") };
+            let callers = Callers::with(initial, Vec::new());
+            assert_eq!(statuses(&callers), [anybody, 200, 401]);
+            assert!(!callers.gives(Bearer::of(&headers(Some("revoked"))), Role::Controller));
+            assert_eq!(statuses(&callers.outdated_if(true)), [anybody, 503, 503]);
+            assert_eq!(statuses(&Callers::of_zones(initial, std::iter::empty())), [anybody, 200, 503]);
+        }
+    }
 }

@@ -139,7 +139,7 @@ pub fn start(
         ingest,
         archive,
         metrics,
-        callers: access::follow(revisions.watch()),
+        callers: access::follow(revisions.watch(), revisions.tokens_revision_at_start),
         revisions,
         changes: Default::default(),
         peers,

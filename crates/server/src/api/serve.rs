@@ -11,6 +11,7 @@ use axum::Router;
 use axum::body::HttpBody;
 use axum::http::{HeaderValue, Method, Request, header};
 use axum::response::{IntoResponse, Response};
+use floodwatch_config::Role;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -25,7 +26,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tracing::warn;
 
-use super::access::Source;
+use super::access::{Admitted, Source};
 use super::connection::Connection;
 use super::distant::{Means, Path, Wishes};
 use super::error::Refusal;
@@ -37,7 +38,7 @@ use crate::tls::Stream;
 
 /// That leaves 4,096 for anybody's streams.
 const MAX_CONNECTIONS: usize = 4608;
-/// Any reader may send it. It keeps a controller ahead of a crowd of pages, not of an attacker with a token.
+/// Claims the streams and the memory that are kept for controllers. It counts only beside a token that may report.
 const ROLE: &str = "floodwatch-role";
 /// Files kept back for the links, the report sockets and the store, so that readers cannot starve them.
 const RESERVED_FILES: usize = crate::peers::MAX_CONNECTIONS + 512;
@@ -110,12 +111,14 @@ async fn answer(
     place.on_request();
     request.extensions_mut().insert(from);
     request.extensions_mut().insert(place.clone());
-    let is_controller = request.headers().get(ROLE).is_some_and(|role| role == "controller");
+    let claims_reserve = request.headers().get(ROLE).is_some_and(|role| role == "controller");
     // The answer to a change must not be lost, and all of a hub's readers depend on its copy.
     let is_hub = request.uri().path().starts_with(replica::PREFIX);
     let may_wait = request.method() == Method::GET && !is_hub;
     let wishes = Wishes::of(request.headers());
     let mut response = TowerToHyperService::new(router).call(request).await?;
+    let is_controller = claims_reserve
+        && response.extensions().get().is_some_and(|Admitted(role)| role.includes(Role::Controller));
     let is_stream =
         response.headers().get(header::CONTENT_TYPE).is_some_and(|kind| kind == "text/event-stream");
     if is_stream && !place.begin_stream(is_controller || is_hub) {

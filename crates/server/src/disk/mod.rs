@@ -1,6 +1,7 @@
 //! The threads that wait for the disk, so that the node never does.
 
 mod archive;
+mod fullness;
 
 use std::mem::replace;
 use std::ops::RangeInclusive;
@@ -17,11 +18,10 @@ use floodwatch_node::KeptWrite;
 use floodwatch_store::{Folder, Store, StoreError, Upkeep};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
-use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::mpsc;
-use tracing::{error, info};
 
 pub use self::archive::Archive;
+pub use self::fullness::Fullness;
 use crate::host::Host;
 use crate::metrics::DiskMetrics;
 
@@ -61,15 +61,15 @@ impl Disk {
             let host = host.clone();
             Store::open(Folder::writable_on(dir, move |file| host.disk(file))?, cluster)
         };
-        let (store, stored) = until_there_is_space(Some(&metrics.full), open)
+        let (store, stored) = until_there_is_space(&metrics.full, open)
             .with_context(|| format!("cannot open the ledger in {}", dir.display()))?;
         let tell = move |event: DiskEvent| _ = inputs.blocking_send(event.into());
 
         let upkeep = keep_up(store.clone(), metrics.clone(), tell.clone())?;
-        let (own, done) = (store.clone(), tell.clone());
+        let (own, done, full) = (store.clone(), tell.clone(), metrics.full.clone());
         let writes = worker("disk-write", 1, move |write| {
             let began = Instant::now();
-            let written = until_there_is_space(Some(&metrics.full), || own.write(&write));
+            let written = until_there_is_space(&metrics.full, || own.write(&write));
             hops::stamp("synced", || [began.elapsed().as_micros()]);
             done(written.map_or_else(failure, |()| DiskEvent::Synced));
             metrics.write_seconds.observe(began.elapsed().as_secs_f64());
@@ -87,7 +87,7 @@ impl Disk {
                 KeptWrite::Replace(bytes) => own.keep(bytes),
                 KeptWrite::Append(bytes) => own.keep_more(bytes),
             };
-            if let Err(error) = until_there_is_space(None, keep) {
+            if let Err(error) = until_there_is_space(&full, keep) {
                 tell(failure(error));
             }
         })?;
@@ -142,7 +142,7 @@ fn keep_up(store: Store, metrics: DiskMetrics, tell: impl Fn(DiskEvent) + Send +
         let (mut upkeep, mut report_at) = (Upkeep::new(store.clone(), Instant::now()), Instant::now());
         let (mut found, mut repaired) = (0, 0);
         loop {
-            let next = match until_there_is_space(None, || upkeep.step(Instant::now())) {
+            let next = match until_there_is_space(&metrics.full, || upkeep.step(Instant::now())) {
                 Ok(next) => next,
                 Err(error) => return tell(failure(error)),
             };
@@ -163,22 +163,15 @@ fn failure(error: StoreError) -> DiskEvent {
 }
 
 /// Turns a full disk into a slow one. Meanwhile the server still judges, learns verdicts from the other
-/// members, and answers readers. `full` is for the writes that a vote waits for.
+/// members, and answers readers.
 fn until_there_is_space<T>(
-    full: Option<&Gauge>,
+    full: &Fullness,
     mut write: impl FnMut() -> Result<T, StoreError>,
 ) -> Result<T, StoreError> {
+    let mut writer = full.writer();
     loop {
         let result = write();
-        let is_full = result.as_ref().is_err_and(StoreError::is_full);
-        match (full.map(|full| full.set(is_full.into())), is_full) {
-            (Some(0), true) => {
-                error!("the ledger's disk is full: this server cannot vote until it has space")
-            }
-            (Some(1), false) => info!("the ledger's disk has space again"),
-            _ => {}
-        }
-        if !is_full {
+        if !writer.on_write(&result) {
             return result;
         }
         thread::sleep(RETRY_WHEN_FULL);

@@ -131,6 +131,9 @@ impl Follower {
         let (old, linked_by) = (self.revisions.config(), self.revisions.links().cluster.revision);
         let (revisions, next, number) =
             (self.revisions.clone(), configuration.clone(), configuration.revision());
+        if configuration.in_force().tokens != old.cluster.tokens {
+            revisions.saver.note_tokens_revision(number.max(revisions.saver.tokens_revision()));
+        }
         let (config, place) =
             spawn_blocking(move || revisions.run_with(&next)).await.expect("a panic aborts")?;
         if place != Place::Listed && is_news {
@@ -155,11 +158,7 @@ impl Follower {
             Place::Moved => {}
             Place::Guest => return Ok(()),
         }
-        // A full or slow disk must not hold it up. Without the files, the next start fetches it again.
-        let (revisions, next) = (self.revisions.clone(), configuration.clone());
-        if let Ok(Err(error)) = spawn_blocking(move || revisions.saved.lock().succeed(&next, since)).await {
-            warn!("cannot save revision {number}: {error}");
-        }
+        self.revisions.saver.save(configuration.clone(), Some(since));
         Ok(())
     }
 

@@ -8,6 +8,7 @@ mod fetch;
 mod first;
 mod follow;
 mod named;
+mod saver;
 mod yields;
 
 use std::collections::BTreeSet;
@@ -21,7 +22,7 @@ use floodwatch_model::names::ServerName;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::topology::Topology;
 use floodwatch_node::Node;
-use floodwatch_store::{SavedVersions, Store};
+use floodwatch_store::Store;
 use floodwatch_tables::Digest;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -30,7 +31,9 @@ use tracing::{info, warn};
 pub use self::first::{PATIENCE, may_propose};
 pub use self::follow::{Follower, RETRY};
 pub use self::named::{Fate, Named};
+pub use self::saver::Saver;
 use self::yields::Yields;
+use crate::disk::Fullness;
 use crate::peers::{Applied, Logged};
 use crate::tls;
 
@@ -75,7 +78,9 @@ pub struct Revisions {
     links: watch::Sender<Arc<ServerConfig>>,
     /// Held while a configuration is made from the last, so that a reload and a revision lose nothing of each other.
     changing: Mutex<()>,
-    saved: Mutex<SavedVersions>,
+    saver: Saver,
+    /// The revision that had last changed the tokens when this server stopped.
+    pub tokens_revision_at_start: u64,
     /// The versions that it has run lately, and the later ones that it holds. Reading these never waits for the disk.
     at_hand: Mutex<Vec<Configuration>>,
     pub yields: Yields,
@@ -86,11 +91,17 @@ pub struct Revisions {
 }
 
 impl Revisions {
-    pub fn open(from_files: ServerConfig, store: Store, stored: &Stored) -> Result<Self> {
+    pub fn open(
+        from_files: ServerConfig,
+        store: Store,
+        stored: &Stored,
+        fullness: &Fullness,
+    ) -> Result<Self> {
         const CONTEXT: &str = "in the revision that was last applied";
         let (note, own) = (Applied::open(&from_files).into(), from_files.cluster.revision);
         let path = from_files.file.cluster.clone();
-        let (saved, from_files) = (SavedVersions::open(&store), Arc::new(from_files));
+        let (saver, from_files) = (Saver::open(&store, fullness), Arc::new(from_files));
+        let saved = saver.on_disk();
         let (mut config, mut links) = (from_files.clone(), from_files.clone());
         if let Some(last) = saved.in_force() {
             let number = last.revision();
@@ -111,14 +122,17 @@ impl Revisions {
         if let Some(number) = store.removed_by().filter(|&number| number >= links.cluster.revision) {
             return Err(removal(&links.name, number));
         }
+        let at_hand = Mutex::new(saved.all().cloned().collect());
+        drop(saved);
         Ok(Self {
             store,
             reports: config.listen.reports,
             config: watch::Sender::new(config),
             links: watch::Sender::new(links),
             changing: Mutex::default(),
-            at_hand: Mutex::new(saved.all().cloned().collect()),
-            saved: saved.into(),
+            at_hand,
+            tokens_revision_at_start: saver.tokens_revision(),
+            saver,
             yields: Yields::default(),
             logged: Default::default(),
             named: Mutex::default(),
@@ -141,7 +155,7 @@ impl Revisions {
 
     /// The saved versions that were once in force, and when each was replaced.
     pub fn former(&self) -> Vec<(Arc<Topology>, UnixMs)> {
-        let (own, saved) = (self.config(), self.saved.lock());
+        let (own, saved) = (self.config(), self.saver.on_disk());
         saved.former().iter().filter_map(|(it, at)| Some((own.topology_in(it).ok()?.into(), *at))).collect()
     }
 
@@ -221,7 +235,7 @@ impl Revisions {
 
     /// It waits for the disk. A peer that is given a version which the log has not named takes it to be durable here.
     fn save(&self, configuration: &Configuration) -> Result<()> {
-        self.saved.lock().hold(configuration)?;
+        self.saver.on_disk().hold(configuration)?;
         self.keep_at_hand(configuration);
         Ok(())
     }

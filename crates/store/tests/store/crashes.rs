@@ -146,6 +146,25 @@ fn a_store_opens_on_a_full_disk_unless_a_slot_must_be_written_again() {
 }
 
 #[test]
+fn slots_that_a_full_disk_cannot_index_are_read_meanwhile_and_indexed_later() {
+    let (dir, machine) = (tempdir().unwrap(), Arc::<Mutex<Machine>>::default());
+    let mut server = Server::start(Store::open(Disk::folder(&machine, &dir), &cluster()).unwrap()).unwrap();
+    (0..9).for_each(|_| server.commit().unwrap());
+    let ended = |store: &Store| store.attack(&"r0-7-1".parse().unwrap()).unwrap().unwrap().ended_ms.is_some();
+    machine.lock().unwrap().failure = Some(ErrorKind::StorageFull);
+    assert!(history(&server.store, "r0").unwrap() == expected("r0", 9) && ended(&server.store));
+    assert!(keep_up(&server.store).is_err_and(|error| error.is_full()));
+
+    machine.lock().unwrap().failure = None;
+    server.commit().unwrap();
+    keep_up(&server.store).unwrap();
+    drop(server);
+    let (store, _) = open(dir.path());
+    assert!(history(&store, "r0").unwrap() == expected("r0", 10) && ended(&store));
+    assert_eq!(store.damage().found(), 0);
+}
+
+#[test]
 fn a_write_that_finds_the_disk_full_can_be_repeated_and_history_is_read_meanwhile() {
     let (source, dir) = (tempdir().unwrap(), tempdir().unwrap());
     drop(Server::with(source.path(), 9));
