@@ -12,4 +12,4 @@
 
 **Cost** `/readyz` answers 503 while a policy names nobody.
 
-**Test** `a_customer_is_matched_in_either_case_and_a_stranger_is_reported`.
+**Test** `a_misspelt_customer_keeps_its_policy_but_for_drops_and_a_stranger_is_reported`. Names are [exact again](../whose-addresses.md) since 0.9.0.

@@ -75,7 +75,14 @@ fn a_customer_reads_its_own_attacks_and_nothing_else_by_any_path() {
         .for_each(|it| fleet.flood(it.0, it.1));
     let ids = |query| column(&fleet.list(HUBS[0], &format!("/v1/attacks?prefix={query}"))["attacks"], "id");
     wait_for("all attacks", || ids("203.0.113.9").split(' ').count() == 3 && !ids("192.0.2.9").is_empty());
+    for (typed, found) in [("acme", "acme acme acme"), ("ACME", "ACME"), ("Acme", "")] {
+        assert_eq!(
+            column(&fleet.list(HUBS[0], &format!("/v1/attacks?customer={typed}"))["attacks"], "customer"),
+            found
+        );
+    }
     let (own, other) = (ids("203.0.113.9&region=ams"), ids("192.0.2.9"));
+    let far = ids("203.0.113.9&region=nyc");
 
     for base in [EU, HUBS[0]] {
         wait_for("the token", || acme.ask("get", &format!("{base}/v1/regions")).0 == 403);
@@ -112,6 +119,7 @@ fn a_customer_reads_its_own_attacks_and_nothing_else_by_any_path() {
             ("/v1/report?customer=shop", 403),
             ("/v1/attacks?customer=shop", 403),
             ("/v1/traffic?customer=shop", 403),
+            ("/v1/traffic?customer=ACME", 403),
             ("/v1/traffic?addable=true", 400),
             ("/v1/unheard-of", 403),
             ("/v1/replica/report?customer=acme", 403),
@@ -125,7 +133,7 @@ fn a_customer_reads_its_own_attacks_and_nothing_else_by_any_path() {
             assert_eq!(acme.ask("get", &format!("{base}{path}")).0, status, "{path}");
         }
         for path in ["report", "traffic"] {
-            assert_eq!(acme.json(&format!("{base}/v1/{path}?customer=ACME"))["customer"], "acme");
+            assert_eq!(acme.json(&format!("{base}/v1/{path}?customer=acme"))["customer"], "acme");
             assert_eq!(
                 misspelt.ask("get", &format!("{base}/v1/{path}")).0,
                 404,
@@ -164,6 +172,15 @@ fn a_customer_reads_its_own_attacks_and_nothing_else_by_any_path() {
         let (code, text) = fleet.attempt("report --config tokens/portal.toml");
         code == 2 && text.contains(&own) && text.contains("may lack attacks")
     });
+    let status = |id: &str| {
+        let request = fleet.http.get(format!("{}/v1/attacks/{id}", HUBS[0])).bearer_auth(&shop.1);
+        eventually(id, || request.try_clone()?.send().ok()).status()
+    };
+    assert_eq!(
+        [status(&far), status("nyc-99-1")],
+        [503, 503],
+        "another's attack is refused like a missing one"
+    );
 
     fleet.cut_us(false);
     fleet.insist(&format!("dismiss {own} --by kim --note private"));

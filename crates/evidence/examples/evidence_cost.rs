@@ -94,6 +94,7 @@ fn watch(place: u32, victim: IpNet) -> Request {
         attack: AttackKey { began: UnixMs(0), id: format!("r0-1-{place}").parse().unwrap() },
         ended: None,
         victim,
+        customer: None,
         vectors: Vector::Syn.into(),
         source_ports: Vec::new(),
         is_detailed: place < 64,

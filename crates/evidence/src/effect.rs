@@ -55,9 +55,9 @@ fn steps(profile: &Profile, attack: &Attack, senders: &Senders) -> (u32, Vec<Fig
         let known = series.steps.iter().flatten();
         known.clone().map(|step| f64::from(step.bps()[0])).sum::<f64>() / known.count().max(1) as f64
     };
-    let side = Side::counted(profile.series.iter().map(|(&(_, side), series)| (side, size(series))));
+    let side = Side::counted(profile.series.iter().map(|(&(_, side), series)| (side, size(&series.all))));
     let own = profile.series.iter().filter(|((_, own), _)| *own == side);
-    let mut all = Vec::from_iter(own.map(|(_, series)| (size(series), series.clone())));
+    let mut all = Vec::from_iter(own.map(|(_, series)| (size(&series.all), series.all.clone())));
     let step_s = all.iter().map(|(_, series)| series.step_s).max().unwrap_or(1);
     all.iter_mut().for_each(|(_, series)| series.coarsen(step_s));
     // Of an entrance whose senders have never answered, not even the size is known.

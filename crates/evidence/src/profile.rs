@@ -10,13 +10,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodwatch_model::groups::{PrefixList, Terms};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::Period;
+use floodwatch_model::sight::Sight;
 use ipnet::IpNet;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
 
-use crate::header::{Header, packets};
-use crate::series::Series;
+use crate::header::{Header, network_of, packets};
+use crate::series::FloodSeries;
 use crate::thinning::thin;
 use crate::wire::PROFILE_HEADERS;
 
@@ -24,6 +25,8 @@ use crate::wire::PROFILE_HEADERS;
 const RANKS_PER_E: f64 = 64.0;
 /// The entrances show where a flood comes in, so they stand unless the guard has seen this many times as much.
 const GUARD_LEAD: f64 = 1.5;
+/// If the prefix list cuts a victim into more parts, its headers count as being to any of its addresses.
+const MOST_VICTIM_PARTS: usize = 512;
 
 /// A victim's guard sees again what has come in through the other routers, so only one of the two sides is counted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -57,19 +60,22 @@ pub struct RouterSet(pub VantageId);
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Profile {
     /// The length of the victim's prefix.
-    victim_length: u8,
-    parts: BTreeMap<RouterSet, Part>,
+    pub(crate) victim_length: u8,
+    /// Every header was to one of these prefixes. So a masked header cannot stand for an address that was then another
+    /// customer's.
+    pub(crate) destinations: Vec<IpNet>,
+    pub(crate) parts: BTreeMap<RouterSet, Part>,
     /// By router and ifIndex, where the router exports them.
     pub interface_names: BTreeMap<(VantageId, u32), String>,
-    pub series: BTreeMap<(RouterSet, Side), Series>,
+    pub series: BTreeMap<(RouterSet, Side), FloodSeries>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Part {
+pub(crate) struct Part {
     /// It never falls, although the headers are thinned.
-    rank: u16,
-    period: Period,
-    headers: Vec<Header>,
+    pub rank: u16,
+    pub period: Period,
+    pub headers: Vec<Header>,
 }
 
 /// Says which of two samplings of one flood is the better. Their packets are only an estimate, which a few headers often
@@ -92,17 +98,24 @@ impl Part {
 }
 
 impl Profile {
-    /// One sender's answer.
+    /// One sender's answer, without the headers to other customers' prefixes inside the victim.
     pub fn new(
         victim: IpNet,
+        list: &PrefixList,
         period: Period,
         headers: impl IntoIterator<Item = (RouterSet, Header)>,
     ) -> Self {
-        let mut by_set = BTreeMap::<_, Vec<_>>::new();
-        headers.into_iter().for_each(|(set, header)| by_set.entry(set).or_default().push(header));
+        let (sight, mut by_set) = (Sight::of_victim(list, victim), BTreeMap::<_, Vec<_>>::new());
+        for (set, header) in headers.into_iter().filter(|(_, header)| sight.has(header.destination)) {
+            by_set.entry(set).or_default().push(header);
+        }
+        let mut cut = sight.parts(victim);
+        let own = cut.by_ref().take(MOST_VICTIM_PARTS).filter_map(|(net, is_own)| is_own.then_some(net));
+        let own = IpNet::aggregate(&own.collect());
+        let destinations = if cut.next().is_none() { own } else { vec![victim] };
         let part = |(set, headers): (_, Vec<_>)| (set, Part { rank: rank_of(&headers), period, headers });
         let parts = by_set.into_iter().map(part).collect();
-        Self { victim_length: victim.prefix_len(), parts, ..Self::default() }
+        Self { victim_length: victim.prefix_len(), destinations, parts, ..Self::default() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -117,8 +130,26 @@ impl Profile {
         self.parts.values_mut().flat_map(|part| &mut part.headers)
     }
 
-    pub fn retain(&mut self, is_kept: impl Fn(&Header) -> bool) {
-        self.parts.values_mut().for_each(|part| part.headers.retain(&is_kept));
+    /// Leaves what the attack's customer may see: its own steps, and each header if every address that it may stand for is
+    /// that customer's now.
+    pub fn narrow(&mut self, sight: Sight, victim: IpNet) {
+        let Self { victim_length, destinations, parts, series, .. } = self;
+        let mut blocks = BTreeMap::new();
+        let mut is_own = |header: &Header| {
+            let mut masked = *header;
+            masked.mask(*victim_length);
+            if masked != *header {
+                return sight.has(header.destination);
+            }
+            let block = network_of(header.destination);
+            *blocks.entry(block).or_insert_with(|| {
+                let mut meant = destinations.iter().filter_map(|&net| overlap(overlap(net, victim)?, block));
+                meant.all(|net| sight.has_all_of(net))
+            })
+        };
+        parts.values_mut().for_each(|part| part.headers.retain(&mut is_own));
+        let has_whole_victim = sight.has_all_of(victim);
+        series.values_mut().for_each(|series| series.narrow(has_whole_victim));
     }
 
     /// A merge has at least the ranks of both its profiles.
@@ -126,13 +157,14 @@ impl Profile {
         self.parts
             .values()
             .map(|part| u64::from(part.rank))
-            .chain(self.series.values().map(Series::known_s))
+            .chain(self.series.values().map(|series| series.all.known_s()))
             .sum()
     }
 
     /// Merging the same profile again adds nothing.
     pub fn merge(&mut self, other: Self) {
         self.victim_length = self.victim_length.max(other.victim_length);
+        self.destinations = IpNet::aggregate(&[&self.destinations[..], &other.destinations].concat());
         self.interface_names.extend(other.interface_names);
         for (key, series) in other.series {
             match self.series.get_mut(&key) {
@@ -167,6 +199,11 @@ impl Profile {
         let victim_length = self.victim_length;
         self.headers_mut().for_each(|header| header.mask(victim_length));
     }
+}
+
+/// Two prefixes are either nested or apart.
+fn overlap(one: IpNet, other: IpNet) -> Option<IpNet> {
+    if one.contains(&other) { Some(other) } else { other.contains(&one).then_some(one) }
 }
 
 #[derive(Clone, Copy)]

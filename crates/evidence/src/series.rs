@@ -103,3 +103,39 @@ impl Series {
         }
     }
 }
+
+/// A flood's steps, and the part of them that went to the attack's customer. Files hold it too.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FloodSeries {
+    pub all: Series,
+    /// None while that is all of it. A carpet may cover another customer's prefix, and a prefix may change hands.
+    pub own: Option<Series>,
+}
+
+impl FloodSeries {
+    pub fn merge(&mut self, other: Self) {
+        self.combine(other, Series::merge);
+    }
+
+    pub fn add(&mut self, other: Self) {
+        self.combine(other, Series::add);
+    }
+
+    fn combine(&mut self, other: Self, combine: fn(&mut Series, Series)) {
+        if self.own.is_some() || other.own.is_some() {
+            let own = self.own.get_or_insert_with(|| self.all.clone());
+            combine(own, other.own.unwrap_or_else(|| other.all.clone()));
+        }
+        combine(&mut self.all, other.all);
+    }
+
+    /// Leaves only the customer's part. Where that is not known, as in a file of version 1, the whole stands for it only if
+    /// the customer has the whole victim.
+    pub(crate) fn narrow(&mut self, has_whole_victim: bool) {
+        if let Some(own) = self.own.take()
+            && !(has_whole_victim && own.known_s() < self.all.known_s())
+        {
+            self.all = own;
+        }
+    }
+}

@@ -19,11 +19,12 @@ use floodwatch_model::wire::budget::Budget;
 use floodwatch_model::wire::runs::encoded_len;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
 
 use crate::header::Header;
 use crate::profile::{RouterSet, Side};
 use crate::rates::RouterRate;
-use crate::series::Series;
+use crate::series::{Series, Step};
 use crate::traffic::wire::{Ask, Part};
 
 /// What a datagram has room for, beside its header, its encryption and the length of its list.
@@ -77,6 +78,8 @@ pub struct Watch {
     pub attack: AttackKey,
     pub ended: Option<UnixMs>,
     pub victim: IpNet,
+    /// The one for whom the attack began.
+    pub customer: Option<SmolStr>,
     pub vectors: VectorSet,
     pub source_ports: Vec<u16>,
     /// Keep a whole profile's worth, however many attacks there are.
@@ -90,6 +93,7 @@ impl Watch {
             attack: AttackKey::of(attack),
             ended: attack.ended_ms,
             victim: attack.victim?,
+            customer: attack.customer.clone(),
             vectors: attack.vectors.iter().copied().collect(),
             source_ports: attack.source_ports.iter().copied().take(MOST_SOURCE_PORTS).collect(),
             is_detailed,
@@ -201,6 +205,9 @@ pub struct Stretch {
     /// How many steps come before these.
     pub first: u16,
     pub series: Series,
+    /// The same steps with only the attack's customer's traffic, unless that is all. They share a datagram, or the loss of
+    /// one would pass the whole for the customer's.
+    pub own: Option<Vec<Option<Step>>>,
 }
 
 /// An answer's headers are shuffled, so any of its pieces are a fair sample of all. An empty answer has one piece.

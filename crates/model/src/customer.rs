@@ -25,7 +25,8 @@ pub struct Mitigation {
 }
 
 impl Mitigation {
-    /// `routes` must have met the attack, and name the customers that they touch.
+    /// `routes` must have met the attack, name the customers that they touch, and be the concern of the customer's
+    /// [`Sight`](crate::sight::Sight).
     pub fn of<'a>(attack: &Attack, routes: impl IntoIterator<Item = &'a Diversion>) -> Vec<Self> {
         Self::merged(routes.into_iter().filter_map(|route| Self::one(attack, route)))
     }

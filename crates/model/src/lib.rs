@@ -31,6 +31,7 @@ pub mod route;
 pub mod run;
 pub mod sample;
 pub mod shape;
+pub mod sight;
 pub mod status;
 pub mod time;
 pub mod topology;

@@ -30,6 +30,7 @@ pub use crate::api::provision::{
 pub use crate::api::regions::{Range, page_of_verdicts};
 pub use crate::api::replica::{self, Head, Skip};
 pub use crate::api::serve::listen;
+pub use crate::api::spelling::respelled;
 pub use crate::api::stream::{Asked, REPLAY_BYTES, Selection as StreamSelection, event_stream, lost_cursor};
 pub use crate::api::traffic::{Selection as TrafficSelection, TopSelection};
 pub use crate::api::unconfirmed::{page_len as unconfirmed_page_len, rank_text};

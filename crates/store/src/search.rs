@@ -26,7 +26,7 @@ pub struct Search {
     pub region: Option<RegionName>,
     /// Its victim lies inside this, or around it.
     pub prefix: Option<IpNet>,
-    /// The whole name, in either case.
+    /// The exact name.
     pub customer: Option<String>,
     /// It had not ended before this.
     pub since: Option<UnixMs>,
@@ -47,11 +47,9 @@ pub struct Found {
 impl Search {
     pub fn matches(&self, attack: &Attack) -> bool {
         let overlaps = |a: IpNet| attack.victim.is_some_and(|b| a.contains(&b) || b.contains(&a));
-        let is_named =
-            |name: &str| attack.customer.as_ref().is_some_and(|own| own.eq_ignore_ascii_case(name));
         self.region.as_ref().is_none_or(|region| *region == attack.region)
             && self.prefix.is_none_or(overlaps)
-            && self.customer.as_deref().is_none_or(is_named)
+            && self.customer.as_deref().is_none_or(|name| attack.customer.as_deref() == Some(name))
             && self.since.is_none_or(|since| attack.ended_ms.is_none_or(|ended| ended >= since))
             && self.until.is_none_or(|until| attack.began_ms <= until)
     }

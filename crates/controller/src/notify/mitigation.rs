@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use floodwatch_model::mitigation::{Action, Diversion, DiversionState};
 use floodwatch_model::protection::RouteIndex;
+use floodwatch_model::sight::Sight;
 use floodwatch_model::time::Mono;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -65,6 +66,18 @@ impl Mitigation {
             .sort_by_key(|own| (own.state.is_in_force(), own.rule.is_some(), own.action == Action::Divert));
         measures.truncate(MOST_MEASURES);
         Self { protected, measures }
+    }
+
+    /// For the victim's customer. A route that also covers others may be for their attacks, so it has no reason, and is no
+    /// wider than the victim.
+    pub fn narrow(&mut self, sight: Sight, victim: IpNet) {
+        let own = self.measures.drain(..).filter(|own| sight.is_concerned_by(own.prefix, victim));
+        let cut = |own: Measure| match own.prefix == victim || sight.has_all_of(own.prefix) {
+            true => own,
+            false if own.prefix.contains(&victim) => Measure { prefix: victim, reason: None, ..own },
+            false => Measure { reason: None, ..own },
+        };
+        self.measures = Self::of_measures(own.map(cut)).measures;
     }
 
     /// Of one victim's attacks in two regions.

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use floodwatch_client::words;
 use floodwatch_model::attack::{AttackId, Vector};
+use floodwatch_model::groups::PrefixList;
 use floodwatch_model::names::RegionName;
+use floodwatch_model::sight::Sight;
 use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -57,6 +59,14 @@ impl Flood {
             && self.region != other.region
             && meets(self, other)
             && meets(other, self)
+    }
+
+    /// Leaves what its customer may be told.
+    pub fn narrow(&mut self, list: &PrefixList) {
+        self.routers.clear();
+        if let Some((mitigation, victim)) = self.mitigation.as_mut().zip(self.victim) {
+            mitigation.narrow(Sight::new(list, self.customer.as_deref()), victim);
+        }
     }
 
     fn words(&self) -> String {

@@ -382,7 +382,7 @@ fn is_over(incident: &OpenIncident, lane: Lane, open: &Open, keys: &Common) -> O
 }
 
 fn serves(keys: &Common, customer: Option<&str>) -> bool {
-    let is_named = |name: &String| customer.is_some_and(|own| own.to_lowercase() == name.to_lowercase());
+    let is_named = |name: &String| customer == Some(name);
     keys.customers.as_ref().is_none_or(|names| names.iter().any(is_named))
 }
 

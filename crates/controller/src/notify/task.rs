@@ -10,6 +10,7 @@ use anyhow::{Result, ensure};
 use floodwatch_client::{Client, clock};
 use floodwatch_model::controller_report::ControllerReport;
 use floodwatch_model::mitigation::{DOWN_AFTER, OutputStatus};
+use floodwatch_model::protection::RouteIndex;
 use floodwatch_model::time::UnixMs;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
+use super::customers::{self, Customers};
 use super::digest::GATHER_FOR;
 use super::floods::{Change, Floods, Lane};
 use super::incidents::{TwinIncidents, decode};
@@ -25,7 +27,7 @@ use super::notice::Message;
 use super::notifier::Notifier;
 use super::record::Record;
 use super::services::Failure;
-use super::{Channel, Channels, customers, table_of};
+use super::{Channel, Channels, table_of};
 use crate::listing::{Seniors, Twin};
 use crate::shared_list::SharedList;
 
@@ -137,9 +139,10 @@ struct Task {
     has_last_run: bool,
     /// Such a state has no record, but has all that its run had made notices of.
     is_of_format_1: bool,
-    /// By notifier: that one of its customers is unknown.
-    misnamed: BTreeMap<SmolStr, watch::Receiver<Option<String>>>,
-    lookups: JoinSet<()>,
+    /// None until the prefix list has been read.
+    customers: Option<Arc<Customers>>,
+    /// By notifier: that one of its customers is not in that list.
+    misnamed: BTreeMap<SmolStr, String>,
     is_unsaved: bool,
     /// Why the last save failed.
     save_error: Option<String>,
@@ -161,14 +164,19 @@ async fn run(
         (Task { notifiers, is_of_format_1: version == 1, ..Task::default() }, record.is_none());
     let (mut ticks, mut saving, mut next_save_at) = (interval(TICK), JoinSet::new(), Instant::now());
     let mut next_review_at = Instant::now();
+    let ((new_customers, mut customers), mut following) = (watch::channel(None), JoinSet::new());
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     settings.mark_changed();
     loop {
         tokio::select! {
             changed = settings.changed() => match changed {
-                Ok(()) => task.configure(settings.borrow_and_update().clone(), record.take()),
+                Ok(()) => {
+                    task.configure(settings.borrow_and_update().clone(), record.take());
+                    following = JoinSet::new();
+                }
                 Err(_) => return,
             },
+            Ok(()) = customers.changed() => task.on_customers(customers.borrow_and_update().clone()),
             Ok(()) = last_run.changed() => {
                 let (last, heard_at) = last_run.borrow().clone();
                 task.on_last_run(&last, heard_at, is_blank.then(|| settings.borrow().clone()));
@@ -178,6 +186,9 @@ async fn run(
             Some(Ok(saved)) = saving.join_next() => task.on_saved(saved),
             _ = ticks.tick() => {
                 let (began, routes) = (Instant::now(), routes.borrow().clone());
+                if following.is_empty() && task.needs_customers(routes.is_some()) {
+                    following.spawn(customers::follow(settings.borrow().0.clone(), new_customers.clone()));
+                }
                 if let Some(list) = routes.filter(|_| began >= next_review_at) {
                     task.on_routes(&list);
                     next_review_at = began + REST * began.elapsed();
@@ -273,12 +284,8 @@ impl Task {
         self.is_unsaved |= !removed.is_empty();
         let renamed =
             former_names(&removed, channels.iter().filter(|(name, _)| !notifiers.contains_key(*name)));
-        (self.misnamed, self.lookups) = Default::default();
+        self.misnamed.clear();
         for (name, channel) in &channels {
-            let (trouble, customers) =
-                (watch::Sender::new(None), channel.keys.customers.clone().unwrap_or_default());
-            self.misnamed.insert(name.clone(), trouble.subscribe());
-            self.lookups.spawn(customers::look_for(client.clone(), customers, trouble));
             // A renamed table keeps its messages, and a mended address is owed what the wrong one was.
             let former = renamed
                 .get(name)
@@ -305,6 +312,25 @@ impl Task {
         self.channels = channels;
     }
 
+    /// The prefix list can be long, so it is read only to check tables' customers, or to tell of routes.
+    fn needs_customers(&self, has_routes: bool) -> bool {
+        self.channels.values().any(|channel| has_routes || channel.keys.customers.is_some())
+    }
+
+    fn on_customers(&mut self, customers: Option<Arc<Customers>>) {
+        let former = std::mem::take(&mut self.misnamed);
+        for (name, channel) in &self.channels {
+            let names = channel.keys.customers.as_deref();
+            if let Some(words) = customers.as_ref().zip(names).and_then(|(all, names)| all.misnamed(names)) {
+                if former.get(name) != Some(&words) {
+                    tracing::warn!("in notify.{name}: {words}");
+                }
+                self.misnamed.insert(name.clone(), words);
+            }
+        }
+        self.customers = customers;
+    }
+
     fn on_change(&mut self, change: &Change) {
         let Some(floods) = &self.floods else { return };
         let (open, unread) = (floods.open(change.lane), floods.unread_regions());
@@ -316,8 +342,9 @@ impl Task {
 
     fn on_routes(&mut self, list: &Mutex<SharedList>) {
         let Some(floods) = self.floods.as_mut().filter(|own| !own.record.open.is_empty()) else { return };
+        let Some(customers) = &self.customers else { return };
         let rows = Vec::from_iter(list.lock().diversions().cloned());
-        let floods = floods.record.on_routes(&rows.iter().map(Arc::as_ref).collect());
+        let floods = floods.record.on_routes(&RouteIndex::new(rows.iter().map(Arc::as_ref), &customers.list));
         self.on_change(&Change { lane: Lane::Attacks, floods, is_replaced: false });
     }
 
@@ -348,7 +375,8 @@ impl Task {
                 notifier.on_senior(channel.receiver.as_ref().and_then(|own| seniors.get(own)), &regions);
             if let Some(mut notice) = notifier.start(now) {
                 if channel.keys.customers.is_some() {
-                    notice.floods.iter_mut().for_each(|flood| flood.routers.clear());
+                    let list = self.customers.as_ref().map(|own| own.list.clone()).unwrap_or_default();
+                    notice.floods.iter_mut().for_each(|flood| flood.narrow(&list));
                 }
                 self.is_unsaved = true;
                 let (name, message) = (name.clone(), Message::new(notice, &channel.page_url));
@@ -387,7 +415,7 @@ impl Task {
             report.incidents.insert(channel.audience.clone(), incidents.into());
             let error = notifier
                 .error()
-                .or_else(|| self.misnamed[name].borrow().clone())
+                .or_else(|| self.misnamed.get(name).cloned())
                 .or_else(|| self.save_error.clone());
             match report.outputs.iter_mut().find(|own| own.name == table_of(name)) {
                 Some(table) => {

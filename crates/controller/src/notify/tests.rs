@@ -8,6 +8,7 @@ use floodwatch_model::controller_report::Notifying;
 use floodwatch_model::growth::Growth;
 use floodwatch_model::mitigation::Diversion;
 use floodwatch_model::names::RegionName;
+use floodwatch_model::protection::RouteIndex;
 use floodwatch_model::time::{Mono, UnixMs};
 
 use super::floods::{Change, Lane, Open};
@@ -128,7 +129,7 @@ fn an_attack_is_told_when_it_begins_turns_critical_grows_tenfold_and_ends() {
 
 #[test]
 fn only_the_named_customers_floods_are_told_and_only_once_they_are_large_enough() {
-    let mut rig = Rig::new("customers = ['C1']\nfrom_bps = 100");
+    let mut rig = Rig::new("customers = ['c1']\nfrom_bps = 100");
     let [small, _] = [(1, 99), (2, GIGA)].map(|(host, bps)| rig.begin(host, bps));
     rig.set(&Flood { id: None, ..rig.flood(11, GIGA) });
     rig.set(&Flood { victim: None, customer: None, ..rig.flood(21, 0) });
@@ -252,6 +253,7 @@ fn a_liars_floods_are_never_critical_and_hide_no_attack() {
     assert!(rig.told[1..].iter().all(|notice| notice.severity == Severity::Warning));
 }
 
+mod customers;
 mod unconfirmed;
 
 #[test]
@@ -636,7 +638,7 @@ fn with_rows(flood: &Flood, rows: &[(&str, &str)]) -> Flood {
         serde_json::from_value::<Diversion>(row).unwrap()
     };
     let rows = Vec::from_iter(rows.iter().map(row));
-    Flood { mitigation: Mitigation::of(flood, &rows.iter().collect()), ..flood.clone() }
+    Flood { mitigation: Mitigation::of(flood, &RouteIndex::new(&rows, &Default::default())), ..flood.clone() }
 }
 
 #[test]

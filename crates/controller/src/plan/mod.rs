@@ -146,7 +146,11 @@ impl Plan {
     /// That a policy is for nobody, whose victims then get another's.
     pub fn misnamed(&self) -> Option<String> {
         let strangers = self.rules().policies.strangers(&self.customers);
-        let names = Vec::from_iter(strangers.map(|name| format!("{name:?}")));
+        let words = |(name, namesake)| match namesake {
+            Some(own) => format!("{name:?} (for {own:?} it drops nothing unconfirmed, until you write that)"),
+            None => format!("{name:?}"),
+        };
+        let names = Vec::from_iter(strangers.map(words));
         (!names.is_empty()).then(|| {
             format!("a policy is for {}, but the prefix list has no such customer", names.join(", "))
         })

@@ -19,9 +19,9 @@ use super::values::{check_prefixes, hold};
 /// The part of the cluster's prefix list that the policies need.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Customers {
-    /// The names that were looked for, in lower case.
+    /// The names that were looked for.
     pub names: BTreeSet<SmolStr>,
-    /// Their prefixes, and all that are listed inside those.
+    /// Their prefixes and their namesakes', and all that are listed inside those.
     pub prefixes: Vec<Listed>,
 }
 
@@ -95,6 +95,13 @@ impl Policy {
         self.hold_s.map(Duration::from_secs_f64)
     }
 
+    /// For a listed customer whose name differs only in case from this policy's, which is not listed. The name may be
+    /// misspelt, or its customer may have left. So the policy holds, but drops nothing unless a person confirms that.
+    fn for_namesake(&self) -> Self {
+        let drops = matches!(self.action, Choice::Blackhole | Choice::Flowspec);
+        Self { confirm: self.confirm || drops, ..self.clone() }
+    }
+
     fn check(&self) -> Result<()> {
         let listed = self.prefixes.as_ref().map(Vec::len).max(self.customers.as_ref().map(Vec::len));
         ensure!(listed != Some(0), "it lists nobody: for everybody, leave out prefixes and customers");
@@ -130,11 +137,13 @@ impl Policy {
 
 #[derive(Clone, Debug)]
 pub struct Policies {
+    /// The file's, and then the same again as they are for a namesake.
     all: Vec<Policy>,
     /// Places in `all`.
     by_prefix: PrefixMap<Vec<usize>>,
-    /// By the name in lower case.
     by_customer: BTreeMap<SmolStr, Vec<usize>>,
+    /// By the lower case of each of those names that the list lacks.
+    by_namesake: BTreeMap<SmolStr, Vec<usize>>,
     /// Whose each prefix is, as far as `by_customer` needs it.
     listed: PrefixMap<Option<SmolStr>>,
     is_list_known: bool,
@@ -172,34 +181,38 @@ impl Policies {
                 .flatten()
                 .for_each(|&prefix| by_prefix.entry(prefix).or_default().push(place));
             for customer in policy.customers.iter().flatten() {
-                by_customer.entry(customer.to_ascii_lowercase_smolstr()).or_default().push(place);
+                by_customer.entry(SmolStr::new(customer)).or_default().push(place);
             }
             general.extend((policy.prefixes.is_none() && policy.customers.is_none()).then_some(place));
         }
+        all.extend(Vec::from_iter(all.iter().map(Policy::for_namesake)));
         if general.is_empty() {
-            general.push(written);
+            general.push(all.len());
             all.push(Policy::default());
         }
-        let (listed, is_list_known) = (PrefixMap::new(BTreeMap::new()), by_customer.is_empty());
-        Ok(Self {
+        let mut policies = Self {
             all,
             by_prefix: PrefixMap::new(by_prefix),
             by_customer,
-            listed,
-            is_list_known,
+            by_namesake: BTreeMap::new(),
+            listed: PrefixMap::default(),
+            is_list_known: false,
             list_read_at: UnixMs(0),
             general,
             written,
-        })
+        };
+        policies.set_list(&Customers::default());
+        Ok(policies)
     }
 
     pub fn written(&self) -> &[Policy] {
         &self.all[..self.written]
     }
 
-    /// Tells whether a policy names a customer. Another thread can use it.
+    /// Tells whether a policy names a customer, in any case. Another thread can use it.
     pub fn customer_filter(&self) -> impl Fn(&str) -> bool + use<> {
-        let names: BTreeSet<_> = self.by_customer.keys().cloned().collect();
+        let names: BTreeSet<_> =
+            self.by_customer.keys().map(|name| name.to_ascii_lowercase_smolstr()).collect();
         move |name| names.contains(&name.to_ascii_lowercase_smolstr())
     }
 
@@ -215,25 +228,43 @@ impl Policies {
 
     /// What these policies need of the cluster's prefix list.
     pub fn select(&self, mut prefixes: Vec<Listed>) -> Customers {
-        for listed in &mut prefixes {
-            listed.customer = listed.customer.take().map(|name| name.to_ascii_lowercase_smolstr());
-        }
-        let is_named =
-            |own: &&Listed| own.customer.as_ref().is_some_and(|name| self.by_customer.contains_key(name));
+        let is_wanted = self.customer_filter();
+        let is_named = |own: &&Listed| own.customer.as_deref().is_some_and(&is_wanted);
         let named: PrefixMap<()> = prefixes.iter().filter(is_named).map(|own| own.prefix).collect();
         prefixes.retain(|own| named.covers(own.prefix));
         Customers { names: self.by_customer.keys().cloned().collect(), prefixes }
     }
 
     pub fn set_list(&mut self, Customers { names, prefixes }: &Customers) {
-        self.is_list_known = self.by_customer.keys().all(|name| names.contains(name));
-        self.listed = PrefixMap::new(prefixes.iter().map(|own| (own.prefix, own.customer.clone())).collect());
+        // Up to 0.8.0, a state folder has all names in lower case. They stand for the policies' own until the list is read.
+        let unsought = self.by_customer.keys().filter(|name| !names.contains(*name));
+        let mut spelt = BTreeMap::from_iter(unsought.map(|name| (name.to_ascii_lowercase_smolstr(), name)));
+        spelt.retain(|lower, _| names.contains(lower) && !self.by_customer.contains_key(lower));
+        let is_sought =
+            |name: &SmolStr| names.contains(name) || spelt.contains_key(&name.to_ascii_lowercase_smolstr());
+        self.is_list_known = self.by_customer.keys().all(is_sought);
+        let respelt = |name: &SmolStr| spelt.get(name).copied().unwrap_or(name).clone();
+        let listed =
+            BTreeMap::from_iter(prefixes.iter().map(|own| (own.prefix, own.customer.as_ref().map(respelt))));
+        let listed_names = BTreeSet::from_iter(listed.values().flatten());
+        self.by_namesake.clear();
+        for (name, places) in self.by_customer.iter().filter(|(name, _)| !listed_names.contains(name)) {
+            let own = self.by_namesake.entry(name.to_ascii_lowercase_smolstr()).or_default();
+            own.extend(places.iter().map(|place| self.written + place));
+        }
+        self.listed = PrefixMap::new(listed);
     }
 
-    /// The customers that a policy names and the prefix list does not.
-    pub fn strangers<'a>(&'a self, customers: &'a Customers) -> impl Iterator<Item = &'a SmolStr> {
+    /// The customers that a policy names and the prefix list does not, each with a listed name that differs only in case.
+    pub fn strangers<'a>(
+        &'a self,
+        customers: &'a Customers,
+    ) -> impl Iterator<Item = (&'a SmolStr, Option<&'a SmolStr>)> {
         let listed: BTreeSet<_> = customers.prefixes.iter().filter_map(|own| own.customer.as_ref()).collect();
-        self.by_customer.keys().filter(move |name| customers.names.contains(*name) && !listed.contains(name))
+        self.by_customer.keys().filter(|name| customers.names.contains(*name)).filter_map(move |name| {
+            let namesake = || listed.iter().copied().find(|own| own.eq_ignore_ascii_case(name));
+            (!listed.contains(name)).then(|| (name, namesake()))
+        })
     }
 
     /// The policies of all of `net`, which is `victim` or lies in it or beside it: those of the longest prefix that
@@ -249,7 +280,7 @@ impl Policies {
     }
 
     fn of_customer(&self, name: &str) -> Option<&Vec<usize>> {
-        self.by_customer.get(&name.to_ascii_lowercase_smolstr())
+        self.by_customer.get(name).or_else(|| self.by_namesake.get(&name.to_ascii_lowercase_smolstr()))
     }
 
     fn of_listed(&self, net: IpNet) -> Option<&Vec<usize>> {
@@ -278,4 +309,16 @@ impl Policies {
         }
         zones
     }
+}
+
+#[test]
+fn a_saved_list_in_lower_case_gives_a_customer_its_whole_policy() {
+    let policy = toml::from_str("customers = ['Acme']\naction = 'blackhole'").unwrap();
+    let (mut policies, host) = (Policies::new(vec![policy]).unwrap(), "10.0.0.7/32".parse().unwrap());
+    let saved = r#"{"names": ["acme"], "prefixes": [{"prefix": "10.0.0.0/24", "customer": "acme"}]}"#;
+    policies.set_list(&serde_json::from_str(saved).unwrap());
+    let own =
+        Vec::from_iter(policies.of(host, host, Some("Acme")).policies().map(|it| (it.action(), it.confirm)));
+    assert_eq!(own, [(Some(Action::Blackhole), false)]);
+    assert!(policies.is_list_known() && !policies.differ_from_list(host, Some("Acme")));
 }

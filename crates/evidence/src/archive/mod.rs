@@ -9,6 +9,7 @@
 mod copying;
 mod file;
 mod pruning;
+mod version_1;
 
 use std::fs;
 use std::os::unix::fs::DirBuilderExt;

@@ -17,7 +17,7 @@ use super::meter::Meter;
 use super::{Routers, Setup};
 use crate::header::{Header, packets};
 use crate::rates::{Marks, RouterRate};
-use crate::series::Series;
+use crate::series::{FloodSeries, Series};
 use crate::thinning::thin;
 use crate::traffic::wire::Part;
 use crate::wire::{
@@ -155,10 +155,14 @@ pub(super) fn items_of_steps(
     let has_marks =
         2.0 * packets(flood.iter().filter(|it| known.marks_discards(routers, it.vantage))) > packets(flood);
     let mut items = Vec::new();
-    for (router, side, all) in meter.series(period, (watch.attack.began, watch.ended), has_marks) {
-        for (steps, first) in all.steps.chunks(STEPS_IN_ITEM).zip((0..).step_by(STEPS_IN_ITEM)) {
+    for (router, side, FloodSeries { all, own }) in
+        meter.series(period, (watch.attack.began, watch.ended), has_marks)
+    {
+        let each = if own.is_some() { STEPS_IN_ITEM / 2 } else { STEPS_IN_ITEM };
+        for (steps, first) in all.steps.chunks(each).zip((0..).step_by(each)) {
+            let own = own.as_ref().map(|own| own.steps[usize::from(first)..][..steps.len()].into());
             let series = Series { steps: steps.into(), ..all };
-            items.push(Item::Steps(question, Stretch { router, side, first, series }));
+            items.push(Item::Steps(question, Stretch { router, side, first, series, own }));
         }
     }
     items

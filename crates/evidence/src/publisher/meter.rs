@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use super::past::Pick;
 use crate::profile::{RouterSet, Side};
 use crate::rates::{Tally, Traffic};
-use crate::series::{Series, Step, origin_of, step_s_at};
+use crate::series::{FloodSeries, Series, Step, origin_of, step_s_at};
 
 /// Routers' rates are of the two turns that have ended last, and the present one.
 const TURNS: usize = 3;
@@ -25,9 +25,13 @@ struct Lane {
     key: LaneKey,
     /// The server knows the set by any of its routers.
     router: VantageId,
-    /// Offered and discarded.
-    bits: Vec<[f32; 2]>,
+    bits: Bits,
+    /// Those to the attack's customer. None until a sample has gone to anybody else.
+    own_bits: Option<Bits>,
 }
+
+/// Offered and discarded, in each step.
+type Bits = Vec<[f32; 2]>;
 
 pub(super) struct Meter {
     origin: UnixMs,
@@ -48,26 +52,31 @@ impl Meter {
         Self { origin: origin_of(began), step_s: 1, lanes, known_from, longest_span, routers, turns_began }
     }
 
-    /// A cached flow is spread over its span.
-    pub fn add_to_steps(&mut self, key: LaneKey, pick: &Pick) {
+    /// A cached flow is spread over its span. `is_own` says whether it went to the attack's customer.
+    pub fn add_to_steps(&mut self, key: LaneKey, pick: &Pick, is_own: bool) {
         let (Period { from, until }, tally) = (pick.span(), tally_of(pick));
         self.longest_span = self.longest_span.max(until.since(from));
         self.coarsen(until);
         let place = self.lanes.iter().position(|lane| lane.key == key).unwrap_or_else(|| {
-            self.lanes.push(Lane { key, router: pick.vantage, bits: Vec::new() });
+            self.lanes.push(Lane { key, router: pick.vantage, bits: Vec::new(), own_bits: None });
             self.lanes.len() - 1
         });
-        let (bits, step_ms) = (&mut self.lanes[place].bits, u64::from(self.step_s) * 1000);
+        let (Lane { bits, own_bits, .. }, step_ms) = (&mut self.lanes[place], u64::from(self.step_s) * 1000);
+        if !is_own {
+            own_bits.get_or_insert_with(|| bits.clone());
+        }
         let [first_ms, end_ms] = [from.0, until.0 + 1].map(|at| at.saturating_sub(self.origin.0));
         let steps = (first_ms / step_ms) as usize..end_ms.div_ceil(step_ms) as usize;
-        if bits.len() < steps.end {
-            bits.reserve_exact(steps.end.next_multiple_of(32) - bits.len());
-            bits.resize(steps.end, [0.0; 2]);
-        }
-        for (sums, step) in bits[steps.clone()].iter_mut().zip(steps.start as u64..) {
-            let inside_ms = end_ms.min((step + 1) * step_ms) - first_ms.max(step * step_ms);
-            let share = inside_ms as f32 / (until.0 + 1 - from.0) as f32;
-            *sums = [sums[0] + share * tally.offered.bits, sums[1] + share * tally.discarded.bits];
+        for bits in [bits].into_iter().chain(own_bits.as_mut().filter(|_| is_own)) {
+            if bits.len() < steps.end {
+                bits.reserve_exact(steps.end.next_multiple_of(32) - bits.len());
+                bits.resize(steps.end, [0.0; 2]);
+            }
+            for (sums, step) in bits[steps.clone()].iter_mut().zip(steps.start as u64..) {
+                let inside_ms = end_ms.min((step + 1) * step_ms) - first_ms.max(step * step_ms);
+                let share = inside_ms as f32 / (until.0 + 1 - from.0) as f32;
+                *sums = [sums[0] + share * tally.offered.bits, sums[1] + share * tally.discarded.bits];
+            }
         }
     }
 
@@ -75,7 +84,12 @@ impl Meter {
         let factor = (step_s_at(now.since(self.origin)) / self.step_s) as usize;
         if factor > 1 {
             let sum = |steps: &[[f32; 2]]| [0, 1].map(|figure| steps.iter().map(|it| it[figure]).sum());
-            self.lanes.iter_mut().for_each(|lane| lane.bits = lane.bits.chunks(factor).map(sum).collect());
+            for Lane { bits, own_bits, .. } in &mut self.lanes {
+                [bits]
+                    .into_iter()
+                    .chain(own_bits)
+                    .for_each(|bits| *bits = bits.chunks(factor).map(sum).collect());
+            }
             self.step_s *= factor as u32;
         }
     }
@@ -124,7 +138,7 @@ impl Meter {
         sampled: Period,
         (began, ended): (UnixMs, Option<UnixMs>),
         has_marks: bool,
-    ) -> impl Iterator<Item = (VantageId, Side, Series)> {
+    ) -> impl Iterator<Item = (VantageId, Side, FloodSeries)> {
         let until = ended.unwrap_or(sampled.until - self.longest_span - EXPORT_DELAY).min(sampled.until);
         self.coarsen(until);
         let (step_s, step_ms) = (self.step_s, u64::from(self.step_s) * 1000);
@@ -132,12 +146,15 @@ impl Meter {
             [sampled.from.max(self.known_from), until].map(|at| at.0.saturating_sub(self.origin.0));
         let first = if from_ms <= began.0 - self.origin.0 { 0 } else { from_ms.div_ceil(step_ms) as usize };
         let count = (until_ms / step_ms) as usize + usize::from(ended.is_some());
-        self.lanes.iter().map(move |Lane { key: (_, side), router, bits }| {
+        let series = move |bits: &Bits| {
             let step = |place: usize| {
                 let [offered, discarded] = bits.get(place).copied().unwrap_or_default();
                 (place >= first).then(|| Step::new(offered / step_s as f32, discarded / step_s as f32))
             };
-            (*router, *side, Series { step_s, steps: (0..count).map(step).collect(), has_marks })
+            Series { step_s, steps: (0..count).map(step).collect(), has_marks }
+        };
+        self.lanes.iter().map(move |Lane { key: (_, side), router, bits, own_bits }| {
+            (*router, *side, FloodSeries { all: series(bits), own: own_bits.as_ref().map(series) })
         })
     }
 }

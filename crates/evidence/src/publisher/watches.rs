@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use floodwatch_model::groups::Terms;
 use floodwatch_model::names::VantageId;
+use floodwatch_model::sight::Sight;
 use floodwatch_model::time::{Mono, Now};
 use floodwatch_tracker::FloodTest;
 use rand::rngs::SmallRng;
@@ -289,7 +290,7 @@ impl Watching {
         keep: [usize; 2],
         rng: &mut SmallRng,
     ) -> bool {
-        let Watch { attack, ended, .. } = &self.watch;
+        let Watch { attack, ended, victim, customer, .. } = &self.watch;
         let is_inside = |from, until| {
             until + DATE_MARGIN >= attack.began && ended.is_none_or(|it| from <= it + DATE_MARGIN)
         };
@@ -300,9 +301,12 @@ impl Watching {
             return false;
         }
         let side = Side::of(pick.vantage, self.terms.as_deref());
-        self.meter.add_to_steps((sets.get(&pick.vantage).copied(), side), pick);
-        if has_date_inside {
-            let header = pick.header();
+        let header = pick.header();
+        let is_own = Sight::new(&setup.prefixes, customer.as_deref()).has(header.destination);
+        // Only a customer is shown a part of the steps.
+        self.meter.add_to_steps((sets.get(&pick.vantage).copied(), side), pick, is_own || customer.is_none());
+        // No profile has the headers of another customer inside a carpet, so they must not take the room of those that it has.
+        if has_date_inside && (is_own || Sight::of_victim(&setup.prefixes, *victim).has(header.destination)) {
             self.whole.push(header);
             self.latest.push_back(header);
             self.bound(now, keep, rng);

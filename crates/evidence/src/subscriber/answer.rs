@@ -12,7 +12,7 @@ use super::Senders;
 use crate::header::Header;
 use crate::profile::{Profile, RouterSet, Side};
 use crate::rates::RouterRate;
-use crate::series::{MOST_STEPS, Series, origin_of, step_s_at};
+use crate::series::{FloodSeries, MOST_STEPS, Series, Step, origin_of, step_s_at};
 use crate::wire::{
     DATE_MARGIN, MOST_NAMES, MOST_RATES, PIECE_HEADERS, Piece, Question, STEPS_IN_ITEM, Stretch, Subject,
     Watch,
@@ -21,7 +21,7 @@ use crate::wire::{
 /// More packets than any router forwards in a day. No sum of such weights overflows.
 const MOST_WEIGHT: f32 = 1e15;
 /// Enough for a collector with forty sets of routers.
-const MOST_STRETCHES: usize = 128;
+const MOST_STRETCHES: usize = 256;
 
 pub(super) struct Answer {
     pub watch: Arc<Watch>,
@@ -47,7 +47,9 @@ impl Answer {
     }
 
     pub fn on_stretch(&mut self, stretch: Stretch) {
-        if self.stretches.len() < MOST_STRETCHES && stretch.series.steps.len() <= STEPS_IN_ITEM {
+        let count = stretch.series.steps.len();
+        let is_sound = count <= STEPS_IN_ITEM && stretch.own.as_ref().is_none_or(|own| own.len() == count);
+        if self.stretches.len() < MOST_STRETCHES && is_sound {
             self.stretches.push(stretch);
         }
     }
@@ -100,7 +102,7 @@ impl Answer {
         let period = Period { from: in_time(period.from), until: in_time(period.until.max(period.from)) };
         let mut headers = self.headers(now, sender, senders);
         headers.iter_mut().for_each(|(_, header)| header.at_ms = in_time(header.at_ms));
-        let mut profile = Profile::new(self.watch.victim, period, headers);
+        let mut profile = Profile::new(self.watch.victim, senders.topology.prefixes(), period, headers);
         profile.interface_names = self.names.clone();
         profile.interface_names.retain(|&(vantage, _), _| senders.set_of(sender, vantage).is_some());
         profile.series = self.series(now, sender, senders);
@@ -108,15 +110,29 @@ impl Answer {
     }
 
     /// Steps may be no longer than the attack's age makes them, since the longest set those of the whole chart.
-    fn series(&self, now: UnixMs, sender: Sender, senders: &Senders) -> BTreeMap<(RouterSet, Side), Series> {
-        let (age, mut lanes) = (now.since(origin_of(self.watch.attack.began)), BTreeMap::<_, Series>::new());
-        for Stretch { router, side, first, series: Series { step_s, steps, has_marks } } in &self.stretches {
+    fn series(
+        &self,
+        now: UnixMs,
+        sender: Sender,
+        senders: &Senders,
+    ) -> BTreeMap<(RouterSet, Side), FloodSeries> {
+        let (age, mut lanes) =
+            (now.since(origin_of(self.watch.attack.began)), BTreeMap::<_, FloodSeries>::new());
+        for Stretch { router, side, first, series: Series { step_s, steps, has_marks }, own } in
+            &self.stretches
+        {
             let Some(set) = senders.set_of(sender, *router) else { continue };
             if step_s.is_power_of_two() && *step_s <= step_s_at(age) {
                 let begun = (age.as_secs() / u64::from(*step_s)) as usize + 1;
-                let steps = std::iter::repeat_n(None, usize::from(*first)).chain(steps.iter().copied());
-                let steps = steps.take(begun.min(MOST_STEPS)).collect();
-                let series = Series { step_s: *step_s, steps, has_marks: *has_marks };
+                let placed = |steps: &[Option<Step>]| {
+                    let steps = std::iter::repeat_n(None, usize::from(*first)).chain(steps.iter().copied());
+                    Series {
+                        step_s: *step_s,
+                        steps: steps.take(begun.min(MOST_STEPS)).collect(),
+                        has_marks: *has_marks,
+                    }
+                };
+                let series = FloodSeries { all: placed(steps), own: own.as_deref().map(placed) };
                 lanes
                     .entry((set, *side, *router))
                     .and_modify(|own| own.merge(series.clone()))
@@ -124,7 +140,7 @@ impl Answer {
             }
         }
         // A sender may still sum apart some routers that are one set by now.
-        let mut all = BTreeMap::<_, Series>::new();
+        let mut all = BTreeMap::<_, FloodSeries>::new();
         for ((set, side, _), series) in lanes {
             all.entry((set, side)).and_modify(|own| own.add(series.clone())).or_insert(series);
         }

@@ -108,12 +108,6 @@ impl Senders {
         self.customers.get(&account)
     }
 
-    /// The listed name that is the same, or else the first that differs only in case.
-    pub fn customer_named(&self, name: &str) -> Option<&SmolStr> {
-        let alike = || self.customers.values().filter(|own| own.eq_ignore_ascii_case(name)).min();
-        self.customer(Account::of(name)).or_else(alike)
-    }
-
     /// They tell a collector its sets, if it has several.
     pub(super) fn requests_of_sets(&self, sender: Sender) -> impl Iterator<Item = Request> {
         let sets = if let Sender::Collector(id) = sender { self.sets.get(&id) } else { None };

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use floodwatch_evidence::archive::{Archive, Limits, Progress};
 use floodwatch_evidence::header::{Header, packets};
 use floodwatch_evidence::profile::{Profile, RouterSet, Side};
-use floodwatch_evidence::series::{Series, Step};
+use floodwatch_evidence::series::{FloodSeries, Series, Step};
 use floodwatch_evidence::wire::AttackKey;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::Period;
@@ -30,11 +30,17 @@ fn key(day: u64, seq: u64) -> AttackKey {
 fn profile_of(victim: &str, router: u32, count: usize) -> Profile {
     let header = Header::of(&syn("10.0.0.7", 80), VantageId(router), UnixMs(5));
     let headers = std::iter::repeat_n((RouterSet(VantageId(router)), header), count);
-    let mut profile =
-        Profile::new(victim.parse().unwrap(), Period { from: UnixMs(0), until: UnixMs(9) }, headers);
+    let mut profile = Profile::new(
+        victim.parse().unwrap(),
+        &Default::default(),
+        Period { from: UnixMs(0), until: UnixMs(9) },
+        headers,
+    );
     profile.interface_names.insert((VantageId(router), 7), "et-7".into());
     let series = Series { step_s: 1, steps: vec![None, Some(Step::new(8e9, 6e9))], has_marks: true };
-    profile.series.insert((RouterSet(VantageId(router)), Side::Entering), series);
+    profile
+        .series
+        .insert((RouterSet(VantageId(router)), Side::Entering), FloodSeries { all: series, own: None });
     profile
 }
 
@@ -148,5 +154,9 @@ fn a_file_of_version_1_opens() {
     fs::create_dir_all(dir.path().join("profiles/1")).unwrap();
     fs::write(dir.path().join("profiles/1/86401000-r0-1-1"), include_bytes!("../fixtures/profile-v1"))
         .unwrap();
-    assert_eq!(archive.profile(&key(1, 1)), profile(3, 4));
+    let [old, new] = [archive.profile(&key(1, 1)), profile(3, 4)].map(|own| {
+        let series = Vec::from_iter(own.series.iter().map(|(&key, series)| (key, series.all.clone())));
+        (Vec::from_iter(own.headers().copied()), own.rank(), own.interface_names, series)
+    });
+    assert_eq!(old, new);
 }

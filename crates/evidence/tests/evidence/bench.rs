@@ -226,7 +226,21 @@ impl Bench {
             customer: Some(format!("c{k}").into()),
             ..Listing::default()
         };
-        let prefixes = Arc::new(PrefixList::new((0..count).map(listing).collect()).unwrap());
+        self.set_list((0..count).map(listing).collect());
+    }
+
+    /// The list becomes these prefixes, each with its customer.
+    pub fn list(&mut self, rows: &[(&str, &str)]) {
+        let listing = |&(net, customer): &(&str, &str)| Listing {
+            net: net.parse().unwrap(),
+            customer: Some(customer.into()),
+            ..Listing::default()
+        };
+        self.set_list(rows.iter().map(listing).collect());
+    }
+
+    fn set_list(&mut self, listings: Vec<Listing>) {
+        let prefixes = Arc::new(PrefixList::new(listings).unwrap());
         self.senders.values_mut().for_each(|it| it.publisher.reconfigure(setup(prefixes.clone())));
         self.topology = ClusterFile { prefixes, ..parse_toml(CLUSTER).unwrap() }.topology().unwrap().into();
         self.server.reconfigure(Senders::of(self.topology.clone()).into(), true);

@@ -7,5 +7,6 @@ mod effect;
 mod liars;
 mod pcap;
 mod profiles;
+mod sight;
 mod store;
 mod traffic;

@@ -24,6 +24,6 @@ pub async fn list(
     missed.extend(reading.missed(hub.all_zones()));
     missed.sort();
     missed.dedup();
-    hub.compute(move || listed(CustomerPage::of(open, routes.diversions.iter().map(|own| &**own)), &missed))
-        .await
+    let (routes, list) = (routes.diversions, hub.prefix_list());
+    hub.compute(move || listed(CustomerPage::of(open, routes.iter().map(|own| &**own), &list), &missed)).await
 }

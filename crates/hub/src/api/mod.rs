@@ -143,6 +143,7 @@ impl Hub {
             .route("/v1/release-preview", get(diversions::release_preview))
             .route("/v1/orders", get(orders::list))
             .route("/metrics", get(state::metrics))
+            .route_layer(map_request_with_state(self.clone(), traffic::respell))
             .route_layer(only(Role::Read));
         let report = Router::new()
             .route("/v1/controllers", get(controllers::list))

@@ -57,6 +57,16 @@ impl Default for Joined {
 }
 
 /// Its `revision` is the sum of the zones' versions, which rises whenever one of them does.
+impl Hub {
+    /// To tell whose an address is, which any zone's list can. It is that of a zone in reach, if there is one.
+    pub(super) fn prefix_list(&self) -> PrefixList {
+        let (view, zones) = (self.view(), self.all_zones().into_iter());
+        let known = zones.filter_map(|zone| Some((view.zones[zone].trouble.is_some(), self.known(zone)?)));
+        let nearest = known.min_by_key(|(is_away, _)| *is_away);
+        nearest.map(|(_, known)| PrefixList::clone(known.topology.prefixes())).unwrap_or_default()
+    }
+}
+
 pub async fn list(
     State(hub): State<Arc<Hub>>,
     query: Result<Query<PrefixSelection>, QueryRejection>,

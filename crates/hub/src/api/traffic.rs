@@ -10,7 +10,7 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use floodwatch_model::names::ZoneName;
 use floodwatch_model::traffic::TrafficSeries;
-use floodwatch_server::shared::{Answer, Busiest, LoadSeries, TopSelection, TrafficSelection};
+use floodwatch_server::shared::{Answer, Busiest, LoadSeries, TopSelection, TrafficSelection, respelled};
 use futures_util::future::join_all;
 use serde::de::DeserializeOwned;
 
@@ -34,9 +34,6 @@ pub async fn graph(
                 Ok(answers) => answers,
                 Err(refusal) => return Ok(refusal),
             };
-        // A zone that lacks this very name may have answered for one that differs in case.
-        let name = zones.iter().map(|it| it.customer.clone()).min_by_key(|name| *name != customer).flatten();
-        zones.retain(|it| it.customer == name);
         // A zone with a longer record may have chosen longer steps. Then all are asked for those.
         let longest = zones.iter().map(|it| it.step_ms).max();
         if longest > step_ms && zones.iter().any(|it| Some(it.step_ms) != longest) {
@@ -47,6 +44,20 @@ pub async fn graph(
         zones.into_iter().for_each(|zone| sum.add(zone));
         return Ok(listed(TrafficSeries::from(&sum), &missed));
     }
+}
+
+/// Only all zones together can say that a name has had no traffic.
+pub async fn respell(State(hub): State<Arc<Hub>>, request: axum::extract::Request) -> axum::extract::Request {
+    let is_stranger = async |parts: &Parts, name: &str| {
+        let name = String::from_iter(form_urlencoded::byte_serialize(name.as_bytes()));
+        let request = Request {
+            path: format!("/v1/traffic?customer={name}&since=0"),
+            ..Request::of_caller(parts, Bytes::new())
+        };
+        let replies = join_all(hub.all_zones().into_iter().map(|zone| hub.ask(zone, &request))).await;
+        replies.iter().all(|reply| reply.as_ref().is_some_and(|it| it.status == StatusCode::NOT_FOUND))
+    };
+    respelled(request, || hub.prefix_list(), is_stranger).await
 }
 
 pub async fn top(

@@ -16,6 +16,7 @@ use floodwatch_model::attack::{Attack, AttackId};
 use floodwatch_model::customer::Mitigation;
 use floodwatch_model::customer_report::{AttackOutcome, CustomerReport};
 use floodwatch_model::mitigation::Diversion;
+use floodwatch_model::sight::Sight;
 use floodwatch_model::time::UnixMs;
 use floodwatch_store::Search;
 use futures_util::future::join_all;
@@ -138,8 +139,15 @@ async fn findings(api: &Arc<Api>, wanted: &Wanted) -> Answer<Findings> {
         let (list, mut routes) = (config.topology.prefixes(), routes);
         routes.iter_mut().for_each(|route| name_customers(route, list));
         let history = RouteHistory::new(&routes);
+        let mitigation = |attack: &Attack| {
+            let (sight, mut routes) = (Sight::of_attack(list, attack), history.of(attack));
+            routes.retain(|route| {
+                attack.victim.is_some_and(|victim| sight.is_concerned_by(route.prefix, victim))
+            });
+            Mitigation::of(attack, routes)
+        };
         let outcome = |(attack, [offered_bytes, discarded_bytes]): (&Attack, Bytes)| AttackOutcome {
-            mitigation: Mitigation::of(attack, history.of(attack)),
+            mitigation: mitigation(attack),
             attack: Attack { entrances: Vec::new(), entrance_rates: Vec::new(), ..attack.clone() },
             offered_bytes,
             discarded_bytes,
@@ -172,7 +180,7 @@ async fn attacks_of(
         let (found, has_lost) = page.await?;
         is_incomplete |= found.is_incomplete;
         for stored in found.attacks {
-            if stored.customer.as_deref() == Some(customer) && open.knows(&stored.id) {
+            if open.knows(&stored.id) {
                 match as_of(&open, stored) {
                     Err(_) if has_lost => is_incomplete = true,
                     attack => attacks.extend(Some(attack?).filter(|it| it.dismissed.is_none())),
@@ -206,18 +214,21 @@ async fn bytes_of(api: &Arc<Api>, attacks: &Arc<[Attack]>) -> Answer<Vec<Bytes>>
     let mut all = Vec::new();
     for first in (0..attacks.len()).step_by(AT_ONCE) {
         let (profiles, attacks, fetched) = (api.profiles.clone(), attacks.clone(), fetched.clone());
+        let config = api.revisions.config();
         let read = move || {
             let senders = profiles.senders();
-            let bytes = |attack: &Attack, profile: &Profile| {
-                let effect = effect(profile, &Default::default(), attack, &senders);
+            let bytes = |attack: &Attack, mut profile: Profile| {
+                let sight = Sight::of_attack(config.topology.prefixes(), attack);
+                attack.victim.into_iter().for_each(|victim| profile.narrow(sight, victim));
+                let effect = effect(&profile, &Default::default(), attack, &senders);
                 let sum = |steps: Vec<Option<u64>>| steps.into_iter().flatten().reduce(u64::saturating_add);
                 [effect.offered_bps, effect.discarded_bps]
                     .map(|it| Some((sum(it)? / 8).saturating_mul(effect.step_ms / 1000)))
             };
             Vec::from_iter(attacks[first..].iter().take(AT_ONCE).map(
                 |attack| match fetched.get(&attack.id) {
-                    Some(profile) => bytes(attack, profile),
-                    None => bytes(attack, &profiles.archive.profile(&AttackKey::of(attack))),
+                    Some(profile) => bytes(attack, profile.clone()),
+                    None => bytes(attack, profiles.archive.profile(&AttackKey::of(attack))),
                 },
             ))
         };

@@ -9,6 +9,7 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::response::{IntoResponse, Response};
 use floodwatch_model::attack::{Attack, Basis, Rate};
+use floodwatch_model::groups::PrefixList;
 use floodwatch_model::mitigation::Diversion;
 use floodwatch_model::protection::RouteIndex;
 use serde::{Deserialize, Serialize};
@@ -55,8 +56,12 @@ pub struct AttackedCustomer {
 }
 
 impl CustomerPage {
-    pub fn of<'a>(mut open: Vec<Attack>, routes: impl Iterator<Item = &'a Diversion>) -> Self {
-        let in_force = RouteIndex::from_iter(routes.filter(|route| route.state.is_in_force()));
+    pub fn of<'a>(
+        mut open: Vec<Attack>,
+        routes: impl Iterator<Item = &'a Diversion>,
+        list: &'a PrefixList,
+    ) -> Self {
+        let in_force = RouteIndex::new(routes.filter(|route| route.state.is_in_force()), list);
         let mut by_name = BTreeMap::<_, AttackedCustomer>::new();
         open.sort_unstable_by(|a, b| (a.victim, &a.customer).cmp(&(b.victim, &b.customer)));
         for regions in open.chunk_by(|a, b| (a.victim, &a.customer) == (b.victim, &b.customer)) {
@@ -88,9 +93,11 @@ pub async fn list(
     query?.check()?;
     let open = api.open_attacks(None).await?;
     let lists = Vec::from_iter(api.controllers.heard.lock().values().map(|heard| heard.list.clone()));
+    let config = api.revisions.config();
     let answer = move || {
         let routes = lists.iter().flat_map(|list| list.rows()).map(|row| &*row.diversion);
-        Json(CustomerPage::of(open.newest(None, usize::MAX), routes)).into_response()
+        Json(CustomerPage::of(open.newest(None, usize::MAX), routes, config.topology.prefixes()))
+            .into_response()
     };
     api.compute(answer).await
 }
@@ -117,7 +124,8 @@ fn adds_up_each_customers_attacks_and_counts_those_with_nothing_in_force() {
         json!({"prefix": prefix, "action": "divert", "state": state, "controller": "one", "attacks": [], "since_ms": 1})
     });
     let routes: Vec<Diversion> = from_value(json!(routes)).unwrap();
-    let page = CustomerPage::of(from_value(json!(open.map(attack))).unwrap(), routes.iter());
+    let page =
+        CustomerPage::of(from_value(json!(open.map(attack))).unwrap(), routes.iter(), &PrefixList::default());
     let rows = page
         .customers
         .iter()

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use floodwatch_model::attack::{Attack, AttackId};
 use floodwatch_model::groups::PrefixList;
@@ -20,6 +20,7 @@ use super::Api;
 use super::controllers::Heard;
 use super::error::{Answer, Refusal};
 use super::past::was_for;
+use super::portal::keep_own_routes;
 
 /// Of the listed prefixes inside one route, so many are named: all that a /24 can hold.
 const MOST_TOUCHED: usize = 512;
@@ -51,6 +52,7 @@ pub struct Selection {
 pub async fn list(
     State(api): State<Arc<Api>>,
     query: Result<Query<Selection>, QueryRejection>,
+    asked: HeaderMap,
 ) -> Answer<Response> {
     let Query(Selection { attack: id, order, past, orders, rows }) = query?;
     let (lists_all_orders, past) = (past || id.is_some(), past && id.is_none());
@@ -89,6 +91,11 @@ pub async fn list(
                 heard.mark_order(status, ledger.as_deref(), &order);
             }
             page.narrow_to(order);
+        }
+        if let Some(attack) = &attack {
+            for routes in [&mut page.diversions, &mut page.waiting, &mut page.past] {
+                keep_own_routes(routes, &asked, attack, config.topology.prefixes());
+            }
         }
         let rows = page.diversions.iter_mut().chain(&mut page.waiting).chain(&mut page.past);
         rows.for_each(|row| name_customers(row, config.topology.prefixes()));

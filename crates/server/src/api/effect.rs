@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use floodwatch_evidence::effect::{effect as effect_of, passage};
 use floodwatch_evidence::wire::Subject;
 use floodwatch_model::attack::{Attack, AttackId};
@@ -15,6 +15,7 @@ use utoipa::IntoParams;
 
 use super::Api;
 use super::error::{Answer, Refusal};
+use super::profile::narrowed;
 
 /// What routers were offered and dropped of an attack's flood, which of them leak, and what was done
 #[utoipa::path(get, path = "/v1/attacks/{id}/effect", params(("id" = String, Path)), responses(
@@ -25,6 +26,7 @@ use super::error::{Answer, Refusal};
 pub async fn effect(
     State(api): State<Arc<Api>>,
     id: Result<Path<AttackId>, PathRejection>,
+    asked: HeaderMap,
 ) -> Answer<Json<Effect>> {
     let attack = api.attack_by_id(&id?.0).await?;
     let (reading, routes) = tokio::join!(
@@ -32,7 +34,9 @@ pub async fn effect(
         api.routes_for(&attack, true)
     );
     let (senders, routes) = (api.profiles.senders(), routes?.unwrap_or_default());
+    let config = api.revisions.config();
     api.compute(move || {
+        let reading = narrowed(reading, &asked, &attack, config.topology.prefixes());
         let mut actions = Vec::from_iter(routes.iter().flat_map(|route| RouteChange::of(route)));
         actions.sort_by_key(|change| change.at_ms);
         Json(Effect { actions, ..effect_of(&reading.whole, &reading.rates, &attack, &senders) })

@@ -47,6 +47,7 @@ mod route_list;
 mod sampler;
 pub mod serve;
 mod sizes;
+pub(crate) mod spelling;
 mod state;
 pub mod stream;
 pub mod traffic;
@@ -60,7 +61,7 @@ use anyhow::Result;
 use axum::Router;
 use axum::extract::Request;
 use axum::http::{HeaderValue, StatusCode, header};
-use axum::middleware::{from_fn_with_state, map_request, map_response};
+use axum::middleware::{from_fn_with_state, map_request, map_request_with_state, map_response};
 use axum::response::Response;
 use axum::routing::{delete, get, post, put};
 use floodwatch_config::Role;
@@ -208,6 +209,7 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route("/v1/release-preview", get(release::preview))
         .route("/v1/orders", get(orders::list))
         .route("/metrics", get(state::metrics))
+        .route_layer(map_request_with_state(api.clone(), spelling::at_server))
         .route_layer(from_fn_with_state(api.clone(), access::check_after_catching_up))
         .route_layer(only(Role::Read));
     let report = Router::new()

@@ -9,14 +9,17 @@ use std::sync::Arc;
 
 use axum::body::{Body, to_bytes};
 use axum::extract::{Request, State};
-use axum::http::{HeaderName, Method, StatusCode};
+use axum::http::{HeaderMap, HeaderName, Method, StatusCode};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 use floodwatch_config::Role;
 use floodwatch_model::attack::{Attack, AttackId};
 use floodwatch_model::customer::Mitigation;
-use floodwatch_model::mitigation::DiversionPage;
+use floodwatch_model::groups::PrefixList;
+use floodwatch_model::mitigation::{Diversion, DiversionPage};
+use floodwatch_model::sight::Sight;
+use ipnet::IpNet;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -29,9 +32,10 @@ use tracing::warn;
 use super::access::{Admission, FromPortal, Source};
 use super::error::{Answer, Refusal};
 use super::room::Place;
+use super::spelling::EXACT_NAME;
 
 /// Asks a handler for only what a customer may see, where the portal cannot sort that out. A hub passes it on to its zones.
-pub(super) const FOR_CUSTOMER: HeaderName = HeaderName::from_static("floodwatch-for-customer");
+const FOR_CUSTOMER: HeaderName = HeaderName::from_static("floodwatch-for-customer");
 const ATTACK_FIELDS: &str = "id region victim customer vectors source_ports basis slow began_ms ended_ms began_at ended_at \
     pps bps peak_pps peak_bps reported_pps reported_bps peak_reported_pps peak_reported_bps routers";
 const SIZES_FIELDS: &str = "from_ms step_ms pps bps reported_pps reported_bps";
@@ -77,6 +81,29 @@ pub fn needs_a_token(path: &str) -> bool {
     path.starts_with("/v1/") || path == "/metrics" || path.starts_with("/zones/") && path.contains("/v1/")
 }
 
+/// With the victim. None if the request is an operator's, who sees everything.
+pub(super) fn sight_for<'a>(
+    asked: &HeaderMap,
+    attack: &'a Attack,
+    list: &'a PrefixList,
+) -> Option<(Sight<'a>, IpNet)> {
+    attack
+        .victim
+        .filter(|_| asked.contains_key(FOR_CUSTOMER))
+        .map(|victim| (Sight::of_attack(list, attack), victim))
+}
+
+pub(super) fn keep_own_routes(
+    routes: &mut Vec<Arc<Diversion>>,
+    asked: &HeaderMap,
+    attack: &Attack,
+    list: &PrefixList,
+) {
+    if let Some((sight, victim)) = sight_for(asked, attack, list) {
+        routes.retain(|route| sight.is_concerned_by(route.prefix, victim));
+    }
+}
+
 async fn receive(State(portal): State<Arc<Portal>>, request: Request, next: Next) -> Response {
     let Admission { callers, refused } = &portal.admission;
     if !needs_a_token(request.uri().path()) || !callers.borrow().is_customer(request.headers()) {
@@ -89,7 +116,7 @@ async fn receive(State(portal): State<Arc<Portal>>, request: Request, next: Next
         request.extensions.get::<Arc<Place>>().expect("every connection has one").on_admitted();
         let query = request.uri.query().unwrap_or_default().as_bytes();
         let mut parameters: Parameters = form_urlencoded::parse(query).into_owned().collect();
-        let is_own = parameters.remove("customer").is_none_or(|name| name.eq_ignore_ascii_case(&customer));
+        let is_own = parameters.remove("customer").is_none_or(|name| name == customer);
         let path = path
             .strip_prefix("/v1/")
             .filter(|_| is_own && request.method == Method::GET)
@@ -123,6 +150,10 @@ fn forbidden() -> Refusal {
 
 fn no_attack() -> Refusal {
     Refusal::new(StatusCode::NOT_FOUND, "there is no such attack").with_code("no-attack")
+}
+
+fn unreadable() -> Refusal {
+    Refusal::unavailable("that cannot be read just now: try again")
 }
 
 /// Those fields of an answer. The lists in `emptied` name routers, and stay for the sake of programs that expect them.
@@ -161,9 +192,7 @@ impl Visit {
             ["traffic"] => {
                 check_parameters(&parameters, TRAFFIC_PARAMETERS)?;
                 let series = self.read(&self.with_query("traffic", &parameters)).await?;
-                // For a name that is not listed, the API takes one that differs in case.
-                let own = (series["customer"] == *self.customer).then(|| only(&series, TRAFFIC_FIELDS, &[]));
-                Ok(Json(own.ok_or_else(|| self.not_listed())?).into_response())
+                Ok(Json(only(&series, TRAFFIC_FIELDS, &[])).into_response())
             }
             ["report"] => {
                 check_parameters(&parameters, REPORT_PARAMETERS)?;
@@ -182,8 +211,10 @@ impl Visit {
 
     /// The API's refusals may name servers and zones, so only those of a parameter are passed on.
     async fn get(&self, path: &str) -> Answer<Response> {
-        let request =
-            Request::get(format!("/v1/{path}")).header(FOR_CUSTOMER, "1").extension(self.mark.clone());
+        let request = Request::get(format!("/v1/{path}"))
+            .header(FOR_CUSTOMER, "1")
+            .header(EXACT_NAME, "1")
+            .extension(self.mark.clone());
         let Ok(response) =
             self.api.clone().oneshot(request.body(Body::empty()).map_err(Refusal::bad_parameter)?).await;
         match response.status() {
@@ -193,7 +224,7 @@ impl Visit {
             )),
             StatusCode::NOT_FOUND if path.starts_with("attacks") => Err(no_attack()),
             StatusCode::NOT_FOUND => Err(self.not_listed()),
-            _ => Err(Refusal::unavailable("that cannot be read just now: try again")),
+            _ => Err(unreadable()),
         }
     }
 
@@ -210,12 +241,14 @@ impl Visit {
         attack["customer"] == *self.customer
     }
 
-    /// Another customer's attack is refused just like one that does not exist.
+    /// Another customer's attack is refused just like one that does not exist. From a copy that may be old, a hub
+    /// cannot say that there is no such attack, and so does not say it of another customer's either.
     async fn own_attack(&self, id: &str) -> Answer<(Attack, Value)> {
         let id: AttackId = id.parse().or(Err(no_attack()))?;
-        let answer = Some(self.read(&format!("attacks/{id}")).await?)
-            .filter(|it| self.is_own(it))
-            .ok_or_else(no_attack)?;
+        let answer = self.read(&format!("attacks/{id}")).await?;
+        if !self.is_own(&answer) {
+            return Err(if answer["incomplete"] == true { unreadable() } else { no_attack() });
+        }
         Ok((Attack::deserialize(&answer).map_err(Refusal::unavailable)?, answer))
     }
 

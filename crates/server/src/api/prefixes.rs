@@ -214,10 +214,8 @@ impl Iterator for Writer {
 
     fn next(&mut self) -> Option<Vec<u8>> {
         let mut rest = self.rest.take()?;
-        let is_wanted = |row: &&Prefix| {
-            let is_named = |name| row.customer.as_deref().is_some_and(|own| own.eq_ignore_ascii_case(name));
-            self.customer.as_deref().is_none_or(is_named)
-        };
+        let is_wanted =
+            |row: &&Prefix| self.customer.as_deref().is_none_or(|name| row.customer.as_deref() == Some(name));
         let from = rest.next?;
         let (mut rows, most) = (Vec::new(), self.rows_left.min(PIECE_ROWS));
         rest.next = None;
@@ -288,8 +286,8 @@ async fn a_long_list_comes_in_short_pieces_that_make_up_one_page() {
     for (query, rows, next) in [
         (json!({}), (0..5000).step_by(1), None),
         (json!({"limit": 2000, "from": net(7)}), (7..2007).step_by(1), Some(2007)),
-        (json!({"limit": 1001, "customer": "ODD"}), (1..2003).step_by(2), Some(2003)),
-        (json!({"customer": "nobody"}), (0..0).step_by(1), None),
+        (json!({"limit": 1001, "customer": "odd"}), (1..2003).step_by(2), Some(2003)),
+        (json!({"customer": "ODD"}), (0..0).step_by(1), None),
         (json!({"name_part": "VE"}), (0..1).step_by(1), None),
         (json!({"name_part": "", "from": net(7)}), (7..9).step_by(1), None),
         (json!({"name_part": "", "limit": 1}), (0..1).step_by(1), Some(1)),

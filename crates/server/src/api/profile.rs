@@ -25,7 +25,7 @@ use tokio::time::sleep;
 use super::Api;
 use super::error::{Answer, Refusal};
 use super::past::was_for;
-use super::portal::FOR_CUSTOMER;
+use super::portal::{keep_own_routes, sight_for};
 
 const FOLLOW_EVERY: Duration = Duration::from_millis(50);
 /// At a start, so many of each region's verdicts are read again, for the attacks that ended just before it.
@@ -47,8 +47,9 @@ pub async fn profile(State(api): State<Arc<Api>>, id: Id, asked: HeaderMap) -> A
         api.profiles.read(&api.peers, &attack, &[Subject::Whole, Subject::Latest]),
         api.routes_for(&attack, attack.ended_ms.is_some())
     );
-    let (config, routes) = (api.revisions.config(), routes?);
+    let (config, mut routes) = (api.revisions.config(), routes?);
     api.compute(move || {
+        routes.iter_mut().for_each(|all| keep_own_routes(all, &asked, &attack, config.topology.prefixes()));
         let rules = routes.as_deref().map(rules_among);
         let reading = narrowed(reading, &asked, &attack, config.topology.prefixes());
         Json(summary((&reading.whole, &reading.latest), &attack, &config.topology, rules.as_deref()))
@@ -77,15 +78,15 @@ pub async fn samples(State(api): State<Arc<Api>>, id: Id, asked: HeaderMap) -> A
     Ok((headers, api.compute(write).await?.map_err(Refusal::unavailable)?).into_response())
 }
 
-/// For a customer, only the packets to addresses that are its own now. A carpet may cover another customer's prefix, and a
-/// prefix may have changed hands since the attack began.
-fn narrowed(mut reading: Reading, asked: &HeaderMap, attack: &Attack, list: &PrefixList) -> Reading {
-    if asked.contains_key(FOR_CUSTOMER) {
-        for profile in [&mut reading.whole, &mut reading.latest] {
-            profile.retain(|it| {
-                list.longest(it.destination.into()).is_some_and(|row| row.customer == attack.customer)
-            });
-        }
+pub(super) fn narrowed(
+    mut reading: Reading,
+    asked: &HeaderMap,
+    attack: &Attack,
+    list: &PrefixList,
+) -> Reading {
+    if let Some((sight, victim)) = sight_for(asked, attack, list) {
+        reading.whole.narrow(sight, victim);
+        reading.latest.narrow(sight, victim);
     }
     reading
 }

@@ -62,13 +62,12 @@ pub async fn graph(
     let (since, until) = parameters::period(since.as_deref(), until.as_deref())?;
     let until = until.unwrap_or(api.profiles.now());
     let period = Period { from: since.unwrap_or(until - DEFAULT_PERIOD), until };
-    let senders = api.profiles.senders();
-    let listed = customer.as_deref().and_then(|name| senders.customer_named(name));
-    let name = listed.or(customer.as_ref());
+    let name = customer.as_ref();
     let account = name.map_or(Account::ALL, |name| Account::of(name));
+    let is_listed = api.profiles.senders().customer(account).is_some();
     let selection = store::Selection { account, period, least_step_ms: step_ms.unwrap_or(0) };
     let series = api.profiles.series(&api.peers, selection).await.ok_or_else(no_member)?;
-    if let Some(name) = name.filter(|_| listed.is_none() && !series.has_traffic()) {
+    if let Some(name) = name.filter(|_| !is_listed && !series.has_traffic()) {
         let why = format!("the prefix list has no customer named {name:?}");
         return Err(Refusal::new(StatusCode::NOT_FOUND, why).with_code("no-customer"));
     }

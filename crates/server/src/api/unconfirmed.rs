@@ -103,7 +103,7 @@ pub async fn list(
     }
     let is_wanted = move |row: &Row| {
         let overlaps = |prefix: IpNet| prefix.contains(&row.victim) || row.victim.contains(&prefix);
-        let is_named = |name: &str| row.customer.as_ref().is_some_and(|own| own.eq_ignore_ascii_case(name));
+        let is_named = |name: &str| row.customer.as_deref() == Some(name);
         region.as_ref().is_none_or(|region| *region == row.region)
             && if row.victim == NO_VICTIM { links && prefix.is_none() } else { prefix.is_none_or(overlaps) }
             && customer.as_deref().is_none_or(is_named)

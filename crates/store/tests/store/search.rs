@@ -52,7 +52,7 @@ fn pages_of_a_search_hold_each_match_once() {
         for begin in &mut record.began {
             begin.victim = net(&mut rng);
             begin.customer =
-                [None, Some("Acme".into()), Some("cdn".into())].choose(&mut rng).unwrap().clone();
+                [None, Some("Acme".into()), Some("aCME".into())].choose(&mut rng).unwrap().clone();
         }
         record.ended.iter_mut().for_each(|end| end.ended.0 += rng.random_range(0..9000));
         ids.extend(record.begins().map(|(id, _)| id));

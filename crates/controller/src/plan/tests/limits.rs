@@ -8,7 +8,7 @@ use super::A;
 use super::rig::{Rig, net};
 
 const BLACKHOLE: &str = "[[policy]]\naction = 'blackhole'\n";
-const BANK: &str = "[[policy]]\ncustomers = ['Bank']\n";
+const BANK: &str = "[[policy]]\ncustomers = ['bank']\n";
 const HOST: &str = "10.0.1.7/32 blackhole";
 
 #[test]
@@ -90,15 +90,45 @@ fn a_route_is_not_widened_over_a_customer_who_wants_none_but_an_order_is_obeyed(
 }
 
 #[test]
-fn a_customer_is_matched_in_either_case_and_a_stranger_is_reported() {
-    let mut rig = Rig::new(&format!("{BLACKHOLE}{BANK}action = 'none'\n[[policy]]\ncustomers = ['acne']"));
-    rig.begin_with("r0", "10.0.1.7", |began| began.customer = Some("bANK".into()));
-    rig.list(&[(A, "bANK")]);
-    rig.has(&[]);
-    assert_eq!(
-        rig.plan.misnamed().unwrap(),
-        "a policy is for \"acne\", but the prefix list has no such customer"
-    );
+fn a_misspelt_customer_keeps_its_policy_but_for_drops_and_a_stranger_is_reported() {
+    for (action, routes, proposals) in [("none", &[][..], 0), ("divert", &[A], 0), ("blackhole", &[], 1)] {
+        let mut rig =
+            Rig::new(&format!("{BLACKHOLE}{BANK}action = '{action}'\n[[policy]]\ncustomers = ['acne']"));
+        rig.begin_with("r0", "10.0.1.7", |began| began.customer = Some("bANK".into()));
+        rig.list(&[(A, "bANK")]);
+        rig.has(routes);
+        assert_eq!(rig.reasons(Proposed).len(), proposals);
+        assert_eq!(
+            rig.plan.misnamed().unwrap(),
+            "a policy is for \"acne\", \"bank\" (for \"bANK\" it drops nothing unconfirmed, until you write that), \
+             but the prefix list has no such customer"
+        );
+    }
+}
+
+#[test]
+fn a_customers_routes_do_not_depend_on_how_like_anothers_its_name_is() {
+    for action in ["none", "divert", "blackhole"] {
+        for general in ["none", "divert", "blackhole"] {
+            let rules = format!("[[policy]]\naction = '{general}'\n{BANK}action = '{action}'");
+            for other in ["BANK", "globex"] {
+                let mut rig = Rig::new(&rules);
+                rig.list(&[(A, "bank"), ("10.0.2.0/24", other)]);
+                rig.begin_with("r0", "10.0.1.7", |began| began.customer = Some("bank".into()));
+                rig.begin_with("r0", "10.0.2.7", |began| began.customer = Some(other.into()));
+                rig.restart();
+                let route = |action, [diverted, blackholed]: [&'static str; 2]| match action {
+                    "divert" => Some(diverted),
+                    "blackhole" => Some(blackholed),
+                    _ => None,
+                };
+                let routes =
+                    [route(action, [A, HOST]), route(general, ["10.0.2.0/24", "10.0.2.7/32 blackhole"])];
+                rig.has(&Vec::from_iter(routes.into_iter().flatten()));
+                assert_eq!(rig.plan.misnamed(), None);
+            }
+        }
+    }
 }
 
 #[test]
