@@ -101,3 +101,18 @@ fn a_profile_from_lone_vantages_outlasts_them_and_each_servers_files_in_turn() {
         wait_for("a peer's copy", || is_filed(k) && is_whole(k));
     }
 }
+
+#[test]
+fn traffic_is_booked_to_a_customer_whose_prefix_was_added_by_command() {
+    let site = Site::flooded(Traffic::Flood);
+    // The first change gives the senders a whole plan, and the second only a list.
+    for (prefix, customer) in [("203.0.113.0/24", "acme"), ("203.0.113.0/25", "beta")] {
+        let mut add =
+            floodwatch(&site.dir, &format!("prefixes add {prefix} customer={customer} --config admin.toml"));
+        wait_for("the change", || add.output().unwrap().status.success());
+        wait_for("a step of that customer's", || {
+            let series = get(0, &format!("traffic?customer={customer}"));
+            series["pps"].as_array().is_some_and(|all| all.iter().any(|pps| pps.as_u64() > Some(0)))
+        });
+    }
+}

@@ -41,14 +41,13 @@ struct Publishing {
 pub(super) fn start(shared: Arc<Shared>) -> io::Result<()> {
     let run = move || {
         // Compiling a long prefix list takes a while, so it holds no lock and is left to this thread.
-        let present_plan = || shared.revision.read().plan.clone();
-        let plan = present_plan();
+        let plan = shared.plan();
         let publisher = Publisher::new(clock::now().mono, setup_of(&plan), rand::random());
         let mut own = Publishing { publisher, plan, servers: BTreeMap::new(), to_explain: Vec::new() };
         let mut gather_at = Instant::now();
         loop {
             let ((), reading) = timed(|| own.read_requests());
-            own.follow_plan(present_plan());
+            own.follow_plan(shared.plan());
             let cells = shared.cells_for_copying();
             if Instant::now() >= gather_at {
                 let ((), work) = timed(|| own.publisher.gather(clock::now(), &*cells.collector));

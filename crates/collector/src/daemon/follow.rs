@@ -214,8 +214,10 @@ impl Follower {
         self.approach(&plan).await?;
         if is_new_plan {
             self.swap_in(plan).await?;
-        } else if self.shared.take_prefixes_of(&plan) {
-            self.plan = plan.into();
+        } else if let running = Arc::new(plan.clone())
+            && self.shared.take_prefixes_of(&running)
+        {
+            self.plan = running;
         } else {
             let pause = self.exchange(plan).await?;
             debug!(?pause, "version {} is in use", edition.version);

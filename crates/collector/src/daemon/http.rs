@@ -149,7 +149,7 @@ impl Collector for Metrics {
         let (counter, gauge) = (MetricType::Counter, MetricType::Gauge);
         let families: [(_, _, _, Vec<Series>); _] = [
             ("config_revision", "The revision in use", gauge, vec![(vec![], revision.plan.revision)]),
-            ("config_version", "The version in use", gauge, vec![(vec![], self.0.version.load(Relaxed))]),
+            ("config_version", "The version in use", gauge, vec![(vec![], self.0.plan().version)]),
             ("routers", "Routers in each state", gauge, by("state", &states)),
             ("datagrams", "Datagrams from routers on the roster", counter, vec![(vec![], survey.datagrams)]),
             ("samples", "Samples and flow records read", counter, vec![(vec![], survey.samples)]),

@@ -34,8 +34,8 @@ pub(super) struct Shared {
     /// These two are read once for each batch of datagrams, and written together, once for each revision.
     pub(super) revision: RwLock<Revision>,
     collector: RwLock<Collector>,
-    /// That of the prefix list in use, which may be later than the revision's.
-    pub(super) version: AtomicU64,
+    /// The revision's plan, but with the prefix list and the version in use, which may be later.
+    plan: Mutex<Arc<Plan>>,
     pub(super) weighers: Weighers,
     /// What was on disk at the start, for as long as the collector has no routers to give it to.
     pub(super) unrestored: Mutex<Option<State>>,
@@ -85,7 +85,7 @@ impl Shared {
     ) -> Self {
         Self {
             turns: Turns::default(),
-            version: revision.plan.version.into(),
+            plan: revision.plan.clone().into(),
             early_exports: (!revision.plan.has_routers() && tap.is_none()).then(EarlyExports::default).into(),
             revision: revision.into(),
             collector: collector.into(),
@@ -99,6 +99,10 @@ impl Shared {
             tap,
             unforwarded: 0.into(),
         }
+    }
+
+    pub(super) fn plan(&self) -> Arc<Plan> {
+        self.plan.lock().clone()
     }
 
     pub(super) fn cells(&self) -> Cells<'_> {
@@ -128,13 +132,13 @@ impl Shared {
     }
 
     /// For a plan that differs in nothing else. False if it needs a revision of its own all the same.
-    pub(super) fn take_prefixes_of(&self, plan: &Plan) -> bool {
+    pub(super) fn take_prefixes_of(&self, plan: &Arc<Plan>) -> bool {
         let Cells { revision, collector, .. } = self.cells();
         if revision.plan.lacks_prefixes {
             return false;
         }
         collector.set_prefixes(plan.version, &plan.prefixes);
-        self.version.store(plan.version, Relaxed);
+        *self.plan.lock() = plan.clone();
         true
     }
 
@@ -157,7 +161,7 @@ impl Shared {
             collector.revise(now, &next.tracking);
             self.restore_into(&collector, now, &next);
         }
-        self.version.store(next.plan.version, Relaxed);
+        *self.plan.lock() = next.plan.clone();
         std::mem::swap(&mut next, &mut current);
         began.elapsed()
     }
