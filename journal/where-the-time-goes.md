@@ -89,4 +89,4 @@ No verdict was lost, reordered or changed, no innocent address was named, and no
 - We took the tail for the generator's, since its lag had been 40 to 150 ms. It explains a tenth of run 1's p99.
 - We took a daemon that uses under one core for one that has time. On two cores, beside a tunnel and a busy hypervisor, it waits for a core twice as long as it runs.
 - We suspected the rule of one verdict a tick. The fold takes 1.4 ms at the median, so it seldom binds.
-- The tracker's own date of the onset is too noisy to part the export from the evidence: it errs by up to 70 ms either way. The table has their sum.
+- The tracker's own date of the onset is too noisy to part the export from the evidence: it errs by up to 90 ms. The table has their sum.

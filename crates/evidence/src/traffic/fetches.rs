@@ -107,6 +107,7 @@ impl Fetches {
         if let Some(mut fetch) = source.fetch.take() {
             let is_sound = |head: &Head| {
                 (1..=senders.size_of(fetch.key.1)).contains(&head.routers)
+                    && head.first_router.is_some_and(|router| senders.set_around(router) == fetch.key.1)
                     && (0.0..=head.routers as f32).contains(&head.heard)
                     && usize::from(head.parts) <= 1 + most_customer_parts(pages_per_s) + HOST_PARTS
             };

@@ -219,6 +219,7 @@ impl Statements {
             let missed = usual * (1.0 - share);
             let head = heads.entry(self.counting.sets.get(router).copied()).or_default();
             head.routers += 1;
+            head.first_router = head.first_router.into_iter().chain([*router]).min();
             head.heard += share as f32;
             head.packets = head.packets.saturating_add(packets as u64);
             head.missed_packets = head.missed_packets.saturating_add(missed as u64);

@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 use std::ops::Range;
 
+use floodwatch_model::names::VantageId;
 use serde::{Deserialize, Serialize};
 
 use super::{Account, Load, STEP_MS};
@@ -46,6 +47,8 @@ pub struct Head {
     /// With this one.
     pub parts: u16,
     pub routers: u32,
+    /// The lowest of them. A collector that has been given other routers still holds its statements of the former ones.
+    pub first_router: Option<VantageId>,
     /// The sum of the shares of the step in which each was heard.
     pub heard: f32,
     /// The packets that they reported, to any destination, and those that their usual rates leave unreported.

@@ -219,6 +219,16 @@ impl Bench {
         self.server = Subscriber::new(Senders::of(self.topology.clone()).into(), true);
     }
 
+    /// The server hears that collector 1 has left its routers to its twin, for two new ones.
+    pub fn reassign_first_collector(&mut self) {
+        let new_routers =
+            r#"router = [{ vantage = 7, exporter = "127.0.1.7" }, { vantage = 8, exporter = "127.0.1.8" },"#;
+        let text = CLUSTER.replace("1-2", "7-8").replace("1-6", "1-8").replace("router = [", new_routers);
+        self.topology =
+            ClusterFile { prefixes: prefixes(), ..parse_toml(&text).unwrap() }.topology().unwrap().into();
+        self.server.reconfigure(Senders::of(self.topology.clone()).into(), true);
+    }
+
     /// The list becomes the /24s from 11.0.0.0 on, of the customers `c0`, `c1` and so on.
     pub fn list_customers(&mut self, count: u32) {
         let listing = |k: u32| Listing {

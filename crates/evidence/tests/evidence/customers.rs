@@ -136,6 +136,16 @@ fn a_server_that_was_away_fetches_what_the_senders_still_hold() {
 }
 
 #[test]
+fn a_collectors_statements_of_its_former_routers_do_not_pass_for_its_new_ones() {
+    let mut bench = calm();
+    let first = present(&bench);
+    bench.run(22.0);
+    bench.reassign_first_collector();
+    bench.run(20.0);
+    assert_steady(&bench, "acme", (first, 2), 600.0 * EACH);
+}
+
+#[test]
 fn a_lone_vantage_can_add_no_account_and_speaks_only_for_itself() {
     let mut bench = calm();
     let first = present(&bench);
