@@ -434,7 +434,11 @@ fn a_release_is_not_about_an_attack_that_was_recorded_after_its_preview() {
     let before = eventually("a preview", preview);
     fleet.flood(true);
     let after = eventually("the attack", || preview().filter(|shown| *shown != before));
-    for (key, shown, seq) in [("before", &before, &json!(0)), ("after", &after, &after["r0"])] {
+    let (none, zero) = (json!({}), json!(0));
+    let first = before.get("r0").unwrap_or(&zero);
+    for (key, shown, seq) in
+        [("none", &none, &zero), ("before", &before, first), ("after", &after, &after["r0"])]
+    {
         let order = json!({"kind": "release", "prefix": VICTIM.to_string(), "key": key, "up_to": shown});
         assert_eq!(
             eventually("the order", || up_to(cluster.admin(0, "/v1/admin/orders").json(&order)))["r0"],
@@ -470,4 +474,28 @@ fn a_confirmation_approves_all_that_only_another_server_has_heard_proposed() {
             cluster.admin(0, "/v1/admin/orders").json(&json!({"kind": "confirm", "attack": id})).send();
         given.ok()?.json::<Order>().ok()?.approves.filter(|approval| approval.proposals.len() == 250)
     });
+}
+
+#[test]
+fn an_attack_lists_its_proposal_though_that_route_is_in_force_for_another() {
+    let cluster = Cluster::write("http").started();
+    let fleet = Fleet::start(&cluster);
+    cluster.wait_until_reading(Status::Clear);
+    fleet.flood(true);
+    let id = eventually("an attack", || {
+        let open = cluster.get(0, "/v1/attacks?open=true").send().ok()?.json::<AttackPage>().ok()?;
+        Some(open.attacks.iter().find(|attack| attack.victim.is_some())?.id.to_string())
+    });
+    let rows = [("announced", "r9-1-1"), ("proposed", &id)].map(|(state, attack)| {
+        json!({"prefix": PREFIX, "action": "divert", "state": state, "controller": "one", "attacks": [attack]})
+    });
+    let report = json!({"outputs": [], "revision": 1, "diversions": rows});
+    assert_eq!(
+        cluster.http.put(cluster.url(0, "/v1/controllers/one")).json(&report).send().unwrap().status(),
+        204
+    );
+    assert_eq!(
+        [format!("?attack={id}"), String::new()].map(|query| page(&cluster, 0, &query).waiting.len()),
+        [1, 0]
+    );
 }

@@ -62,7 +62,12 @@ fn a_note_and_a_dismissal_outlast_the_orders_that_the_state_holds_and_a_lost_dis
         wait_for("the order", || send().is_ok_and(|answer| answer.status().is_success()));
     };
     give(json!({"kind": "note", "attack": "r0-1-1", "note": "ransom letter", "key": "note"}));
-    give(json!({"kind": "dismiss", "attack": "r0-1-1", "by": "kim", "key": "dismiss"}));
+    // The state would hold it for an hour, so it is dated long ago.
+    let dismissal = json!({"kind": "dismiss", "attack": "r0-1-1", "by": "kim", "key": "dismiss"});
+    wait_for("the dismissal", || {
+        let request = cluster.as_admin(Method::POST, 0, "/v1/admin/orders").json(&dismissal);
+        request.header("floodwatch-order-expires", 86_400_000).send().is_ok_and(|it| it.status().is_success())
+    });
     std::thread::scope(|scope| {
         for thread in 0..32 {
             scope.spawn(move || {

@@ -109,7 +109,8 @@ fn a_hub_dismisses_a_flood_in_all_its_regions_and_bounds_its_notes() {
     for api in [HUBS[1], EU, US] {
         let attacks = fleet.list(api, "/v1/attacks")["attacks"].take();
         assert!(attacks.as_array().unwrap().iter().all(|it| it["dismissed"]["by"] == "kim"), "{attacks}");
-        assert_eq!(column(&fleet.list(api, "/v1/orders")["orders"], "kind"), "release");
+        let kinds = column(&fleet.list(api, "/v1/orders")["orders"], "kind");
+        assert_eq!(kinds, if api == HUBS[1] { "dismiss dismiss" } else { "dismiss" });
     }
 
     let note = |attack: &str, text: &str| {
@@ -125,4 +126,61 @@ fn a_hub_dismisses_a_flood_in_all_its_regions_and_bounds_its_notes() {
     assert_eq!([note(&id, "101"), note(&id, "100")], [409, 200]);
     let notes = column(&fleet.list(HUBS[1], &format!("/v1/attacks/{id}/notes"))["notes"], "text");
     assert_eq!(notes, Vec::from_iter((1..=100).map(|k| k.to_string())).join(" "));
+}
+
+#[test]
+fn a_flood_is_dismissed_and_confirmed_in_every_zone() {
+    let fleet = Fleet::start();
+    ["ams", "nyc"].into_iter().for_each(|region| fleet.flood(region, HOST));
+    wait_for("the false alarms", || open(&fleet) == "ams 203.0.113.9/32, nyc 203.0.113.9/32");
+    let id = column(&fleet.list(EU, "/v1/attacks?open=true")["attacks"], "id");
+    let marks = || {
+        [EU, US].map(|zone| column(&fleet.list(zone, "/v1/attacks")["attacks"], "dismissed").contains("kim"))
+    };
+    (0..2).for_each(|hub| {
+        wait_for("the copy", || {
+            fleet.list(HUBS[hub], &format!("/v1/attacks/{id}/flood"))["attacks"][1].is_object()
+        })
+    });
+
+    fleet.cut_us(true);
+    wait_for("the row in the zone that is in reach", || {
+        fleet.run(&format!("dismiss {id} --expect 1h --by kim"), 2);
+        !expected(&fleet, EU).is_empty()
+    });
+    assert_eq!(marks(), [true, false]);
+    fleet.cut_us(false);
+    fleet.until_reading(HUBS[0], "clear clear clear");
+
+    fleet.insist(&format!("dismiss {id} --by kim"));
+    assert_eq!(marks(), [true; 2]);
+    wait_for("the dismissals to be taken back", || {
+        fleet.attempt(&format!("confirm {id}"));
+        marks() == [false; 2]
+    });
+}
+
+#[test]
+fn a_release_that_is_forwarded_covers_nothing_beyond_its_givers_up_to_or_its_first_try() {
+    let fleet = Fleet::start();
+    fleet.flood("nyc", HOST);
+    wait_for("the attack", || open(&fleet) == "nyc 203.0.113.9/32");
+    let verdicts = || fleet.history(US, "nyc").len() as u64;
+    let named = verdicts();
+    fleet.cut_us(true);
+    let shown = json!({"kind": "release", "prefix": HOST, "key": "a", "up_to": {"ams": 1}});
+    for order in [shown, json!({"kind": "release", "prefix": "203.0.113.10", "key": "b"})] {
+        wait_for("the release", || {
+            fleet.post(HUBS[0], "orders", order.clone()).1["reached"] == json!(["eu"])
+        });
+    }
+    fleet.calm();
+    fleet.until_reading(US, "clear");
+    fleet.cut_us(false);
+    let last = |prefix: &str| {
+        let orders = fleet.list(US, "/v1/orders")["orders"].take();
+        orders.as_array()?.iter().find(|order| order["prefix"] == prefix)?["up_to"]["nyc"].as_u64()
+    };
+    assert_eq!(eventually("the first release", || last("203.0.113.9/32")), 0);
+    assert!((named..verdicts()).contains(&eventually("the second release", || last("203.0.113.10/32"))));
 }

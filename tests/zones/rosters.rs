@@ -240,10 +240,33 @@ fn maintenance_in_two_zones_begins_in_neither_if_its_base_is_too_old_in_one() {
 }
 
 #[test]
+fn only_a_hub_stamps_a_change_ahead_of_the_time() {
+    let fleet = Fleet::start();
+    let ahead = fleet.list(EU, "/v1/orders")["now_ms"].as_u64().unwrap() + 86_400_000;
+    let order = json!({"kind": "blackhole", "prefix": "10.7.0.1"});
+    for (path, header, stamp, body) in [
+        ("orders", "floodwatch-order-stamp", ahead, order.clone()),
+        ("prefixes", "floodwatch-row-stamp", ahead << 20, json!({"add": [{"prefix": "10.1.0.0/16"}]})),
+    ] {
+        let request = fleet.http.post(format!("{EU}/v1/admin/{path}")).bearer_auth(&fleet.token).json(&body);
+        let request = request.header(header, stamp).header("floodwatch-stamped-by", "Bearer unknown");
+        assert_eq!(request.send().unwrap().status(), 400, "{path}");
+    }
+    let issued = eventually("a key", || {
+        Some(fleet.post(HUBS[0], "orders/key", order.clone())).filter(|it| it.0 == 200)
+    });
+    let (_, rest) = issued.1["key"].as_str().unwrap().split_once('-').unwrap();
+    let redated = json!({"kind": "blackhole", "prefix": "10.7.0.1", "key": format!("{ahead}-{rest}")});
+    assert_eq!(fleet.post(HUBS[0], "orders", redated).0, 400);
+}
+
+#[test]
 fn no_stamp_that_a_client_sends_to_a_zone_blocks_later_changes_at_a_hub() {
     let fleet = Fleet::start();
     let send = |path: &str, header: &str, stamp: u64, body: serde_json::Value| {
         let request = fleet.http.post(format!("{EU}/v1/admin/{path}")).header(header, stamp);
+        // The admin token has the hubs' role too.
+        let request = request.header("floodwatch-stamped-by", format!("Bearer {}", fleet.token));
         request.bearer_auth(&fleet.token).json(&body).send().unwrap().status().as_u16()
     };
     let row = json!({"add": [{"prefix": "10.1.0.0/16"}]});

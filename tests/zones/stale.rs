@@ -152,6 +152,7 @@ fn an_order_has_one_rank_in_all_zones_though_no_hub_has_a_fresh_copy_of_one() {
                 fleet.http.post(format!("{zone}/v1/admin/orders")).bearer_auth(&fleet.token).json(&order);
             request
                 .header("floodwatch-order-stamp", stamp)
+                .header("floodwatch-stamped-by", format!("Bearer {}", fleet.token))
                 .send()
                 .unwrap()
                 .json::<serde_json::Value>()

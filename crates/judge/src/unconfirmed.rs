@@ -9,12 +9,10 @@ use std::time::Duration;
 use floodwatch_model::attack::Unconfirmed;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{Mono, Now, UnixMs};
-use floodwatch_model::unconfirmed::UnconfirmedSighting;
+use floodwatch_model::unconfirmed::{SIGHTING_LIFE, UnconfirmedSighting};
 use ipnet::IpNet;
 use rustc_hash::FxHashMap;
 
-/// A tracker repeats a sighting each second, and one may be lost.
-const SIGHTING_LIFE: Duration = Duration::from_millis(2250);
 const LIST_EVERY: Duration = Duration::from_millis(240);
 const MAX_LISTED: usize = 16;
 

@@ -110,7 +110,7 @@ pub struct Attack {
     /// For an alarm on whole links that only came before its victim's name: the attack on that victim. Both are one flood.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub explained_by: Option<AttackId>,
-    /// Who has called it a false alarm, and when. Absent if nobody has, or if another vector has joined it since.
+    /// Who has called it a false alarm, and when. Absent if nobody has, or if it has outgrown that dismissal.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dismissed: Option<Dismissal>,
 }

@@ -46,7 +46,7 @@ pub fn next_stamp(last: u64, now: UnixMs, random: u64) -> u64 {
     last.max(now.0 << RANDOM_BITS).saturating_add(1 + random % (1 << RANDOM_BITS))
 }
 
-/// The latest time that a stamp in a request may have. No clock is so wrong. A fixed limit would not do: whoever sent a
+/// The latest time that a hub's stamp may have. No clock is so wrong. A fixed limit would not do: whoever sent a
 /// stamp just under it would leave no higher one for any later change.
 pub fn latest_stamped_time(now: UnixMs) -> UnixMs {
     now + Duration::from_hours(24 * 365 * 100)

@@ -11,6 +11,7 @@ pub mod expected;
 pub mod explain;
 pub mod export;
 pub mod finding;
+pub mod flood;
 pub mod flowspec;
 pub mod former;
 pub mod groups;

@@ -13,6 +13,7 @@ use utoipa::ToSchema;
 use crate::attack::{AttackId, Vector};
 use crate::flowspec::Rule;
 use crate::names::{RegionName, ZoneName};
+use crate::remarks::Seen;
 pub use crate::route::Action;
 use crate::route::{ExactRoute, ListedRoute, Treatment};
 use crate::time::UnixMs;
@@ -42,7 +43,7 @@ pub enum OrderKind {
     Blackhole,
     /// Withdraw what is in force inside `prefix`. Later attacks are mitigated as usual.
     Release,
-    /// Carry out what a policy proposes for `attack`.
+    /// Carry out what a policy proposes for `attack`, and take back its release or dismissal.
     Confirm,
     /// A person is looking at `attack`. Controllers ignore it.
     Acknowledge,
@@ -51,14 +52,14 @@ pub enum OrderKind {
     Resume,
     /// Announce a Flowspec `rule` for `prefix`, attacked or not.
     Filter,
-    /// Mark `attack`, open or ended, as a false alarm. It changes no route: a `release` does that.
+    /// Mark `attack`, open or ended, as a false alarm, and withdraw its routes, until it outgrows what was `seen`.
     Dismiss,
     /// Add `note` to the record of `attack`, open or ended.
     Note,
 }
 
 impl OrderKind {
-    /// Whether it only adds to an attack's record. Such an order never stands, so no controller gets it.
+    /// Whether it adds to an attack's record, which may have ended.
     pub fn is_remark(self) -> bool {
         matches!(self, Self::Dismiss | Self::Note)
     }
@@ -86,7 +87,8 @@ pub struct NewOrder {
     /// From `/v1/admin/orders/key`, or any text that is new for each order. A request that is sent again with the same
     /// key gives no second order.
     pub key: Option<String>,
-    /// For a release: the `up_to` of its preview. An attack that has been recorded since then is not released.
+    /// For a release: the `up_to` of its preview. An attack that has been recorded since then is not released, nor
+    /// is any in a region that it leaves out.
     #[schema(value_type = Option<BTreeMap<String, u64>>)]
     pub up_to: Option<BTreeMap<RegionName, u64>>,
     /// For a release: take just this route of `prefix`. It is `divert`, `blackhole`, or a row's `rule`.
@@ -100,6 +102,9 @@ pub struct NewOrder {
     /// For a confirmation: the routes that it approves. By default, those that are proposed when it arrives.
     #[schema(value_type = Option<Vec<ListedRoute>>)]
     pub proposals: Option<BTreeSet<ExactRoute>>,
+    /// For a dismissal: the attack as its giver saw it. By default, as it is when the order arrives.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seen: Option<Seen>,
 }
 
 impl NewOrder {
@@ -146,7 +151,7 @@ pub struct Order {
     #[serde(default)]
     #[schema(value_type = Vec<String>)]
     pub released: Vec<IpNet>,
-    /// A release is about the open attacks that began up to these verdicts.
+    /// A release is about the attacks that began up to these verdicts. One from before 0.9.0 lists only the attacked regions.
     #[schema(value_type = BTreeMap<String, u64>)]
     pub up_to: BTreeMap<RegionName, u64>,
     /// The one route of `prefix` that a release takes. Absent if it takes all.
@@ -160,6 +165,9 @@ pub struct Order {
     /// What a confirmation approves. Absent for other orders, and for those that were given before 0.7.0.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub approves: Option<Approval>,
+    /// What a dismissal covers. Absent for other orders, and for a dismissal from before 0.9.0, which changes no route.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seen: Option<Box<Seen>>,
     /// Only in a controller's own copy: the parts that its rules refused when the order arrived.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(ignore, value_type = Vec<String>)]
@@ -399,7 +407,7 @@ pub struct ReleasePreview {
     /// The victims of the unconfirmed floods that they protect.
     #[schema(value_type = Vec<String>)]
     pub unconfirmed: BTreeSet<IpNet>,
-    /// In each region, the verdict that began the newest open attack on the prefix. Null if a hub has missed a zone.
+    /// Each region's newest verdict. Null if a hub has missed a zone.
     #[schema(value_type = Option<BTreeMap<String, u64>>)]
     pub up_to: Option<BTreeMap<RegionName, u64>>,
 }

@@ -1,5 +1,7 @@
 //! Floods that too few routers show to rule out a lie, or that may be harmless. They are kept beside the ledger, and are never verdicts.
 
+use std::time::Duration;
+
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
@@ -13,6 +15,9 @@ use crate::attack::{Entrance, Rate, Vector};
 use crate::names::{RegionName, VantageId};
 use crate::run::VectorSet;
 use crate::time::UnixMs;
+
+/// A tracker repeats a sighting each second, and one may be lost. So only a longer absence shows that a flood has stopped.
+pub const SIGHTING_LIFE: Duration = Duration::from_millis(2250);
 
 /// Stands for the victim of a rise on a few links, which has none. The API gives null for it.
 pub const NO_VICTIM: IpNet = IpNet::V4(Ipv4Net::new_assert(Ipv4Addr::UNSPECIFIED, 0));

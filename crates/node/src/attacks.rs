@@ -147,6 +147,11 @@ impl OpenAttacks {
         self.regions.get(&id.region).is_some_and(|own| id.seq <= own.seq)
     }
 
+    /// The `seq` of each region's newest verdict.
+    pub fn heads(&self) -> BTreeMap<RegionName, u64> {
+        self.regions.iter().map(|(name, own)| (name.clone(), own.seq)).collect()
+    }
+
     pub fn has(&self, id: &AttackId) -> bool {
         self.regions.get(&id.region).is_some_and(|own| own.attacks.contains_key(&Key::of(id)))
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use floodwatch_ledger::LedgerId;
+use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::{Order, OrderPage};
 use floodwatch_model::names::ZoneName;
 use floodwatch_model::time::UnixMs;
@@ -19,6 +20,8 @@ pub struct StandingOrders {
     last_orders: LastOrders,
     /// Sorted by id.
     orders: Vec<Order>,
+    /// The open attacks that they are about. Empty at a hub.
+    open: Vec<AttackId>,
 }
 
 impl StandingOrders {
@@ -28,7 +31,13 @@ impl StandingOrders {
         last_orders: LastOrders,
         orders: Vec<Order>,
     ) -> Self {
-        Self { slot: zones.values().map(|zone| zone.given + zone.ended).sum(), zones, last_orders, orders }
+        Self {
+            slot: zones.values().map(|zone| zone.given + zone.ended).sum(),
+            zones,
+            last_orders,
+            orders,
+            open: Vec::new(),
+        }
     }
 
     /// What a reader that was last `told` of those must be told now.
@@ -49,12 +58,14 @@ impl StandingOrders {
         orders.sort_by_key(|order| order.id);
         let last_orders =
             ledger.map(|ledger| (ledger.to_string(), state.orders().last_id())).into_iter().collect();
-        Self { slot, zones: BTreeMap::new(), last_orders, orders }
+        let open =
+            orders.iter().filter_map(|order| order.attack.clone()).filter(|id| state.is_open(id)).collect();
+        Self { slot, zones: BTreeMap::new(), last_orders, orders, open }
     }
 
     /// Whether one of them is about an attack that has ended since.
     pub(crate) fn outlives_an_attack(&self, state: &State) -> bool {
-        self.orders.iter().filter_map(|order| order.attack.as_ref()).any(|id| !state.is_open(id))
+        self.open.iter().any(|id| !state.is_open(id))
     }
 
     fn whole(&self) -> OrderChanges {

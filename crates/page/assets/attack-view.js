@@ -111,9 +111,8 @@ export class AttackView {
   onClick(cluster, { id, dataset }) {
     if (id === "download-samples") this.#profile.download(cluster, this.#id);
     if (!this.#attack || !this.#done) return;
-    const hasRoutes = [...this.#done.diversions, ...this.#done.waiting].some(({ attacks }) => attacks.includes(this.#id));
     if (dataset["remark"] === "note") addNote(cluster, this.#attack);
-    if (dataset["remark"] === "dismiss") dismiss(cluster, this.#floor, [this.#attack, ...(this.#elsewhere ?? [])], hasRoutes);
+    if (dataset["remark"] === "dismiss") dismiss(cluster, this.#floor, this.#attack);
   }
 
   get #isLive() {

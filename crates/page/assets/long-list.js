@@ -111,8 +111,9 @@ export class LongList {
 function testsOf(filter) {
   const typed = filter.trim().toLowerCase();
   if (typed.startsWith(BY_CUSTOMER)) {
-    const name = typed.slice(BY_CUSTOMER.length).trim();
-    return [({ customers }) => customers.some((own) => (own ?? "").toLowerCase() === name)];
+    // Names that differ only in case are different customers.
+    const name = filter.trim().slice(BY_CUSTOMER.length).trim();
+    return [({ customers }) => customers.some((own) => (own ?? "") === name)];
   }
   return (typed.match(/\S+/g) ?? []).map((word) => {
     if (!ADDRESS.test(word)) return ({ prefix, customers, text }) => [prefix, ...customers, ...text()].join(" ").toLowerCase().includes(word);

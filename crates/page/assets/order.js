@@ -9,7 +9,7 @@ import * as words from "./words.js";
 /** @type {Record<OrderKind, {verb: string, effect: string, needs?: "prefix" | "attack", lasts?: string, timeLabel?: string}>} */
 const KINDS = {
   acknowledge: { verb: "Acknowledge", needs: "attack", effect: "Tells the floor that you are looking at this attack. It changes no route." },
-  confirm: { verb: "Confirm", needs: "attack", effect: "The controllers carry out exactly what is proposed for this attack now. Whatever more their policy proposes later needs another confirmation." },
+  confirm: { verb: "Confirm", needs: "attack", effect: "The controllers carry out exactly what is proposed for this attack now. Whatever more their policy proposes later needs another confirmation. It takes back any release or dismissal, for the same flood in other regions too." },
   divert: { verb: "Divert", needs: "prefix", lasts: "until released", effect: "Every controller diverts this prefix, as far as its rules allow." },
   blackhole: { verb: "Blackhole", needs: "prefix", lasts: "until released", effect: "All traffic to this prefix is dropped, the customer's own too." },
   release: {
@@ -33,11 +33,37 @@ const SPANS_S = [900, 3600, 4 * 3600, 24 * 3600];
 /**
  * @param {OrderKind} kind
  * @param {{id?: string, victim: string | null, meant?: string | null, only?: string}} [about] an attack, or just a prefix. A release may be `meant` for a narrower victim, or be of `only` one route.
+ * @param {string} [verb] the button's own words
  */
-export function orderButton(kind, about) {
-  const { verb } = KINDS[kind];
+export function orderButton(kind, about, verb = KINDS[kind].verb) {
   const name = [verb, about?.victim && words.victim(about), about?.only && `(${about.only})`].filter(Boolean).join(" ");
   return el("button", { type: "button", "aria-label": name, "data-order": kind, "data-attack": about?.id ?? "", "data-prefix": about?.victim ?? "", "data-meant": about?.meant ?? "", "data-only": about?.only ?? "" }, verb);
+}
+
+/**
+ * The attack, and then the others of its flood. Undefined if no server answers.
+ * @param {import("./cluster.js").Cluster} cluster
+ * @param {string} id
+ * @returns {Promise<{attacks: [Attack, ...Attack[]], missed?: string[]} | undefined>}
+ */
+export const floodOf = (cluster, id) => cluster.get(`/v1/attacks/${encodeURIComponent(id)}/flood`);
+
+/**
+ * Each attack needs its own approval, to keep the routes once the others have ended.
+ * @param {import("./cluster.js").Cluster} cluster
+ * @param {string} id the attack that is confirmed already
+ * @param {(attack: string) => Promise<unknown>} confirm
+ * @returns {Promise<string>} which attacks may be left unconfirmed, if any
+ */
+async function confirmElsewhere(cluster, id, confirm) {
+  const flood = await floodOf(cluster, id);
+  if (!flood) return " No server lists its attacks in other regions, so confirm it again.";
+  const others = flood.attacks.slice(1).filter(({ ended_ms, dismissed }) => ended_ms === null || dismissed);
+  /** An attack that has just ended is not found. @param {Attack} other */
+  const failed = ({ id }) => confirm(id).then(() => [], (error) => (error instanceof Refusal && error.status === 404 ? [] : [id]));
+  const left = (await Promise.all(others.map(failed))).flat();
+  if (left.length) return ` It may not hold for ${left.join(" and ")} of the same flood, so confirm it again.`;
+  return flood.missed ? ` ${words.outOfReach(flood.missed)}, and may have further attacks of this flood.` : "";
 }
 
 /** @param {string} name */
@@ -170,10 +196,14 @@ export function takeOrders(cluster, floor) {
       /** @type {Order} */
       const recorded = await cluster.ask("/v1/admin/orders", { ...post, body: JSON.stringify({ ...order, key: issuedKeys.get(id) }) });
       doubts.delete(id);
+      /** @param {string} other */
+      const confirm = (other) => cluster.ask("/v1/admin/orders", { ...post, body: JSON.stringify({ ...order, attack: other }) });
+      const lack = kind === "confirm" && attack ? await confirmElsewhere(cluster, attack, confirm) : "";
       const late = closed.signal.aborted ? " It had left before it was cancelled." : "";
       const end = recorded.expires_ms ? `${words.date(recorded.expires_ms)} UTC` : "it is released";
       const text = `${what}: order ${recorded.id} is recorded, from ${recorded.by}.${late}`;
       if (tried.size > 1) warn(id, `${text} It was sent with different times, and stands until ${end}.`);
+      else if (lack) warn(id, text + lack);
       else follow(cluster, floor, id, text, recorded);
       if (!closed.signal.aborted) dialog.close();
     } catch (error) {

@@ -51,6 +51,12 @@ function effectOf({ kind, prefix, only, attack, by }, page) {
     const why = reasons(page.waiting.filter((done) => done.attacks.includes(attack ?? "") && done.state !== "refused"));
     return why.length ? { look: "waits", text: `It is ${why.join("; ")}.` } : { look: "plain", text: "" };
   }
+  if (kind === "dismiss") {
+    const own = page.diversions.filter((done) => done.attacks.includes(attack ?? ""));
+    if (own.some(({ state }) => state === "withdrawing")) return { look: "waits", text: "Not all is withdrawn yet." };
+    const kept = new Set(page.diversions.map((done) => `${done.action} ${done.prefix}`));
+    return { look: "plain", text: kept.size ? `Still in force there: ${[...kept].join(" and ")}.` : "Nothing is in force there." };
+  }
   if (kind === "resume") return { look: "plain", text: "The policies act again." };
   const rows = [...page.diversions, ...page.waiting].filter((done) => done.action === kind && isInside(done));
   const routes = rows.filter((done) => isInForce(done) && done.state !== "withdrawing");

@@ -6,29 +6,29 @@ import { el, table } from "./dom.js";
 import { Evidence } from "./evidence.js";
 import { expect, expectationFields } from "./expected-view.js";
 import { checkbox, input, openForm } from "./form-dialog.js";
-import { losses } from "./losses.js";
-import { follow } from "./notices.js";
+import { follow, warn } from "./notices.js";
+import { floodOf, orderButton } from "./order.js";
 import * as words from "./words.js";
 
-/** An attack's first sizes are too low to set a ceiling by. */
+/** An attack's first sizes are too low to dismiss it at, or to set a ceiling by. */
 const MEASURED_AFTER_MS = 3000;
 /** As the servers choose a ceiling for one region. */
 const TIMES_THE_PEAK = 3;
-/** Expecting its traffic ends an attack well within this. One that is still open then has been joined by a real flood. */
-const RELEASE_OF_EXPECTED_S = 120;
 
 export class RemarksSection {
   /** @type {Evidence<{notes: {by: string, at_ms: number, text: string}[]}>} */
   evidence = new Evidence("notes", () => true);
 
   /** @param {Attack} attack */
-  buttons({ dismissed, ended_ms }) {
+  buttons(attack) {
+    const { dismissed, ended_ms } = attack;
     /** @param {string} kind @param {string} verb */
     const button = (kind, verb) => el("span", { "data-key": kind }, el("button", { type: "button", "data-remark": kind }, verb));
     return [
       (!dismissed || ended_ms === null) && button("dismiss", "Not an attack"),
       button("note", "Add a note"),
       dismissed && el("span", { "data-key": "dismissed" }, `A false alarm, said ${dismissed.by} at ${words.date(dismissed.at_ms)} UTC`),
+      dismissed && el("span", { "data-key": "undo" }, orderButton("confirm", attack, "Take that back")),
     ];
   }
 
@@ -64,53 +64,50 @@ export function addNote(cluster, { id }) {
 }
 
 /**
- * Marks the attack, releases its routes, and expects its traffic.
+ * Dismisses the flood's attacks as the dialog shows them, and expects their traffic.
  * @param {import("./cluster.js").Cluster} cluster
  * @param {Floor} floor
- * @param {[Attack, ...Attack[]]} flood with its attacks in other regions
- * @param {boolean} hasRoutes
+ * @param {Attack} attack
  */
-export async function dismiss(cluster, floor, [attack, ...elsewhere], hasRoutes) {
-  const { id, victim } = attack;
-  const isOpen = attack.ended_ms === null;
-  const attacks = [attack, ...elsewhere.filter(({ vectors }) => String(vectors) === String(attack.vectors))];
-  const released = (isOpen || hasRoutes) && victim;
-  await sleep(Math.min(MEASURED_AFTER_MS, attack.began_ms + MEASURED_AFTER_MS - floor.time()));
-  const [offer, lost] = await Promise.all([cluster.get(`/v1/attacks/${encodeURIComponent(id)}/expectation`), released ? losses(cluster, released, undefined) : undefined]);
+export async function dismiss(cluster, floor, { id, began_ms }) {
+  await sleep(Math.min(MEASURED_AFTER_MS, began_ms + MEASURED_AFTER_MS - floor.time()));
+  const [flood, offer] = await Promise.all([floodOf(cluster, id), cluster.get(`/v1/attacks/${encodeURIComponent(id)}/expectation`)]);
+  if (!flood) return warn(`dismiss ${id}`, `${id} cannot be dismissed just now, since no server lists its attacks in all regions.`);
+  const { attacks, missed } = flood;
+  const [attack] = attacks;
   /** @type {import("./expected-view.js").Terms | undefined} */
   const row = offer?.expectation;
   if (row) {
     row.ceiling_pps = Math.max(row.ceiling_pps, ...attacks.map(({ peak_pps }) => TIMES_THE_PEAK * peak_pps));
     row.ceiling_bps = Math.max(row.ceiling_bps, ...attacks.map(({ peak_bps }) => TIMES_THE_PEAK * peak_bps));
   }
-  const up_to = Object.fromEntries(attacks.map(({ id, region }) => [region, Number(id.split("-").at(-2))]));
-  /** The release spares later attacks, and those of other regions. @param {string} line */
-  const isOthers = (line) => {
-    const [, other, region = "", seq] = /^the protection of ((\S+)-(\d+)-\d+) on /.exec(line) ?? [];
-    return other ? Number(seq) <= (up_to[region] ?? 0) && attacks.every(({ id }) => id !== other) : !/^(divert|blackhole|flowspec) /.test(line);
-  };
-  const others = !lost || lost instanceof Refusal ? [] : [...lost.lasting, ...lost.lines.filter(isOthers)];
   const effect = [
     "It stays on record as a false alarm, and is left out of its customer's reports.",
-    released && "Its routes and rules are withdrawn.",
-    isOpen && victim && "Unless its traffic is expected, it stays open, and a flood that joins it within an hour is not mitigated.",
+    attack.victim && "Its routes and rules are withdrawn. Other attacks and manual orders keep theirs.",
+    attacks.some(({ ended_ms }) => ended_ms === null) && "It is an attack again if another vector joins, or its peak triples.",
   ];
   const fields = [
+    el("ul", { id: "dismissed-attacks" }, ...attacks.map((it) => el("li", {}, `${it.id}: ${words.vectors(it)}, with a sure peak of ${words.size(it.peak_bps, it.peak_pps)}`))),
+    missed && el("p", { class: "stale", role: "alert" }, `${words.outOfReach(missed)}, and may have further attacks of this flood.`),
     ...(row ? [checkbox("Expect this traffic. Other floods here stay attacks", "expects", { checked: "" }), ...expectationFields(row)] : []),
-    !row && victim && el("p", { class: "quiet" }, "Its samples show no single kind of traffic. You can name that under ", el("a", { href: "#/expected" }, "Expected"), "."),
+    !row && attack.victim && el("p", { class: "quiet" }, "Its samples show no single kind of traffic. You can name that under ", el("a", { href: "#/expected" }, "Expected"), "."),
     input("Note", "note", { maxlength: 200 }),
-    others.length > 0 && el("div", { class: "stale", role: "alert" }, "The release also takes away:", el("ul", {}, ...others.map((line) => el("li", {}, line)))),
-    others.length > 0 && checkbox("Withdraw it all the same", "anyway", { required: "" }),
   ];
   const give = orderOnce();
   const form = { title: `${words.vectors(attack)} on ${words.victim(attack)} is not an attack`, effect: effect.filter(Boolean).join(" "), verb: "Dismiss it", fields };
   openForm(cluster, form, async (submission) => {
-    // The row goes first, since only that can be refused for what was typed.
+    /** Zones have separate ledgers, so a step that fails holds up no other. @type {unknown[]} */
+    const failures = [];
+    for (const { id, vectors, peak_pps, peak_bps } of attacks) {
+      try {
+        const order = await give(submission, { kind: "dismiss", attack: id, seen: { vectors, peak_pps, peak_bps } });
+        follow(cluster, floor, `dismiss ${id}`, `${id} is dismissed by order ${order.id}.`, order);
+      } catch (error) {
+        if (error instanceof Refusal && id === attack.id) throw error;
+        failures.push(error);
+      }
+    }
     if (submission.value("expects")) await expect(cluster, submission);
-    for (const { id } of attacks) await give(submission, { kind: "dismiss", attack: id });
-    if (!released) return;
-    const for_s = submission.value("expects") ? RELEASE_OF_EXPECTED_S : undefined;
-    const release = await give(submission, { kind: "release", prefix: released, up_to, for_s });
-    follow(cluster, floor, `dismiss ${id}`, `${id} is dismissed, and released by order ${release.id}.`, release);
+    if (failures.length) throw failures[0];
   });
 }

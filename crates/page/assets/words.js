@@ -94,7 +94,7 @@ export const length = (prefix) => Number(prefix.split("/")[1]);
 
 /** @param {Diversion} diversion which the API also calls refused if a person's order holds it back */
 export function mitigation({ action, state, reason }) {
-  const overruled = state === "refused" && reason?.match(/^(released|paused) by /)?.[1];
+  const overruled = state === "refused" && reason?.match(/^(released|paused|dismissed) by /)?.[1];
   return state === "announced" ? DONE[action] : `${action} ${overruled || state}`;
 }
 

@@ -20,11 +20,11 @@ const read = (line) => JSON.parse(floodwatch(`${line} --json`));
 const shows = (selector, text) => page.locator(selector, { hasText: text }).first().waitFor();
 const go = (hash) => page.evaluate((hash) => (location.hash = hash), hash);
 const field = (name) => page.locator(`dialog.form [name="${name}"]`);
-const lastReleaseMs = () => read("diversions").orders.filter(({ kind }) => kind === "release").map((it) => it.expires_ms - it.given_ms).at(-1);
 // A new collector names such traffic only above the ceiling.
 const video = { vector: "video", victim: "10.0.0.77", routers: site.routers, samples: 80 };
 const ntp = { ...video, vector: "ntp", samples: 15 };
 let id;
+const isDiverted = (id) => read(`diversions --attack ${id}`).diversions.some(({ state }) => state === "announced");
 
 async function until(isSo) {
   while (!isSo()) await sleep(100);
@@ -38,7 +38,7 @@ async function submit(token = site.noorsToken) {
 async function nextAttack(flood) {
   site.floods.add(flood);
   const find = () => read("attacks").attacks.find(({ victim }) => victim === `${flood.victim}/32`);
-  await until(() => find() && read(`diversions --attack ${find().id}`).diversions.some(({ state }) => state === "announced"));
+  await until(() => find() && isDiverted(find().id));
   return find();
 }
 
@@ -63,7 +63,6 @@ test("one step marks a false alarm, withdraws its route and expects its traffic"
   await shows('[data-key="state"]', "ended");
   await shows("#timeline", "Dismissed as a false alarm (“<b>a launch”)");
   await until(() => read("diversions").diversions.length === 0);
-  assert.equal(lastReleaseMs(), 120_000);
   await go("#/search?customer=acme");
   await shows("#view tr", "10.0.0.77, dismissed");
 });
@@ -106,15 +105,34 @@ test("rows are listed, added and removed, and a removed one's traffic is an atta
   ({ id } = await nextAttack(video));
 });
 
-test("a flood that joins a dismissed attack lifts the mark, and the command can expect too", limit, async () => {
+test("a dismissal is taken back on the page", limit, async () => {
   assert.match(floodwatch(`dismiss ${id}`), /It stays open/);
+  await until(() => !isDiverted(id));
+  await go(`#/attack/${id}`);
+  await page.getByRole("button", { name: "Take that back" }).click();
+  await page.locator("#order-token").fill(site.noorsToken);
+  await page.keyboard.press("Enter");
+  await until(() => isDiverted(id));
+  assert.equal(read(`attacks ${id}`).dismissed, undefined);
+});
+
+test("a flood that joins a dismissed attack is mitigated, and a dialog that was opened before it is refused", limit, async () => {
+  floodwatch(`dismiss ${id}`);
   assert.equal(read(`attacks ${id}`).dismissed.by, "noor");
-  assert.equal(lastReleaseMs(), 3_600_000);
+  await until(() => !isDiverted(id));
+  await page.getByRole("button", { name: "Not an attack" }).click();
+  await shows("#dismissed-attacks", `${id}: `);
   site.floods.add(ntp);
-  await until(() => !read(`attacks ${id}`).dismissed);
+  await until(() => !read(`attacks ${id}`).dismissed && isDiverted(id));
+  const rows = read("expectations").expectations;
+  await submit();
+  await shows("dialog.form [role=alert]", "is not dismissed, since another vector has joined it");
+  assert.deepEqual([read(`attacks ${id}`).dismissed, isDiverted(id), read("expectations").expectations], [undefined, true, rows]);
+});
+
+test("the command can expect too", limit, async () => {
   const other = await nextAttack({ ...video, victim: "10.0.9.9" });
   await until(() => read(`attacks ${other.id} --profile`).samples > 20);
   assert.match(floodwatch(`dismiss ${other.id} --expect 1h`), /udp to port 5004 on 10\.0\.9\.9\/32 is expected until/);
-  assert.equal(lastReleaseMs(), 120_000);
   await until(() => read(`attacks ${other.id}`).ended_ms);
 });

@@ -183,3 +183,24 @@ test("a route that was ordered by hand names its customer", limit, async (t) => 
   const { shows } = await startAtRoutes(t, { diversions: [{ ...ROUTE, by: "noc", customer: "acme" }] });
   await shows("#view tr", /acme.*noc/);
 });
+
+test("a confirmation is given for each attack of the flood that is open or dismissed", limit, async (t) => {
+  const others = [{ id: "us-1-1" }, { id: "us-2-1", ended_ms: 5 }, { id: "us-3-1", ended_ms: 5, dismissed: { by: "kim", at_ms: 6 } }];
+  const flood = { attacks: [ATTACK, ...others.map((other) => ({ ...ATTACK, ...other }))], missed: ["asia"] };
+  const answer = ({ pathname }) => (pathname.endsWith("/flood") ? flood : undefined);
+  const { page, shows } = await start(t, { attacks: [ATTACK], waiting: [{ ...ROUTE, state: "proposed", attacks: [ATTACK.id] }], answer });
+  const confirmed = [];
+  page.on("request", (request) => request.url().endsWith("/v1/admin/orders") && request.method() === "POST" && confirmed.push(request.postDataJSON()));
+  await shows("#attacks button", "Confirm");
+  await page.click("[data-order=confirm]");
+  await page.click("#order-give");
+  await shows("#notice .waits", "Zone asia is out of reach, and may have further attacks of this flood.");
+  assert.deepEqual(confirmed.map(({ attack, proposals }) => [attack, proposals.length]), [ATTACK.id, "us-1-1", "us-3-1"].map((id) => [id, 1]));
+});
+
+test("a customer's filter leaves out a name that differs only in case", limit, async (t) => {
+  const route = (_, k) => ({ ...ROUTE, prefix: `10.0.${k}.0/24`, customer: k < 4 ? "ACME" : "acme" });
+  const { page, shows } = await startAtRoutes(t, { diversions: Array.from({ length: 15 }, route) });
+  await page.fill("#diversions input", "customer:ACME");
+  await shows("#diversions", "4 found");
+});

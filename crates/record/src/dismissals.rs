@@ -1,42 +1,60 @@
 //! The attacks that operators have called false alarms. Each list of attacks shows that, so the state holds them all.
 
-use floodwatch_model::attack::{Attack, AttackId, Vector};
+use floodwatch_model::attack::{Attack, AttackId, Rate, Vector};
 use floodwatch_model::mitigation::OrderKind;
-use floodwatch_model::remarks::Dismissal;
+use floodwatch_model::remarks::{Dismissal, Seen};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::orders::Given;
 use crate::record::Begin;
 
-/// Thirty a day for ten years, in about 4 MB of each checkpoint.
+/// Thirty a day for ten years, in about 6 MB of each checkpoint.
 pub const MOST_DISMISSED: usize = 100_000;
 
-/// Each has the vectors that its attack had then, unless that had ended. A clone shares them.
+/// A clone shares them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Dismissals(OrdMap<AttackId, (Dismissal, Option<Vec<Vector>>)>);
+pub struct Dismissals {
+    /// Each has the vectors that it covers. One from before 0.9.0 has none if its attack had ended, and covers all.
+    marks: OrdMap<AttackId, (Dismissal, Option<Vec<Vector>>)>,
+    /// Stored apart, since one from before 0.9.0 has none, and covers any size.
+    #[serde(skip)]
+    pub(crate) peaks: SeenPeaks,
+}
+
+pub(crate) type SeenPeaks = OrdMap<AttackId, Rate>;
 
 impl Dismissals {
     /// For an order that the log has just taken. `open` is its attack, if that is open. A confirmation takes a dismissal back.
     pub(crate) fn apply(&mut self, given: &Given, open: Option<&Begin>) {
-        match (given.kind, &given.attack) {
-            (OrderKind::Dismiss, Some(id)) => {
-                let dismissal = Dismissal { by: given.by.clone(), at_ms: given.at };
-                self.0.insert(id.clone(), (dismissal, open.map(|begin| begin.profile.vectors.clone())));
-            }
-            (OrderKind::Confirm, Some(id)) => _ = self.0.remove(id),
-            _ => {}
+        let (OrderKind::Dismiss | OrderKind::Confirm, Some(id)) = (given.kind, &given.attack) else { return };
+        self.marks.remove(id);
+        self.peaks.remove(id);
+        if given.kind == OrderKind::Dismiss {
+            let seen = given.seen.as_ref();
+            let vectors = seen.map(|seen| &seen.vectors).or(open.map(|begin| &begin.profile.vectors));
+            self.marks
+                .insert(id.clone(), (Dismissal { by: given.by.clone(), at_ms: given.at }, vectors.cloned()));
+            self.peaks.extend(seen.map(|seen| (id.clone(), Rate { pps: seen.peak_pps, bps: seen.peak_bps })));
         }
     }
 
-    /// A flood of another vector that has joined the attack since was never dismissed, so it lifts the mark.
+    /// An attack that has outgrown its dismissal holds a flood that nobody has dismissed, so it gets no mark.
     pub fn mark(&self, attack: Attack) -> Attack {
-        let is_same = |known: &Vec<Vector>| attack.vectors.iter().all(|vector| known.contains(vector));
-        let own = self.0.get(&attack.id).filter(|(_, vectors)| vectors.as_ref().is_none_or(is_same));
+        let own = self.marks.get(&attack.id).filter(|(_, vectors)| {
+            let (vectors, peak) = (vectors.as_ref().unwrap_or(&attack.vectors).clone(), attack.peak().sure);
+            let Rate { pps, bps } = self.peaks.get(&attack.id).copied().unwrap_or(peak);
+            Seen { vectors, peak_pps: pps, peak_bps: bps }.covers(&attack.vectors, peak)
+        });
         Attack { dismissed: own.map(|(dismissal, _)| dismissal.clone()), ..attack }
     }
 
+    /// Whether the attack has been dismissed, though it may have outgrown that.
+    pub fn has(&self, id: &AttackId) -> bool {
+        self.marks.contains_key(id)
+    }
+
     pub fn count(&self) -> usize {
-        self.0.len()
+        self.marks.len()
     }
 }

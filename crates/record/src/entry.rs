@@ -53,10 +53,12 @@ pub enum Entry {
     StampedOrder(Given, u64),
     /// Withdrawn routes and rules, and orders that the state no longer holds.
     Past(PastActions),
-    /// An order, with its stamp if it came through a hub. The state then keeps more of the hubs' old orders.
-    Ordered(Given, Option<u64>),
+    /// As 0.8.0 wrote an order, with its stamp if it came through a hub.
+    OrderedFormat7(Given, Option<u64>),
     /// A change of maintenance, and when it came into force.
     MaintenanceSet(Rescheduling, UnixMs),
+    /// An order, with its stamp if it came through a hub. The state then keeps every old order that still has force.
+    Ordered(Given, Option<u64>),
 }
 
 /// Holds the place of a tag that only 0.6.0's trial of runs has written, so that such data is refused and never misread.
@@ -102,6 +104,17 @@ impl Entry {
                 ConfigVersion { number: *number, changes: changes.clone(), ..revision.clone().into() },
                 *at,
             )),
+            _ => None,
+        }
+    }
+
+    /// The order that this entry gives, in any of its formats.
+    pub fn order(&self) -> Option<&Given> {
+        match self {
+            Self::Order(given)
+            | Self::StampedOrder(given, _)
+            | Self::OrderedFormat7(given, _)
+            | Self::Ordered(given, _) => Some(given),
             _ => None,
         }
     }

@@ -3,19 +3,23 @@
 //! They count in the order of the log, but for those that come through a hub. The hub gives each a *stamp*, which is the
 //! same in every zone and at every try. Such an order counts as given at its stamp, however late it arrives.
 
+mod retention;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use floodwatch_model::attack::AttackId;
-use floodwatch_model::mitigation::OrderKind::{Confirm, Filter, Pause, Resume};
+use floodwatch_model::mitigation::OrderKind::{Confirm, Dismiss, Filter, Pause, Resume};
 use floodwatch_model::mitigation::{Approval, Order, OrderKind, OrderPage};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::order_rule::{Effect, OrderTerms, add_released};
+use floodwatch_model::remarks::Seen;
 use floodwatch_model::route::Treatment;
 use floodwatch_model::time::{LEASE, UnixMs};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+pub(crate) use self::retention::Keeps;
 use crate::entry::BadBytes;
 use crate::past::{PastAction, PastActions, PastOrder};
 use crate::stored_order::StoredOrder;
@@ -41,11 +45,17 @@ pub struct Given {
     pub by: SmolStr,
     pub note: Option<String>,
     pub at: UnixMs,
+    /// A dismissal stands until then, and beyond that for as long as its attack is open.
     pub expires: Option<UnixMs>,
+    /// The last verdict that a release is about, in this ledger's regions.
     pub up_to: BTreeMap<RegionName, u64>,
+    /// The `up_to` that a release's giver sent, for all zones. A zone that gets the release late is bound by it too.
+    pub shown: Option<BTreeMap<RegionName, u64>>,
     /// The one route that a release takes, or a filter's rule.
     pub only: Option<Treatment>,
     pub approves: Option<Approval>,
+    /// What a dismissal covers. One from before 0.9.0 has none, and never stands.
+    pub seen: Option<Seen>,
     /// Whether it is a release from before 0.7.0, which ends every release inside its prefix. It keeps that rule, so that
     /// a log means the same from any checkpoint.
     pub is_old_release: bool,
@@ -104,14 +114,6 @@ impl OrderPick {
     }
 }
 
-/// Which of the hubs' old orders stay in the state, for the zones that have missed them. It goes by the kind of entry,
-/// so that a log means the same from any checkpoint.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Keeps {
-    EndedRoutes,
-    EndingsToo,
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Marks {
     has_expired: bool,
@@ -151,7 +153,7 @@ impl Orders {
             if rank.is_some_and(|own| own < theirs) {
                 new.undergo(kept);
                 arrived_after.extend((kept.is_unended() && given.overlaps(&kept.given)).then_some(kept.id));
-            } else if needless.contains(&kept.id) {
+            } else if needless.contains(&kept.id) || kept.is_taken_back_by(given) {
                 kept.ended_by = Some(new.id);
             } else if kept.stands(given.at) {
                 kept.undergo(&new);
@@ -178,45 +180,6 @@ impl Orders {
             *highest = stamp.max(*highest);
             Some(OrderRank { stamp, is_from_hub: stamped.is_some(), nonce: given.nonce })
         })
-    }
-
-    /// An order's own date may be wrong, so only the log says what has expired. Of the orders about one attack,
-    /// only the newest of each kind is needed.
-    fn make_room(&mut self, keeps: Keeps, is_open: impl Fn(&AttackId) -> bool) {
-        let Some(last_old) = self.count.checked_sub(MOST_KEPT as u64) else { return };
-        let (mut newest, mut needed) = (BTreeSet::new(), BTreeSet::new());
-        for kept in self.kept.iter().rev().filter(|kept| kept.is_unended() && kept.is_current(&is_open)) {
-            let is_newest = |id| newest.insert((id, kept.given.kind == Confirm));
-            if kept.given.attack.as_ref().is_none_or(is_newest) && kept.id <= last_old {
-                needed.insert(kept.id);
-            }
-        }
-        let ended = self.kept.iter().rev().filter(|kept| kept.id <= last_old && kept.may_stand_elsewhere());
-        needed.extend(ended.take(MOST_STANDING).map(|kept| kept.id));
-        if keeps == Keeps::EndingsToo {
-            needed.extend(self.old_endings().take(MOST_STANDING).map(|kept| kept.id));
-        }
-        let stays = |kept: &Kept| kept.id > last_old || needed.contains(&kept.id);
-        let given_at = |id| self.kept.iter().find(|kept| kept.id == id).map(|kept| kept.given.at);
-        let past =
-            |kept: &Kept| PastOrder { order: kept.to_order(), ended_ms: kept.ended_by.and_then(given_at) };
-        self.retired.extend(self.kept.iter().filter(|kept| !stays(kept)).map(past));
-        self.retired.drain(..self.retired.len().saturating_sub(MOST_KEPT));
-        self.kept.retain(stays);
-    }
-
-    /// Newest first: the hubs' orders before the last ones that are over, and may have ended others.
-    fn old_endings(&self) -> impl Iterator<Item = &Kept> {
-        let last_old = self.count.saturating_sub(MOST_KEPT as u64);
-        let is_over =
-            |kept: &Kept| kept.stamped.is_some() && !kept.is_unended() && !kept.may_stand_elsewhere();
-        self.kept.iter().rev().filter(move |kept| kept.id <= last_old && is_over(kept))
-    }
-
-    /// A hub's order with a lower stamp may have been ended by one that the state no longer holds.
-    pub fn forgotten_before(&self) -> u64 {
-        let oldest = self.old_endings().nth(MOST_STANDING - 1);
-        oldest.and_then(|kept| kept.stamped.as_ref()).map_or(0, |it| it.stamp)
     }
 
     /// Those of these orders that were meant for every zone, with their stamps. A route or pause that has ended here goes
@@ -363,6 +326,28 @@ impl Orders {
 }
 
 impl Given {
+    /// With no subject, dates or terms.
+    pub fn new(nonce: [u8; 16], kind: OrderKind, by: SmolStr) -> Self {
+        let (prefix, attack, note, at, expires, up_to, shown, only, approves, seen) = Default::default();
+        let is_old_release = false;
+        Self {
+            nonce,
+            kind,
+            prefix,
+            attack,
+            by,
+            note,
+            at,
+            expires,
+            up_to,
+            shown,
+            only,
+            approves,
+            seen,
+            is_old_release,
+        }
+    }
+
     pub fn is_route(&self) -> bool {
         self.kind.announces()
     }
@@ -411,7 +396,16 @@ impl Kept {
         self.ended_by.is_none()
             && !self.marks.has_expired
             && self.given.kind != Resume
-            && !self.given.kind.is_remark()
+            && (!self.given.kind.is_remark() || self.given.seen.is_some())
+    }
+
+    /// Whether it is a dismissal that nobody has taken back or given anew.
+    fn dismisses(&self) -> bool {
+        self.given.seen.is_some() && self.ended_by.is_none()
+    }
+
+    fn is_taken_back_by(&self, later: &Given) -> bool {
+        self.dismisses() && matches!(later.kind, Confirm | Dismiss) && later.attack == self.given.attack
     }
 
     /// Its end may have missed another zone, and then only this copy tells the hubs that it is over.
@@ -429,20 +423,23 @@ impl Kept {
         self.is_unended() && self.given.until() <= at
     }
 
-    /// An order about an attack stands for as long as that is open.
-    fn is_current(&self, is_open: impl Fn(&AttackId) -> bool) -> bool {
-        self.given.attack.as_ref().is_none_or(is_open)
+    /// Whether it has force in a state whose clock says `stands`. An order about an attack has force for as long as that is
+    /// open. A dismissal also has it until it expires, so that controllers hear of one whose attack has ended.
+    fn has_force(&self, stands: bool, is_open: impl Fn(&AttackId) -> bool) -> bool {
+        let is_current = || self.given.attack.as_ref().is_none_or(is_open);
+        if self.dismisses() { stands || is_current() } else { stands && is_current() }
     }
 
     fn binds(&self, now: UnixMs, is_open: impl Fn(&AttackId) -> bool) -> bool {
-        self.stands(now) && self.is_current(is_open)
+        self.has_force(self.stands(now), is_open)
     }
 
     fn to_order(&self) -> Order {
-        let Given { kind, prefix, attack, by, note, at, expires, up_to, only, approves, .. } =
+        let Given { kind, prefix, attack, by, note, at, expires, up_to, only, approves, seen, .. } =
             self.given.clone();
         let Marks { replaced_by, released, .. } = self.marks.clone();
-        let (id, ended_by, given_ms, expires_ms) = (self.id, self.ended_by, at, expires);
+        let (id, ended_by, given_ms, expires_ms) =
+            (self.id, self.ended_by, at, expires.filter(|_| seen.is_none()));
         Order {
             id,
             kind,
@@ -459,6 +456,7 @@ impl Kept {
             only: only.filter(|_| kind != Filter),
             rule: only.filter(|_| kind == Filter).and_then(Treatment::rule),
             approves,
+            seen: seen.map(Box::new),
             refused: Vec::new(),
             arrived_after: self.stamped.iter().flat_map(|it| it.arrived_after.clone()).collect(),
             zones: BTreeMap::new(),

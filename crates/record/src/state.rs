@@ -9,12 +9,12 @@ use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::time::UnixMs;
 use serde::{Deserialize, Serialize};
 
-use crate::dismissals::Dismissals;
+use crate::dismissals::{Dismissals, SeenPeaks};
 use crate::entry::{self, BadBytes, Entry, Retired, Revision};
 use crate::folded::verdict::BeginExtras;
 use crate::folded::{Fold, FoldState};
 use crate::maintenance::{Absences, Rescheduling, Schedule};
-use crate::orders::{Keeps, Notes, Orders, Stamped};
+use crate::orders::{Given, Keeps, Notes, Orders, Stamped};
 use crate::past::PastActions;
 use crate::record::Key;
 use crate::region::{Core, Ends, RegionState};
@@ -86,6 +86,8 @@ enum Part<C, F> {
     RetiredOrders(PastActions),
     MaintenanceWrites(BTreeMap<VantageId, Write>),
     Dismissals(Dismissals),
+    /// It follows the dismissals.
+    SeenPeaks(SeenPeaks),
 }
 
 impl State {
@@ -109,15 +111,8 @@ impl State {
             Entry::StampedOrder(given, stamp) => {
                 self.orders.apply(given, Some(*stamp), Keeps::EndedRoutes, |id| is_open(&self.regions, id))
             }
-            Entry::Ordered(given, stamp) => {
-                let last = self.orders.last_id();
-                self.orders.apply(given, *stamp, Keeps::EndingsToo, |id| is_open(&self.regions, id));
-                if let Some(id) = given.attack.as_ref().filter(|_| self.orders.last_id() > last) {
-                    let open =
-                        self.regions.get(&id.region).and_then(|region| region.open().get(&Key::of(id)));
-                    self.dismissals.apply(given, open.map(|begin| &**begin));
-                }
-            }
+            Entry::OrderedFormat7(given, stamp) => self.take_order(given, *stamp, Keeps::EndingsToo),
+            Entry::Ordered(given, stamp) => self.take_order(given, *stamp, Keeps::AllWithForce),
             Entry::Order(given) => self.orders.apply_format_2(given),
             Entry::Maintenance(schedule)
             | Entry::Rescheduled(schedule, _)
@@ -142,6 +137,15 @@ impl State {
                 entry.version().iter().for_each(|(version, at)| self.revise(version, Some(*at)))
             }
             Entry::FoldedFormat5(retired) => match *retired {},
+        }
+    }
+
+    fn take_order(&mut self, given: &Given, stamp: Option<u64>, keeps: Keeps) {
+        let last = self.orders.last_id();
+        self.orders.apply(given, stamp, keeps, |id| is_open(&self.regions, id));
+        if let Some(id) = given.attack.as_ref().filter(|_| self.orders.last_id() > last) {
+            let open = self.regions.get(&id.region).and_then(|region| region.open().get(&Key::of(id)));
+            self.dismissals.apply(given, open.map(|begin| &**begin));
         }
     }
 
@@ -303,6 +307,7 @@ impl State {
                 .chain(self.orders.to_retired().map(Part::RetiredOrders))
                 .chain(writes)
                 .chain((self.dismissals.count() > 0).then(|| Part::Dismissals(self.dismissals.clone())))
+                .chain(Some(self.dismissals.peaks.clone()).filter(|it| !it.is_empty()).map(Part::SeenPeaks))
                 .collect::<Vec<_>>(),
         )
     }
@@ -324,6 +329,7 @@ impl State {
                 Part::RetiredOrders(retired) => state.orders.take_retired(&retired)?,
                 Part::Orders(orders) => state.orders = orders,
                 Part::Dismissals(dismissals) => state.dismissals = dismissals,
+                Part::SeenPeaks(peaks) => state.dismissals.peaks = peaks,
                 Part::Maintenance(schedule) => state.maintenance = schedule,
                 Part::MaintenanceWrites(writes) => state.maintenance_writes = writes,
                 Part::Revision(revision) => {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::{Approval, OrderKind};
 use floodwatch_model::names::RegionName;
+use floodwatch_model::remarks::Seen;
 use floodwatch_model::route::Treatment;
 use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
@@ -42,25 +43,32 @@ enum Kind {
     Confirm(Approval),
     ReleaseOnly(Treatment),
     Filter(Option<Treatment>),
-    Dismiss,
+    /// It only marks its attack.
+    DismissFormat7,
     Note,
+    Dismiss(Seen),
+    /// With the one route that it takes, if any, and the `up_to` that its giver sent.
+    ReleaseShown(Option<Treatment>, BTreeMap<RegionName, u64>),
 }
 
 impl From<Given> for StoredOrder {
-    fn from(
-        Given { nonce, kind, prefix, attack, by, note, at, expires, up_to, only, approves, is_old_release }: Given,
-    ) -> Self {
+    fn from(given: Given) -> Self {
+        let Given { nonce, kind, prefix, attack, by, note, at, expires, up_to, only, .. } = given;
+        let Given { shown, approves, seen, is_old_release, .. } = given;
         let kind = match kind {
             OrderKind::Divert => Kind::Divert,
             OrderKind::Blackhole => Kind::Blackhole,
             OrderKind::Release if is_old_release => Kind::ReleaseFormat5,
-            OrderKind::Release => only.map_or(Kind::Release, Kind::ReleaseOnly),
+            OrderKind::Release => match shown {
+                Some(shown) => Kind::ReleaseShown(only, shown),
+                None => only.map_or(Kind::Release, Kind::ReleaseOnly),
+            },
             OrderKind::Confirm => approves.map_or(Kind::ConfirmFormat5, Kind::Confirm),
             OrderKind::Acknowledge => Kind::Acknowledge,
             OrderKind::Pause => Kind::Pause,
             OrderKind::Resume => Kind::Resume,
             OrderKind::Filter => Kind::Filter(only),
-            OrderKind::Dismiss => Kind::Dismiss,
+            OrderKind::Dismiss => seen.map_or(Kind::DismissFormat7, Kind::Dismiss),
             OrderKind::Note => Kind::Note,
         };
         Self { nonce, kind, prefix, attack, by, note, at, expires, up_to }
@@ -69,27 +77,25 @@ impl From<Given> for StoredOrder {
 
 impl From<StoredOrder> for Given {
     fn from(StoredOrder { nonce, kind, prefix, attack, by, note, at, expires, up_to }: StoredOrder) -> Self {
-        let is_old_release = matches!(kind, Kind::ReleaseFormat5);
-        let only = match kind {
-            Kind::ReleaseOnly(only) => Some(only),
-            Kind::Filter(rule) => rule,
-            _ => None,
-        };
-        let (kind, approves) = match kind {
-            Kind::Divert => (OrderKind::Divert, None),
-            Kind::Blackhole => (OrderKind::Blackhole, None),
-            Kind::Release | Kind::ReleaseFormat5 | Kind::ReleaseOnly(_) => (OrderKind::Release, None),
-            Kind::ConfirmFormat5 => (OrderKind::Confirm, None),
-            Kind::Acknowledge => (OrderKind::Acknowledge, None),
-            Kind::Pause => (OrderKind::Pause, None),
-            Kind::Resume => (OrderKind::Resume, None),
-            Kind::Filter(_) => (OrderKind::Filter, None),
-            Kind::Dismiss => (OrderKind::Dismiss, None),
-            Kind::Note => (OrderKind::Note, None),
+        let plain = |kind| Self { prefix, attack, note, at, expires, up_to, ..Self::new(nonce, kind, by) };
+        match kind {
+            Kind::Divert => plain(OrderKind::Divert),
+            Kind::Blackhole => plain(OrderKind::Blackhole),
+            Kind::Release => plain(OrderKind::Release),
+            Kind::ReleaseFormat5 => Self { is_old_release: true, ..plain(OrderKind::Release) },
+            Kind::ReleaseOnly(only) => Self { only: Some(only), ..plain(OrderKind::Release) },
+            Kind::ReleaseShown(only, shown) => Self { only, shown: Some(shown), ..plain(OrderKind::Release) },
+            Kind::ConfirmFormat5 => plain(OrderKind::Confirm),
             Kind::Confirm(approval) | Kind::ConfirmFormat6(approval, _) => {
-                (OrderKind::Confirm, Some(approval))
+                Self { approves: Some(approval), ..plain(OrderKind::Confirm) }
             }
-        };
-        Self { nonce, kind, prefix, attack, by, note, at, expires, up_to, only, approves, is_old_release }
+            Kind::Acknowledge => plain(OrderKind::Acknowledge),
+            Kind::Pause => plain(OrderKind::Pause),
+            Kind::Resume => plain(OrderKind::Resume),
+            Kind::Filter(only) => Self { only, ..plain(OrderKind::Filter) },
+            Kind::DismissFormat7 => plain(OrderKind::Dismiss),
+            Kind::Dismiss(seen) => Self { seen: Some(seen), ..plain(OrderKind::Dismiss) },
+            Kind::Note => plain(OrderKind::Note),
+        }
     }
 }

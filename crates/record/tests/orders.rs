@@ -1,7 +1,10 @@
 //! Which orders stand.
 
-use floodwatch_model::mitigation::Order;
+use floodwatch_model::attack::{Attack, AttackId, Vector};
 use floodwatch_model::mitigation::OrderKind::{self, *};
+use floodwatch_model::mitigation::{Approval, Order};
+use floodwatch_model::remarks::Seen;
+use floodwatch_model::route::{ExactRoute, Treatment};
 use floodwatch_model::time::{Epoch, UnixMs};
 use floodwatch_model::verdict::Ruling;
 use floodwatch_record::{
@@ -62,10 +65,20 @@ impl Log {
             up_to,
             only: None,
             approves: None,
+            seen: None,
+            shown: None,
             is_old_release: false,
         };
         self.state.apply(&Entry::Order(given.clone()));
         given
+    }
+
+    /// As this release logs an order, under a new nonce.
+    fn log(&mut self, given: &Given, stamp: Option<u64>) {
+        self.nonce += 1;
+        let entry = Entry::Ordered(Given { nonce: self.nonce.to_be_bytes(), ..given.clone() }, stamp);
+        assert_eq!(Entry::decode(&entry.encode()).as_ref(), Ok(&entry));
+        self.state.apply(&entry);
     }
 
     fn takes(&mut self, kind: OrderKind, subject: &str) -> bool {
@@ -348,4 +361,90 @@ fn a_dismissal_outlasts_its_order_in_checkpoints_until_a_confirmation_takes_it_b
     let last = (4..4010).map(|nonce| give(&note, nonce)).last().unwrap();
     assert!(last.orders().has_retired() && is_marked(last));
     assert_eq!(log.standing(0), [vec![2], vec![]]);
+}
+
+fn order(kind: OrderKind, subject: &str) -> Given {
+    Log::new().give(kind, subject, None)
+}
+
+fn dismissal(attack: &str) -> Given {
+    let seen = Seen { vectors: vec![Vector::Udp], peak_pps: 100, peak_bps: 1_000 };
+    Given { seen: Some(seen), expires: Some(UnixMs(2_000)), ..order(Dismiss, attack) }
+}
+
+#[test]
+fn a_dismissal_stands_until_it_has_expired_and_its_attack_has_ended_unless_it_is_taken_back() {
+    let mut log = Log::new();
+    for attack in ["r-1-1", "r-0-1", "r-1-2", "r-1-2"] {
+        log.log(&dismissal(attack), None);
+    }
+    assert_eq!(log.standing(1_999)[0], [1, 2, 4]);
+    assert!(log.orders(1_999)[0].iter().all(|order| order.expires_ms.is_none()));
+    log.state.apply(&Entry::Expired(UnixMs(2_000)));
+    log.log(&order(Confirm, "r-1-2"), None);
+    log.log(&order(Acknowledge, "r-1-1"), None);
+    (0..4_010).for_each(|_| log.log(&order(Resume, ""), None));
+    assert_eq!(log.standing(1_000)[0], [1, 5, 6]);
+}
+
+#[test]
+fn an_attack_that_outgrows_its_dismissal_loses_its_mark_and_one_of_0_8_0_has_no_size_and_never_stands() {
+    let (id, mut log): (AttackId, _) = ("r-1-1".parse().unwrap(), Log::new());
+    let marks = |log: &Log| {
+        let state = State::restore(&log.state.checkpoint()).unwrap();
+        let begin = &state.region(&id.region).open()[&floodwatch_record::Key::of(&id)];
+        let sizes =
+            [(&[][..], 301, 0), (&[Vector::Udp], 300, 3_000), (&[], 0, 3_001), (&[Vector::Ntp], 1, 1)];
+        sizes.map(|(vectors, peak_pps, peak_bps)| {
+            let attack = begin.to_attack(id.clone(), begin.profile.clone(), None);
+            let attack = Attack { vectors: vectors.into(), peak_pps, peak_bps, ..attack };
+            state.dismissals().mark(attack).dismissed.is_some()
+        })
+    };
+    let old = Entry::OrderedFormat7(Given { nonce: [7; 16], ..order(Dismiss, "r-1-1") }, None);
+    assert_eq!([old.encode()[0], old.encode()[17]], [14, 12], "the tags that 0.8.0 wrote");
+    log.state.apply(&old);
+    assert_eq!((marks(&log), log.standing(0)), ([true, false, true, false], [vec![], vec![]]));
+    log.log(&dismissal("r-1-1"), None);
+    assert_eq!(marks(&log), [false, true, false, false]);
+}
+
+#[test]
+fn every_approval_for_an_open_attack_outlasts_any_number_of_orders_and_a_repeated_one_does_not() {
+    let mut log = Log::new();
+    for treatment in [Treatment::Divert, Treatment::Blackhole, Treatment::Divert] {
+        let approves = Some(Approval::of([ExactRoute { prefix: NET.parse().unwrap(), treatment }].into()));
+        log.log(&Given { approves, ..order(Confirm, "r-1-1") }, None);
+    }
+    (0..4_010).for_each(|_| log.log(&order(Confirm, "r-1-1"), None));
+    assert_eq!(log.standing(1_000)[0][..3], [2, 3, 14]);
+}
+
+#[test]
+fn a_release_that_another_zone_may_have_missed_outlasts_other_endings_and_is_forwarded_with_its_scope() {
+    let (mut log, shown) = (Log::new(), Some([("us".parse().unwrap(), 7)].into()));
+    let release =
+        |prefix| Given { shown: shown.clone(), expires: Some(UnixMs(2_000)), ..order(Release, prefix) };
+    let first =
+        [order(Blackhole, NET), release(NET), order(Blackhole, "10.2.0.0/24"), release("10.2.0.1/32")];
+    first.iter().zip(1..).for_each(|(given, stamp)| log.log(given, Some(stamp)));
+    log.state.apply(&Entry::Expired(UnixMs(2_000)));
+    (5..8_020).for_each(|stamp| log.log(&order(Resume, ""), Some(stamp)));
+    let picks =
+        [2_u128, 4, 5].map(|k| floodwatch_record::OrderPick { nonce: k.to_be_bytes(), is_repeat: false });
+    let forwarded =
+        log.state.orders().to_forward(&picks).into_iter().map(|(given, stamp)| (given.shown, stamp));
+    assert_eq!(Vec::from_iter(forwarded), [(shown.clone(), 2), (shown, 4)]);
+}
+
+#[test]
+#[should_panic(expected = "no hub can forward the release")]
+fn known_bug_a_release_is_forgotten_once_thousands_of_later_routes_have_ended() {
+    let mut log = Log::new();
+    log.log(&order(Blackhole, NET), Some(1));
+    log.log(&Given { expires: Some(UnixMs(2_000)), ..order(Release, NET) }, Some(2));
+    log.state.apply(&Entry::Expired(UnixMs(2_000)));
+    let later = [order(Pause, ""), order(Resume, "")];
+    (3..12_100).for_each(|stamp| log.log(&later[stamp as usize % 2], Some(stamp)));
+    assert!(log.state.orders().with_nonce(2_u128.to_be_bytes()).is_some(), "no hub can forward the release");
 }

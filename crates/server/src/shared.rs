@@ -14,6 +14,7 @@ pub use crate::api::customers::{CustomerPage, Selection as CustomerSelection};
 pub use crate::api::error::{Answer, Refusal};
 pub use crate::api::events::EventWriter;
 pub use crate::api::expectations::read_request as expectation_request;
+pub use crate::api::flood::flood_of;
 pub use crate::api::forwarding;
 pub use crate::api::growth::{GrowthLog, Selection as GrowthSelection};
 pub use crate::api::maintenance::{
@@ -31,6 +32,7 @@ pub use crate::api::regions::{Range, page_of_verdicts};
 pub use crate::api::replica::{self, Head, Skip};
 pub use crate::api::serve::listen;
 pub use crate::api::spelling::respelled;
+pub use crate::api::stamps::STAMPED_BY;
 pub use crate::api::stream::{Asked, REPLAY_BYTES, Selection as StreamSelection, event_stream, lost_cursor};
 pub use crate::api::traffic::{Selection as TrafficSelection, TopSelection};
 pub use crate::api::unconfirmed::{page_len as unconfirmed_page_len, rank_text};

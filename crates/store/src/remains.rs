@@ -80,9 +80,9 @@ impl Traces {
             record.ended.extend(lost_ends(state.region(&record.region), record));
             note(&record.region, record.seq, record.epoch);
             self.last_slots.insert(record.region.clone(), slot);
-        } else if let Entry::Order(given) | Entry::StampedOrder(given, _) | Entry::Ordered(given, _) = entry {
+        } else if let Some(given) = entry.order() {
             let named = given.attack.iter().map(|id| (&id.region, &id.seq)).chain(&given.up_to);
-            named.for_each(|(region, seq)| note(region, *seq, given.at.epoch()));
+            named.filter(|(_, seq)| **seq > 0).for_each(|(region, seq)| note(region, *seq, given.at.epoch()));
         }
     }
 

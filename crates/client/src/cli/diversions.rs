@@ -112,8 +112,9 @@ fn row(done: &Diversion) -> [String; 9] {
     let notes: Vec<_> = [done.rule.clone(), withdrawn, done.reason.clone()].into_iter().flatten().collect();
     // The API also calls a route refused if a person's order holds it back.
     let reason = done.reason.as_deref().filter(|_| done.state == DiversionState::Refused);
-    let overruled =
-        reason.and_then(|it| it.split(" by ").next()).filter(|it| ["released", "paused"].contains(it));
+    let overruled = reason
+        .and_then(|it| it.split(" by ").next())
+        .filter(|it| ["released", "paused", "dismissed"].contains(it));
     let attacks = some_of(done.attacks.iter().rev().map(ToString::to_string), done.attacks.len(), 2);
     [
         done.prefix.to_string(),

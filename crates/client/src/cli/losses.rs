@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 
 use anyhow::{Result, ensure};
-use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::{ReleasePreview, Unprotected};
 use floodwatch_model::names::{RegionName, ZoneName};
 use floodwatch_model::route::Treatment;
@@ -26,13 +25,11 @@ struct Preview {
 const MOST_LINES: usize = 40;
 
 /// No `prefix` stands for all. Returns the `up_to` of a prefix's last preview. Fails if it `asks`, and the person says no.
-/// It names only the attacks that `counts` picks.
 pub(super) async fn warn(
     client: &Client,
     prefix: Option<IpNet>,
     only: Option<Treatment>,
     asks: bool,
-    counts: impl Fn(&AttackId) -> bool,
 ) -> Result<Option<BTreeMap<RegionName, u64>>> {
     let mut up_to = None;
     let query = form_urlencoded::Serializer::new(String::new())
@@ -40,10 +37,7 @@ pub(super) async fn warn(
         .extend_pairs(only.map(|only| ("only", only.to_string())))
         .finish();
     let read = async || {
-        let mut preview: Option<Preview> = client.fetch(&format!("/v1/release-preview?{query}")).await.ok();
-        if let Some(preview) = &mut preview {
-            preview.of.unprotected.retain(|attack| counts(&attack.id));
-        }
+        let preview: Option<Preview> = client.fetch(&format!("/v1/release-preview?{query}")).await.ok();
         up_to = preview.as_ref().and_then(|preview| preview.of.up_to.clone());
         let unknown = asks.then(|| "whatever is in force inside it: no server says what that is".into());
         preview.map_or(Vec::from_iter(unknown), |preview| losses(&preview, prefix))

@@ -13,7 +13,7 @@ use floodwatch_model::route::Treatment;
 use ipnet::IpNet;
 
 use super::admin::in_turn;
-use super::{ClusterArgs, diversions, filter, losses, outcome, proposals, write_json_line};
+use super::{ClusterArgs, confirm, diversions, filter, losses, outcome, write_json_line};
 use crate::Client;
 
 #[derive(clap::Subcommand)]
@@ -103,12 +103,12 @@ Examples:
     /// Carry out what a policy proposes for an attack (needs an operator's token)
     #[command(after_help = "\
 It prints the routes that are proposed, and approves just those. At a terminal it asks first. It also takes back a
-release of the attack.
+release or a dismissal of the attack. It does all that for the same flood in other regions too.
 
 Example:
   floodwatch confirm --config admin.toml r3-8-1")]
     Confirm {
-        /// An open attack's id
+        /// An open or dismissed attack's id
         attack: AttackId,
         /// Do not ask
         #[arg(long)]
@@ -157,8 +157,8 @@ impl Giver {
     pub(super) fn order(&self, kind: OrderKind) -> NewOrder {
         let (by, note, key) =
             (self.by.clone().filter(|by| !by.is_empty()), self.note.clone(), self.key.clone());
-        let (prefix, attack, for_s, up_to, only, rule, proposals) = Default::default();
-        NewOrder { kind, prefix, attack, for_s, by, note, key, up_to, only, rule, proposals }
+        let (prefix, attack, for_s, up_to, only, rule, proposals, seen) = Default::default();
+        NewOrder { kind, prefix, attack, for_s, by, note, key, up_to, only, rule, proposals, seen }
     }
 
     /// A script is never asked: it gives no terminal, or takes what is printed.
@@ -168,7 +168,7 @@ impl Giver {
 }
 
 pub async fn run(command: Command) -> Result<ExitCode> {
-    let (mut up_to, mut only, mut rule, mut proposals) = (None, None, None, None);
+    let (mut up_to, mut only, mut rule) = (None, None, None);
     let (kind, prefix, attack, for_s, giver) = match command {
         Command::Diversions(args) => return diversions::run(args).await.map(|()| ExitCode::SUCCESS),
         Command::Divert { prefix, blackhole, yes, for_s, giver } => {
@@ -202,21 +202,15 @@ pub async fn run(command: Command) -> Result<ExitCode> {
         }
         Command::Release { prefix, all, only: route, yes, for_s, giver } => {
             only = route;
-            up_to =
-                losses::warn(&giver.cluster.client()?, prefix, only, !yes && giver.is_a_person(), |_| true)
-                    .await?;
+            up_to = losses::warn(&giver.cluster.client()?, prefix, only, !yes && giver.is_a_person()).await?;
             (if all { OrderKind::Pause } else { OrderKind::Release }, prefix, None, for_s, giver)
         }
         Command::Resume(giver) => (OrderKind::Resume, None, None, None, giver),
-        Command::Confirm { attack, yes, giver } => {
-            proposals =
-                Some(proposals::show(&giver.cluster.client()?, &attack, !yes && giver.is_a_person()).await?);
-            (OrderKind::Confirm, None, Some(attack), None, giver)
-        }
+        Command::Confirm { attack, yes, giver } => return confirm::run(&attack, yes, &giver).await,
         Command::Acknowledge { attack, giver } => (OrderKind::Acknowledge, None, Some(attack), None, giver),
     };
     let client = giver.cluster.client()?;
-    let order = NewOrder { prefix, attack, for_s, up_to, only, rule, proposals, ..giver.order(kind) };
+    let order = NewOrder { prefix, attack, for_s, up_to, only, rule, ..giver.order(kind) };
     let order = give(&client, order).await?;
     if giver.json {
         write_json_line(&mut io::stdout(), &order)?;

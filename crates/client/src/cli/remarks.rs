@@ -1,32 +1,29 @@
 //! `floodwatch dismiss` and `floodwatch note`.
 
-use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
-use floodwatch_model::attack::{Attack, AttackId, AttackPage, Rate};
+use anyhow::{Context, Result, ensure};
+use floodwatch_model::attack::{Attack, AttackId, Rate};
 use floodwatch_model::expected::{DefaultCeiling, ExpectationOffer, NewExpectation};
-use floodwatch_model::mitigation::{DiversionPage, NewOrder, Order, OrderKind, ReleasePreview};
-use floodwatch_model::names::{RegionName, list};
-use floodwatch_model::remarks::{AttackNote, NotePage};
-use ipnet::IpNet;
+use floodwatch_model::mitigation::{NewOrder, OrderKind};
+use floodwatch_model::names::list;
+use floodwatch_model::remarks::{AttackNote, NotePage, Seen};
 use serde_json::json;
 
+use super::flood::{self, Given};
 use super::orders::{Giver, agrees, give, seconds};
-use super::{expect, losses, outcome, write_json_line};
+use super::{expect, write_json_line};
 use crate::{Client, table, words};
-
-/// Expecting its traffic ends an attack well within this. One that is still open then has been joined by a real flood.
-const RELEASE_OF_EXPECTED_S: u32 = 120;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Mark an attack as a false alarm, and release its routes and rules (needs an operator's token)
+    /// Mark an attack as a false alarm, and withdraw its routes and rules (needs an operator's token)
     #[command(after_help = "\
-The attack stays on record, marked, and is left out of its customer's reports. The same open flood in other regions is
-dismissed with it. The command then offers to expect the attack's traffic, which ends it. Otherwise it stays open, and its
-victim has no automatic protection for an hour. It exits as `release` does.
+The attack stays on record, marked, and is left out of its customer's reports. The same flood in other regions is
+dismissed with it. Other attacks and manual orders keep their routes. The dismissal lapses if another vector joins, or
+the peak triples, and `confirm` takes it back. At a terminal the command shows what it covers and asks first. It then
+offers to expect the attack's traffic, which ends it. It exits as `release` does.
 
 Examples:
   floodwatch dismiss --config admin.toml r3-8-1 --note 'a game launch'
@@ -37,7 +34,7 @@ Examples:
         /// Also expect its traffic for so long, such as 2h or 7d
         #[arg(long, value_name = "TIME", value_parser = seconds)]
         expect: Option<u32>,
-        /// Do not ask, whichever other attacks would lose their protection
+        /// Do not ask
         #[arg(long)]
         yes: bool,
         #[command(flatten)]
@@ -82,11 +79,7 @@ pub async fn run(command: Command) -> Result<ExitCode> {
 
 async fn dismiss(id: &AttackId, expect_s: Option<u32>, yes: bool, giver: &Giver) -> Result<ExitCode> {
     let (client, asks) = (giver.cluster.client()?, !yes && giver.is_a_person());
-    let mut attacks = same_flood(&client, id).await?;
-    let released = to_release(&client, &attacks, asks).await?;
-    if expect_s.is_some() && expect::until_measured(&attacks).await {
-        attacks = same_flood(&client, id).await?;
-    }
+    let attacks = measured_flood(&client, id).await?;
     let offer = offer(&client, &attacks, giver).await;
     let mut expected = match expect_s {
         Some(for_s) => {
@@ -94,35 +87,36 @@ async fn dismiss(id: &AttackId, expect_s: Option<u32>, yes: bool, giver: &Giver)
         }
         None => None,
     };
-    // Each step is safe to repeat, so none needs the caller's key.
-    let order = |kind| NewOrder { key: None, ..giver.order(kind) };
-    let mut dismissals = Vec::new();
-    for attack in &attacks {
-        dismissals.push(
-            give(&client, NewOrder { attack: Some(attack.id.clone()), ..order(OrderKind::Dismiss) }).await?,
-        );
-    }
+    let lines = String::from_iter(attacks.iter().map(|attack| format!("  {}\n", as_seen(attack))));
+    ensure!(!asks || agrees(&format!("{lines}Dismiss it as a false alarm?"))?, "nothing was dismissed");
+    let dismissal = |attack: &Attack| NewOrder {
+        attack: Some(attack.id.clone()),
+        seen: Some(Seen::of(attack)),
+        ..giver.order(OrderKind::Dismiss)
+    };
+    let mut given = Given::each(&client, attacks.iter().map(dismissal)).await?;
     let say = |line: String| if giver.json { Ok(()) } else { writeln!(io::stdout(), "{line}") };
-    say(format!("dismissed as a false alarm: {}", list(attacks.iter().map(|attack| &attack.id))))?;
+    let is_dismissed =
+        |attack: &&Attack| given.orders.iter().any(|it| it.attack.as_ref() == Some(&attack.id));
+    for attack in attacks.iter().filter(is_dismissed) {
+        say(format!("dismissed as a false alarm: {}", as_seen(attack)))?;
+    }
     if let Some(row) = offer.as_ref().filter(|_| asks && expected.is_none()) {
         let ceiling = words::size(row.ceiling_pps, row.ceiling_bps);
         expected =
             agrees(&format!("Expect {} for 7 days, up to {ceiling}?", row.key()))?.then(|| row.clone());
     }
-    let mut release: Option<Order> = None;
-    if let Some(victim) = released {
-        let (up_to, for_s) = (Some(up_to(&attacks)), expected.as_ref().map(|_| RELEASE_OF_EXPECTED_S));
-        let new = NewOrder { prefix: Some(victim), up_to, for_s, ..order(OrderKind::Release) };
-        release = Some(give(&client, new).await.context("its routes are not released: run this again")?);
-    }
     if let Some(row) = &expected {
-        expect::change(&client, json!({"add": [row]}))
-            .await
-            .context("its traffic is not expected: run this again")?;
-        say(expect::confirmation(row))?;
+        match expect::change(&client, json!({"add": [row]})).await {
+            Ok(_) => say(expect::confirmation(row))?,
+            Err(why) => {
+                given.failures.push(why.context("its traffic may not be expected in every zone"));
+                expected = None;
+            }
+        }
     } else if attacks[0].victim.is_some() {
-        if attacks[0].ended_ms.is_none() {
-            say("It stays open while its traffic lasts, and a flood that joins it within an hour is not mitigated.".into())?;
+        if attacks.iter().any(|attack| attack.ended_ms.is_none()) {
+            say("It stays open while its traffic lasts, and is mitigated again if another vector joins or its peak triples.".into())?;
         }
         say(offer.as_ref().map_or(NO_OFFER.into(), |row| {
             format!("To expect that traffic, run:\n  {}", expect::command_for(row))
@@ -130,56 +124,33 @@ async fn dismiss(id: &AttackId, expect_s: Option<u32>, yes: bool, giver: &Giver)
     }
     if giver.json {
         let answer =
-            json!({"dismissals": dismissals, "release": release, "offer": offer, "expected": expected});
+            json!({"dismissals": given.orders, "release": null, "offer": offer, "expected": expected});
         write_json_line(&mut io::stdout(), &answer)?;
     }
-    match release.filter(|_| !giver.json) {
-        Some(release) => outcome::report(&client, &release).await,
-        None => Ok(ExitCode::SUCCESS),
-    }
+    given.finish(&client, !giver.json).await
 }
 
 const NO_OFFER: &str =
     "its samples show no single kind of traffic to expect: name that with `floodwatch expect`";
 
-/// The attack itself comes first.
-async fn same_flood(client: &Client, id: &AttackId) -> Result<Vec<Attack>> {
-    let attack: Attack = client.fetch(&format!("/v1/attacks/{id}")).await?;
-    let Some(victim) = attack.victim.filter(|_| attack.ended_ms.is_none()) else { return Ok(vec![attack]) };
-    let AttackPage { mut attacks, .. }: AttackPage =
-        client.fetch(&format!("/v1/attacks?open=true&prefix={victim}")).await?;
-    attacks.retain(|other| {
-        other.id != *id && (other.victim, &other.vectors) == (attack.victim, &attack.vectors)
-    });
-    attacks.insert(0, attack);
-    Ok(attacks)
+/// A new attack would outgrow its first sizes at once, so it waits for better ones. What joins meanwhile was not meant.
+async fn measured_flood(client: &Client, id: &AttackId) -> Result<Vec<Attack>> {
+    let first = flood::attacks(client, id).await?;
+    if !expect::until_measured(&first).await {
+        return Ok(first);
+    }
+    let measured = flood::attacks(client, id).await?;
+    ensure!(
+        measured[0].vectors.iter().all(|vector| first[0].vectors.contains(vector)),
+        "attack {id} is not dismissed, since another vector has joined it: look at it again"
+    );
+    Ok(measured)
 }
 
-/// The release spares later attacks, and those of other regions.
-fn up_to(attacks: &[Attack]) -> BTreeMap<RegionName, u64> {
-    attacks.iter().map(|attack| (attack.region.clone(), attack.id.seq)).collect()
-}
-
-/// The victim, unless the attack has ended and holds no route. It warns if the release would take more than the attacks'.
-async fn to_release(client: &Client, attacks: &[Attack], asks: bool) -> Result<Option<IpNet>> {
-    let Attack { id, victim: Some(victim), ended_ms, .. } = &attacks[0] else { return Ok(None) };
-    if ended_ms.is_some() {
-        let DiversionPage { diversions, waiting, .. } =
-            client.fetch(&format!("/v1/diversions?attack={id}")).await?;
-        if !diversions.iter().chain(&waiting).any(|route| route.attacks.contains(id)) {
-            return Ok(None);
-        }
-    }
-    let preview: ReleasePreview = client.fetch(&format!("/v1/release-preview?prefix={victim}")).await?;
-    let up_to = up_to(attacks);
-    let is_other =
-        |id: &AttackId| up_to.get(&id.region) >= Some(&id.seq) && attacks.iter().all(|own| own.id != *id);
-    if preview.unprotected.iter().any(|it| is_other(&it.id))
-        || preview.withdrawn.iter().any(|it| it.attacks.is_empty())
-    {
-        losses::warn(client, Some(*victim), None, asks, is_other).await?;
-    }
-    Ok(Some(*victim))
+fn as_seen(attack: &Attack) -> String {
+    let (vectors, peak) =
+        (attack.vectors.iter().map(words::word), words::size(attack.peak_pps, attack.peak_bps));
+    format!("{} ({}, with a sure peak of {peak})", attack.id, list(vectors))
 }
 
 /// With a ceiling for the largest of the regions. None if no row fits, or no server says.

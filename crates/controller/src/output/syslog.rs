@@ -34,6 +34,7 @@ pub struct Syslog {
 }
 
 /// What syslog is told beside the verdicts, as well as it can be.
+#[allow(clippy::large_enum_variant, reason = "both are large, and each waits only until it is written")]
 pub enum Mention {
     /// What an output has done, with the id and the giver of the order that a withdrawal obeys.
     Done {

@@ -11,6 +11,7 @@ use floodwatch_model::mitigation::{Action, Order, OrderKind};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{RegionStatus, VerdictPage};
 use floodwatch_model::time::{Epoch, LEASE, UnixMs};
+use floodwatch_model::unconfirmed::SIGHTING_LIFE;
 use floodwatch_model::update::OrderProgress;
 use floodwatch_model::verdict::{Began, Changed, Ended, FloodKind, Verdict};
 use ipnet::IpNet;
@@ -20,7 +21,7 @@ use crate::delivery::{Stage, Start, Told, Trail};
 use crate::effects::Effects;
 use crate::event::Cause;
 use crate::planner::{Awaited, Case, Clocks, Wait, is_fully_watched, is_watched};
-use crate::state::{AttackState, Fact, Victim, larger};
+use crate::state::{AttackState, Fact, Phase, Victim, larger};
 
 /// The floods that came and went unseen are read only while fewer victims than this are waiting out a hold.
 const MAX_ENDED_VICTIMS: usize = 200_000;
@@ -324,7 +325,8 @@ impl Plan {
         }
         for victim in self.planner.victims().select(|victim, _| victim.region == *region) {
             self.planner.edit(&victim, |state| {
-                (state.latest.is_undated, state.latest.is_of_old_ledger) = (false, true);
+                (state.latest.is_undated, state.latest.dismissal) = (false, None);
+                state.attacks_mut().for_each(|attack| attack.is_of_old_ledger = true);
             });
         }
         self.settle();
@@ -383,7 +385,7 @@ impl Plan {
             self.planner.end_phase(&victim);
         }
         if let Some(time) = self.cluster_now() {
-            self.planner.end_unearned_blackholes(time);
+            self.planner.end_lapsed_grants(time);
         }
     }
 
@@ -506,9 +508,15 @@ impl Plan {
         for flood in &status.unconfirmed {
             let region = status.region.clone();
             let victim = Victim { region: region.clone(), net: flood.victim.trunc(), is_confirmed: false };
+            // A server that has just started lists no flood until its tracker next repeats it.
+            let goes_on = |phase| match phase {
+                Phase::Open => true,
+                Phase::Held(since) => self.planner.holds.clock(&region) < since + SIGHTING_LIFE,
+                Phase::Released(_) => false,
+            };
             // Nothing says when it began, so it may be as old as the last status without it.
             let began_ms = match self.planner.victims().get(&victim) {
-                Some(known) if self.planner.victims().is_open(&victim) => known.latest.began_ms,
+                Some(known) if goes_on(known.phase) => known.latest.began_ms,
                 _ => self.watched.get(&region).copied().unwrap_or(UnixMs(0)),
             };
             let cause = Cause { epoch: time.epoch(), region, seq: status.seq.unwrap_or(0), kind: None };

@@ -22,7 +22,7 @@ use crate::event::{Cause, Route};
 use crate::listing::{Listing, ReportedRoute};
 use crate::planner::{Awaited, Orders, Planner, Victims, Wait, ordered_route, routes_of};
 use crate::rules::{Customers, Profile, Rules};
-use crate::state::{AttackState, Fact, Grant, Phase, SavedRules, Sent, State, Victim};
+use crate::state::{AttackState, Confirmation, Fact, Grant, Phase, SavedRules, Sent, State, Victim};
 
 /// Rules that forbid a route must withdraw it even with no cluster to ask, but first the cluster gets this long.
 const WAIT_FOR_CLUSTER: Duration = Duration::from_secs(3);
@@ -291,7 +291,7 @@ impl Plan {
             .as_last_reported(orders.iter().filter(|order| Some(order.id) > self.recovery.last_order));
         self.add_strays_of_orders(&missed);
 
-        self.planner.recover_confirmations(&missed);
+        self.planner.recover_attack_orders(&missed);
         self.recovery.has_missed_orders = true;
         self.take_held_back_orders();
         self.note_orders(orders);
@@ -310,8 +310,10 @@ impl Plan {
         self.recovery.last_order = None;
         for victim in self.planner.victims().select(|_, _| true) {
             self.planner.edit(&victim, |state| {
-                for confirmation in state.attacks_mut().filter_map(|attack| attack.confirmation.as_mut()) {
-                    confirmation.forget_order_ids();
+                for attack in state.attacks_mut() {
+                    attack.confirmation.iter_mut().for_each(Confirmation::forget_order_ids);
+                    // One that still stands is listed again, with its new id.
+                    attack.dismissal = None;
                 }
             });
         }
@@ -351,7 +353,7 @@ impl Plan {
         self.catches_up_until = None;
         if self.stage == Stage::Reading {
             let reported = self.recovery.reported.as_mut().map(std::mem::take).unwrap_or_default();
-            self.planner.forget_missed_confirmations();
+            self.planner.forget_missed_orders();
             self.keep_mined(reported.values().map(|last| &last.route));
             self.planner.review_saved_grants(
                 self.cluster_now().unwrap_or(self.effects.now.wall),

@@ -32,7 +32,7 @@ impl Planner {
                 state
             }
             old => {
-                self.confirm_late(&mut attack);
+                self.take_missed_orders(&mut attack);
                 self.inherit(victim, &mut attack);
                 let mut state = VictimState::new(attack, Phase::Open);
                 if let Some(mut old) = old {
@@ -45,7 +45,7 @@ impl Planner {
             }
         };
         self.set(victim, Some(state));
-        self.take_confirmation(victim);
+        self.take_attack_orders(victim);
     }
 
     /// Takes an attack that was over when it was first heard of. It puts nothing in force, but starts the hold again.
@@ -58,7 +58,7 @@ impl Planner {
         if telling.flat_map(VictimState::attacks).any(|known| known.is_same(&attack)) {
             return;
         }
-        self.confirm_late(&mut attack);
+        self.take_missed_orders(&mut attack);
         self.inherit(victim, &mut attack);
         if is_unseen {
             self.suspect_attack(victim, &mut attack);
@@ -122,16 +122,17 @@ impl Planner {
         self.undecided.insert(victim.clone(), Some(Reason::over("its hold has ended")));
     }
 
-    /// Ends the blackholes that only smaller attacks have kept in force, and none has earned, for the longest hold.
-    pub fn end_unearned_blackholes(&mut self, now: UnixMs) {
-        for victim in self.holds.with_unearned_blackholes(now) {
+    /// Ends the blackholes that only smaller attacks have kept in force, and none has earned, for the longest hold. So it
+    /// does with all that only a dismissed attack has kept in force.
+    pub fn end_lapsed_grants(&mut self, now: UnixMs) {
+        for victim in self.holds.with_lapsed_grants(now) {
             let Some(mut state) = self.victims.get(&victim).cloned() else { continue };
-            let longest = longest_hold(&victim, &state, &self.rules);
+            let (longest, lapses) = (longest_hold(&victim, &state, &self.rules), state.lapses());
             let is_over =
                 |attack: &&mut AttackState| attack.ended.is_some_and(|ended| ended.start() + longest <= now);
             for attack in state.earlier.iter_mut().filter(is_over) {
                 for grants in [&mut attack.grants, &mut attack.suspected] {
-                    grants.retain(|grant| grant.action != Action::Blackhole);
+                    grants.retain(|grant| !lapses(grant));
                 }
             }
             self.store(&victim, Some(state));

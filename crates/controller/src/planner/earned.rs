@@ -240,7 +240,11 @@ impl StepRoutes<'_> {
     /// Returns whether an order takes the route away.
     fn note_release(&mut self, route: ExactRoute) -> bool {
         let Some(order) = self.release_of(route) else { return false };
-        let verb = if order.kind == OrderKind::Pause { "paused" } else { "released" };
+        let verb = match order.kind {
+            OrderKind::Pause => "paused",
+            OrderKind::Dismiss => "dismissed",
+            _ => "released",
+        };
         let words = format!("{verb} by {} (order {})", order.by, order.id);
         let note = match order.only {
             Some(_) => Note::on(route, DiversionState::Refused, words.clone()),

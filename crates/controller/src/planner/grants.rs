@@ -42,12 +42,14 @@ pub fn decide(
     let held_until =
         latest.ended.filter(|_| !is_open).map(|ended| ended.start() + stretched_hold(victim, state, rules));
     let mut requests = BTreeMap::new();
+    let dismissals = state.dismissals();
     for (age, attack) in state.attacks_mut().enumerate() {
         let is_asking = is_acting && age == 0;
         if !is_asking && attack.is_spent() {
             continue;
         }
-        let releases = orders.releases(victim, attack, is_open && age == 0);
+        let mut releases = orders.releases(victim, attack, is_open && age == 0);
+        releases.extend(&dismissals[age]);
         let Earned { mut earnings, notes, overruled, has_fallback } =
             Case { victim, attack, rules }.earned(&releases);
         earnings.retain(|own| {

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_client::is_confirmed;
-use floodwatch_model::mitigation::Action;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{RegionStatus, Status};
 use floodwatch_model::time::UnixMs;
@@ -37,7 +36,7 @@ pub type Clocks = Vec<(RegionName, Duration)>;
 pub struct Holds {
     regions: BTreeMap<RegionName, Region>,
     ends: HashMap<Victim, Duration>,
-    /// By the cluster's clock, when the first blackhole lapses that a victim has only from an earlier attack.
+    /// By the cluster's clock, when the first grant lapses that a victim has only from an earlier attack.
     lapses: HashMap<Victim, UnixMs>,
     lapses_by_time: BTreeSet<(UnixMs, Victim)>,
 }
@@ -91,10 +90,8 @@ impl Holds {
             self.lapses_by_time.remove(&(lapse, victim.clone()));
         }
         let Some(state) = state else { return };
-        let has_blackhole = |own: &&AttackState| {
-            own.grants.iter().chain(&own.suspected).any(|grant| grant.action == Action::Blackhole)
-        };
-        if let Some(ended) = state.earlier.iter().filter(has_blackhole).filter_map(|own| own.ended).min() {
+        let has_lapsing = |own: &&AttackState| own.grants.iter().chain(&own.suspected).any(state.lapses());
+        if let Some(ended) = state.earlier.iter().filter(has_lapsing).filter_map(|own| own.ended).min() {
             let lapse = ended.start() + longest_hold(victim, state, rules);
             self.lapses.insert(victim.clone(), lapse);
             self.lapses_by_time.insert((lapse, victim.clone()));
@@ -111,8 +108,8 @@ impl Holds {
         self.ends.insert(victim.clone(), end);
     }
 
-    /// Only in regions that are known, since an attack that earns the blackhole may be unseen in any other.
-    pub fn with_unearned_blackholes(&self, now: UnixMs) -> Vec<Victim> {
+    /// Only in regions that are known, since an attack that earns the route may be unseen in any other.
+    pub fn with_lapsed_grants(&self, now: UnixMs) -> Vec<Victim> {
         let lapsed =
             self.lapses_by_time.iter().take_while(|(lapse, _)| *lapse <= now).map(|(_, victim)| victim);
         lapsed.filter(|victim| self.is_running(&victim.region)).cloned().collect()

@@ -4,9 +4,9 @@
 //! `holds`, that gives requests. `desired` settles their precedence and their budgets, in one `table` for each output.
 //! An input touches only the victims that it names, so a new attack costs the same among 100,000 as alone.
 
+mod attack_orders;
 mod attacks;
 mod blocks;
-mod confirmations;
 mod desired;
 mod earned;
 mod filtering;
@@ -52,7 +52,7 @@ pub struct Planner {
     /// The releases and pauses that are over, and that this controller may never have seen standing.
     lapsed: Orders,
     /// The confirmations that were given while this controller was down, until their attacks have been read.
-    missed_confirmations: BTreeMap<AttackId, Vec<Order>>,
+    missed_orders: BTreeMap<AttackId, Vec<Order>>,
     pub cluster_time: UnixMs,
     victims: Victims,
     pub holds: Holds,
@@ -88,7 +88,7 @@ impl Planner {
             holds: Holds::new(calms),
             undecided: BTreeMap::new(),
             lapsed: Orders::default(),
-            missed_confirmations: BTreeMap::new(),
+            missed_orders: BTreeMap::new(),
             cluster_time: UnixMs(0),
             awaiting_list: BTreeSet::new(),
             unsaved: BTreeSet::new(),
@@ -205,7 +205,7 @@ impl Planner {
         }
         let ending = new.first().map(|first| Ending::Order(first.id));
         for victim in victims {
-            self.take_confirmation(&victim);
+            self.take_attack_orders(&victim);
             self.undecided.insert(victim, Some(Reason { ending, ..Reason::own("an order has changed") }));
         }
     }

@@ -123,7 +123,7 @@ impl Orders {
         self.all.iter().filter_map(ordered_route).map(|(prefix, _)| prefix).collect()
     }
 
-    fn of(&self, prefix: IpNet) -> impl DoubleEndedIterator<Item = &Order> {
+    pub fn of(&self, prefix: IpNet) -> impl DoubleEndedIterator<Item = &Order> {
         self.by_prefix.get(prefix).into_iter().flatten()
     }
 
@@ -185,15 +185,19 @@ impl Orders {
     /// The pauses, and the releases that were given with this attack in view and not taken back since. The newest
     /// comes first.
     pub fn releases(&self, victim: &Victim, attack: &AttackState, is_open: bool) -> Vec<&Order> {
-        // An attack may be recorded long after it began, so only the dates of its verdicts show what the giver saw.
-        let was_in_view = |order: &Order| match &attack.id {
-            Some(id) if order.up_to.get(&id.region) >= Some(&id.seq) => true,
-            Some(_) if is_open => false,
-            Some(_) => {
-                let began = attack.cause.epoch.start();
-                attack.ended.map_or(began, |ended| ended.start().min(began + LEASE)) <= order.given_ms
+        let was_in_view = |order: &Order| {
+            let Some(id) = &attack.id else { return attack.began_ms <= order.given_ms };
+            match order.up_to.get(&id.region) {
+                Some(&last) if id.seq <= last => true,
+                Some(_) if !attack.is_of_old_ledger => false,
+                // A release from before 0.9.0 lists only the regions that were under attack, and a restored ledger counts
+                // anew. An attack may be recorded long after it began, so the dates of its verdicts show what the giver saw.
+                _ => {
+                    let began = attack.cause.epoch.start();
+                    let recorded = attack.ended.map_or(began, |ended| ended.start().min(began + LEASE));
+                    !is_open && recorded <= order.given_ms
+                }
             }
-            None => attack.began_ms <= order.given_ms,
         };
         let applies = |order: &&Order| {
             let is_taken_back = attack.confirmation.as_ref().is_some_and(|given| order.precedes(given.order));
@@ -202,10 +206,6 @@ impl Orders {
         let mut releases = Vec::from_iter(self.overlapping(victim.net).filter(applies).chain(&self.pauses));
         releases.sort_by_key(|order| Reverse(order.id));
         releases
-    }
-
-    pub fn confirmations(&self, victim: IpNet) -> impl Iterator<Item = &Order> {
-        self.of(victim).filter(|order| order.kind == OrderKind::Confirm)
     }
 
     /// The list that follows this one, with each blackhole ended that gives way to its replacement. Once that

@@ -23,8 +23,9 @@ use tokio::sync::watch;
 
 use super::facts::{Fact, State};
 
-const VERSION: u64 = 7;
-/// These differ only in that their confirmations hold no exact routes. Version 5 also lacks what was refused of orders.
+/// Version 7 differs only in that it has no dismissals.
+const VERSION: u64 = 8;
+/// These differ also in that their confirmations hold no exact routes. Version 5 also lacks what was refused of orders.
 const VERSION_6: u64 = 6;
 const VERSION_5: u64 = 5;
 /// Of `["0123456789abcdef",`.

@@ -233,6 +233,16 @@ mod tests {
         assert_eq!(restarted(state).victims.values().map(|own| own.latest.grants.len()).sum::<usize>(), 8);
     }
 
+    /// One of two open attacks was dismissed, which gave a release, and a filter was ordered.
+    #[test]
+    fn what_0_8_0_saved_keeps_every_route_and_release() {
+        let state = load(FILE, include_bytes!("../../tests/fixtures/state-v7.jsonl")).unwrap();
+        assert!(state.routes.len() == 2 && state.orders.len() == 2 && !state.is_damaged);
+        let after = restarted(state.clone());
+        assert_eq!((&after.routes, &after.orders), (&state.routes, &state.orders));
+        assert_eq!(after.victims.values().filter(|own| own.latest.grants.is_empty()).count(), 1);
+    }
+
     #[test]
     fn an_order_that_0_6_0_refused_stays_refused_under_wider_rules() {
         let order = |id, prefix| serde_json::json!({"id": id, "kind": "divert", "prefix": prefix, "by": "noc", "given_ms": 1, "up_to": {}});

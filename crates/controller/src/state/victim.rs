@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::{iter, mem};
 
 use floodwatch_model::attack::{AttackId, Rate, Vector};
-use floodwatch_model::mitigation::{Action, Order};
+use floodwatch_model::mitigation::{Action, Order, OrderKind};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Epoch, UnixMs};
 use ipnet::IpNet;
@@ -65,6 +65,9 @@ pub struct AttackState {
     /// The epoch of the verdict that ended it.
     pub ended: Option<Epoch>,
     pub confirmation: Option<Confirmation>,
+    /// Its newest dismissal. It is kept here since the order may leave the list before the attack's end is read.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dismissal: Option<Box<Order>>,
     #[serde(default, skip_serializing_if = "Mining::is_blank")]
     pub mining: Mining,
     /// Whether its flood has been shown to pass its Flowspec rules.
@@ -99,6 +102,23 @@ impl VictimState {
 
     pub fn attacks_mut(&mut self) -> impl Iterator<Item = &mut AttackState> {
         iter::once(&mut self.latest).chain(&mut self.earlier)
+    }
+
+    /// For each of `attacks`, the dismissal that takes its routes. One also takes those of the earlier pulses that are
+    /// within what its giver saw, since they would hold the same routes for as long as the dismissed attack lasts.
+    pub fn dismissals(&self) -> Vec<Option<Order>> {
+        let mut standing = Vec::new();
+        let of = |attack| {
+            standing.extend(AttackState::standing_dismissal(attack));
+            standing.iter().rfind(|order| attack.is_within(order)).map(|&order| order.clone())
+        };
+        self.attacks().map(of).collect()
+    }
+
+    /// Whether the earlier attacks keep this grant for the longest hold at most, since the latest does not need it.
+    pub fn lapses(&self) -> impl Fn(&Grant) -> bool + Copy + use<> {
+        let is_dismissed = self.latest.standing_dismissal().is_some();
+        move |grant| is_dismissed || grant.action == Action::Blackhole
     }
 
     pub fn grant(&mut self, grant: Grant) {
@@ -169,6 +189,7 @@ impl AttackState {
             is_of_old_ledger: false,
             ended: None,
             confirmation: None,
+            dismissal: None,
             mining: Mining::default(),
             has_failed: false,
             unfiltered: BTreeSet::new(),
@@ -187,8 +208,25 @@ impl AttackState {
         self.grants.is_empty() && self.suspected.is_empty()
     }
 
-    pub fn confirm(&mut self, order: &Order) {
-        self.confirmation.get_or_insert_default().add(order);
+    /// Takes a confirmation or a dismissal of this attack.
+    pub fn take_order(&mut self, order: &Order) {
+        if order.kind == OrderKind::Confirm {
+            self.confirmation.get_or_insert_default().add(order);
+        } else if self.dismissal.as_ref().is_none_or(|known| known.id <= order.id) {
+            self.dismissal = Some(order.clone().into());
+        }
+    }
+
+    /// Its dismissal, unless a confirmation has taken that back or the attack has outgrown it.
+    pub fn standing_dismissal(&self) -> Option<&Order> {
+        let is_newest =
+            |order: &&Order| self.confirmation.as_ref().is_none_or(|given| given.order < order.id);
+        self.dismissal.as_deref().filter(is_newest).filter(|order| self.is_within(order))
+    }
+
+    /// Whether it has no more vectors and size than the giver of this dismissal saw.
+    pub fn is_within(&self, dismissal: &Order) -> bool {
+        dismissal.seen.as_ref().is_some_and(|seen| seen.covers(&self.vectors, self.peak))
     }
 
     pub fn raise_peaks(&mut self, sure: Rate, reported: Rate) {

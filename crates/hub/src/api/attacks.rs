@@ -10,7 +10,7 @@ use axum::http::{Method, StatusCode};
 use axum::response::Response;
 use floodwatch_model::attack::{Attack, AttackId, AttackPage, Unwatched};
 use floodwatch_server::shared::{
-    Answer, AttackSelection, DatedAttack, Refusal, as_of, newest_gaps, replica, search_open,
+    Answer, AttackSelection, DatedAttack, Refusal, as_of, flood_of, newest_gaps, replica, search_open,
 };
 use floodwatch_store::Found;
 use futures_util::future::join_all;
@@ -69,6 +69,18 @@ pub async fn one(State(hub): State<Arc<Hub>>, id: Result<Path<AttackId>, PathRej
     let (reading, sizes) = hub.read_with_sizes(&[zone]).await;
     let attack = sized(hub.attack(&reading, &id).await?, &reading.view, &sizes);
     Ok(listed(DatedAttack::from(attack), &reading.missed([zone])))
+}
+
+/// A zone that it has missed is searched as it was last copied.
+pub async fn flood(
+    State(hub): State<Arc<Hub>>,
+    id: Result<Path<AttackId>, PathRejection>,
+) -> Answer<Response> {
+    let (Path(id), zones) = (id?, hub.all_zones());
+    let reading = hub.read(&zones).await;
+    let search = |search, before, limit| search::recorded(&hub, &reading.view, &zones, search, before, limit);
+    let flood = flood_of(hub.attack(&reading, &id).await?, search).await?;
+    Ok(listed(flood, &reading.missed(zones)))
 }
 
 /// For what lies beside a zone's ledger, and so is in no hub's copy.

@@ -244,7 +244,7 @@ impl Edit<'_> {
             let mut request = Request::of_caller(&self.parts, body.into());
             request.path.clone_from(&path);
             request.headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
-            request.headers.insert(ROW_STAMP, self.stamp.into());
+            self.hub.zones[zone].stamp(&mut request, ROW_STAMP, self.stamp);
             if step == Step::Vacate {
                 request.headers.insert(ROUTERS_MOVED, 1.into());
             }

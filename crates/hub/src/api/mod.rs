@@ -112,6 +112,7 @@ impl Hub {
             .route("/v1/regions/{region}", get(regions::view))
             .route("/v1/history", get(regions::heads))
             .route("/v1/attacks/{id}", get(attacks::one))
+            .route("/v1/attacks/{id}/flood", get(attacks::flood))
             .route("/v1/attacks/{id}/profile", get(attacks::from_its_zone))
             .route("/v1/attacks/{id}/samples.pcap", get(attacks::from_its_zone))
             .route("/v1/attacks/{id}/effect", get(attacks::from_its_zone))

@@ -29,6 +29,8 @@ use crate::zone::Request;
 
 /// An order waits longer for a slow zone than a list does.
 const FRESH_WITHIN: Duration = Duration::from_millis(1500);
+/// The hub that issued a key may have gone by other zones' clocks.
+const KEY_MAY_LEAD_MS: u64 = 60_000;
 pub const RANKING: &str = "/v1/hub/ranking/";
 
 #[derive(Deserialize)]
@@ -151,6 +153,12 @@ impl Hub {
             .chain(of_zones.into_iter().flatten())
             .fold(view.least_stamp(time), u64::max);
         let stamp = first_try.map_or_else(|| self.stamps.next(least), |it| it.stamp);
+        // A caller can write any stamp into a key.
+        if stamp > least.max(*self.stamps.last.lock()) + KEY_MAY_LEAD_MS {
+            return Err(Refusal::bad_parameter(
+                "that key is dated ahead of every zone that this hub reaches",
+            ));
+        }
         let expires = first_try.and_then(|it| it.expires);
         // A zone dates the first try by its end and its length, whatever length this try states.
         let for_s = first_try.map_or(order.for_s, |first| {
@@ -177,7 +185,7 @@ impl Hub {
         let stamped = |zone: usize| {
             let in_zone = expires.map(|end| (end.0 + view.zones[zone].time(now).0).saturating_sub(time.0));
             let mut request = request_for(parts, order);
-            request.headers.insert(ORDER_STAMP, first_try.stamp.into());
+            self.zones[zone].stamp(&mut request, ORDER_STAMP, first_try.stamp);
             in_zone.into_iter().for_each(|end| _ = request.headers.insert(ORDER_EXPIRES, end.into()));
             (zone, request)
         };

@@ -11,6 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use floodwatch_config::MAX_ZONES;
+use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::OrderKind::{Pause, Release};
 use floodwatch_model::mitigation::{NewOrder, Order};
 use floodwatch_model::names::ZoneName;
@@ -31,6 +32,8 @@ pub struct ZoneOrders {
     pub(super) source: Orders,
     pub(super) kept: Vec<Kept>,
     pub(super) forgotten_before: u64,
+    /// The open attacks that standing orders are about.
+    open: Vec<AttackId>,
 }
 
 pub(super) struct Kept {
@@ -42,14 +45,19 @@ pub(super) struct Kept {
 impl ZoneOrders {
     pub fn of(state: &State) -> Self {
         let kept = state.orders().ranked(|id| state.is_open(id));
-        let kept = kept.map(|(rank, order, stands)| Kept { rank, order, stands }).collect();
-        Self { source: state.orders().clone(), kept, forgotten_before: state.orders().forgotten_before() }
+        let kept = Vec::from_iter(kept.map(|(rank, order, stands)| Kept { rank, order, stands }));
+        let attacks = kept.iter().filter(|kept| kept.stands).filter_map(|kept| kept.order.attack.clone());
+        let open = attacks.filter(|id| state.is_open(id)).collect();
+        Self {
+            source: state.orders().clone(),
+            kept,
+            forgotten_before: state.orders().forgotten_before(),
+            open,
+        }
     }
 
     pub fn are_those_of(&self, state: &State) -> bool {
-        let mut attacks =
-            self.kept.iter().filter(|kept| kept.stands).filter_map(|kept| kept.order.attack.as_ref());
-        self.source == *state.orders() && attacks.all(|id| state.is_open(id))
+        self.source == *state.orders() && self.open.iter().all(|id| state.is_open(id))
     }
 
     fn progress(&self, heard: bool) -> ZoneProgress {

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use axum::body::{Body, Bytes};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, Method, StatusCode};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use floodwatch_client::clock;
-use floodwatch_server::shared::FromPortal;
+use floodwatch_server::shared::{FromPortal, STAMPED_BY};
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
@@ -90,6 +90,15 @@ impl Zone {
     /// With the hub's own token.
     pub fn own_request(&self, method: Method, path: &str, body: Bytes) -> Request {
         Request { method, path: path.into(), headers: HeaderMap::new(), body, is_own: true }
+    }
+
+    /// Only with the hub's own token does the zone take a stamp that is ahead of its time.
+    pub fn stamp(&self, request: &mut Request, name: HeaderName, stamp: u64) {
+        request.headers.insert(name, stamp.into());
+        if let Ok(mut own) = HeaderValue::try_from(format!("Bearer {}", self.route().token())) {
+            own.set_sensitive(true);
+            request.headers.insert(STAMPED_BY, own);
+        }
     }
 
     /// For a request that changes nothing. Servers race until one begins to answer. None if none does in time.

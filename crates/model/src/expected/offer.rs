@@ -41,6 +41,10 @@ impl ExpectationOffer {
 
 /// It names a port if the traffic has one, and else its lengths.
 fn signature(vectors: &[Vector], profile: &AttackProfile) -> Option<Signature> {
+    // Later fragments have no ports, so they need a row of their own.
+    if vectors.contains(&Vector::Fragment) || profile.fragment_share > 1.0 - NEARLY_ALL {
+        return None;
+    }
     let protocol = Protocol::from(profile.protocols.first().filter(|it| it.share >= NEARLY_ALL)?.protocol);
     let port = |shares: &[PortShare]| {
         shares.first().filter(|it| it.share >= NEARLY_ALL).map(|it| Ports::from(it.port))
@@ -83,4 +87,5 @@ fn it_is_as_narrow_as_the_profile_allows_and_none_for_a_mixed_flood() {
     assert_eq!(offered(&[Vector::Ntp], 17, [one, many]), "udp from port 123");
     assert_eq!(offered(&[Vector::Syn], 6, [many, (443, 1.0)]), "tcp syn to port 443");
     assert_eq!(offered(&[Vector::Udp, Vector::Ntp], 17, [many, (5004, 1.0)]), "");
+    assert_eq!(offered(&[Vector::Fragment], 17, [many, many]), "");
 }

@@ -76,9 +76,8 @@ impl Node {
                 self.doubt(now.mono, &verdict.region);
             }
             match entry {
-                Entry::Order(_) | Entry::StampedOrder(..) | Entry::Ordered(..) | Entry::Expired(_) => {
-                    has_orders = true
-                }
+                _ if entry.order().is_some() => has_orders = true,
+                Entry::Expired(_) => has_orders = true,
                 Entry::Past(_) => self.wanted_past.on_recorded(slot.number()),
                 _ => self.recording.offers_need_slot = slot.number(),
             }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::{Order, OrderKind, OrderPage};
+use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Now, UnixMs};
 use floodwatch_record::{Given, Key, MOST_DISMISSED, MOST_ROUTES, MOST_STANDING, Orders};
 
@@ -33,7 +34,8 @@ impl OrderError {
 
 impl Node {
     /// Dates the order, and has the members propose it. Ask `outcome` about what this returns. `lasts` counts unless
-    /// the order has its end already. A release is about no later verdict than its `up_to` has for a region.
+    /// the order has its end already. A release's scope is fixed here: in every region, the newest verdict, or an earlier one
+    /// that its `up_to` or its giver names.
     pub fn give(
         &mut self,
         now: Now,
@@ -52,19 +54,23 @@ impl Node {
             return Err(OrderError::TooManyDismissed);
         }
         if let Some(id) = given.attack.as_ref().filter(|_| !given.kind.is_remark()) {
-            let begin = self.state.region(&id.region).open().get(&Key::of(id));
-            given.prefix = begin.ok_or_else(|| OrderError::NotOpen(id.clone()))?.victim;
+            match self.state.region(&id.region).open().get(&Key::of(id)) {
+                Some(begin) => given.prefix = begin.victim,
+                None if given.kind == OrderKind::Confirm && self.state.dismissals().has(id) => {}
+                None => return Err(OrderError::NotOpen(id.clone())),
+            }
         }
         if !self.orders().has_room(&given, |id| self.state.is_open(id)) {
             return Err(OrderError::no_room(&given));
         }
-        if let (OrderKind::Release, Some(prefix)) = (given.kind, given.prefix) {
-            let attacked = (self.state.regions())
-                .filter(|(_, region)| region.covering(prefix).chain(region.inside(prefix)).next().is_some());
-            let most = |name| given.up_to.get(name).copied().unwrap_or(u64::MAX);
-            given.up_to = attacked
-                .filter_map(|(name, region)| Some((name.clone(), region.head()?.seq.min(most(name)))))
-                .collect();
+        if given.kind == OrderKind::Release {
+            let last = |name: &RegionName| {
+                let shown = given.shown.as_ref().map(|shown| shown.get(name).copied().unwrap_or(0));
+                let newest = self.state.region(name).head().map_or(0, |head| head.seq);
+                (name.clone(), given.up_to.get(name).copied().into_iter().chain(shown).fold(newest, u64::min))
+            };
+            let recorded = self.state.regions().map(|(name, _)| name);
+            given.up_to = recorded.chain(self.topology.regions()).map(last).collect();
         }
         self.want_order((given.clone(), stamp));
         self.proposal_due = Some(now.mono);

@@ -1,5 +1,6 @@
 //! Orders and maintenance beside wrong clocks and cuts.
 
+use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::OrderKind::{self, Confirm, Divert, Release};
 use floodwatch_model::names::VantageId;
 use floodwatch_node::{OrderError, Subscriber};
@@ -24,6 +25,8 @@ fn give(cluster: &mut Cluster, host: usize, kind: OrderKind, k: usize, lasts_ms:
         up_to,
         only: None,
         approves: None,
+        seen: None,
+        shown: None,
         is_old_release: false,
     };
     let now = cluster.now(host);
@@ -158,4 +161,21 @@ fn a_withdrawal_that_every_member_has_heard_of_is_recorded_once() {
     cluster.hosts[2].node.record_past(actions, before);
     cluster.run(1_000);
     assert!(cluster.hosts.iter().all(|host| host.node.past_recorded_up_to() == recorded_in));
+}
+
+#[test]
+fn a_release_names_a_verdict_in_every_region_and_none_that_its_giver_has_not_seen() {
+    let mut cluster = Cluster::calm();
+    let first = give(&mut cluster, 0, Release, 1, None);
+    cluster.flood(0, A, 1000);
+    cluster.run(500);
+    let AttackId { region, seq, .. } = cluster.history()[0].began[0].id.clone();
+    assert_eq!(first.up_to[&region], seq - 1, "it was not under attack");
+    let (newest, now) = (cluster.history().last().unwrap().seq, cluster.now(0));
+    let elsewhere = [("far".parse().unwrap(), 9)].into();
+    for (shown, last) in [(None, newest), (Some(elsewhere), 0), (Some([(region.clone(), 99)].into()), newest)]
+    {
+        let release = Given { nonce: [9; 16], up_to: [].into(), shown, ..first.clone() };
+        assert_eq!(cluster.hosts[0].node.give(now, release, None, None).unwrap().up_to[&region], last);
+    }
 }

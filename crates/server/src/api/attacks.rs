@@ -22,7 +22,7 @@ use super::{Api, parameters};
 /// One page holds every open attack of any network that this is built for.
 const MAX_OPEN_PAGE: usize = 20_000;
 const DEFAULT_PAGE: usize = 100;
-const MAX_PAGE: usize = 1000;
+pub(super) const MAX_PAGE: usize = 1000;
 const MAX_GAPS: usize = 100;
 
 #[derive(Deserialize, IntoParams)]
@@ -126,17 +126,7 @@ pub async fn list(
         let list = move || write(search_open([&*open], (selection.sort, before.as_ref()), &search, limit));
         return api.compute(list).await;
     }
-    api.stored_up_to(open.last_slot()).await?;
-    let before = before.map(|attack| attack.id);
-    let (found, has_lost) = api
-        .stored(move |store| Ok((store.search(&search, before.as_ref(), limit)?, !store.lost().is_empty())))
-        .await?;
-    let known = found.attacks.into_iter().filter(|stored| open.knows(&stored.id));
-    // No server knows how an attack ended, if it did so in a slot that is lost.
-    let (told, untold): (Vec<_>, Vec<_>) =
-        known.map(|stored| as_of(&open, stored)).partition(|attack| attack.is_ok() || !has_lost);
-    let is_incomplete = found.is_incomplete || !untold.is_empty();
-    let found = Found { attacks: told.into_iter().collect::<Answer<_>>()?, next: found.next, is_incomplete };
+    let found = api.search_recorded(&open, search, before.map(|attack| attack.id), limit).await?;
     api.compute(move || write(found)).await
 }
 
@@ -199,6 +189,28 @@ impl Api {
     pub(super) async fn open_attacks_as_of(&self, slot: u64) -> Answer<Arc<OpenAttacks>> {
         let recorded = super::recorded::list_as_of(self.node.open.clone(), slot).await?;
         Ok(recorded.with_sizes(self.call(|node, _| node.sizes_now()).await?).into())
+    }
+
+    /// Open or ended, as of `open`.
+    pub(super) async fn search_recorded(
+        &self,
+        open: &OpenAttacks,
+        search: Search,
+        before: Option<AttackId>,
+        limit: usize,
+    ) -> Answer<Found> {
+        self.stored_up_to(open.last_slot()).await?;
+        let (found, has_lost) = self
+            .stored(move |store| {
+                Ok((store.search(&search, before.as_ref(), limit)?, !store.lost().is_empty()))
+            })
+            .await?;
+        let known = found.attacks.into_iter().filter(|stored| open.knows(&stored.id));
+        // No server knows how an attack ended, if it did so in a slot that is lost.
+        let (told, untold): (Vec<_>, Vec<_>) =
+            known.map(|stored| as_of(open, stored)).partition(|attack| attack.is_ok() || !has_lost);
+        let is_incomplete = found.is_incomplete || !untold.is_empty();
+        Ok(Found { attacks: told.into_iter().collect::<Answer<_>>()?, next: found.next, is_incomplete })
     }
 
     async fn unwatched(&self, search: &Search) -> Answer<Vec<Unwatched>> {

@@ -135,7 +135,13 @@ fn filled(
 ) -> DiversionPage {
     for heard in heard.values() {
         let is_asked = |done: &Arc<Diversion>| attack.is_none_or(|attack| was_for(done, attack));
-        for diversion in without_needless(heard.list.sorted()).filter(is_asked) {
+        // Each attack needs an approval of its own, to keep the route once the others have ended.
+        let rows = if attack.is_some() {
+            heard.list.sorted()
+        } else {
+            without_needless(heard.list.sorted()).collect()
+        };
+        for diversion in rows.into_iter().filter(is_asked) {
             match diversion.state {
                 DiversionState::Withdrawn => page.past.extend(past.then_some(diversion)),
                 state if state.is_in_force() => page.diversions.push(diversion),

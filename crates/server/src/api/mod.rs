@@ -21,6 +21,7 @@ pub mod error;
 pub mod events;
 pub mod expectations;
 mod explain;
+pub(crate) mod flood;
 pub mod forwarding;
 pub mod growth;
 mod headers;
@@ -48,6 +49,7 @@ mod sampler;
 pub mod serve;
 mod sizes;
 pub(crate) mod spelling;
+pub(crate) mod stamps;
 mod state;
 pub mod stream;
 pub mod traffic;
@@ -65,10 +67,9 @@ use axum::middleware::{from_fn_with_state, map_request, map_request_with_state, 
 use axum::response::Response;
 use axum::routing::{delete, get, post, put};
 use floodwatch_config::Role;
-use floodwatch_model::base::latest_stamped_time;
 use floodwatch_model::expected;
 use floodwatch_model::names::RegionName;
-use floodwatch_model::time::{Now, UnixMs};
+use floodwatch_model::time::Now;
 use floodwatch_node::{Feed, Node};
 use floodwatch_store::{Store, StoreError};
 use parking_lot::Mutex;
@@ -178,6 +179,7 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route("/v1/regions/{region}", get(regions::view))
         .route("/v1/history", get(regions::heads))
         .route("/v1/attacks/{id}", get(attacks::one))
+        .route("/v1/attacks/{id}/flood", get(flood::flood))
         .route("/v1/attacks/{id}/sizes", get(sizes::sizes))
         .route("/v1/attacks/{id}/profile", get(profile::profile))
         .route("/v1/attacks/{id}/samples.pcap", get(profile::samples))
@@ -313,10 +315,6 @@ impl Api {
     async fn confirmed_read(&self) -> Answer<Arc<Feed>> {
         let feed = Some(self.read().await?).filter(|feed| feed.is_confirmed());
         feed.ok_or_else(Refusal::no_quorum)
-    }
-
-    async fn latest_stamped_time(&self) -> Answer<UnixMs> {
-        self.call(|node, now| latest_stamped_time(node.time(now).best)).await
     }
 
     fn searched_region(&self, asked: Option<RegionName>) -> Option<RegionName> {

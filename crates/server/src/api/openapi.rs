@@ -7,8 +7,8 @@ use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
 use super::{
     admin, apply, attacks, base, changes, customer_report, customers, diversions, effect, expectations,
-    explain, growth, headers, maintenance, orders, prefixes, profile, provision, regions, release, remarks,
-    reports, sizes, state, stream, traffic, unconfirmed, vantages,
+    explain, flood, growth, headers, maintenance, orders, prefixes, profile, provision, regions, release,
+    remarks, reports, sizes, state, stream, traffic, unconfirmed, vantages,
 };
 
 #[derive(OpenApi)]
@@ -23,6 +23,7 @@ use super::{
         stream::stream,
         attacks::list,
         attacks::one,
+        flood::flood,
         sizes::sizes,
         profile::profile,
         profile::samples,

@@ -1,6 +1,6 @@
 //! Operators' orders to the controllers.
 
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +18,6 @@ use floodwatch_model::route::Treatment;
 use floodwatch_model::time::{TICK, UnixMs};
 use floodwatch_node::OrderError;
 use floodwatch_record::Given;
-use ipnet::IpNet;
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 use utoipa::IntoParams;
@@ -36,7 +35,8 @@ pub const ORDER_STAMP: HeaderName = HeaderName::from_static("floodwatch-order-st
 pub const ORDER_EXPIRES: HeaderName = HeaderName::from_static("floodwatch-order-expires");
 /// Both are milliseconds. A hub's id of an order is 64 times its stamp, and must be exact as a JSON number.
 const LATEST: UnixMs = UnixMs((1 << 46) - 1);
-/// How long a release or a pause stands by default, so that a forgotten one leaves nobody unprotected.
+/// How long a release or a pause stands by default, so that a forgotten one leaves nobody unprotected. A dismissal
+/// stands as long at least.
 const RESPITE_S: u32 = 3_600;
 const COMMIT_WAIT: Duration = Duration::from_secs(3);
 const COMMIT_POLL: Duration = Duration::from_millis(5);
@@ -81,7 +81,7 @@ pub async fn list(
     (status = 200, description = "The ledger holds it", body = Order),
     (status = 400, description = "It is not a valid order", body = Refusal),
     (status = 404, description = "There is no such attack, or this kind of order needs an open one", body = Refusal),
-    (status = 409, description = "Too many orders stand, or the attack has too many notes", body = Refusal),
+    (status = 409, description = "Too many orders stand, the attack has too many notes, or it has outgrown what was seen", body = Refusal),
     (status = 503, description = "This server has no quorum", body = Refusal),
 ))]
 pub async fn give(
@@ -91,9 +91,9 @@ pub async fn give(
     body: Bytes,
 ) -> Answer<Json<Order>> {
     let order = read_order(&body)?;
-    let (shown, read) = (order.up_to.clone(), order.proposals.clone());
+    let read = order.proposals.clone();
     let (mut given, lasts) = checked(giver(&permit.caller()?, order.by.as_ref()), order).map_err(invalid)?;
-    let stamp = time_in(&headers, &ORDER_STAMP, api.latest_stamped_time().await?)?;
+    let stamp = time_in(&headers, &ORDER_STAMP, api.latest_stamped_time(&headers).await?)?;
     given.expires = time_in(&headers, &ORDER_EXPIRES, LATEST)?.map(UnixMs);
     if let Some(attack) = given.attack.as_ref().filter(|_| given.kind == OrderKind::Confirm) {
         given.approves = Some(Approval::of(match read {
@@ -101,13 +101,9 @@ pub async fn give(
             None => proposals(&api, attack).await,
         }));
     }
-    api.place_remark(&mut given).await?;
+    api.check_against_attack(&mut given).await?;
     let caller = permit.caller_in(&*api.confirmed_read().await?).await?;
     let first_try_at = given.expires.zip(lasts).map(|(end, lasts)| end - lasts);
-    if let Some(shown) = shown {
-        let regions = api.revisions.config().topology.regions().to_vec();
-        given.up_to.extend(regions.into_iter().map(|region| (region, 0)).chain(shown));
-    }
     if let Some(at) = first_try_at {
         api.narrow_release(&mut given, at).await?;
     }
@@ -190,40 +186,47 @@ impl Api {
         logged.await.map_err(|_| Refusal::unavailable("the ledger has not taken it yet"))?
     }
 
-    /// A release that arrives late is not about the attacks that were named after its first try.
+    /// A release that arrives late is about no verdict after its first try, whether those attacks have ended or not.
     async fn narrow_release(&self, given: &mut Given, first_try_at: UnixMs) -> Answer<()> {
-        let Some(prefix) = given.prefix.filter(|_| given.kind == OrderKind::Release) else { return Ok(()) };
-        for (region, seq) in self.verdicts_in_view(prefix, first_try_at).await? {
-            given.up_to.entry(region).and_modify(|shown| *shown = seq.min(*shown)).or_insert(seq);
+        if given.kind != OrderKind::Release {
+            return Ok(());
         }
+        let open = self.open_attacks(None).await?;
+        let regions = self.revisions.config().topology.regions().to_vec();
+        let in_view = self.stored(move |store| {
+            let listed = LazyCell::new(|| open.newest(None, usize::MAX));
+            let was_recorded =
+                |region: &RegionName, seq: u64| match store.verdicts(region, seq - 1, 1).as_deref() {
+                    // Its epoch may be a tick ahead.
+                    Ok([verdict]) => verdict.epoch.start() - TICK <= first_try_at,
+                    // No release waits for a disk.
+                    _ => listed
+                        .iter()
+                        .any(|it| it.region == *region && it.id.seq >= seq && it.began_ms <= first_try_at),
+                };
+            let last = |(region, head)| {
+                let seq = last_that(head, |seq| was_recorded(&region, seq));
+                (region, seq)
+            };
+            Ok(regions
+                .into_iter()
+                .map(|region| (region, 0))
+                .chain(open.heads().into_iter().map(last))
+                .collect())
+        });
+        given.up_to = in_view.await?;
         Ok(())
     }
+}
 
-    /// For each region with an attack on the prefix that was named after that time, the verdict before the first.
-    async fn verdicts_in_view(
-        &self,
-        prefix: IpNet,
-        first_try_at: UnixMs,
-    ) -> Answer<BTreeMap<RegionName, u64>> {
-        let open = self.open_attacks(None).await?;
-        self.stored(move |store| {
-            let overlaps = |victim: IpNet| victim.contains(&prefix) || prefix.contains(&victim);
-            let attacks =
-                open.newest(None, usize::MAX).into_iter().filter(|it| it.victim.is_some_and(overlaps));
-            let mut in_view = BTreeMap::new();
-            let began = BTreeMap::from_iter(attacks.rev().map(|it| ((it.id.region, it.id.seq), it.began_ms)));
-            for ((region, seq), began) in began {
-                // No release waits for a disk.
-                let verdict = store.verdicts(&region, seq - 1, 1).unwrap_or_default().pop();
-                // Its epoch may be a tick ahead.
-                if verdict.map_or(began, |it| it.epoch.start() - TICK) > first_try_at {
-                    in_view.entry(region).or_insert(seq - 1);
-                }
-            }
-            Ok(in_view)
-        })
-        .await
+/// The highest number from 1 to `most` that passes a test which all lower ones pass too, or 0. It is usually `most`.
+fn last_that(most: u64, passes: impl Fn(u64) -> bool) -> u64 {
+    let (mut passed, mut failed, mut next) = (0, most + 1, most);
+    while next > passed {
+        *if passes(next) { &mut passed } else { &mut failed } = next;
+        next = passed.midpoint(failed);
     }
+    passed
 }
 
 pub fn read_order(body: &[u8]) -> Answer<NewOrder> {
@@ -232,14 +235,18 @@ pub fn read_order(body: &[u8]) -> Answer<NewOrder> {
 
 /// None if it stands until another ends it.
 pub fn order_lasts(NewOrder { kind, for_s, .. }: &NewOrder) -> Option<Duration> {
-    let seconds = for_s.or(matches!(kind, OrderKind::Release | OrderKind::Pause).then_some(RESPITE_S))?;
+    let seconds = for_s
+        .or(matches!(kind, OrderKind::Release | OrderKind::Pause | OrderKind::Dismiss).then_some(RESPITE_S))?;
     Some(Duration::from_secs(seconds.into()))
 }
 
 fn time_in(headers: &HeaderMap, name: &HeaderName, latest: UnixMs) -> Answer<Option<u64>> {
     let time =
         headers.get(name).map(|it| it.to_str().ok()?.parse().ok().filter(|&ms| ms <= latest.0.min(LATEST.0)));
-    time.map(|time| time.ok_or_else(|| invalid(format!("the header {name} holds no time")))).transpose()
+    time.map(|time| {
+        time.ok_or_else(|| invalid(format!("the header {name} holds no time that this zone accepts")))
+    })
+    .transpose()
 }
 
 /// Only the holder of a shared token is taken at their word.
@@ -260,11 +267,11 @@ fn unreadable(error: serde_json::Error) -> Refusal {
 
 /// With how long it stands.
 fn checked(by: String, order: NewOrder) -> anyhow::Result<(Given, Option<Duration>)> {
-    use OrderKind::{Acknowledge, Confirm, Filter, Note, Pause, Release};
+    use OrderKind::{Acknowledge, Confirm, Dismiss, Filter, Note, Pause, Release};
     use anyhow::ensure;
 
     let (nonce, lasts, named_route) = (order_nonce(&order), order_lasts(&order), order.named_route());
-    let NewOrder { kind, prefix, attack, for_s, note, up_to, only, rule, proposals, .. } = order;
+    let NewOrder { kind, prefix, attack, for_s, note, up_to, only, rule, proposals, seen, .. } = order;
     let needs = |needed| if needed { "needs" } else { "takes no" };
     let (needs_prefix, needs_attack) =
         (kind.announces() || kind == Release, matches!(kind, Confirm | Acknowledge) || kind.is_remark());
@@ -284,6 +291,7 @@ fn checked(by: String, order: NewOrder) -> anyhow::Result<(Given, Option<Duratio
     );
     ensure!(rule.is_some() == (kind == Filter), "this kind of order {} rule", needs(kind == Filter));
     ensure!(proposals.is_none() || kind == Confirm, "this kind of order takes no proposals");
+    ensure!(seen.is_none() || kind == Dismiss, "only a dismissal takes `seen`");
     ensure!(for_s != Some(0), "for_s must be at least 1");
     ensure!(is_one_line(&by, MAX_NAME_CHARS), "by must be one line of 1 to {MAX_NAME_CHARS} characters");
     let note = note.filter(|note| !note.is_empty());
@@ -295,20 +303,6 @@ fn checked(by: String, order: NewOrder) -> anyhow::Result<(Given, Option<Duratio
         "the note has no text"
     );
 
-    let (at, expires, up_to) = Default::default();
-    let given = Given {
-        nonce,
-        kind,
-        prefix,
-        attack,
-        by: by.into(),
-        note,
-        at,
-        expires,
-        up_to,
-        only: named_route,
-        approves: None,
-        is_old_release: false,
-    };
-    Ok((given, lasts))
+    let plain = Given::new(nonce, kind, by.into());
+    Ok((Given { prefix, attack, note, shown: up_to, only: named_route, seen, ..plain }, lasts))
 }

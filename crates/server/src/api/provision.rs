@@ -105,7 +105,7 @@ pub async fn routers(
 
 pub(super) async fn hub_stamp(api: &Api, headers: &HeaderMap) -> Answer<Option<HubStamp>> {
     let Some(text) = headers.get(ROW_STAMP) else { return Ok(None) };
-    let latest = api.latest_stamped_time().await?;
+    let latest = api.latest_stamped_time(headers).await?;
     let stamp = text.to_str().ok().and_then(|it| it.parse().ok()).filter(|&it| time_of_stamp(it) <= latest);
     let stamp = stamp.ok_or_else(|| Refusal::bad_parameter(format!("{ROW_STAMP} holds no stamp")))?;
     Ok(Some(HubStamp { stamp, is_move: headers.contains_key(ROUTERS_MOVED) }))

@@ -48,15 +48,9 @@ pub async fn preview(
     let work_out = move || {
         let routes = reports.values().flat_map(|heard| heard.list.sorted());
         let is_cut = reports.values().any(|heard| heard.list.is_cut);
-        preview_of(
-            prefix,
-            only,
-            routes.collect(),
-            is_cut,
-            &open.newest(None, usize::MAX),
-            unconfirmed,
-            &orders,
-        )
+        let attacks = open.newest(None, usize::MAX);
+        let preview = preview_of(prefix, only, routes.collect(), is_cut, &attacks, unconfirmed, &orders);
+        ReleasePreview { up_to: Some(open.heads()), ..preview }
     };
     Ok(Json(api.compute(work_out).await?))
 }
@@ -72,24 +66,26 @@ fn preview_of(
     mut unconfirmed: BTreeSet<IpNet>,
     orders: &[Order],
 ) -> ReleasePreview {
-    // A route goes on listing an attack that has been released, which no longer keeps it.
+    // A route goes on listing an attack that has been released or dismissed, which no longer keeps it.
     let mut releases = BTreeMap::<_, Vec<_>>::new();
-    let mut confirmed = BTreeMap::new();
+    let (mut confirmed, mut dismissals) = (BTreeMap::new(), BTreeSet::new());
     for order in orders {
         match order.kind {
             OrderKind::Release if order.only.is_none() => {
                 releases.entry(order.prefix).or_default().push(order)
             }
             OrderKind::Confirm => _ = confirmed.insert(order.attack.as_ref(), order.id),
+            OrderKind::Dismiss => _ = dismissals.insert(order.attack.as_ref()),
             _ => {}
         }
     }
-    let is_released = |Attack { id, victim, .. }: &Attack| {
+    let is_released = |Attack { id, victim, dismissed, .. }: &Attack| {
         let mut around =
             successors(*victim, IpNet::supernet).filter_map(|net| releases.get(&Some(net))).flatten();
-        around.any(|order| {
-            order.up_to.get(&id.region) >= Some(&id.seq) && confirmed.get(&Some(id)) < Some(&order.id)
-        })
+        dismissed.is_some() && dismissals.contains(&Some(id))
+            || around.any(|order| {
+                order.up_to.get(&id.region) >= Some(&id.seq) && confirmed.get(&Some(id)) < Some(&order.id)
+            })
     };
     let victims: BTreeMap<&AttackId, IpNet> = open
         .iter()
@@ -129,13 +125,8 @@ fn preview_of(
         let victim = attack.victim.filter(|&victim| loses(victim))?;
         Some(Unprotected { id: attack.id.clone(), victim, customer: attack.customer.clone() })
     });
-    // Those that are released already count too, since the new release ends the earlier ones inside it.
-    let touched = open.iter().filter(|attack| attack.victim.is_some_and(is_touched));
-    let touched = BTreeSet::from_iter(touched.map(|attack| (attack.id.region.clone(), attack.id.seq)));
-    // Of each region, the last one stays.
-    let up_to = touched.into_iter().collect();
     unconfirmed.retain(|&victim| loses(victim));
-    ReleasePreview { unprotected: unprotected.collect(), unconfirmed, withdrawn: routes, up_to: Some(up_to) }
+    ReleasePreview { unprotected: unprotected.collect(), unconfirmed, withdrawn: routes, up_to: None }
 }
 
 #[cfg(test)]
@@ -182,10 +173,6 @@ mod tests {
             BTreeSet::new(),
             &orders,
         );
-        let is_attacked =
-            open.iter().any(|own| released.parse::<IpNet>().unwrap().contains(&own.victim.unwrap()));
-        // A release ends the earlier ones inside it, so it must be about their attacks too.
-        assert_eq!(preview.up_to.unwrap().len(), usize::from(is_attacked));
         preview.unprotected.iter().map(|attack| attack.id.to_string()).collect()
     }
 
@@ -240,11 +227,6 @@ mod tests {
         let orders = [("release", "192.0.2.3/32"), ("confirm", "192.0.2.3/32")];
         assert!(unprotected_by(1, "192.0.2.2/32", 3, &orders[..1]).contains(&"r0-2-1".into()));
         assert!(unprotected_by(1, "192.0.2.2/32", 3, &orders).is_empty());
-    }
-
-    #[test]
-    fn a_second_release_is_about_the_attack_that_the_first_has_released() {
-        unprotected_by(1, ROUTE, 2, &[("release", "192.0.2.2/32")]);
     }
 
     #[test]

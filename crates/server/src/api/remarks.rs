@@ -10,7 +10,7 @@ use axum::http::StatusCode;
 use floodwatch_model::attack::{Attack, AttackId};
 use floodwatch_model::expected::ExpectationOffer;
 use floodwatch_model::mitigation::{Order, OrderKind};
-use floodwatch_model::remarks::{AttackNote, MOST_NOTES, NotePage};
+use floodwatch_model::remarks::{AttackNote, MOST_NOTES, NotePage, Seen};
 use floodwatch_record::Given;
 
 use super::error::{Answer, Refusal};
@@ -45,16 +45,29 @@ pub async fn expectation(State(api): State<Arc<Api>>, id: Id) -> Answer<Json<Exp
     Ok(Json(ExpectationOffer::of(&api.attack_by_id(&id).await?, &profile)))
 }
 
+/// Why the dismissal would lapse at once, if it would.
+fn outgrown(seen: &Seen, attack: &Attack) -> Option<String> {
+    let is_other = attack.vectors.iter().any(|vector| !seen.vectors.contains(vector));
+    let change = if is_other { "another vector has joined it" } else { "its peak has more than tripled" };
+    (!seen.covers(&attack.vectors, attack.peak().sure))
+        .then(|| format!("attack {} is not dismissed, since {change}: look at it again", attack.id))
+}
+
 impl Api {
-    /// Checks a note or a dismissal against its attack, which may have ended, and gives it that one's victim.
-    pub(super) async fn place_remark(&self, given: &mut Given) -> Answer<()> {
-        let Some(id) = given.attack.as_ref().filter(|_| given.kind.is_remark()) else { return Ok(()) };
+    /// Checks an order against its attack, which may have ended, and gives it that one's victim. A dismissal that names no
+    /// vectors and peak gets the attack's.
+    pub(super) async fn check_against_attack(&self, given: &mut Given) -> Answer<()> {
+        let Some(id) = &given.attack else { return Ok(()) };
         let (attack, nonce) = (self.attack_by_id(id).await?, given.nonce);
-        if given.kind == OrderKind::Note
-            && self.notes_on(&attack).await?.len() >= MOST_NOTES
+        let complaint = match given.kind {
+            OrderKind::Note => (self.notes_on(&attack).await?.len() >= MOST_NOTES)
+                .then(|| format!("attack {id} has {MOST_NOTES} notes, which is the limit")),
+            OrderKind::Dismiss => outgrown(given.seen.get_or_insert_with(|| Seen::of(&attack)), &attack),
+            _ => None,
+        };
+        if let Some(why) = complaint
             && self.call(move |node, _| node.orders().with_nonce(nonce).is_none()).await?
         {
-            let why = format!("attack {id} has {MOST_NOTES} notes, which is the limit");
             return Err(Refusal::new(StatusCode::CONFLICT, why));
         }
         given.prefix = attack.victim;

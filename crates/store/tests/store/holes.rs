@@ -122,6 +122,8 @@ fn no_later_attack_takes_the_id_of_a_lost_one_that_an_order_names() {
         up_to: Default::default(),
         only: None,
         approves: None,
+        seen: None,
+        shown: None,
         is_old_release: false,
     })]);
     server.tick().and_then(|()| server.tick()).unwrap();

@@ -35,6 +35,8 @@ pub fn order(key: u8, kind: OrderKind, prefix: &str) -> Given {
         up_to,
         only: None,
         approves: None,
+        seen: None,
+        shown: None,
         is_old_release: false,
     }
 }

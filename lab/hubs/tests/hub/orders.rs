@@ -23,6 +23,8 @@ fn give(world: &mut World, key: u8, kind: OrderKind, zones: &[usize]) {
             up_to,
             only: None,
             approves: None,
+            seen: None,
+            shown: None,
             is_old_release: false,
         };
         world.zones[zone].record(&[Entry::Order(given)]);

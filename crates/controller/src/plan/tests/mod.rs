@@ -16,6 +16,7 @@ mod model;
 mod policies;
 mod random;
 mod rig;
+mod scopes;
 mod single_releases;
 mod sizes;
 mod speaker;

@@ -308,12 +308,9 @@ impl Rig {
             .as_ref()
             .map_or_else(|| (!about.is_empty()).then(|| net(about)), |id| self.open[id].victim);
         let nests = |a: Option<IpNet>, b: Option<IpNet>| a.zip(b).is_some_and(|(a, b)| a.contains(&b));
-        let is_attacked = |region: &RegionName| {
-            let mut open = self.open.values().filter(|own| own.region == *region);
-            open.any(|own| nests(own.victim, prefix) || nests(prefix, own.victim))
-        };
-        let heads = self.ledger.iter().filter(|verdict| is_attacked(&verdict.region));
-        let up_to = heads.map(|verdict| (verdict.region.clone(), verdict.seq)).collect();
+        let unrecorded = ["r0", "r1"].map(|name| (name.parse().unwrap(), 0));
+        let heads = self.ledger.iter().map(|verdict| (verdict.region.clone(), verdict.seq));
+        let up_to = unrecorded.into_iter().chain(heads).collect();
         let (id, by, given_ms) = (self.given, "noc".into(), self.now.wall);
         let stood = BTreeSet::from_iter(self.orders.iter().map(|order| order.id));
         self.orders.retain_mut(|old| {
@@ -352,6 +349,7 @@ impl Rig {
             only: None,
             rule: None,
             approves,
+            seen: None,
             refused: Vec::new(),
             arrived_after: Vec::new(),
             zones: Default::default(),
