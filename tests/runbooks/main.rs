@@ -19,6 +19,7 @@ mod routers;
 mod seeds;
 mod site;
 mod slips;
+mod stores;
 #[path = "../support/mod.rs"]
 mod support;
 mod upgrade;

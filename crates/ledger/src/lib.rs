@@ -22,6 +22,7 @@ mod chain;
 mod clocks;
 mod durable;
 mod gaps;
+mod handover;
 mod incarnations;
 mod ledger;
 mod members;
@@ -38,6 +39,7 @@ mod standing;
 
 pub use durable::{Checkpoint, MemoryStore, Meta, PAGE_BYTES, Stored, Write, page};
 pub use gaps::Gap;
+pub use handover::PassTicket;
 pub use ledger::{Action, Ledger, Proposal, Setup};
 pub use members::{LedgerId, Members};
 pub use message::Message;

@@ -17,11 +17,12 @@ use crate::message::Beat;
 /// A server that is further behind would hold up the commits that need it.
 const MAX_LAG: u64 = 32;
 
-/// `beats` are the fresh ones, ours included. `wanted` is None if the members are to stay.
+/// `beats` are the fresh ones, ours included. `wanted` is None if the members are to stay. It last changed
+/// when the head was `wanted_since`.
 pub fn next(
     members: &Members,
     wanted: Option<&BTreeSet<ServerName>>,
-    head: u64,
+    (head, wanted_since): (u64, u64),
     beats: &BTreeMap<&ServerName, &Beat>,
 ) -> Option<Members> {
     let all: BTreeSet<_> = members.all().cloned().collect();
@@ -36,11 +37,15 @@ pub fn next(
     // Those who stay must be able to commit, and be a majority of the members that the operator wants.
     let can_spare =
         |leaver: &ServerName| remaining > wanted.len() / 2 && staying(leaver).len() > remaining / 2;
+    // What lies beside the log is kept only by the wanted members, and only since they were wanted.
+    let has_copied =
+        |name: &&ServerName| beats.get(*name).is_some_and(|beat| beat.copied_at >= Some(wanted_since));
+    let have_most_copied = wanted.iter().filter(has_copied).count() > wanted.len() / 2;
     // A leaver that is not heard may be alive, and may hold anything.
     let has_handed_over = |leaver: &ServerName| {
         let lacked = beats.get(leaver).map(|beat| beat.missing).unwrap_or_default();
         let holders = staying(leaver).iter().filter(|beat| beat.missing.is_within(lacked)).count();
-        holders > members.voters.iter().filter(|voter| *voter != leaver).count() / 2
+        have_most_copied && holders > members.voters.iter().filter(|voter| *voter != leaver).count() / 2
     };
     let is_silent = |name: &ServerName| staying(name).iter().all(|beat| beat.silent.contains(name));
     let can_retire = |leaver: &&ServerName| {

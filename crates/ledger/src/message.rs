@@ -122,6 +122,8 @@ pub struct Beat {
     pub blank: Option<Blank>,
     /// The history that is not on its disk.
     pub missing: Lack,
+    /// It has copied all that the members kept beside the log when its head was this slot.
+    pub copied_at: Option<u64>,
     /// The members that it has not heard to be fit for a minute.
     pub silent: BTreeSet<ServerName>,
 }

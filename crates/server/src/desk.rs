@@ -9,20 +9,18 @@ use floodwatch_tables::LoadError;
 use tokio::sync::watch;
 
 use crate::api::Controllers;
+use crate::copying::Stores;
 use crate::ingest::{Baselines, Ingest};
 use crate::peers::{Desk, Errand, Outcome};
-use crate::profiles::Profiles;
 use crate::revisions::Revisions;
-use crate::unconfirmed::SharedHistory;
 use crate::upgrade::Upgrade;
 
 pub fn desk(
     revisions: Arc<Revisions>,
     upgrade: Arc<Upgrade>,
     feeds: watch::Receiver<Option<Arc<Feed>>>,
-    unconfirmed: SharedHistory,
+    stores: Stores,
     controllers: Arc<Controllers>,
-    profiles: Arc<Profiles>,
     (baselines, ingest): (Arc<Baselines>, Arc<Ingest>),
 ) -> impl Desk {
     move |errand| {
@@ -51,11 +49,11 @@ pub fn desk(
             }
             Errand::CheckDownloads => bail!("only the links know that"),
             Errand::NameRevision => Outcome::Running(revisions.config().cluster.revision),
-            Errand::FetchUnconfirmed(mark) => Outcome::Unconfirmed(unconfirmed.lock().changes_for_peer(mark)),
+            Errand::Copy(wants) => Outcome::Copies(stores.page_for(wants)),
             Errand::FetchLastReport(known) => Outcome::LastReport(controllers.later_than(&known)),
             Errand::FetchProposals(attack) => Outcome::Proposals(controllers.proposed_for(&attack)),
-            Errand::Profiles(lookup) => Outcome::Profiles(profiles.archive.look_up(lookup)),
-            Errand::Traffic(lookup) => Outcome::Traffic(profiles.look_up_traffic(lookup)),
+            Errand::Profiles(lookup) => Outcome::Profiles(stores.profiles.archive.look_up(lookup)),
+            Errand::Traffic(lookup) => Outcome::Traffic(stores.profiles.look_up_traffic(lookup)),
             Errand::Explain(address) => Outcome::Explained(ingest.explain(address)),
             Errand::Upgrade(question) => Outcome::Upgrade(upgrade.answer(question)?),
         })

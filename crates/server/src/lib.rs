@@ -14,6 +14,7 @@ mod api;
 mod backlog;
 pub mod cli;
 mod cluster_clock;
+mod copying;
 mod deaf;
 mod desk;
 mod disk;
@@ -133,9 +134,8 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
         revisions.clone(),
         upgrade.clone(),
         feeds.clone(),
-        unconfirmed.history.clone(),
+        copying::Stores { floods: unconfirmed.file.clone(), profiles: profiles.clone() },
         controllers.clone(),
-        profiles.clone(),
         (baselines, ingest.clone()),
     );
     let peers = Peers::start(
@@ -193,6 +193,7 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
         }
         let mut node = Node::new(Arc::new(config.topology.clone()), name, start, clock.now());
         node.remember(former);
+        node.await_passes();
         node.learn_also_from(links.peers.keys().cloned());
         let (unspent, reads, feeds) = (token.map(|_| config), VecDeque::new(), publish);
         node.detach_scribe();

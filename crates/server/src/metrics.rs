@@ -263,7 +263,11 @@ impl DiskMetrics {
             size_bytes: add(r, "disk_size_bytes", "The size of that file system"),
             damage_found: add(r, "disk_damage_found", "Pieces of the ledger that failed their checksum"),
             damage_repaired: add(r, "disk_damage_repaired", "Damaged pieces that were written again"),
-            slots_missing: add(r, "disk_slots_missing", "Slots of history still to come from peers"),
+            slots_missing: add(
+                r,
+                "disk_slots_missing",
+                "Slots still to come from peers, and at least 1 until their other stores are copied",
+            ),
         }
     }
 }

@@ -29,17 +29,8 @@ impl Rota {
         &mut self,
         errand: impl FnOnce(&ServerName) -> Errand,
     ) -> Option<(ServerName, Outcome)> {
-        self.ask_next_among(|_| true, errand).await
-    }
-
-    pub async fn ask_next_among(
-        &mut self,
-        is_wanted: impl Fn(&ServerName) -> bool,
-        errand: impl FnOnce(&ServerName) -> Errand,
-    ) -> Option<(ServerName, Outcome)> {
         sleep(ASK_EVERY).await;
         let mut reachable = self.reachable().await?;
-        reachable.retain(|(name, _)| is_wanted(name));
         self.turn += 1;
         let peer = reachable.swap_remove(self.turn.checked_rem(reachable.len())?);
         let outcome = self.ask(&peer, &errand(&peer.0)).await?;

@@ -2,7 +2,10 @@
 
 use std::collections::VecDeque;
 use std::fs;
+use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
 
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 use super::{Archive, day_of, file};
@@ -27,14 +30,29 @@ pub enum Found {
     Files(Vec<Vec<u8>>),
 }
 
+impl Found {
+    /// Those of the files.
+    pub fn bytes(&self) -> usize {
+        if let Self::Files(files) = self { files.iter().map(Vec::len).sum() } else { 0 }
+    }
+}
+
 /// How far one peer's files have been copied.
 #[derive(Default)]
 pub struct Progress {
     mark: Mark,
     lacking: VecDeque<(AttackKey, u64)>,
+    /// How many changes the peer had made when it first listed files in this pass. In a campaign they never end.
+    pass_ends_at: Option<u64>,
+    /// How many damaged files had been removed here when the peer began to list all of its own.
+    damaged: u64,
 }
 
 impl Progress {
+    pub fn begin_pass(&mut self) {
+        self.pass_ends_at = None;
+    }
+
     pub fn next_lookup(&self) -> Lookup {
         match self.lacking.is_empty() {
             true => Lookup::Listing(self.mark.clone()),
@@ -42,25 +60,36 @@ impl Progress {
         }
     }
 
-    pub fn advance(mut self, archive: &Archive, found: Found) -> Self {
+    /// It syncs nothing, and adds the files' paths to `written`. A file that cannot be written is asked for again.
+    pub fn advance(&mut self, archive: &Archive, found: Found, written: &mut Vec<PathBuf>) -> Result<()> {
         match found {
-            Found::Listing(Listing { files, next }) => (self.lacking, self.mark) = (files.into(), next),
-            // A file that cannot be written is asked for again.
+            Found::Listing(Listing { files, next, changes }) => {
+                let same_pass = self.pass_ends_at.filter(|_| self.mark.boot == next.boot);
+                (self.pass_ends_at, self.lacking, self.mark) =
+                    (same_pass.or(Some(changes)), files.into(), next);
+            }
             Found::Files(files) => {
-                let merged = self.lacking.iter().zip(&files).take_while(|((name, _), bytes)| {
-                    archive.add(name, file::decode(bytes).unwrap_or_default()).is_ok()
-                });
-                let merged = merged.count();
-                self.lacking.drain(..merged);
+                for bytes in &files {
+                    let Some((name, _)) = self.lacking.front() else { break };
+                    archive.add(name, file::decode(bytes).unwrap_or_default())?;
+                    written.push(archive.path(name));
+                    self.lacking.pop_front();
+                }
             }
         }
         self.lacking.retain(|(name, rank)| archive.lacks(name, *rank));
-        self
+        let damaged = archive.damaged.load(Relaxed);
+        if self.mark.walk.is_none() && std::mem::replace(&mut self.damaged, damaged) != damaged {
+            (self.mark, self.pass_ends_at) = Default::default();
+        }
+        Ok(())
     }
 
-    /// Whether all the files that the peer had when it was first asked are here.
+    /// Whether all the files that the peer had when the pass began are here.
     pub fn is_complete(&self) -> bool {
-        self.lacking.is_empty() && self.mark.boot.is_some() && self.mark.walk.is_none()
+        self.lacking.is_empty()
+            && self.mark.walk.is_none()
+            && self.pass_ends_at.is_some_and(|end| self.mark.changes >= end)
     }
 }
 
@@ -78,6 +107,8 @@ pub struct Listing {
     /// Each with its rank.
     pub files: Vec<(AttackKey, u64)>,
     pub next: Mark,
+    /// How many changes the archive has had in this run.
+    changes: u64,
 }
 
 pub(super) struct ChangeLog {
@@ -124,13 +155,14 @@ impl Archive {
         let mut files = Vec::from_iter(changed.cloned());
         let changes = if first.is_some() { mark.changes + files.len() as u64 } else { log.count };
         let mut next = Mark { boot: Some(log.boot), changes, walk: None };
+        let changes = log.count;
         drop(log);
         if first.is_none() || mark.walk.is_some() {
             let names = self.names_before(first.and(mark.walk.as_ref()));
             next.walk = names.get(NAMES_PER_PAGE - 1).cloned();
             files.extend(names.into_iter().filter_map(|name| self.rank_of(&name).map(|rank| (name, rank))));
         }
-        Listing { files, next }
+        Listing { files, next, changes }
     }
 
     fn names_before(&self, end: Option<&AttackKey>) -> Vec<AttackKey> {

@@ -14,6 +14,8 @@ mod version_1;
 use std::fs;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Result, ensure};
 use floodwatch_model::time::UnixMs;
@@ -46,13 +48,15 @@ pub struct Archive {
     /// How many bytes the files take. It is held while one is read, written or removed.
     used: Mutex<u64>,
     changes: Mutex<ChangeLog>,
+    /// Counts the files that were removed for damage.
+    damaged: AtomicU64,
 }
 
 impl Archive {
     /// `boot` must be drawn anew for each start. Call [`Self::tidy`] soon, which measures what is there.
     pub fn open(data_dir: &Path, limits: Limits, boot: u64) -> Self {
         let (root, changes) = (data_dir.join("profiles"), ChangeLog::new(boot).into());
-        Self { root, limits: limits.into(), used: Mutex::default(), changes }
+        Self { root, limits: limits.into(), used: Mutex::default(), changes, damaged: 0.into() }
     }
 
     pub fn set_limits(&self, limits: Limits) {
@@ -95,6 +99,7 @@ impl Archive {
         };
         let mut profile = file::decode(&bytes).unwrap_or_else(|| {
             self.remove(attack, used);
+            self.damaged.fetch_add(1, Relaxed);
             Profile::default()
         });
         if masks {

@@ -55,9 +55,10 @@ fn files(dir: &Path) -> Vec<PathBuf> {
 
 /// Returns how many errands that took.
 fn copy(from: &Archive, to: &Archive, progress: &mut Progress) -> usize {
+    progress.begin_pass();
     let step = |_: &_| {
         let found = from.look_up(progress.next_lookup());
-        *progress = std::mem::take(progress).advance(to, found);
+        progress.advance(to, found, &mut Vec::new()).unwrap();
         progress.is_complete()
     };
     (1..100).find(step).unwrap()
@@ -84,7 +85,8 @@ fn members_copy_until_each_has_every_part_and_then_nothing() {
 fn a_damaged_file_reads_as_missing_and_is_copied_again() {
     let [(_a, one), (dir, two)] = [(); 2].map(|()| open(LIMITS));
     one.add(&key(1, 1), profile(1, 1)).unwrap();
-    copy(&one, &two, &mut Progress::default());
+    let mut progress = Progress::default();
+    copy(&one, &two, &mut progress);
     let path = files(dir.path()).remove(0);
     let whole = fs::read(&path).unwrap();
     for at in 0..whole.len() {
@@ -95,8 +97,26 @@ fn a_damaged_file_reads_as_missing_and_is_copied_again() {
             assert!(two.profile(&key(1, 1)).is_empty(), "byte {at}");
         }
     }
-    copy(&one, &two, &mut Progress::default());
+    copy(&one, &two, &mut progress);
     assert_eq!(two.profile(&key(1, 1)), profile(1, 1));
+}
+
+#[test]
+fn a_pass_brings_all_that_the_peer_had_at_its_start_and_ends_though_the_peer_keeps_adding() {
+    let ([(_a, one), (_b, two)], mut progress) = ([(); 2].map(|()| open(LIMITS)), Progress::default());
+    copy(&one, &two, &mut progress);
+    let mut seqs = 1..;
+    let mut add =
+        |count| seqs.by_ref().take(count).for_each(|seq| one.add(&key(1, seq), profile(1, 1)).unwrap());
+    add(1100);
+    progress.begin_pass();
+    let step = |_: &_| {
+        progress.advance(&two, one.look_up(progress.next_lookup()), &mut Vec::new()).unwrap();
+        add(10);
+        progress.is_complete()
+    };
+    assert!((0..10).find(step).is_some());
+    assert!((1..=1100).all(|seq| !two.profile(&key(1, seq)).is_empty()));
 }
 
 #[test]

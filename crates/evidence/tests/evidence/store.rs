@@ -49,7 +49,7 @@ fn files(dir: &TempDir, step_ms: u64) -> usize {
 fn copy_all(from: &Store, to: &Store, now: u64) {
     for _ in 0..10 {
         let copies = from.copies_for(UnixMs(MIDNIGHT + now), &to.holdings());
-        to.take_copies(&copies).unwrap();
+        to.take_copies(&copies, &mut Vec::new()).unwrap();
         if copies.is_all {
             return to.tidy(UnixMs(MIDNIGHT + now)).unwrap();
         }

@@ -23,6 +23,7 @@ use crate::chain::Chain;
 use crate::clocks::Clocks;
 use crate::durable::{Checkpoint, Meta, Stored, Write};
 use crate::gaps::Gap;
+use crate::handover::{Handover, PassTicket};
 use crate::members::{LedgerId, Members};
 use crate::message::{Body, Message};
 use crate::paxos::Waits;
@@ -119,6 +120,8 @@ struct OpenSlot {
 pub struct Ledger {
     setup: Setup,
     wanted: Option<BTreeSet<ServerName>>,
+    /// None if nothing is kept beside the log.
+    handover: Option<Handover>,
     /// An empty server takes one up before it holds any of it.
     ledger: Option<LedgerId>,
     /// How long a founding has waited to hear from the learners.
@@ -162,6 +165,7 @@ impl Ledger {
         let synced = stored.meta.unwrap_or_default();
         let mut ledger = Self {
             wanted: None,
+            handover: None,
             ledger: None,
             ticks_awaited: 0,
             phase: Phase::Starting(Recovery::first_round(synced.excused.clone())),
@@ -214,9 +218,32 @@ impl Ledger {
         self.meta.missing()
     }
 
-    /// How many slots of history are not on the disk yet. Until it has caught up it cannot tell, and says one at least.
+    /// How many slots of history are not on the disk yet. It says one at least until it has caught up, and has
+    /// copied what the members keep beside the log.
     pub fn slots_missing(&self) -> u64 {
-        self.meta.gaps.lack_with(&self.synced.gaps).slots.max((!self.reads.any_done()).into())
+        let lacks_more =
+            !self.reads.any_done() || self.handover.as_ref().is_some_and(|it| it.copied_at.is_none());
+        self.meta.gaps.lack_with(&self.synced.gaps).slots.max(lacks_more.into())
+    }
+
+    /// Call it at the start if members keep more than the log. No member then leaves until that has been copied.
+    pub fn await_passes(&mut self) {
+        let head = self.head().number;
+        self.handover.get_or_insert_default().on_wanted(head);
+    }
+
+    /// The ticket for a pass that begins now, and the members with which one is owed.
+    pub fn owed_passes(&self) -> (PassTicket, BTreeSet<ServerName>) {
+        let handover = self.handover.clone().unwrap_or_default();
+        (handover.ticket(self.head().number), handover.owed)
+    }
+
+    /// This server has all that the peer kept beside the log when the ticket was taken. Only a pass that `is_synced`
+    /// settles one that is owed. Any other shows that the last one still holds.
+    pub fn on_pass(&mut self, peer: ServerName, ticket: PassTicket, is_synced: bool) {
+        if let Some(handover) = self.handover.as_mut().filter(|it| is_synced || it.has_passed(&peer)) {
+            handover.on_pass(peer, ticket);
+        }
     }
 
     /// The gaps that no server can fill: every member is heard, and all who are heard have just these. Else none.
@@ -248,7 +275,11 @@ impl Ledger {
     /// The members to move towards, one at a time. It must follow from the chosen slots alone, so that all
     /// voters want the same. A server is added only once it has caught up.
     pub fn set_members(&mut self, wanted: impl IntoIterator<Item = ServerName>) {
-        self.wanted = Some(wanted.into_iter().collect()).filter(|wanted: &BTreeSet<_>| !wanted.is_empty());
+        let wanted = Some(wanted.into_iter().collect()).filter(|wanted: &BTreeSet<_>| !wanted.is_empty());
+        if let Some(handover) = self.handover.as_mut().filter(|_| wanted != self.wanted) {
+            handover.on_wanted(self.chain.head().number);
+        }
+        self.wanted = wanted;
         self.settled = false;
     }
 
@@ -358,6 +389,10 @@ impl Ledger {
         self.catch_up.on_tick(self.peers.iter().any(|(_, peer)| peer.head.number > head).then_some(head));
         if let Phase::Starting(recovery) = &mut self.phase {
             recovery.on_tick();
+        }
+        if let Some((handover, members)) = self.handover.as_mut().zip(self.meta.members.as_ref()) {
+            let is_heard = |name: &ServerName| self.peers.beats(self.ledger).any(|(heard, _)| heard == name);
+            handover.on_tick(&self.setup.me, members, is_heard);
         }
         self.send_beats();
         self.release_leavers();

@@ -53,6 +53,7 @@ impl Ledger {
                 .is_none()
                 .then(|| Blank { nonce: self.setup.nonce, has_token: self.setup.token.is_some() }),
             missing: self.meta.gaps.lack_with(&self.synced.gaps),
+            copied_at: self.handover.as_ref().map_or(Some(u64::MAX), |handover| handover.copied_at),
             silent: self.peers.silent(&self.setup.me),
         }
     }

@@ -148,7 +148,8 @@ impl Ledger {
             return None;
         }
         let beats = self.peers.beats(self.ledger).chain([(&self.setup.me, &ours)]).collect();
-        membership::next(members, self.wanted.as_ref(), self.head().number, &beats)
+        let wanted_since = self.handover.as_ref().map_or(0, |handover| handover.wanted_since);
+        membership::next(members, self.wanted.as_ref(), (self.head().number, wanted_since), &beats)
     }
 
     /// The bodies of our ballots go to the disk with them.

@@ -240,6 +240,21 @@ impl Node {
         self.log.slots_missing()
     }
 
+    /// See [`Ledger::await_passes`].
+    pub fn await_passes(&mut self) {
+        self.log.await_passes();
+    }
+
+    /// See [`Ledger::owed_passes`].
+    pub fn owed_passes(&self) -> (floodwatch_ledger::PassTicket, BTreeSet<ServerName>) {
+        self.log.owed_passes()
+    }
+
+    /// See [`Ledger::on_pass`].
+    pub fn on_pass(&mut self, peer: ServerName, ticket: floodwatch_ledger::PassTicket, is_synced: bool) {
+        self.log.on_pass(peer, ticket, is_synced);
+    }
+
     /// The time, as a majority of the members' clocks tell it.
     pub fn time(&mut self, now: Now) -> Time {
         match self.log.members() {

@@ -139,7 +139,7 @@ async fn put_in_force(
     if !is_in_force {
         return Err(Refusal::unavailable(format!(
             "revision {revision} is recorded, but the members are still {}: they change by themselves once the \
-             new ones have caught up",
+             new ones have copied all that the old ones hold. Their logs say what holds them up",
             list(&logged.borrow().members)
         )));
     }
@@ -154,7 +154,9 @@ async fn until_none_downloads(api: &Api) {
     };
     let any_downloads = async || loop {
         sleep(PATIENCE / 15).await;
-        if join_all(api.peers.addresses().into_iter().map(is_downloading)).await.contains(&true) {
+        if api.peers.is_downloading()
+            || join_all(api.peers.addresses().into_iter().map(is_downloading)).await.contains(&true)
+        {
             break;
         }
     };

@@ -83,6 +83,7 @@ use self::computing::Computing;
 pub use self::controllers::Controllers;
 use self::error::{Answer, Refusal};
 use self::sizes::Charts;
+use crate::copying::{Copier, Stores};
 use crate::disk::Archive;
 use crate::driver::NodeHandle;
 use crate::ingest::Ingest;
@@ -149,12 +150,14 @@ pub fn start(
         noted: None.into(),
         charts: Mutex::new(Charts::restored(chart_file.read())),
         growth: growth::GrowthLog::new(None).into(),
-        unconfirmed: unconfirmed.history.clone(),
+        unconfirmed: unconfirmed.file.history.clone(),
         profiles,
         computing: Computing::new(WORKERS),
     };
-    unconfirmed.start(api.node.clone(), api.peers.clone());
-    api.profiles.start_tasks(api.node.clone(), api.peers.clone());
+    let stores = Stores { floods: unconfirmed.file.clone(), profiles: api.profiles.clone() };
+    runtime.spawn(Copier::new(stores, api.node.clone(), api.peers.clone()).run());
+    unconfirmed.start(api.node.clone());
+    api.profiles.start_tasks(api.node.clone());
     let api = Arc::new(api);
     runtime.spawn(profile::keep_following(api.clone()));
     runtime.spawn(controllers::keep_saving(api.clone()));

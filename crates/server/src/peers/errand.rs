@@ -16,8 +16,8 @@ use floodwatch_tables::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::api::approval::Proposed;
+use crate::copying::{Page, Wants};
 use crate::profiles::{TrafficFound, TrafficLookup};
-use crate::unconfirmed;
 
 #[derive(Serialize, Deserialize)]
 pub enum Errand {
@@ -34,19 +34,19 @@ pub enum Errand {
     NameRevision,
     /// Refuse unless you are ready. A member is only once its vote counts.
     CheckReady,
-    /// A page of the unconfirmed floods that have changed since this mark.
-    FetchUnconfirmed(unconfirmed::Mark),
+    /// Send a page of what I lack of the stores beside the ledger.
+    Copy(Wants),
     /// Start no change of the configuration for this long, so that mine can be logged.
     Yield(ServerName, Duration),
     /// The last report of a controller that is down, if you have a later one than these dates say.
     FetchLastReport(BTreeMap<String, UnixMs>),
-    /// Say whether a large part of the ledger or the configuration is on its way to you.
+    /// Say whether a large part of the ledger, the configuration or the stores beside them is on its way to you.
     CheckDownloads,
     /// What each controller last proposed for this attack.
     FetchProposals(AttackId),
     /// List or send the files of attacks' profiles.
     Profiles(Lookup),
-    /// Read the record of customers' traffic, or send the files of it that I lack.
+    /// Read the record of customers' traffic.
     Traffic(TrafficLookup),
     /// What your owners make of this address.
     Explain(IpAddr),
@@ -62,7 +62,7 @@ pub enum Outcome {
     Baselines(Vec<Vec<u8>>),
     Running(u64),
     Ready,
-    Unconfirmed(unconfirmed::Changes),
+    Copies(Page),
     /// The parcel left out blobs that the server lacks. It has these.
     Lacking(Inventory),
     /// As JSON, like a verdict.

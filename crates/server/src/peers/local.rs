@@ -86,6 +86,10 @@ impl Local {
         hello
     }
 
+    pub fn is_logged_member(&self, name: &ServerName) -> bool {
+        self.logged.borrow().members.contains(name)
+    }
+
     fn check(&self, ours: &Hello, theirs: &Hello) -> Result<(), Conflict> {
         if ours.is_removed_by(theirs) {
             _ = self.removed_by.set(theirs.revision);

@@ -15,11 +15,13 @@ mod local;
 mod wire;
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result};
 use floodwatch_config::{Address, ServerConfig};
 use floodwatch_model::names::ServerName;
 use floodwatch_node::Message;
+use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, mpsc, watch};
 
@@ -35,6 +37,8 @@ use crate::input::Input;
 use crate::metrics::Metrics;
 
 pub const MAX_CONNECTIONS: usize = 1024;
+/// Longer than any pause between the pages of a copy that is getting on.
+const COPYING_FOR: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
 pub struct Peers(Arc<Shared>);
@@ -45,6 +49,7 @@ struct Shared {
     desk: Box<dyn Desk>,
     turns: Arc<Semaphore>,
     inputs: mpsc::Sender<Input>,
+    copying_at: Mutex<Option<Instant>>,
 }
 
 impl Peers {
@@ -66,7 +71,14 @@ impl Peers {
         );
         let links = Links::new(local.clone(), socket.clone(), metrics.clone(), config);
         let turns = Semaphore::new(TURNS).into();
-        let peers = Self(Arc::new(Shared { local, links, desk: Box::new(desk), turns, inputs }));
+        let peers = Self(Arc::new(Shared {
+            local,
+            links,
+            desk: Box::new(desk),
+            turns,
+            inputs,
+            copying_at: None.into(),
+        }));
 
         if let Some(socket) = socket {
             let (own, foreign) = (peers.clone(), metrics.foreign_datagrams.clone());
@@ -108,6 +120,25 @@ impl Peers {
         self.0.links.addresses()
     }
 
+    /// Those of the members: by this configuration, or by the ledger, which keeps a former one until it has handed over.
+    pub fn member_addresses(&self, config: &ServerConfig) -> Vec<(ServerName, Address)> {
+        let is_member = |name: &ServerName| {
+            config.topology.members().any(|member| member == name) || self.0.local.is_logged_member(name)
+        };
+        self.addresses().into_iter().filter(|(name, _)| is_member(name)).collect()
+    }
+
+    /// A page has come of a copy that the ledger waits for.
+    pub fn on_copying(&self) {
+        *self.0.copying_at.lock() = Some(Instant::now());
+    }
+
+    /// Whether something large is on its way here.
+    pub fn is_downloading(&self) -> bool {
+        self.0.local.downloads.is_any_under_way()
+            || self.0.copying_at.lock().is_some_and(|at| at.elapsed() < COPYING_FOR)
+    }
+
     /// Runs one errand, on a connection of its own, so that no vote waits behind it.
     pub async fn ask(&self, peer: &ServerName, address: &Address, errand: &Errand) -> Result<Outcome> {
         let (wire, ..) = self.0.local.dial(peer, address, self.0.local.hello().for_errand()).await?;
@@ -140,9 +171,7 @@ impl Peers {
             if theirs.errand {
                 let own = self.clone();
                 let answer = move |errand| match errand {
-                    Errand::CheckDownloads => {
-                        Ok(Outcome::Downloading(own.0.local.downloads.is_any_under_way()))
-                    }
+                    Errand::CheckDownloads => Ok(Outcome::Downloading(own.is_downloading())),
                     errand => errand::run(&*own.0.desk, errand),
                 };
                 return wire.answer(answer).await;

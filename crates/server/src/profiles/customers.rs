@@ -1,4 +1,4 @@
-//! Keeps this member's record of customers' traffic, fills its gaps from the other members, and reads it.
+//! Keeps this member's record of customers' traffic, and reads it.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -7,17 +7,16 @@ use anyhow::{Result, ensure};
 use floodwatch_evidence::traffic::STEP_MS;
 use floodwatch_evidence::traffic::busiest::Busiest;
 use floodwatch_evidence::traffic::series::LoadSeries;
-use floodwatch_evidence::traffic::store::{Copies, Holdings, Selection};
+use floodwatch_evidence::traffic::store::Selection;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use tracing::warn;
 
-use super::copying::{IDLE_PAUSE, READER_WAIT};
+use super::members::READER_WAIT;
 use super::{Profiles, is_member, upkeep};
 use crate::peers::{Errand, Outcome, Peers};
-use crate::rota::Rota;
 
 const SAVE_EVERY: Duration = Duration::from_millis(250);
 const TIDY_EVERY: Duration = Duration::from_mins(1);
@@ -27,14 +26,12 @@ const CURRENT_FOR: Duration = Duration::from_secs(30);
 /// What one server asks of a member.
 #[derive(Serialize, Deserialize)]
 pub enum TrafficLookup {
-    Copies(Holdings),
     Series(Selection),
     Busiest,
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum TrafficFound {
-    Copies(Copies),
     Series(LoadSeries),
     Busiest(Busiest),
 }
@@ -44,7 +41,6 @@ impl Profiles {
     pub fn look_up_traffic(&self, lookup: TrafficLookup) -> TrafficFound {
         let now = self.clock.now().wall;
         match lookup {
-            TrafficLookup::Copies(holdings) => TrafficFound::Copies(self.traffic.copies_for(now, &holdings)),
             TrafficLookup::Series(selection) => TrafficFound::Series(self.traffic.series(now, selection)),
             TrafficLookup::Busiest => {
                 let busiest = self.subscriber.lock().busiest();
@@ -53,7 +49,7 @@ impl Profiles {
         }
     }
 
-    fn check_room(&self) -> Result<()> {
+    pub fn check_room(&self) -> Result<()> {
         ensure!(upkeep::has_room(&self.disk), "the disk is nearly full, and the rest is left to the ledger");
         Ok(())
     }
@@ -82,26 +78,13 @@ impl Profiles {
         }
     }
 
-    pub(super) async fn keep_copying_traffic(self: Arc<Self>, mut rota: Rota) {
-        let mut complete_answers = 0;
-        loop {
-            let config = self.config();
-            let holdings = self.blocking(|own| own.traffic.holdings()).await;
-            let is_wanted = |peer: &_| is_member(&config) && config.topology.members().any(|it| it == peer);
-            let asked = rota.ask_next_among(is_wanted, |_| Errand::Traffic(TrafficLookup::Copies(holdings)));
-            let Some((_, Outcome::Traffic(TrafficFound::Copies(copies)))) = asked.await else { continue };
-            let is_all = copies.is_all;
-            let taken =
-                self.blocking(move |own| own.check_room().and_then(|()| own.traffic.take_copies(&copies)));
-            let is_taken = taken.await.is_ok();
-            complete_answers = if is_all && is_taken { complete_answers + 1 } else { 0 };
-            // One peer's word is not enough, since its own disk may be new.
-            let is_current = complete_answers + 1 >= config.topology.members().count();
-            *self.traffic_current_at.lock() = is_current.then(Instant::now);
-            if is_current || !is_taken {
-                sleep(IDLE_PAUSE).await;
-            }
-        }
+    pub fn keeps_traffic(&self) -> bool {
+        is_member(&self.config())
+    }
+
+    /// When the other members last had nothing to add.
+    pub fn set_traffic_current_at(&self, at: Option<Instant>) {
+        *self.traffic_current_at.lock() = at;
     }
 
     /// None if this server keeps no record, and reaches no member.
@@ -144,8 +127,7 @@ impl Profiles {
     /// The answers that come while a reader can wait.
     async fn ask_all_members(&self, peers: &Peers, lookup: Option<TrafficLookup>) -> Vec<TrafficFound> {
         let Some(errand) = lookup.map(Errand::Traffic) else { return Vec::new() };
-        let (config, mut members) = (self.config(), peers.addresses());
-        members.retain(|(name, _)| config.topology.members().any(|member| member == name));
+        let members = peers.member_addresses(&self.config());
         let _turn = self.errand_turns.acquire().await;
         let asked = FuturesUnordered::new();
         members.iter().for_each(|(name, address)| asked.push(peers.ask(name, address, &errand)));

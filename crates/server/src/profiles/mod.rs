@@ -4,8 +4,8 @@
 //! the ledger's files, and the subscriber is never locked while the disk is used.
 
 mod asns;
-mod copying;
 mod customers;
+mod members;
 mod port;
 mod traffic;
 mod upkeep;
@@ -36,7 +36,6 @@ use crate::driver::NodeHandle;
 use crate::host::Clock;
 use crate::metrics::DiskMetrics;
 use crate::peers::Peers;
-use crate::rota::Rota;
 
 const QUEUE: usize = 4096;
 /// How long a reader waits for the senders. A hub gives up on its zone after 1.2 s.
@@ -50,7 +49,7 @@ const TURNS: usize = 2;
 pub struct Profiles {
     pub archive: Archive,
     pub inlet: Arc<Inlet>,
-    traffic: Store,
+    pub traffic: Store,
     /// When the other members last had nothing to add to that.
     traffic_current_at: Mutex<Option<std::time::Instant>>,
     /// What collectors say when they are asked to explain an address.
@@ -110,13 +109,11 @@ impl Profiles {
     }
 
     /// Starts its tasks on the current runtime.
-    pub fn start_tasks(self: &Arc<Self>, node: NodeHandle, peers: Peers) {
+    pub fn start_tasks(self: &Arc<Self>, node: NodeHandle) {
         tokio::spawn(self.clone().keep_following());
-        tokio::spawn(self.clone().keep_saving(node.clone()));
+        tokio::spawn(self.clone().keep_saving(node));
         tokio::spawn(self.clone().keep_loading_asns());
         tokio::spawn(self.clone().keep_saving_traffic());
-        tokio::spawn(self.clone().keep_copying_traffic(Rota::new(node.clone(), peers.clone())));
-        tokio::spawn(self.clone().keep_copying(Rota::new(node, peers)));
     }
 
     async fn keep_following(self: Arc<Self>) {
@@ -135,7 +132,7 @@ impl Profiles {
         }
     }
 
-    fn config(&self) -> Arc<ServerConfig> {
+    pub fn config(&self) -> Arc<ServerConfig> {
         self.configs.borrow().clone()
     }
 

@@ -9,6 +9,7 @@ use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::unconfirmed::{NO_VICTIM, UnconfirmedSighting};
 use ipnet::IpNet;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::rows::{GAP, Number, Row, Rows};
@@ -44,6 +45,46 @@ pub struct Mark {
 pub struct Changes {
     pub rows: Vec<Row>,
     pub up_to: Mark,
+}
+
+impl Changes {
+    /// Roughly, as they are sent.
+    pub fn bytes(&self) -> usize {
+        50 * self.rows.len()
+    }
+}
+
+/// How far one peer's rows have been copied.
+#[derive(Default)]
+pub struct Progress {
+    mark: Mark,
+    /// Rows come in the order of their changes. So after as many as there is room for, only those are left that have
+    /// changed since the pass began. A liar's never end.
+    rows_in_pass: usize,
+    had_all: bool,
+}
+
+impl Progress {
+    pub fn begin_pass(&mut self) {
+        (self.rows_in_pass, self.had_all) = (0, false);
+    }
+
+    pub fn mark(&self) -> Mark {
+        self.mark
+    }
+
+    pub fn advance(&mut self, history: &Mutex<History>, Changes { rows, up_to }: Changes) {
+        if up_to.boot != self.mark.boot {
+            self.begin_pass();
+        }
+        rows.iter().for_each(|row| history.lock().add_copy(row));
+        self.rows_in_pass += rows.len();
+        (self.mark, self.had_all) = (up_to, rows.len() < ROWS_PER_COPY);
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.had_all || self.rows_in_pass >= PLACES
+    }
 }
 
 /// The order of a list, and a place in it.

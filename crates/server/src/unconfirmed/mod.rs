@@ -11,24 +11,21 @@ mod rows;
 mod tests;
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_model::names::{RegionName, ServerName};
+use floodwatch_model::names::RegionName;
 use floodwatch_model::unconfirmed::{UnconfirmedSighting, in_turns};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-pub use self::history::{Changes, History, Mark, Rank};
+pub use self::history::{Changes, History, Mark, Progress, Rank};
 pub use self::rows::Row;
 use crate::driver::NodeHandle;
 use crate::line_file::LineFile;
-use crate::peers::{Errand, Outcome, Peers};
-use crate::rota::Rota;
 
 const NOTE_EVERY: Duration = Duration::from_millis(500);
 const SAVE_EVERY: Duration = Duration::from_secs(2);
@@ -43,26 +40,51 @@ pub type SharedHistory = Arc<Mutex<History>>;
 pub type Sightings = (RegionName, Vec<UnconfirmedSighting>);
 
 pub struct Keeper {
-    pub history: SharedHistory,
-    file: LineFile<Row>,
+    pub file: Arc<HistoryFile>,
     sightings: mpsc::Receiver<Sightings>,
+}
+
+pub struct HistoryFile {
+    pub history: SharedHistory,
+    path: PathBuf,
+    /// With how far the history is in it.
+    lines: Mutex<(LineFile<Row>, Mark)>,
+}
+
+impl HistoryFile {
+    pub fn path(&self) -> PathBuf {
+        self.path.clone()
+    }
+
+    /// Returns whether every change is in the file now. It waits for the disk, but syncs nothing.
+    pub fn save(&self) -> bool {
+        let (file, saved) = &mut *self.lines.lock();
+        let Changes { rows, up_to } = self.history.lock().changes(*saved, usize::MAX);
+        let all = || self.history.lock().changes(Mark::default(), usize::MAX).rows;
+        let is_saved = rows.is_empty() || file.save(&rows, all);
+        if is_saved {
+            *saved = up_to;
+        }
+        is_saved
+    }
 }
 
 impl Keeper {
     /// With the sender for this server's judges.
     pub fn open(data_dir: &Path) -> (Self, mpsc::Sender<Sightings>) {
-        let (file, mut history) =
-            (LineFile::new(data_dir.join("unconfirmed.jsonl")), History::new(rand::random()));
-        file.read().for_each(|row| history.add_copy(&row));
+        let (path, mut history) = (data_dir.join("unconfirmed.jsonl"), History::new(rand::random()));
+        let lines = LineFile::new(path.clone());
+        lines.read().for_each(|row| history.add_copy(&row));
+        let lines = (lines, history.changes(Mark::default(), usize::MAX).up_to).into();
         let (sender, sightings) = mpsc::channel(QUEUE);
-        (Self { history: Arc::new(Mutex::new(history)), file, sightings }, sender)
+        let file = HistoryFile { history: Arc::new(Mutex::new(history)), path, lines };
+        (Self { file: file.into(), sightings }, sender)
     }
 
     /// Starts its tasks on the current runtime.
-    pub fn start(self, node: NodeHandle, peers: Peers) {
-        tokio::spawn(keep_noting(self.history.clone(), node.clone(), self.sightings));
-        tokio::spawn(keep_copying(self.history.clone(), Rota::new(node, peers)));
-        tokio::spawn(keep_saving(self.history, self.file));
+    pub fn start(self, node: NodeHandle) {
+        tokio::spawn(keep_noting(self.file.history.clone(), node, self.sightings));
+        tokio::spawn(keep_saving(self.file));
     }
 }
 
@@ -95,38 +117,14 @@ fn few_to_share(all: &[UnconfirmedSighting]) -> Vec<UnconfirmedSighting> {
     all.into_iter().take(SHARED).map(|(_, sighting)| sighting.clone()).collect()
 }
 
-/// One page from one peer at a time, so that a liar's endless floods take little of any link, and hold up no other peer.
-async fn keep_copying(history: SharedHistory, mut rota: Rota) {
-    let mut marks = HashMap::<ServerName, Mark>::new();
-    loop {
-        let answer = rota
-            .ask_next(|peer| Errand::FetchUnconfirmed(marks.get(peer).copied().unwrap_or_default()))
-            .await;
-        if let Some((peer, Outcome::Unconfirmed(Changes { rows, up_to }))) = answer {
-            for row in &rows {
-                history.lock().add_copy(row);
-            }
-            marks.insert(peer, up_to);
-        }
-    }
-}
-
-async fn keep_saving(history: SharedHistory, mut file: LineFile<Row>) {
-    let mut saved = history.lock().changes(Mark::default(), usize::MAX).up_to;
+async fn keep_saving(file: Arc<HistoryFile>) {
     loop {
         sleep(SAVE_EVERY).await;
-        let Changes { rows, up_to, .. } = history.lock().changes(saved, usize::MAX);
-        if rows.is_empty() {
-            continue;
-        }
-        let history = history.clone();
-        let save =
-            move || (file.save(&rows, || history.lock().changes(Mark::default(), usize::MAX).rows), file);
-        let Ok((is_saved, returned)) = spawn_blocking(save).await else { return };
-        file = returned;
-        match is_saved {
-            true => saved = up_to,
-            false => sleep(PAUSE_AFTER_FAILED_SAVE).await,
+        let file = file.clone();
+        match spawn_blocking(move || file.save()).await {
+            Ok(true) => {}
+            Ok(false) => sleep(PAUSE_AFTER_FAILED_SAVE).await,
+            Err(_) => return,
         }
     }
 }

@@ -159,7 +159,7 @@ fn version_1_of_the_file_opens() {
     let fixture = include_str!("../../tests/fixtures/unconfirmed-v1.jsonl");
     std::fs::write(dir.path().join("unconfirmed.jsonl"), fixture).unwrap();
     let expected = Row { customer: Some("acme".into()), ..row(1, &[3], 0, 20) };
-    assert_eq!(listed(&Keeper::open(dir.path()).0.history.lock()), [expected]);
+    assert_eq!(listed(&Keeper::open(dir.path()).0.file.history.lock()), [expected]);
 }
 
 proptest! {
@@ -210,4 +210,18 @@ fn a_flood_keeps_all_its_vectors_and_each_routers_peak() {
     let [flood] = &listed(&history)[..] else { panic!() };
     assert_eq!(Vec::from_iter(flood.vectors.iter()), [Vector::Syn, Vector::Ntp]);
     assert_eq!(flood.main_entrances, [entrance(3, 50), entrance(7, 900)]);
+}
+
+#[test]
+fn a_pass_brings_all_that_the_peer_had_at_its_start_and_ends_though_a_liar_keeps_adding() {
+    let (own, mut peer) = (parking_lot::Mutex::new(History::new(1)), History::new(2));
+    (0..5000).for_each(|host| peer.add_copy(&row(host, &[1], 0, 1)));
+    let mut progress = super::Progress::default();
+    let step = |&second: &u64| {
+        (5000..7000).for_each(|host| peer.add_copy(&row(host, &[2], second, second + 1)));
+        progress.advance(&own, peer.changes_for_peer(progress.mark()));
+        progress.is_complete()
+    };
+    assert!((0..60).find(step).is_some());
+    assert_eq!(listed(&own.lock()).len(), 7000);
 }

@@ -1,6 +1,7 @@
 //! Copies between members' stores. One says all that it holds, and the other sends the files that would add to that.
 
 use std::ops::Range;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -13,7 +14,7 @@ use super::{Name, Store, TIERS};
 /// One answer holds about this much, so that it takes little of a link that votes need too.
 const BYTES_PER_ANSWER: usize = 4 << 20;
 /// The asker is about to work out a step that ended so lately.
-const FRESH: Duration = Duration::from_secs(15);
+pub const FRESH: Duration = Duration::from_secs(15);
 
 /// For each tier, the runs of steps that have the same rank, in order. That is a few bytes while nothing fails.
 #[derive(Serialize, Deserialize)]
@@ -24,6 +25,12 @@ pub struct Copies {
     files: Vec<(Name, Vec<u8>)>,
     /// Whether the peer has no more to add.
     pub is_all: bool,
+}
+
+impl Copies {
+    pub fn bytes(&self) -> usize {
+        self.files.iter().map(|(_, file)| file.len()).sum()
+    }
 }
 
 impl Store {
@@ -67,9 +74,12 @@ impl Store {
         Copies { files, is_all: false }
     }
 
-    pub fn take_copies(&self, copies: &Copies) -> Result<()> {
+    /// It syncs nothing, and adds the files' paths to `written`.
+    pub fn take_copies(&self, copies: &Copies, written: &mut Vec<PathBuf>) -> Result<()> {
         let known = copies.files.iter().filter(|(name, _)| name.0 < TIERS.len());
         let mut checked = known.filter_map(|(name, bytes)| Some((*name, Head::checked(bytes)?, bytes)));
-        checked.try_for_each(|(name, head, bytes)| self.put(name, head, bytes))
+        checked.try_for_each(|(name, head, bytes)| {
+            self.put(name, head, bytes).map(|()| written.push(self.path(name)))
+        })
     }
 }

@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-pub use self::copying::{Copies, Holdings};
+pub use self::copying::{Copies, FRESH, Holdings};
 use self::file::Head;
 use super::series::LoadSeries;
 use super::{Account, Load, Row, STEP_MS};

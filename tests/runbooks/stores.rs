@@ -1,0 +1,114 @@
+//! What is kept beside the ledger outlives every server and every disk, if the runbooks' signals are obeyed.
+
+use std::fs;
+use std::time::SystemTime;
+
+use floodwatch_evidence::archive::{Archive, Limits};
+use floodwatch_evidence::profile::{Profile, RouterSet, Side};
+use floodwatch_evidence::series::{Series, Step};
+use floodwatch_evidence::traffic::store::Store;
+use floodwatch_evidence::traffic::{Account, Load, Row, STEP_MS};
+use floodwatch_evidence::wire::AttackKey;
+use floodwatch_model::names::VantageId;
+use floodwatch_model::run::Period;
+use floodwatch_model::status::Status;
+use floodwatch_model::time::UnixMs;
+use serde_json::json;
+
+use crate::site::{Site, TRIO, server};
+use crate::support::wait_for;
+
+/// More than one answer of a peer holds.
+const FILES: u64 = 1050;
+
+/// Gives these servers' disks a past, and returns it.
+fn fill(site: &Site, servers: &[usize]) -> Kept {
+    let now = UnixMs::from(SystemTime::now());
+    let mut profile = Profile::new("10.0.0.7/32".parse().unwrap(), Period { from: now, until: now }, []);
+    let series = Series { step_s: 1, steps: vec![Some(Step::new(8e9, 6e9))], has_marks: true };
+    profile.series.insert((RouterSet(VantageId(1)), Side::Entering), series);
+    let row =
+        Row { steps: 1, rank: 6, loads: vec![(Account::of("acme"), Load::new(Side::Entering, 5.0, 0.0))] };
+    let flood = json!({"region": "r0", "victim": "192.0.2.9/32", "customer": null, "first_seen_at": now,
+        "last_seen_at": now, "entrances": [1], "peak": {"pps": 1000, "bps": 512_000}});
+    for &k in servers {
+        let limits = Limits { since: UnixMs(0), bytes: 1 << 30, masks: false, has_room: true };
+        let (archive, traffic) = (Archive::open(&site.data(k), limits, 0), Store::open(&site.data(k)));
+        for n in 1..=FILES {
+            let attack = AttackKey { began: now, id: format!("r9-{n}-1").parse().unwrap() };
+            archive.add(&attack, profile.clone()).unwrap();
+            traffic.save(STEP_MS, now.0 / STEP_MS - n, &row).unwrap();
+        }
+        fs::write(site.data(k).join("unconfirmed.jsonl"), format!("{{\"version\":1}}\n{flood}\n")).unwrap();
+    }
+    let files = ["profiles", "traffic"].into_iter().flat_map(|store| {
+        let folders = fs::read_dir(site.data(servers[0]).join(store)).unwrap().flatten();
+        folders.flat_map(|folder| fs::read_dir(folder.path()).unwrap().flatten())
+    });
+    let named = |path: std::path::PathBuf| {
+        (path.strip_prefix(site.data(servers[0])).unwrap().to_owned(), fs::read(path).unwrap())
+    };
+    let kept = Kept(files.map(|file| named(file.path())).collect());
+    assert_eq!(kept.0.len() as u64, 2 * FILES);
+    kept
+}
+
+struct Kept(Vec<(std::path::PathBuf, Vec<u8>)>);
+
+impl Kept {
+    fn is_on(&self, site: &Site, k: usize) -> bool {
+        let floods = fs::read_to_string(site.data(k).join("unconfirmed.jsonl")).unwrap_or_default();
+        floods.contains("192.0.2.9/32")
+            && self
+                .0
+                .iter()
+                .all(|(name, bytes)| fs::read(site.data(k).join(name)).is_ok_and(|own| own == *bytes))
+    }
+
+    #[track_caller]
+    fn check_at_the_signal(&self, site: &Site, k: usize) {
+        wait_for("no slot to be missing", || site.metric(k, "disk_slots_missing") == Some(0.0));
+        assert!(self.is_on(site, k), "s{k} lacks something");
+    }
+}
+
+fn replace_all(new: &[usize], dead: &[usize]) {
+    let mut site = Site::write("http");
+    let kept = fill(&site, &TRIO);
+    site.start(&TRIO);
+    site.wait_until_reading(Status::Clear);
+    site.kill(dead);
+    site.revise(|file| {
+        file.servers.iter_mut().for_each(|old| old.member = false);
+        file.servers.extend(new.iter().map(|&k| server(k, "http")));
+    });
+    site.start(new);
+    site.apply(0);
+    site.wipe(&TRIO);
+    assert!(new.iter().filter(|&&k| kept.is_on(&site, k)).count() > new.len() / 2);
+    new.iter().for_each(|&k| kept.check_at_the_signal(&site, k));
+}
+
+#[test]
+fn three_new_members_have_it_all_when_the_old_ones_may_go() {
+    replace_all(&[3, 4, 5], &[]);
+}
+
+#[test]
+fn five_new_members_have_it_all_and_wait_for_no_dead_one() {
+    replace_all(&[3, 4, 5, 6, 7], &[2]);
+}
+
+#[test]
+fn disks_that_are_replaced_in_turn_lose_nothing() {
+    let mut site = Site::write("http");
+    let kept = fill(&site, &[0]);
+    site.start(&TRIO);
+    TRIO.iter().for_each(|&k| kept.check_at_the_signal(&site, k));
+    for k in TRIO {
+        wait_for("all to be ready", || TRIO.iter().all(|&k| site.get(k, "/readyz").is_some()));
+        site.wipe(&[k]);
+        site.start(&[k]);
+        kept.check_at_the_signal(&site, k);
+    }
+}
