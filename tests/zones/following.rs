@@ -73,3 +73,25 @@ fn the_server_that_the_hubs_ask_first_is_replaced_through_them() {
     fleet.spawn("successor", "server --config eu/server-s3.toml");
     assert!(fleet.insist("apply .").contains("members are s1, s2, s3"));
 }
+
+#[test]
+fn a_hub_refuses_an_old_cursor_of_another_history_as_the_zone_does() {
+    let fleet = Fleet::start();
+    let cursor = fleet.list(US, "/v1/attacks")["cursor"].as_str().unwrap().to_owned();
+    // More slots than a feed keeps.
+    for k in 0..300 {
+        let order = serde_json::json!({"kind": "release", "prefix": format!("10.7.9.{}/32", k % 200)});
+        wait_for("an order", || fleet.post(US, "orders", order.clone()).0 == 200);
+    }
+    let (place, history) = cursor.rsplit_once('.').unwrap();
+    let history = u32::from_str_radix(history.trim_end_matches('~'), 16).unwrap();
+    let rewritten = format!("{place}.{:08x}~", !history);
+    let status = |base: &str, id: &str| {
+        let request = fleet.http.get(format!("{base}/v1/stream")).header("Last-Event-ID", id);
+        request.send().unwrap().status().as_u16()
+    };
+    for base in [US, HUBS[0]] {
+        wait_for("the refusal", || status(base, &rewritten) == 409);
+        wait_for("the true cursor to resume", || status(base, &cursor) == 200);
+    }
+}

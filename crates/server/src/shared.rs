@@ -33,7 +33,9 @@ pub use crate::api::replica::{self, Head, Skip};
 pub use crate::api::serve::listen;
 pub use crate::api::spelling::respelled;
 pub use crate::api::stamps::STAMPED_BY;
-pub use crate::api::stream::{Asked, REPLAY_BYTES, Selection as StreamSelection, event_stream, lost_cursor};
+pub use crate::api::stream::{
+    Asked, REPLAY_BYTES, Selection as StreamSelection, check_against_disk, event_stream,
+};
 pub use crate::api::traffic::{Selection as TrafficSelection, TopSelection};
 pub use crate::api::unconfirmed::{page_len as unconfirmed_page_len, rank_text};
 pub use crate::api::vantages::count_coverage;

@@ -9,7 +9,7 @@ use axum::extract::{Query, State};
 use axum::http::HeaderMap;
 use axum::response::Response;
 use floodwatch_server::shared::{
-    Answer, Asked, EventWriter, REPLAY_BYTES, Refusal, StreamSelection, event_stream, lost_cursor,
+    Answer, Asked, EventWriter, REPLAY_BYTES, Refusal, StreamSelection, check_against_disk, event_stream,
 };
 use tokio::sync::watch;
 
@@ -25,17 +25,15 @@ pub async fn stream(
     for region in only.iter().flatten() {
         hub.zone_of(region).await?;
     }
-    let subscriber =
-        Subscriber::new(cursors, only, &hub.read(&hub.all_zones()).await).map_err(|why| match why {
-            Refused::Cursor(error) => error.into(),
-            Refused::Undecided => Refusal::unavailable(why),
-        })?;
-    if subscriber
-        .slots()
-        .zip(&hub.zones)
-        .any(|(slot, zone)| slot.is_some_and(|slot| zone.archive.is_lost(slot)))
-    {
-        return Err(lost_cursor());
+    let reading = hub.read(&hub.all_zones()).await;
+    let subscriber = Subscriber::new(cursors, only, &reading).map_err(|why| match why {
+        Refused::Cursor(error) => error.into(),
+        Refused::Undecided => Refusal::unavailable(why),
+    })?;
+    for (zone, place) in Vec::from_iter(subscriber.places()).into_iter().enumerate() {
+        if let Some(cursor) = place {
+            check_against_disk(cursor, &reading.feed(zone), &hub.zones[zone].archive).await?;
+        }
     }
     hub.metrics.subscribers.inc();
     let follower = Follower { views: hub.views.clone(), hub, subscriber, writer, wants_orders };

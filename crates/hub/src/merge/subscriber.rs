@@ -119,9 +119,9 @@ impl Subscriber {
         }
     }
 
-    /// The slot with which each zone goes on, if it has a place.
-    pub fn slots(&self) -> impl Iterator<Item = Option<u64>> {
-        self.lanes.iter().map(|lane| Some(lane.subscriber.cursor()?.slot()))
+    /// Where each zone goes on, if it has a place.
+    pub fn places(&self) -> impl Iterator<Item = Option<Cursor>> {
+        self.lanes.iter().map(|lane| lane.subscriber.cursor())
     }
 
     /// Answers a [`Step::Load`].

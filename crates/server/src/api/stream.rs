@@ -21,6 +21,7 @@ use super::Api;
 use super::access::LAST_EVENT_ID;
 use super::error::{Answer, Refusal};
 use super::events::{EventWriter, Style};
+use crate::disk::Archive;
 
 /// Read from the disk at a time. Each of thousands of slow replays may hold as much.
 pub const REPLAY_BYTES: usize = 8 << 10;
@@ -83,12 +84,8 @@ pub async fn stream(
         });
     }
     let mut subscriber = Subscriber::new(cursor, answer.clone())?;
-    if let Some(mut old) = own.filter(|&own| answer.is_confirmed() && answer.has_passed(own)) {
-        let page = api.stored(move |store| store.few_slots(old.slot() - 1, 1)).await.unwrap_or_default();
-        page.first().filter(|slot| slot.number() == old.slot()).map_or(Ok(()), |slot| old.check(slot))?;
-    }
-    if cursor.is_some_and(|cursor| api.archive.is_lost(cursor.slot())) {
-        return Err(lost_cursor());
+    if let Some(cursor) = cursor {
+        check_against_disk(cursor, &answer, &api.archive).await?;
     }
     only.into_iter().for_each(|regions| subscriber.only(regions));
     api.metrics.subscribers.inc();
@@ -123,9 +120,18 @@ impl Asked {
     }
 }
 
-pub fn lost_cursor() -> Refusal {
-    let why = "every server has lost what follows the cursor: start again without it";
-    Refusal::new(StatusCode::BAD_REQUEST, why).with_code("bad-cursor")
+/// A subscriber holds its cursor only against the newest slots. For an older one it could do no more than hang up.
+pub async fn check_against_disk(mut cursor: Cursor, feed: &Feed, archive: &Archive) -> Answer<()> {
+    let number = cursor.slot();
+    if feed.is_confirmed() && feed.has_passed(cursor) {
+        let page = archive.read(move |store| store.few_slots(number - 1, 1)).await.unwrap_or_default();
+        page.first().filter(|slot| slot.number() == number).map_or(Ok(()), |slot| cursor.check(slot))?;
+    }
+    if archive.is_lost(number) {
+        let why = "every server has lost what follows the cursor: start again without it";
+        return Err(Refusal::new(StatusCode::BAD_REQUEST, why).with_code("bad-cursor"));
+    }
+    Ok(())
 }
 
 pub fn event_stream(events: Body) -> Response {
