@@ -1,6 +1,7 @@
 //! A file that carries telemetry through a restart: a header, and then a line of JSON each time that a row is saved.
 //!
-//! Lines are added with no sync, since the ledger shares the disk. One that cannot be read costs only its row.
+//! Lines are added with no sync, since the ledger shares the disk. Each is `["CHECKSUM",ROW]`, and one that is damaged
+//! costs only its row. In version 1 a line is the bare row.
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
@@ -12,7 +13,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tracing::warn;
 
-const HEADER: &str = "{\"version\":1}\n";
+const HEADER: &str = "{\"version\":2}\n";
+const HEADER_1: &str = "{\"version\":1}\n";
 /// It is written anew when it has doubled, or grown by this.
 const SMALLEST_REWRITE_BYTES: usize = 16 << 20;
 
@@ -34,8 +36,11 @@ impl<Row: Serialize + DeserializeOwned> LineFile<Row> {
     pub fn read(&self) -> impl Iterator<Item = Row> + use<Row> {
         let file = File::open(&self.path).into_iter();
         let mut lines = file.flat_map(|file| BufReader::new(file).split(b'\n')).map_while(Result::ok);
-        let is_known = lines.next().is_some_and(|header| header == HEADER.trim_end().as_bytes());
-        lines.take_while(move |_| is_known).filter_map(|line| serde_json::from_slice(&line).ok())
+        let header = lines.next().unwrap_or_default();
+        let [is_present, is_first] = [HEADER, HEADER_1].map(|known| header == known.trim_end().as_bytes());
+        lines.take_while(move |_| is_present || is_first).filter_map(move |line| {
+            serde_json::from_slice(if is_first { &line } else { checked(&line)? }).ok()
+        })
     }
 
     /// Adds `changed`, or writes `all` anew. Returns whether it could.
@@ -64,8 +69,34 @@ impl<Row: Serialize + DeserializeOwned> LineFile<Row> {
 fn lines(rows: &[impl Serialize]) -> Vec<u8> {
     let mut text = Vec::new();
     for row in rows {
-        serde_json::to_writer(&mut text, row).expect("it is plain data");
-        text.push(b'\n');
+        let json = serde_json::to_vec(row).expect("it is plain data");
+        text.extend([prefix(&json).as_bytes(), &json, b"]\n"].concat());
     }
     text
+}
+
+fn prefix(json: &[u8]) -> String {
+    format!("[\"{}\",", &blake3::hash(json).to_hex()[..16])
+}
+
+/// The row of a line that is whole.
+fn checked(line: &[u8]) -> Option<&[u8]> {
+    let (start, json) = line.strip_suffix(b"]")?.split_at_checked(r#"["0123456789abcdef","#.len())?;
+    (start == prefix(json).as_bytes()).then_some(json)
+}
+
+#[test]
+fn no_flipped_bit_changes_a_row() {
+    let (dir, rows) = (tempfile::tempdir().unwrap(), [1_799_000_000_123_u64, 45, 6789]);
+    let mut file = LineFile::new(dir.path().join("rows.jsonl"));
+    assert!(file.save(&[], || rows[..2].into()) && file.save(&rows[2..], Vec::new));
+    assert!(file.read().eq(rows));
+    let whole = std::fs::read(&file.path).unwrap();
+    for bit in 0..8 * whole.len() {
+        let mut flipped = whole.clone();
+        flipped[bit / 8] ^= 1 << (bit % 8);
+        std::fs::write(&file.path, flipped).unwrap();
+        let read = Vec::from_iter(file.read());
+        assert!(read.iter().all(|row| rows.contains(row)) && (bit / 8 < HEADER.len() || !read.is_empty()));
+    }
 }

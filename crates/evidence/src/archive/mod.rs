@@ -50,13 +50,22 @@ pub struct Archive {
     changes: Mutex<ChangeLog>,
     /// Counts the files that were removed for damage.
     damaged: AtomicU64,
+    /// Says which files the next tidying reads in full.
+    scrub_turn: AtomicU64,
 }
 
 impl Archive {
     /// `boot` must be drawn anew for each start. Call [`Self::tidy`] soon, which measures what is there.
     pub fn open(data_dir: &Path, limits: Limits, boot: u64) -> Self {
         let (root, changes) = (data_dir.join("profiles"), ChangeLog::new(boot).into());
-        Self { root, limits: limits.into(), used: Mutex::default(), changes, damaged: 0.into() }
+        Self {
+            root,
+            limits: limits.into(),
+            used: Mutex::default(),
+            changes,
+            damaged: 0.into(),
+            scrub_turn: boot.into(),
+        }
     }
 
     pub fn set_limits(&self, limits: Limits) {

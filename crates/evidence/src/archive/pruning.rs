@@ -1,8 +1,12 @@
 //! Keeps the archive within its limits.
 
 use std::fs;
+use std::sync::atomic::Ordering::Relaxed;
 
 use super::{Archive, DRAFT, Limits, file};
+
+/// Each tidying checks one file in so many, so that damage is found while a peer has a good copy.
+const SCRUB_TURNS: u64 = 48;
 
 impl Archive {
     /// Whether [`Self::tidy`] is needed to make room.
@@ -14,16 +18,23 @@ impl Archive {
     /// every file. A file that is added meanwhile may be left out of the count until the next call.
     pub fn tidy(&self) {
         let (Limits { since, masks, bytes, .. }, mut days) = (self.limits(), Vec::new());
+        let turn = self.scrub_turn.fetch_add(1, Relaxed) % SCRUB_TURNS;
         for day in self.days() {
             let mut sizes = Vec::new();
             for attack in self.attacks_of(day) {
                 let used = &mut *self.used.lock();
                 match file::read_head(&self.path(&attack)).filter(|_| attack.began >= since) {
-                    None => self.remove(&attack, used),
+                    None => {
+                        self.damaged.fetch_add((attack.began >= since).into(), Relaxed);
+                        self.remove(&attack, used);
+                    }
                     Some(head) if masks && !head.is_masked => {
                         if self.write(&attack, self.read(&attack, used), used).is_err() {
                             self.remove(&attack, used);
                         }
+                    }
+                    Some(_) if attack.began.0.wrapping_add(attack.id.seq) % SCRUB_TURNS == turn => {
+                        _ = self.read(&attack, used)
                     }
                     Some(_) => {}
                 }

@@ -180,3 +180,20 @@ fn a_file_of_version_1_opens() {
     });
     assert_eq!(old, new);
 }
+
+#[test]
+fn damage_to_a_profile_that_nobody_reads_is_found_in_two_days_and_mended() {
+    let ([(_a, one), (dir, two)], mut progress) = ([(); 2].map(|()| open(LIMITS)), Progress::default());
+    one.add(&key(1, 1), profile(1, 1)).unwrap();
+    copy(&one, &two, &mut progress);
+    let path = files(dir.path()).remove(0);
+    let whole = fs::read(&path).unwrap();
+    for at in [0, whole.len() - 1] {
+        let mut flipped = whole.clone();
+        flipped[at] ^= 1;
+        fs::write(&path, flipped).unwrap();
+        (0..48).for_each(|_| two.tidy());
+        copy(&one, &two, &mut progress);
+        assert!(fs::read(&path).unwrap() == whole);
+    }
+}

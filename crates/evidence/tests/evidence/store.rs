@@ -166,3 +166,48 @@ fn zones_add_up_but_for_a_step_that_one_has_missed() {
     sum.add(zone(13, Side::Guard, &[Some(7.0)]));
     assert_eq!(TrafficSeries::from(&sum).pps, [Some(1), Some(6), None, Some(7)]);
 }
+
+#[test]
+fn no_flipped_bit_changes_a_rate_and_the_scrub_has_each_mended() {
+    let dirs = [(); 2].map(|()| TempDir::new().unwrap());
+    let load = |k: u32| (Account::of(&format!("c{k}")), Load::new(Side::Entering, k as f32, 0.0));
+    let mut all = Vec::from_iter((1..=300).map(load));
+    all.sort_by_key(|&(account, _)| account);
+    let [store, peer] = dirs.each_ref().map(|dir| Store::open(dir.path()));
+    let row = Row { loads: all, ..row(STEP_MS, 0.0) };
+    [&store, &peer].iter().for_each(|it| it.save(STEP_MS, MIDNIGHT / STEP_MS, &row).unwrap());
+    let path = dirs[0].path().join(format!("traffic/10s/{}", MIDNIGHT / STEP_MS));
+    let (whole, pps) =
+        (fs::read(&path).unwrap(), |store| TrafficSeries::from(&loads(store, "c77", 0, 10_000, 0)).pps);
+    // The head, the last checksum, and every place in an entry.
+    for at in (0..40).chain((40..whole.len()).step_by(47)).chain(whole.len() - 8..whole.len()) {
+        let mut flipped = whole.clone();
+        flipped[at] ^= 1 << (at % 8);
+        fs::write(&path, flipped).unwrap();
+        assert!(pps(&store).iter().flatten().all(|&pps| pps == 77), "byte {at}");
+        store.scrub().unwrap();
+        copy_all(&peer, &store, 60_000);
+        assert!(fs::read(&path).unwrap() == whole, "byte {at}");
+    }
+}
+
+#[test]
+fn a_file_of_version_1_gives_the_same_rates_before_and_after_its_conversion_and_none_if_damaged() {
+    let (dir, old) = (TempDir::new().unwrap(), include_bytes!("../fixtures/traffic-v1"));
+    let path = dir.path().join(format!("traffic/10s/{}", MIDNIGHT / STEP_MS));
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    let pps = |store: &Store| TrafficSeries::from(&loads(store, "calm", 0, 10_000, 0)).pps;
+    fs::write(&path, old).unwrap();
+    let store = Store::open(dir.path());
+    let before = pps(&store);
+    assert!(before[0] > Some(0));
+    store.scrub().unwrap();
+    assert!(fs::read(&path).unwrap().starts_with(b"FWTRAFF\x02"));
+    assert_eq!([pps(&store), pps(&Store::open(dir.path()))], [before.clone(), before]);
+    for at in 0..old.len() {
+        let mut flipped = *old;
+        flipped[at] ^= 2;
+        fs::write(&path, flipped).unwrap();
+        assert!(pps(&Store::open(dir.path())).iter().all(Option::is_none), "byte {at}");
+    }
+}

@@ -363,7 +363,7 @@ mod tests {
             std::fs::write(dir.path().join("charts.jsonl"), text).unwrap();
             file(dir.path()).read().count()
         };
-        let texts = [fixture, &fixture[..fixture.len() - 9], &fixture.replacen(":1}", ":2}", 1)];
+        let texts = [fixture, &fixture[..fixture.len() - 9], &fixture.replacen(":1}", ":3}", 1)];
         assert_eq!(texts.map(count), [2, 1, 0]);
     }
 

@@ -64,7 +64,8 @@ impl Profiles {
                 let unsaved = std::iter::from_fn(|| own.subscriber.lock().take_unsaved_step());
                 let save =
                     |(step, row)| own.check_room().and_then(|()| own.traffic.save(STEP_MS, step, &row));
-                let tidied = is_due.then(|| own.traffic.tidy(own.clock.now().wall));
+                let tidied =
+                    is_due.then(|| own.traffic.tidy(own.clock.now().wall).and_then(|()| own.traffic.scrub()));
                 Vec::from_iter(tidied.filter(Result::is_err).into_iter().chain(unsaved.map(save)))
             };
             for outcome in self.blocking(work).await {

@@ -8,8 +8,7 @@ use anyhow::Result;
 use floodwatch_model::time::UnixMs;
 use serde::{Deserialize, Serialize};
 
-use super::file::Head;
-use super::{Name, Store, TIERS};
+use super::{Name, Store, TIERS, file};
 
 /// One answer holds about this much, so that it takes little of a link that votes need too.
 const BYTES_PER_ANSWER: usize = 4 << 20;
@@ -77,9 +76,9 @@ impl Store {
     /// It syncs nothing, and adds the files' paths to `written`.
     pub fn take_copies(&self, copies: &Copies, written: &mut Vec<PathBuf>) -> Result<()> {
         let known = copies.files.iter().filter(|(name, _)| name.0 < TIERS.len());
-        let mut checked = known.filter_map(|(name, bytes)| Some((*name, Head::checked(bytes)?, bytes)));
-        checked.try_for_each(|(name, head, bytes)| {
-            self.put(name, head, bytes).map(|()| written.push(self.path(name)))
+        let mut checked = known.filter_map(|(name, bytes)| Some((*name, file::checked(bytes)?)));
+        checked.try_for_each(|(name, (head, bytes))| {
+            self.put(name, head, &bytes).map(|()| written.push(self.path(name)))
         })
     }
 }

@@ -11,9 +11,12 @@ mod file;
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::hash::{BuildHasher, RandomState};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -36,6 +39,9 @@ const MOST_STEPS: u64 = 1000;
 /// A longer step is written once it has been over for this long. Nearly all of its parts have come by then.
 const SETTLED_AFTER: Duration = Duration::from_mins(4);
 
+/// With one call a minute, a full store is read in under two hours.
+const SCRUBBED_AT_ONCE: usize = 48;
+
 /// What a reader asks for.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Selection {
@@ -57,13 +63,16 @@ pub struct Store {
     /// It is held while a file is put in place or removed, and never while one is written.
     index: OnceLock<Mutex<Index>>,
     draft: Mutex<PathBuf>,
+    /// How many files have been scrubbed. It starts anywhere, or frequent restarts would leave the last ones out.
+    scrubbed: AtomicUsize,
 }
 
 impl Store {
     /// The disk is first read when it is needed.
     pub fn open(data_dir: &Path) -> Self {
         let root = data_dir.join("traffic");
-        Self { draft: root.join("draft").into(), root, index: OnceLock::new() }
+        let scrubbed = (RandomState::new().hash_one(()) as u32 as usize).into();
+        Self { draft: root.join("draft").into(), root, index: OnceLock::new(), scrubbed }
     }
 
     fn index(&self) -> &Mutex<Index> {
@@ -88,11 +97,18 @@ impl Store {
 
     fn put(&self, name @ Name(tier, number): Name, head: Head, bytes: &[u8]) -> Result<()> {
         let draft = self.draft.lock();
-        if self.index().lock().0[tier].get(&number).is_some_and(|own| own.rank >= head.rank) {
+        if self.index().lock().0[tier]
+            .get(&number)
+            .is_some_and(|own| own.rank > head.rank || own.rank == head.rank && !own.is_version_1)
+        {
             return Ok(());
         }
         fs::DirBuilder::new().recursive(true).mode(0o700).create(self.folder(tier))?;
         fs::write(&*draft, bytes)?;
+        if self.index().lock().0[tier].get(&number).is_some_and(|own| own.is_version_1) {
+            // Every member converts its files, so a power loss must not find this one empty.
+            fs::File::open(&*draft)?.sync_data()?;
+        }
         let index = &mut *self.index().lock();
         // A rename over a file makes ext4 write the new one out at once, ahead of the ledger's next sync.
         self.remove(name, index);
@@ -106,12 +122,13 @@ impl Store {
         _ = fs::remove_file(self.path(name));
     }
 
-    /// A damaged file is removed, so that it can be made or copied again.
+    /// It gives the present version. A damaged file is removed, so that it can be made or copied again.
     fn read(&self, name: Name) -> Option<(Head, Vec<u8>)> {
         let _no_write = self.draft.lock();
         let bytes = fs::read(self.path(name));
         let is_lost = bytes.as_ref().err().is_none_or(|error| error.kind() == std::io::ErrorKind::NotFound);
-        let checked = bytes.ok().and_then(|bytes| Some((Head::checked(&bytes)?, bytes)));
+        let checked =
+            bytes.ok().and_then(|bytes| file::checked(&bytes).map(|(head, it)| (head, it.into_owned())));
         if checked.is_none() && is_lost {
             self.remove(name, &mut self.index().lock());
         }
@@ -137,6 +154,23 @@ impl Store {
             old.into_iter().for_each(|number| self.remove(Name(tier, number), &mut self.index().lock()));
         }
         rolled
+    }
+
+    /// Checks the next few files, so that damage is found while a peer has a good copy. Those of version 1 are converted.
+    pub fn scrub(&self) -> Result<()> {
+        let index = self.index().lock().clone();
+        let tiers = index.0.iter().enumerate();
+        let all = Vec::from_iter(
+            tiers.flat_map(|(tier, heads)| heads.iter().map(move |(&it, head)| (Name(tier, it), *head))),
+        );
+        let first = self.scrubbed.fetch_add(SCRUBBED_AT_ONCE, Relaxed);
+        for place in (first..).take(SCRUBBED_AT_ONCE.min(all.len())) {
+            let (name, stored) = all[place % all.len()];
+            if let Some((head, bytes)) = self.read(name).filter(|_| stored.is_version_1) {
+                self.put(name, head, &bytes)?;
+            }
+        }
+        Ok(())
     }
 
     fn mean_of(&self, sources: &[(Name, Head)]) -> Row {
