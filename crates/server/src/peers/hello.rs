@@ -175,7 +175,7 @@ mod tests {
 
     use super::*;
 
-    const FIXTURE: &[u8] = include_bytes!("../../tests/fixtures/hello-v6.json");
+    const FIXTURE: &[u8] = include_bytes!("../../tests/fixtures/hello-v7.json");
 
     fn name(text: &str) -> ServerName {
         text.parse().unwrap()
@@ -207,10 +207,12 @@ mod tests {
         assert_eq!(meet(|theirs| *theirs = old), Err(Conflict::Protocol(4)));
         let old = serde_json::from_slice(include_bytes!("../../tests/fixtures/hello-v5.json")).unwrap();
         assert_eq!(meet(|theirs| *theirs = old), Err(Conflict::Protocol(5)));
+        let old = serde_json::from_slice(include_bytes!("../../tests/fixtures/hello-v6.json")).unwrap();
+        assert_eq!(meet(|theirs| *theirs = old), Err(Conflict::Protocol(6)));
     }
 
     #[test]
-    fn version_6_is_what_this_release_speaks() {
+    fn version_7_is_what_this_release_speaks() {
         let hello: Hello = serde_json::from_slice(FIXTURE).unwrap();
         assert_eq!(hello.protocol, PROTOCOL);
         assert_eq!(serde_json::to_vec(&hello).unwrap(), FIXTURE.trim_ascii_end());
