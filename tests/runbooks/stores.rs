@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use floodwatch_evidence::archive::{Archive, Limits};
 use floodwatch_evidence::profile::{Profile, RouterSet, Side};
-use floodwatch_evidence::series::{Series, Step};
+use floodwatch_evidence::series::{FloodSeries, Series, Step};
 use floodwatch_evidence::traffic::store::Store;
 use floodwatch_evidence::traffic::{Account, Load, Row, STEP_MS};
 use floodwatch_evidence::wire::AttackKey;
@@ -24,9 +24,14 @@ const FILES: u64 = 1050;
 /// Gives these servers' disks a past, and returns it.
 fn fill(site: &Site, servers: &[usize]) -> Kept {
     let now = UnixMs::from(SystemTime::now());
-    let mut profile = Profile::new("10.0.0.7/32".parse().unwrap(), Period { from: now, until: now }, []);
+    let mut profile = Profile::new(
+        "10.0.0.7/32".parse().unwrap(),
+        &Default::default(),
+        Period { from: now, until: now },
+        [],
+    );
     let series = Series { step_s: 1, steps: vec![Some(Step::new(8e9, 6e9))], has_marks: true };
-    profile.series.insert((RouterSet(VantageId(1)), Side::Entering), series);
+    profile.series.insert((RouterSet(VantageId(1)), Side::Entering), FloodSeries { all: series, own: None });
     let row =
         Row { steps: 1, rank: 6, loads: vec![(Account::of("acme"), Load::new(Side::Entering, 5.0, 0.0))] };
     let flood = json!({"region": "r0", "victim": "192.0.2.9/32", "customer": null, "first_seen_at": now,
