@@ -361,6 +361,7 @@ pub fn begun(began: Began) -> Attack {
         routers,
         entrances,
         entrance_rates: Vec::new(),
+        trimmed: Default::default(),
         explained_by: None,
         dismissed: None,
     }

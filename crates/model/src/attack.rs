@@ -102,6 +102,10 @@ pub struct Attack {
     pub peak_reported_pps: u64,
     #[serde(default)]
     pub peak_reported_bps: u64,
+    /// Its size now without each group's f loudest routers, or zero if that is not known. The API has only its peak, in
+    /// `/v1/growth`.
+    #[serde(skip)]
+    pub trimmed: Rate,
     pub routers: u32,
     /// The loudest first, and 32 at most.
     pub entrances: Vec<VantageId>,

@@ -23,8 +23,12 @@ pub struct Growth {
     #[schema(value_type = String)]
     pub victim: IpNet,
     pub routers: u32,
-    /// The peak that liars cannot inflate, in the attack's region.
+    /// The peak of the sure size, in the attack's region.
     pub peak: Rate,
+    /// The peak there without each group's f loudest routers, to which liars can add nothing. It is not recorded, so it
+    /// covers only the time in which this server has followed the attack.
+    #[serde(default)]
+    pub trimmed_peak: Rate,
     /// The peak of the plain sum, over all the regions in which the victim is under attack.
     pub reported_peak: Rate,
 }

@@ -119,7 +119,7 @@ impl OpenAttacks {
         let attack = self.marked(attack);
         let runs = self.regions[&attack.region].runs.get(&attack.victim);
         let now = runs.and_then(|runs| self.sizes.of(&attack.region, runs));
-        let Some(SizeOfAttack { size, entrances: entrance_rates }) = now else { return attack };
+        let Some(SizeOfAttack { size, trimmed, entrances: entrance_rates }) = now else { return attack };
         // No size above the recorded peak is shown, so that no restart lowers one.
         let Size { sure, reported } = size.zip(attack.peak(), u64::min);
         Attack {
@@ -127,6 +127,7 @@ impl OpenAttacks {
             bps: sure.bps,
             reported_pps: reported.pps,
             reported_bps: reported.bps,
+            trimmed,
             entrance_rates,
             ..attack
         }

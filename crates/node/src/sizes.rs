@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use floodwatch_model::attack::{Entrance, MAX_ENTRANCES};
+use floodwatch_model::attack::{Entrance, MAX_ENTRANCES, Rate};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::run::{Incarnation, Run, RunId, Size, SizeNow};
 use floodwatch_model::time::{Mono, UnixMs};
@@ -32,11 +32,13 @@ struct RunSizes {
 #[derive(Clone, Debug, Default)]
 struct Index {
     senders: BTreeSet<Incarnation>,
-    sizes: HashMap<RunId, Size>,
+    sizes: HashMap<RunId, SizeNow>,
 }
 
 pub(crate) struct SizeOfAttack {
     pub size: Size,
+    /// Of the runs whose sizes have come.
+    pub trimmed: Rate,
     /// Their shares are as the runs last told them.
     pub entrances: Vec<Entrance>,
 }
@@ -98,19 +100,27 @@ impl RunSizes {
             .map(|held| &held.run)
             .filter(|run| run.is_active() && index.senders.contains(&run.id.by));
         // Under load an owner sends only some of its sizes. The ledger has a rough one for the others.
-        let size =
-            |run: &Run| index.sizes.get(&run.id).copied().unwrap_or_else(|| run.sizes.at(UnixMs(u64::MAX)));
+        let size = |run: &Run| {
+            index.sizes.get(&run.id).map_or_else(|| run.sizes.at(UnixMs(u64::MAX)), |now| now.size)
+        };
+        let trimmed = |&(run, _): &(&Run, Size)| {
+            let sure = index.sizes.get(&run.id).map(|now| now.trimmed.of(now.size.sure));
+            Size { sure: sure.unwrap_or_default(), ..Size::default() }
+        };
         let mut parts: Vec<_> = runs.map(|run| (run, size(run))).collect();
         parts.sort_by_key(|(run, _)| (run.group, run.id));
-        (!parts.is_empty())
-            .then(|| SizeOfAttack { size: add_up(&parts, |&(_, size)| size), entrances: entrances(&parts) })
+        (!parts.is_empty()).then(|| SizeOfAttack {
+            size: add_up(&parts, |&(_, size)| size),
+            trimmed: add_up(&parts, trimmed).sure,
+            entrances: entrances(&parts),
+        })
     }
 
     fn to_index(&self) -> Index {
         let mut index = Index::default();
         for &(_, by, ref sizes) in &self.pages {
             index.senders.insert(by);
-            index.sizes.extend(sizes.iter().map(|now| (RunId { by, number: now.number }, now.size)));
+            index.sizes.extend(sizes.iter().map(|now| (RunId { by, number: now.number }, *now)));
         }
         index
     }

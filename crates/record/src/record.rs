@@ -225,6 +225,7 @@ impl Begin {
             routers,
             entrances,
             entrance_rates: Vec::new(),
+            trimmed: Default::default(),
             explained_by: None,
             dismissed: None,
         }

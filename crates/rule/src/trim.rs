@@ -194,6 +194,18 @@ pub fn size(sizes: impl Iterator<Item = (bool, Size)> + Clone, liars: usize, sha
     Size { pps: sum(|size| size.pps), bps: sum(|size| size.bps) }
 }
 
+/// A flood's size without its f loudest routers. Unlike [`size`], it is never more than the honest routers carry.
+pub fn trimmed_size(sizes: impl Iterator<Item = (bool, Size)> + Clone, liars: usize) -> Size {
+    let sum = |figure: fn(Size) -> f32| {
+        let of_kind = |kind| {
+            let own = sizes.clone().filter(move |&(is_guard, _)| is_guard == kind);
+            trimmed(own.map(|(_, size)| figure(size).max(0.0)), liars)
+        };
+        of_kind(false).max(of_kind(true))
+    };
+    Size { pps: sum(|size| size.pps), bps: sum(|size| size.bps) }
+}
+
 /// A router's figure, and whether it is of the victim's guard.
 type Figure = (f32, bool);
 
@@ -303,6 +315,17 @@ mod tests {
             let truth: f32 = honest.iter().sum();
             let sure = pps(&[&honest[..], &lies].concat(), 10, Sharing::Among(40));
             prop_assert!(sure <= truth * (1.001 + (honest.len().min(3) as f32).recip()));
+        }
+
+        #[test]
+        fn liars_add_nothing_to_a_trimmed_size(
+            honest in vec((any::<bool>(), 0..10_000_u32, 0..10_000_u32), 0..20),
+            lies in vec((any::<bool>(), 0..100_000_u32, 0..100_000_u32), 0..7),
+        ) {
+            let figure = |&(is_guard, pps, bps): &(_, u32, u32)| (is_guard, Size { pps: pps as f32, bps: bps as f32 });
+            let truth = size(honest.iter().map(figure), 0, Sharing::Even);
+            let found = trimmed_size(honest.iter().chain(&lies).map(figure), lies.len());
+            prop_assert!(found.pps <= truth.pps && found.bps <= truth.bps);
         }
 
         #[test]

@@ -35,6 +35,7 @@ fn attack_of(run: &Run) -> Attack {
         peak_reported_bps: 0,
         routers: run.routers,
         entrances: run.witnesses.iter().map(|it| it.vantage).collect(),
+        trimmed: Default::default(),
         entrance_rates: run.witnesses.iter().map(entrance).collect(),
         explained_by: None,
         dismissed: None,

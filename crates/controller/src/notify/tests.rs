@@ -203,7 +203,14 @@ fn through_two_regions(rig: &Rig, peak_bps: u64) -> Vec<Flood> {
         let id: AttackId = id.parse().unwrap();
         let flood = Flood { id: Some(id.clone()), region: id.region.clone(), ..rig.flood(99, 1) };
         record.open.insert(flood.key(), flood.clone());
-        Growth { id, victim: flood.victim.unwrap(), routers: 2, peak, reported_peak: peak }
+        Growth {
+            id,
+            victim: flood.victim.unwrap(),
+            routers: 2,
+            peak,
+            trimmed_peak: peak,
+            reported_peak: peak,
+        }
     });
     record.on_growth(&grown).into_iter().map(|(_, flood)| flood).collect()
 }

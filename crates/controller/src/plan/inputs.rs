@@ -105,14 +105,16 @@ impl Plan {
 
     /// Newer figures for attacks that are open. The ledger records a peak only when it doubles, and no new router.
     pub fn on_growth(&mut self, attacks: &[Growth]) {
-        for Growth { id, victim, routers, peak, reported_peak } in attacks {
+        for Growth { id, victim, routers, peak, trimmed_peak, reported_peak } in attacks {
             let Some((victim, known)) = self.latest(id, Some(*victim)) else { continue };
             let has_grown = larger(known.peak, *peak) != known.peak
                 || larger(known.reported_peak, *reported_peak) != known.reported_peak
+                || larger(known.trimmed_peak, *trimmed_peak) != known.trimmed_peak
                 || *routers > known.routers;
             if has_grown && self.planner.victims().is_open(&victim) {
                 self.planner.edit(&victim, |state| {
                     state.latest.raise_peaks(*peak, *reported_peak);
+                    state.latest.trimmed_peak = larger(state.latest.trimmed_peak, *trimmed_peak);
                     state.latest.routers = state.latest.routers.max(*routers);
                 });
             }
@@ -120,9 +122,16 @@ impl Plan {
     }
 
     /// Whether the attack has newly passed some policy's size or number of routers.
-    pub fn passes_threshold(&self, Growth { id, victim, routers, peak, reported_peak }: &Growth) -> bool {
+    pub fn passes_threshold(
+        &self,
+        Growth { id, victim, routers, peak, trimmed_peak, reported_peak }: &Growth,
+    ) -> bool {
         let Some((_, known)) = self.latest(id, Some(*victim)) else { return false };
-        let sizes = [(known.peak, *peak), (known.reported_peak, larger(*peak, *reported_peak))];
+        let sizes = [
+            (known.peak, *peak),
+            (known.trimmed_peak, *trimmed_peak),
+            (known.reported_peak, larger(*peak, *reported_peak)),
+        ];
         self.rules().policies.written().iter().any(|policy| {
             (known.routers + 1..=*routers).contains(&policy.min_routers(Action::Blackhole))
                 || sizes.iter().any(|&(old, new)| !policy.is_reached_by(old) && policy.is_reached_by(new))

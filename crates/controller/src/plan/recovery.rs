@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use floodwatch_mining::spares_ordinary;
 use floodwatch_model::controller_report::{EndedOrder, RefusedOrder};
 use floodwatch_model::mitigation::{Action, Order, OrderKind, is_hubs_id};
 use floodwatch_model::names::RegionName;
@@ -355,6 +356,7 @@ impl Plan {
             let reported = self.recovery.reported.as_mut().map(std::mem::take).unwrap_or_default();
             self.planner.forget_missed_orders();
             self.keep_mined(reported.values().map(|last| &last.route));
+            self.keep_earned_by_size(&reported);
             self.planner.review_saved_grants(
                 self.cluster_now().unwrap_or(self.effects.now.wall),
                 &reported,
@@ -376,6 +378,28 @@ impl Plan {
             self.recovery.former_rules = None;
             self.effects.facts.push(Fact::Incomplete(false));
             self.save_rules();
+        }
+    }
+
+    /// The last run's blackholes and broad rules for attacks that are still open stay, even if its folder is lost. The
+    /// size that earned them is in no record, and they may be hiding their floods.
+    fn keep_earned_by_size(&mut self, reported: &BTreeMap<Grant, ReportedRoute>) {
+        for (grant, ReportedRoute { route, .. }) in
+            reported.iter().filter(|(_, last)| last.route.by.is_none())
+        {
+            let is_ipv6 = grant.target.prefix.addr().is_ipv6();
+            let is_broad = grant.target.filter.is_some_and(|filter| !spares_ordinary(filter, is_ipv6));
+            if grant.action != Action::Blackhole && !is_broad {
+                continue;
+            }
+            let victims = self.planner.victims();
+            let was_for = |victim: &&Victim| {
+                let open = victims.get(victim).filter(|_| victims.is_open(victim));
+                open.and_then(|state| state.latest.id.as_ref()).is_some_and(|id| route.attacks.contains(id))
+            };
+            for victim in Vec::from_iter(victims.overlapping(grant.target.prefix).filter(was_for).cloned()) {
+                self.planner.edit(&victim, |state| state.grant(grant.clone()));
+            }
         }
     }
 

@@ -71,8 +71,17 @@ impl Case<'_> {
     pub fn earned_at_worst(self, releases: &[&Order]) -> Earned {
         let peak = Rate { pps: u64::MAX, bps: u64::MAX };
         let mining = Mining { falls_short: true, stopped: BTreeSet::new(), ..self.attack.mining.clone() };
-        Case { attack: &AttackState { peak, reported_peak: peak, mining, ..self.attack.clone() }, ..self }
-            .earned_if(releases, true)
+        Case {
+            attack: &AttackState {
+                peak,
+                trimmed_peak: peak,
+                reported_peak: peak,
+                mining,
+                ..self.attack.clone()
+            },
+            ..self
+        }
+        .earned_if(releases, true)
     }
 
     fn earned_if(self, releases: &[&Order], is_all_approved: bool) -> Earned {

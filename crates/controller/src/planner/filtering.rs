@@ -37,7 +37,7 @@ impl Filtering {
                 false => format!("a rule for all of {missed} would drop ordinary traffic too"),
             }
         });
-        if !policy.is_reached_by(attack.peak) {
+        if !policy.is_reached_by(attack.trimmed_peak) {
             cover.matches.extend(&narrow);
         }
         let need = |filter| match narrow.contains(&filter) {

@@ -195,7 +195,15 @@ impl<'a> Case<'a> {
                     true if attack.has_failed => Some(FAILED.into()),
                     // Whoever floods enough other victims can fill a budget.
                     true => Some("its rules do not fit the budget".into()),
-                    false => self.doubt(policy, action, need.is_broad() || action == Action::Blackhole),
+                    false => {
+                        let drops_ordinary_traffic = need.is_broad() || action == Action::Blackhole;
+                        let route = Target { prefix: zone.net, filter };
+                        self.doubt(
+                            policy,
+                            action,
+                            drops_ordinary_traffic && !self.is_large_enough(policy, action, route),
+                        )
+                    }
                 };
                 let is_unfiltered = attack.unfiltered.iter().any(|&net| overlaps(net, zone.net));
                 let is_standby = is_fallback && !is_unfiltered && !attack.has_failed;
@@ -223,14 +231,25 @@ impl<'a> Case<'a> {
         steps
     }
 
+    /// Whether the flood has reached the policy's threshold, whatever f routers say. A route that is in force may be
+    /// hiding the flood from a new measurement, so for that the recorded size is enough. An attack that has ended only keeps such routes.
+    fn is_large_enough(self, policy: &Policy, action: Action, route: Target) -> bool {
+        let is_that_route = |Grant { target, action: own, .. }: &Grant| {
+            (*own, target.filter) == (action, route.filter) && overlaps(target.prefix, route.prefix)
+        };
+        let is_in_force = self.attack.ended.is_some() || self.attack.grants.iter().any(is_that_route);
+        policy.is_reached_by(self.attack.trimmed_peak)
+            || (is_in_force && policy.is_reached_by(self.attack.peak))
+    }
+
     /// Why a person must confirm the policy's action.
-    fn doubt(self, policy: &Policy, action: Action, drops_ordinary_traffic: bool) -> Option<String> {
+    fn doubt(self, policy: &Policy, action: Action, may_be_too_small: bool) -> Option<String> {
         let needed = policy.min_routers(action);
         if policy.confirm {
             Some("its policy asks for a person".into())
         } else if self.attack.routers < needed {
             Some(format!("fewer than {needed} routers see it"))
-        } else if drops_ordinary_traffic && !policy.is_reached_by(self.attack.peak) {
+        } else if may_be_too_small {
             Some("too few routers vouch for its size".into())
         } else {
             None

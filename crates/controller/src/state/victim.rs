@@ -51,8 +51,11 @@ pub struct AttackState {
     pub vectors: Vec<Vector>,
     pub source_ports: Vec<u16>,
     pub routers: u32,
-    /// The peak that liars cannot inflate, in this region.
+    /// The peak of the sure size, in this region.
     pub peak: Rate,
+    /// The peak there to which liars can add nothing. It is not saved, since what it has earned is among the grants.
+    #[serde(skip)]
+    pub trimmed_peak: Rate,
     /// The peak of the plain sum over all regions. It is never below `peak`.
     pub reported_peak: Rate,
     pub began_ms: UnixMs,
@@ -181,6 +184,7 @@ impl AttackState {
             source_ports: Vec::new(),
             routers: 0,
             peak: Rate::default(),
+            trimmed_peak: Rate::default(),
             reported_peak: Rate::default(),
             began_ms: cause.epoch.start(),
             is_slow: false,
@@ -249,6 +253,7 @@ impl AttackState {
         self.add_vectors(&other.vectors, &other.source_ports);
         self.routers = self.routers.max(other.routers);
         self.raise_peaks(other.peak, other.reported_peak);
+        self.trimmed_peak = larger(self.trimmed_peak, other.trimmed_peak);
         if self.is_undated && !other.is_undated {
             (self.cause, self.is_undated) = (other.cause.clone(), false);
         }

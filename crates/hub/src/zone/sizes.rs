@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_client::clock;
-use floodwatch_model::attack::{Attack, AttackId, Entrance};
+use floodwatch_model::attack::{Attack, AttackId, Entrance, Rate};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::run::Size;
 use floodwatch_model::time::Mono;
@@ -29,7 +29,7 @@ const USABLE_FOR: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct Sizes {
     began: Mono,
-    by_id: HashMap<AttackId, (Size, Vec<Entrance>)>,
+    by_id: HashMap<AttackId, (Size, Rate, Vec<Entrance>)>,
     /// The highest `seq` among each region's attacks.
     newest: BTreeMap<RegionName, u64>,
 }
@@ -37,24 +37,27 @@ pub struct Sizes {
 impl Sizes {
     fn of(began: Mono, rows: Vec<LiveSize>) -> Self {
         let mut sizes = Self { began, by_id: HashMap::new(), newest: BTreeMap::new() };
-        for LiveSize { id, size, entrances } in rows {
+        for LiveSize { id, size, trimmed, entrances } in rows {
             let newest = sizes.newest.entry(id.region.clone()).or_default();
             *newest = id.seq.max(*newest);
-            sizes.by_id.insert(id, (size, entrances));
+            sizes.by_id.insert(id, (size, trimmed, entrances));
         }
         sizes
     }
 
     /// No size above the recorded peak is shown. An attack that has begun since the sample has its first size.
     pub fn add_to(&self, attack: &mut Attack) {
-        let (size, entrances) = match self.by_id.get(&attack.id) {
+        let (size, trimmed, entrances) = match self.by_id.get(&attack.id) {
             Some(live) => live.clone(),
-            None if self.newest.get(&attack.region) < Some(&attack.id.seq) => (attack.peak(), Vec::new()),
+            None if self.newest.get(&attack.region) < Some(&attack.id.seq) => {
+                (attack.peak(), Rate::default(), Vec::new())
+            }
             None => return,
         };
         let Size { sure, reported } = size.zip(attack.peak(), u64::min);
         (attack.pps, attack.bps, attack.entrance_rates) = (sure.pps, sure.bps, entrances);
         (attack.reported_pps, attack.reported_bps) = (reported.pps, reported.bps);
+        attack.trimmed = trimmed;
     }
 }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Incarnation, Period, Run, Size};
+use super::{Incarnation, Period, Run, Size, TrimmedShare};
 use crate::ids::CellId;
 use crate::time::UnixMs;
 
@@ -119,14 +119,14 @@ pub struct SizeNow {
     /// The run's number among its sender's.
     pub number: u64,
     pub size: Size,
+    pub trimmed: TrimmedShare,
     /// From the run's first sight to its last, if its owner has just looked. Only that owner's outbox needs it.
     #[serde(skip)]
     pub lasted_ms: Option<u64>,
 }
 
 impl SizeNow {
-    /// As servers get it, and as it is repeated.
     pub fn new(number: u64, size: Size) -> Self {
-        Self { number, size, lasted_ms: None }
+        Self { number, size, trimmed: TrimmedShare::default(), lasted_ms: None }
     }
 }

@@ -23,7 +23,7 @@ pub use self::batch::{Batch, BatchId, Heartbeat, Lane, Marks, Receipt, SenderClo
 pub use self::hearing::{Hearing, Weights};
 pub use self::ids::{Boot, Incarnation, JudgeId, Owner, OwnerClock, RunId, RunIds};
 pub use self::signature::{Mark, Role, Signature};
-pub use self::size::{Curve, Size};
+pub use self::size::{Curve, Size, TrimmedShare};
 pub use self::vectors::VectorSet;
 pub use self::witness::Witness;
 use crate::attack::Rate;

@@ -49,6 +49,25 @@ impl Size {
     }
 }
 
+/// The part of a sure size that stands without the f loudest routers, in 255ths of its packets and of its bits. That
+/// part is the trimmed size, to which liars can add nothing. The default is for a flood that has not been measured so.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TrimmedShare([u8; 2]);
+
+impl TrimmedShare {
+    /// It rounds down.
+    pub fn between(trimmed: Rate, sure: Rate) -> Self {
+        let share =
+            |part: u64, whole: u64| (255 * u128::from(part.min(whole)) / u128::from(whole.max(1))) as u8;
+        Self([share(trimmed.pps, sure.pps), share(trimmed.bps, sure.bps)])
+    }
+
+    pub fn of(self, sure: Rate) -> Rate {
+        let part = |whole: u64, share: u8| (u128::from(whole) * u128::from(share) / 255) as u64;
+        Rate { pps: part(sure.pps, self.0[0]), bps: part(sure.bps, self.0[1]) }
+    }
+}
+
 impl Add for Size {
     type Output = Self;
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_model::run::{Hearing, Lane, Owner, Run, RunState, Size, VectorSet};
+use floodwatch_model::run::{Hearing, Lane, Owner, Run, RunState, Size, SizeNow, VectorSet};
 use floodwatch_model::time::{Mono, UnixMs};
 
 use super::sizes::SizeError;
@@ -32,7 +32,7 @@ pub(super) struct Entry {
     minor_changes: u32,
     /// Whether its owner's last look found the flood there.
     pub is_going_on: bool,
-    pub unsent_size: Option<(SizeError, Size)>,
+    pub unsent_size: Option<(SizeError, SizeNow)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -145,9 +145,9 @@ impl Entry {
         *self = Self { is_going_on: self.is_going_on, ..Self::new(self.run.clone()) };
     }
 
-    pub(super) fn set_size(&mut self, size: Size) {
+    pub(super) fn set_size(&mut self, size: SizeNow) {
         let told = self.sent.map_or_else(|| self.run.sizes.latest(), |sent| sent.latest);
-        self.unsent_size = self.run.is_active().then(|| (SizeError::between(told, size), size));
+        self.unsent_size = self.run.is_active().then(|| (SizeError::between(told, size.size), size));
     }
 
     pub(super) fn update(&mut self, now: Mono, run: Run) {

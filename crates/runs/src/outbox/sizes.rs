@@ -11,7 +11,7 @@ use floodwatch_model::wire::runs::page_of;
 
 use super::Outbox;
 
-/// A page holds some 55 sizes, so up to about 350 runs have theirs sent every second.
+/// A page holds some 50 sizes, so up to about 330 runs have theirs sent every second.
 const PAGE_EVERY: Duration = Duration::from_millis(150);
 
 /// How far the ledger's size of a run is off. It goes by the sure figures, so that no liar can use up the budget.
@@ -34,10 +34,10 @@ impl SizeError {
 
 impl Outbox {
     /// It takes the place of the same run's last size, if that has not been sent.
-    pub fn put_size(&mut self, now: Mono, SizeNow { number, size, lasted_ms }: SizeNow) {
-        let id = RunId { by: self.me, number };
+    pub fn put_size(&mut self, now: Mono, size: SizeNow) {
+        let id = RunId { by: self.me, number: size.number };
         let Some(first_seen_at) = self.entries.get(&id).map(|entry| entry.run.first_seen_at) else { return };
-        if let Some(lasted_ms) = lasted_ms {
+        if let Some(lasted_ms) = size.lasted_ms {
             self.on_sight(now, id, first_seen_at + Duration::from_millis(lasted_ms));
         }
         self.change(now, id, |entry| entry.set_size(size));
@@ -47,7 +47,7 @@ impl Outbox {
     pub fn next_sizes(&mut self, now: Mono) -> Option<Vec<SizeNow>> {
         self.queues.sizes.last().filter(|(error, _)| error.is_over_double || now >= self.sizes_due)?;
         self.sizes_due = now + PAGE_EVERY;
-        let size_of = |id: RunId| Some(SizeNow::new(id.number, self.entries[&id].unsent_size?.1));
+        let size_of = |id: RunId| Some(SizeNow { lasted_ms: None, ..self.entries[&id].unsent_size?.1 });
         let page = page_of(self.queues.sizes.iter().rev().filter_map(|&(_, id)| size_of(id)));
         for &SizeNow { number, .. } in &page {
             self.change(now, RunId { by: self.me, number }, |entry| entry.unsent_size = None);

@@ -74,6 +74,7 @@ impl GrowthLog {
             victim,
             routers: old.map_or(0, |old| old.routers).max(attack.routers),
             peak: old.map_or(peak, |old| old.peak.at_least(peak)),
+            trimmed_peak: old.map_or(attack.trimmed, |old| old.trimmed_peak.at_least(attack.trimmed)),
             reported_peak: old.map_or(reported_peak, |old| old.reported_peak.at_least(reported_peak)),
         };
         if old != Some(&new) {

@@ -11,7 +11,7 @@ use axum::response::Response;
 use floodwatch_config::Inventory;
 use floodwatch_config::TokenEntry;
 use floodwatch_ledger::{Checkpoint, Gap, LedgerId, Link};
-use floodwatch_model::attack::{Attack, AttackId, Entrance, Unwatched};
+use floodwatch_model::attack::{Attack, AttackId, Entrance, Rate, Unwatched};
 use floodwatch_model::run::Size;
 use floodwatch_model::time::UnixMs;
 use floodwatch_node::{Feed, Shipment, Shipper, ShipperStep};
@@ -155,6 +155,7 @@ pub(super) async fn configuration(State(api): State<Arc<Api>>, body: Body) -> An
 pub struct LiveSize {
     pub id: AttackId,
     pub size: Size,
+    pub trimmed: Rate,
     pub entrances: Vec<Entrance>,
 }
 
@@ -162,8 +163,12 @@ pub struct LiveSize {
 pub(super) async fn sizes(State(api): State<Arc<Api>>) -> Answer<Bytes> {
     let slot = api.node.feeds.borrow().as_ref().map_or(0, |feed| feed.last_slot());
     let open = api.open_attacks_as_of(slot).await?;
-    let row =
-        |attack: Attack| LiveSize { size: attack.size(), id: attack.id, entrances: attack.entrance_rates };
+    let row = |attack: Attack| LiveSize {
+        size: attack.size(),
+        trimmed: attack.trimmed,
+        id: attack.id,
+        entrances: attack.entrance_rates,
+    };
     let encode = move || Blob::encode(&Vec::from_iter(open.newest(None, usize::MAX).into_iter().map(row)));
     Ok(api.compute(encode).await?.bytes().clone())
 }

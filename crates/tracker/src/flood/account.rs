@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
+use floodwatch_model::attack::Rate;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{
-    Handover, Hearing, MAX_WITNESSES, Period, Run, RunState, Signature, Size, SizeNow, Weights,
+    Handover, Hearing, MAX_WITNESSES, Period, Run, RunState, Signature, Size, SizeNow, TrimmedShare, Weights,
 };
 use floodwatch_model::time::UnixMs;
 
@@ -30,6 +31,8 @@ pub struct Account {
     /// As the rule saw it, which may be too brief for a peak.
     first_size: Size,
     size_now: Size,
+    /// A lower bound. It is zero until the flood has been measured.
+    trimmed_now: Rate,
     /// Until when the flood had been measured when its peak last rose.
     peaked_at: Ms,
     /// The same, when the run's weights were last worked out.
@@ -69,6 +72,7 @@ impl Account {
             amended_at: Ms::MAX,
             first_size: size_now,
             size_now,
+            trimmed_now: Rate::default(),
             peaked_at: first.until,
             weighed_peak_at: None,
             sizer,
@@ -95,7 +99,7 @@ impl Account {
         let Some(measured) = measured else { return };
         self.measured_until = until;
         if measured.is_closed || measured.samples >= SHOWN_SAMPLES || self.unclosed.is_some() {
-            self.size_now = measured.size;
+            (self.size_now, self.trimmed_now) = (measured.size, measured.least_trimmed());
         }
         if measured.is_closed {
             self.record(measured.from, measured.lower_bound(CLOSED_DEVIATIONS));
@@ -136,6 +140,7 @@ impl Account {
         {
             let size = measured.lower_bound(OPEN_DEVIATIONS);
             self.size_now = self.size_now.max(size);
+            self.trimmed_now = self.trimmed_now.at_least(measured.least_trimmed());
             self.raise_peak(measured.from, size);
         }
     }
@@ -289,7 +294,8 @@ impl Account {
     }
 
     pub fn last_size(&self) -> SizeNow {
-        SizeNow::new(self.run.id.number, self.size_now)
+        let trimmed = TrimmedShare::between(self.trimmed_now, self.size_now.sure);
+        SizeNow { trimmed, ..SizeNow::new(self.run.id.number, self.size_now) }
     }
 
     /// A flood through more routers than a run lists shows other ones every second, and any of them would do.

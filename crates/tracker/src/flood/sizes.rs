@@ -5,7 +5,8 @@
 
 use std::ops::Range;
 
-use floodwatch_model::run::Size;
+use floodwatch_model::attack::Rate;
+use floodwatch_model::run::{Size, TrimmedShare};
 use floodwatch_model::shape;
 use floodwatch_rule::poisson::even_share;
 use floodwatch_rule::trim::{self, honest_most};
@@ -16,8 +17,8 @@ use super::tallies::{BIN_MS, Tallies, end_of_bin, last_bin_end};
 use crate::report::rate_of;
 use crate::routers::RouterIndex;
 use crate::thresholds::{
-    BURST_MS, FAINT_SHARE, GOOD_SAMPLES, HELD_UP_MS, LEAST_HEARD_MS, LONGEST_SIZED_MS, OPEN_DEVIATIONS,
-    SURE_DEVIATIONS,
+    BURST_MS, CLOSED_DEVIATIONS, FAINT_SHARE, GOOD_SAMPLES, HELD_UP_MS, LEAST_HEARD_MS, LONGEST_SIZED_MS,
+    OPEN_DEVIATIONS, SURE_DEVIATIONS,
 };
 use crate::time::{Ms, SHORTEST_STRETCH_MS, seconds};
 
@@ -26,6 +27,7 @@ pub struct Measurement {
     pub from: Ms,
     pub until: Ms,
     pub size: Size,
+    pub trimmed: TrimmedShare,
     /// Without the loudest routers.
     pub samples: f32,
     pub is_closed: bool,
@@ -38,6 +40,12 @@ impl Measurement {
     pub fn lower_bound(&self, deviations: f32) -> Size {
         let slack = (deviations / self.samples.max(1.0).sqrt() - GOOD_SAMPLES.sqrt().recip()).max(0.0);
         share_of(self.size, (-slack).exp().min(self.steady_share))
+    }
+
+    /// The same for the trimmed size.
+    pub fn least_trimmed(&self) -> Rate {
+        self.trimmed
+            .of(self.lower_bound(if self.is_closed { CLOSED_DEVIATIONS } else { OPEN_DEVIATIONS }).sure)
     }
 
     pub fn upper_bound(&self) -> Size {
@@ -90,10 +98,12 @@ impl Sizer {
         if is_closed {
             self.from = until;
         }
+        let (size, trimmed) = size_of_entrances(scope, stretch.entrances(), until - from)?;
         Some(Measurement {
             from,
             until,
-            size: size_of_entrances(scope, stretch.entrances(), until - from)?,
+            size,
+            trimmed,
             samples,
             is_closed,
             steady_share: steady_share(scope, tallies, from..until, loudest),
@@ -119,7 +129,7 @@ pub fn size_of_entrances(
     scope: &TrackScope,
     mut entrances: Vec<(RouterIndex, shape::Size)>,
     length_ms: Ms,
-) -> Option<Size> {
+) -> Option<(Size, TrimmedShare)> {
     let honest_pps =
         f32::from_bits(honest_most(entrances.iter().map(|(_, size)| size.pps.to_bits()), scope.liars)?);
     // The smallest figures count as their neighbours, in case they are lies. A few calm samples must not get that.
@@ -144,5 +154,7 @@ pub fn size_of_entrances(
             clear.push((carrier, shape::Size::default()));
         }
     }
-    Some(add_up(&clear, scope.liars) + add_up(&faint, 0))
+    let size = add_up(&clear, scope.liars) + add_up(&faint, 0);
+    let all = clear.iter().chain(&faint).map(|&(router, size)| (is_guard(router), size));
+    Some((size, TrimmedShare::between(rate_of(trim::trimmed_size(all, scope.liars)), size.sure)))
 }

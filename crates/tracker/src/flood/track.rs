@@ -195,11 +195,13 @@ impl Track {
             .filter(|it| scope.is_beyond_chance(it.router, it.pps, lasted_s));
         self.witnesses.add(scope, shown.collect(), onset.seen_at);
 
-        let size = size_of_entrances(scope, onset.entrances, onset.seen_at - first_seen).unwrap_or_default();
+        let (size, trimmed) =
+            size_of_entrances(scope, onset.entrances, onset.seen_at - first_seen).unwrap_or_default();
         let first = Measurement {
             from: first_seen,
             until: onset.seen_at,
             size,
+            trimmed,
             samples: onset.samples,
             is_closed: false,
             steady_share: onset.steady_share,

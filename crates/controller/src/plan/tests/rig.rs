@@ -87,6 +87,8 @@ pub struct Rig {
     reported_at: UnixMs,
     /// Whether only an open attack makes a region known.
     pub is_partly_watched: bool,
+    /// Every attack's trimmed size, if that is not its sure size.
+    pub trimmed: Option<Rate>,
 }
 
 /// `more` is added to rules that allow 10.0.0.0/8 and hold for 10 s.
@@ -163,6 +165,7 @@ impl Rig {
             reported_changes: 0,
             reported_at: UnixMs(0),
             is_partly_watched: false,
+            trimmed: None,
         };
         rig.list_open_attacks();
         rig.settle();
@@ -441,6 +444,7 @@ impl Rig {
             victim,
             routers: own.routers,
             peak: own.size().sure,
+            trimmed_peak: self.trimmed.unwrap_or(own.size().sure),
             reported_peak,
         };
         self.plan.on_growth(&Vec::from_iter(attacks.iter().map(growth)));

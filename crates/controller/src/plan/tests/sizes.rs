@@ -1,6 +1,6 @@
 //! Which of an attack's two sizes counts for what.
 
-use floodwatch_model::attack::{AttackId, Basis, Vector};
+use floodwatch_model::attack::{AttackId, Basis, Rate, Vector};
 use floodwatch_model::mitigation::DiversionState::Proposed;
 use floodwatch_model::mitigation::OrderKind::Confirm;
 
@@ -39,7 +39,38 @@ fn the_plain_sum_only_proposes_a_blackhole_however_that_is_reached() {
 }
 
 #[test]
-fn narrow_rules_go_by_the_plain_sum_and_broad_ones_by_the_sure_size() {
+fn what_drops_ordinary_traffic_waits_for_the_trimmed_size_and_stays_while_it_hides_its_flood() {
+    for (keys, route) in [
+        ("action = 'blackhole'", "10.0.1.7/32 blackhole"),
+        ("action = 'flowspec'\notherwise = 'blackhole'", "10.0.1.7/32 blackhole"),
+        ("action = 'flowspec'\nbroad = true", "10.0.1.7/32 discard tcp syn"),
+    ] {
+        let mut rig = Rig::new(&format!("[[policy]]\nfrom_bps = 30\n{keys}"));
+        // Three routers carry 8 bit/s each, and a fourth claims as much.
+        rig.trimmed = Some(Rate { pps: 0, bps: 24 });
+        rig.begin_with("r0", "10.0.1.7", |began| began.bps = 32);
+        for step in [Rig::settle, Rig::restart, Rig::restart_empty] {
+            step(&mut rig);
+            rig.has(&[]);
+            assert_eq!(rig.reasons(Proposed), ["too few routers vouch for its size"]);
+        }
+        rig.trimmed = Some(Rate { pps: 0, bps: 30 });
+        rig.read_growth();
+        rig.settle();
+        rig.has(&[route]);
+
+        rig.trimmed = Some(Rate::default());
+        rig.saved.victims.values_mut().for_each(|state| state.latest.trimmed_peak = Rate::default());
+        for step in [Rig::restart, Rig::restart_empty] {
+            step(&mut rig);
+            rig.wait(20);
+            rig.has(&[route]);
+        }
+    }
+}
+
+#[test]
+fn narrow_rules_go_by_the_plain_sum_and_broad_ones_by_the_trimmed_size() {
     let mut rig = Rig::new("[[policy]]\nfrom_bps = 10\naction = 'flowspec'\nbroad = true");
     let attack = begin_unevenly(&mut rig);
     let ntp = "10.0.1.7/32 discard udp from port 123 over 300 bytes";
@@ -82,8 +113,14 @@ fn only_growth_that_passes_a_threshold_goes_before_a_backlog() {
     let passes = |(gbps, routers): (u64, _)| {
         let (victim, peak) =
             (super::rig::net("10.0.1.7"), floodwatch_model::attack::Rate { pps: 0, bps: gbps << 30 });
-        let growth =
-            floodwatch_model::growth::Growth { id: id.clone(), victim, routers, peak, reported_peak: peak };
+        let growth = floodwatch_model::growth::Growth {
+            id: id.clone(),
+            victim,
+            routers,
+            peak,
+            trimmed_peak: peak,
+            reported_peak: peak,
+        };
         rig.plan.passes_threshold(&growth)
     };
     assert_eq!([(3, 3), (4, 2), (1, 4)].map(passes), [false, true, true]);
