@@ -5,18 +5,34 @@
 
 use std::borrow::BorrowMut;
 
+use floodwatch_model::groups::PrefixList;
 use rand::Rng;
 
 use crate::header::{Header, packets};
 
 /// Leaves `keep` of them at most, in no particular order.
 pub fn thin<T: BorrowMut<Header> + Copy>(headers: &mut Vec<T>, keep: usize, rng: &mut impl Rng) {
+    thin_by(headers, keep, |_| (), rng);
+}
+
+/// The same for calm traffic. A router's even share is split evenly among the rows of the prefix list, so that a small
+/// customer inside a busy one's prefix keeps its samples.
+pub fn thin_calm(headers: &mut Vec<Header>, keep: usize, rows: &PrefixList, rng: &mut impl Rng) {
+    thin_by(headers, keep, |header| rows.longest(header.destination.into()).map(|row| row.net), rng);
+}
+
+fn thin_by<T: BorrowMut<Header> + Copy, Part: Ord>(
+    headers: &mut Vec<T>,
+    keep: usize,
+    part_of: impl Fn(&Header) -> Part,
+    rng: &mut impl Rng,
+) {
     if headers.len() <= keep {
         return;
     }
     // Neighbours compete with each other, so each router keeps very nearly its due number.
-    headers.sort_by_key(|it| it.borrow().vantage);
-    let scores = scores(headers);
+    headers.sort_by_cached_key(|it| (it.borrow().vantage, part_of(it.borrow())));
+    let scores = scores(headers, part_of);
     let threshold = threshold(scores.clone(), keep);
     let chances = Vec::from_iter(scores.iter().map(|score| (score / threshold).min(1.0)));
     let reweighed = |place: usize| {
@@ -28,14 +44,18 @@ pub fn thin<T: BorrowMut<Header> + Copy>(headers: &mut Vec<T>, keep: usize, rng:
     *headers = draw(&chances, rng).into_iter().map(reweighed).collect();
 }
 
-/// The headers are sorted by router.
-fn scores<T: BorrowMut<Header>>(headers: &[T]) -> Vec<f64> {
+/// The headers are sorted by router, and then by part.
+fn scores<T: BorrowMut<Header>, Part: Eq>(headers: &[T], part_of: impl Fn(&Header) -> Part) -> Vec<f64> {
     let by_router = headers.chunk_by(|one, next| one.borrow().vantage == next.borrow().vantage);
     let (total, routers) = (packets(headers.iter().map(T::borrow)), by_router.clone().count() as f64);
     let mut scores = Vec::with_capacity(headers.len());
-    for own in by_router.map(|own| own.iter().map(T::borrow)) {
-        let per_packet = total.recip() + (routers * packets(own.clone())).recip();
-        scores.extend(own.map(|header| f64::from(header.weight) * per_packet));
+    for at_router in by_router {
+        let parts =
+            Vec::from_iter(at_router.chunk_by(|one, next| part_of(one.borrow()) == part_of(next.borrow())));
+        for own in parts.iter().map(|own| own.iter().map(T::borrow)) {
+            let per_packet = total.recip() + (routers * parts.len() as f64 * packets(own.clone())).recip();
+            scores.extend(own.map(|header| f64::from(header.weight) * per_packet));
+        }
     }
     scores
 }

@@ -112,6 +112,8 @@ pub enum Request {
     Statement(Ask),
     /// For a collector's trackers, and not for its publisher.
     Explain(IpAddr),
+    /// Its subject is a [`Subject::Search`], which needs no watch.
+    Search(Question),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,23 +138,36 @@ pub enum Subject {
     Rates,
     /// All that the victim gets now, flood or not.
     Recent,
-    /// All that the victim got before the attack.
+    /// All that the victim got before the attack, in any region.
     Calm,
-    /// What a rule on a prefix around the victim would have matched before the attack.
-    Matched(IpNet, #[serde(with = "in_words")] Match),
+    /// The same, asked only in the attack's region, so that no distant sender holds up a flood's first rules.
+    NearbyCalm,
+    Search(Search),
+}
+
+/// Asks for the calm traffic to a prefix, whether or not an attack on it is known here.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Search {
+    pub prefix: IpNet,
+    /// When a flood began. Without it, the calm ends [`TIME_TO_NAME`](crate::header::TIME_TO_NAME) ago.
+    pub before: Option<UnixMs>,
+    /// Asks for a header for each address and router at which this matches, in place of a sample of everything.
+    #[serde(with = "in_words")]
+    pub rule: Option<Match>,
 }
 
 /// A match leaves out the fields that are not set, which a format without names cannot read back.
 mod in_words {
     use floodwatch_model::flowspec::{Match, Rule};
-    use serde::{Deserialize, Deserializer, Serializer, de};
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-    pub fn serialize<S: Serializer>(&filter: &Match, to: S) -> Result<S::Ok, S::Error> {
-        to.collect_str(&Rule { filter, rate_bps: None })
+    pub fn serialize<S: Serializer>(filter: &Option<Match>, to: S) -> Result<S::Ok, S::Error> {
+        filter.map(|filter| Rule { filter, rate_bps: None }.to_string()).serialize(to)
     }
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Match, D::Error> {
-        String::deserialize(from)?.parse().map(|rule: Rule| rule.filter).map_err(de::Error::custom)
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Match>, D::Error> {
+        let parse = |words: String| words.parse().map(|rule: Rule| rule.filter).map_err(de::Error::custom);
+        Option::deserialize(from)?.map(parse).transpose()
     }
 }
 
@@ -167,12 +182,21 @@ impl Subject {
             Self::Latest => PROFILE_HEADERS / 4,
             Self::Steps | Self::Rates => 1,
             Self::Recent => RECENT_HEADERS,
-            Self::Calm | Self::Matched(..) => CALM_HEADERS,
+            Self::Calm | Self::NearbyCalm | Self::Search(_) => CALM_HEADERS,
         }
     }
 
     pub(crate) fn is_traffic(self) -> bool {
-        matches!(self, Self::Recent | Self::Calm | Self::Matched(..))
+        self == Self::Recent || self.is_calm()
+    }
+
+    pub(crate) fn is_calm(self) -> bool {
+        matches!(self, Self::Calm | Self::NearbyCalm | Self::Search(_))
+    }
+
+    /// Whether its answer is a list, of which no part stands for another.
+    pub(crate) fn is_trial(self) -> bool {
+        matches!(self, Self::Search(Search { rule: Some(_), .. }))
     }
 }
 
@@ -194,6 +218,8 @@ pub enum Item {
     Statement(Part),
     /// For whoever has asked to explain that address, and not for the subscriber.
     Explained(IpAddr, GroupTrials),
+    /// Routers whose calm traffic the sender has had. These go before that question's pieces.
+    Heard(u64, Vec<VantageId>),
 }
 
 /// Some of the steps of one set of routers.

@@ -57,7 +57,8 @@ impl Caution {
         std::iter::once(Self::UTMOST).chain(bolder.flatten().filter(|_| !traffic.calm.is_empty()))
     }
 
-    /// None unless a hundredth of the victim's traffic would have shown at an honest router that is not overruled.
+    /// None unless every group has been heard, and a hundredth of the victim's traffic would have shown at an honest router
+    /// that is not overruled.
     fn by_calm_alone(traffic: &Traffic, overruled: usize) -> Option<Self> {
         // A record of several packets shows neither their lengths nor their flags.
         let mut counts = traffic.sure(&traffic.calm, |own| f64::from(!own.header.is_merged));
@@ -65,7 +66,7 @@ impl Caution {
         // Each overruled router may be honest, and have had one true sight. One more is left to chance.
         let allowance = (MOST_CALM_MATCHED - (overruled + 1) as f64 / honest).max(0.0);
         // Those that are overruled are chosen for having the sights, so any few routers could have had them all.
-        let is_known = heard >= SAMPLES_FOR_ONE_SIGHT * (2 + overruled) as f64;
+        let is_known = traffic.is_calm_heard && heard >= SAMPLES_FOR_ONE_SIGHT * (2 + overruled) as f64;
         is_known.then_some(Self { spares_ordinary: false, allowance, overruled, ..Self::UTMOST })
     }
 
@@ -159,7 +160,9 @@ impl Caution {
             counted.iter().map(|own| size(own)).sum::<f64>() > self.allowance * whole
         };
         // A busy router's few samples may miss by chance what the quiet routers' many have shown.
-        let is_too_much = exceeds(Point::pps) || (!self.spares_ordinary && exceeds(|_| 1.0));
+        // A quiet region or a small customer has few of the packets, but its own share of the samples.
+        let counts_samples = !self.spares_ordinary || counted.len() as f64 >= SAMPLES_AGAINST_FIXED;
+        let is_too_much = exceeds(Point::pps) || (counts_samples && exceeds(|_| 1.0));
         // SYNs are few among a service's packets, but it has no client without them.
         let openings = counted.iter().filter(|own| traffic.is_opening(own)).count() as f64;
         let shuts_out = openings >= FEWEST_SAMPLES && openings > self.allowance * traffic.opening_count;

@@ -24,6 +24,7 @@ pub(crate) fn rules_for_openers(traffic: &Traffic, rules: &[Match]) -> Vec<Match
             && traffic.sure_load(points.iter().copied()) >= least_load
             // Liars can add their f routers to the one by which a new client enters.
             && traffic.sure(points.iter().copied(), Point::load).len() > traffic.most_liars()
+            && traffic.is_calm_heard
             && traffic.calm.iter().all(|own| own.header.source != source)
     });
     let rule = |(source, port): (std::net::IpAddr, u16)| Match {

@@ -52,6 +52,8 @@ pub struct Traffic {
     /// The sure count of `risen`.
     pub(crate) flood_count: f64,
     pub(crate) calm: Vec<Point>,
+    /// Whether that is of every group. Until it is, rules spare ordinary traffic of any kind.
+    pub(crate) is_calm_heard: bool,
     /// For each field, the calm traffic's values right beside which a rule may end.
     pub(crate) common_values: [CommonValues; 3],
     pub(crate) services: Vec<Match>,
@@ -83,6 +85,7 @@ impl Traffic {
             is_ipv6: recent.first().is_some_and(|own| own.header.destination.is_ipv6()),
             recent,
             calm,
+            is_calm_heard: headers.is_calm_heard(),
             ..Self::default()
         };
         for (is_stream, point) in streams(&traffic).into_iter().zip(&mut traffic.recent) {
@@ -135,6 +138,11 @@ impl Traffic {
         Caution::forbids_fixed(self, rule, is_needed)
     }
 
+    /// The same for a mined rule, of which fewer samples are enough, whatever f routers say.
+    pub fn forbids(&self, rule: Match) -> bool {
+        Caution::forbids(self, rule)
+    }
+
     /// Whether it is a client's SYN. Those to ports with no connections are scans.
     pub(crate) fn is_opening(&self, point: &Point) -> bool {
         point.header.tcp_flags == Some(Sample::SYN)
@@ -162,7 +170,10 @@ impl Traffic {
         let may_be_a_vector = transfers.may_be_a_vector(self);
         let is_named = |point: &Point| point.is_named && (may_be_a_vector || !transfers.have(point));
         let named = BTreeSet::from_iter(self.recent.iter().filter(|own| is_named(own)).map(Point::class));
-        let calm = self.calm.iter().map(|own| (-1.0, named.contains(&own.class()), own));
+        // Other regions show only their calm, which is no sign that anything has fallen there.
+        let present = BTreeSet::from_iter(self.recent.iter().map(|own| own.group));
+        let calm = self.calm.iter().filter(|own| present.contains(&own.group));
+        let calm = calm.map(|own| (-1.0, named.contains(&own.class()), own));
         let mut groups = BTreeMap::<usize, BTreeMap<_, (f64, f64)>>::new();
         for (sign, is_named, point) in self.recent.iter().map(|own| (1.0, is_named(own), own)).chain(calm) {
             let excess = match point.is_matched_by(rules) {

@@ -1,20 +1,24 @@
 //! One sampled packet of a flood, as it is sent and stored.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv6Addr};
+use std::time::Duration;
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::flowspec::{Match, Ports, TcpFlags};
-use crate::names::VantageId;
+use crate::names::{VantageId, ZoneName};
 use crate::sample::Sample;
 use crate::time::UnixMs;
 
 /// What a [`Sample`]'s length has beyond the IP packet: an Ethernet header and a checksum.
 pub(crate) const FRAMING_BYTES: u16 = 18;
 const TCP_FLAGS: u8 = Sample::FIN | Sample::SYN | Sample::RST | Sample::PSH | Sample::ACK;
+
+/// Nearly every flood has been named this long after it began. So older traffic that belongs to no attack is calm.
+pub const TIME_TO_NAME: Duration = Duration::from_secs(10);
 
 /// One sampled packet, or one record of a flow cache. Files hold it, so any change is a new format of the archive.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -54,11 +58,19 @@ pub enum Fragment {
     Later,
 }
 
-/// The answer to `GET /v1/attacks/ID/headers`. Each weight is in packets a second.
+/// The answer to `GET /v1/attacks/ID/headers` and `GET /v1/calm`. Each weight is in packets a second.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct AttackHeaders {
     /// By the name of a cell, or of one of the victim's guards, such as `guard 1`.
     pub groups: BTreeMap<String, GroupHeaders>,
+    /// The cells, guards and zones whose calm traffic is not known, and may be anything. Null if none was asked for it.
+    pub unheard: Option<BTreeSet<String>>,
+    /// Whether the rule matches more addresses than the answer holds. Ask about narrower prefixes then.
+    #[serde(default)]
+    pub crowded: bool,
+    /// Whether sources, and the hosts of a carpet, are cut down to their /24 or /48.
+    #[serde(default)]
+    pub masked: bool,
 }
 
 /// What the routers of one cell or guard have sampled of a victim's traffic.
@@ -75,6 +87,24 @@ pub struct GroupHeaders {
 }
 
 impl AttackHeaders {
+    /// Whether all the calm traffic is known, wherever it enters.
+    pub fn is_calm_heard(&self) -> bool {
+        self.unheard.as_ref().is_some_and(BTreeSet::is_empty)
+    }
+
+    /// Adds another zone's answer about the same prefix, or that it has given none.
+    pub fn add_zone(&mut self, zone: &ZoneName, answer: Option<Self>) {
+        let Some(unheard) = &mut self.unheard else { return };
+        let Some(Self { groups, unheard: Some(its_unheard), crowded, masked }) = answer else {
+            unheard.insert(format!("zone {zone}"));
+            return;
+        };
+        let in_zone = |group: String| format!("{group} in zone {zone}");
+        unheard.extend(its_unheard.into_iter().map(in_zone));
+        self.groups.extend(groups.into_iter().map(|(name, group)| (in_zone(name), group)));
+        (self.crowded, self.masked) = (self.crowded || crowded, self.masked || masked);
+    }
+
     pub fn all_mut(&mut self) -> impl Iterator<Item = &mut Header> {
         self.groups.values_mut().flat_map(|own| [&mut own.flood, &mut own.other, &mut own.calm]).flatten()
     }
@@ -204,6 +234,21 @@ pub fn network_of(address: IpAddr) -> IpNet {
 
 pub fn packets<'a>(headers: impl IntoIterator<Item = &'a Header>) -> f64 {
     headers.into_iter().fold(0.0, |sum, header| sum + f64::from(header.weight))
+}
+
+#[test]
+fn a_zone_that_gives_no_answer_or_a_partial_one_leaves_the_calm_unheard() {
+    let answer = |unheard: &[&str]| AttackHeaders {
+        groups: [("guard 1".into(), GroupHeaders::default())].into(),
+        unheard: Some(unheard.iter().map(|&name| name.into()).collect()),
+        ..AttackHeaders::default()
+    };
+    let mut all = answer(&[]);
+    all.add_zone(&"eu".parse().unwrap(), Some(answer(&[])));
+    assert!(all.is_calm_heard() && all.groups.len() == 2);
+    all.add_zone(&"us".parse().unwrap(), Some(answer(&["c1"])));
+    all.add_zone(&"asia".parse().unwrap(), None);
+    assert_eq!(Vec::from_iter(all.unheard.unwrap()), ["c1 in zone us", "zone asia"]);
 }
 
 #[test]

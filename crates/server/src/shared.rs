@@ -17,6 +17,7 @@ pub use crate::api::expectations::read_request as expectation_request;
 pub use crate::api::flood::flood_of;
 pub use crate::api::forwarding;
 pub use crate::api::growth::{GrowthLog, Selection as GrowthSelection};
+pub use crate::api::headers::Wanted as WantedHeaders;
 pub use crate::api::maintenance::{
     MaintenanceChange, MaintenanceOptions, MaintenancePage, page as maintenance_page,
 };

@@ -2,15 +2,16 @@
 
 use std::cmp::Reverse;
 use std::io::{self, Write};
+use std::net::IpAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use floodwatch_model::attack::{AttackId, AttackPage};
+use floodwatch_model::attack::{Attack, AttackId, AttackPage};
 use floodwatch_model::flowspec::{Match, Ports, Protocol, Rule, TcpFlags};
 use floodwatch_model::groups::prefix_or_address;
-use floodwatch_model::header::{AttackHeaders, Header};
+use floodwatch_model::header::{AttackHeaders, Header, network_of};
 use floodwatch_model::names::list;
-use futures_util::future::try_join_all;
+use futures_util::future::{try_join, try_join_all};
 use ipnet::IpNet;
 use serde::Serialize;
 use tokio::time::timeout;
@@ -92,7 +93,10 @@ struct Preview {
     attacks: Vec<AttackId>,
     /// None if there are no samples.
     flood: Option<Matched>,
+    /// Of the whole prefix, in every region.
     calm: Option<Matched>,
+    /// The cells, guards and zones whose calm traffic that lacks.
+    unheard: Vec<String>,
 }
 
 /// Shares of some traffic that the rule matches.
@@ -101,16 +105,18 @@ struct Matched {
     samples: usize,
     packets: f64,
     bits: f64,
-    /// The packets that it may match besides. The samples lack a field that it tests.
+    /// The packets that it may match besides. The samples lack a field that it tests, or have it masked.
     unknown: f64,
 }
 
 impl Matched {
-    fn of<'a>(headers: impl Iterator<Item = &'a Header>, prefix: IpNet, filter: Match) -> Option<Self> {
+    /// Each header comes with whether the rule matches it, if that is known.
+    fn of<'a>(headers: impl Iterator<Item = (&'a Header, Option<bool>)>) -> Option<Self> {
         let headers = Vec::from_iter(headers);
         let share = |outcome, size: fn(&Header) -> f64| {
-            let matching = headers.iter().filter(|own| own.is_matched_by(prefix, filter) == outcome);
-            matching.fold(0.0, |sum, own| sum + size(own)) / headers.iter().map(|own| size(own)).sum::<f64>()
+            let matching = headers.iter().filter(|(_, own)| *own == outcome);
+            matching.fold(0.0, |sum, (own, _)| sum + size(own))
+                / headers.iter().map(|(own, _)| size(own)).sum::<f64>()
         };
         let packets = |own: &Header| f64::from(own.weight);
         (!headers.is_empty()).then(|| Self {
@@ -122,22 +128,56 @@ impl Matched {
     }
 }
 
+/// Whether the rule matches. A masked address stands for any of its /24 or /48, and so may or may not be in a part of that.
+fn outcome(header: &Header, prefix: Option<IpNet>, filter: Match, is_masked: bool) -> Option<bool> {
+    let holds = |net: Option<IpNet>, address: IpAddr| {
+        let (Some(net), block) = (net, network_of(address)) else { return Some(true) };
+        let is_in_doubt = is_masked && address == block.addr() && block.contains(&net) && block != net;
+        (!is_in_doubt).then(|| net.contains(&address))
+    };
+    let tests = [
+        holds(prefix, header.destination),
+        holds(filter.source, header.source),
+        header.passes(Match { source: None, ..filter }),
+    ];
+    if tests.contains(&Some(false)) { Some(false) } else { (!tests.contains(&None)).then_some(true) }
+}
+
 impl Preview {
     async fn read(client: &Client, prefix: IpNet, rule: Rule) -> Result<Self> {
         let path = format!("/v1/attacks?open=true&limit=1000&prefix={prefix}");
         let mut open = client.fetch::<AttackPage>(&path).await?.attacks;
         open.sort_by_key(|attack| Reverse(attack.peak_bps));
+        // Collectors keep a victim's calm for as long as its attack lasts, and any other prefix's for ten minutes.
+        let around =
+            open.iter().filter(|attack| attack.victim.is_some_and(|victim| victim.contains(&prefix)));
+        let calm = match around.min_by_key(|attack| attack.began_ms) {
+            Some(Attack { id, victim, .. }) if *victim == Some(prefix) => format!("/v1/attacks/{id}/headers"),
+            Some(attack) => format!("/v1/calm?prefix={prefix}&before_ms={}", attack.began_ms.0),
+            None => format!("/v1/calm?prefix={prefix}"),
+        };
         let attacks = Vec::from_iter(open.into_iter().take(MOST_ATTACKS).map(|attack| attack.id));
-        let read = async |id| client.fetch::<AttackHeaders>(&format!("/v1/attacks/{id}/headers")).await;
-        let answers = try_join_all(attacks.iter().map(read)).await?;
-        Ok(Self::of(prefix, rule, attacks, &answers))
+        let read =
+            async |id| client.fetch::<AttackHeaders>(&format!("/v1/attacks/{id}/headers?calm=false")).await;
+        let (floods, calm) = try_join(try_join_all(attacks.iter().map(read)), client.fetch(&calm)).await?;
+        Ok(Self::of(prefix, rule, attacks, &floods, &calm))
     }
 
-    fn of(prefix: IpNet, rule: Rule, attacks: Vec<AttackId>, answers: &[AttackHeaders]) -> Self {
-        let groups = || answers.iter().flat_map(|answer| answer.groups.values());
-        let calm = groups().flat_map(|group| &group.calm).filter(|own| prefix.contains(&own.destination));
-        let flood = Matched::of(groups().flat_map(|group| &group.flood), prefix, rule.filter);
-        Self { prefix, rule, attacks, flood, calm: Matched::of(calm, prefix, rule.filter) }
+    fn of(
+        prefix: IpNet,
+        rule: Rule,
+        attacks: Vec<AttackId>,
+        floods: &[AttackHeaders],
+        calm: &AttackHeaders,
+    ) -> Self {
+        let flood = floods.iter().flat_map(|answer| {
+            let headers = answer.groups.values().flat_map(|group| &group.flood);
+            headers.map(move |own| (own, outcome(own, Some(prefix), rule.filter, answer.masked)))
+        });
+        let unheard = calm.unheard.clone().map_or_else(|| vec!["any router".into()], Vec::from_iter);
+        let headers = calm.groups.values().flat_map(|group| &group.calm);
+        let calm = Matched::of(headers.map(|own| (own, outcome(own, None, rule.filter, calm.masked))));
+        Self { prefix, rule, attacks, flood: Matched::of(flood), calm, unheard }
     }
 
     fn words(&self) -> String {
@@ -153,13 +193,17 @@ impl Preview {
                 "It matches {packets} of the packets and {bits} of the bits of {what}, by {samples} samples.{doubt}\n"
             )
         };
-        let tried = match self.attacks.is_empty() {
-            true => "No attack is open there, so there are no samples to try it on.\n".into(),
+        let mut tried = match self.attacks.is_empty() {
+            true => "No attack is open there.\n".to_owned() + &line(&self.calm, "its calm traffic"),
             false => {
                 line(&self.flood, &format!("the flood ({})", list(&self.attacks)))
                     + &line(&self.calm, "the victim's calm traffic")
             }
         };
+        if !self.unheard.is_empty() {
+            tried +=
+                &format!("No calm traffic is known from {}, so it may drop more.\n", list(&self.unheard));
+        }
         format!("The rule for {}: {}.\n{tried}", self.prefix, self.rule)
     }
 }
@@ -217,13 +261,37 @@ mod tests {
         let groups = [("c0".into(), GroupHeaders { flood, calm, ..Default::default() })].into();
         let (prefix, rule) = ("10.0.0.0/24".parse().unwrap(), "discard udp from port 123 over 40 bytes");
         let attacks = vec!["r0-1-1".parse().unwrap()];
+        let answer = [AttackHeaders { groups, unheard: Some(["c1".into()].into()), ..Default::default() }];
         assert_eq!(
-            Preview::of(prefix, rule.parse().unwrap(), attacks, &[AttackHeaders { groups }]).words(),
+            Preview::of(prefix, rule.parse().unwrap(), attacks, &answer, &answer[0]).words(),
             "The rule for 10.0.0.0/24: discard udp from port 123 over 40 bytes.
 It matches 75.0% of the packets and 50.0% of the bits of the flood (r0-1-1), by 2 samples.
 It matches 1.0% of the packets and 0.1% of the bits of the victim's calm traffic, by 3 samples. \
 It may match 1.0% more: the samples cannot tell.
+No calm traffic is known from c1, so it may drop more.
 "
         );
+    }
+
+    #[test]
+    fn a_masked_address_may_be_any_of_its_block() {
+        let sample = Sample {
+            source: Sample::ipv4(0xc000_0200),
+            destination: Sample::ipv4(0x0a00_0000),
+            ..Sample::default()
+        };
+        let header = Header::of(&sample, Default::default(), Default::default());
+        for (prefix, source, when_masked, when_whole) in [
+            ("10.0.0.0/24", "192.0.2.7/32", None, Some(false)),
+            ("10.0.0.0/24", "192.0.2.0/25", None, Some(true)),
+            ("10.0.0.7/32", "192.0.2.0/24", None, Some(false)),
+            ("10.0.0.0/24", "192.0.2.0/24", Some(true), Some(true)),
+            ("10.0.0.7/32", "192.0.3.7/32", Some(false), Some(false)),
+        ] {
+            let filter = Match { source: source.parse().ok(), ..Match::default() };
+            let found =
+                [true, false].map(|is_masked| outcome(&header, prefix.parse().ok(), filter, is_masked));
+            assert_eq!(found, [when_masked, when_whole], "{prefix} from {source}");
+        }
     }
 }

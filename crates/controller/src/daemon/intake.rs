@@ -47,7 +47,7 @@ pub enum Input {
     Past(Option<(OrderPage, Option<UnconfirmedPage>)>),
     Sizes(Option<GrowthPage>),
     Passing(Asked, Option<Passing>),
-    Trial(Trial, Option<Vec<AttackHeaders>>),
+    Trial(Trial, Option<AttackHeaders>),
     LastRun(Option<Box<LastRun>>),
     /// The other controllers' reports. `None` if they could not be fetched.
     Seniors(Seniors, Option<Vec<Twin>>),
@@ -229,9 +229,9 @@ impl Intake {
                 self.is_reading_passing = false;
                 answer.into_iter().for_each(|answer| plan.on_passing(&asked, answer));
             }
-            Input::Trial(trial, answers) => {
+            Input::Trial(trial, answer) => {
                 self.is_trying = false;
-                answers.iter().for_each(|answers| plan.on_trial(&trial, answers));
+                answer.iter().for_each(|answer| plan.on_trial(&trial, answer));
             }
             Input::LastRun(last) => {
                 self.is_reading_last_routes = false;
@@ -342,7 +342,7 @@ impl Intake {
         !self.decisive.is_empty() || !do_routes_go_first && !self.grown.is_empty()
     }
 
-    /// Asks what the rules in force do: whether floods pass them, and whether a merged one harms an address. In a dry run
+    /// Asks what the rules in force do: whether floods pass them, and whether one harms an address. In a dry run
     /// no router has them.
     pub fn check_rules(&mut self, plan: &mut Plan, is_dry_run: bool) {
         if !is_dry_run
@@ -360,8 +360,8 @@ impl Intake {
             let client = self.client.clone();
             self.is_trying = true;
             self.tasks.spawn(async move {
-                let answers = trial.run(&client).await;
-                Input::Trial(trial, answers)
+                let answer = trial.run(&client).await;
+                Input::Trial(trial, answer)
             });
         }
     }

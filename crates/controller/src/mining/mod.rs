@@ -1,30 +1,30 @@
 //! Mines the rules of adaptive policies. The plan starts a [`Job`] by its `schedule`, and takes what that has found.
 
+mod calm;
 mod schedule;
 mod signatures;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use floodwatch_client::Client;
 use floodwatch_mining::{Maturity, Sightings, Traffic, mine};
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::flowspec::Match;
-use floodwatch_model::header::{AttackHeaders, GroupHeaders};
+use floodwatch_model::header::AttackHeaders;
 use floodwatch_model::time::Mono;
 use nix::time::{ClockId, clock_gettime};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
+use self::calm::KnownCalm;
+pub use self::calm::Reach;
 pub use self::schedule::{Candidate, Schedule};
 pub use self::signatures::Signatures;
 use crate::state::{Mining, Victim};
 
 /// A server answers within half a second, and the client turns to another after 0.2 s.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
-/// The calm does not change, but an answer may have lacked a collector's part.
-const CALM_EVERY: Duration = Duration::from_secs(10);
 
 /// One read of an open attack's samples.
 #[derive(Clone, Debug)]
@@ -51,8 +51,7 @@ pub struct Job {
 /// What one read leaves for the next. It is not saved.
 #[derive(Clone, Debug, Default)]
 pub struct Memory {
-    calm: Arc<BTreeMap<String, GroupHeaders>>,
-    calm_read_at: Option<Mono>,
+    pub calm: KnownCalm,
     sightings: Sightings,
     /// The fixed rules that the flood has surely matched. They may be hiding it now.
     needed: BTreeSet<Match>,
@@ -76,13 +75,18 @@ pub struct Finding {
 
 impl Job {
     pub async fn run(self, client: Client) -> Outcome {
-        let path = format!("/v1/attacks/{}/headers?calm={}", self.attack, self.needs_calm());
+        let query = match self.calm_wanted() {
+            Reach::None => "calm=false",
+            Reach::Nearby => "nearby=true",
+            Reach::Everywhere => "calm=true",
+        };
+        let path = format!("/v1/attacks/{}/headers?{query}", self.attack);
         let headers = timeout(READ_TIMEOUT, client.fetch(&path)).await.ok().and_then(Result::ok);
         spawn_blocking(move || self.finish(headers.unwrap_or_default())).await.expect("a panic aborts")
     }
 
-    pub fn needs_calm(&self) -> bool {
-        self.memory.calm_read_at.is_none_or(|at| self.began.since(at) >= CALM_EVERY)
+    pub fn calm_wanted(&self) -> Reach {
+        self.memory.calm.wanted(self.began, self.mining.vectors_read == 0)
     }
 
     pub fn finish(mut self, headers: AttackHeaders) -> Outcome {
@@ -93,7 +97,8 @@ impl Job {
     }
 
     fn find(&mut self, mut headers: AttackHeaders) -> Option<Finding> {
-        self.memory.complete(&mut headers);
+        let is_nearby = self.calm_wanted() == Reach::Nearby;
+        self.memory.calm.complete(&mut headers, self.began);
         let mut mining = self.mining.clone();
         if let Some(rule) = self.first_rule {
             mining.adopt(rule);
@@ -107,16 +112,16 @@ impl Job {
                 &Vec::from_iter(fixed.iter().copied().filter(|own| !self.spare.contains(own))),
             )
         };
-        let mut traffic = Some(beyond(&fixed)).filter(Traffic::is_heard)?;
-        if self.needs_calm() {
-            self.memory.calm_read_at = Some(self.began);
+        let mut traffic = beyond(&fixed);
+        if !traffic.is_heard() {
+            return self.without_harmful(mining, &traffic);
         }
         // A vector that returns gets its fixed rule again, which other victims' rules can be merged with.
         let returned = Vec::from_iter(mining.stopped.extract_if(.., |&rule| traffic.needs(rule)));
         self.memory.needed.extend(self.fixed.iter().filter(|&&rule| traffic.needs(rule)));
         let is_harmful = |&rule: &Match| traffic.objects_to(rule, self.memory.needed.contains(&rule));
-        // A read may lack the calm, so only the flood brings a rule back.
-        mining.withheld.retain(|rule| !self.memory.needed.contains(rule));
+        // A rule comes back only if the flood needs it, and no part of the calm is missing.
+        mining.withheld.retain(|rule| !(self.memory.needed.contains(rule) && headers.is_calm_heard()));
         mining.withheld.extend(self.fixed.iter().copied().filter(is_harmful));
         if !returned.is_empty() || !mining.withheld.is_empty() {
             fixed.extend(returned);
@@ -131,28 +136,26 @@ impl Job {
             mining.stopped.extend(fixed.contains(&rule).then_some(rule));
         }
         (mining.vectors_read, mining.is_unread) = (self.vectors, false);
+        mining.unheard = headers.unheard.as_ref().and_then(|groups| groups.first().cloned());
         let all = [&all[..], &self.ordered].concat();
         Some(Finding {
             shown: mining.rules.iter().copied().filter(|&rule| traffic.needs(rule)).collect(),
             mining,
-            is_enough: traffic.is_covered_by(&all),
+            is_enough: traffic.is_covered_by(&all) && (!is_nearby || headers.is_calm_heard()),
             falls_short: traffic.falls_short(&all),
         })
     }
-}
 
-impl Memory {
-    /// Gives each group the fullest calm that has been read of it. A collector that has restarted remembers less.
-    fn complete(&mut self, headers: &mut AttackHeaders) {
-        for (name, group) in &headers.groups {
-            if group.calm.len() > self.calm.get(name).map_or(0, |known| known.calm.len()) {
-                let calm =
-                    GroupHeaders { liars: group.liars, calm: group.calm.clone(), ..Default::default() };
-                Arc::make_mut(&mut self.calm).insert(name.clone(), calm);
-            }
-        }
-        for (name, known) in &*self.calm {
-            headers.groups.entry(name.clone()).or_insert_with(|| known.clone()).calm.clone_from(&known.calm);
-        }
+    /// Where routers hide what they drop, a rule that matches both the flood and a service leaves only the calm to be seen.
+    fn without_harmful(&self, mut mining: Mining, traffic: &Traffic) -> Option<Finding> {
+        let before = mining.clone();
+        mining.rules.retain(|&rule| !traffic.forbids(rule));
+        mining.withheld.extend(self.fixed.iter().filter(|&&rule| traffic.objects_to(rule, true)));
+        (mining != before).then_some(Finding {
+            mining,
+            shown: Vec::new(),
+            is_enough: false,
+            falls_short: false,
+        })
     }
 }

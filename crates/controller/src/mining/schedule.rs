@@ -44,6 +44,8 @@ pub struct Candidate {
     pub is_read: bool,
     /// Whether its fixed rules may not stop it.
     pub needs_mining: bool,
+    /// Whether one of its rules may be dropping a service. Its visits then go before all others.
+    pub is_suspect: bool,
 }
 
 #[derive(Debug)]
@@ -52,6 +54,15 @@ struct Entry {
     changed_at: Mono,
     /// None since it has changed.
     visited_at: Option<Mono>,
+}
+
+/// Sorts in the order of the next visits.
+type Turn = (Reverse<bool>, Option<Mono>, Reverse<u64>, Victim);
+
+impl Entry {
+    fn turn(&self, victim: &Victim) -> Turn {
+        (Reverse(self.candidate.is_suspect), self.visited_at, Reverse(self.candidate.bps), victim.clone())
+    }
 }
 
 #[derive(Debug)]
@@ -71,8 +82,8 @@ struct Followed {
 pub struct Schedule {
     entries: HashMap<Victim, Entry>,
     by_size: BTreeSet<(Reverse<u64>, Victim)>,
-    /// Those that need mining, in the order of their next visits.
-    turns: BTreeSet<(Option<Mono>, Reverse<u64>, Victim)>,
+    /// Those that need mining.
+    turns: BTreeSet<Turn>,
     /// Those that need mining and are not read, by the time since which they have waited.
     unread: BTreeSet<(Mono, Victim)>,
     followed: BTreeMap<Victim, Followed>,
@@ -130,7 +141,7 @@ impl Schedule {
         let old = self.entries.remove(victim)?;
         let size = Reverse(old.candidate.bps);
         self.by_size.remove(&(size, victim.clone()));
-        self.turns.remove(&(old.visited_at, size, victim.clone()));
+        self.turns.remove(&old.turn(victim));
         self.unread.remove(&(old.changed_at, victim.clone()));
         Some(old)
     }
@@ -138,7 +149,7 @@ impl Schedule {
     fn insert(&mut self, victim: &Victim, entry: Entry) {
         let Candidate { bps, is_read, needs_mining, .. } = entry.candidate;
         self.by_size.insert((Reverse(bps), victim.clone()));
-        self.turns.extend(needs_mining.then(|| (entry.visited_at, Reverse(bps), victim.clone())));
+        self.turns.extend(needs_mining.then(|| entry.turn(victim)));
         self.unread.extend((needs_mining && !is_read).then(|| (entry.changed_at, victim.clone())));
         self.entries.insert(victim.clone(), entry);
     }

@@ -18,20 +18,24 @@ impl Plan {
     pub(super) fn schedule_mining<'a>(&mut self, victims: impl IntoIterator<Item = &'a Victim>) {
         for victim in victims {
             let attack = mined_attack(&self.planner, victim);
+            self.trials.on_victim(victim, attack, self.effects.now.mono);
             let is_missed = |own: &&AttackState| {
                 !flowspec::cover(&own.vectors, &own.source_ports, false).missed.is_empty()
             };
             let missed = attack.filter(is_missed);
             let candidate = attack.and_then(|attack| {
                 let (vectors, mining) = (vector_count(attack), &attack.mining);
+                let is_suspect = self.trials.suspects(victim);
                 Some(Candidate {
+                    is_suspect,
                     attack: attack.id.clone()?,
                     bps: attack.peak.bps,
                     vectors,
                     is_read: mining.is_unread || mining.vectors_read == vectors,
                     needs_mining: missed.is_some()
                         || !mining.stopped.is_empty()
-                        || !mining.withheld.is_empty(),
+                        || !mining.withheld.is_empty()
+                        || is_suspect,
                 })
             });
             self.mining.set(victim, candidate, self.effects.now.mono);
@@ -99,15 +103,23 @@ impl Plan {
     }
 
     pub fn on_mined(&mut self, outcome: Outcome) {
-        let has_lasted = self.mining.on_read(&outcome, self.effects.now.mono);
-        let Some((has_lasted, finding)) = has_lasted.zip(outcome.finding) else { return };
-        self.signatures.on_read(&outcome.job.victim, &finding.shown, has_lasted);
-        self.planner.edit_mining(&outcome.job.victim, |mining| {
-            // It would undo the rules that were lent, or that a start has taken over, meanwhile.
-            if mining.rules == outcome.job.mining.rules {
+        let Some(has_lasted) = self.mining.on_read(&outcome, self.effects.now.mono) else { return };
+        let Outcome { job: Job { victim, mining: before, memory, .. }, finding, .. } = outcome;
+        finding.iter().for_each(|finding| self.signatures.on_read(&victim, &finding.shown, has_lasted));
+        // It would undo the rules that were lent, or that a start has taken over, meanwhile.
+        if self.planner.victims().get(&victim).is_none_or(|state| state.latest.mining.rules != before.rules) {
+            return;
+        }
+        let mined = finding.as_ref().map_or(&before, |finding| &finding.mining).rules.clone();
+        if let Some(finding) = finding {
+            self.planner.edit_mining(&victim, |mining| {
                 *mining = Mining { falls_short: mining.falls_short || has_lasted, ..finding.mining };
-            }
-        });
+            });
+        }
+        if memory.calm.is_heard() {
+            self.trials.on_read(&victim, &mined);
+            self.schedule_mining([&victim]);
+        }
     }
 
     /// The last run's rules for attacks that are still open stay, even if its folder is lost. They may be hiding the floods.

@@ -34,7 +34,10 @@ impl Filtering {
             let missed = words::mix(&cover.missed);
             match policy.adaptive && !mining.falls_short {
                 true => format!("no samples of {missed} have been read, so no rule has been mined"),
-                false => format!("a rule for all of {missed} would drop ordinary traffic too"),
+                false => match &mining.unheard {
+                    Some(group) => format!("a rule for all of {missed} may drop a service, since no calm traffic is known from {group}"),
+                    None => format!("a rule for all of {missed} would drop ordinary traffic too"),
+                },
             }
         });
         if !policy.is_reached_by(attack.trimmed_peak) {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use floodwatch_routes::Match;
 use ipnet::IpNet;
 
 use super::{Planner, Reason};
@@ -41,6 +42,17 @@ impl Planner {
         }
         spared.extend(hosts.into_iter().map(|host| (filter, host)));
         self.reconsider(affected, "it matches the own traffic of an address that has no flood");
+    }
+
+    /// What seemed to be the host's own traffic has turned out to be a flood.
+    pub fn stop_sparing(&mut self, filter: Match, host: IpNet) {
+        if self.rules.merge_limits.spared.remove(&(filter, host)) {
+            let area = self.rules.merge_limit(Target { prefix: host, filter: Some(filter) }).unwrap_or(host);
+            self.reconsider(
+                self.victims.overlapping(area).cloned().collect(),
+                "it was merged into a wider route",
+            );
+        }
     }
 
     /// Those of the doubtful `hosts` that the budget has room to spare, beside so many `others`.

@@ -25,6 +25,9 @@ pub struct Mining {
     pub is_unread: bool,
     /// Whether too much of the flood has passed the rules for too long. That stays so, lest a diversion come and go.
     pub falls_short: bool,
+    /// A group whose calm traffic the last read lacked, which keeps bolder rules waiting.
+    #[serde(skip)]
+    pub unheard: Option<String>,
 }
 
 impl Mining {

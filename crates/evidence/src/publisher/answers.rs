@@ -52,7 +52,7 @@ impl KnownRouters {
 #[derive(Default)]
 struct Lane {
     /// By their numbers.
-    questions: BTreeMap<u64, (AttackKey, Question)>,
+    questions: BTreeMap<u64, (Option<AttackKey>, Question)>,
     items: VecDeque<Item>,
 }
 
@@ -88,7 +88,7 @@ impl Answers {
         items.extend(parts.into_iter().map(Item::Statement));
     }
 
-    pub fn on_question(&mut self, attack: AttackKey, question: Question) {
+    pub fn on_question(&mut self, attack: Option<AttackKey>, question: Question) {
         let questions = &mut self.lanes[usize::from(question.is_urgent)].questions;
         if questions.len() < MOST_QUESTIONS {
             questions.insert(question.number, (attack, question));
@@ -108,7 +108,7 @@ impl Answers {
         &mut self,
         now: Mono,
         (setup, servers): (&Setup, usize),
-        mut answer: impl FnMut(&AttackKey, Question) -> Option<Vec<Item>>,
+        mut answer: impl FnMut(Option<&AttackKey>, Question) -> Option<Vec<Item>>,
         mut send: impl FnMut(Vec<Item>),
     ) {
         for _ in 0..self.bucket.tokens(now).min(PAGES_AT_ONCE) {
@@ -134,10 +134,10 @@ impl Answers {
 }
 
 impl Lane {
-    fn fill(&mut self, answer: &mut impl FnMut(&AttackKey, Question) -> Option<Vec<Item>>) {
+    fn fill(&mut self, answer: &mut impl FnMut(Option<&AttackKey>, Question) -> Option<Vec<Item>>) {
         while self.items.len() < ITEMS_AHEAD
             && let Some(first) = self.questions.first_entry()
-            && let Some(items) = answer(&first.get().0, first.get().1)
+            && let Some(items) = answer(first.get().0.as_ref(), first.get().1)
         {
             first.remove();
             self.items.extend(items);

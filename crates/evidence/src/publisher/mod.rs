@@ -1,6 +1,7 @@
 //! A sender's half: it remembers a sample of its traffic, and gives each server what that one asks for.
 
 mod answers;
+mod calm;
 mod meter;
 mod past;
 mod recorder;
@@ -21,14 +22,16 @@ use rand::rngs::SmallRng;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::answers::{Answers, KnownRouters};
+use self::calm::{Calm, Sources};
 use self::past::{Past, Pick};
 pub use self::recorder::{Batch, Orders, Recorder};
 use self::traffic::Traffic;
 pub use self::victims::Victims;
 use self::watches::Watches;
+use crate::thinning::thin_calm;
 use crate::traffic::Heard;
 use crate::traffic::statements::Statements;
-use crate::wire::{AttackKey, DATE_MARGIN, Item, Question, REACH, Request, Subject};
+use crate::wire::{AttackKey, DATE_MARGIN, Item, Question, REACH, ROUTERS_IN_REQUEST, Request, Subject};
 
 /// How many samples a second are picked for each cell.
 const PICKS_PER_S: f32 = 4096.0;
@@ -131,8 +134,9 @@ impl<Server: Clone + Ord> Publisher<Server> {
                 self.watches.sets.extend(routers.into_iter().map(|it| (it, set)));
             }
             Request::Statement(ask) => answers.set_parts(self.statements.parts(ask)),
+            Request::Search(question) => answers.on_question(None, question),
             Request::Ask(watch, question) => {
-                answers.on_question(watch.attack.clone(), question);
+                answers.on_question(Some(watch.attack.clone()), question);
                 self.watches.renew(now, watch);
             }
         }
@@ -160,20 +164,30 @@ impl<Server: Clone + Ord> Publisher<Server> {
         let Self { setup, servers, watches, traffic, past, statements, known, have_marked, rng, .. } = self;
         let started = now.wall - now.mono.since(self.started_at);
         let (until, count) = (now.wall - now.mono.since(self.taken_at.unwrap_or(now.mono)), servers.len());
-        let mut answer = |attack: &AttackKey, question: Question| {
+        let sources = Sources { now, started, past, rows: &setup.prefixes, heard: &|| routers.heard() };
+        let mut answer = |attack: Option<&AttackKey>, question: Question| {
+            let Question { number, subject, most_headers, is_urgent } = question;
+            let mut items_of_calm = |Calm { mut headers, heard }, rng: &mut SmallRng| {
+                thin_calm(&mut headers, usize::from(most_headers).max(1), &setup.prefixes, rng);
+                let heard = heard.chunks(ROUTERS_IN_REQUEST).map(|some| Item::Heard(number, some.into()));
+                let period = Period { from: started, until };
+                heard.chain(answers::items_of(question, period, headers, (routers, known), rng)).collect()
+            };
+            let attack = match (subject, attack) {
+                (Subject::Search(search), _) => {
+                    return Some(items_of_calm(traffic.floods.search(search, &sources, rng), rng));
+                }
+                (Subject::Calm | Subject::NearbyCalm, Some(attack)) => {
+                    return Some(items_of_calm(traffic.calm(attack)?, rng));
+                }
+                (_, Some(attack)) => attack,
+                (_, None) => return Some(Vec::new()),
+            };
             let remembered = now.wall - now.mono.since(watches.made_at(attack).unwrap_or(now.mono)) - REACH;
             let period = Period { from: started.max(remembered).max(attack.began - DATE_MARGIN), until };
-            let Question { number, subject, most_headers, is_urgent } = question;
             let headers = match subject {
-                Subject::Recent | Subject::Calm => {
-                    traffic.headers(now, (attack, subject), most_headers.into(), rng)?
-                }
-                Subject::Matched(prefix, filter) => {
-                    traffic.matched(now, past, attack.began, (prefix, filter), rng)
-                }
-                Subject::Whole | Subject::Latest | Subject::Steps | Subject::Rates => {
-                    watches.headers(attack, subject)?
-                }
+                Subject::Recent => traffic.recent(now, attack, most_headers.into(), rng)?,
+                _ => watches.headers(attack, subject)?,
             };
             let mut items = match (watches.metered(attack), subject, is_urgent) {
                 (Some(metered), Subject::Steps, _) | (Some(metered), Subject::Whole, false) => {
@@ -230,6 +244,7 @@ impl<Server: Clone + Ord> Publisher<Server> {
         batches.iter().flat_map(|it| &it.counts).for_each(|counts| statements.on_counts(counts));
         statements.close(setup.pages_per_s, rng);
         watches.take(now, setup, (past, &hits), rng);
-        traffic.take(now, (past, &hits), rng);
+        let (started, rows) = (now.wall - now.mono.since(self.started_at), &setup.prefixes);
+        traffic.take(&Sources { now, started, past, rows, heard: &|| routers.heard() }, &hits, rng);
     }
 }

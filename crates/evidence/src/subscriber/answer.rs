@@ -14,17 +14,20 @@ use crate::profile::{Profile, RouterSet, Side};
 use crate::rates::RouterRate;
 use crate::series::{FloodSeries, MOST_STEPS, Series, Step, origin_of, step_s_at};
 use crate::wire::{
-    DATE_MARGIN, MOST_NAMES, MOST_RATES, PIECE_HEADERS, Piece, Question, STEPS_IN_ITEM, Stretch, Subject,
-    Watch,
+    AttackKey, DATE_MARGIN, MOST_NAMES, MOST_RATES, PIECE_HEADERS, Piece, Question, STEPS_IN_ITEM, Stretch,
+    Subject, Watch,
 };
 
 /// More packets than any router forwards in a day. No sum of such weights overflows.
 const MOST_WEIGHT: f32 = 1e15;
 /// Enough for a collector with forty sets of routers.
 const MOST_STRETCHES: usize = 256;
+/// More routers than a collector has.
+const MOST_HEARD: usize = 1 << 14;
 
 pub(super) struct Answer {
-    pub watch: Arc<Watch>,
+    /// None for a search.
+    pub watch: Option<Arc<Watch>>,
     pub question: Question,
     /// The first piece says how many there are, and what time they cover.
     whole: Option<(usize, Period)>,
@@ -32,12 +35,25 @@ pub(super) struct Answer {
     names: BTreeMap<(VantageId, u32), String>,
     stretches: Vec<Stretch>,
     rates: Vec<RouterRate>,
+    heard: Vec<VantageId>,
 }
 
 impl Answer {
-    pub fn new(watch: Arc<Watch>, question: Question) -> Self {
-        let (pieces, names, stretches, rates) = Default::default();
-        Self { watch, question, whole: None, pieces, names, stretches, rates }
+    pub fn new(watch: Option<Arc<Watch>>, question: Question) -> Self {
+        let (pieces, names, stretches, rates, heard) = Default::default();
+        Self { watch, question, whole: None, pieces, names, stretches, rates, heard }
+    }
+
+    pub fn attack(&self) -> Option<&AttackKey> {
+        self.watch.as_ref().map(|watch| &watch.attack)
+    }
+
+    pub fn watch(&self) -> &Watch {
+        self.watch.as_ref().expect("only a search is of no attack")
+    }
+
+    pub fn on_heard(&mut self, routers: Vec<VantageId>) {
+        self.heard.extend(routers.into_iter().take(MOST_HEARD - self.heard.len()));
     }
 
     pub fn on_name(&mut self, interface: (VantageId, u32), name: String) {
@@ -75,19 +91,35 @@ impl Answer {
         self.whole.is_some_and(|(count, _)| self.pieces.len() == count)
     }
 
+    /// The routers whose calm traffic it shows. Half of a sample's pieces will do, but a list needs all.
+    pub fn heard(&self, sender: Sender, senders: &Senders) -> impl Iterator<Item = VantageId> {
+        let is_half = self.whole.is_some_and(|(count, _)| 2 * self.pieces.len() >= count);
+        let is_enough = if self.question.subject.is_trial() { self.is_complete() } else { is_half };
+        self.heard
+            .iter()
+            .copied()
+            .filter(move |&router| is_enough && senders.set_of(sender, router).is_some())
+    }
+
+    /// Whether it is a list that may have had no room for some addresses.
+    pub fn is_crowded(&self) -> bool {
+        self.question.subject.is_trial()
+            && self.pieces.values().map(Vec::len).sum::<usize>() >= self.question.most_headers.into()
+    }
+
     /// Those that are the sender's to give. The pieces that have come stand for those that are lost.
     pub fn headers(&self, now: UnixMs, sender: Sender, senders: &Senders) -> Vec<(RouterSet, Header)> {
         let Some((count, _)) = self.whole else { return Vec::new() };
-        // Another customer's prefix may lie inside a carpet.
-        let customer = |net| senders.topology.prefixes().longest(net).map(|row| &row.customer);
-        let victim =
-            if let Subject::Matched(prefix, _) = self.question.subject { prefix } else { self.watch.victim };
-        let (own, factor) = (customer(victim), count as f32 / self.pieces.len() as f32);
+        let victim = if let Subject::Search(search) = self.question.subject {
+            search.prefix
+        } else {
+            self.watch().victim
+        };
+        let factor = count as f32 / self.pieces.len() as f32;
         let admit = |header: &Header| {
             let set = senders.set_of(sender, header.vantage)?;
-            let is_sound = victim.contains(&header.destination)
-                && customer(header.destination.into()) == own
-                && (1.0..=MOST_WEIGHT).contains(&header.weight);
+            let is_sound =
+                victim.contains(&header.destination) && (1.0..=MOST_WEIGHT).contains(&header.weight);
             is_sound.then_some((
                 set,
                 Header { at_ms: header.at_ms.min(now), weight: header.weight * factor, ..*header },
@@ -98,11 +130,11 @@ impl Answer {
 
     pub fn profile(&self, now: UnixMs, sender: Sender, senders: &Senders) -> Profile {
         let Some((_, period)) = self.whole else { return Profile::default() };
-        let in_time = |at: UnixMs| at.min(now).max(self.watch.attack.began - DATE_MARGIN);
+        let in_time = |at: UnixMs| at.min(now).max(self.watch().attack.began - DATE_MARGIN);
         let period = Period { from: in_time(period.from), until: in_time(period.until.max(period.from)) };
         let mut headers = self.headers(now, sender, senders);
         headers.iter_mut().for_each(|(_, header)| header.at_ms = in_time(header.at_ms));
-        let mut profile = Profile::new(self.watch.victim, senders.topology.prefixes(), period, headers);
+        let mut profile = Profile::new(self.watch().victim, senders.topology.prefixes(), period, headers);
         profile.interface_names = self.names.clone();
         profile.interface_names.retain(|&(vantage, _), _| senders.set_of(sender, vantage).is_some());
         profile.series = self.series(now, sender, senders);
@@ -117,7 +149,7 @@ impl Answer {
         senders: &Senders,
     ) -> BTreeMap<(RouterSet, Side), FloodSeries> {
         let (age, mut lanes) =
-            (now.since(origin_of(self.watch.attack.began)), BTreeMap::<_, FloodSeries>::new());
+            (now.since(origin_of(self.watch().attack.began)), BTreeMap::<_, FloodSeries>::new());
         for Stretch { router, side, first, series: Series { step_s, steps, has_marks }, own } in
             &self.stretches
         {

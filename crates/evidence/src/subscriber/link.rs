@@ -112,9 +112,9 @@ impl Link {
     }
 
     /// For a reader. It is left out if too many are under way.
-    pub fn ask(&mut self, now: Mono, watch: &Arc<Watch>, subject: Subject, most_headers: u16) {
+    pub fn ask(&mut self, now: Mono, watch: Option<&Arc<Watch>>, subject: Subject, most_headers: u16) {
         if self.count_awaited(true) < MOST_URGENT && self.requests.len() < 2 * REQUESTS_AHEAD {
-            let request = self.question(now, watch.clone(), (subject, most_headers, true), TRIES);
+            let request = self.question(now, watch.cloned(), (subject, most_headers, true), TRIES);
             self.requests.push_front(request);
         }
     }
@@ -123,11 +123,18 @@ impl Link {
         self.awaited.values().filter(|it| it.answer.question.is_urgent == is_urgent).count()
     }
 
-    fn question(&mut self, now: Mono, watch: Arc<Watch>, wanted: (Subject, u16, bool), tries: u8) -> Request {
+    fn question(
+        &mut self,
+        now: Mono,
+        watch: Option<Arc<Watch>>,
+        wanted: (Subject, u16, bool),
+        tries: u8,
+    ) -> Request {
         let (subject, most_headers, is_urgent) = wanted;
         self.last_number += 1;
         let question = Question { number: self.last_number, subject, most_headers, is_urgent };
-        let request = Request::Ask(Watch::clone(&watch), question);
+        let request =
+            watch.as_deref().map_or(Request::Search(question), |it| Request::Ask(it.clone(), question));
         let awaited = Awaited { answer: Answer::new(watch, question), until: self.deadline(now), tries };
         self.awaited.insert(question.number, awaited);
         request
@@ -137,10 +144,10 @@ impl Link {
         now + PATIENCE + Duration::from_secs_f64(8.0 / self.pages_per_s)
     }
 
-    /// The answers about that attack which a reader waits for.
-    pub fn urgent_answers<'a>(&'a self, attack: &'a AttackKey) -> impl Iterator<Item = &'a Answer> {
+    /// The answers about that attack, or to searches, which a reader waits for.
+    pub fn urgent_answers<'a>(&'a self, attack: Option<&'a AttackKey>) -> impl Iterator<Item = &'a Answer> {
         let answers = self.awaited.values().map(|awaited| &awaited.answer);
-        answers.filter(move |answer| answer.question.is_urgent && answer.watch.attack == *attack)
+        answers.filter(move |answer| answer.question.is_urgent && answer.attack() == attack)
     }
 
     /// Returns the answers that these complete.
@@ -162,6 +169,11 @@ impl Link {
                 Item::Rates(question, rates) => {
                     if let Some(own) = self.awaited.get_mut(&question) {
                         own.answer.on_rates(rates);
+                    }
+                }
+                Item::Heard(question, routers) => {
+                    if let Some(own) = self.awaited.get_mut(&question) {
+                        own.answer.on_heard(routers);
                     }
                 }
                 Item::ClosedSteps(_) | Item::Statement(_) | Item::Explained(..) => {}
@@ -198,8 +210,8 @@ impl Link {
         for (_, Awaited { answer, tries, .. }) in self.awaited.extract_if(.., |_, it| now >= it.until) {
             if answer.has_begun() {
                 partial.push(answer);
-            } else if tries < TRIES {
-                let (watch, most_headers) = (answer.watch, answer.question.most_headers);
+            } else if let Some(watch) = answer.watch.filter(|_| tries < TRIES) {
+                let most_headers = answer.question.most_headers;
                 self.fetches.entry(&watch.attack.clone(), || Fetch {
                     watch,
                     most_headers,
@@ -223,7 +235,7 @@ impl Link {
                     self.requests.push_back(Request::Watch(Arc::unwrap_or_clone(watch)));
                 } else if let Some((_, fetch)) = (room > 0).then(|| self.fetches.pop()).flatten() {
                     let wanted = (Subject::Whole, fetch.most_headers, false);
-                    let request = self.question(now, fetch.watch, wanted, fetch.tries + 1);
+                    let request = self.question(now, Some(fetch.watch), wanted, fetch.tries + 1);
                     self.requests.push_back(request);
                     room -= 1;
                 } else {

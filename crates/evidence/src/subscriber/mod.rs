@@ -26,7 +26,7 @@ use self::queue::Queue;
 use self::reads::Read;
 pub use self::reads::{Progress, Reading};
 pub use self::senders::Senders;
-pub use self::traffic::traffic_of;
+pub use self::traffic::{calm_of, traffic_of};
 use crate::profile::Profile;
 use crate::traffic::Row;
 use crate::traffic::busiest::Busiest;
@@ -54,6 +54,8 @@ struct Watched {
     watch: Arc<Watch>,
     entrances: Vec<VantageId>,
     senders: BTreeSet<Sender>,
+    /// Those that have been asked for its victim's calm. They must learn of its end, or would never see a calm there again.
+    asked: BTreeSet<Sender>,
     since: Mono,
     listed_at: Mono,
     renew_at: Mono,
@@ -66,7 +68,7 @@ pub struct Subscriber {
     keeps: bool,
     open: HashMap<AttackId, Watched>,
     links: BTreeMap<Sender, Link>,
-    reads: BTreeMap<Subject, HashMap<AttackKey, Read>>,
+    reads: BTreeMap<Subject, HashMap<Option<AttackKey>, Read>>,
     unsaved: Queue<Profile>,
     /// None at a server that keeps no record of traffic.
     traffic: Option<Fetches>,
@@ -125,8 +127,11 @@ impl Subscriber {
 
     /// Returns whether the attack was watched.
     pub fn on_ended(&mut self, now: Now, id: &AttackId, at: UnixMs) -> bool {
-        let Some(Watched { watch, senders, .. }) = self.open.remove(id) else { return false };
+        let Some(Watched { watch, senders, asked, .. }) = self.open.remove(id) else { return false };
         let watch = Arc::new(Watch { ended: Some(at), ..Arc::unwrap_or_clone(watch) });
+        for &sender in asked.difference(&senders) {
+            link_to(&mut self.links, &self.senders, now, sender).tell(now.mono, &watch);
+        }
         for &sender in &senders {
             let link = link_to(&mut self.links, &self.senders, now, sender);
             link.tell(now.mono, &watch);
@@ -144,6 +149,7 @@ impl Subscriber {
             watch: watch.clone().into(),
             entrances: Vec::new(),
             senders: BTreeSet::new(),
+            asked: BTreeSet::new(),
             since: now.mono,
             listed_at: now.mono,
             renew_at: now.mono + FIRST_RENEWAL,
@@ -197,7 +203,7 @@ impl Subscriber {
         }
         let profile = answer.profile(now.wall, sender, &self.senders);
         if !profile.is_empty() {
-            self.unsaved.entry(&answer.watch.attack, Profile::default).merge(profile);
+            self.unsaved.entry(&answer.watch().attack, Profile::default).merge(profile);
         }
     }
 

@@ -14,7 +14,7 @@ use super::{MOST_SENDERS, Senders, Subscriber, headers_each};
 use crate::header::Header;
 use crate::profile::{Profile, RouterSet};
 use crate::rates::RouterRate;
-use crate::wire::{AttackKey, Subject, Watch};
+use crate::wire::{AttackKey, Search, Subject, Watch};
 
 const SHARED_FOR: Duration = Duration::from_millis(500);
 /// A controller that waits for a flood's first samples asks again at once.
@@ -23,8 +23,10 @@ const TRAFFIC_SHARED_FOR: Duration = Duration::from_millis(20);
 const KEPT_FOR: Duration = Duration::from_secs(2);
 /// For each subject, so that a script which reads every profile holds up no controller.
 const MOST_READ: usize = 256;
-/// Each rule that is tried on a prefix is a subject, and makes the senders search all that they remember.
-const MOST_TRIED: usize = 64;
+/// Each search is a subject, and makes the senders look through all that they remember.
+const MOST_SEARCHES: usize = 256;
+/// So many senders are asked for a calm at most. The routers of any others are not heard.
+const MOST_CALM_SENDERS: usize = 1024;
 
 /// What the senders have told a reader.
 #[derive(Clone, Debug, Default)]
@@ -35,6 +37,10 @@ pub struct Reading {
     pub rates: BTreeMap<VantageId, RouterRate>,
     /// Of the subjects that are more than the flood.
     pub(super) traffic: BTreeMap<Subject, BTreeMap<RouterSet, Vec<Header>>>,
+    /// The routers whose calm traffic that has. None if no calm was asked for.
+    pub(super) heard: Option<BTreeSet<VantageId>>,
+    /// Whether a sender had no room for all the addresses at which a rule matches.
+    pub(super) is_crowded: bool,
 }
 
 /// How far the senders have come with a reader's questions.
@@ -59,39 +65,66 @@ impl Subscriber {
         // A controller asks about all attacks' rates in turn, which must not take the detail from the largest.
         let Some(watch) = Watch::of(attack, subjects != [Subject::Rates]).map(Arc::new) else { return };
         for &subject in subjects {
-            let is_tried = |subject: &&Subject| matches!(subject, Subject::Matched(..));
-            if is_tried(&&subject) && self.reads.keys().filter(is_tried).count() >= MOST_TRIED {
+            if !self.may_ask(now.mono, Some(&watch.attack), subject) {
                 continue;
             }
-            let is_waiting =
-                !subject.is_traffic() && self.progress(&watch.attack, &[subject]) == Progress::Waiting;
-            let shared_for = if subject.is_traffic() { TRAFFIC_SHARED_FOR } else { SHARED_FOR };
-            let reads = self.reads.entry(subject).or_default();
-            let is_asked = |read: &Read| now.mono.since(read.asked_at) < shared_for || is_waiting;
-            if reads.get(&watch.attack).map_or(reads.len() >= MOST_READ, is_asked) {
-                continue;
+            let senders = match subject {
+                Subject::Calm => self.all_senders(now.mono),
+                _ => self.senders_for(now.mono, attack, subject),
+            };
+            if let Some(own) = self.open.get_mut(&attack.id).filter(|_| subject.is_traffic()) {
+                own.asked.extend(&senders);
             }
-            let senders = self.senders_for(now.mono, attack, subject);
-            for sender in &senders {
-                // Each collector has a few routers' calm traffic to itself, which a rule must spare however many there are.
-                let most = match sender {
-                    Sender::Collector(_) if subject.is_traffic() => subject.headers() as u16,
-                    _ => headers_each(subject, &senders),
-                };
-                self.links
-                    .get_mut(sender)
-                    .into_iter()
-                    .for_each(|link| link.ask(now.mono, &watch, subject, most));
-            }
-            let reads = self.reads.entry(subject).or_default();
-            let whole = reads.remove(&watch.attack).map(|read| read.reading.whole).unwrap_or_default();
-            let (reading, answered) = (Reading { whole, ..Reading::default() }, BTreeSet::new());
-            let read = Read { asked_at: now.mono, senders, answered, reading };
-            reads.insert(watch.attack.clone(), read);
+            self.ask(now.mono, Some(&watch), subject, senders);
         }
     }
 
-    /// Those that are up. A rule applies at every router, so a victim's traffic is asked of the whole region.
+    /// The same for a search. Its progress and its reading are those of no attack.
+    pub fn on_search(&mut self, now: Now, search: Search) {
+        let searches = self.reads.keys().filter(|subject| matches!(subject, Subject::Search(_)));
+        if searches.count() < MOST_SEARCHES && self.may_ask(now.mono, None, Subject::Search(search)) {
+            self.ask(now.mono, None, Subject::Search(search), self.all_senders(now.mono));
+        }
+    }
+
+    fn may_ask(&self, now: Mono, attack: Option<&AttackKey>, subject: Subject) -> bool {
+        let Some(read) = self.read(attack, subject) else {
+            return self.reads.get(&subject).is_none_or(|reads| reads.len() < MOST_READ);
+        };
+        match subject.is_traffic() {
+            true => now.since(read.asked_at) >= TRAFFIC_SHARED_FOR,
+            false => {
+                now.since(read.asked_at) >= SHARED_FOR
+                    && self.progress(attack, &[subject]) != Progress::Waiting
+            }
+        }
+    }
+
+    fn ask(&mut self, now: Mono, watch: Option<&Arc<Watch>>, subject: Subject, senders: BTreeSet<Sender>) {
+        let least = if subject.is_calm() { (2 * subject.headers() / MOST_SENDERS) as u16 } else { 0 };
+        for sender in &senders {
+            // Each collector has a few routers' calm traffic to itself, which a rule must spare however many there are.
+            let most = match sender {
+                Sender::Collector(_) if subject.is_traffic() => subject.headers() as u16,
+                _ => headers_each(subject, &senders).max(least),
+            };
+            self.links.get_mut(sender).into_iter().for_each(|link| link.ask(now, watch, subject, most));
+        }
+        let (reads, attack) = (self.reads.entry(subject).or_default(), watch.map(|it| it.attack.clone()));
+        let whole = reads.remove(&attack).map(|read| read.reading.whole).unwrap_or_default();
+        let (reading, answered) = (Reading { whole, ..Reading::default() }, BTreeSet::new());
+        reads.insert(attack, Read { asked_at: now, senders, answered, reading });
+    }
+
+    /// Those that are up. A rule applies at every router, so every region is asked what it must spare.
+    fn all_senders(&self, now: Mono) -> BTreeSet<Sender> {
+        let up = self.links.iter().filter(|(_, link)| link.is_up(now, self.senders.topology.servers().len()));
+        let (collectors, lone): (Vec<_>, Vec<_>) =
+            up.map(|(&sender, _)| sender).partition(|sender| matches!(sender, Sender::Collector(_)));
+        collectors.into_iter().chain(lone).take(MOST_CALM_SENDERS).collect()
+    }
+
+    /// Those that are up, and hear the flood. For the victim's other traffic, the rest of its region too.
     fn senders_for(&self, now: Mono, attack: &Attack, subject: Subject) -> BTreeSet<Sender> {
         let (topology, mut senders) = (&self.senders.topology, BTreeSet::new());
         let watching = self.open.get(&attack.id).into_iter().flat_map(|own| own.senders.iter().copied());
@@ -108,13 +141,13 @@ impl Subscriber {
         senders
     }
 
-    fn read(&self, attack: &AttackKey, subject: Subject) -> Option<&Read> {
-        self.reads.get(&subject)?.get(attack)
+    fn read(&self, attack: Option<&AttackKey>, subject: Subject) -> Option<&Read> {
+        self.reads.get(&subject)?.get(&attack.cloned())
     }
 
     fn awaited<'a>(
         &'a self,
-        attack: &'a AttackKey,
+        attack: Option<&'a AttackKey>,
         subject: Subject,
     ) -> impl Iterator<Item = (Sender, &'a Answer)> {
         let senders = self.read(attack, subject).into_iter().flat_map(|read| &read.senders);
@@ -124,7 +157,8 @@ impl Subscriber {
         answers.filter(move |(_, answer)| answer.question.subject == subject)
     }
 
-    pub fn progress(&self, attack: &AttackKey, subjects: &[Subject]) -> Progress {
+    pub fn progress<'a>(&self, attack: impl Into<Option<&'a AttackKey>>, subjects: &[Subject]) -> Progress {
+        let attack = attack.into();
         let each = subjects.iter().flat_map(|&subject| {
             self.awaited(attack, subject).map(move |(sender, _)| {
                 let is_answered =
@@ -140,9 +174,14 @@ impl Subscriber {
     }
 
     /// All that is known of an attack and may not be in the archive, with the answers that have come only in part.
-    pub fn reading(&self, now: Now, attack: &AttackKey, subjects: &[Subject]) -> Reading {
-        let mut all =
-            Reading { whole: self.unsaved.get(attack).cloned().unwrap_or_default(), ..Reading::default() };
+    pub fn reading<'a>(
+        &self,
+        now: Now,
+        attack: impl Into<Option<&'a AttackKey>>,
+        subjects: &[Subject],
+    ) -> Reading {
+        let (attack, mut all) = (attack.into(), Reading::unanswered(subjects));
+        all.whole = attack.and_then(|attack| self.unsaved.get(attack)).cloned().unwrap_or_default();
         for &subject in subjects {
             all.merge(self.read(attack, subject).map(|read| read.reading.clone()).unwrap_or_default());
             for (sender, answer) in self.awaited(attack, subject) {
@@ -154,9 +193,15 @@ impl Subscriber {
 
     pub(super) fn take_for_readers(&mut self, now: Now, sender: Sender, answer: &Answer) {
         let reads = self.reads.get_mut(&answer.question.subject);
-        if let Some(read) = reads.and_then(|reads| reads.get_mut(&answer.watch.attack)) {
+        if let Some(read) = reads.and_then(|reads| reads.get_mut(&answer.attack().cloned())) {
             read.reading.merge(Reading::of(now.wall, sender, answer, &self.senders));
-            read.answered.extend(self.senders.sets_of(sender));
+            // A collector that has just restarted knows no calm, so its twin is waited for.
+            match answer.question.subject.is_calm() {
+                true => read
+                    .answered
+                    .extend(answer.heard(sender, &self.senders).map(|it| self.senders.set_around(it))),
+                false => read.answered.extend(self.senders.sets_of(sender)),
+            }
         }
     }
 
@@ -167,6 +212,13 @@ impl Subscriber {
 }
 
 impl Reading {
+    pub fn unanswered(subjects: &[Subject]) -> Self {
+        Self {
+            heard: subjects.iter().any(|subject| subject.is_calm()).then(BTreeSet::new),
+            ..Self::default()
+        }
+    }
+
     fn of(now: UnixMs, sender: Sender, answer: &Answer, senders: &Senders) -> Self {
         let (subject, mut reading) = (answer.question.subject, Self::default());
         match subject {
@@ -175,7 +227,9 @@ impl Reading {
             Subject::Rates => {
                 reading.rates.extend(answer.rates(now, sender, senders).map(|it| (it.vantage, it)))
             }
-            Subject::Recent | Subject::Calm | Subject::Matched(..) => {
+            Subject::Recent | Subject::Calm | Subject::NearbyCalm | Subject::Search(_) => {
+                reading.heard = subject.is_calm().then(|| answer.heard(sender, senders).collect());
+                reading.is_crowded = answer.is_crowded();
                 let by_set = reading.traffic.entry(subject).or_default();
                 for (set, header) in answer.headers(now, sender, senders) {
                     by_set.entry(set).or_default().push(header);
@@ -189,6 +243,8 @@ impl Reading {
     fn merge(&mut self, other: Self) {
         self.whole.merge(other.whole);
         self.latest.merge(other.latest);
+        other.heard.into_iter().for_each(|heard| self.heard.get_or_insert_default().extend(heard));
+        self.is_crowded |= other.is_crowded;
         for (subject, by_set) in other.traffic {
             for (set, headers) in by_set {
                 let own = self.traffic.entry(subject).or_default().entry(set).or_default();

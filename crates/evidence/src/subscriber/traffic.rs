@@ -1,47 +1,119 @@
-//! Sorts the headers of all of a victim's traffic for those who mine or try rules. Nothing of it is stored.
+//! Sorts the headers of all of a prefix's traffic for those who mine or try rules, and says whose calm is missing. Nothing
+//! of it is stored.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodwatch_model::attack::Attack;
-use floodwatch_model::groups::Guard;
-use floodwatch_model::header::{AttackHeaders, GroupHeaders};
+use floodwatch_model::groups::Prefix;
+use floodwatch_model::header::{AttackHeaders, GroupHeaders, Header};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::topology::Topology;
 use floodwatch_tracker::FloodTest;
+use ipnet::IpNet;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use super::Reading;
-use crate::thinning::thin;
-use crate::wire::Subject;
+use crate::thinning::{thin, thin_calm};
+use crate::wire::{CALM_HEADERS, Search, Subject};
 
-/// By the groups within which liars are counted: the victim's guards, and otherwise cells.
+/// The groups share twice a sender's calm headers, but each keeps at least so many.
+const LEAST_CALM_HEADERS: usize = CALM_HEADERS / 8;
+
+/// The answer about an attack's victim.
 pub fn traffic_of(reading: Reading, attack: &Attack, topology: &Topology) -> AttackHeaders {
     let Some(victim) = attack.victim else { return AttackHeaders::default() };
-    let guards = topology.prefixes().longest(victim).map_or(&[][..], |row| &row.guards);
-    let group_of = |router: VantageId| {
-        let is_its = |(_, guard): &(usize, &Guard)| guard.vantages.contains(&router);
-        let guard = guards.iter().enumerate().find(is_its);
-        let guard = guard.map(|(place, guard)| (format!("guard {}", place + 1), guard.vantages.len()));
-        guard.or_else(|| topology.seat(router).map(|(cell, _)| (cell.name.to_string(), cell.roster.len())))
-    };
     let mut test = FloodTest::new(victim);
     test.add(attack.vectors.iter().copied().collect(), &attack.source_ports);
-    let mut groups = BTreeMap::<String, GroupHeaders>::new();
-    for (subject, by_set) in reading.traffic {
-        let mut headers = Vec::from_iter(by_set.into_values().flatten());
-        thin(&mut headers, 2 * subject.headers(), &mut SmallRng::seed_from_u64(attack.began_ms.0));
-        for mut header in headers {
-            header.weight /= Subject::RATE_PERIOD.as_secs_f32();
-            let Some((name, size)) = group_of(header.vantage) else { continue };
-            let liars = topology.tolerance().liars(size);
-            let group = groups.entry(name).or_insert_with(|| GroupHeaders { liars, ..Default::default() });
-            match subject != Subject::Recent {
-                true => group.calm.push(header),
-                false if test.selects(&header.to_sample()) => group.flood.push(header),
-                false => group.other.push(header),
+    Groups { topology, prefix: victim, is_trial: false }.sort(reading, &test, attack.began_ms.0)
+}
+
+/// The answer to a search.
+pub fn calm_of(reading: Reading, Search { prefix, rule, .. }: Search, topology: &Topology) -> AttackHeaders {
+    Groups { topology, prefix, is_trial: rule.is_some() }.sort(reading, &FloodTest::new(prefix), 0)
+}
+
+/// The groups within which liars are counted: the prefix's guards, and otherwise cells.
+struct Groups<'a> {
+    topology: &'a Topology,
+    prefix: IpNet,
+    /// A trial is judged address by address, and so by the guards of each address.
+    is_trial: bool,
+}
+
+impl Groups<'_> {
+    fn sort(&self, reading: Reading, test: &FloodTest, seed: u64) -> AttackHeaders {
+        let (mut groups, rng) = (BTreeMap::<String, GroupHeaders>::new(), &mut SmallRng::seed_from_u64(seed));
+        for (subject, by_set) in reading.traffic {
+            let mut headers = Vec::from_iter(by_set.into_values().flatten());
+            if !subject.is_calm() {
+                thin(&mut headers, 2 * subject.headers(), rng);
+            }
+            for mut header in headers {
+                header.weight /= Subject::RATE_PERIOD.as_secs_f32();
+                let Some((name, size)) = self.group_of(&header) else { continue };
+                let liars = self.topology.tolerance().liars(size);
+                let group =
+                    groups.entry(name).or_insert_with(|| GroupHeaders { liars, ..Default::default() });
+                match subject.is_calm() {
+                    true => group.calm.push(header),
+                    false if test.selects(&header.to_sample()) => group.flood.push(header),
+                    false => group.other.push(header),
+                }
             }
         }
+        // Each group is thinned by itself, so that a busy region hides no quiet one's service. The smallest go first,
+        // and leave their spare room to the others.
+        let mut calms =
+            Vec::from_iter(groups.values_mut().map(|group| &mut group.calm).filter(|_| !self.is_trial));
+        calms.sort_by_key(|calm| calm.len());
+        let (count, mut room) = (calms.len(), 2 * CALM_HEADERS);
+        for (place, calm) in calms.into_iter().enumerate() {
+            thin_calm(calm, (room / (count - place)).max(LEAST_CALM_HEADERS), self.topology.prefixes(), rng);
+            room = room.saturating_sub(calm.len());
+        }
+        let unheard = reading.heard.map(|heard| self.unheard(&heard));
+        AttackHeaders { groups, unheard, crowded: reading.is_crowded, masked: false }
     }
-    AttackHeaders { groups }
+
+    /// Its name, and how many routers it has.
+    fn group_of(&self, header: &Header) -> Option<(String, usize)> {
+        let net = if self.is_trial { header.destination.into() } else { self.prefix };
+        let guard = self.topology.prefixes().longest(net).and_then(|row| {
+            let place = row.guards.iter().position(|guard| guard.vantages.contains(&header.vantage))?;
+            Some((self.guard_name(row, place), row.guards[place].vantages.len()))
+        });
+        guard.or_else(|| {
+            self.topology.seat(header.vantage).map(|(cell, _)| (cell.name.to_string(), cell.roster.len()))
+        })
+    }
+
+    fn guard_name(&self, row: &Prefix, place: usize) -> String {
+        match row.net.contains(&self.prefix) {
+            true => format!("guard {}", place + 1),
+            false => format!("guard {} of {}", place + 1, row.net),
+        }
+    }
+
+    /// A group is heard if all but f of its routers are, so that no silent liar keeps a rule waiting.
+    fn unheard(&self, heard: &BTreeSet<VantageId>) -> BTreeSet<String> {
+        let (mut unheard, mut lacks_any) = (BTreeSet::new(), false);
+        let is_unheard = |missing: usize, size| missing > self.topology.tolerance().liars(size);
+        for cell in self.topology.cells() {
+            let missing = cell.roster.iter().filter(|seat| !heard.contains(&seat.vantage)).count();
+            unheard.extend(is_unheard(missing, cell.roster.len()).then(|| cell.name.to_string()));
+            lacks_any |= missing > 0;
+        }
+        // A trial's prefix may hold very many rows, and one name is enough to say that it is not over.
+        let rows = self.topology.prefixes();
+        let inside = rows.within(self.prefix).take_while(|_| self.is_trial && lacks_any);
+        let mut guards = rows.longest(self.prefix).into_iter().chain(inside).flat_map(|row| {
+            row.guards.iter().enumerate().map(move |(place, guard)| (row, place, &guard.vantages))
+        });
+        let guard = guards.find(|(.., routers)| {
+            is_unheard(routers.iter().filter(|router| !heard.contains(router)).count(), routers.len())
+        });
+        unheard.extend(guard.map(|(row, place, _)| self.guard_name(row, place)));
+        unheard
+    }
 }

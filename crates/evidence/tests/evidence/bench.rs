@@ -215,6 +215,17 @@ impl Bench {
         bench
     }
 
+    /// Routers 3 to 6 become the cell c1 of another region, and collector 2 is gone.
+    pub fn split_into_regions(&mut self) {
+        let cells = r#"vantages = "1-2" }, { name = "c1", region = "r1", vantages = "3-6" }]"#;
+        let text = CLUSTER.replace(r#"vantages = "1-6" }]"#, cells);
+        let text = Vec::from_iter(text.lines().filter(|line| !line.contains("id = 2"))).join("\n");
+        self.topology =
+            ClusterFile { prefixes: prefixes(), ..parse_toml(&text).unwrap() }.topology().unwrap().into();
+        self.senders.remove(&collector(2));
+        self.restart_server();
+    }
+
     pub fn restart_server(&mut self) {
         self.server = Subscriber::new(Senders::of(self.topology.clone()).into(), true);
     }

@@ -1,11 +1,11 @@
 use floodwatch_evidence::header::{AttackHeaders, Header, packets};
-use floodwatch_evidence::subscriber::{Progress, traffic_of};
-use floodwatch_evidence::wire::{AttackKey, Subject};
+use floodwatch_evidence::subscriber::{Progress, calm_of, traffic_of};
+use floodwatch_evidence::wire::{AttackKey, Item, Search, Subject};
 use floodwatch_model::attack::Attack;
 use floodwatch_model::flowspec::Rule;
 use floodwatch_model::sample::Sample;
 
-use crate::bench::{Bench, WEIGHT, assert_near, collector, download, syn};
+use crate::bench::{Bench, LONE, Station, WEIGHT, assert_near, collector, download, syn};
 
 const VICTIM: &str = "10.0.0.7";
 const SUBJECTS: [Subject; 2] = [Subject::Recent, Subject::Calm];
@@ -87,26 +87,115 @@ fn a_loud_router_leaves_a_thin_flood_its_samples_and_a_guard_is_a_group() {
     assert_eq!((headers.groups["guard 1"].liars, headers.groups["guard 1"].flood.is_empty()), (0, false));
 }
 
+fn snmp(to: &str) -> Sample {
+    Sample { protocol: Sample::UDP, flags: 0, source_port: 161, ..download(to) }
+}
+
+fn try_snmp_rule(bench: &mut Bench) -> AttackHeaders {
+    let rule: Rule = "discard udp from port 161".parse().unwrap();
+    let search = Search { prefix: "10.0.0.0/16".parse().unwrap(), before: None, rule: Some(rule.filter) };
+    bench.server.on_search(bench.now, search);
+    bench.run(0.4);
+    calm_of(bench.server.reading(bench.now, None, &[Subject::Search(search)]), search, &bench.topology)
+}
+
 #[test]
-fn a_rule_on_a_prefix_is_tried_on_the_calm_of_each_address_however_quiet() {
+fn a_rule_on_a_prefix_is_tried_on_the_calm_of_each_address_however_quiet_and_whatever_other_flood_it_has() {
     let mut bench = Bench::new();
-    let snmp = |to| Sample { protocol: Sample::UDP, flags: 0, source_port: 161, ..download(to) };
+    bench.begin("10.0.2.2", &[1, 2]);
     bench.play(&[1, 2], 500, download("10.0.1.1"));
     bench.play(&[1, 2], 500, snmp("10.0.2.2"));
     bench.play(&[3, 6], 1, snmp("10.0.3.3"));
     bench.play(&[1, 2], 50, snmp("10.1.0.1"));
     bench.run(10.0);
     bench.begin("10.0.4.4", &[1, 2]);
+    bench.open[1].vectors = vec![floodwatch_model::attack::Vector::Snmp];
     bench.play(&[1, 2], 100, snmp("10.0.4.4"));
-    bench.run(5.0);
-    let attack = bench.begin(VICTIM, &[1, 2]);
+    bench.run(15.0);
     bench.play(&[1, 2], 100, snmp("10.0.5.5"));
-    bench.run(2.0);
-    let rule: Rule = "discard udp from port 161".parse().unwrap();
-    let reading = bench.ask(&attack, &[Subject::Matched("10.0.0.0/16".parse().unwrap(), rule.filter)]);
-    let calm = &traffic_of(reading, &attack, &bench.topology).groups["c0"].calm;
+    bench.run(8.0);
+    let answer = try_snmp_rule(&mut bench);
+    let calm = &answer.groups["c0"].calm;
     let mut found = Vec::from_iter(calm.iter().map(|it| format!("{} at {}", it.destination, it.vantage)));
     found.sort();
     assert_eq!(found, ["10.0.2.2 at 1", "10.0.2.2 at 2", "10.0.3.3 at 3", "10.0.3.3 at 6"]);
     assert_near(samples_per_s(calm), 1000.0, 0.2);
+    assert!(answer.is_calm_heard() && !answer.crowded);
+}
+
+#[test]
+fn a_trial_says_if_it_has_lost_a_piece_or_had_no_room_for_every_address() {
+    for (hosts, loses_piece) in [(20, false), (20, true), (500, false)] {
+        let mut bench = Bench::new();
+        (0..hosts)
+            .for_each(|host| bench.play(&[1, 2], 2, snmp(&format!("10.0.{}.{}", host / 250, host % 250))));
+        bench.run(20.0);
+        let is_kept =
+            move |item: &Item| !(loses_piece && matches!(item, Item::Piece(piece) if piece.place == 1));
+        bench.senders.values_mut().for_each(|own| own.lie = Box::new(move |page| page.retain(is_kept)));
+        let answer = try_snmp_rule(&mut bench);
+        assert_eq!((answer.is_calm_heard(), answer.crowded), (!loses_piece, hosts == 500));
+    }
+}
+
+#[test]
+fn a_cell_is_unheard_if_over_f_of_its_routers_have_no_sender_that_knows_their_calm() {
+    type Fault = fn(&mut Bench, floodwatch_model::keys::Sender);
+    let die: Fault = |bench, sender| _ = bench.senders.remove(&sender);
+    let restart: Fault =
+        |bench, sender| _ = bench.senders.insert(sender, Station::start(bench.now.mono, sender));
+    let go_deaf: Fault = |bench, sender| bench.senders.get_mut(&sender).unwrap().is_deaf = true;
+    for (fault, is_early) in [(die, false), (restart, false), (go_deaf, true)] {
+        for (senders, is_heard) in [([collector(1), LONE], true), ([collector(1), collector(2)], false)] {
+            let mut bench = Bench::new();
+            bench.play(&[1, 2, 3, 4, 5, 6], 20, download(VICTIM));
+            bench.run(if is_early { 0.0 } else { 20.0 });
+            senders.into_iter().for_each(|sender| fault(&mut bench, sender));
+            bench.run(if is_early { 20.0 } else { 2.0 });
+            let attack = bench.begin(VICTIM, &[3, 4]);
+            let unheard = Vec::from_iter(read(&mut bench, &attack).0.unheard.unwrap());
+            assert_eq!(unheard, if is_heard { &[][..] } else { &["c0"] }, "{senders:?}");
+            assert_eq!(try_snmp_rule(&mut bench).is_calm_heard(), is_heard, "{senders:?}");
+        }
+    }
+}
+
+#[test]
+fn a_carpets_calm_has_a_quiet_customer_inside_it_and_its_profile_does_not() {
+    let mut bench = Bench::new();
+    bench.play(&[1, 2], 1_000, download("10.9.9.9"));
+    bench.play(&[1, 2], 3, snmp("10.9.9.200"));
+    bench.run(15.0);
+    let attack = bench.begin("10.9.9.0/24", &[1, 2]);
+    ["10.9.9.9", "10.9.9.200"].into_iter().for_each(|host| bench.play(&[1, 2], 100, syn(host, 80)));
+    bench.run(2.0);
+    let calm = &read(&mut bench, &attack).0.groups["c0"].calm;
+    assert!(calm.iter().filter(|header| header.source_port == 161).count() >= 20);
+    let mut profile = bench.reading(&attack).whole;
+    assert!(
+        !profile.is_empty()
+            && profile.headers_mut().all(|header| header.destination.to_string() == "10.9.9.9")
+    );
+}
+
+#[test]
+fn a_victims_calm_comes_from_every_region_and_each_learns_when_the_attack_is_over() {
+    let mut bench = Bench::new();
+    bench.split_into_regions();
+    bench.play(&[3, 4], 20, download(VICTIM));
+    bench.run(10.0);
+    let attack = bench.begin(VICTIM, &[1, 2]);
+    bench.run(1.0);
+    let nearby = traffic_of(bench.ask(&attack, &[Subject::NearbyCalm]), &attack, &bench.topology);
+    let (everywhere, _) = read(&mut bench, &attack);
+    assert!(
+        !nearby.is_calm_heard() && everywhere.is_calm_heard() && everywhere.groups["c1"].calm.len() > 100
+    );
+
+    bench.end_all();
+    bench.run(3.0);
+    bench.play(&[3, 4], 20, snmp(VICTIM));
+    bench.run(10.0);
+    let attack = bench.begin(VICTIM, &[1, 2]);
+    assert!(read(&mut bench, &attack).0.groups["c1"].calm.iter().any(|header| header.source_port == 161));
 }

@@ -11,6 +11,7 @@ mod edits;
 mod expectations;
 mod explain;
 mod forwarding;
+mod headers;
 mod lists;
 mod maintenance;
 mod one_zone;
@@ -125,7 +126,8 @@ impl Hub {
             .route("/v1/base", get(base::present))
             .route("/zones/{zone}/v1/base", get(one_zone::pass_on))
             .route_layer(map_request(no_parameters))
-            .route("/v1/attacks/{id}/headers", get(attacks::from_its_zone))
+            .route("/v1/attacks/{id}/headers", get(headers::of_attack))
+            .route("/v1/calm", get(headers::calm))
             .route("/v1/attacks/{id}/sizes", get(attacks::sizes))
             .route("/v1/regions/{region}/verdicts", get(regions::verdicts))
             .route("/v1/stream", get(stream::stream))

@@ -161,7 +161,8 @@ impl Samples {
 }
 
 pub fn traffic_of(cells: impl IntoIterator<Item = GroupHeaders>, fixed: &[Match]) -> Traffic {
-    Traffic::new(&AttackHeaders { groups: ('a'..).map(String::from).zip(cells).collect() }, fixed)
+    let groups = ('a'..).map(String::from).zip(cells).collect();
+    Traffic::new(&AttackHeaders { groups, unheard: Some([].into()), ..Default::default() }, fixed)
 }
 
 impl Network {

@@ -7,10 +7,11 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use floodwatch_evidence::wire::Subject;
+use floodwatch_evidence::wire::{Search, Subject};
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::flowspec::Rule;
 use floodwatch_model::header::AttackHeaders;
+use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -23,18 +24,29 @@ use super::error::{Answer, Refusal};
 #[serde(deny_unknown_fields)]
 pub struct Wanted {
     /// `false` leaves out the traffic from before the attack, which does not change.
-    calm: Option<bool>,
-    /// With `rule`: only what that rule would have matched of the calm traffic to this prefix around the victim.
-    #[param(value_type = Option<String>)]
-    prefix: Option<IpNet>,
-    /// In the words of `/v1/diversions`.
+    pub calm: Option<bool>,
+    /// `true` asks only the attack's region for that, which is quicker. Other regions are then unheard.
+    #[serde(default)]
+    pub nearby: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Searched {
+    #[param(value_type = String)]
+    prefix: IpNet,
+    /// When a flood on it began. By default 10 s ago, since a younger flood may have no attack yet.
+    #[param(value_type = Option<u64>)]
+    before_ms: Option<UnixMs>,
+    /// In the words of `/v1/diversions`. The answer then has one header for each address and router at which it matches.
     rule: Option<String>,
 }
 
 /// Sampled headers of all that an open attack's victim gets now, and got before
 #[utoipa::path(get, path = "/v1/attacks/{id}/headers", params(("id" = String, Path), Wanted), responses(
     (status = 200, description = "The headers. There are none once the attack has ended", body = AttackHeaders),
-    (status = 400, description = "The rule cannot be read, or the prefix does not hold the victim", body = Refusal),
+    (status = 400, description = "A parameter cannot be read", body = Refusal),
     (status = 404, description = "No such attack", body = Refusal),
     (status = 503, description = "This server cannot vouch for the attack", body = Refusal),
 ))]
@@ -43,23 +55,29 @@ pub async fn headers(
     id: Result<Path<AttackId>, PathRejection>,
     wanted: Result<Query<Wanted>, QueryRejection>,
 ) -> Answer<Response> {
-    let (Query(Wanted { calm, prefix, rule }), attack) = (wanted?, api.attack_by_id(&id?.0).await?);
-    let refuse = |why: String| Refusal::new(StatusCode::BAD_REQUEST, why);
-    let subjects = match (calm, prefix, rule) {
-        (Some(false), None, None) => vec![Subject::Recent],
-        (_, None, None) => vec![Subject::Recent, Subject::Calm],
-        (None, Some(prefix), Some(rule)) if attack.victim.is_some_and(|victim| prefix.contains(&victim)) => {
-            vec![Subject::Matched(
-                prefix.trunc(),
-                rule.parse::<Rule>().map_err(|why| refuse(why.to_string()))?.filter,
-            )]
-        }
-        _ => {
-            return Err(refuse(
-                "give a rule together with a prefix that holds the victim, and without calm".into(),
-            ));
-        }
+    let (Query(Wanted { calm, nearby }), attack) = (wanted?, api.attack_by_id(&id?.0).await?);
+    let subjects: &[Subject] = match (calm, nearby) {
+        (Some(false), _) => &[Subject::Recent],
+        (_, true) => &[Subject::Recent, Subject::NearbyCalm],
+        (_, false) => &[Subject::Recent, Subject::Calm],
     };
-    let headers = api.profiles.traffic(attack, &subjects).await;
+    let headers = api.profiles.traffic(attack, subjects).await;
+    api.compute(move || Json(headers).into_response()).await
+}
+
+/// Sampled headers of what a prefix has got in the last ten minutes outside its attacks, in every region
+#[utoipa::path(get, path = "/v1/calm", params(Searched), responses(
+    (status = 200, description = "Only `calm` has headers", body = AttackHeaders),
+    (status = 400, description = "The prefix or the rule cannot be read", body = Refusal),
+))]
+pub async fn calm(
+    State(api): State<Arc<Api>>,
+    searched: Result<Query<Searched>, QueryRejection>,
+) -> Answer<Response> {
+    let Query(Searched { prefix, before_ms, rule }) = searched?;
+    let rule = rule.map(|words| words.parse::<Rule>()).transpose();
+    let rule =
+        rule.map_err(|why| Refusal::new(StatusCode::BAD_REQUEST, why.to_string()))?.map(|rule| rule.filter);
+    let headers = api.profiles.calm(Search { prefix: prefix.trunc(), before: before_ms, rule }).await;
     api.compute(move || Json(headers).into_response()).await
 }

@@ -24,7 +24,7 @@ mod explain;
 pub(crate) mod flood;
 pub mod forwarding;
 pub mod growth;
-mod headers;
+pub(crate) mod headers;
 pub mod maintenance;
 mod metered;
 mod openapi;
@@ -200,6 +200,7 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route("/v1/stream", get(stream::stream))
         .route("/v1/attacks", get(attacks::list))
         .route("/v1/attacks/{id}/headers", get(headers::headers))
+        .route("/v1/calm", get(headers::calm))
         .route("/v1/passing", get(effect::passing))
         .route("/v1/customers", get(customers::list))
         .route("/v1/report", get(customer_report::report))

@@ -28,6 +28,7 @@ use super::{
         profile::profile,
         profile::samples,
         headers::headers,
+        headers::calm,
         effect::effect,
         effect::passing,
         explain::explain,

@@ -212,7 +212,7 @@ impl Profiles {
     /// A reading for each attack.
     pub async fn ask_senders(self: &Arc<Self>, attacks: Arc<[Attack]>, subjects: &[Subject]) -> Vec<Reading> {
         if self.config().cluster.profiles.days == 0 {
-            return vec![Reading::default(); attacks.len()];
+            return vec![Reading::unanswered(subjects); attacks.len()];
         }
         let asked = Arc::new((Vec::from_iter(attacks.iter().map(AttackKey::of)), subjects.to_vec()));
         let own = asked.clone();
@@ -220,14 +220,24 @@ impl Profiles {
             attacks.iter().for_each(|attack| it.on_reader(now, attack, &own.1))
         })
         .await;
+        let own = asked.clone();
+        self.await_answers(move |it| own.0.iter().map(|key| it.progress(key, &own.1)).min()).await;
+        self.with_subscriber(move |it, now| {
+            asked.0.iter().map(|key| it.reading(now, key, &asked.1)).collect()
+        })
+        .await
+    }
+
+    /// Sends the questions that have been asked, and waits for a moment at most.
+    async fn await_answers(
+        self: &Arc<Self>,
+        progress: impl Fn(&Subscriber) -> Option<Progress> + Clone + Send + 'static,
+    ) {
         self.inlet.wake();
         let mut deadline = Instant::now() + ANSWER_WAIT;
         loop {
-            let (news, own) = (self.answered.notified(), asked.clone());
-            match self
-                .with_subscriber(move |it, _| own.0.iter().map(|key| it.progress(key, &own.1)).min())
-                .await
-            {
+            let (news, progress) = (self.answered.notified(), progress.clone());
+            match self.with_subscriber(move |it, _| progress(it)).await {
                 Some(Progress::Waiting) => {}
                 Some(Progress::Covered) => deadline = deadline.min(Instant::now() + TWIN_WAIT),
                 Some(Progress::Answered) | None => break,
@@ -236,10 +246,6 @@ impl Profiles {
                 break;
             }
         }
-        self.with_subscriber(move |it, now| {
-            asked.0.iter().map(|key| it.reading(now, key, &asked.1)).collect()
-        })
-        .await
     }
 
     pub fn senders(&self) -> Arc<Senders> {

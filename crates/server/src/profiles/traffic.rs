@@ -1,10 +1,10 @@
-//! Fetches a victim's traffic from the senders, for a reader that mines or tries rules.
+//! Fetches a prefix's traffic from the senders, for a reader that mines or tries rules.
 
 use std::sync::Arc;
 
 use floodwatch_evidence::header::AttackHeaders;
-use floodwatch_evidence::subscriber::traffic_of;
-use floodwatch_evidence::wire::Subject;
+use floodwatch_evidence::subscriber::{Reading, calm_of, traffic_of};
+use floodwatch_evidence::wire::{Search, Subject};
 use floodwatch_model::attack::Attack;
 
 use super::Profiles;
@@ -16,10 +16,30 @@ impl Profiles {
             return AttackHeaders::default();
         };
         let reading = self.ask_senders([attack.clone()].into(), subjects).await.remove(0);
-        let own = config.clone();
-        let mut headers = self.blocking(move |_| traffic_of(reading, &attack, &own.topology)).await;
-        if config.cluster.profiles.mask_addresses {
-            headers.all_mut().for_each(|header| header.mask(victim.prefix_len()));
+        let headers = self.blocking(move |_| traffic_of(reading, &attack, &config.topology)).await;
+        self.masked(headers, victim.prefix_len())
+    }
+
+    pub async fn calm(self: &Arc<Self>, search: Search) -> AttackHeaders {
+        let (config, subjects) = (self.config(), [Subject::Search(search)]);
+        let mut reading = Reading::unanswered(&subjects);
+        if config.cluster.profiles.days > 0 {
+            self.with_subscriber(move |it, now| it.on_search(now, search)).await;
+            self.await_answers(move |it| Some(it.progress(None, &subjects))).await;
+            reading = self.with_subscriber(move |it, now| it.reading(now, None, &subjects)).await;
+        }
+        let headers = self.blocking(move |_| calm_of(reading, search, &config.topology)).await;
+        // A rule can leave out only an address that is known in full.
+        let kept =
+            if search.rule.is_some() { search.prefix.max_prefix_len() } else { search.prefix.prefix_len() };
+        self.masked(headers, kept)
+    }
+
+    /// Destinations keep at least their first `kept_bits`.
+    fn masked(&self, mut headers: AttackHeaders, kept_bits: u8) -> AttackHeaders {
+        headers.masked = self.config().cluster.profiles.mask_addresses;
+        if headers.masked {
+            headers.all_mut().for_each(|header| header.mask(kept_bits));
         }
         headers
     }

@@ -37,7 +37,8 @@ fn samples(rig: &Rig, flood: &[Packet]) -> AttackHeaders {
         Header { is_discarded: Some(filters.any(|filter| header.passes(filter) == Some(true))), ..header }
     };
     let flood = (0..200).zip(flood.iter().cycle()).map(header).collect();
-    AttackHeaders { groups: [("c0".into(), GroupHeaders { liars: 1, flood, ..Default::default() })].into() }
+    let groups = [("c0".into(), GroupHeaders { liars: 1, flood, ..Default::default() })].into();
+    AttackHeaders { groups, unheard: Some([].into()), ..Default::default() }
 }
 
 /// Answers each read at once, and has it take that much CPU time. Returns the attacks that were read.

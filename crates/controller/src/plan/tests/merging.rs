@@ -225,7 +225,7 @@ fn a_merged_rule_leaves_out_an_address_whose_calm_traffic_over_f_routers_show_it
         ("10.0.1.100", 2, whole),
     ] {
         let mut rig = with_budget(3, "", "");
-        let attacks = flood(&mut rig, Ssdp, &["10.0.1.1", "10.0.1.100", "10.0.1.130", "10.0.1.250"]);
+        flood(&mut rig, Ssdp, &["10.0.1.1", "10.0.1.100", "10.0.1.130", "10.0.1.250"]);
         let sample =
             Sample { destination: Sample::destination_of(address.parse().unwrap()), ..Sample::default() };
         let calm =
@@ -235,11 +235,11 @@ fn a_merged_rule_leaves_out_an_address_whose_calm_traffic_over_f_routers_show_it
         let unanswered = rig.plan.start_trial().unwrap();
         rig.wait(2);
         let trial = rig.plan.start_trial().unwrap();
-        assert_eq!((trial.rule, &trial.attacks[..]), (unanswered.rule, &attacks[..1]));
-        rig.plan.on_trial(&trial, &[AttackHeaders { groups }]);
+        assert_eq!((trial.filter, trial.prefix), (unanswered.filter, net("10.0.1.0/24")));
+        rig.plan.on_trial(&trial, &AttackHeaders { groups, unheard: Some([].into()), ..Default::default() });
         rig.wait(2);
         assert_eq!(prefixes(&rig), expected);
-        assert_eq!(rig.plan.start_trial().is_none(), expected == whole);
+        assert!(rig.plan.start_trial().is_none());
     }
 }
 
@@ -254,12 +254,14 @@ fn an_address_that_one_router_speaks_for_is_left_out_until_victims_need_the_plac
         Header::of(&Sample { destination, ..Sample::default() }, VantageId(1), Default::default())
     };
     let calm = bystanders.map(sight).into();
-    let answers = [AttackHeaders {
+    let answer = AttackHeaders {
         groups: [("c0".into(), GroupHeaders { liars: 1, calm, ..Default::default() })].into(),
-    }];
+        unheard: Some([].into()),
+        ..Default::default()
+    };
     let try_all = |rig: &mut Rig| {
         for _ in 0..10 {
-            rig.plan.start_trial().into_iter().for_each(|trial| rig.plan.on_trial(&trial, &answers));
+            rig.plan.start_trial().into_iter().for_each(|trial| rig.plan.on_trial(&trial, &answer));
             rig.wait(1);
         }
     };

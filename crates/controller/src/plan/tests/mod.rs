@@ -17,6 +17,7 @@ mod policies;
 mod random;
 mod rig;
 mod scopes;
+mod services;
 mod single_releases;
 mod sizes;
 mod speaker;

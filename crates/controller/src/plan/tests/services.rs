@@ -1,0 +1,318 @@
+//! No rule in the whole table drops a service, in random scenes of regions, nested customers, campaigns, old attacks, lost
+//! answers and liars. `SEEDS=1000..2000` plays others.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::Ipv4Addr;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use floodwatch_mining::spares_ordinary;
+use floodwatch_model::attack::{AttackId, Vector};
+use floodwatch_model::header::{AttackHeaders, GroupHeaders, Header};
+use floodwatch_model::mitigation::DiversionState::Refused;
+use floodwatch_model::names::VantageId;
+use floodwatch_model::sample::Sample;
+use floodwatch_model::time::UnixMs;
+use ipnet::IpNet;
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+
+use super::rig::{Rig, STEP, net};
+use crate::event::Target;
+use crate::mining::{Outcome, Reach};
+
+/// Each region has one cell of four routers, of which one may lie.
+const REGIONS: [&str; 3] = ["r0", "r1", "r2"];
+const ADAPTIVE: &str = "adaptive = true";
+const CARPET: &str = "10.0.200.0/24";
+/// Another customer's, inside that.
+const INNER: &str = "10.0.200.64/28";
+/// So many addresses and routers fit a trial's answer.
+const ROOM: usize = 12;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Kind {
+    Web,
+    Game,
+    Polls,
+    LongPings,
+    /// No rule for it spares ordinary traffic.
+    Junk,
+    /// Its fixed rule matches the polls.
+    Reflection,
+    /// Its mined rule is lent, and matches the long pings.
+    PingFlood,
+    /// It gets no rule.
+    Gre,
+}
+
+#[derive(Clone, Debug)]
+struct Stream {
+    kind: Kind,
+    to: IpNet,
+    routers: Vec<u32>,
+    /// Of each sample.
+    weight: u32,
+}
+
+impl Stream {
+    fn sample(&self, router: u32, at: UnixMs, rng: &mut SmallRng) -> Header {
+        const CLIENTS: RangeInclusive<u16> = 1_024..=u16::MAX;
+        let (protocol, from, to, lengths) = match self.kind {
+            Kind::Web => (Sample::TCP, CLIENTS, 443..=443, 70..=1_500),
+            Kind::Game => (Sample::UDP, CLIENTS, 27_015..=27_015, 80..=400),
+            Kind::Polls => (Sample::UDP, 161..=161, 40_161..=40_161, 110..=400),
+            Kind::LongPings => (Sample::ICMP, 0..=0, 0..=0, 700..=760),
+            Kind::Junk => (Sample::UDP, CLIENTS, CLIENTS, 80..=1_400),
+            Kind::Reflection => (Sample::UDP, 161..=161, CLIENTS, 1_400..=1_400),
+            Kind::PingFlood => (Sample::ICMP, 0..=0, 0..=0, 1_046..=1_046),
+            Kind::Gre => (47, 0..=0, 0..=0, 500..=500),
+        };
+        let IpNet::V4(net) = self.to else { unreachable!() };
+        let sample = Sample {
+            source: Sample::ipv4(rng.random()),
+            destination: Sample::ipv4(rng.random_range(net.network().to_bits()..=net.broadcast().to_bits())),
+            protocol,
+            source_port: rng.random_range(from),
+            destination_port: rng.random_range(to),
+            length: rng.random_range(lengths),
+            flags: if protocol == Sample::TCP { Sample::ACK } else { 0 },
+            weight: self.weight,
+            ..Sample::default()
+        };
+        Header::of(&sample, VantageId(router), at)
+    }
+
+    /// At each of its routers.
+    fn samples(&self) -> usize {
+        if self.kind == Kind::Web { 90 } else { 40 }
+    }
+}
+
+fn routers_of(region: usize) -> Vec<u32> {
+    Vec::from_iter(4 * region as u32..4 * region as u32 + 4)
+}
+
+fn group(answer: &mut AttackHeaders, router: u32) -> &mut GroupHeaders {
+    let new = || GroupHeaders { liars: 1, ..GroupHeaders::default() };
+    answer.groups.entry(format!("c{}", router / 4)).or_insert_with(new)
+}
+
+struct Scene {
+    rig: Rig,
+    rng: SmallRng,
+    regions: usize,
+    /// More than f routers of one cell show each.
+    services: Vec<Stream>,
+    /// Calm traffic that one router makes up.
+    lies: Vec<Stream>,
+    floods: BTreeMap<AttackId, Stream>,
+    /// The chance that a region's collector gives no answer, and one that never does.
+    loss: f64,
+    dead: Option<usize>,
+    hides_drops: bool,
+    /// The victims for which one answer has had every region's calm.
+    heard: BTreeSet<IpNet>,
+}
+
+impl Scene {
+    fn new(seed: u64, policy: &str, budget: usize, regions: usize) -> Self {
+        let mut rig = Rig::new(&format!("max_rules = {budget}\n[[policy]]\naction = 'flowspec'\n{policy}"));
+        rig.checks_invariants = false;
+        rig.list(&[("10.0.0.0/16", "cable"), (INNER, "shop"), ("10.1.0.0/16", "hosting")]);
+        let (services, lies, floods, heard) = Default::default();
+        let rng = SmallRng::seed_from_u64(seed);
+        Self { rig, rng, regions, services, lies, floods, loss: 0.0, dead: None, hides_drops: false, heard }
+    }
+
+    fn serve(&mut self, kind: Kind, to: IpNet, region: usize) {
+        let (count, weight) = (self.rng.random_range(2..=4), *[1, 30, 100].choose(&mut self.rng).unwrap());
+        let routers = routers_of(region).into_iter().choose_multiple(&mut self.rng, count);
+        self.services.push(Stream { kind, to, routers, weight });
+    }
+
+    fn flood(&mut self, kind: Kind, to: IpNet, region: usize) -> AttackId {
+        let (vector, bps) = match kind {
+            Kind::Junk => (Vector::Udp, 1 << 40),
+            Kind::Reflection => (Vector::Snmp, self.rng.random_range(1 << 29..1 << 30)),
+            Kind::PingFlood => (Vector::Icmp, self.rng.random_range(1 << 29..1 << 30)),
+            _ => (Vector::Gre, 1 << 20),
+        };
+        let id = self.rig.begin_with(REGIONS[region], &to.to_string(), |began| {
+            (began.vectors, began.bps) = (vec![vector], bps)
+        });
+        self.floods.insert(id.clone(), Stream { kind, to, routers: routers_of(region), weight: 100_000 });
+        self.rig.now.wall.0 += 50;
+        id
+    }
+
+    fn is_dropped(&self, header: &Header) -> bool {
+        let matches =
+            |rule: &Target| rule.filter.is_some_and(|it| header.is_matched_by(rule.prefix, it) == Some(true));
+        self.rig.in_force.keys().any(matches)
+    }
+
+    fn dropped_share(&mut self, stream: &Stream) -> f64 {
+        let headers = Vec::from_iter((0..1_000).map(|_| stream.sample(0, UnixMs(0), &mut self.rng)));
+        headers.iter().filter(|header| self.is_dropped(header)).count() as f64 / 1_000.0
+    }
+
+    /// The calm to a prefix, from those of the regions that are asked and answer. Its samples never change.
+    fn calm(&mut self, prefix: IpNet, is_asked: impl Fn(usize) -> bool) -> AttackHeaders {
+        let mut is_lost = |region| self.dead == Some(region) || self.rng.random_bool(self.loss);
+        let unheard =
+            Vec::from_iter((0..self.regions).filter(|&region| !is_asked(region) || is_lost(region)));
+        let names = unheard.iter().map(|region| format!("c{region}")).collect();
+        let mut answer = AttackHeaders { unheard: Some(names), ..AttackHeaders::default() };
+        for (stream, seed) in
+            self.services.iter().chain(&self.lies).zip(0..).filter(|(it, _)| prefix.contains(&it.to))
+        {
+            let rng = &mut SmallRng::seed_from_u64(seed);
+            for &router in stream.routers.iter().filter(|&&router| !unheard.contains(&(router as usize / 4)))
+            {
+                let at = |place: usize| {
+                    UnixMs(1_800_000_500_000 + 400_000 * place as u64 / stream.samples() as u64)
+                };
+                let headers = (0..stream.samples()).map(|place| stream.sample(router, at(place), rng));
+                group(&mut answer, router).calm.extend(headers);
+            }
+        }
+        answer
+    }
+
+    fn read(&mut self, attack: &AttackId, reach: Reach) -> AttackHeaders {
+        let flood = self.floods[attack].clone();
+        let region = flood.routers[0] as usize / 4;
+        let mut answer = match reach {
+            Reach::None => AttackHeaders::default(),
+            Reach::Nearby => self.calm(flood.to, |own| own == region),
+            Reach::Everywhere => self.calm(flood.to, |_| true),
+        };
+        self.heard.extend(answer.is_calm_heard().then_some(flood.to));
+        let others = Vec::from_iter(self.services.iter().filter(|it| flood.to.contains(&it.to)).cloned());
+        for stream in others.iter().chain([&flood]) {
+            for &router in stream.routers.iter().filter(|router| flood.routers.contains(router)) {
+                for _ in 0..stream.samples() {
+                    let header = stream.sample(router, self.rig.now.wall, &mut self.rng);
+                    if !(self.hides_drops && self.is_dropped(&header)) {
+                        let own = group(&mut answer, router);
+                        if stream.kind == flood.kind { &mut own.flood } else { &mut own.other }.push(header);
+                    }
+                }
+            }
+        }
+        answer
+    }
+
+    fn play(&mut self, seconds: u32) {
+        for _ in 0..seconds * 1_000 / STEP.as_millis() as u32 {
+            for job in self.rig.plan.start_mining() {
+                let answer = self.read(&job.attack, job.calm_wanted());
+                self.rig.plan.on_mined(Outcome { cpu_time: Duration::ZERO, ..job.finish(answer) });
+            }
+            if let Some(trial) = self.rig.plan.start_trial() {
+                let (mut answer, mut seen) = (self.calm(trial.prefix, |_| true), BTreeSet::new());
+                for own in answer.groups.values_mut() {
+                    own.calm.retain(|it| {
+                        it.passes(trial.filter) != Some(false) && seen.insert((it.destination, it.vantage))
+                    });
+                    answer.crowded |= own.calm.len() >= ROOM;
+                    own.calm.truncate(ROOM);
+                }
+                self.rig.plan.on_trial(&trial, &answer);
+            }
+            self.rig.leap(STEP);
+            for &Target { prefix, filter } in self.rig.in_force.keys() {
+                let is_bold = filter.is_some_and(|filter| !spares_ordinary(filter, false));
+                assert!(!is_bold || self.heard.contains(&prefix), "{filter:?} on {prefix} did not wait");
+            }
+        }
+    }
+}
+
+fn play_random(seed: u64) {
+    let rng = &mut SmallRng::seed_from_u64(seed);
+    let (is_adaptive, regions) = (rng.random_bool(0.7), rng.random_range(1..=3));
+    let budget = *[70, 1_000].choose(rng).unwrap();
+    let mut scene = Scene::new(seed, if is_adaptive { ADAPTIVE } else { "" }, budget, regions);
+    (scene.loss, scene.hides_drops) = (*[0.0, 0.3, 0.9].choose(rng).unwrap(), rng.random_bool(0.3));
+    let (campaign, alike) = match is_adaptive && rng.random() {
+        true => (Kind::PingFlood, Kind::LongPings),
+        false => (Kind::Reflection, Kind::Polls),
+    };
+    let host = |place: u32| {
+        IpNet::from(std::net::IpAddr::from(Ipv4Addr::from_bits((10 << 24) + ((place % 2) << 16) + place)))
+    };
+    let hosts = (0..128).map(host).choose_multiple(rng, 84);
+    let (victims, bystanders) = hosts.split_at(80);
+
+    // A bystander has no attack, one that lasts, or one that has just ended. A policy that is not adaptive gives each
+    // victim its fixed rules until its hold is over, whatever they match.
+    for &host in bystanders.iter().chain(&victims[..if is_adaptive { 3 } else { 1 }]) {
+        scene.serve(alike, host, rng.random_range(0..regions));
+    }
+    let large = [net("10.1.200.9"), net(CARPET)];
+    for (web, game) in [(large[0], large[0]), (net("10.0.200.9"), net("10.0.200.70"))] {
+        (0..regions).for_each(|region| scene.serve(Kind::Web, web, region));
+        scene.serve(Kind::Game, game, rng.random_range(0..regions));
+    }
+    let liar = vec![rng.random_range(0..4 * regions as u32)];
+    for to in (0..128).map(host).choose_multiple(rng, 10) {
+        scene.lies.push(Stream { kind: alike, to, routers: liar.clone(), weight: 1_000_000 });
+    }
+    scene.flood(Kind::Gre, bystanders[0], 0);
+    let former = scene.flood(Kind::Gre, bystanders[1], 0);
+    scene.play(1);
+    scene.rig.end(&former);
+
+    for to in large {
+        scene.flood(Kind::Junk, to, rng.random_range(0..regions));
+    }
+    let attacks =
+        Vec::from_iter(victims.iter().map(|&to| scene.flood(campaign, to, rng.random_range(0..regions))));
+    scene.play(4);
+    if rng.random() {
+        scene.rig.restart();
+    }
+    scene.loss = 0.0;
+    // This victim's flood ends, and its service is left under its neighbours' rule.
+    scene.rig.end(&attacks[0]);
+    scene.play(14);
+
+    for service in scene.services.clone() {
+        let lost = scene.dropped_share(&service);
+        assert!(lost <= 0.01, "{lost} of {service:?} is dropped by {:?}", scene.rig.in_force.values());
+    }
+    let floods = Vec::from_iter(attacks[3..].iter().map(|id| scene.floods[id].clone()));
+    let stopped = floods.iter().filter(|flood| scene.dropped_share(flood) > 0.9).count();
+    assert!(stopped == floods.len(), "{stopped} floods are stopped by {:?}", scene.rig.in_force);
+}
+
+#[test]
+fn no_bold_rule_goes_out_unheard_and_no_rule_drops_a_service_once_all_have_answered() {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..16".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    let fails = |&seed: &u64| std::panic::catch_unwind(|| play_random(seed)).is_err();
+    assert_eq!(Vec::from_iter((first.parse().unwrap()..end.parse().unwrap()).filter(fails)), [0; 0]);
+}
+
+#[test]
+fn a_bold_rule_waits_for_a_silent_region_and_says_so_and_silence_never_withdraws_it() {
+    let (mut scene, victim) = (Scene::new(1, ADAPTIVE, 100, 2), net("10.1.200.9"));
+    scene.services.push(Stream { kind: Kind::Web, to: victim, routers: routers_of(0), weight: 100 });
+    scene.serve(Kind::Game, victim, 1);
+    scene.dead = Some(1);
+    let id = scene.flood(Kind::Junk, victim, 0);
+    let (flood, game) = (scene.floods[&id].clone(), scene.services[1].clone());
+    scene.play(5);
+    assert!(scene.dropped_share(&flood) < 0.5);
+    let why = "a rule for all of udp may drop a service, since no calm traffic is known from c1";
+    assert_eq!(scene.rig.reasons(Refused), [why]);
+    for dead in [None, Some(1)] {
+        scene.dead = dead;
+        scene.rig.restart();
+        scene.play(5);
+        assert!(scene.dropped_share(&flood) > 0.9 && scene.dropped_share(&game) == 0.0);
+    }
+}

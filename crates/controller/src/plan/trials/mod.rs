@@ -1,0 +1,250 @@
+//! Tries the rules that went out before their addresses' calm traffic was heard, until it has been heard from every region.
+//!
+//! Merged rules, and an adaptive policy's fixed and borrowed ones, spare ordinary traffic of any kind, so they do not wait.
+//! But an address may have a service of its own that looks like the flood, as a poller of SNMP has. A merged rule then
+//! leaves that address out. If the address's own attack asks for the rule, its samples are read next, and the miner decides.
+//!
+//! If no more than f routers show a service, they may be lying to use up the budget. Such an address is left out only while
+//! every victim still gets its rules.
+
+mod docket;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use floodwatch_model::attack::AttackId;
+use floodwatch_model::flowspec::Match;
+use floodwatch_model::header::{AttackHeaders, TIME_TO_NAME};
+use floodwatch_model::time::{Mono, UnixMs};
+use foldhash::HashMap;
+use ipnet::IpNet;
+
+use self::docket::Docket;
+pub use self::docket::Trial;
+use super::Plan;
+use crate::event::Target;
+use crate::flowspec;
+use crate::state::{AttackState, Phase, Victim};
+
+/// Each trial has collectors search all the samples that they keep.
+const TRY_EVERY: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Default)]
+pub struct Trials {
+    docket: Docket,
+    /// The merged rules, as they last stood.
+    merged: BTreeSet<(Match, IpNet)>,
+    /// The open attacks that have an adaptive policy.
+    adaptive: HashMap<Victim, OwnRules>,
+    /// The hosts that have shown calm traffic with a merged rule's match, and since when.
+    services: BTreeMap<IpNet, BTreeMap<Match, UnixMs>>,
+    /// Those of them whose attacks have changed since they were last judged.
+    unjudged: BTreeSet<IpNet>,
+    next_at: Mono,
+}
+
+#[derive(Debug)]
+struct OwnRules {
+    attack: Option<AttackId>,
+    /// Those that are on trial, or have passed it.
+    known: Vec<Match>,
+    /// Whether one of them matches the victim's calm traffic, and no read has weighed that yet.
+    is_suspect: bool,
+}
+
+/// What the routers have shown of one host's calm traffic.
+enum Sight {
+    /// More than f routers of a group have had it since then.
+    Sure(UnixMs),
+    Doubtful,
+}
+
+impl Trials {
+    /// Call it for each victim that has changed, with its open attack if that has an adaptive policy.
+    pub fn on_victim(&mut self, victim: &Victim, attack: Option<&AttackState>, now: Mono) {
+        let hosts = self.services.range(victim.net..).map(|(&host, _)| host);
+        self.unjudged.extend(hosts.take_while(|host| victim.net.contains(host)));
+        let old = self.adaptive.remove(victim);
+        let Some(attack) = attack else { return };
+        let new = || OwnRules { attack: attack.id.clone(), known: Vec::new(), is_suspect: false };
+        let mut own = old.filter(|own| own.attack == attack.id).unwrap_or_else(new);
+        let rules = rules_of(victim, attack);
+        for &rule in rules.iter().filter(|rule| !own.known.contains(rule)) {
+            self.docket.add(rule, victim.net, now);
+        }
+        own.known = rules;
+        self.adaptive.insert(victim.clone(), own);
+    }
+
+    /// A read with all of the victim's calm has left it these mined rules, which need no trial.
+    pub fn on_read(&mut self, victim: &Victim, mined: &[Match]) {
+        if let Some(own) = self.adaptive.get_mut(victim) {
+            own.known.extend(mined);
+            own.is_suspect = false;
+        }
+    }
+
+    pub fn suspects(&self, victim: &Victim) -> bool {
+        self.adaptive.get(victim).is_some_and(|own| own.is_suspect)
+    }
+}
+
+impl Plan {
+    /// The answer goes to [`Self::on_trial`].
+    pub fn start_trial(&mut self) -> Option<Trial> {
+        let now = self.effects.now.mono;
+        if now < self.trials.next_at {
+            return None;
+        }
+        self.trials.next_at = now + TRY_EVERY;
+        self.follow_merged_rules();
+        self.judge_services();
+        let Trials { docket, merged, adaptive, .. } = &mut self.trials;
+        docket.next(now, |filter, area| {
+            let inside = merged.range((filter, area)..).next();
+            let has_it = |victim| adaptive.get(victim).is_some_and(|own| own.known.contains(&filter));
+            inside.is_some_and(|(own, prefix)| *own == filter && area.contains(prefix))
+                || around(merged, filter, area).next().is_some()
+                || self.planner.victims().overlapping(area).any(has_it)
+        })
+    }
+
+    /// What an answer shows counts at once, even if it lacks some groups.
+    pub fn on_trial(&mut self, trial: &Trial, answer: &AttackHeaders) {
+        self.trials.docket.on_answer(trial, answer, self.effects.now.mono);
+        let (filter, mut doubtful) = (trial.filter, BTreeMap::<_, BTreeSet<_>>::new());
+        for (host, sight) in sights(answer).into_iter().filter(|&(host, _)| trial.is_about(host)) {
+            let merged = Vec::from_iter(around(&self.trials.merged, filter, host));
+            match sight {
+                Sight::Sure(since) if self.is_flood(host, filter, since) => {}
+                Sight::Sure(since) => {
+                    self.hasten_reads(host, filter);
+                    if !merged.is_empty() {
+                        self.trials.services.entry(host).or_default().insert(filter, since);
+                        self.trials.unjudged.insert(host);
+                    }
+                }
+                Sight::Doubtful if self.asking(host, filter).next().is_some() => {}
+                Sight::Doubtful => {
+                    merged.into_iter().for_each(|rule| _ = doubtful.entry(rule).or_default().insert(host))
+                }
+            }
+        }
+        let mut spared = self.judge_services();
+        for (rule, hosts) in doubtful {
+            let hosts = BTreeSet::from_iter(self.planner.admit_doubtful(rule, hosts, spared));
+            spared += self.spare(rule, hosts);
+        }
+    }
+
+    /// A merged rule that covers new addresses goes to the head of the docket.
+    fn follow_merged_rules(&mut self) {
+        let rules = BTreeSet::from_iter(
+            self.planner.merged_rules().filter_map(|own| Some((own.filter?, own.prefix))),
+        );
+        if rules.is_empty() {
+            self.planner.forget_doubtful();
+            self.trials.services.clear();
+        }
+        let Trials { docket, merged, .. } = &mut self.trials;
+        for &(filter, prefix) in rules.difference(merged) {
+            if around(merged, filter, prefix).next().is_none() {
+                docket.add(filter, prefix, Mono::default());
+            }
+        }
+        *merged = rules;
+    }
+
+    /// Takes merged rules off the services whose hosts do not ask for them. Returns how many addresses that leaves out.
+    fn judge_services(&mut self) -> usize {
+        let mut harmed = BTreeMap::<_, BTreeSet<_>>::new();
+        for host in std::mem::take(&mut self.trials.unjudged) {
+            for (filter, since) in self.trials.services.remove(&host).unwrap_or_default() {
+                if self.is_flood(host, filter, since) {
+                    self.planner.stop_sparing(filter, host);
+                    continue;
+                }
+                self.trials.services.entry(host).or_default().insert(filter, since);
+                if self.asking(host, filter).next().is_none() {
+                    around(&self.trials.merged, filter, host)
+                        .for_each(|rule| _ = harmed.entry(rule).or_default().insert(host));
+                }
+            }
+        }
+        harmed.into_iter().map(|(rule, hosts)| self.spare(rule, hosts)).sum()
+    }
+
+    fn spare(&mut self, rule: Target, hosts: BTreeSet<IpNet>) -> usize {
+        let count = hosts.len();
+        if count > 0 {
+            tracing::info!(
+                "a merged rule on {} leaves out {count} of its addresses, whose own traffic it matches",
+                rule.prefix
+            );
+            self.planner.spare(rule, hosts);
+        }
+        count
+    }
+
+    /// The attacks on the host, open or held, that ask for this very match.
+    fn asking(&self, host: IpNet, filter: Match) -> impl Iterator<Item = &AttackState> {
+        let victims = self.planner.victims();
+        victims.overlapping(host).filter(|victim| victim.is_confirmed).flat_map(move |victim| {
+            let state = victims.get(victim).filter(|state| !matches!(state.phase, Phase::Released(_)));
+            let attacks = state.into_iter().flat_map(|state| state.attacks());
+            attacks.filter(move |attack| rules_of(victim, attack).contains(&filter))
+        })
+    }
+
+    /// Whether traffic that the host has had `since` then is only the beginning of its own flood.
+    fn is_flood(&self, host: IpNet, filter: Match, since: UnixMs) -> bool {
+        self.asking(host, filter).any(|attack| attack.began_ms <= since + TIME_TO_NAME)
+    }
+
+    fn hasten_reads(&mut self, host: IpNet, filter: Match) {
+        for victim in Vec::from_iter(self.planner.victims().overlapping(host).cloned()) {
+            if let Some(own) = self.trials.adaptive.get_mut(&victim).filter(|own| own.known.contains(&filter))
+            {
+                own.is_suspect = true;
+                self.schedule_mining([&victim]);
+            }
+        }
+    }
+}
+
+/// The matches that an attack asks for, but for a policy's broad ones.
+fn rules_of(victim: &Victim, AttackState { vectors, source_ports, mining, .. }: &AttackState) -> Vec<Match> {
+    let fixed = flowspec::cover(vectors, source_ports, false).matches.into_iter();
+    let fixed = fixed.filter(|rule| !mining.withheld.contains(rule) && !mining.stopped.contains(rule));
+    let first = mining.first_rule(vectors, victim.net.addr().is_ipv6());
+    fixed.chain(mining.rules.iter().copied()).chain(first).collect()
+}
+
+/// The `merged` rules with this match that cover all of `net`.
+fn around(merged: &BTreeSet<(Match, IpNet)>, filter: Match, net: IpNet) -> impl Iterator<Item = Target> {
+    let wider = std::iter::successors(Some(net).filter(|_| !merged.is_empty()), IpNet::supernet);
+    wider
+        .filter(move |&prefix| merged.contains(&(filter, prefix)))
+        .map(move |prefix| Target { prefix, filter: Some(filter) })
+}
+
+fn sights(answer: &AttackHeaders) -> BTreeMap<IpNet, Sight> {
+    let mut sights = BTreeMap::new();
+    for group in answer.groups.values() {
+        let mut hosts = BTreeMap::<IpNet, BTreeMap<_, _>>::new();
+        for header in &group.calm {
+            hosts.entry(header.destination.into()).or_default().insert(header.vantage, header.at_ms);
+        }
+        for (host, routers) in hosts {
+            let mut dates = Vec::from_iter(routers.into_values());
+            dates.sort_unstable();
+            let sight = sights.entry(host).or_insert(Sight::Doubtful);
+            match (dates.get(group.liars), &sight) {
+                (Some(since), Sight::Sure(known)) if known <= since => {}
+                (Some(&since), _) => *sight = Sight::Sure(since),
+                (None, _) => {}
+            }
+        }
+    }
+    sights
+}
