@@ -214,7 +214,8 @@ fn a_new_zone_keeps_a_router_of_its_roster_that_a_hub_once_removed_from_another(
             let stamped = fleet
                 .http
                 .post(format!("{EU}/v1/admin/prefixes"))
-                .header("floodwatch-row-stamp", 1_u64 << 62);
+                .header("floodwatch-row-stamp", 1_u64 << 62)
+                .header("floodwatch-stamped-by", format!("Bearer {}", fleet.token));
             let request = stamped.bearer_auth(&fleet.token).json(&json!({"add": [{"prefix": net}]}));
             wait_for(net, || {
                 _ = request.try_clone().unwrap().send();
