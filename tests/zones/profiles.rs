@@ -35,3 +35,25 @@ fn a_hub_gives_each_regions_profile_and_samples_and_says_when_its_zone_is_out_of
     fleet.cut_us(true);
     wait_for("a refusal", || fleet.get(HUBS[0], &format!("/v1/attacks/{id}/profile")).0 == 503);
 }
+
+#[test]
+fn a_hub_hears_every_zones_calm_or_names_the_zone_and_gives_the_trimmed_size() {
+    let fleet = Fleet::start();
+    let unheard = |path: &str| fleet.list(HUBS[0], path)["unheard"].to_string();
+    let trial = "/v1/calm?prefix=203.0.113.0/24&rule=discard%20udp";
+    wait_for("enough calm in every zone", || unheard(trial) == "[]");
+    assert_eq!(fleet.get(HUBS[0], "/v1/calm?prefix=203.0.113.0/24&rule=nonsense").0, 400);
+    fleet.flood("ams", "203.0.113.9");
+    let growth = eventually("a trimmed size", || {
+        let growth = fleet.list(HUBS[0], "/v1/growth")["attacks"][0].clone();
+        (growth["trimmed_peak"]["pps"].as_u64() > Some(0)).then_some(growth)
+    });
+    let headers = format!("/v1/attacks/{}/headers", growth["id"].as_str().unwrap());
+    wait_for("its calm", || unheard(&headers) == "[]");
+    assert!(unheard(&format!("{headers}?nearby=true")).contains("zone us"));
+    assert_eq!(unheard(&format!("{headers}?calm=false")), "null");
+    fleet.cut_us(true);
+    for path in [trial, &headers] {
+        wait_for("the zone's name", || unheard(path) == r#"["zone us"]"#);
+    }
+}
