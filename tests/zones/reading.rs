@@ -44,6 +44,9 @@ fn a_zone_that_is_cut_off_goes_on_and_a_reader_that_moves_misses_nothing() {
             && customer["reported_bps"].as_u64() > Some(0)
     );
     assert_eq!(fleet.get(HUBS[1], "/v1/customers").0, 400);
+    let protection = &fleet.list(HUBS[1], "/v1/diversions?protection=true")["protection"];
+    assert!(protection.as_object().unwrap().values().eq(["none"]), "{protection}");
+    assert_eq!(fleet.get(HUBS[1], "/v1/diversions?protection=true&order=1").0, 400);
 
     fleet.cut_us(true);
     fleet.flood("ams", "203.0.113.2");

@@ -10,7 +10,6 @@ mod delivery;
 mod effects;
 mod event;
 mod exabgp;
-mod flowspec;
 mod listing;
 mod mining;
 mod notify;

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use floodwatch_model::attack::Vector;
 use floodwatch_model::controller_report::{Incidents, ListRow, Notifying};
-use floodwatch_model::mitigation::{Action, Diversion, DiversionState};
+use floodwatch_model::mitigation::{Action, Diversion, DiversionState, Taken};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::UnixMs;
 use floodwatch_routes::Match;
@@ -62,6 +63,8 @@ pub struct ReportedRoute {
     pub route: Route,
     pub state: DiversionState,
     pub since_ms: UnixMs,
+    pub taken_ms: Taken,
+    pub merged_for: BTreeSet<Vector>,
     pub held_until: Option<UnixMs>,
     pub needs_address: bool,
     pub is_only_ordered: bool,
@@ -108,6 +111,8 @@ impl ReportedRoute {
             route,
             state,
             since_ms: since_ms?,
+            taken_ms: row.diversion.taken_at().into(),
+            merged_for: row.diversion.merged_for.iter().copied().collect(),
             held_until,
         })
     }
@@ -197,10 +202,15 @@ impl Listing {
         }
     }
 
-    pub fn set_stranded(&mut self, output: &SmolStr, ReportedRoute { route, since_ms, .. }: &ReportedRoute) {
+    pub fn set_stranded(
+        &mut self,
+        output: &SmolStr,
+        ReportedRoute { route, since_ms, taken_ms, .. }: &ReportedRoute,
+    ) {
         let diversion = Diversion {
             reason: Some("the address of its receiver is lost".into()),
             since_ms: Some(*since_ms),
+            taken_ms: *taken_ms,
             ..self.row_of(output, route, DiversionState::Withdrawing)
         };
         self.set_route(output, route.target, Some((diversion, Some(Memo::of(route)))));
@@ -209,6 +219,7 @@ impl Listing {
     pub fn row_of(&self, output: &SmolStr, route: &Route, state: DiversionState) -> Diversion {
         Diversion {
             rule: rule(route.target, route.measure),
+            matches: route.target.filter.map(Match::vectors).unwrap_or_default(),
             output: Some(output.clone()),
             attacks: route.attacks.clone(),
             customer: route.customer.clone(),
@@ -273,9 +284,11 @@ impl Listing {
             output: None,
             attacks: Vec::new(),
             merged_for: Vec::new(),
+            matches: Vec::new(),
             customer: None,
             by: None,
             since_ms: None,
+            taken_ms: Taken::Never,
             withdrawn_ms: None,
             other_customers: Vec::new(),
         }

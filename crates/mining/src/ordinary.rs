@@ -3,23 +3,17 @@
 
 use std::sync::LazyLock;
 
-use floodwatch_model::flowspec::Match;
 use floodwatch_model::flowspec::Protocol::{Gre, Icmp, Other, Tcp, Udp};
 use floodwatch_model::flowspec::TcpFlags::{self, Only};
+use floodwatch_model::flowspec::{LONGEST_DNS, LONGEST_LATER_FRAGMENT, LONGEST_NTP, Match};
 use floodwatch_model::header::Header;
 use floodwatch_model::sample::Sample;
 
 use crate::fields::Field::{self, DestinationPort, Length, SourcePort};
 use crate::fields::{ANY, Span, flag_set, overlap};
 
-/// Resolvers ask for answers of at most 1,232 bytes, which is 1,280 with the IPv6 and UDP headers.
-pub const LONGEST_DNS: u16 = 1_280;
 /// A shorter answer has no room for a record.
 const SHORTEST_DNS: u16 = 57;
-/// Time is told in 76 bytes, or in some 280 with NTS. An answer to `monlist` has 468.
-pub const LONGEST_NTP: u16 = 300;
-/// A tunnel that overflows the MTU makes two fragments, and even halves have under 850 bytes each.
-pub const LONGEST_LATER_FRAGMENT: u16 = 900;
 /// Every current TCP stack opens with more options than its segment size, and so with over 46 bytes in IPv4.
 const HANDSHAKE_LENGTHS: Span = 47..=84;
 pub(crate) const CLIENT_PORTS: Span = 1_024..=u16::MAX;

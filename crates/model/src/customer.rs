@@ -1,5 +1,7 @@
 //! What a customer may know of the routes and rules for its attacks.
 
+use std::time::Duration;
+
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -7,7 +9,11 @@ use utoipa::ToSchema;
 use crate::attack::Attack;
 use crate::effect::RouteChange;
 use crate::mitigation::{Action, Diversion, DiversionState};
+use crate::protection::{Presence, Protection, Threat};
 use crate::time::UnixMs;
+
+/// An attack's end is dated by its last samples, so the route that hid its flood can be dated a little after that.
+const END_IS_EXACT_TO: Duration = Duration::from_secs(1);
 
 /// A route or a Flowspec rule, without who sent it to which routers.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
@@ -17,6 +23,7 @@ pub struct Mitigation {
     pub prefix: IpNet,
     /// What a Flowspec rule matches and does, in words.
     pub rule: Option<String>,
+    /// When an output first took it.
     pub since_ms: UnixMs,
     /// Null while it is in force.
     pub withdrawn_ms: Option<UnixMs>,
@@ -31,10 +38,22 @@ impl Mitigation {
         Self::merged(routes.into_iter().filter_map(|route| Self::one(attack, route)))
     }
 
+    /// How much of the attack those routes have covered, at one time or another.
+    pub fn protection<'a>(attack: &Attack, routes: impl IntoIterator<Item = &'a Diversion>) -> Protection {
+        let presence = |route: &'a Diversion| match Self::one(attack, route) {
+            Some(_) => Some((route, Presence::Present)),
+            None if attack.ended_ms.is_some() || route.state == DiversionState::Withdrawn => None,
+            None if route.is_at_output() || !route.serves(&attack.id, &attack.vectors) => None,
+            None => Some((route, route.presence(false))),
+        };
+        let rows = Vec::from_iter(routes.into_iter().filter_map(presence));
+        Threat::of(attack).map_or(Protection::None, |threat| Protection::of(threat, &rows))
+    }
+
     /// The prefix and the times of a route that other customers share would tell of their attacks. So it is cut down to the
     /// victim, and to the attack's time.
     fn one(attack: &Attack, route: &Diversion) -> Option<Self> {
-        let (victim, since_ms) = (attack.victim?, route.since_ms?);
+        let (victim, since_ms) = (attack.victim?, route.taken_at()?);
         let is_withdrawn = route.state == DiversionState::Withdrawn;
         let mut own = Self {
             action: route.action,
@@ -48,8 +67,14 @@ impl Mitigation {
         let is_own = |name| Some(name) == attack.customer.as_ref();
         let is_shared = route.customer.is_none() || !names().all(is_own);
         let is_around = route.prefix.contains(&victim);
-        // A rule lists only its newest attacks.
-        let serves = route.serves(&attack.id, &attack.vectors) || route.prefix == victim && !is_shared;
+        // Before 0.9.0 a row told only of its newest attacks, and not when it was taken.
+        let is_old = route.taken_ms.is_unrecorded();
+        let serves =
+            route.serves(&attack.id, &attack.vectors) || is_old && route.prefix == victim && !is_shared;
+        let is_in_time = match attack.ended_ms {
+            Some(ended) => is_old || since_ms <= ended + END_IS_EXACT_TO,
+            None => is_withdrawn || route.state.is_in_force(),
+        };
         let touches = is_around || victim.contains(&route.prefix) && names().any(is_own);
         if is_shared {
             own.prefix = if is_around { victim } else { route.prefix };
@@ -57,7 +82,7 @@ impl Mitigation {
             let end = own.withdrawn_ms.into_iter().chain(attack.ended_ms).min();
             own.withdrawn_ms = end.map(|end| end.max(own.since_ms));
         }
-        ((is_withdrawn || route.state.is_in_force()) && serves && touches).then_some(own)
+        (is_in_time && serves && touches).then_some(own)
     }
 
     /// Twin controllers and several outputs send the same route, so those that overlap in time are one. The oldest is first.
@@ -141,6 +166,22 @@ pub(crate) mod tests {
         }
         assert_eq!(host(json!({"rule": "discard tcp", "merged_for": ["syn"]})), [""; 0]);
         assert_eq!(host(json!({"state": "sending"})), [""; 0]);
+    }
+
+    #[test]
+    fn a_route_counts_from_when_an_output_took_it_and_only_if_that_was_during_the_attack() {
+        let taken =
+            |taken_ms: Option<u64>| shown("10.0.0.1/32", &[("10.0.0.1/32", json!({"taken_ms": taken_ms}))]);
+        assert_eq!(taken(Some(150)), ["10.0.0.1/32 150..900"]);
+        assert_eq!([taken(None), taken(Some(5_000))], [[""; 0]; 2]);
+    }
+
+    #[test]
+    fn a_rule_on_the_victim_counts_only_if_it_can_match_the_flood_or_is_from_before_0_9_0() {
+        let count = |rule| shown("10.0.0.1/32", &[("10.0.0.1/32", rule)]).len();
+        assert_eq!(count(json!({"rule": "discard gre", "taken_ms": 50, "matches": ["gre"]})), 0);
+        assert_eq!(count(json!({"rule": "discard udp", "taken_ms": 50, "matches": ["udp", "ntp"]})), 1);
+        assert_eq!(count(json!({"rule": "discard gre"})), 1);
     }
 
     #[test]

@@ -9,6 +9,7 @@ use utoipa::ToSchema;
 
 use crate::attack::{Attack, AttackId, Basis, Rate, Vector};
 use crate::customer::Mitigation;
+use crate::protection::Protection;
 use crate::time::UnixMs;
 use crate::totals;
 
@@ -20,8 +21,11 @@ pub struct CustomerReport {
     pub until_ms: UnixMs,
     /// One victim's flood counts once, however many regions have recorded it.
     pub attack_count: usize,
-    /// How many of them had a route or rule.
+    /// How many of them have the `protection` `whole` or `part`.
     pub mitigated_count: usize,
+    /// How many of those have `part`.
+    #[serde(default)]
+    pub partly_mitigated_count: usize,
     /// How many of them have `discarded_bytes`.
     pub measured_count: usize,
     /// For how much of the period at least one was open.
@@ -53,6 +57,9 @@ pub struct ReportedAttack {
     pub peak_reported_bps: u64,
     /// The oldest first.
     pub mitigation: Vec<Mitigation>,
+    /// How much of it those have covered, at one time or another.
+    #[serde(default)]
+    pub protection: Protection,
     /// What its routers were offered, by their samples. Null if no server has its steps.
     pub offered_bytes: Option<u64>,
     /// The part that they marked as dropped. Also null if their exports cannot say.
@@ -64,6 +71,7 @@ pub struct ReportedAttack {
 pub struct AttackOutcome {
     pub attack: Attack,
     pub mitigation: Vec<Mitigation>,
+    pub protection: Protection,
     pub offered_bytes: Option<u64>,
     pub discarded_bytes: Option<u64>,
 }
@@ -106,7 +114,8 @@ impl CustomerReport {
             since_ms,
             until_ms,
             attack_count: attacks.len(),
-            mitigated_count: attacks.iter().filter(|it| !it.mitigation.is_empty()).count(),
+            mitigated_count: attacks.iter().filter(|it| it.protection.is_some()).count(),
+            partly_mitigated_count: attacks.iter().filter(|it| it.protection == Protection::Part).count(),
             measured_count: discarded.clone().count(),
             under_attack_ms,
             peak_reported_pps: attacks.iter().map(|it| it.peak_reported_pps).max().unwrap_or(0),
@@ -129,15 +138,22 @@ impl ReportedAttack {
         let peak = Rate::reported(attacks().map(|it| (it.peak().reported, is_guard(it))));
         let offered =
             parts.iter().map(|it| Some((Rate { pps: 0, bps: it.offered_bytes? }, is_guard(&it.attack))));
+        let vectors = BTreeSet::from_iter(attacks().flat_map(|it| it.vectors.clone()));
+        // A route or rule acts in every region, whichever region's controller has sent it.
+        let is_stopped = |vector| {
+            parts.iter().any(|it| it.protection == Protection::Whole && it.attack.vectors.contains(vector))
+        };
+        let at_most = if vectors.iter().all(is_stopped) { Protection::Whole } else { Protection::Part };
         Self {
             ids: attacks().map(|it| it.id.clone()).collect(),
             victim: parts[0].attack.victim,
-            vectors: BTreeSet::from_iter(attacks().flat_map(|it| it.vectors.clone())).into_iter().collect(),
+            vectors: vectors.iter().copied().collect(),
             began_ms: parts[0].attack.began_ms,
             ended_ms: attacks().try_fold(UnixMs(0), |last, it| Some(last.max(it.ended_ms?))),
             peak_reported_pps: peak.pps,
             peak_reported_bps: peak.bps,
             mitigation: Mitigation::merged(parts.iter().flat_map(|part| part.mitigation.clone())),
+            protection: parts.iter().map(|it| it.protection).max().unwrap_or_default().min(at_most),
             offered_bytes: offered.collect::<Option<Vec<_>>>().map(|all| Rate::reported(all).bps),
             // A packet may pass two regions' routers, but is dropped only once.
             discarded_bytes: parts
@@ -152,6 +168,7 @@ fn a_flood_in_two_regions_is_one_attack_and_no_time_counts_twice_or_outside_the_
     let outcome = |(id, victim, began, ended, discarded_bytes)| AttackOutcome {
         attack: crate::customer::tests::attack(id, victim, began, ended),
         mitigation: Vec::new(),
+        protection: Protection::None,
         offered_bytes: Some(100),
         discarded_bytes,
     };

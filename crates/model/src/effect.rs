@@ -46,7 +46,7 @@ pub struct RouteChange {
     pub prefix: IpNet,
     /// What a Flowspec rule matches and does, in words.
     pub rule: Option<String>,
-    /// `announced` or `withdrawn`, and `sending` until the output has acknowledged it.
+    /// `announced` or `withdrawn`. A route that no output has taken has `sending` in place of `announced`.
     pub state: DiversionState,
     /// Who ordered or confirmed the route. Null if a policy acted by itself.
     #[schema(value_type = Option<String>)]
@@ -60,12 +60,12 @@ pub struct RouteChange {
 }
 
 impl RouteChange {
-    /// A route that was never sent has none.
+    /// A route that never had a place at an output has none.
     pub fn of(route: &Diversion) -> impl Iterator<Item = Self> {
         use DiversionState::{Announced, Sending, Withdrawn};
-        let first = if route.state == Sending { Sending } else { Announced };
+        let first = route.taken_at().map_or((route.since_ms, Sending), |at| (Some(at), Announced));
         let withdrawn = route.withdrawn_ms.filter(|_| route.state == Withdrawn);
-        [(route.since_ms, first), (withdrawn, Withdrawn)].into_iter().filter_map(|(at, state)| {
+        [first, (withdrawn, Withdrawn)].into_iter().filter_map(|(at, state)| {
             Some(Self {
                 at_ms: at?,
                 action: route.action,

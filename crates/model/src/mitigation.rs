@@ -13,6 +13,7 @@ use utoipa::ToSchema;
 use crate::attack::{AttackId, Vector};
 use crate::flowspec::Rule;
 use crate::names::{RegionName, ZoneName};
+use crate::protection::Protection;
 use crate::remarks::Seen;
 pub use crate::route::Action;
 use crate::route::{ExactRoute, ListedRoute, Treatment};
@@ -288,6 +289,9 @@ pub struct Diversion {
     /// A merged rule also serves every other attack inside its prefix that has one of these vectors. Absent otherwise.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub merged_for: Vec<Vector>,
+    /// The vectors whose floods a Flowspec rule can match. Absent if there is none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub matches: Vec<Vector>,
     #[schema(value_type = Option<String>)]
     pub customer: Option<SmolStr>,
     /// The customers of the other listed prefixes that it touches. A server adds them. Absent if there is none.
@@ -297,12 +301,67 @@ pub struct Diversion {
     /// Who ordered or confirmed it. Null if a policy acted by itself.
     #[schema(value_type = Option<String>)]
     pub by: Option<SmolStr>,
-    /// When it was first sent.
+    /// When it was given its place at the output.
     pub since_ms: Option<UnixMs>,
+    /// When the output first acknowledged it, or a BGP session first carried it. Null if that has not happened. Absent
+    /// in what was stored before 0.9.0.
+    #[serde(default, skip_serializing_if = "Taken::is_unrecorded")]
+    #[schema(value_type = Option<UnixMs>)]
+    pub taken_ms: Taken,
     pub withdrawn_ms: Option<UnixMs>,
 }
 
+/// When an output first took a route.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Option<UnixMs>", into = "Option<UnixMs>")]
+pub enum Taken {
+    /// Releases before 0.9.0 did not record it.
+    #[default]
+    Unrecorded,
+    Never,
+    At(UnixMs),
+}
+
+impl Taken {
+    pub fn is_unrecorded(&self) -> bool {
+        *self == Self::Unrecorded
+    }
+}
+
+impl From<Option<UnixMs>> for Taken {
+    fn from(time: Option<UnixMs>) -> Self {
+        time.map_or(Self::Never, Self::At)
+    }
+}
+
+impl From<Taken> for Option<UnixMs> {
+    fn from(taken: Taken) -> Self {
+        if let Taken::At(time) = taken { Some(time) } else { None }
+    }
+}
+
 impl Diversion {
+    /// Begins the `reason` of a wide diversion that lacks some routes inside it, so that a customer's own may beat it.
+    pub const PARTLY: &str = "partly diverted";
+
+    /// Whether its output has ever had it.
+    pub fn was_taken(&self) -> bool {
+        match self.taken_ms {
+            Taken::Unrecorded => self.state.is_in_force() || self.state == DiversionState::Withdrawn,
+            taken => taken != Taken::Never,
+        }
+    }
+
+    /// None if its output has never had it.
+    pub fn taken_at(&self) -> Option<UnixMs> {
+        Option::from(self.taken_ms).or(self.since_ms).filter(|_| self.was_taken())
+    }
+
+    /// Whether its output has it, by its controller's report.
+    pub fn is_at_output(&self) -> bool {
+        matches!(self.state, DiversionState::Announced | DiversionState::Held) && self.was_taken()
+    }
+
     /// None if its rule cannot be read.
     pub fn route(&self) -> Option<ExactRoute> {
         let treatment = Treatment::of(self.action, self.rule.as_deref()).ok()?;
@@ -382,6 +441,10 @@ pub struct DiversionPage {
     pub past: Vec<Arc<Diversion>>,
     pub orders: Vec<Order>,
     pub controllers: Vec<ControllerStatus>,
+    /// By each open attack's id. Present only if it was asked for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<BTreeMap<String, Protection>>)]
+    pub protection: Option<BTreeMap<AttackId, Protection>>,
 }
 
 impl DiversionPage {

@@ -252,10 +252,16 @@ interface Diversion {
   other_customers?: string[];
   /** A merged rule also serves every attack inside its prefix that has one of these vectors. */
   merged_for?: string[];
+  /** The vectors whose floods a rule can match. */
+  matches?: string[];
   by: string | null;
   since_ms: number | null;
+  /** When its output first took it. */
+  taken_ms?: number | null;
   withdrawn_ms: number | null;
 }
+
+type Protection = "whole" | "part" | "none" | "unknown";
 
 interface Controller {
   name: string;
@@ -292,6 +298,8 @@ interface DiversionPage extends Listed {
   past: Diversion[];
   orders: Order[];
   controllers: Controller[];
+  /** By each open attack's id, if it was asked for. */
+  protection?: Record<string, Protection> | undefined;
 }
 
 interface CellView {
@@ -391,6 +399,7 @@ interface ReportedAttack extends Pick<Attack, "victim" | "vectors" | "began_ms" 
   peak_reported_pps: number;
   peak_reported_bps: number;
   mitigation: OwnMitigation[];
+  protection: Protection;
   offered_bytes: number | null;
   discarded_bytes: number | null;
 }
@@ -401,6 +410,7 @@ interface CustomerReport {
   until_ms: number;
   attack_count: number;
   mitigated_count: number;
+  partly_mitigated_count: number;
   measured_count: number;
   under_attack_ms: number;
   peak_reported_pps: number;

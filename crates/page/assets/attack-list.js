@@ -23,7 +23,7 @@ export const attackList = new LongList("attacks", {
     peak: ({ parts }) => -totalPeak(parts).bps,
     "size now": ({ parts }) => -totalNow(parts).bps,
     newest: ({ parts }) => -beganOf(parts),
-    "least mitigated": ({ extent, isProposed }) => (isProposed ? -1 : ["none", "part", "whole"].indexOf(extent())),
+    "least mitigated": ({ extent, isProposed }) => (isProposed ? -1 : ["none", "unknown", "part", "whole"].indexOf(extent())),
     victim: ({ parts: [{ victim }] }) => (victim ? bits(victim) : ""),
     customer: ({ parts: [{ customer }] }) => customer?.toLowerCase() ?? "",
   },

@@ -7,7 +7,7 @@ import { byId, el, table } from "./dom.js";
 import { EffectSection } from "./effect.js";
 import { explainLink } from "./explain-view.js";
 import { diversionTable } from "./mitigation-view.js";
-import { extent, newestReports } from "./mitigation.js";
+import { newestReports } from "./mitigation.js";
 import { orderButton } from "./order.js";
 import { Poll, pauseAfter } from "./poll.js";
 import { ProfileSection } from "./profile.js";
@@ -124,7 +124,7 @@ export class AttackView {
     const [attack, done] = [this.#attack, this.#done];
     if (!attack || !done) return [error || "Loading…"];
     const rows = [...done.diversions, ...done.waiting];
-    const flood = attack.ended_ms === null ? { ...attack, extent: extent(attack, rows) } : undefined;
+    const flood = attack.ended_ms === null ? { ...attack, extent: this.#floor.mitigation.extent(attack) } : undefined;
     const isKnown = this.#isLive && done.controllers.length > 0 && (!done.missed || rows.length > 0);
     const doubt = el("p", { class: "quiet" }, "Not known.", this.#isLive && (done.missed ? ` ${words.outOfReach(done.missed)}.` : " No controller has reported."));
     const mitigation = !isKnown ? doubt : rows.length > 0 && diversionTable(this.#floor, rows, flood, attack.customer);

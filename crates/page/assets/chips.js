@@ -1,7 +1,7 @@
 // A route or rule in a few words. Green is kept for what is known to be in force, and to stop the flood beside it.
 
 import { el } from "./dom.js";
-import { isInForce, isPartial, serves } from "./mitigation.js";
+import { isInDoubt, isInForce, isPartial, serves } from "./mitigation.js";
 import * as words from "./words.js";
 
 /** @typedef {import("./mitigation.js").Flood} Flood */
@@ -13,9 +13,12 @@ import * as words from "./words.js";
  */
 export function chip({ mitigation }, done, flood) {
   const isForAnother = flood && !serves(done, flood);
+  const silence = !mitigation.isFresh ? "when last heard" : mitigation.isControllerDown(done) && "controller down";
+  const isUnsure = flood && flood.extent !== "whole" && !silence;
   const doubts = [
-    isInForce(done) && (isForAnother ? "for another flood" : (flood?.extent === "part" || isPartial(done)) && "in part"),
-    !mitigation.isFresh ? "when last heard" : mitigation.isControllerDown(done) && "controller down",
+    isInForce(done) && (isForAnother ? "for another flood" : flood?.extent === "part" || isPartial(done) ? "in part" : isUnsure && "effect not known"),
+    isInDoubt(done) && "may be in force",
+    silence,
   ].filter(Boolean);
   const look = isInForce(done) && !doubts.length ? "chip done" : "chip waits";
   return el("span", { class: look, title: done.reason ?? done.rule ?? done.prefix }, [words.mitigation(done), ...doubts].join(", "));

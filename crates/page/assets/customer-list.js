@@ -38,7 +38,7 @@ export function showCustomerList(floor, selected) {
     name,
     open: /** @type {import("./totals.js").Row} */ (open),
     bps: totalNow(open).bps,
-    bare: open.filter((attack) => floor.mitigation.extent(attack) === "none").length,
+    bare: open.filter((attack) => ["none", "unknown"].includes(floor.mitigation.extent(attack))).length,
   }));
   const { items, place, controls, buttons } = list.page(list.select(all), all.length);
   show(byId("customers-title"), `${words.count(all.length, "customer")} under attack`, place, controls);

@@ -3,6 +3,7 @@
 import { chip } from "./chips.js";
 import { el, table } from "./dom.js";
 import { LongList } from "./long-list.js";
+import { isInDoubt } from "./mitigation.js";
 import { orderButton } from "./order.js";
 import { bits } from "./prefixes.js";
 import * as words from "./words.js";
@@ -52,20 +53,22 @@ export class MitigationView {
     /** @param {string} title @param {number} count @param {boolean} isSure @param {() => Node} body */
     const section = (title, count, isSure, body) => el("section", {}, heading(title, count, isSure), count > 0 && body());
     const isKnown = this.#floor.mitigation.isKnown && !page.missed;
-    /** @param {string} title @param {keyof lists} name */
-    const routes = (title, name) => {
+    const inDoubt = page.waiting.filter(isInDoubt).length;
+    /** @param {string} title @param {keyof lists} name @param {boolean} isSure */
+    const routes = (title, name, isSure) => {
       const { items, place, controls, buttons } = lists[name].page(lists[name].select(page[name]), page[name].length);
       const rows = el("div", {}, items.length > 0 && diversionTable(this.#floor, items));
-      return el("section", { id: name }, heading(title, page[name].length, isKnown), el("p", { class: "actions" }, controls, place), rows, buttons);
+      return el("section", { id: name }, heading(title, page[name].length, isSure), el("p", { class: "actions" }, controls, place), rows, buttons);
     };
     const lack = page.missed ? `${words.outOfReach(page.missed)}, so some routes may be missing.` : "No controller has reported. One that is down withdraws nothing.";
     const doubt = isFresh ? lack : "No server answers. This is what was last heard.";
     return [
       el("p", { class: "actions" }, orderButton("divert"), orderButton("release"), (!all || !pause) && orderButton("pause"), (!all || pause) && orderButton("resume")),
       el("div", {}, !isKnown && el("p", { class: "advisory" }, doubt)),
+      el("div", {}, inDoubt > 0 && el("p", { class: "advisory" }, `An output is not heard, so its routers may still hold ${words.number(inDoubt)} of the routes and rules that wait.`)),
       section("Controllers", page.controllers.length, isKnown, () => controllers(page.controllers, this.#floor.time(), isFresh)),
-      routes("Waiting", "waiting"),
-      routes("In force", "diversions"),
+      routes("Waiting", "waiting", isKnown),
+      routes("In force", "diversions", isKnown && !inDoubt),
       section("Orders that stand", orders.length, Boolean(all), () => table(["given (UTC)", "order", "by", "until"], orderRows)),
     ];
   }

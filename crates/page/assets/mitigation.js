@@ -4,10 +4,16 @@ import { Poll } from "./poll.js";
 import { bits, isCovered, isHost } from "./prefixes.js";
 import { StandingOrders } from "./standing-orders.js";
 
+/** An attack's protection takes a tenth of the bytes of a route's row. */
+const VERDICTS_IN_A_ROW = 10;
+
 /** @typedef {{id?: string, region?: string, victim: string | null, vectors?: string[]}} Flood an unconfirmed one has no id */
 
 /** @param {Diversion} diversion */
 export const isInForce = ({ state }) => ["announced", "held", "withdrawing"].includes(state);
+
+/** @param {Diversion} diversion one that no longer reads as announced, since its session is down, though a router may hold it */
+export const isInDoubt = ({ state, taken_ms }) => state === "sending" && typeof taken_ms === "number";
 
 /** @param {Diversion} diversion a wide one whose narrower routes did not fit, so that a customer's own may beat it */
 export const isPartial = ({ reason }) => Boolean(reason?.startsWith("partly diverted"));
@@ -16,11 +22,12 @@ export const isPartial = ({ reason }) => Boolean(reason?.startsWith("partly dive
 const isRoute = ({ action }) => action !== "flowspec";
 
 /**
- * A route serves every flood in its prefix, and a rule only the kind that it was made for.
+ * Whether it is listed beside a flood. How much of that it stops is for the servers to say.
  * @param {Diversion} done
  * @param {{id?: string, vectors?: string[]}} flood one that its prefix overlaps
  */
-export const serves = (done, { id = "", vectors = [] }) => isRoute(done) || done.attacks.includes(id) || vectors.some((vector) => done.merged_for?.includes(vector));
+export const serves = (done, { id = "", vectors = [] }) =>
+  isRoute(done) || done.attacks.includes(id) || vectors.some((vector) => done.matches?.includes(vector) || done.merged_for?.includes(vector));
 
 /**
  * Each controller's newest report. A server that was away has missed the last ones of a controller that has since died.
@@ -41,21 +48,10 @@ export async function newestReports(cluster, query, controllers) {
   /** @param {"diversions" | "waiting" | "past"} list */
   const rows = (list) => newest.flatMap(({ page, controller }) => page[list].filter((done) => done.controller === controller.name));
   const missed = first.missed?.filter((zone) => pages.every((page) => page.missed?.includes(zone)));
-  return { ...first, missed: missed?.length ? missed : undefined, controllers: newest.map(({ controller }) => controller), diversions: rows("diversions"), waiting: rows("waiting"), past: rows("past") };
-}
-
-/**
- * How much of a flood is mitigated. Rules stop all of it only if their controller has nothing more to ask for.
- * @param {Flood} flood
- * @param {Diversion[]} all what is in force around it, or waits
- */
-export function extent(flood, all) {
-  const { id = "", victim } = flood;
-  const serving = all.filter((done) => isInForce(done) && serves(done, flood));
-  if (!victim || !serving.length) return "none";
-  const wanting = all.filter((done) => !isInForce(done) && done.attacks.includes(id));
-  const whole = serving.filter((done) => (isRoute(done) ? !isPartial(done) : !wanting.some(({ controller }) => controller === done.controller)));
-  return isCovered(bits(victim), whole.map(({ prefix }) => bits(prefix))) ? "whole" : "part";
+  /** @param {DiversionPage} own */
+  const share = (own) => newest.filter(({ page }) => page === own).length;
+  const { protection } = pages.reduce((best, page) => (share(page) > share(best) ? page : best));
+  return { ...first, protection, missed: missed?.length ? missed : undefined, controllers: newest.map(({ controller }) => controller), diversions: rows("diversions"), waiting: rows("waiting"), past: rows("past") };
 }
 
 export class Mitigation {
@@ -64,12 +60,10 @@ export class Mitigation {
   standing = new StandingOrders();
   /** @type {Map<string, Diversion[]>} */
   #byAttack = new Map();
-  /** @type {Map<string, Diversion[]>} the routes and merged rules in force, and what people ordered, by their prefixes' bits */
+  /** @type {Map<string, Diversion[]>} what outputs have taken, and what people ordered, by their prefixes' bits */
   #byPrefix = new Map();
   /** @type {Map<string, Diversion[]>} answers of `of`, until the next page */
   #known = new Map();
-  /** @type {WeakMap<Diversion[], "whole" | "part" | "none">} the wall asks at each draw */
-  #extents = new WeakMap();
   /** A server that lists fewer controllers may have missed the reports of one that is down, so the others are asked too. */
   #controllers = Infinity;
   /** @type {(region: string) => boolean} */
@@ -79,16 +73,16 @@ export class Mitigation {
   /** @param {import("./cluster.js").Cluster} cluster */
   async poll(cluster) {
     const knowsServers = cluster.view !== undefined;
-    const page = await newestReports(cluster, "orders=false", this.#controllers);
+    const page = await newestReports(cluster, "orders=false&protection=true", this.#controllers);
     if (page) {
       const all = [...page.diversions, ...page.waiting];
       [this.page, this.#byAttack, this.#known] = [page, new Map(), new Map()];
       for (const done of all) for (const id of done.attacks) this.#byAttack.set(id, [...(this.#byAttack.get(id) ?? []), done]);
-      this.#byPrefix = Map.groupBy(all.filter((done) => (isRoute(done) || done.merged_for) && (isInForce(done) || !done.attacks.length)), ({ prefix }) => bits(prefix));
+      this.#byPrefix = Map.groupBy(all.filter((done) => isInForce(done) || isInDoubt(done) || !done.attacks.length), ({ prefix }) => bits(prefix));
       this.#isMissed = cluster.lacks(page);
       if (knowsServers) this.#controllers = Math.max(1, page.controllers.length);
     }
-    await this.#poll.rest(page && page.diversions.length + page.waiting.length);
+    await this.#poll.rest(page && page.diversions.length + page.waiting.length + Object.keys(page.protection ?? {}).length / VERDICTS_IN_A_ROW);
   }
 
   get isFresh() {
@@ -140,12 +134,18 @@ export class Mitigation {
     return found;
   }
 
-  /** @param {Flood} flood */
+  /**
+   * How much of a flood is stopped. An unconfirmed one is no attack to the servers, so only its routes count.
+   * @param {Flood} flood
+   * @returns {Protection}
+   */
   extent(flood) {
-    const all = this.of(flood);
-    const known = this.#extents.get(all) ?? extent(flood, all);
-    this.#extents.set(all, known);
-    return known;
+    const { id, victim } = flood;
+    // An attack that is newer than the last answer has no verdict yet.
+    if (id) return this.page?.protection?.[id] ?? (this.of(flood).some(isInForce) ? "unknown" : "none");
+    const routes = this.of(flood).filter((done) => isRoute(done) && isInForce(done));
+    if (!victim || !routes.length) return "none";
+    return isCovered(bits(victim), routes.map(({ prefix }) => bits(prefix))) ? "whole" : "part";
   }
 
   /** @param {string} id an attack's */

@@ -63,7 +63,7 @@ export class PeriodView {
     const minute = 60_000 * Math.floor(Date.now() / 60_000);
     const periods = el("p", { class: "periods" }, ...PERIODS.map(([label, hours]) => link({ ...(customer && { customer }), since: String(minute - hours * HOUR_MS) }, label)));
     if (!report) return [periods, isLive && el("p", {}, "Loading…")];
-    const { attack_count: count, discarded_bytes: dropped } = report;
+    const { attack_count: count, partly_mitigated_count: partly, discarded_bytes: dropped } = report;
     return [
       periods,
       el("div", {}, report.incomplete && el("p", { class: "advisory" }, "A part of the record cannot be read, so some attacks may be missing.")),
@@ -73,7 +73,7 @@ export class PeriodView {
         ["Attacks", words.number(count)],
         ["Under attack", count > 0 && words.age(report.under_attack_ms, true)],
         ["Largest peak", count > 0 && words.size(report.peak_reported_bps, report.peak_reported_pps)],
-        ["Mitigated", count > 0 && `${words.number(report.mitigated_count)} of ${words.count(count, "attack")}`],
+        ["Mitigated", count > 0 && `${words.number(report.mitigated_count)} of ${words.count(count, "attack")}${partly ? `, ${words.number(partly)} of them in part` : ""}`],
         ["Dropped by routers", count > 0 && (dropped === null ? "Not known" : `${words.rate(dropped, "B")}, known for ${words.number(report.measured_count)} of ${words.count(count, "attack")}`)],
       ]),
       el("section", { id: "traffic" }, ...this.#trafficParts(report)),
@@ -106,6 +106,8 @@ function cells(attack, linkTo) {
   const regions = ids.length > 1 ? ids.flatMap((id) => [" ", linkTo(id, id.replace(/-\d+-\d+$/, ""))]) : [];
   const steps = mitigation.slice(0, MOST_ROUTES).map((done) => `${what(done)} after ${(Math.max(0, done.since_ms - began_ms) / 1000).toFixed(1)} s`);
   if (mitigation.length > MOST_ROUTES) steps.push(`and ${mitigation.length - MOST_ROUTES} more`);
+  if (attack.protection === "part") steps.push("only in part");
+  if (attack.protection === "unknown") steps.push("effect not known");
   return [
     regions.length ? el("span", {}, `${words.victim(attack)} in`, ...regions) : linkTo(ids[0] ?? "", words.victim(attack)),
     words.vectors(attack),

@@ -56,9 +56,10 @@ function tile(reading, open, { attacks, mitigation, routers }, selected) {
 
 /** @param {string[]} extents how much of each attack is mitigated */
 function mitigated(extents) {
-  const { whole = [], part = [] } = Object.groupBy(extents, (extent) => extent);
+  const { whole = [], part = [], unknown = [] } = Object.groupBy(extents, (extent) => extent);
   const count = `${words.number(whole.length)} of ${words.number(extents.length)} mitigated`;
-  return part.length ? `${count}, ${words.number(part.length)} in part` : whole.length ? count : "not mitigated";
+  const rest = [part.length && `${words.number(part.length)} in part`, unknown.length && `${words.number(unknown.length)} not known`].filter(Boolean);
+  return whole.length || rest.length ? [count, ...rest].join(", ") : "not mitigated";
 }
 
 /**

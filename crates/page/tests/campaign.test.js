@@ -20,10 +20,11 @@ function campaign(t) {
     ...[4, 5, 6, 7, 8].flatMap((net) => floods(`<b>shop ${net}</b>`, net, 1, net * 1e6)),
   ];
   const waiting = attacks.filter(({ customer }) => customer === "cable two").map(({ id, victim }) => ({ ...ROUTE, prefix: victim, state: "proposed", attacks: [id] }));
-  return start(t, { attacks, waiting, diversions: [{ ...RULE, prefix: "10.1.0.0/22", attacks: ["eu-1-600"], merged_for: ["ntp"] }] });
+  const protection = Object.fromEntries(attacks.map(({ id, customer, vectors }) => [id, customer === "cable" && vectors[0] === "ntp" ? "whole" : "none"]));
+  return start(t, { attacks, waiting, protection, diversions: [{ ...RULE, prefix: "10.1.0.0/22", attacks: ["eu-1-600"], merged_for: ["ntp"] }] });
 }
 
-test("the wall ranks customers, and counts a merged rule only for floods of its kind", limit, async (t) => {
+test("the wall ranks customers, and counts the floods that are not mitigated", limit, async (t) => {
   const { page, shows, say, until } = await campaign(t);
   await shows("#customers tr", /^cable600600 Gbit\/s1\d+\./);
   assert.deepEqual(await column(page, "#customers", "customer"), ["cable", "bank", "cable two", "<b>shop 8</b>", "<b>shop 7</b>"]);

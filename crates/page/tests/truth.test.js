@@ -6,15 +6,49 @@ import { assertFitsAPhone, tile } from "./browser.js";
 import { SERVER_TIME, open } from "./scripted.js";
 import { ATTACK, CONTROLLER, ROUTE, limit, start } from "./stage.js";
 
-test("a route serves every flood in its prefix, and a part of a wider one", limit, async (t) => {
+test("a route is listed for every flood in its prefix, and is green where the servers say that it stops all of it", limit, async (t) => {
   const attacks = [ATTACK, { ...ATTACK, id: "eu-1-2", victim: "203.0.112.0/23" }];
-  const { page, world, say, shows } = await start(t, { attacks, diversions: [{ ...ROUTE, attacks: ["eu-1-9"] }] });
+  const { page, world, say, shows } = await start(t, { attacks, diversions: [{ ...ROUTE, attacks: ["eu-1-9"] }], protection: { "eu-1-1": "whole", "eu-1-2": "part" } });
   await shows("[data-key=eu-1-1] .chip.done", /^diverted$/);
   await shows("[data-key=eu-1-2] .chip.waits", "diverted, in part");
   world.diversions.push({ ...ROUTE, prefix: "203.0.112.0/24" });
+  world.protection["eu-1-2"] = "whole";
   await shows("[data-key=eu-1-2] .chip.done", /^diverted$/);
   await say(0, "attack", 1);
   assert.match(await tile(page, "eu").innerText(), /2 of 2 mitigated/);
+});
+
+test("a person's filter is shown for the floods that it can match, as far as it is known to stop them", limit, async (t) => {
+  const attacks = ["ntp", "udp", "syn"].map((vector, k) => ({ ...ATTACK, id: `eu-1-${k + 1}`, victim: `203.0.113.${k + 1}/32`, vectors: [vector] }));
+  const filter = (rule, matches) => ({ ...ROUTE, action: "flowspec", rule, matches, by: "noc" });
+  const diversions = [filter("discard udp from port 123", ["ntp"]), filter("discard udp to port 19", ["ntp", "udp"])];
+  const { page, say, shows } = await start(t, { attacks, diversions, protection: { "eu-1-1": "whole", "eu-1-2": "unknown", "eu-1-3": "none" } });
+  await shows("[data-key=eu-1-1] .chip.done", /^filtered$/);
+  await shows("[data-key=eu-1-2] .chip.waits", "filtered, effect not known");
+  assert.equal(await page.locator("[data-key=eu-1-3] .chip").count(), 0);
+  await say(0, "attack", 1);
+  assert.match(await tile(page, "eu").innerText(), /1 of 3 mitigated, 1 not known/);
+});
+
+test("while a speaker is silent, what it had sent may be in force", limit, async (t) => {
+  const waiting = [{ ...ROUTE, state: "sending", attacks: [ATTACK.id], taken_ms: SERVER_TIME }];
+  const { world, shows, go } = await start(t, { waiting, protection: { [ATTACK.id]: "unknown" } });
+  await shows("#attacks .chip.waits", "may be in force");
+  await go("#/mitigation");
+  await shows("#view", /may still hold 1 of.*In force \(not known\)/);
+  world.waiting = [{ ...waiting[0], taken_ms: null }];
+  await shows("#view h3", "In force (0)");
+});
+
+test("a report says which attacks were mitigated only in part", limit, async (t) => {
+  const mitigation = [{ action: "flowspec", prefix: ATTACK.victim, rule: "discard tcp to port 80", since_ms: SERVER_TIME, withdrawn_ms: null, by_operator: true }];
+  const sizes = { peak_reported_bps: 1e9, peak_reported_pps: 1e6, offered_bytes: null, discarded_bytes: null };
+  const attacks = ["part", "unknown"].map((protection, k) => ({ ...ATTACK, ...sizes, ids: [`eu-1-${k + 1}`], mitigation, protection }));
+  const counts = { attack_count: 2, mitigated_count: 1, partly_mitigated_count: 1, measured_count: 0, under_attack_ms: 1000 };
+  const report = { customer: "acme", since_ms: SERVER_TIME - 1000, until_ms: SERVER_TIME, ...sizes, ...counts, attacks };
+  const { page, shows } = await start(t, { answer: ({ pathname }) => (pathname === "/v1/report" ? report : undefined) });
+  await page.goto(new URL("/report.html#customer=acme", page.url()).href);
+  await shows("body", /1 of 2 attacks, 1 of them in part.*only in part.*effect not known/s);
 });
 
 test("an unconfirmed flood that a person has diverted reads as diverted", limit, async (t) => {
@@ -28,7 +62,7 @@ test("an unconfirmed flood that a person has diverted reads as diverted", limit,
 });
 
 test("without a quorum the routes are shown, and the orders are not known", limit, async (t) => {
-  const answer = ({ pathname, search }) => (pathname === "/v1/orders" || (pathname === "/v1/diversions" && search !== "?orders=false") ? 503 : undefined);
+  const answer = ({ pathname, search }) => (pathname === "/v1/orders" || (pathname === "/v1/diversions" && !search.includes("orders=false")) ? 503 : undefined);
   const { shows, go } = await start(t, { diversions: [ROUTE], answer });
   await go("#/mitigation");
   await shows("#view", /In force \(1\).*Orders that stand \(not known\)/);
@@ -194,7 +228,7 @@ test("an attack's page confirms only its own proposal, and says that a later one
 });
 
 test("a wide diversion whose narrower routes did not fit is amber, and counts as partial", limit, async (t) => {
-  const { page, say, shows } = await start(t, { diversions: [{ ...ROUTE, reason: "partly diverted: its /24s do not fit" }] });
+  const { page, say, shows } = await start(t, { diversions: [{ ...ROUTE, reason: "partly diverted: its /24s do not fit" }], protection: { [ATTACK.id]: "part" } });
   await shows("#attacks .chip.waits", "diverted, in part");
   await say(0, "attack", 1);
   assert.match(await page.innerText(".tile[data-region=eu]"), /0 of 1 mitigated, 1 in part/);

@@ -11,6 +11,7 @@ pub use crate::api::computing::Computing;
 pub use crate::api::connection::Connection;
 pub use crate::api::customer_report;
 pub use crate::api::customers::{CustomerPage, Selection as CustomerSelection};
+pub use crate::api::diversions::check_protection;
 pub use crate::api::error::{Answer, Refusal};
 pub use crate::api::events::EventWriter;
 pub use crate::api::expectations::read_request as expectation_request;

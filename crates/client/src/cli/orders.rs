@@ -21,7 +21,7 @@ pub enum Command {
     /// Order every controller to divert a prefix (needs an operator's token)
     #[command(after_help = "\
 It shows what the controllers have done. It exits 2 if they all refuse the order, and 3 if the order stands but no
-controller with a working output has reported it within 5 s.
+output has taken its route within 5 s.
 
 Examples:
   floodwatch divert --config admin.toml 203.0.113.0/24 --for 2h --note 'ticket 4711'

@@ -37,7 +37,7 @@ pub(super) async fn report(client: &Client, order: &Order) -> Result<ExitCode> {
         }
         None => {}
     }
-    let Some(page) = [short, listed].into_iter().flatten().max_by_key(is_taken) else {
+    let Some(page) = [short, listed].into_iter().flatten().max_by_key(|page| is_taken(order, page)) else {
         writeln!(io::stderr(), "The order stands, but no server says what has come of it.")?;
         return Ok(NOT_CARRIED_OUT.into());
     };
@@ -45,7 +45,7 @@ pub(super) async fn report(client: &Client, order: &Order) -> Result<ExitCode> {
     for ControllerStatus { name, .. } in page.controllers.iter().filter(|own| !has_order(own)) {
         writeln!(io::stderr(), "Controller {name} has not reported the order.")?;
     }
-    if is_taken(&page) {
+    if is_taken(order, &page) {
         return Ok(ExitCode::SUCCESS);
     }
     writeln!(io::stderr(), "The order stands, but no controller can carry it out at present.")?;
@@ -58,8 +58,9 @@ async fn awaited(client: &Client, order: &Order, began: Instant, has_rows: bool)
         let waited = began.elapsed();
         page = client.outcome(order.id, has_rows, SETTLES_WITHIN).await.or(page);
         let is_last = waited >= page.as_ref().map_or(REPORTED_WITHIN, patience);
-        let is_done =
-            |page: &DiversionPage| is_taken(page) && (is_settled(page) || began.elapsed() >= SETTLES_WITHIN);
+        let is_done = |page: &DiversionPage| {
+            is_taken(order, page) && (is_settled(page) || began.elapsed() >= SETTLES_WITHIN)
+        };
         if is_last || page.as_ref().is_some_and(is_done) {
             return page.map(|page| DiversionPage { orders: Vec::new(), ..page });
         }
@@ -76,14 +77,30 @@ fn has_order(controller: &ControllerStatus) -> bool {
 }
 
 /// Whether a controller has the order, and a working output for routes if any controller has such an output. Where none
-/// is listed there is nobody to wait for.
-fn is_taken(page: &DiversionPage) -> bool {
+/// is listed there is nobody to wait for. An order's own route or rule must have reached one of the outputs that it is for.
+fn is_taken(order: &Order, page: &DiversionPage) -> bool {
     let takes_routes = |output: &OutputStatus| output.max_routes.max(output.max_rules) > 0;
     let works = |output: &OutputStatus| {
         takes_routes(output) && output.session.map_or(output.error.is_none(), |own| own.established)
     };
     let needs_output = page.controllers.iter().flat_map(|own| &own.outputs).any(takes_routes);
-    let can_act = |own: &ControllerStatus| has_order(own) && (!needs_output || own.outputs.iter().any(works));
+    let is_ordered = |row: &&Diversion| {
+        let routes = order.route().zip(row.route().filter(|_| row.output.is_some()));
+        routes.is_some_and(|(ordered, own)| {
+            own.treatment == ordered.treatment && ordered.prefix.contains(&own.prefix)
+        })
+    };
+    let has_sent = |controller: &ControllerStatus| {
+        let mut rows =
+            page.rows().filter(|row| row.controller == controller.name).filter(is_ordered).peekable();
+        match rows.peek() {
+            Some(_) => rows.any(Diversion::is_at_output),
+            None => !is_refused_by(controller, order, page),
+        }
+    };
+    let can_act = |own: &ControllerStatus| {
+        has_order(own) && (!needs_output || own.outputs.iter().any(works)) && has_sent(own)
+    };
     page.controllers.is_empty() || page.controllers.iter().any(can_act)
 }
 
@@ -96,12 +113,16 @@ fn is_settled(page: &DiversionPage) -> bool {
 
 /// A controller that has not answered may yet obey it.
 fn is_refused(order: &Order, page: &DiversionPage) -> bool {
+    !page.controllers.is_empty() && page.controllers.iter().all(|own| is_refused_by(own, order, page))
+}
+
+fn is_refused_by(controller: &ControllerStatus, order: &Order, page: &DiversionPage) -> bool {
     let Some(route) = order.route() else { return false };
-    let is_for_it = |row: &&Arc<Diversion>| row.route() == Some(route) && row.by.as_ref() == Some(&order.by);
-    let rows = || page.diversions.iter().chain(&page.waiting).filter(is_for_it);
-    !page.controllers.is_empty()
-        && page.controllers.iter().all(|own| has_order(own) && rows().any(|row| row.controller == own.name))
-        && rows().all(|row| row.state == DiversionState::Refused)
+    let is_for_it = |row: &&Diversion| {
+        row.controller == controller.name && row.route() == Some(route) && row.by.as_ref() == Some(&order.by)
+    };
+    let mut rows = page.rows().filter(is_for_it).peekable();
+    has_order(controller) && rows.peek().is_some() && rows.all(|row| row.state == DiversionState::Refused)
 }
 
 #[cfg(test)]
@@ -121,7 +142,31 @@ mod tests {
             json!({"name": "ams", "up": true, "has_order": has_order, "heard_ms": 1, "outputs": outputs})
         };
         let controllers = from_value(controllers.iter().map(controller).collect()).unwrap();
-        is_taken(&DiversionPage { controllers, ..Default::default() })
+        let order = json!({"id": 1, "kind": "resume", "by": "noc", "given_ms": 1, "up_to": {}});
+        is_taken(&from_value(order).unwrap(), &DiversionPage { controllers, ..Default::default() })
+    }
+
+    #[test]
+    fn a_filter_is_taken_only_once_an_output_has_its_rule() {
+        let (prefix, rule) = ("203.0.113.0/24", "discard gre");
+        let order = json!({"id": 1, "kind": "filter", "prefix": prefix, "rule": rule, "by": "noc", "given_ms": 1,
+            "up_to": {}});
+        let is_taken_with = |state: &str, taken_ms: Option<u64>| {
+            let page = json!({
+                "controllers": [{"name": "ams", "up": true, "has_order": true, "heard_ms": 1, "outputs": []}],
+                "diversions": [{"prefix": prefix, "action": "divert", "state": "announced", "controller": "ams",
+                    "output": "core", "attacks": [], "taken_ms": 1}],
+                "waiting": [{"prefix": prefix, "action": "flowspec", "rule": rule, "state": state, "controller": "ams",
+                    "output": (state != "refused").then_some("edge"), "attacks": [], "by": "noc", "taken_ms": taken_ms}],
+                "past": [], "orders": []});
+            is_taken(&from_value(order.clone()).unwrap(), &from_value(page).unwrap())
+        };
+        assert!(is_taken_with("announced", Some(1)));
+        for (state, taken_ms) in
+            [("sending", None), ("sending", Some(1)), ("queued", None), ("refused", None)]
+        {
+            assert!(!is_taken_with(state, taken_ms), "{state}");
+        }
     }
 
     #[test]

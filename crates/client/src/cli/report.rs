@@ -7,6 +7,7 @@ use anyhow::ensure;
 use floodwatch_model::customer::Mitigation;
 use floodwatch_model::customer_report::{CustomerReport, ReportedAttack};
 use floodwatch_model::names::list;
+use floodwatch_model::protection::Protection;
 use floodwatch_model::time::UnixMs;
 
 use super::profile::percent;
@@ -67,8 +68,12 @@ fn in_words(report: &CustomerReport) -> String {
     let dropped = report.discarded_bytes.map_or("not known".into(), |bytes| {
         format!("{}, known for {} of {count}", volume(bytes), report.measured_count)
     });
+    let partly = match report.partly_mitigated_count {
+        0 => String::new(),
+        partly => format!(", {partly} of them in part"),
+    };
     format!(
-        "{title}\nUnder attack        {}\nLargest peak        {}\nMitigated           {} of {count}\nDropped by routers  {dropped}\n\n{}",
+        "{title}\nUnder attack        {}\nLargest peak        {}\nMitigated           {} of {count}{partly}\nDropped by routers  {dropped}\n\n{}",
         words::age(Duration::from_millis(report.under_attack_ms)),
         words::size(report.peak_reported_pps, report.peak_reported_bps),
         report.mitigated_count,
@@ -84,6 +89,11 @@ fn row(attack: &ReportedAttack) -> [String; 8] {
     let dropped = |(dropped, offered): (u64, u64)| {
         format!("{} ({})", volume(dropped), percent((dropped as f64 / offered.max(1) as f64).min(1.0)))
     };
+    let doubt = match attack.protection {
+        Protection::Part => "in part: ",
+        Protection::Unknown => "effect not known: ",
+        Protection::Whole | Protection::None => "",
+    };
     [
         list(&attack.ids),
         words::victim(attack.victim),
@@ -93,8 +103,11 @@ fn row(attack: &ReportedAttack) -> [String; 8] {
         words::size(attack.peak_reported_pps, attack.peak_reported_bps),
         attack.discarded_bytes.zip(attack.offered_bytes).map_or("not known".into(), dropped),
         match attack.mitigation.len() {
+            0 if attack.protection == Protection::Unknown => "not known".into(),
             0 => "nothing".into(),
-            count => words::some_of(attack.mitigation.iter().map(step), count, MOST_ROUTES),
+            count => {
+                format!("{doubt}{}", words::some_of(attack.mitigation.iter().map(step), count, MOST_ROUTES))
+            }
         },
     ]
 }

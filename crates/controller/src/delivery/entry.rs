@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use floodwatch_model::mitigation::DiversionState;
+use floodwatch_model::mitigation::{DiversionState, Taken};
 use floodwatch_model::time::{Mono, UnixMs};
 use ipnet::IpNet;
 
@@ -47,7 +47,7 @@ pub enum Receipt {
     #[default]
     Untouched,
     Unknown,
-    /// It had it before a restart or a change of attributes, and must be told again.
+    /// It may have had it before a restart or a change of attributes, and must be told again.
     Presumed,
     /// It has acknowledged it for this cause.
     Told(Cause, Told),
@@ -143,6 +143,7 @@ impl Entry {
         }
         if let Some(wanted) = self.desired.wanted.as_ref().filter(|wanted| wanted.route.measure == measure) {
             sent.raise_cause(&wanted.route.cause);
+            sent.merged_for.extend(wanted.merged_for.iter());
             sent.is_only_ordered = wanted.is_only_ordered && !is_tolerated;
             let Route { attacks, customer, .. } = &mut sent.route;
             customer.clone_from(&wanted.route.customer);
@@ -214,7 +215,7 @@ impl Entry {
     /// The route to list, its state and the reason for that. It `is_carried` unless its BGP session is down.
     pub fn row(&self, stage: Stage, is_carried: bool) -> Option<(&Route, DiversionState, Option<&str>)> {
         let Desired { wanted, queued, .. } = &self.desired;
-        let Some(Sent { route, .. }) = &self.sent else {
+        let Some(Sent { route, taken_ms, .. }) = &self.sent else {
             let unread = self.announceable(stage).is_none().then_some("the ledger has not been read yet");
             let queued = queued.as_ref().map(|(route, why)| (route, DiversionState::Queued, Some(*why)));
             return wanted.as_ref().map(|wanted| (&wanted.route, DiversionState::Sending, unread)).or(queued);
@@ -229,6 +230,7 @@ impl Entry {
         }
         let is_in_force = match self.receipt {
             Receipt::Untouched | Receipt::Unknown => false,
+            Receipt::Presumed if *taken_ms == Taken::Never && wanted.is_some() => false,
             Receipt::Presumed => is_carried && self.retry.is_none(),
             Receipt::Told(..) => is_carried,
         };

@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use floodwatch_model::mitigation::{Action, Diversion, DiversionState};
+use floodwatch_model::mitigation::{Action, Diversion, DiversionState, Taken};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_routes::Family;
@@ -474,6 +474,11 @@ impl Register {
     /// Does for an entry all that needs no word to the output.
     fn tidy(&self, entry: &mut Entry, effects: &mut Effects) {
         entry.follow_desired();
+        // A speaker acknowledges a route also while it has no session to carry it.
+        let is_taken = matches!(entry.receipt, Receipt::Told(..)) && self.is_carried(entry);
+        if let Some(sent) = entry.sent.as_mut().filter(|_| is_taken) {
+            sent.note_taken(effects.now.wall);
+        }
         entry.waits_for_facts = entry.waits_for_facts.filter(|_| must_wait(entry, effects));
         if entry.flight != Flight::None {
             return;
@@ -487,6 +492,9 @@ impl Register {
         if !entry.is_leaving(self.stage) {
             // Its withdrawal was tried, and it is wanted again.
             if is_announceable && entry.is_withdrawal_begun() {
+                if let Some(row) = self.row(entry, effects).filter(Diversion::was_taken) {
+                    effects.remember(row);
+                }
                 entry.place(effects.now.wall);
             }
         } else if let Receipt::Untouched = entry.receipt {
@@ -560,9 +568,14 @@ impl Register {
 
     fn row(&self, entry: &Entry, effects: &Effects) -> Option<Diversion> {
         let (route, state, reason) = entry.row(self.stage, self.is_carried(entry))?;
+        let merged_for = match &entry.sent {
+            Some(sent) => sent.merged_for.iter().copied().collect(),
+            None => entry.desired.wanted.iter().flat_map(|wanted| wanted.merged_for.iter()).collect(),
+        };
         Some(Diversion {
             reason: reason.map(Into::into),
-            merged_for: entry.desired.wanted.iter().flat_map(|wanted| wanted.merged_for.iter()).collect(),
+            merged_for,
+            taken_ms: entry.sent.as_ref().map_or(Taken::Never, Sent::taken),
             since_ms: entry.sent.as_ref().map(|sent| sent.since_ms),
             ..effects.listing.row_of(&self.output, route, state)
         })

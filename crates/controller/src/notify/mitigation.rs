@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
 use floodwatch_model::mitigation::{Action, Diversion, DiversionState};
-use floodwatch_model::protection::RouteIndex;
+use floodwatch_model::protection::{Protection, RouteIndex, Threat};
 use floodwatch_model::sight::Sight;
 use floodwatch_model::time::Mono;
 use ipnet::IpNet;
@@ -21,8 +21,11 @@ const PAUSE: Duration = Duration::from_mins(1);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mitigation {
-    /// Whether any route or rule is in force for it.
+    /// Whether `protection` is `whole` or `part`.
     pub protected: bool,
+    /// None in what was saved before 0.9.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub protection: Option<Protection>,
     /// The first few of its rows in `/v1/diversions`. Rules that are in force come last, since they can be many.
     pub measures: Vec<Measure>,
 }
@@ -56,16 +59,11 @@ impl Mitigation {
             rule: row.rule.clone(),
             reason: row.reason.clone(),
         };
-        Some(Self::of_measures(routes.of(flood.id.as_ref()?, flood.victim?, &flood.vectors).map(measure)))
-    }
-
-    fn of_measures(all: impl Iterator<Item = Measure>) -> Self {
-        let mut measures = Vec::from_iter(BTreeSet::from_iter(all));
-        let protected = measures.iter().any(|own| own.state.is_in_force());
-        measures
-            .sort_by_key(|own| (own.state.is_in_force(), own.rule.is_some(), own.action == Action::Divert));
-        measures.truncate(MOST_MEASURES);
-        Self { protected, measures }
+        let Flood { vectors, began_ms, .. } = flood;
+        let threat = Threat { id: flood.id.as_ref()?, victim: flood.victim?, vectors, began_ms: *began_ms };
+        let protection = routes.protection(threat, |_| false);
+        let measures = first_few(routes.of(threat.id, threat.victim, vectors).map(measure));
+        Some(Self { protected: protection.is_some(), protection: Some(protection), measures })
     }
 
     /// For the victim's customer. A route that also covers others may be for their attacks, so it has no reason, and is no
@@ -77,13 +75,16 @@ impl Mitigation {
             false if own.prefix.contains(&victim) => Measure { prefix: victim, reason: None, ..own },
             false => Measure { reason: None, ..own },
         };
-        self.measures = Self::of_measures(own.map(cut)).measures;
+        self.measures = first_few(own.map(cut));
     }
 
     /// Of one victim's attacks in two regions.
     pub fn joined(self, other: &Self) -> Self {
-        let protected = self.protected && other.protected;
-        Self { protected, ..Self::of_measures(self.measures.into_iter().chain(other.measures.clone())) }
+        Self {
+            protected: self.protected && other.protected,
+            protection: self.protection.min(other.protection),
+            measures: first_few(self.measures.into_iter().chain(other.measures.clone())),
+        }
     }
 
     fn points(&self) -> BTreeSet<Point> {
@@ -108,9 +109,20 @@ impl Mitigation {
             let reason = reason.as_ref().map(|reason| format!(" ({reason})")).unwrap_or_default();
             format!("{heading}: {action} {prefix}{rule}{reason}.")
         };
-        let warning = (!self.protected).then(|| "Unprotected: it has no route or rule.".into());
-        warning.into_iter().chain(self.measures.iter().map(line))
+        let warning = match self.protection {
+            Some(Protection::Part) => Some("Partly protected: some of the flood may pass."),
+            Some(Protection::Unknown) => Some("Perhaps unprotected: no route or rule is known to stop it."),
+            _ => (!self.protected).then_some("Unprotected: it has no route or rule."),
+        };
+        warning.map(String::from).into_iter().chain(self.measures.iter().map(line))
     }
+}
+
+fn first_few(all: impl Iterator<Item = Measure>) -> Vec<Measure> {
+    let mut measures = Vec::from_iter(BTreeSet::from_iter(all));
+    measures.sort_by_key(|own| (own.state.is_in_force(), own.rule.is_some(), own.action == Action::Divert));
+    measures.truncate(MOST_MEASURES);
+    measures
 }
 
 /// What the messages about one flood have said of its mitigation.

@@ -6,6 +6,7 @@ use floodwatch_client::words;
 use floodwatch_model::attack::{AttackId, Vector};
 use floodwatch_model::groups::PrefixList;
 use floodwatch_model::names::RegionName;
+use floodwatch_model::protection::Protection;
 use floodwatch_model::sight::Sight;
 use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
@@ -178,10 +179,16 @@ impl Message {
         };
         let is_bare =
             |own: &Flood| own.ended_ms.is_none() && own.mitigation.as_ref().is_some_and(|it| !it.protected);
+        let is_in_doubt = |own: &Flood| {
+            own.mitigation.as_ref().is_some_and(|it| it.protection == Some(Protection::Unknown))
+        };
         let verb = match event {
             Step::Began => "",
             Step::Grew => " has grown",
-            Step::Mitigation if floods.iter().any(is_bare) => " is unprotected",
+            Step::Mitigation if floods.iter().any(|own| is_bare(own) && !is_in_doubt(own)) => {
+                " is unprotected"
+            }
+            Step::Mitigation if floods.iter().any(is_bare) => " may be unprotected",
             Step::Mitigation => "'s mitigation has changed",
             Step::Ended if !campaign && floods[0].confirmed_as.is_some() => " is now an attack",
             Step::Ended => " has ended",

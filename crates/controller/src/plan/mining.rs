@@ -1,11 +1,11 @@
 //! Starts the reads of the attacks that have an adaptive policy, and hands the planner what they find.
 
 use floodwatch_mining::spares_ordinary;
+use floodwatch_model::flowspec;
 
 use super::Plan;
 use crate::delivery::Stage;
 use crate::event::Route;
-use crate::flowspec;
 use crate::mining::{Candidate, Job, Outcome};
 use crate::planner::{Case, Planner};
 use crate::state::{AttackState, Mining, Phase, Victim};

@@ -112,6 +112,8 @@ impl Plan {
             };
             let sent = Sent {
                 is_only_ordered: last.is_only_ordered,
+                taken_ms: last.taken_ms,
+                merged_for: last.merged_for.clone(),
                 ..Sent::new(last.route.clone(), last.since_ms)
             };
             outlet.register.take_reported(sent, &mut self.effects);

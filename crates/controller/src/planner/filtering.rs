@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 
 use floodwatch_client::words;
 use floodwatch_mining::spares_ordinary;
-use floodwatch_model::flowspec::Match;
+use floodwatch_model::flowspec::{self, Match};
 
 use super::Planner;
 use super::request::Reason;
 use super::steps::Need;
-use crate::flowspec;
 use crate::rules::Policy;
 use crate::state::{AttackState, Mining, Victim};
 

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_migrate::controller::Migrated;
-use floodwatch_model::attack::AttackId;
-use floodwatch_model::mitigation::{Diversion, Order};
+use floodwatch_model::attack::{AttackId, Vector};
+use floodwatch_model::mitigation::{Diversion, Order, Taken};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Epoch, UnixMs};
 use floodwatch_model::update::OrderProgress;
@@ -38,6 +38,11 @@ pub struct Calm {
 pub struct Sent {
     pub route: Route,
     pub since_ms: UnixMs,
+    #[serde(default, skip_serializing_if = "Taken::is_unrecorded")]
+    pub taken_ms: Taken,
+    /// The vectors for which it has been a merged rule.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub merged_for: BTreeSet<Vector>,
     /// Whether the receiver has refused every try, and so cannot have it.
     pub is_refused: bool,
     /// Whether only an order has kept it in force, so that no hold may.
@@ -48,7 +53,29 @@ pub struct Sent {
 
 impl Sent {
     pub fn new(route: Route, since_ms: UnixMs) -> Self {
-        Self { route, since_ms, is_refused: false, is_only_ordered: false, ending: None }
+        Self {
+            route,
+            since_ms,
+            taken_ms: Taken::Never,
+            merged_for: BTreeSet::new(),
+            is_refused: false,
+            is_only_ordered: false,
+            ending: None,
+        }
+    }
+
+    /// What an earlier release saved counts as taken, unless it was refused.
+    pub fn taken(&self) -> Taken {
+        match self.taken_ms {
+            Taken::Unrecorded => (!self.is_refused).then_some(self.since_ms).into(),
+            taken => taken,
+        }
+    }
+
+    pub fn note_taken(&mut self, now: UnixMs) {
+        if self.taken_ms == Taken::Never {
+            self.taken_ms = Taken::At(now.max(self.since_ms));
+        }
     }
 
     pub fn raise_cause(&mut self, cause: &Cause) {

@@ -24,6 +24,7 @@ pub async fn list(
     missed.extend(reading.missed(hub.all_zones()));
     missed.sort();
     missed.dedup();
-    let (routes, list) = (routes.diversions, hub.prefix_list());
-    hub.compute(move || listed(CustomerPage::of(open, routes.iter().map(|own| &**own), &list), &missed)).await
+    let list = hub.prefix_list();
+    hub.compute(move || listed(CustomerPage::of(open, routes.rows(), &routes.controllers, &list), &missed))
+        .await
 }

@@ -14,7 +14,7 @@ use floodwatch_client::{clock, take_newer};
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::{Diversion, DiversionPage, ReleasePreview};
 use floodwatch_model::names::ZoneName;
-use floodwatch_server::shared::{Answer, Refusal};
+use floodwatch_server::shared::{Answer, Refusal, check_protection};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -42,6 +42,8 @@ pub struct Selection {
     past: bool,
     orders: Option<bool>,
     rows: Option<bool>,
+    #[serde(default)]
+    protection: bool,
 }
 
 pub async fn list(
@@ -49,7 +51,8 @@ pub async fn list(
     query: Result<Query<Selection>, QueryRejection>,
     parts: Parts,
 ) -> Answer<Response> {
-    let Query(Selection { attack, order, past, orders, rows }) = query?;
+    let Query(Selection { attack, order, past, orders, rows, protection }) = query?;
+    check_protection(protection, attack.is_some() || order.is_some())?;
     if let Some(id) = order {
         return of_order(&hub, id, rows != Some(false), &parts).await;
     }
@@ -69,7 +72,15 @@ pub async fn list(
     missed.extend(reading.missed(ordered));
     missed.sort();
     missed.dedup();
-    hub.compute(move || listed(page, &missed)).await
+    let list = hub.prefix_list();
+    hub.compute(move || {
+        if protection {
+            let open = reading.view.zones.iter().filter_map(|zone| zone.open.as_ref());
+            page.add_protection(open.flat_map(|open| open.newest(None, usize::MAX)), &list);
+        }
+        listed(page, &missed)
+    })
+    .await
 }
 
 impl Hub {

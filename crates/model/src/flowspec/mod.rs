@@ -1,5 +1,7 @@
-//! A Flowspec rule (RFC 8955 and 8956), but for its destination.
+//! A Flowspec rule (RFC 8955 and 8956), but for its destination, and which rules stop which vectors.
 
+mod cover;
+mod reach;
 mod values;
 mod words;
 
@@ -8,6 +10,8 @@ use std::ops::RangeInclusive;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
+pub use self::cover::{Cover, LONGEST_DNS, LONGEST_LATER_FRAGMENT, LONGEST_NTP, cover, is_spare};
+pub use self::reach::packets_of;
 pub use self::values::{FlagTest, Ports, Protocol, TcpFlags};
 
 /// A packet must pass every test that is set.

@@ -139,18 +139,22 @@ async fn findings(api: &Arc<Api>, wanted: &Wanted) -> Answer<Findings> {
         let (list, mut routes) = (config.topology.prefixes(), routes);
         routes.iter_mut().for_each(|route| name_customers(route, list));
         let history = RouteHistory::new(&routes);
-        let mitigation = |attack: &Attack| {
+        let routes_of = |attack: &Attack| {
             let (sight, mut routes) = (Sight::of_attack(list, attack), history.of(attack));
             routes.retain(|route| {
                 attack.victim.is_some_and(|victim| sight.is_concerned_by(route.prefix, victim))
             });
-            Mitigation::of(attack, routes)
+            routes
         };
-        let outcome = |(attack, [offered_bytes, discarded_bytes]): (&Attack, Bytes)| AttackOutcome {
-            mitigation: mitigation(attack),
-            attack: Attack { entrances: Vec::new(), entrance_rates: Vec::new(), ..attack.clone() },
-            offered_bytes,
-            discarded_bytes,
+        let outcome = |(attack, [offered_bytes, discarded_bytes]): (&Attack, Bytes)| {
+            let routes = routes_of(attack);
+            AttackOutcome {
+                mitigation: Mitigation::of(attack, routes.iter().copied()),
+                protection: Mitigation::protection(attack, routes),
+                attack: Attack { entrances: Vec::new(), entrance_rates: Vec::new(), ..attack.clone() },
+                offered_bytes,
+                discarded_bytes,
+            }
         };
         let is_listed = list.values().any(|terms| terms.customer.as_deref() == Some(&customer));
         Findings { outcomes: attacks.iter().zip(bytes).map(outcome).collect(), is_listed, is_incomplete }

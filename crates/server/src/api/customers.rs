@@ -10,7 +10,7 @@ use axum::extract::{Query, State};
 use axum::response::{IntoResponse, Response};
 use floodwatch_model::attack::{Attack, Basis, Rate};
 use floodwatch_model::groups::PrefixList;
-use floodwatch_model::mitigation::Diversion;
+use floodwatch_model::mitigation::{ControllerStatus, Diversion};
 use floodwatch_model::protection::RouteIndex;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -51,7 +51,7 @@ pub struct AttackedCustomer {
     attacks: usize,
     /// The sum of their sizes now.
     reported_bps: u64,
-    /// How many of them have no route or rule in force, by the controllers' last reports.
+    /// How many of them have the protection `none` or `unknown`.
     unmitigated: usize,
 }
 
@@ -59,15 +59,19 @@ impl CustomerPage {
     pub fn of<'a>(
         mut open: Vec<Attack>,
         routes: impl Iterator<Item = &'a Diversion>,
+        controllers: &[ControllerStatus],
         list: &'a PrefixList,
     ) -> Self {
-        let in_force = RouteIndex::new(routes.filter(|route| route.state.is_in_force()), list);
+        // A row that no output has taken can only turn `whole` into `part`.
+        let taken = RouteIndex::new(routes.filter(|route| route.was_taken()), list);
         let mut by_name = BTreeMap::<_, AttackedCustomer>::new();
         open.sort_unstable_by(|a, b| (a.victim, &a.customer).cmp(&(b.victim, &b.customer)));
         for regions in open.chunk_by(|a, b| (a.victim, &a.customer) == (b.victim, &b.customer)) {
-            let Some(victim) = regions[0].victim else { continue };
+            if regions[0].victim.is_none() {
+                continue;
+            }
             let sizes = regions.iter().map(|own| (own.size().reported, own.basis == Basis::Guard));
-            let is_bare = |own: &&Attack| in_force.of(&own.id, victim, &own.vectors).next().is_none();
+            let is_bare = |own: &&Attack| !taken.reported_protection(own, controllers).is_some();
             let total = by_name.entry(&regions[0].customer).or_default();
             total.attacks += regions.len();
             total.reported_bps = total.reported_bps.saturating_add(Rate::reported(sizes).bps);
@@ -92,12 +96,18 @@ pub async fn list(
 ) -> Answer<Response> {
     query?.check()?;
     let open = api.open_attacks(None).await?;
-    let lists = Vec::from_iter(api.controllers.heard.lock().values().map(|heard| heard.list.clone()));
+    let heard = api.controllers.heard.lock().clone();
+    let controllers = Vec::from_iter(heard.iter().map(|(name, heard)| heard.status(name.clone())));
     let config = api.revisions.config();
     let answer = move || {
-        let routes = lists.iter().flat_map(|list| list.rows()).map(|row| &*row.diversion);
-        Json(CustomerPage::of(open.newest(None, usize::MAX), routes, config.topology.prefixes()))
-            .into_response()
+        let routes = heard.values().flat_map(|heard| heard.list.rows()).map(|row| &*row.diversion);
+        Json(CustomerPage::of(
+            open.newest(None, usize::MAX),
+            routes,
+            &controllers,
+            config.topology.prefixes(),
+        ))
+        .into_response()
     };
     api.compute(answer).await
 }
@@ -124,8 +134,12 @@ fn adds_up_each_customers_attacks_and_counts_those_with_nothing_in_force() {
         json!({"prefix": prefix, "action": "divert", "state": state, "controller": "one", "attacks": [], "since_ms": 1})
     });
     let routes: Vec<Diversion> = from_value(json!(routes)).unwrap();
-    let page =
-        CustomerPage::of(from_value(json!(open.map(attack))).unwrap(), routes.iter(), &PrefixList::default());
+    let page = CustomerPage::of(
+        from_value(json!(open.map(attack))).unwrap(),
+        routes.iter(),
+        &[],
+        &PrefixList::default(),
+    );
     let rows = page
         .customers
         .iter()

@@ -41,6 +41,9 @@ pub struct Selection {
     orders: Option<bool>,
     /// Only with `order`. With false the routes and rules are left out, so the answer is short however many there are.
     rows: Option<bool>,
+    /// Also the `protection` of each open attack. Not with `attack` or `order`.
+    #[serde(default)]
+    protection: bool,
 }
 
 /// What is diverted, blackholed or filtered, and which controllers are down
@@ -54,7 +57,10 @@ pub async fn list(
     query: Result<Query<Selection>, QueryRejection>,
     asked: HeaderMap,
 ) -> Answer<Response> {
-    let Query(Selection { attack: id, order, past, orders, rows }) = query?;
+    let Query(Selection { attack: id, order, past, orders, rows, protection }) = query?;
+    check_protection(protection, id.is_some() || order.is_some())?;
+    // The rows need no quorum, so these are the attacks that this server knows of.
+    let open = protection.then(|| api.node.open.borrow().clone()).flatten();
     let (lists_all_orders, past) = (past || id.is_some(), past && id.is_none());
     let attack = match &id {
         Some(id) => Some(api.attack(&*api.open_attacks(Some(id.region.clone())).await?, id).await?),
@@ -97,11 +103,22 @@ pub async fn list(
                 keep_own_routes(routes, &asked, attack, config.topology.prefixes());
             }
         }
+        if let Some(open) = open {
+            page.add_protection(open.newest(None, usize::MAX), config.topology.prefixes());
+        }
         let rows = page.diversions.iter_mut().chain(&mut page.waiting).chain(&mut page.past);
         rows.for_each(|row| name_customers(row, config.topology.prefixes()));
         Json(page).into_response()
     })
     .await
+}
+
+/// Protection is judged by all rows, so it cannot be had with a selection of them.
+pub fn check_protection(is_asked: bool, is_selection: bool) -> Answer<()> {
+    match is_asked && is_selection {
+        true => Err(Refusal::bad_parameter("protection is for all open attacks: leave out attack and order")),
+        false => Ok(()),
+    }
 }
 
 /// It needs a quorum only if this server has not applied the order yet.

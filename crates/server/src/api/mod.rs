@@ -15,7 +15,7 @@ mod controllers;
 pub mod customer_report;
 pub mod customers;
 mod distant;
-mod diversions;
+pub(crate) mod diversions;
 mod effect;
 pub mod error;
 pub mod events;

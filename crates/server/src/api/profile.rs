@@ -163,7 +163,7 @@ impl Api {
 
 /// The Flowspec rules that are in force, or have been.
 fn rules_among(routes: &[Arc<Diversion>]) -> Vec<(IpNet, Match)> {
-    let sent = routes.iter().filter(|row| row.state.is_in_force() || row.state == DiversionState::Withdrawn);
+    let sent = routes.iter().filter(|row| row.was_taken());
     let rule = |row: &Arc<Diversion>| Some((row.prefix, row.rule.as_ref()?.parse::<Rule>().ok()?.filter));
     BTreeSet::from_iter(sent.filter_map(rule)).into_iter().collect()
 }

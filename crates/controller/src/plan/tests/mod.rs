@@ -14,6 +14,7 @@ mod limits;
 mod merging;
 mod model;
 mod policies;
+mod protection;
 mod random;
 mod rig;
 mod scopes;

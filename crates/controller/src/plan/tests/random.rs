@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use floodwatch_model::attack::Vector;
+use floodwatch_model::flowspec::cover;
 use floodwatch_model::mitigation::OrderKind;
 use ipnet::IpNet;
 use proptest::prelude::*;
@@ -10,7 +11,6 @@ use proptest::prelude::*;
 use super::lengths::ibgp;
 use super::rig::{Rig, net};
 use crate::delivery::Failure;
-use crate::flowspec::cover;
 
 #[derive(Clone, Debug)]
 enum Step {

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use floodwatch_model::attack::AttackId;
-use floodwatch_model::flowspec::Match;
+use floodwatch_model::flowspec::{self, Match};
 use floodwatch_model::header::{AttackHeaders, TIME_TO_NAME};
 use floodwatch_model::time::{Mono, UnixMs};
 use foldhash::HashMap;
@@ -23,7 +23,6 @@ use self::docket::Docket;
 pub use self::docket::Trial;
 use super::Plan;
 use crate::event::Target;
-use crate::flowspec;
 use crate::state::{AttackState, Phase, Victim};
 
 /// Each trial has collectors search all the samples that they keep.

@@ -2,9 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use floodwatch_mining::ordinary::{LONGEST_DNS, LONGEST_LATER_FRAGMENT, LONGEST_NTP};
-use floodwatch_model::attack::{REFLECTORS, Vector};
-use floodwatch_routes::{Match, Protocol, TcpFlags};
+use super::{Match, Protocol, TcpFlags};
+use crate::attack::{REFLECTORS, Vector};
+
+/// Resolvers ask for answers of at most 1,232 bytes, which is 1,280 with the IPv6 and UDP headers.
+pub const LONGEST_DNS: u16 = 1_280;
+/// Time is told in 76 bytes, or in some 280 with NTS. An answer to `monlist` has 468.
+pub const LONGEST_NTP: u16 = 300;
+/// A tunnel that overflows the MTU makes two fragments, and even halves have under 850 bytes each.
+pub const LONGEST_LATER_FRAGMENT: u16 = 900;
 
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Cover {
@@ -33,10 +39,12 @@ pub fn cover(vectors: &[Vector], source_ports: &[u16], is_broad: bool) -> Cover 
 /// Whether it is the rule for later fragments, and none of the vectors has answers too long for one packet. Detection
 /// counts any fragments beside a reflector's answers as that reflector's, so the rule is still worth a spare place.
 pub fn is_spare(filter: Match, vectors: &[Vector]) -> bool {
-    use Vector::{Chargen, Cldap, Dns, Fragment, Mdns, Reflection, Snmp, WsDiscovery};
-    let is_fragmented =
-        |vector| matches!(vector, Fragment | Reflection | Chargen | Cldap | Dns | Mdns | Snmp | WsDiscovery);
     filter.fragment && !vectors.iter().copied().any(is_fragmented)
+}
+
+pub(super) fn is_fragmented(vector: Vector) -> bool {
+    use Vector::{Chargen, Cldap, Dns, Fragment, Mdns, Reflection, Snmp, WsDiscovery};
+    matches!(vector, Fragment | Reflection | Chargen | Cldap | Dns | Mdns | Snmp | WsDiscovery)
 }
 
 fn narrow(vector: Vector, fragments: Match) -> Vec<Match> {
@@ -91,10 +99,10 @@ fn udp_fragments() -> Match {
 #[cfg(test)]
 mod tests {
     use Vector::*;
-    use floodwatch_model::sample::Sample;
-    use floodwatch_model::shape::Class;
 
     use super::*;
+    use crate::sample::Sample;
+    use crate::shape::Class;
 
     fn words(vectors: &[Vector], is_broad: bool) -> (Vec<String>, Vec<Vector>) {
         let Cover { matches, missed } = cover(vectors, &[443], is_broad);
