@@ -38,6 +38,10 @@ fn risen(axis: Axis, rise: Rise) -> LinkReport {
     }
 }
 
+fn fallen(pps: f32) -> LinkReport {
+    LinkReport::Voting { anomalous: 0, scores: 0, rises: [Rise::new(pps, false), Rise::NONE] }
+}
+
 struct Court {
     judge: Judge,
     now: Now,
@@ -490,8 +494,6 @@ fn no_claim_of_a_normal_makes_a_flood_or_a_calm_of_the_usual_mix_on_few_links() 
 
 #[test]
 fn a_failover_is_clear_if_more_links_than_may_lie_have_lost_its_traffic() {
-    let fallen =
-        |pps| LinkReport::Voting { anomalous: 0, scores: 0, rises: [Rise::new(pps, false), Rise::NONE] };
     let vanished = LinkReport::Abstaining(Abstention::Vanished);
     for (axis, losers, report, is_clear) in [
         (Axis::Packets, 9, fallen(2e5), true),
@@ -503,19 +505,77 @@ fn a_failover_is_clear_if_more_links_than_may_lie_have_lost_its_traffic() {
     ] {
         let mut court = Court::with_one_liar();
         (9..18).for_each(|it| court.judge.on_level(VantageId(it), Level::of(2e5)));
-        court.hear(0..100, CALM).hear(0..9, risen(axis, Rise::new(2e5, false))).hear(9..9 + losers, report);
+        court.hear(0..100, CALM).ruling();
+        court.hear(0..9, risen(axis, Rise::new(2e5, false))).hear(9..9 + losers, report);
         assert_eq!(court.ruling(), is_clear.then_some(Ruling::Clear), "{axis:?} {losers} {report:?}");
     }
 }
 
 #[test]
-#[should_panic(expected = "the liar has forced a clear")]
-fn known_bug_a_liars_fall_lets_that_of_one_large_link_hide_a_flood() {
-    let fallen = LinkReport::Voting { anomalous: 0, scores: 0, rises: [Rise::new(1e6, false), Rise::NONE] };
+fn a_liars_fall_does_not_let_that_of_one_large_link_hide_a_flood() {
     let mut court = Court::with_one_liar();
-    court.hear(0..100, CALM).hear(0..9, risen(Axis::Packets, Rise::new(2e5, false))).hear(9..10, fallen);
+    court.hear(0..100, CALM).ruling();
+    court.hear(0..9, risen(Axis::Packets, Rise::new(2e5, false))).hear(9..10, fallen(1e6));
     assert_eq!(court.ruling(), None);
-    assert_eq!(court.hear(99..100, fallen).ruling(), None, "the liar has forced a clear");
+    assert_eq!(court.hear(99..100, fallen(1e6)).ruling(), None, "the liar has forced a clear");
+}
+
+impl Court {
+    /// The ruling after so many ticks of these reports, with all other links calm.
+    fn stand(&mut self, ticks: usize, reports: &[(Range<usize>, LinkReport)]) -> Option<Ruling> {
+        (0..ticks).fold(None, |_, _| {
+            self.hear(0..100, CALM);
+            reports.iter().for_each(|(seats, report)| _ = self.hear(seats.clone(), *report));
+            self.ruling()
+        })
+    }
+}
+
+proptest! {
+    /// Ten links have lost their traffic, and part of it has come to ten others. The flood is twice the cell's floor.
+    #[test]
+    fn no_earlier_fall_or_failover_hides_a_flood_whatever_a_liar_says(
+        lost_pps in 1e4..1e8_f32,
+        moved in prop::option::of(0.1..1.0_f32),
+        links in 9..20_usize,
+        lie in prop::sample::select(vec![CALM, fallen(1e9), risen(Axis::Packets, Rise::GREATEST)]),
+    ) {
+        let rise = |pps| risen(Axis::Packets, Rise::new(pps, false));
+        let mut scene = vec![(80..90, fallen(lost_pps)), (70..80, moved.map_or(CALM, |it| rise(it * lost_pps)))];
+        let mut court = Court::with_one_liar();
+        court.stand(1, &[]);
+        prop_assert_eq!(court.stand(50, &scene), Some(Ruling::Clear));
+        scene.extend([(0..links, rise(8e5 / links as f32)), (99..100, lie)]);
+        prop_assert_eq!(court.stand(1, &scene), None);
+        prop_assert_eq!(court.stand(50, &scene), None);
+        prop_assert_eq!(court.stand(1, &scene[..2]), Some(Ruling::Clear));
+    }
+}
+
+fn failover() -> [(Range<usize>, LinkReport); 2] {
+    [(0..9, risen(Axis::Packets, Rise::new(2e5, false))), (9..18, fallen(2e5))]
+}
+
+#[test]
+fn a_failover_stays_clear_through_a_silence_or_a_revision_but_not_for_a_judge_that_missed_its_start() {
+    let mut court = Court::with_one_liar();
+    court.stand(1, &[]);
+    assert_eq!(court.stand(100, &failover()), Some(Ruling::Clear));
+    assert_eq!(court.after(10 * LEASE), None);
+    assert_eq!(court.stand(1, &failover()), Some(Ruling::Clear));
+    let [mut revised, mut new] = [(); 2].map(|()| Court { now: court.now, ..Court::with_one_liar() });
+    revised.judge.succeed(&court.judge);
+    assert_eq!([revised.stand(1, &failover()), new.stand(1, &failover())], [Some(Ruling::Clear), None]);
+}
+
+#[test]
+#[should_panic(expected = "it reads clear")]
+fn known_bug_a_small_flood_on_the_links_that_took_a_failover_reads_clear() {
+    let mut court = Court::with_one_liar();
+    let scene = |pps| [(0..9, risen(Axis::Packets, Rise::new(pps, false))), (9..18, fallen(2e6))];
+    court.stand(1, &[]);
+    court.stand(50, &scene(2e6));
+    assert!(court.stand(50, &scene(2.4e6)).is_none(), "it reads clear");
 }
 
 #[test]

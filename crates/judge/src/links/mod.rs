@@ -1,4 +1,5 @@
-//! The judge of one cell's whole links. It keeps nothing worth saving: a new one has caught up after a tick.
+//! The judge of one cell's whole links. It keeps nothing worth saving: a new one has caught up after a tick, except that it
+//! leaves the clear to its peers during a failover that it did not see begin.
 //!
 //! Why liars cannot move it, with f liars and a margin of e:
 //! - The witness test needs more than f + e reports on one class of packets, so more than e honest
@@ -10,6 +11,7 @@
 
 mod caches;
 mod count;
+mod failover;
 mod median;
 mod normals;
 mod past;
@@ -28,6 +30,7 @@ use floodwatch_model::topology::Cell;
 use floodwatch_model::verdict::{Evidence, Ruling};
 
 use self::count::Count;
+use self::failover::Load;
 pub use self::median::{geometric_median, length};
 use self::normals::Normals;
 pub(crate) use self::past::PastFlood;
@@ -84,6 +87,7 @@ pub struct Judge {
     vantages: Vec<VantageId>,
     seats: Vec<Seat>,
     is_serving: Vec<bool>,
+    loads: Vec<Load>,
     /// New seats that have not voted yet, and when each is missed all the same.
     joining: Vec<(usize, Mono)>,
     /// The words that counted at the last count.
@@ -119,6 +123,7 @@ impl Judge {
             vantages: cell.roster.iter().map(|seat| seat.vantage).collect(),
             seats: vec![Seat::default(); roster],
             is_serving: vec![true; roster],
+            loads: vec![Load::default(); roster],
             joining: Vec::new(),
             words: Vec::with_capacity(roster),
             count: Count::default(),
@@ -141,6 +146,7 @@ impl Judge {
         for (seat, vantage) in self.vantages.iter().enumerate() {
             if let Some(was) = old.seat_of(*vantage) {
                 old.normals.levels[was].into_iter().for_each(|level| self.normals.set(seat, level));
+                self.loads[seat] = old.loads[was];
                 self.last_attack = self.last_attack.into_iter().chain(old.last_attack).max_by_key(|it| it.1);
             }
         }
@@ -297,8 +303,13 @@ impl Judge {
         (self.count, self.news) = (Count::default(), 0);
         self.words.clear();
         let (mut serving, mut sparse) = (0, 0);
-        for (place, seat) in self.seats.iter().enumerate().filter(|&(place, _)| self.is_serving[place]) {
-            if let Some(word) = seat.word(now) {
+        for (place, seat) in self.seats.iter().enumerate() {
+            let word = seat.word(now);
+            // A link that is drained for maintenance has lost its traffic like any other.
+            self.loads[place].follow(now, seat, word.as_ref());
+            if !self.is_serving[place] {
+                continue;
+            } else if let Some(word) = word {
                 self.count.add(&word);
                 self.words.push(word);
             } else if seat.abstention(now) == Some(Abstention::Slow)

@@ -8,15 +8,12 @@
 use std::cmp::Reverse;
 
 use floodwatch_model::attack::{MAX_ENTRANCES, Rate};
-use floodwatch_model::link::{Abstention, Axis, CELL_FLOOR_PPS, Level, Rise};
+use floodwatch_model::link::{Axis, CELL_FLOOR_PPS, Level, Rise};
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::unconfirmed::{NO_VICTIM, UnconfirmedSighting};
 use floodwatch_model::view::LinkRise;
 
-use floodwatch_rule::trim::trimmed;
-
 use super::Judge;
-use super::seat::Seat;
 
 /// A service often has two links, so it takes one more to be a flood beside the liars. Only a small cell has less margin.
 const BEYOND_A_SERVICE: usize = 3;
@@ -66,20 +63,6 @@ impl Judge {
         } else {
             Showing::Doubt
         }
-    }
-
-    /// Whether other links have lost at least half of what the witnesses of all packets have gained. Neither sum has
-    /// its f largest parts, so liars cannot claim more than honest links have lost.
-    pub(super) fn has_failed_over(&self, now: UnixMs) -> bool {
-        let fall = |(place, seat): (usize, &Seat)| match seat.word(now) {
-            Some(word) => (word.anomalous == 0 && word.rises[0] != Rise::NONE).then(|| word.rises[0].pps()),
-            None if seat.abstention(now) == Some(Abstention::Vanished) => {
-                Some(self.normals.levels[place]?.pps())
-            }
-            None => None,
-        };
-        let lost = trimmed(self.seats.iter().enumerate().filter_map(fall), self.bounds.liars);
-        2.0 * lost > trimmed(self.rises_on(now, Axis::Packets).map(|(_, rise)| rise.pps()), self.bounds.liars)
     }
 
     /// The rise that denied the cell its calm at the last count, if one did.

@@ -117,14 +117,29 @@ fn so_does_the_usual_mix_that_only_quadruples_its_links() {
     assert_eq!(outcome.assert_calm().clear_s(32.0..40.0), 0.0);
 }
 
-/// The traffic of three other links has left the cell, and was less than the flood.
+/// The traffic of three other links has left the cell, before the flood or as it begins.
 #[test]
-#[should_panic = "it reads clear"]
-fn known_bug_a_fall_on_other_links_hides_a_larger_flood_of_the_usual_mix() {
-    let gone = service(Role::Cache, EVERYWHERE, 2.4e6).through(37..40).during(-1e3..WARM);
-    let few = flood(Vector::Volume, EVERYWHERE, 3e6).through(0..6).during(34.0..40.0);
-    let outcome = scene(40.0).routers(40).with_all([gone, few]).run();
-    assert!(outcome.clear_s(36.0..40.0) == 0.0, "it reads clear");
+fn a_fall_on_other_links_hides_no_flood_of_the_usual_mix_that_is_larger_or_later() {
+    for (gone_pps, gone_s) in [(2.4e6, WARM), (2e6, 34.0), (4.5e6, WARM), (1.2e7, WARM)] {
+        let gone = service(Role::Cache, EVERYWHERE, gone_pps).through(37..40).during(-1e3..gone_s);
+        let few = flood(Vector::Volume, EVERYWHERE, 3e6).through(0..6).during(34.0..40.0);
+        let outcome = scene(40.0).routers(40).with_all([gone, few]).run();
+        assert_eq!(outcome.clear_s(36.0..40.0), 0.0, "{gone_pps} went at {gone_s}");
+    }
+}
+
+/// The traffic of six links moves to six others.
+#[test]
+fn a_failover_reads_clear_until_a_flood_joins_it() {
+    for (seed, pps) in (1..=2).flat_map(|seed| [(seed, 3e6), (seed, 3e7)]) {
+        let moved = || service(Role::Cache, EVERYWHERE, pps);
+        let failover =
+            [moved().through(34..40).during(-1e3..WARM), moved().through(28..34).during(WARM..56.0)];
+        let few = flood(Vector::Volume, EVERYWHERE, 3e6).through(0..6).during(50.0..56.0);
+        let outcome = scene(56.0).seed(seed).routers(40).with_all(failover).with(few).run();
+        let clear_s = [32.0..50.0, 52.0..56.0].map(|span| outcome.assert_calm().clear_s(span));
+        assert_eq!(clear_s, [18.0, 0.0], "{pps} with seed {seed}");
+    }
 }
 
 #[test]
