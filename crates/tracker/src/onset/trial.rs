@@ -34,6 +34,11 @@ impl Ruling {
 
 impl Evidence<'_> {
     pub fn judge(&self, trust: Trust, demand: &Demand) -> Ruling {
+        self.judge_against(1.0, trust, demand)
+    }
+
+    /// Against this `share` of the shape's limit.
+    pub fn judge_against(&self, share: f32, trust: Trust, demand: &Demand) -> Ruling {
         if let Some(reason) = self.lack_in_counts(trust, demand) {
             return Ruling::NoFlood(reason);
         }
@@ -47,7 +52,7 @@ impl Evidence<'_> {
             Some(timing) if timing.is_one_burst() || timing.is_bunched(self, trust.loudest) => {
                 Ruling::Unripe(BURST_MS + 1 - timing.first_ms)
             }
-            Some(timing) => self.judge_size_and_sources(trust, demand, timing),
+            Some(timing) => self.judge_size_and_sources(share, trust, demand, timing),
             None => Ruling::NoFlood(Reason::Stopped),
         }
     }
@@ -68,7 +73,7 @@ impl Evidence<'_> {
     }
 
     /// Whether it passes its limit beyond the noise of sampling, and comes from enough sources.
-    fn judge_size_and_sources(&self, trust: Trust, demand: &Demand, timing: Timing) -> Ruling {
+    fn judge_size_and_sources(&self, share: f32, trust: Trust, demand: &Demand, timing: Timing) -> Ruling {
         let (shape, victim, limits) = (self.shape(), self.victim.into(), &self.window.of.terms.limits);
         let (rate, noise) = (timing.rate(self, trust.loudest), timing.noise(self, trust.loudest));
         let multiple_of = |rate: Size, limit: Size| (rate.pps / limit.pps).max(rate.bps / limit.bps);
@@ -76,6 +81,7 @@ impl Evidence<'_> {
         let mut limit = tiers::limit(shape, victim, limits);
         limit.pps =
             limit.pps.min(Fringe::limit_pps(&self.window.of.key.rise.naming.fringes, shape, self.victim));
+        let limit = tiers::times(limit, share);
         let multiple = multiple_of(rate, limit);
         let usual_multiple =
             multiple * self.expected(trust.loudest) / self.sum(trust.loudest, |it| it.samples);

@@ -2,8 +2,12 @@
 //!
 //! The first seconds of a carpet that hops give the same samples as a few short carpets, and a range of addresses may
 //! fill no prefix. A wide name would divert innocent addresses, and calm would be false. So the tracker says neither.
+//!
+//! A few busy hosts, or any number of servers, explain their own part of a block's rise. A host that the traffic has
+//! already left explains nothing: a flood that hops is under every host's ceiling only on average.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use floodwatch_rule::poisson::by_chance;
 use floodwatch_rule::sieve;
@@ -26,6 +30,8 @@ use crate::time::{Ms, seconds};
 
 /// A busy host may have twice the default ceiling.
 const MOST_CEILINGS: f32 = 2.0;
+/// So many hosts that the traffic has left make a flood that hops. Together they must be as far beyond chance as a rise.
+const FEWEST_HOPS: usize = 2;
 
 pub struct UnnamedBlock {
     pub flood: Finding,
@@ -37,8 +43,51 @@ pub struct UnnamedBlock {
 struct Visit {
     /// In seconds at a host's ceiling.
     ceiling_s: f32,
+    samples: f32,
     from: Ms,
     until: Ms,
+}
+
+/// All routers' visits to a host. Each figure is without the f routers that show the most of it.
+struct Stay {
+    ceiling_s: f32,
+    lasted_s: f32,
+    samples: f32,
+    /// From its end to the block's latest sample.
+    gone_s: f32,
+}
+
+impl Stay {
+    fn of(visits: &[Visit], latest: Ms, liars: usize) -> Self {
+        let from = honest_most(visits.iter().map(|it| Reverse(it.from)), liars).map_or(latest, |it| it.0);
+        let until = honest_most(visits.iter().map(|it| it.until), liars).unwrap_or(latest);
+        // With 2f routers or fewer, liars could choose that end.
+        let gone_ms = if visits.len() > 2 * liars { (latest - until).max(0) } else { 0 };
+        Self {
+            ceiling_s: trimmed(visits.iter().map(|it| it.ceiling_s), liars),
+            lasted_s: seconds((until - from).max(BURST_MS)),
+            samples: trimmed(visits.iter().map(|it| it.samples), liars),
+            gone_s: seconds(gone_ms),
+        }
+    }
+
+    /// Whether the host has been without the traffic for longer than it had it, beyond the gaps of sampling.
+    fn is_over(&self, demand: &Demand) -> bool {
+        // A steady server's samples all come that early once in e^nats tries.
+        let nats = self.samples * (self.gone_s / self.lasted_s).ln_1p();
+        self.gone_s > self.lasted_s && nats * FEWEST_HOPS as f32 >= demand.nats
+    }
+}
+
+/// The hosts that stand out of a block's rise.
+#[derive(Default)]
+struct Hosts {
+    /// Their own keys hold them against their own limits. Sorted.
+    excused: Vec<u128>,
+    /// Those that the traffic has left for others. Sorted.
+    left: Vec<u128>,
+    /// What those had together, in seconds at a host's ceiling.
+    left_ceiling_s: f32,
 }
 
 impl Evidence<'_> {
@@ -47,13 +96,19 @@ impl Evidence<'_> {
         let Weighing { key, .. } = *self.window.of;
         let risen = self.window.risen_areas(sieve::classes(self.shape())[0]);
         let quiet = risen.filter(|areas| areas.grid.depth == 0);
+        let least = if tiers::is_service(self.shape()) { self.hosts_share() } else { 1.0 };
         // Most rises fail even with all their hosts, which is far cheaper to tell.
-        let whole =
-            (self.could_stand(demand) && self.clone().passes(demand).is_some()).then(|| vec![self.victim]);
+        let whole = (self.could_stand(demand) && self.clone().passes(least, demand).is_some())
+            .then(|| vec![self.victim]);
         let parts = quiet
             .filter(|&it| self.may_pass_in(it, demand))
             .map(|it| AreaSet::prefixes(&[it], key.prefix, |_| true));
         whole.into_iter().chain(parts).find_map(|parts| self.flood_beyond_its_hosts(&parts, demand))
+    }
+
+    /// A host's limit, as a share of the block's. A flood that hops is on a host at each moment, so it needs no more.
+    fn hosts_share(&self) -> f32 {
+        tiers::breadth(self.victim.into()).recip()
     }
 
     /// Whether the shape's samples in those areas are enough, and have half of a host's limit, if no baseline is taken off.
@@ -74,21 +129,16 @@ impl Evidence<'_> {
     /// The flood in the sorted `parts`, if it passes without the loudest routers and without its busiest hosts. Those
     /// are too few for a carpet, and their own keys hold them against their own limits.
     fn flood_beyond_its_hosts(&self, parts: &[Prefix], demand: &Demand) -> Option<UnnamedBlock> {
-        let (window, mut busiest) = (self.window, self.busiest_hosts());
-        // Any number of servers may each stay under their ceiling.
-        if tiers::is_service(self.shape()) {
-            busiest.extend(self.servers());
-        }
-        busiest.sort_unstable();
+        let (window, Hosts { excused, left, left_ceiling_s }) = (self.window, self.hosts(demand));
         let rest_of = |router| {
             // A host that enters through one router has no trimmed count.
             let own = self.most_hit(self.hits_by_host(router), 1.0);
-            let is_of_a_host = |it: &Entry| {
+            let is_excused = |it: &Entry| {
+                let is_among = |hosts: &[u128]| hosts.binary_search(&it.destination).is_ok();
                 self.sieve.passes(&it.header())
-                    && (busiest.binary_search(&it.destination).is_ok() || own.contains(&it.destination))
+                    && (is_among(&excused) || own.contains(&it.destination) && !is_among(&left))
             };
-            let is_kept =
-                |it: &&Entry| parts.iter().any(|part| part.has(it.destination)) && !is_of_a_host(it);
+            let is_kept = |it: &&Entry| parts.iter().any(|part| part.has(it.destination)) && !is_excused(it);
             Vec::from_iter(router.entries.iter().filter(is_kept).copied())
         };
         let rests = Vec::from_iter(window.routers.iter().map(rest_of));
@@ -101,47 +151,71 @@ impl Evidence<'_> {
             rest = Evidence { shared_credit: 0.0, ..rest.expecting_only(parts) };
             rest.routers.iter_mut().for_each(|it| it.explained += std::mem::take(&mut it.credit));
         }
-        let (rest, timing) = rest.passes(demand)?;
-        let flood = rest.describe(window.liars, timing)?;
-        Some(UnnamedBlock { flood, ranges: division::ranges_in(&rest, parts, timing) })
+        let at_its_limit = rest.clone().passes(1.0, demand);
+        let ranges = at_its_limit.as_ref().map(|(rest, timing)| division::ranges_in(rest, parts, *timing));
+        // Among a carpet's many hosts, chance leaves a few that had next to nothing.
+        let has_hops = left.len() >= FEWEST_HOPS && left_ceiling_s >= window.seconds() / 2.0;
+        let (rest, timing) =
+            at_its_limit.or_else(|| has_hops.then(|| rest.passes(self.hosts_share(), demand))?)?;
+        Some(UnnamedBlock { flood: rest.describe(window.liars, timing)?, ranges: ranges.unwrap_or_default() })
     }
 
-    /// The scattered hosts that are under their ceiling while they get traffic. A flood that hops from host to host is
-    /// under it only on average. Their samples and their time are counted without the f routers that show the most.
-    fn servers(&self) -> impl Iterator<Item = u128> + use<> {
-        let Window { of: Weighing { terms, .. }, liars, .. } = *self.window;
-        let ceiling = tiers::ceiling(Prefix::host(self.victim.first()).into(), &terms.limits);
-        let mut hosts =
-            FxHashMap::from_iter(division::hosts_in(self).iter().map(|it| (it.first(), Vec::new())));
+    /// The busiest hosts are excused. In the shape of a service, so are any number of scattered ones that are under their
+    /// ceiling, but no host that has been without the traffic for longer than it had it.
+    fn hosts(&self, demand: &Demand) -> Hosts {
+        let (mut busiest, liars) = (self.busiest_hosts(), self.window.liars);
+        busiest.sort_unstable();
+        let timing = tiers::is_service(self.shape()).then(|| Timing::of(self, liars)).flatten();
+        let Some(timing) = timing else { return Hosts { excused: busiest, ..Hosts::default() } };
+        // Servers that have all stopped have left their traffic to no other host.
+        let latest = self.window.of.now - timing.latest_ms;
+        let scattered = division::hosts_in(self).into_iter().map(|it| it.first());
+        let mut hosts = Hosts::default();
+        for (host, visits) in self.visits(scattered.chain(busiest.iter().copied())) {
+            match Stay::of(&visits, latest, liars) {
+                stay if stay.is_over(demand) => {
+                    hosts.left.push(host);
+                    hosts.left_ceiling_s += stay.ceiling_s;
+                }
+                stay if stay.ceiling_s < MOST_CEILINGS * stay.lasted_s || busiest.contains(&host) => {
+                    hosts.excused.push(host);
+                }
+                _ => {}
+            }
+        }
+        hosts
+    }
+
+    /// Each router's visit to each of the `hosts`.
+    fn visits(&self, hosts: impl Iterator<Item = u128>) -> BTreeMap<u128, Vec<Visit>> {
+        let ceiling = tiers::ceiling(Prefix::host(self.victim.first()).into(), &self.window.of.terms.limits);
+        let mut hosts = BTreeMap::from_iter(hosts.map(|host| (host, Vec::new())));
         for router in &self.routers {
             let mut visits = FxHashMap::<u128, Visit>::default();
             for entry in self.shaped(router).filter(|it| hosts.contains_key(&it.destination)) {
                 let visit = visits.entry(entry.destination).or_insert(Visit {
                     ceiling_s: 0.0,
+                    samples: 0.0,
                     from: entry.at,
                     until: entry.at,
                 });
                 visit.ceiling_s += f32::max(entry.weight / ceiling.pps, entry.bits() / ceiling.bps);
+                visit.samples += 1.0;
                 visit.from = visit.from.min(entry.at - Ms::from(entry.span_ms));
                 visit.until = visit.until.max(entry.at);
             }
             visits.into_iter().for_each(|(host, visit)| hosts.entry(host).or_default().push(visit));
         }
-        let is_server = move |visits: &[Visit]| {
-            let from = honest_most(visits.iter().map(|it| Reverse(it.from)), liars);
-            let until = honest_most(visits.iter().map(|it| it.until), liars);
-            let lasted_ms = from.zip(until).map_or(0, |(Reverse(from), until)| until - from).max(BURST_MS);
-            trimmed(visits.iter().map(|it| it.ceiling_s), liars) < MOST_CEILINGS * seconds(lasted_ms)
-        };
-        hosts.into_iter().filter_map(move |(host, visits)| is_server(&visits).then_some(host))
+        hosts
     }
 
-    fn passes(mut self, demand: &Demand) -> Option<(Self, Timing)> {
+    /// Whether it passes the rule with this `share` of its limit.
+    fn passes(mut self, share: f32, demand: &Demand) -> Option<(Self, Timing)> {
         if demand.is_connected {
             self.explain_by_connections();
         }
         let (liars, evidence) = (self.window.liars, self.with_presumed_baseline().unwrap_or(self));
-        match evidence.judge(Trust { loudest: liars, liars }, demand) {
+        match evidence.judge_against(share, Trust { loudest: liars, liars }, demand) {
             Ruling::Flood(timing) => Some((evidence, timing)),
             _ => None,
         }

@@ -102,3 +102,78 @@ fn a_flood_that_hops_from_host_to_host_does_not_pass_for_servers() {
         assert_eq!(outcome.clear_s(34.0..45.0), 0.0, "{outcome}");
     }
 }
+
+/// UDP that only a ceiling makes a flood. It goes to so many `hosts` of a /16 at a time, and then moves on.
+fn host_hops(hosts: u32, stay_s: f64, pps: f64, seconds: Range<f64>) -> impl Iterator<Item = Traffic> {
+    (0..hosts * ((seconds.end - seconds.start) / stay_s) as u32).map(move |hop| {
+        let place = (hop * hop + 7 * hop).wrapping_mul(0x9e37_79b1) >> 16;
+        let at_s = seconds.start + f64::from(hop / hosts) * stay_s;
+        surge(&address(1, place).to_string(), pps / f64::from(hosts)).during(at_s..at_s + stay_s)
+    })
+}
+
+/// Dozens of servers in the same /16, each under its ceiling.
+fn servers(seconds: Range<f64>) -> Traffic {
+    surge("10.2.0.0/16", 3.6e6).scattered(24, 32).during(seconds)
+}
+
+/// The ceiling of a /16 is 1.2 million packets a second.
+#[test]
+fn twice_a_blocks_ceiling_ends_the_clear_in_two_seconds_whatever_its_dwell_links_or_company() {
+    let mut clear = Vec::new();
+    for scene in wide_links(36.0) {
+        for stay_s in [0.01, 0.02, 0.05, 0.1, 0.5] {
+            for (hosts, links, has_company) in [(1, 8, false), (1, 4, false), (4, 8, false), (1, 8, true)] {
+                let flood = host_hops(hosts, stay_s, 2.4e6, WARM..36.0).map(|it| it.through(0..links));
+                let outcome = run(&scene, flood.chain(has_company.then(|| servers(WARM..36.0))));
+                // Hosts that are each under twice their ceiling are servers until the flood has left them.
+                let as_servers_s = if hosts > 1 { 2.0 * stay_s } else { 0.0 };
+                let clear_s = outcome.clear_s(WARM + 2.0 + as_servers_s..36.0);
+                if clear_s > 0.0 {
+                    clear.push(format!(
+                        "{clear_s:.1} s: {hosts} for {stay_s} s, {links} links, {has_company}"
+                    ));
+                }
+            }
+        }
+    }
+    assert!(clear.is_empty(), "{clear:#?}");
+}
+
+#[test]
+fn hops_that_are_only_just_over_the_blocks_ceiling_do_not_read_clear_either() {
+    let mut clear = Vec::new();
+    for (stay_s, pps) in [(0.01, 3e6), (0.02, 1.5e6), (0.05, 1.5e6), (0.05, 2e6), (0.1, 1.5e6)] {
+        for scene in wide_links(45.0) {
+            let clear_s = run(&scene, host_hops(1, stay_s, pps, WARM..45.0)).clear_s(34.0..45.0);
+            if clear_s > 0.0 {
+                clear.push(format!("{clear_s:.1} s: {stay_s} s at {pps}"));
+            }
+        }
+    }
+    assert!(clear.is_empty(), "{clear:#?}");
+}
+
+/// Each server enters through one router, so the liar's would be the second latest word of it.
+#[test]
+fn a_liar_cannot_make_it_seem_that_the_traffic_has_left_a_few_servers() {
+    let traffic = (0..7).flat_map(|place| {
+        let host = address(1, 8009 * place as u32).to_string();
+        let claim = forgery(Vector::Udp, &host, 3e6).packets(only(udp(Port::Any, Port::Is(80), [300, 1300])));
+        [surge(&host, 3e5).through([place]).during(WARM..40.0), claim.through([7]).during(WARM..WARM + 0.3)]
+    });
+    assert_eq!(run(&wide_links(40.0).next().unwrap(), traffic).assert_victims([]).unknown_s(WARM..40.0), 0.0);
+}
+
+#[test]
+fn servers_that_stop_together_or_in_turn_leave_their_region_clear() {
+    let in_turn = (0..24).map(|place| {
+        let at_s = WARM + f64::from(place) * 0.1;
+        surge(&address(1, 2711 * place).to_string(), 1.5e5).during(at_s..at_s + 4.0)
+    });
+    for traffic in [vec![servers(WARM..34.0)], in_turn.collect()] {
+        for scene in wide_links(42.0) {
+            assert_eq!(run(&scene, traffic.clone()).assert_victims([]).unknown_s(WARM..42.0), 0.0);
+        }
+    }
+}
