@@ -579,6 +579,26 @@ fn known_bug_a_small_flood_on_the_links_that_took_a_failover_reads_clear() {
 }
 
 #[test]
+#[should_panic(expected = "it reads clear")]
+fn known_bug_links_that_hover_at_half_of_their_normal_renew_an_old_fall() {
+    let (mut court, [flood, fall]) = (Court::with_one_liar(), failover());
+    court.stand(1, &[]);
+    court.stand(100, std::slice::from_ref(&fall));
+    court.stand(1, &[]);
+    assert!(court.stand(50, &[flood, fall]).is_none(), "it reads clear");
+}
+
+#[test]
+#[should_panic(expected = "it reads unknown")]
+fn known_bug_a_failover_whose_links_dip_under_their_limit_together_reads_unknown_from_then_on() {
+    let mut court = Court::with_one_liar();
+    court.stand(1, &[]);
+    court.stand(100, &failover());
+    court.stand(1, &failover()[1..]);
+    assert!(court.stand(50, &failover()).is_some(), "it reads unknown");
+}
+
+#[test]
 fn a_rise_through_a_cells_largest_links_is_never_clear_even_before_their_normals_are_known() {
     for pps in [1e6, 5e6] {
         let mut court = Court::of(12, Tolerance { most: Some(1), ..QUARTER });
