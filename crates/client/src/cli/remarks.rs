@@ -79,7 +79,10 @@ pub async fn run(command: Command) -> Result<ExitCode> {
 
 async fn dismiss(id: &AttackId, expect_s: Option<u32>, yes: bool, giver: &Giver) -> Result<ExitCode> {
     let (client, asks) = (giver.cluster.client()?, !yes && giver.is_a_person());
-    let attacks = measured_flood(&client, id).await?;
+    let mut attacks = measured_flood(&client, id).await?;
+    for left in take_unseen(&mut attacks, asks) {
+        eprintln!("warning: {} is far larger, and is not dismissed with it", as_seen(&left));
+    }
     let offer = offer(&client, &attacks, giver).await;
     let mut expected = match expect_s {
         Some(for_s) => {
@@ -147,6 +150,13 @@ async fn measured_flood(client: &Client, id: &AttackId) -> Result<Vec<Attack>> {
     Ok(measured)
 }
 
+/// Whoever is not shown the flood's other attacks has seen only the first, so that one's size bounds the dismissal.
+fn take_unseen(attacks: &mut Vec<Attack>, are_shown: bool) -> Vec<Attack> {
+    let seen = Seen::of(&attacks[0]);
+    let is_covered = |it: &Attack| seen.covers(&it.vectors, Rate { pps: it.peak_pps, bps: it.peak_bps });
+    attacks.extract_if(.., |attack| !are_shown && !is_covered(attack)).collect()
+}
+
 fn as_seen(attack: &Attack) -> String {
     let (vectors, peak) =
         (attack.vectors.iter().map(words::word), words::size(attack.peak_pps, attack.peak_bps));
@@ -186,4 +196,19 @@ pub(super) async fn in_words(client: &Client, attack: &Attack) -> String {
         }
     };
     dismissal.unwrap_or_default() + &notes
+}
+
+#[test]
+fn a_far_larger_attack_elsewhere_is_dismissed_only_by_one_who_is_shown_it() {
+    let attack = |(id, peak): (&str, u64)| {
+        let attack = json!({"id": id, "region": id[..3], "victim": "192.0.2.1/32", "vectors": ["udp"], "source_ports": [],
+            "basis": "cell", "slow": false, "began_ms": 1, "pps": 1, "bps": 1, "peak_pps": peak, "peak_bps": peak,
+            "routers": 2, "entrances": [], "entrance_rates": []});
+        serde_json::from_value::<Attack>(attack).unwrap()
+    };
+    for (are_shown, dismissed) in [(false, 2), (true, 3)] {
+        let mut flood = Vec::from([("ams-1-1", 10), ("fra-1-1", 150), ("nyc-1-1", 20)].map(attack));
+        let left = take_unseen(&mut flood, are_shown);
+        assert!(flood.len() == dismissed && left.iter().all(|attack| attack.peak_pps == 150));
+    }
 }

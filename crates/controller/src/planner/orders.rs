@@ -208,6 +208,16 @@ impl Orders {
         releases
     }
 
+    /// The dismissals of which this is an earlier stage, and which would otherwise leave their routes standing: the
+    /// unconfirmed flood that came before the attack, or the ended attack on a host of the dismissed block.
+    pub fn dismissals_around(&self, victim: &Victim, attack: &AttackState) -> Vec<&Order> {
+        let is_stage = |order: &&Order| {
+            let is_part = attack.ended.is_some() && order.prefix != Some(victim.net);
+            (is_part || !victim.is_confirmed) && attack.began_ms <= order.given_ms && attack.is_within(order)
+        };
+        self.by_prefix.around(victim.net).flat_map(|(_, orders)| orders).filter(is_stage).collect()
+    }
+
     /// The list that follows this one, with each blackhole ended that gives way to its replacement. Once that
     /// replacement is gone, what was decided stays, whatever later rules say.
     pub fn followed_by(&self, listed: Vec<Order>, rules: &Rules) -> Vec<Order> {

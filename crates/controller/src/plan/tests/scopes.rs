@@ -108,6 +108,34 @@ fn a_dismissed_attack_keeps_no_route_of_its_earlier_pulses_and_that_of_another_f
 }
 
 #[test]
+fn a_dismissed_block_keeps_no_route_of_its_first_host_unless_that_is_another_flood_or_still_open() {
+    for (vector, has_ended, routes) in
+        [(Vector::Udp, true, &[][..]), (Vector::Ntp, true, &[A]), (Vector::Udp, false, &[A])]
+    {
+        let mut rig = Rig::new("hold_s = 600");
+        let host = rig.flood("r0", HOST, vector);
+        let block = rig.flood("r0", A, Vector::Udp);
+        if has_ended {
+            rig.end(&host.id);
+        }
+        rig.dismiss(&block);
+        rig.has(routes);
+    }
+}
+
+#[test]
+fn a_dismissal_takes_the_route_of_its_unconfirmed_stage_but_not_of_a_far_larger_flood() {
+    for (times, routes) in [(1, &[][..]), (4, &[A])] {
+        let mut rig = Rig::new("[[policy]]\nunconfirmed = true");
+        let attack = rig.flood("r1", HOST, Vector::Udp);
+        rig.unconfirmed = vec![Unconfirmed { victim: net(HOST), vantages: 1, bps: times * attack.peak_bps }];
+        rig.wait(1);
+        rig.dismiss(&attack);
+        rig.has(routes);
+    }
+}
+
+#[test]
 fn a_release_of_0_8_0_still_takes_a_held_route_in_a_region_that_it_does_not_list() {
     let mut rig = Rig::new("");
     let id = rig.begin(HOST);
