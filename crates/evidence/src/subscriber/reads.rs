@@ -212,6 +212,12 @@ impl Subscriber {
 }
 
 impl Reading {
+    /// Nobody waits for the calm of routers in maintenance, since their exports are ignored.
+    pub fn excusing(mut self, in_maintenance: Vec<VantageId>) -> Self {
+        self.heard.iter_mut().for_each(|heard| heard.extend(&in_maintenance));
+        self
+    }
+
     pub fn unanswered(subjects: &[Subject]) -> Self {
         Self {
             heard: subjects.iter().any(|subject| subject.is_calm()).then(BTreeSet::new),

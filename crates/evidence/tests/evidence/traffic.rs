@@ -139,6 +139,21 @@ fn a_trial_says_if_it_has_lost_a_piece_or_had_no_room_for_every_address() {
 }
 
 #[test]
+fn routers_in_maintenance_keep_no_cell_unheard_and_excuse_no_others() {
+    let mut bench = Bench::new();
+    bench.play(&[1, 2, 3, 4, 5, 6], 20, download(VICTIM));
+    bench.run(20.0);
+    [collector(1), collector(2)].iter().for_each(|it| _ = bench.senders.remove(it));
+    bench.run(2.0);
+    let attack = bench.begin(VICTIM, &[3, 4]);
+    for (out, is_heard) in [([1, 2], true), ([3, 4], false)] {
+        let reading =
+            bench.ask(&attack, &SUBJECTS).excusing(out.map(floodwatch_model::names::VantageId).into());
+        assert_eq!(traffic_of(reading, &attack, &bench.topology).is_calm_heard(), is_heard, "{out:?}");
+    }
+}
+
+#[test]
 fn a_cell_is_unheard_if_over_f_of_its_routers_have_no_sender_that_knows_their_calm() {
     type Fault = fn(&mut Bench, floodwatch_model::keys::Sender);
     let die: Fault = |bench, sender| _ = bench.senders.remove(&sender);

@@ -11,6 +11,7 @@ use floodwatch_evidence::wire::{Search, Subject};
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::flowspec::Rule;
 use floodwatch_model::header::AttackHeaders;
+use floodwatch_model::names::VantageId;
 use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use serde::Deserialize;
@@ -61,7 +62,7 @@ pub async fn headers(
         (_, true) => &[Subject::Recent, Subject::NearbyCalm],
         (_, false) => &[Subject::Recent, Subject::Calm],
     };
-    let headers = api.profiles.traffic(attack, subjects).await;
+    let headers = api.profiles.traffic(attack, subjects, in_maintenance(&api).await?).await;
     api.compute(move || Json(headers).into_response()).await
 }
 
@@ -78,6 +79,15 @@ pub async fn calm(
     let rule = rule.map(|words| words.parse::<Rule>()).transpose();
     let rule =
         rule.map_err(|why| Refusal::new(StatusCode::BAD_REQUEST, why.to_string()))?.map(|rule| rule.filter);
-    let headers = api.profiles.calm(Search { prefix: prefix.trunc(), before: before_ms, rule }).await;
+    let search = Search { prefix: prefix.trunc(), before: before_ms, rule };
+    let headers = api.profiles.calm(search, in_maintenance(&api).await?).await;
     api.compute(move || Json(headers).into_response()).await
+}
+
+async fn in_maintenance(api: &Api) -> Answer<Vec<VantageId>> {
+    let routers = api.call(|node, now| {
+        let now = node.time(now).best;
+        node.maintenance().out(now).collect()
+    });
+    routers.await
 }
