@@ -150,6 +150,19 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the only holder stays")]
+    fn known_bug_new_members_that_have_passed_only_with_each_other_let_a_briefly_silent_holder_go() {
+        let (wanted, voters) = (BTreeSet::from([1, 2, 3].map(name)), [0, 1, 2, 3].map(name).into());
+        let members = Members { ledger: LedgerId([1; 16]), founded: 1, voters, fenced: BTreeSet::new() };
+        let mut handover = Handover::default();
+        [2, 3].into_iter().for_each(|peer| handover.on_pass(name(peer), handover.ticket(0)));
+        handover.on_tick(&name(1), &members, |peer| wanted.contains(peer));
+        let beat = Beat { fit: true, copied_at: handover.copied_at, ..Beat::default() };
+        let beats = wanted.iter().map(|name| (name, &beat)).collect();
+        assert!(membership::next(&members, Some(&wanted), (0, 0), &beats).is_none(), "the only holder stays");
+    }
+
+    #[test]
     fn a_pass_from_before_the_change_lets_nobody_leave() {
         let (names, wanted) = ([0, 1].map(name), BTreeSet::from([name(1)]));
         let voters = names.clone().into();
