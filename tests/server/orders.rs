@@ -433,7 +433,12 @@ fn a_release_is_not_about_an_attack_that_was_recorded_after_its_preview() {
     let preview = || up_to(cluster.get(0, &format!("/v1/release-preview?prefix={VICTIM}")));
     let before = eventually("a preview", preview);
     fleet.flood(true);
-    let after = eventually("the attack", || preview().filter(|shown| *shown != before));
+    let began = eventually("the attack", || {
+        let open = cluster.get(0, "/v1/attacks?open=true").send().ok()?.json::<AttackPage>().ok()?;
+        Some(open.attacks.iter().find(|attack| attack.victim.is_some())?.id.seq)
+    });
+    let after = eventually("its preview", || preview().filter(|shown| shown["r0"].as_u64() >= Some(began)));
+    assert!(before["r0"].as_u64() < Some(began), "{before} is from before verdict {began}");
     let (none, zero) = (json!({}), json!(0));
     let first = before.get("r0").unwrap_or(&zero);
     for (key, shown, seq) in
