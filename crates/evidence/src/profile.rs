@@ -131,8 +131,8 @@ impl Profile {
     }
 
     /// Leaves what the attack's customer may see: its own steps, and each header if every address that it may stand for is
-    /// that customer's now.
-    pub fn narrow(&mut self, sight: Sight, victim: IpNet) {
+    /// that customer's now. `had_whole_victim` says that no other customer had any of it while the attack lasted.
+    pub fn narrow(&mut self, sight: Sight, victim: IpNet, had_whole_victim: bool) {
         let Self { victim_length, destinations, parts, series, .. } = self;
         let mut blocks = BTreeMap::new();
         let mut is_own = |header: &Header| {
@@ -148,8 +148,8 @@ impl Profile {
             })
         };
         parts.values_mut().for_each(|part| part.headers.retain(&mut is_own));
-        let has_whole_victim = sight.has_all_of(victim);
-        series.values_mut().for_each(|series| series.narrow(has_whole_victim));
+        let is_host = victim.prefix_len() == victim.max_prefix_len();
+        series.values_mut().for_each(|series| series.narrow(is_host || had_whole_victim));
     }
 
     /// A merge has at least the ranks of both its profiles.

@@ -130,12 +130,13 @@ impl FloodSeries {
     }
 
     /// Leaves only the customer's part. Where that is not known, as in a file of version 1, the whole stands for it only if
-    /// the customer has the whole victim.
-    pub(crate) fn narrow(&mut self, has_whole_victim: bool) {
-        if let Some(own) = self.own.take()
-            && !(has_whole_victim && own.known_s() < self.all.known_s())
-        {
-            self.all = own;
+    /// the customer had the whole victim.
+    pub(crate) fn narrow(&mut self, had_whole_victim: bool) {
+        let Some(mut own) = self.own.take() else { return };
+        if had_whole_victim {
+            own.align(&mut self.all);
+            own.steps.iter_mut().zip(&self.all.steps).for_each(|(own, all)| *own = own.or(*all));
         }
+        self.all = own;
     }
 }

@@ -126,7 +126,7 @@ impl Plan {
     /// The cluster's prefix list: the rows that the policies' customers need, and the prefixes of all.
     pub fn on_prefixes(&mut self, prefixes: Vec<Listed>, rows: Rows) {
         self.planner.set_rows(rows);
-        let customers = self.rules().policies.select(prefixes);
+        let customers = self.rules().policies.select(prefixes, &self.customers);
         if customers != self.customers {
             let mut rules = self.rules().clone();
             rules.policies.set_list(&customers);
@@ -147,6 +147,9 @@ impl Plan {
     pub fn misnamed(&self) -> Option<String> {
         let strangers = self.rules().policies.strangers(&self.customers);
         let words = |(name, namesake)| match namesake {
+            Some(own) if self.customers.meant.get(name) == Some(own) => {
+                format!("{name:?} (it holds for {own:?} as before the upgrade, but write that)")
+            }
             Some(own) => format!("{name:?} (for {own:?} it drops nothing unconfirmed, until you write that)"),
             None => format!("{name:?}"),
         };

@@ -23,6 +23,18 @@ pub struct Customers {
     pub names: BTreeSet<SmolStr>,
     /// Their prefixes and their namesakes', and all that are listed inside those.
     pub prefixes: Vec<Listed>,
+    /// Whether `prefixes` has its names in lower case, as 0.8.0 and earlier releases saved them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_folded: bool,
+    /// For each name that such a release matched to one customer in another case: that customer. It keeps the whole policy.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub meant: BTreeMap<SmolStr, SmolStr>,
+}
+
+impl Customers {
+    fn listed_names(&self) -> BTreeSet<&SmolStr> {
+        self.prefixes.iter().filter_map(|own| own.customer.as_ref()).collect()
+    }
 }
 
 /// A `[[policy]]` table.
@@ -142,7 +154,9 @@ pub struct Policies {
     /// Places in `all`.
     by_prefix: PrefixMap<Vec<usize>>,
     by_customer: BTreeMap<SmolStr, Vec<usize>>,
-    /// By the lower case of each of those names that the list lacks.
+    /// The same, by the customer whom each name means.
+    by_meant: BTreeMap<SmolStr, Vec<usize>>,
+    /// For a customer that is not among those, by its name in lower case.
     by_namesake: BTreeMap<SmolStr, Vec<usize>>,
     /// Whose each prefix is, as far as `by_customer` needs it.
     listed: PrefixMap<Option<SmolStr>>,
@@ -194,6 +208,7 @@ impl Policies {
             all,
             by_prefix: PrefixMap::new(by_prefix),
             by_customer,
+            by_meant: BTreeMap::new(),
             by_namesake: BTreeMap::new(),
             listed: PrefixMap::default(),
             is_list_known: false,
@@ -207,6 +222,10 @@ impl Policies {
 
     pub fn written(&self) -> &[Policy] {
         &self.all[..self.written]
+    }
+
+    pub fn names(&self) -> BTreeSet<SmolStr> {
+        self.by_customer.keys().cloned().collect()
     }
 
     /// Tells whether a policy names a customer, in any case. Another thread can use it.
@@ -226,33 +245,52 @@ impl Policies {
         self.is_list_known
     }
 
-    /// What these policies need of the cluster's prefix list.
-    pub fn select(&self, mut prefixes: Vec<Listed>) -> Customers {
+    /// What these policies need of the cluster's prefix list, which was `last` before.
+    pub fn select(&self, mut prefixes: Vec<Listed>, last: &Customers) -> Customers {
         let is_wanted = self.customer_filter();
         let is_named = |own: &&Listed| own.customer.as_deref().is_some_and(&is_wanted);
         let named: PrefixMap<()> = prefixes.iter().filter(is_named).map(|own| own.prefix).collect();
         prefixes.retain(|own| named.covers(own.prefix));
-        Customers { names: self.by_customer.keys().cloned().collect(), prefixes }
+        let next = Customers { names: self.names(), prefixes, ..Customers::default() };
+        let listed = next.listed_names();
+        let meaning = |name: &SmolStr| {
+            if !(last.is_folded && last.names.contains(name)) {
+                return last.meant.get(name).cloned();
+            }
+            let mut namesakes = listed.iter().copied().filter(|own| own.eq_ignore_ascii_case(name));
+            namesakes.next().filter(|_| namesakes.next().is_none()).cloned()
+        };
+        let unlisted = next.names.iter().filter(|name| !listed.contains(name));
+        let meant = unlisted.filter_map(|name| Some((name.clone(), meaning(name)?))).collect();
+        Customers { meant, ..next }
     }
 
-    pub fn set_list(&mut self, Customers { names, prefixes }: &Customers) {
-        // Up to 0.8.0, a state folder has all names in lower case. They stand for the policies' own until the list is read.
-        let unsought = self.by_customer.keys().filter(|name| !names.contains(*name));
-        let mut spelt = BTreeMap::from_iter(unsought.map(|name| (name.to_ascii_lowercase_smolstr(), name)));
-        spelt.retain(|lower, _| names.contains(lower) && !self.by_customer.contains_key(lower));
-        let is_sought =
-            |name: &SmolStr| names.contains(name) || spelt.contains_key(&name.to_ascii_lowercase_smolstr());
+    pub fn set_list(&mut self, customers: &Customers) {
+        let Customers { names, prefixes, is_folded, meant } = customers;
+        // The list has the rows of each sought name in every case. A folded one cannot tell namesakes apart, so it keeps
+        // what is in force, and new blackholes wait.
+        let sought = BTreeSet::from_iter(names.iter().map(|name| name.to_ascii_lowercase_smolstr()));
+        let is_sought = |name: &SmolStr| !is_folded && sought.contains(&name.to_ascii_lowercase_smolstr());
         self.is_list_known = self.by_customer.keys().all(is_sought);
-        let respelt = |name: &SmolStr| spelt.get(name).copied().unwrap_or(name).clone();
-        let listed =
-            BTreeMap::from_iter(prefixes.iter().map(|own| (own.prefix, own.customer.as_ref().map(respelt))));
-        let listed_names = BTreeSet::from_iter(listed.values().flatten());
-        self.by_namesake.clear();
-        for (name, places) in self.by_customer.iter().filter(|(name, _)| !listed_names.contains(name)) {
-            let own = self.by_namesake.entry(name.to_ascii_lowercase_smolstr()).or_default();
-            own.extend(places.iter().map(|place| self.written + place));
+        (self.by_meant, self.by_namesake) = Default::default();
+        let listed = customers.listed_names();
+        for (name, places) in &self.by_customer {
+            let (name, lower) = (meant.get(name).unwrap_or(name), name.to_ascii_lowercase_smolstr());
+            if *is_folded {
+                self.by_namesake.entry(lower).or_default().extend(places);
+                continue;
+            }
+            self.by_meant.entry(name.clone()).or_default().extend(places);
+            if !listed.contains(name) {
+                self.by_namesake
+                    .entry(lower)
+                    .or_default()
+                    .extend(places.iter().map(|place| self.written + place));
+            }
         }
-        self.listed = PrefixMap::new(listed);
+        self.listed = PrefixMap::new(BTreeMap::from_iter(
+            prefixes.iter().map(|own| (own.prefix, own.customer.clone())),
+        ));
     }
 
     /// The customers that a policy names and the prefix list does not, each with a listed name that differs only in case.
@@ -260,10 +298,11 @@ impl Policies {
         &'a self,
         customers: &'a Customers,
     ) -> impl Iterator<Item = (&'a SmolStr, Option<&'a SmolStr>)> {
-        let listed: BTreeSet<_> = customers.prefixes.iter().filter_map(|own| own.customer.as_ref()).collect();
+        let listed = customers.listed_names();
         self.by_customer.keys().filter(|name| customers.names.contains(*name)).filter_map(move |name| {
+            let meant = customers.meant.get(name).filter(|own| listed.contains(own));
             let namesake = || listed.iter().copied().find(|own| own.eq_ignore_ascii_case(name));
-            (!listed.contains(name)).then(|| (name, namesake()))
+            (!listed.contains(name)).then(|| (name, meant.or_else(namesake)))
         })
     }
 
@@ -280,7 +319,7 @@ impl Policies {
     }
 
     fn of_customer(&self, name: &str) -> Option<&Vec<usize>> {
-        self.by_customer.get(name).or_else(|| self.by_namesake.get(&name.to_ascii_lowercase_smolstr()))
+        self.by_meant.get(name).or_else(|| self.by_namesake.get(&name.to_ascii_lowercase_smolstr()))
     }
 
     fn of_listed(&self, net: IpNet) -> Option<&Vec<usize>> {
@@ -309,16 +348,4 @@ impl Policies {
         }
         zones
     }
-}
-
-#[test]
-fn a_saved_list_in_lower_case_gives_a_customer_its_whole_policy() {
-    let policy = toml::from_str("customers = ['Acme']\naction = 'blackhole'").unwrap();
-    let (mut policies, host) = (Policies::new(vec![policy]).unwrap(), "10.0.0.7/32".parse().unwrap());
-    let saved = r#"{"names": ["acme"], "prefixes": [{"prefix": "10.0.0.0/24", "customer": "acme"}]}"#;
-    policies.set_list(&serde_json::from_str(saved).unwrap());
-    let own =
-        Vec::from_iter(policies.of(host, host, Some("Acme")).policies().map(|it| (it.action(), it.confirm)));
-    assert_eq!(own, [(Some(Action::Blackhole), false)]);
-    assert!(policies.is_list_known() && !policies.differ_from_list(host, Some("Acme")));
 }

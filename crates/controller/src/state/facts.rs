@@ -220,6 +220,15 @@ impl State {
         }
     }
 
+    /// Earlier releases saved customers' names in lower case. The saved rules show which spellings they had looked for.
+    pub fn mark_folded_customers(&mut self) {
+        self.customers.is_folded = !self.customers.names.is_empty();
+        let saved = self.rules.as_ref().filter(|_| self.customers.is_folded);
+        if let Some(Ok(rules)) = saved.map(|saved| Rules::parse(&saved.text)) {
+            self.customers.names = rules.policies.names();
+        }
+    }
+
     pub fn apply(&mut self, fact: Fact) {
         fn set<K: Eq + Hash, V>(map: &mut HashMap<K, V>, key: K, value: Option<V>) {
             _ = match value {

@@ -23,7 +23,7 @@ use tokio::sync::watch;
 
 use super::facts::{Fact, State};
 
-/// Version 7 differs only in that it has no dismissals.
+/// Version 7 differs in that it has no dismissals, and has customers' names in lower case.
 const VERSION: u64 = 8;
 /// These differ also in that their confirmations hold no exact routes. Version 5 also lacks what was refused of orders.
 const VERSION_6: u64 = 6;
@@ -66,6 +66,9 @@ pub fn read(path: &Path) -> Result<(State, Option<u64>)> {
     state.make_confirmations_exact();
     if version.is_some_and(|version| version < VERSION_6) {
         state.mark_old_refusals();
+    }
+    if version.is_some_and(|version| version < VERSION) {
+        state.mark_folded_customers();
     }
     if sound_bytes.is_none() || version.is_none() {
         state.is_damaged = true;
@@ -320,6 +323,17 @@ mod tests {
         save(vec![Fact::LastOrder(2); SMALLEST_REWRITE_BYTES / 10]);
         save(vec![Fact::LastOrder(3)]);
         assert_eq!(read(&moved.join("file")).unwrap().0.last_order, Some(3));
+    }
+
+    #[test]
+    fn only_an_earlier_versions_names_count_as_folded() {
+        let customers = serde_json::from_str(r#"{"names": ["acme"], "prefixes": []}"#).unwrap();
+        let (file, line) =
+            (tempfile::NamedTempFile::new().unwrap(), lines([[Fact::Customers(customers)]].iter()));
+        for version in VERSION_5..=VERSION {
+            std::fs::write(&file, [header(version).as_bytes(), &line].concat()).unwrap();
+            assert_eq!(read(file.path()).unwrap().0.customers.is_folded, version < 8);
+        }
     }
 
     #[test]

@@ -174,11 +174,22 @@ fn a_file_of_version_1_opens() {
     fs::create_dir_all(dir.path().join("profiles/1")).unwrap();
     fs::write(dir.path().join("profiles/1/86401000-r0-1-1"), include_bytes!("../fixtures/profile-v1"))
         .unwrap();
-    let [old, new] = [archive.profile(&key(1, 1)), profile(3, 4)].map(|own| {
-        let series = Vec::from_iter(own.series.iter().map(|(&key, series)| (key, series.all.clone())));
-        (Vec::from_iter(own.headers().copied()), own.rank(), own.interface_names, series)
-    });
-    assert_eq!(old, new);
+    // The file does not say whose its traffic is. All else is as it was written.
+    let mut written = profile(3, 4);
+    for FloodSeries { all, own } in written.series.values_mut() {
+        *own = Some(Series { steps: Vec::new(), ..all.clone() });
+    }
+    let mut anywhere = Profile::default();
+    for all in ["0.0.0.0/0", "::/0"] {
+        anywhere.merge(Profile::new(
+            all.parse().unwrap(),
+            &Default::default(),
+            Period { from: UnixMs(0), until: UnixMs(0) },
+            [],
+        ));
+    }
+    written.merge(anywhere);
+    assert_eq!(archive.profile(&key(1, 1)), written);
 }
 
 #[test]

@@ -2,10 +2,12 @@
 
 use floodwatch_evidence::archive::{Archive, Limits};
 use floodwatch_evidence::effect::effect;
-use floodwatch_evidence::profile::Profile;
+use floodwatch_evidence::profile::{Profile, RouterSet, Side};
+use floodwatch_evidence::series::{FloodSeries, Series, Step};
 use floodwatch_evidence::subscriber::Senders;
 use floodwatch_evidence::wire::{AttackKey, Subject};
 use floodwatch_model::attack::Attack;
+use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Sample;
 use floodwatch_model::sight::Sight;
 use floodwatch_model::time::UnixMs;
@@ -39,7 +41,7 @@ fn filed(bench: &Bench, attack: &Attack, masks: bool) -> Profile {
 }
 
 fn shown(bench: &Bench, attack: &Attack, mut profile: Profile) -> Profile {
-    profile.narrow(Sight::of_attack(bench.topology.prefixes(), attack), attack.victim.unwrap());
+    profile.narrow(Sight::of_attack(bench.topology.prefixes(), attack), attack.victim.unwrap(), false);
     profile
 }
 
@@ -130,7 +132,7 @@ fn a_former_customers_steps_end_when_the_prefix_changes_hands() {
 
 /// 0.8.0 wrote it, of 8 samples a second to `acme` and 500 to `bank`.
 #[test]
-fn a_carpet_of_version_1_opens_and_shows_its_steps_only_to_a_customer_that_has_all_of_it() {
+fn a_carpet_of_version_1_opens_and_shows_its_steps_only_to_a_customer_that_had_all_of_it() {
     let (mut bench, (dir, archive)) = (Bench::new(), archive(false));
     let attack = Attack { entrances: Vec::new(), ..begin(&mut bench, CARPET) };
     let folder = dir.path().join("profiles/20833");
@@ -145,5 +147,26 @@ fn a_carpet_of_version_1_opens_and_shows_its_steps_only_to_a_customer_that_has_a
     let own = shown(&bench, &attack, profile.clone());
     assert_eq!((own.headers().count(), steps(&bench, &attack, &own)), (31, Default::default()));
     bench.list(&[(CARPET, "acme")]);
-    assert_eq!(steps(&bench, &attack, &shown(&bench, &attack, profile)), all);
+    let own = shown(&bench, &attack, profile.clone());
+    assert_eq!(steps(&bench, &attack, &own), <[Vec<f64>; 2]>::default(), "bank has left since");
+    bench.list(&[(CARPET, "beta")]);
+    let mut own = profile;
+    own.narrow(Sight::of_attack(bench.topology.prefixes(), &attack), attack.victim.unwrap(), true);
+    assert_eq!(steps(&bench, &attack, &own), all);
+}
+
+/// The attack is open at the upgrade, and its prefix changes hands after that.
+#[test]
+fn a_host_keeps_its_steps_of_version_1_through_a_handover_and_gains_none() {
+    let mut bench = Bench::new();
+    let attack = begin(&mut bench, "10.1.0.7");
+    bench.list(&[("10.1.0.0/24", "bank")]);
+    let [flood, none] = [8e9, 0.0].map(|bps| Some(Step::new(bps, bps)));
+    let series = |steps: &[_]| Series { step_s: 1, steps: steps.to_vec(), has_marks: true };
+    let mut both = FloodSeries { all: series(&[flood]), own: Some(series(&[])) };
+    both.merge(FloodSeries { all: series(&[None, flood, flood]), own: Some(series(&[None, flood, none])) });
+    let mut profile = Profile::default();
+    profile.series.insert((RouterSet(VantageId(1)), Side::Entering), both);
+    let own = shown(&bench, &attack, profile).series.pop_first().unwrap().1;
+    assert_eq!(own.all, series(&[flood, flood, none]));
 }

@@ -29,6 +29,7 @@ use super::diversions::name_customers;
 use super::error::{Answer, Refusal};
 use super::past::was_for;
 use super::{Api, parameters};
+use crate::revisions::prefix_history::concerns;
 
 /// A zone's [`Findings`].
 pub const FOR_HUBS: &str = "/v1/replica/report";
@@ -136,21 +137,19 @@ async fn findings(api: &Arc<Api>, wanted: &Wanted) -> Answer<Findings> {
     let (routes, bytes) = tokio::try_join!(api.routes_around(attacks.clone()), bytes_of(api, &attacks))?;
     let (config, customer) = (api.revisions.config(), wanted.customer.clone());
     api.compute(move || {
-        let (list, mut routes) = (config.topology.prefixes(), routes);
-        routes.iter_mut().for_each(|route| name_customers(route, list));
+        let list = config.topology.prefixes();
         let history = RouteHistory::new(&routes);
         let routes_of = |attack: &Attack| {
-            let (sight, mut routes) = (Sight::of_attack(list, attack), history.of(attack));
-            routes.retain(|route| {
-                attack.victim.is_some_and(|victim| sight.is_concerned_by(route.prefix, victim))
-            });
+            let own = history.of(attack).into_iter().filter(|route| concerns(route, attack));
+            let mut routes = Vec::from_iter(own.cloned().map(Arc::new));
+            routes.iter_mut().for_each(|route| name_customers(route, list));
             routes
         };
         let outcome = |(attack, [offered_bytes, discarded_bytes]): (&Attack, Bytes)| {
             let routes = routes_of(attack);
             AttackOutcome {
-                mitigation: Mitigation::of(attack, routes.iter().copied()),
-                protection: Mitigation::protection(attack, routes),
+                mitigation: Mitigation::of(attack, routes.iter().map(Arc::as_ref)),
+                protection: Mitigation::protection(attack, routes.iter().map(Arc::as_ref)),
                 attack: Attack { entrances: Vec::new(), entrance_rates: Vec::new(), ..attack.clone() },
                 offered_bytes,
                 discarded_bytes,
@@ -218,12 +217,15 @@ async fn bytes_of(api: &Arc<Api>, attacks: &Arc<[Attack]>) -> Answer<Vec<Bytes>>
     let mut all = Vec::new();
     for first in (0..attacks.len()).step_by(AT_ONCE) {
         let (profiles, attacks, fetched) = (api.profiles.clone(), attacks.clone(), fetched.clone());
-        let config = api.revisions.config();
+        let history = api.revisions.prefix_history();
         let read = move || {
             let senders = profiles.senders();
             let bytes = |attack: &Attack, mut profile: Profile| {
-                let sight = Sight::of_attack(config.topology.prefixes(), attack);
-                attack.victim.into_iter().for_each(|victim| profile.narrow(sight, victim));
+                let sight = Sight::of_attack(history.present(), attack);
+                attack
+                    .victim
+                    .into_iter()
+                    .for_each(|victim| profile.narrow(sight, victim, history.had_whole_victim(attack)));
                 let effect = effect(&profile, &Default::default(), attack, &senders);
                 let sum = |steps: Vec<Option<u64>>| steps.into_iter().flatten().reduce(u64::saturating_add);
                 [effect.offered_bps, effect.discarded_bps]

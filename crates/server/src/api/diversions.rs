@@ -21,9 +21,7 @@ use super::controllers::Heard;
 use super::error::{Answer, Refusal};
 use super::past::was_for;
 use super::portal::keep_own_routes;
-
-/// Of the listed prefixes inside one route, so many are named: all that a /24 can hold.
-const MOST_TOUCHED: usize = 512;
+use crate::revisions::prefix_history::owners;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -80,7 +78,7 @@ pub async fn list(
         page.orders = orders.await?;
     }
     let heard = api.controllers.heard.lock().clone();
-    let config = api.revisions.config();
+    let (config, history) = (api.revisions.config(), api.revisions.prefix_history());
     let ledger = api.node.feeds.borrow().as_ref().and_then(|feed| feed.statuses().ledger.clone());
     let (sought, mut listed) = (attack.clone(), heard.clone());
     let has_rows = rows != Some(false) || order.is_none();
@@ -100,7 +98,7 @@ pub async fn list(
         }
         if let Some(attack) = &attack {
             for routes in [&mut page.diversions, &mut page.waiting, &mut page.past] {
-                keep_own_routes(routes, &asked, attack, config.topology.prefixes());
+                keep_own_routes(routes, &asked, attack, &history);
             }
         }
         if let Some(open) = open {
@@ -131,13 +129,15 @@ async fn find_order(api: &Api, id: u64) -> Answer<Order> {
     find().await?.ok_or_else(|| Refusal::new(StatusCode::NOT_FOUND, format!("there is no order {id}")))
 }
 
-/// A controller names only the customer of one attack, and none for a person's order.
+/// A controller names only the customer of one attack, and none for a person's order. A stamped route keeps the customers
+/// of its own time.
 pub(super) fn name_customers(row: &mut Arc<Diversion>, list: &PrefixList) {
-    let touched = list.longest(row.prefix).into_iter().chain(list.within(row.prefix).take(MOST_TOUCHED));
-    let mut names = row.customer.iter().chain(touched.filter_map(|listed| listed.customer.as_ref()));
+    let is_stamped = !row.other_customers.is_empty();
+    let present = (!is_stamped).then(|| owners(list, row.prefix)).into_iter().flatten();
+    let mut names = row.customer.iter().chain(&row.other_customers).chain(present);
     let Some(first) = names.next().cloned() else { return };
     let others = BTreeSet::from_iter(names.filter(|name| **name != first).cloned());
-    if row.customer.is_none() || !others.is_empty() {
+    if is_stamped || row.customer.is_none() || !others.is_empty() {
         let row = Arc::make_mut(row);
         (row.customer, row.other_customers) = (Some(first), others.into_iter().collect());
     }

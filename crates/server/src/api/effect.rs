@@ -34,9 +34,9 @@ pub async fn effect(
         api.routes_for(&attack, true)
     );
     let (senders, routes) = (api.profiles.senders(), routes?.unwrap_or_default());
-    let config = api.revisions.config();
+    let history = api.revisions.prefix_history();
     api.compute(move || {
-        let reading = narrowed(reading, &asked, &attack, config.topology.prefixes());
+        let reading = narrowed(reading, &asked, &attack, &history);
         let mut actions = Vec::from_iter(routes.iter().flat_map(|route| RouteChange::of(route)));
         actions.sort_by_key(|change| change.at_ms);
         Json(Effect { actions, ..effect_of(&reading.whole, &reading.rates, &attack, &senders) })

@@ -66,7 +66,7 @@ impl Unrecorded {
 }
 
 impl Api {
-    /// The withdrawn routes that were for the attack, recorded or not, the oldest first.
+    /// The withdrawn routes that were for the attack, recorded or not, the oldest first. They are stamped.
     pub(super) async fn past_routes(
         &self,
         attack: &Attack,
@@ -77,10 +77,14 @@ impl Api {
         for heard in heard.values() {
             routes.extend(heard.unrecorded.lock().0.values().filter(|route| was_for(route, attack)).cloned());
         }
-        let sought = attack.clone();
+        let (sought, history) = (attack.clone(), self.revisions.prefix_history());
+        routes.iter_mut().for_each(|route| history.stamp(route));
         for action in self.stored(move |store| store.past_of(&sought, sought.ended_ms)).await? {
-            if let PastAction::Route(route) = action {
-                routes.extend(was_for(&route, attack).then_some(route));
+            if let PastAction::Route(mut route) = action
+                && was_for(&route, attack)
+            {
+                history.stamp_if_known(&mut route);
+                routes.push(route);
             }
         }
         let once = routes.into_iter().filter_map(|route| Some((Withdrawal::of(&route)?, route)));
@@ -88,9 +92,10 @@ impl Api {
     }
 
     /// Every route, withdrawn or not, that may have been sent for one of these attacks, and others. Some come twice.
-    /// The last of the attacks must be the first that was recorded.
+    /// The last of the attacks must be the first that was recorded. The routes are stamped.
     pub(super) async fn routes_around(&self, attacks: Arc<[Attack]>) -> Answer<Vec<Arc<Diversion>>> {
         let (heard, sought) = (self.controllers.heard.lock().clone(), attacks.clone());
+        let history = self.revisions.prefix_history();
         // A route is taken from the unrecorded ones only once the store has it, so they must be read first.
         let present = self.compute(move || {
             let victims = IpNet::aggregate(&sought.iter().filter_map(|it| it.victim).collect());
@@ -104,15 +109,20 @@ impl Api {
                 routes.extend(heard.unrecorded.lock().0.values().filter(touches).cloned());
                 routes.extend(heard.list.rows().map(|row| &row.diversion).filter(touches).cloned());
             }
-            routes
+            routes.iter_mut().for_each(|route| history.stamp(route));
+            (routes, history)
         });
-        let mut routes = present.await?;
-        for action in self.stored(move |store| store.past_around(&attacks)).await? {
-            if let PastAction::Route(route) = action {
-                routes.push(route);
+        let (mut routes, history) = present.await?;
+        self.stored(move |store| {
+            for action in store.past_around(&attacks)? {
+                if let PastAction::Route(mut route) = action {
+                    history.stamp_if_known(&mut route);
+                    routes.push(route);
+                }
             }
-        }
-        Ok(routes)
+            Ok(routes)
+        })
+        .await
     }
 
     /// Each order that has left the state and may bear on the attack up to that time, and a few others.
@@ -168,6 +178,8 @@ async fn record_some(api: &Api) -> Answer<bool> {
                 unrecorded.lock().0.remove(&key);
             }
         }
+        let history = api.revisions.prefix_history();
+        oldest.values_mut().for_each(|route| history.stamp(route));
         actions.extend(oldest.into_values().map(PastAction::Route));
     }
     let mut batch = PastActions::default();

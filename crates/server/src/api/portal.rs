@@ -17,7 +17,7 @@ use floodwatch_config::Role;
 use floodwatch_model::attack::{Attack, AttackId};
 use floodwatch_model::customer::Mitigation;
 use floodwatch_model::groups::PrefixList;
-use floodwatch_model::mitigation::{Diversion, DiversionPage};
+use floodwatch_model::mitigation::{Diversion, DiversionPage, DiversionState};
 use floodwatch_model::sight::Sight;
 use ipnet::IpNet;
 use parking_lot::Mutex;
@@ -33,6 +33,7 @@ use super::access::{Admission, FromPortal, Source};
 use super::error::{Answer, Refusal};
 use super::room::Place;
 use super::spelling::EXACT_NAME;
+use crate::revisions::prefix_history::{PrefixHistory, concerns};
 
 /// Asks a handler for only what a customer may see, where the portal cannot sort that out. A hub passes it on to its zones.
 const FOR_CUSTOMER: HeaderName = HeaderName::from_static("floodwatch-for-customer");
@@ -93,14 +94,17 @@ pub(super) fn sight_for<'a>(
         .map(|victim| (Sight::of_attack(list, attack), victim))
 }
 
+/// The withdrawn `routes` must have been stamped where they were read.
 pub(super) fn keep_own_routes(
     routes: &mut Vec<Arc<Diversion>>,
     asked: &HeaderMap,
     attack: &Attack,
-    list: &PrefixList,
+    history: &PrefixHistory,
 ) {
-    if let Some((sight, victim)) = sight_for(asked, attack, list) {
-        routes.retain(|route| sight.is_concerned_by(route.prefix, victim));
+    if asked.contains_key(FOR_CUSTOMER) {
+        let standing = routes.iter_mut().filter(|route| route.state != DiversionState::Withdrawn);
+        standing.for_each(|route| history.stamp(route));
+        routes.retain(|route| concerns(route, attack));
     }
 }
 

@@ -15,7 +15,6 @@ use floodwatch_evidence::summary::{flood_of, summary};
 use floodwatch_evidence::wire::Subject;
 use floodwatch_model::attack::{Attack, AttackId};
 use floodwatch_model::flowspec::{Match, Rule};
-use floodwatch_model::groups::PrefixList;
 use floodwatch_model::mitigation::{Diversion, DiversionState};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::profile::AttackProfile;
@@ -26,6 +25,7 @@ use super::Api;
 use super::error::{Answer, Refusal};
 use super::past::was_for;
 use super::portal::{keep_own_routes, sight_for};
+use crate::revisions::prefix_history::PrefixHistory;
 
 const FOLLOW_EVERY: Duration = Duration::from_millis(50);
 /// At a start, so many of each region's verdicts are read again, for the attacks that ended just before it.
@@ -47,11 +47,11 @@ pub async fn profile(State(api): State<Arc<Api>>, id: Id, asked: HeaderMap) -> A
         api.profiles.read(&api.peers, &attack, &[Subject::Whole, Subject::Latest]),
         api.routes_for(&attack, attack.ended_ms.is_some())
     );
-    let (config, mut routes) = (api.revisions.config(), routes?);
+    let (config, history, mut routes) = (api.revisions.config(), api.revisions.prefix_history(), routes?);
     api.compute(move || {
-        routes.iter_mut().for_each(|all| keep_own_routes(all, &asked, &attack, config.topology.prefixes()));
+        routes.iter_mut().for_each(|all| keep_own_routes(all, &asked, &attack, &history));
         let rules = routes.as_deref().map(rules_among);
-        let reading = narrowed(reading, &asked, &attack, config.topology.prefixes());
+        let reading = narrowed(reading, &asked, &attack, &history);
         Json(summary((&reading.whole, &reading.latest), &attack, &config.topology, rules.as_deref()))
     })
     .await
@@ -71,8 +71,9 @@ pub async fn samples(State(api): State<Arc<Api>>, id: Id, asked: HeaderMap) -> A
         (header::CONTENT_TYPE, "application/vnd.tcpdump.pcap".to_owned()),
         (header::CONTENT_DISPOSITION, format!("attachment; filename=\"{}.pcap\"", attack.id)),
     ];
+    let history = api.revisions.prefix_history();
     let write = move || {
-        let reading = narrowed(reading, &asked, &attack, config.topology.prefixes());
+        let reading = narrowed(reading, &asked, &attack, &history);
         pcap::write(&flood_of(&reading.whole, &attack, &config.topology))
     };
     Ok((headers, api.compute(write).await?.map_err(Refusal::unavailable)?).into_response())
@@ -82,11 +83,12 @@ pub(super) fn narrowed(
     mut reading: Reading,
     asked: &HeaderMap,
     attack: &Attack,
-    list: &PrefixList,
+    history: &PrefixHistory,
 ) -> Reading {
-    if let Some((sight, victim)) = sight_for(asked, attack, list) {
-        reading.whole.narrow(sight, victim);
-        reading.latest.narrow(sight, victim);
+    if let Some((sight, victim)) = sight_for(asked, attack, history.present()) {
+        for profile in [&mut reading.whole, &mut reading.latest] {
+            profile.narrow(sight, victim, history.had_whole_victim(attack));
+        }
     }
     reading
 }

@@ -8,6 +8,7 @@ mod fetch;
 mod first;
 mod follow;
 mod named;
+pub mod prefix_history;
 mod saver;
 mod yields;
 
@@ -157,6 +158,13 @@ impl Revisions {
     pub fn former(&self) -> Vec<(Arc<Topology>, UnixMs)> {
         let (own, saved) = (self.config(), self.saver.on_disk());
         saved.former().iter().filter_map(|(it, at)| Some((own.topology_in(it).ok()?.into(), *at))).collect()
+    }
+
+    pub fn prefix_history(&self) -> prefix_history::PrefixHistory {
+        let config = self.config();
+        let number = config.configuration.as_ref().map_or(config.cluster.revision, Configuration::version);
+        let (saved, now) = (self.saver.lists.lock().clone(), std::time::SystemTime::now().into());
+        prefix_history::PrefixHistory::new(saved, (number, config.cluster.prefixes.clone()), now)
     }
 
     pub fn links(&self) -> Arc<ServerConfig> {

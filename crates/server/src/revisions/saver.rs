@@ -16,12 +16,15 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tracing::{info, warn};
 
+use super::prefix_history::Version;
 use crate::disk::Fullness;
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Saver {
     saved: Arc<Mutex<SavedVersions>>,
+    /// Those of `saved` that have been in force. Reading these never waits for the disk.
+    pub(super) lists: Arc<Mutex<Vec<Version>>>,
     newest: watch::Sender<Option<(Configuration, Option<UnixMs>)>>,
     tokens_revision: watch::Sender<Option<u64>>,
 }
@@ -33,10 +36,16 @@ impl Saver {
         // Writing it at the start gives the file its space.
         let (newest, tokens_revision) =
             (watch::Sender::new(None), watch::Sender::new(Some(store.tokens_revision())));
-        let (versions, store) = (saved.clone(), store.clone());
-        let save = move |(next, since): (Configuration, Option<UnixMs>)| match since {
-            Some(since) => versions.lock().succeed(&next, since),
-            None => versions.lock().put_in_force(&next),
+        let lists = Arc::new(Mutex::new(lists_of(&saved.lock())));
+        let (versions, shared_lists, store) = (saved.clone(), lists.clone(), store.clone());
+        let save = move |(next, since): (Configuration, Option<UnixMs>)| {
+            let mut versions = versions.lock();
+            let outcome = match since {
+                Some(since) => versions.succeed(&next, since),
+                None => versions.put_in_force(&next),
+            };
+            *shared_lists.lock() = lists_of(&versions);
+            outcome
         };
         let note = move |revision| store.note_tokens_revision(revision);
         tokio::spawn(keep_writing("the configuration", newest.subscribe(), save, fullness.clone()));
@@ -46,7 +55,7 @@ impl Saver {
             note,
             fullness.clone(),
         ));
-        Self { saved, newest, tokens_revision }
+        Self { saved, lists, newest, tokens_revision }
     }
 
     /// It waits for a save that is under way.
@@ -68,6 +77,14 @@ impl Saver {
     pub fn note_tokens_revision(&self, revision: u64) {
         self.tokens_revision.send_if_modified(|noted| noted.replace(revision) != Some(revision));
     }
+}
+
+fn lists_of(saved: &SavedVersions) -> Vec<Version> {
+    let former = saved.former().iter().map(|(it, replaced)| (it, Some(*replaced)));
+    let mut all = Vec::from_iter(former.chain(saved.in_force().map(|it| (it, None))));
+    // After a failed save, the one in force is among the former ones too.
+    all.dedup_by_key(|(it, _)| it.version());
+    all.into_iter().map(|(it, replaced)| Version::of(it, replaced)).collect()
 }
 
 /// Writes the newest value, and tries again until that has worked or there is a newer one.

@@ -51,8 +51,10 @@ fn pages_of_a_search_hold_each_match_once() {
         let mut record = record(name, seq);
         for begin in &mut record.began {
             begin.victim = net(&mut rng);
-            begin.customer =
-                [None, Some("Acme".into()), Some("aCME".into())].choose(&mut rng).unwrap().clone();
+            begin.customer = [None, Some("Acme".into()), Some("aCME".into()), Some("cdn".into())]
+                .choose(&mut rng)
+                .unwrap()
+                .clone();
         }
         record.ended.iter_mut().for_each(|end| end.ended.0 += rng.random_range(0..9000));
         ids.extend(record.begins().map(|(id, _)| id));
@@ -72,9 +74,13 @@ fn pages_of_a_search_hold_each_match_once() {
             until: time(),
             prefix: net(&mut rng),
             region: rng.random::<bool>().then(|| region("r1")),
-            customer: rng.random::<bool>().then(|| "aCME".into()),
+            customer: [None, None, Some("aCME".into()), Some("cdn".into())].choose(&mut rng).unwrap().clone(),
         };
-        let expected: Vec<_> = every.iter().filter(|attack| search.matches(attack)).cloned().collect();
+        let is_named =
+            |it: &&Attack| search.customer.is_none() || it.customer.as_deref() == search.customer.as_deref();
+        let for_anybody = Search { customer: None, ..search.clone() };
+        let expected: Vec<_> =
+            every.iter().filter(is_named).filter(|it| for_anybody.matches(it)).cloned().collect();
         assert!(all_pages(&store, &search, rng.random_range(20..3000)) == expected, "{search:?}");
         matched += usize::from(!expected.is_empty());
     }

@@ -13,6 +13,7 @@ mod lengths;
 mod limits;
 mod merging;
 mod model;
+mod namesakes;
 mod policies;
 mod protection;
 mod random;
