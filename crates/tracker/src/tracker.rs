@@ -316,7 +316,7 @@ impl Tracker {
         self.shards.all.iter().find_map(|shard| shard.unnamed_block(at))
     }
 
-    /// Takes up a flood of an open attack that has no live owner, or only a cold one. Repeats change nothing.
+    /// Takes up a flood of an open attack that has no live owner, or that it would learn as normal. Repeats change nothing.
     pub fn adopt(&mut self, now: Mono, handover: &Handover) {
         self.cell.set_time(now);
         self.adopt_as_of(self.cell.now, handover);
@@ -328,8 +328,10 @@ impl Tracker {
             let (context, began) =
                 (Context { now, ..self.cell.context() }, self.time_of(handover.first_seen_at));
             let shard = self.shards.of_mut(victim.into());
-            shard.unlearn(context, victim.into(), handover, began);
-            shard.adopt(context, self.cell.id, victim.into(), handover);
+            let lacks_baseline = shard.unlearn(context, victim.into(), handover, began);
+            if lacks_baseline || !handover.is_followed {
+                shard.adopt(context, self.cell.id, victim.into(), handover);
+            }
         }
     }
 

@@ -191,6 +191,8 @@ pub struct Handover {
     pub signature: Option<Signature>,
     /// A tracker that has learned its baselines only since then may have learned the flood.
     pub first_seen_at: UnixMs,
+    /// Whether a live owner follows the flood. It is then only for a tracker that has learned it as normal, or is about to.
+    pub is_followed: bool,
 }
 
 impl Run {
@@ -317,6 +319,7 @@ impl Run {
             outlasts_faults: self.hearing.outlasts_faults,
             signature: self.signature,
             first_seen_at: self.first_seen_at,
+            is_followed: false,
         }
     }
 }

@@ -32,6 +32,8 @@ struct Tracker {
     /// The servers that it reaches.
     servers: Vec<usize>,
     handovers: Vec<Handover>,
+    /// Those of floods that another owner follows.
+    offers: Vec<Handover>,
 }
 
 struct Fleet {
@@ -81,7 +83,14 @@ impl Fleet {
         let trackers = [0, 1].map(|id| {
             let me = Incarnation { owner: Owner::Collector(CollectorId(id)), boot: Boot(9) };
             let outbox = Outbox::new(me, OwnerClock::new(Now { wall: START, mono: Mono::default() }));
-            Tracker { me, ids: RunIds::new(me), outbox, servers: vec![0, 1, 2], handovers: Vec::new() }
+            Tracker {
+                me,
+                ids: RunIds::new(me),
+                outbox,
+                servers: vec![0, 1, 2],
+                handovers: Vec::new(),
+                offers: Vec::new(),
+            }
         });
         Self { cluster: Cluster::on(topology, store), trackers }
     }
@@ -165,7 +174,8 @@ impl Fleet {
                 for tracker in &mut self.trackers {
                     if tracker.me == page.receipt.to && tracker.servers.contains(&server) {
                         tracker.outbox.on_receipt(mono, page.receipt);
-                        tracker.handovers.extend(page.handovers.clone());
+                        tracker.handovers.extend(page.handovers.iter().filter(|it| !it.is_followed).cloned());
+                        tracker.offers.extend(page.handovers.iter().filter(|it| it.is_followed).cloned());
                     }
                 }
             }
@@ -355,6 +365,7 @@ fn a_judge_with_no_vote_passes_its_batches_on() {
     assert_eq!(fleet.story(), story(&["+A"]));
     fleet.play(10_000);
     assert_eq!(fleet.trackers[1].handovers, []);
+    assert_eq!([0, 1].map(|tracker| fleet.trackers[tracker].offers.is_empty()), [true, false]);
 }
 
 #[test]

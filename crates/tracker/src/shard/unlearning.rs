@@ -14,23 +14,24 @@ use crate::thresholds::RISE;
 use crate::time::{LONGEST_WINDOW_MS, Ms};
 
 impl Shard {
-    /// `began` is when the former owner first saw the flood.
-    pub fn unlearn(&mut self, context: Context, victim: Prefix, handover: &Handover, began: Ms) {
+    /// `began` is when the former owner first saw the flood. Returns whether the victim is followed with no baseline from
+    /// before the flood, so that the tracker could not have named it.
+    pub fn unlearn(&mut self, context: Context, victim: Prefix, handover: &Handover, began: Ms) -> bool {
         let Context { now, routers, listings, .. } = context;
-        let (Some(terms), Some(former)) = (listings.terms(victim), handover.baseline) else { return };
+        let (Some(terms), Some(former)) = (listings.terms(victim), handover.baseline) else { return false };
         let Some(id) = victim.narrowest_key(terms.listed.length).and_then(|it| self.keys.find(it)) else {
-            return;
+            return false;
         };
         let key = &self.keys[id];
         let knows_the_past = now - LONGEST_WINDOW_MS - key.baselines.exposure_ms + WARM_MS <= began;
         if knows_the_past || !key.is_warm(routers) {
-            return;
+            return !key.is_warm(routers);
         }
         let facts = Flood::like(handover, victim, key, &terms, routers).facts;
         let own_pps = facts.baseline.sure_pps(routers.liars());
         // Only a baseline that the flood does not triple can hide it.
         if own_pps <= RISE * former.pps as f32 || RISE * own_pps <= handover.peak.sure.pps as f32 {
-            return;
+            return false;
         }
         let (classes, around) =
             (facts.kind.selector.classes, self.keys.around(key.prefix, terms.listed.length));
@@ -41,5 +42,6 @@ impl Shard {
             key.baselines.relearning = Some(Relearning::new(now, victim, classes | earlier, routers));
             listings.terms(key.prefix).into_iter().for_each(|terms| key.settle(routers, &terms));
         }
+        true
     }
 }

@@ -95,6 +95,7 @@ fn a_flood_that_0_6_0_has_named_need_not_triple_all_of_its_vector() {
         outlasts_faults: false,
         signature: None,
         first_seen_at: Default::default(),
+        is_followed: false,
     };
     cell.start_from(&young_game()).tracker.adopt(Mono::default(), &handover);
     cell.run(45.0).assert_one(HOST, 0.0..2.0, 31.5..38.0);

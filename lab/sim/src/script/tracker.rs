@@ -37,7 +37,8 @@ impl Tracker {
     }
 
     pub fn adopt(&mut self, at: UnixMs, handover: &Handover) {
-        let Some(victim) = handover.victim.filter(|_| handover.group == self.model.group) else { return };
+        let is_mine = handover.group == self.model.group && !handover.is_followed;
+        let Some(victim) = handover.victim.filter(|_| is_mine) else { return };
         for vector in handover.vectors.iter() {
             let handover = Handover { vectors: vector.into(), ..handover.clone() };
             self.tracks.entry((victim, vector)).or_insert(Track::Adopted { handover, at });

@@ -59,8 +59,7 @@ fn nor_does_one_whose_warm_twin_dies_after_the_flood() {
 }
 
 #[test]
-#[should_panic = "the victims are not"]
-fn known_bug_one_that_was_down_as_the_flood_began_and_gets_no_baselines_learns_it_beside_its_twin() {
+fn nor_does_one_that_was_down_as_the_flood_began_and_gets_no_baselines() {
     let scene = scene(100.0).layout(Layout::Twins).checked_every(999).fault(0.0..100.0, Fault::NoDeposits);
     let scene = scene.fault(25.0..36.0, Fault::Wipe(Collectors(0..1)));
     let floods = [WARM..70.0, 85.0..95.0].map(|seconds| spray(HOST, 1e5, seconds));
