@@ -38,7 +38,7 @@ A plainer scene, of 200 steady hosts behind 400 routers that are thinned for the
 | false runs before | 86 | 340 | 400 |
 | after | 0 | 0 | **17** |
 
-The baselines of those 17 are about a third of the truth, which is beyond chance. My guess is that such a key is picked late, and that its prior is bounded by a rate that thinned samples cannot reach.
+The baselines of those 17 are about a third of the truth, which is beyond chance. My guess is that such a key is picked late, and that its prior is bounded by a rate that thinned samples cannot reach. That guess was wrong: [the cause](bugs/the-end-of-thinning-named-steady-hosts.md) was a stale weight.
 
 ## What the cure broke at first
 

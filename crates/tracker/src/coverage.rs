@@ -125,6 +125,18 @@ impl CoverageHistory {
         (until - from - (self.missed_ms_until(until) - self.missed_ms_until(from)).round() as Ms).max(0)
     }
 
+    /// The share of `span` that was heard, as far as that is known. For time after a prompt router's watermark, as much
+    /// time before the span stands in. A cache's watermark is too old for that.
+    #[inline]
+    pub fn heard_share(&self, span: Range<Ms>) -> f32 {
+        let lag_ms = if self.inactive_timeout_ms > 0 { 0 } else { (span.end - self.known.end).max(0) };
+        let known = (span.start - lag_ms).max(self.known.start)..span.end.min(self.known.end);
+        if known.is_empty() || known.start >= self.unbroken_since {
+            return 1.0;
+        }
+        self.heard_ms(known.clone()) as f32 / (known.end - known.start) as f32
+    }
+
     fn missed_ms_until(&self, time: Ms) -> f64 {
         self.gaps_after(time).next().map_or(self.all_missed_ms, |gap| {
             gap.missed_before_ms + f64::from((time - gap.span.start).max(0) as f32 * gap.missed_share())

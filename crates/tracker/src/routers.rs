@@ -1,16 +1,19 @@
 //! What the tracker knows about each router of its cell, apart from any destination.
 
+use std::ops::Range;
+
 use branches::prefetch_read_data;
 use floodwatch_model::groups::Tolerance;
 use floodwatch_model::names::VantageId;
+use floodwatch_rule::trim::honest_most;
 pub use floodwatch_stream::intake::RouterIndex;
 use rustc_hash::FxHashMap;
 
 use crate::coverage::{Caches, CoverageHistory};
 use crate::intake::Summary;
 use crate::sampling::FINEST_WEIGHT;
-use crate::thresholds::LEAST_LEARNED_MS;
-use crate::time::{LONG_AGO, LONGEST_WINDOW_MS, Ms, PROMPT_MS, seconds};
+use crate::thresholds::{LEAST_LEARNED_MS, REFINED_FACTOR};
+use crate::time::{LATEST_MS, LONG_AGO, LONGEST_WINDOW_MS, Ms, PROMPT_MS, seconds};
 
 /// A baseline's recent mean is that of about this long.
 pub const MEMORY_MS: Ms = 300_000;
@@ -22,6 +25,8 @@ pub const WARM_MS: Ms = 6400;
 pub const PICKING_MS: Ms = 5000;
 /// For how many seconds back a key can ask how much of a router's time had been learned.
 const LEARNING_HISTORY: usize = 64;
+/// A prompt router's samples become learnable so many seconds after they passed.
+const UNLEARNED_S: usize = (LONGEST_WINDOW_MS as usize).div_ceil(1000);
 /// A packet counts in a router's load for about this long, which is enough to quiet the noise of sampling.
 const LOAD_FADE_MS: f32 = 600.0;
 
@@ -41,6 +46,8 @@ pub struct Router {
     pub standing: Standing,
     /// The usual weight of its latest samples, or zero before the first.
     pub weight: f32,
+    /// Its weight in the second that has just become learnable.
+    learnable_weight: f32,
     /// Its samples for each packet, as a mean that is as slow as a baseline.
     learned_density: f32,
     /// Whether its latest samples came from a flow cache.
@@ -61,6 +68,10 @@ pub struct Router {
     thinned_weight: f32,
     /// Its weight, as a mean that is as slow as a baseline.
     mean_weight: f32,
+    /// Its weight at each of the last seconds, by [`Routers::second`].
+    past_weights: [f32; UNLEARNED_S],
+    /// The last time at which loss or thinning had left its longest window short of samples.
+    pub lacked_samples_at: Ms,
 }
 
 impl Router {
@@ -81,6 +92,9 @@ impl Router {
             thinned_at: LONG_AGO,
             thinned_weight: 0.0,
             mean_weight: 0.0,
+            learnable_weight: 0.0,
+            past_weights: [0.0; _],
+            lacked_samples_at: LONG_AGO,
         }
     }
 
@@ -97,6 +111,11 @@ impl Router {
         self.exposure_ms >= WARM_MS
     }
 
+    /// If not, it is idle or gone, and its silence hides nothing.
+    pub fn was_lately_heard(&self, now: Ms) -> bool {
+        self.weight > 0.0 && self.coverage.heard_ms(now - 2 * LATEST_MS..now) > 0
+    }
+
     fn unlearned_quiet_ms(&self) -> Ms {
         self.coverage.heard_ms(self.learnable_until..self.coverage.complete_until() - PICKING_MS)
     }
@@ -109,8 +128,8 @@ impl Router {
 
     /// Takes a sampling weight as the one that its baselines were learned at.
     pub fn set_weight(&mut self, weight: f32) {
-        (self.weight, self.mean_weight) = (weight, weight);
-        self.learned_density = self.density();
+        (self.weight, self.mean_weight, self.learnable_weight) = (weight, weight, weight);
+        (self.learned_density, self.past_weights) = (density(weight), [weight; _]);
     }
 
     /// The weight that its samples have had for minutes.
@@ -118,10 +137,11 @@ impl Router {
         self.learned_density.recip()
     }
 
-    /// The weight at which its packets are learned as samples. Once its samples are finer, the levels must follow as
-    /// quickly as its learned weight does.
+    /// The weight at which its packets are learned as samples. Once the samples that are being learned are finer, the
+    /// levels must follow as quickly as its learned weight does.
     pub fn pooling_weight(&self) -> f32 {
-        if self.is_slow { self.learned_weight() } else { self.learned_density.max(self.density()).recip() }
+        let latest = if self.is_slow { 0.0 } else { density(self.learnable_weight) };
+        self.learned_density.max(latest).recip()
     }
 
     /// Makes it cold. Nothing that it has shown up to `now` is learned.
@@ -130,8 +150,10 @@ impl Router {
         self.learnable_until = self.learnable_until.max(now);
     }
 
-    fn density(&self) -> f32 {
-        1.0 / self.weight.max(FINEST_WEIGHT)
+    /// Whether loss or thinning has left it with fewer samples in that time than its baselines were learned from.
+    fn lacks_samples(&self, span: Range<Ms>) -> bool {
+        let thinning = (self.thinned_weight_since(span.start) / self.learned_weight()).max(1.0);
+        thinning > REFINED_FACTOR * self.coverage.heard_share(span)
     }
 
     /// Asks for what a delivery or a watermark will change.
@@ -166,11 +188,21 @@ impl Router {
         if self.thinned_at > time { self.thinned_weight } else { 0.0 }
     }
 
+    /// Whether overload has thinned any of the samples that a baseline remembers.
+    pub fn was_lately_thinned(&self, now: Ms) -> bool {
+        self.thinned_at > now - MEMORY_MS
+    }
+
     /// Its recent packets to all destinations, each [`faded`] by its age.
     #[inline]
     pub fn load(&self, now: Ms) -> f32 {
         faded(self.load_packets, now - self.load_at)
     }
+}
+
+/// Samples for each packet.
+fn density(weight: f32) -> f32 {
+    1.0 / weight.max(FINEST_WEIGHT)
 }
 
 #[inline]
@@ -200,12 +232,18 @@ pub struct Routers {
     mean_learnable_ms: [Ms; LEARNING_HISTORY],
     /// The median of the routers' sampling weights.
     pub typical_weight: f32,
+    /// The same for the weights that their baselines were learned at.
+    pub typical_learned_weight: f32,
     /// How many times more samples the same traffic gives now than while it was learned. It is at least 1.
     pub refinement: f32,
+    /// The logarithm of how many times finer the routers' learned weights had become, at each of the last seconds.
+    learned_finer: [f64; LEARNING_HISTORY],
     /// How many times more the baselines vary than if they had been learned from samples like today's, by the median
     /// router. A few seconds of heavy samples raise it, where they hardly change the refinement.
     pub coarseness: f32,
     doubt_per_s: f32,
+    /// The last [second](Self::second) in which more routers than can lie [lacked samples](Router::lacked_samples_at).
+    pub lacked_samples_second: Option<u32>,
     /// The oldest watermark of any router in service.
     pub all_complete_until: Ms,
     pub caches: Caches,
@@ -220,6 +258,7 @@ impl Routers {
             indices: FxHashMap::default(),
             tolerance,
             doubt_per_s: 1.0,
+            lacked_samples_second: None,
             roster: 0,
             liars: 0,
             second: 0,
@@ -229,7 +268,9 @@ impl Routers {
             learnable_until: LONG_AGO,
             mean_learnable_ms: [0; LEARNING_HISTORY],
             typical_weight: FINEST_WEIGHT,
+            typical_learned_weight: FINEST_WEIGHT,
             refinement: 1.0,
+            learned_finer: [0.0; LEARNING_HISTORY],
             coarseness: 1.0,
             all_complete_until: LONG_AGO,
             caches: Caches::default(),
@@ -280,7 +321,7 @@ impl Routers {
     }
 
     /// The cell's present routers.
-    pub fn iter(&self) -> impl Iterator<Item = (RouterIndex, &Router)> {
+    pub fn iter(&self) -> impl Iterator<Item = (RouterIndex, &Router)> + Clone {
         (0..=RouterIndex::MAX).zip(&self.all).filter(|(_, router)| router.standing != Standing::Departed)
     }
 
@@ -353,6 +394,12 @@ impl Routers {
         self.mean_learnable_ms[now] - self.mean_learnable_ms[then]
     }
 
+    /// How many times finer the routers' learned weights have become since that second. It is at least 1.
+    pub fn learned_finer_since(&self, second: u32) -> f32 {
+        let [then, now] = self.places_since(second);
+        ((self.learned_finer[now] - self.learned_finer[then]) as f32).exp()
+    }
+
     #[inline]
     fn places_since(&self, second: u32) -> [usize; 2] {
         let second = second.clamp(self.second.saturating_sub(LEARNING_HISTORY as u32 - 1), self.second);
@@ -365,6 +412,7 @@ impl Routers {
         self.second += 1;
         let ([mut most_heard_ms, mut all_heard_ms, mut lately_heard], counted_until) =
             ([0; 3], self.learnable_until);
+        let (mut lacking, mut finer) = (0, Vec::new());
         for (index, router) in self.all.iter_mut().enumerate() {
             let until =
                 router.learnable_until.max(router.coverage.complete_until().min(at) - LONGEST_WINDOW_MS);
@@ -383,8 +431,29 @@ impl Routers {
                 self.each_learnable_ms[last][index].wrapping_add(heard_ms as u32);
             router.exposure_ms += heard_ms;
             let gain = heard_ms as f32 / router.exposure_ms.clamp(1, MEMORY_MS) as f32;
-            router.learned_density += (router.density() - router.learned_density) * gain.min(1.0);
-            router.mean_weight += (router.weight - router.mean_weight) * gain.min(1.0);
+            let past_weight = &mut router.past_weights[self.second as usize % UNLEARNED_S];
+            let weight = std::mem::replace(past_weight, router.weight);
+            // A cache's samples are learnable soon after they have come.
+            router.learnable_weight = if router.is_slow { router.weight } else { weight };
+            let former_density = router.learned_density;
+            router.learned_density +=
+                (density(router.learnable_weight) - router.learned_density) * gain.min(1.0);
+            if router.weight > 0.0 && router.learned_density > former_density {
+                finer.push(router.learned_density / former_density);
+            }
+            router.mean_weight += (router.learnable_weight - router.mean_weight) * gain.min(1.0);
+            if router.is_in_service()
+                && router.was_lately_heard(at)
+                && router.lacks_samples(until..until + LONGEST_WINDOW_MS)
+            {
+                (router.lacked_samples_at, lacking) = (until + LONGEST_WINDOW_MS, lacking + 1);
+            }
+        }
+        // Floats that are not negative sort as their bits do.
+        let finer = honest_most(finer.into_iter().map(f32::to_bits), self.liars).map_or(1.0, f32::from_bits);
+        self.learned_finer[next] = self.learned_finer[last] + f64::from(finer.ln());
+        if lacking > self.liars {
+            self.lacked_samples_second = Some(self.second);
         }
         self.mean_learnable_ms[next] = self.mean_learnable_ms[last] + all_heard_ms / lately_heard.max(1);
         self.learnable_ms[next] = self.learnable_ms[last] + most_heard_ms;
@@ -400,10 +469,16 @@ impl Routers {
             |router: &Router| (router.exposure_ms, router.coverage.heard_ms(router.learnable_until..Ms::MAX));
         self.eldest = (0..self.all.len()).max_by_key(|&index| age(&self.all[index])).unwrap_or(0);
         let serving = || self.all.iter().filter(|router| router.is_in_service() && router.weight > 0.0);
-        let mut weights: Vec<_> = serving().map(|router| router.weight).collect();
-        weights.sort_unstable_by(f32::total_cmp);
+        let median = |weight_of: fn(&Router) -> f32| {
+            let mut weights = Vec::from_iter(serving().map(weight_of));
+            weights.sort_unstable_by(f32::total_cmp);
+            weights.get(weights.len() / 2).copied().unwrap_or(FINEST_WEIGHT)
+        };
+        self.typical_weight = median(|router| router.weight);
+        self.typical_learned_weight = median(Router::learned_weight);
         // The liars could claim any change of their rates, so it takes one router more.
-        let mut changes: Vec<_> = serving().map(|router| router.density() / router.learned_density).collect();
+        let mut changes: Vec<_> =
+            serving().map(|router| density(router.weight) / router.learned_density).collect();
         changes.sort_unstable_by(f32::total_cmp);
         let prompt = serving().filter(|router| !router.is_slow);
         let mut falls: Vec<_> = prompt.map(|router| router.mean_weight / router.weight).collect();
@@ -417,7 +492,6 @@ impl Routers {
         let honest_fall =
             falls.len().checked_sub(self.liars() + 1).map(|last| falls[last.min((falls.len() - 1) / 2)]);
         self.coarseness = honest_fall.map_or(1.0, |fall| fall.max(1.0));
-        self.typical_weight = weights.get(weights.len() / 2).copied().unwrap_or(FINEST_WEIGHT);
     }
 }
 

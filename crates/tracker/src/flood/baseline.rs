@@ -108,7 +108,7 @@ impl Baseline {
         }
         for class in selector.classes.iter() {
             let shared = &key.baselines.shared[class as usize];
-            let weight = key.policy().thinned(class, routers.typical_weight) * routers.refinement;
+            let weight = key.policy().thinned(class, routers.typical_weight) * key.refinement(routers);
             baseline.prior_pps += shared.prior * weight;
             baseline.pool_pps +=
                 share(class) * pick(shared.pool.recent, shared.pool_baseline_for(shape)) * weight;

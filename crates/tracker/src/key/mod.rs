@@ -15,6 +15,7 @@ pub mod ramps;
 mod ring;
 pub mod rise;
 mod router_table;
+mod untested;
 
 use std::ops::Range;
 
@@ -195,11 +196,20 @@ impl Key {
         self.distrusted.push(Distrust { router, flooded_at });
     }
 
+    /// How many times more samples the same traffic gives now than when the key last learned.
+    ///
+    /// Its shared levels are in samples a second. After an overload the routers' learned weights can fall severalfold
+    /// between two of its rounds, and its levels follow only in the next.
+    pub fn refinement(&self, routers: &Routers) -> f32 {
+        routers.refinement * routers.learned_finer_since(self.baselines.learned_second)
+    }
+
     /// The most that one length can be of a class's baseline. Chance may have left `doubt_per_s` out of it.
     pub fn share_of_length(&self, class: Class, length: u16, doubt_per_s: f32, routers: &Routers) -> f32 {
         let of_class = self.gauges.baseline_per_s(class) - self.baselines.shared[class as usize].prior;
-        ((self.baselines.of_length(class, length) + doubt_per_s) * routers.refinement / of_class.max(0.0))
-            .min(1.0)
+        ((self.baselines.of_length(class, length) + doubt_per_s) * self.refinement(routers)
+            / of_class.max(0.0))
+        .min(1.0)
     }
 
     /// The same for one row, if that is the `shared` figure.

@@ -5,7 +5,7 @@ use floodwatch_rule::sieve;
 use floodwatch_rule::tiers::{self, Demand};
 use floodwatch_rule::trim::honest_most;
 
-use super::evidence::{Evidence, Trust};
+use super::evidence::{Evidence, RouterEvidence, Trust};
 use super::timing::Timing;
 use super::window::Window;
 use super::{Outcome, Weighing, company};
@@ -165,14 +165,18 @@ fn with_scope<T>(block: &Evidence, loudest: usize, timing: Timing, then: impl Fn
     let alike = key.rise.naming.carpets.iter().filter(|carpet| carpet.classes.has(class));
     let holes = outermost(alike.map(|carpet| carpet.victim));
     let lasted_ms = (timing.first_ms - timing.latest_ms).max(BURST_MS);
-    let floor_s = floor_seconds(block, loudest);
+    let floor = tiers::floor(Prefix::host(block.victim.first()).into(), &window.of.terms.limits);
+    // How long a host at its floor takes to get as much.
+    let floor_s_of = |router: &RouterEvidence| f32::max(router.packets / floor.pps, router.bits / floor.bps);
+    let floor_s = block.sum(loudest, floor_s_of);
+    // Neither lost exports nor the silence after a flood may put a host under its floor, or a wider name would stand in.
+    let floors = block.sum_with_unheard(loudest, timing, floor_s_of) / seconds(lasted_ms);
     let fringes = key.rise.naming.fringes.iter().filter(|it| it.shape == block.shape());
     let in_floors = |it: &Fringe| (it.prefix, it.limit_pps * floor_s / block.sum(loudest, |it| it.packets));
     then(Scope {
         block: block.victim,
         liars: loudest,
-        // The rate is taken up to the last sample, so that the silence after a flood puts no host under its floor.
-        floors_per_sample: floor_s / block.sum(loudest, |it| it.samples) / seconds(lasted_ms),
+        floors_per_sample: floors / block.sum(loudest, |it| it.samples),
         age: if timing.first_ms < YOUNG_CARPET_MS { Age::Young(timing.first_ms) } else { Age::Settled },
         calm: &|_| calm,
         open: &open,
@@ -284,10 +288,4 @@ fn brief_parts(block: &Evidence, lasted_ms: Ms, loudest: usize) -> usize {
         block.routers.iter().take_while(|_| block.victim.length() < names::part_length(block.victim));
     let entries = routers.flat_map(|router| block.shaped(router));
     TimedHits::from_iter(entries.copied()).brief_parts(block.victim, lasted_ms, loudest)
-}
-
-/// How long a host at its floor takes to get as much.
-fn floor_seconds(block: &Evidence, loudest: usize) -> f32 {
-    let floor = tiers::floor(Prefix::host(block.victim.first()).into(), &block.window.of.terms.limits);
-    block.sum(loudest, |router| f32::max(router.packets / floor.pps, router.bits / floor.bps))
 }

@@ -13,7 +13,7 @@ use super::window::{RouterSamples, Window};
 use crate::baseline::{Row, doubt_per_s};
 use crate::intake::Entry;
 use crate::prefix::Prefix;
-use crate::routers::{MEMORY_MS, Router};
+use crate::routers::Router;
 use crate::sampling::{Breadth, SamplingPolicy};
 use crate::thresholds::{
     AMONG_OTHERS_SHARE, PROMISING_SAMPLES, RARE_ANSWERS_SHARE, REFINED_FACTOR, RISE, RISEN_SHARE,
@@ -104,6 +104,7 @@ impl<'a> Evidence<'a> {
         };
         evidence.routers = window.routers.iter().map(|&own| evidence.of_router(own, share)).collect();
         if sieve.shape() != Shape::Volume {
+            evidence.follow_the_end_of_thinning();
             evidence.add_shared(share);
             evidence.shared_expected += evidence.lost_by_other_guards(share)
                 + evidence.left_by_absent_routers(share)
@@ -296,6 +297,30 @@ impl<'a> Evidence<'a> {
         }
     }
 
+    /// A router with no sample of the shape goes by its usual weight, which falls only slowly when an overload's thinning
+    /// ends. The samples at the other routers show at once how much finer it has become.
+    fn follow_the_end_of_thinning(&mut self) {
+        let Window { liars, ends_at, .. } = *self.window;
+        let is_stale = |it: &RouterEvidence| it.samples == 0.0 && it.own.router.was_lately_thinned(ends_at);
+        if !self.routers.iter().any(is_stale) {
+            return;
+        }
+        let finer = self.sum(liars, |it| it.samples) / self.samples_at_usual_weights();
+        for router in self.routers.iter_mut().filter(|it| finer > REFINED_FACTOR && is_stale(it)) {
+            router.weight /= finer;
+            [&mut router.expected, &mut router.explained, &mut router.credit]
+                .into_iter()
+                .for_each(|it| *it *= finer);
+        }
+    }
+
+    /// How many samples its packets would have given at their routers' usual weights.
+    fn samples_at_usual_weights(&self) -> f32 {
+        self.sum(self.window.liars, |it| {
+            it.packets / self.window.weight_of(self.class(), it.own.router.weight)
+        })
+    }
+
     /// What the victim's other guards have lost of the shape may have failed over to this one.
     fn lost_by_other_guards(&self, share: f32) -> f32 {
         let lost = |other: &Window<'a>| {
@@ -385,8 +410,7 @@ impl<'a> Evidence<'a> {
     fn refinement(&self) -> Option<f32> {
         let (policy, liars) = (self.window.of.key.policy(), self.window.liars);
         let samples = self.sum(liars, |it| it.samples);
-        let was_thinned =
-            |router: &Router| router.thinned_weight_since(self.window.ends_at - MEMORY_MS) > 0.0;
+        let was_thinned = |router: &Router| router.was_lately_thinned(self.window.ends_at);
         let against = |policy: SamplingPolicy| {
             // A cached flow has a weight of its own, and so may a flood that enters by a finely sampled port.
             let as_learned = |it: &RouterEvidence| match it.own.router {
@@ -405,9 +429,7 @@ impl<'a> Evidence<'a> {
         if weighing.key.thinned_at < self.window.ends_at - self.window.length_ms {
             return 1.0;
         }
-        let taken =
-            self.sum(liars, |it| it.packets / self.window.weight_of(self.class(), it.own.router.weight));
-        (self.sum(liars, |router| router.samples) / taken).min(1.0)
+        (self.sum(liars, |router| router.samples) / self.samples_at_usual_weights()).min(1.0)
     }
 
     /// A class's prior [grows](crate::key::learning) while a flood takes its samples, to all that its other traffic could

@@ -222,7 +222,7 @@ fn with_tails(class: Class) -> &'static [Class] {
 }
 
 /// One of each kind of [shape](super::shapes) that a rise in the class can suggest.
-fn shapes_of(class: Class) -> impl Iterator<Item = Shape> {
+pub fn shapes_of(class: Class) -> impl Iterator<Item = Shape> {
     let others: &[Shape] = match class {
         Class::Amplified | Class::Tail | Class::Head => &[Shape::Amplified, Shape::Fragments],
         Class::Udp => &[Shape::Spray(0), Shape::OnePort(0), Shape::Scatter, Shape::Surge],

@@ -14,7 +14,7 @@ pub mod evidence;
 mod excuses;
 mod explain;
 pub mod finding;
-mod gate;
+pub mod gate;
 mod loud;
 mod moments;
 pub mod parts;
@@ -25,6 +25,7 @@ mod shapes;
 pub mod timing;
 mod trial;
 mod tunnels;
+mod unheard;
 mod unnamed;
 pub mod window;
 

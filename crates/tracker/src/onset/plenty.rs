@@ -41,7 +41,9 @@ impl Weighing<'_> {
         }
         let strides = Class::ALL.map(|class| {
             let each = counts[class as usize].iter().filter(|&&count| count > 0).map(|&count| count as f32);
-            let usual = self.key.gauges.baseline_per_s(class) * self.routers.refinement * seconds(length_ms);
+            let usual = self.key.gauges.baseline_per_s(class)
+                * self.key.refinement(self.routers)
+                * seconds(length_ms);
             ((trimmed(each, self.routers.liars()) / self.least_kept().max(KEPT_BASELINES * usual)) as u32)
                 .max(1)
         });

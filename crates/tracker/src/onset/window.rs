@@ -51,7 +51,7 @@ impl Window<'_> {
 
     /// How many samples a rate gives that was learned in samples a second.
     pub fn expected(&self, per_s: f32) -> f32 {
-        per_s * self.seconds() * self.of.routers.refinement
+        per_s * self.seconds() * self.of.key.refinement(self.of.routers)
     }
 
     /// What one of its samples stands for on average, from a router that samples one in `router_weight`.

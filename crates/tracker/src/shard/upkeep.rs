@@ -89,6 +89,7 @@ impl Shard {
         if let Some(terms) = &terms {
             let held = key.log.len();
             key.baselines.set_day(day);
+            claimed |= key.untested_classes(routers, &terms.limits);
             key.learn(now, routers, terms, claimed, &mut self.room, &mut self.scratch);
             work += held - key.log.len() + key.baselines.rows.len();
         } else {

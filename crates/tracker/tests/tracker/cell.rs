@@ -69,11 +69,32 @@ impl Stream {
 }
 
 /// The tracker has the time for only one poll in every so many steps.
+#[derive(Clone, Debug)]
 pub struct Overload {
     pub seconds: Range<f64>,
     pub steps_per_poll: u128,
     /// It is given one sample in so many.
     pub thinning: f32,
+}
+
+/// The exports of some routers get through for only a part of each period.
+#[derive(Clone, Debug)]
+pub struct Loss {
+    pub seconds: Range<f64>,
+    pub routers: Range<usize>,
+    pub period_s: f64,
+    pub heard_share: f64,
+    /// Whether each router's periods begin at a time of its own.
+    pub is_staggered: bool,
+}
+
+impl Loss {
+    fn hits(&self, router: usize, at_s: f64) -> bool {
+        let phase = if self.is_staggered { router as f64 * std::f64::consts::SQRT_2 } else { 0.0 };
+        self.seconds.contains(&at_s)
+            && self.routers.contains(&router)
+            && (at_s / self.period_s + phase).fract() >= self.heard_share
+    }
 }
 
 /// Eight routers or more, of which the first may lie.
@@ -89,10 +110,11 @@ pub struct Cell {
     /// The share of its traffic that its decoder vouches for then.
     pub heard_share: fn(usize, f64) -> f32,
     pub overload: Option<Overload>,
+    pub loss: Option<Loss>,
     intake: Intake,
     ids: RunIds,
     now: Mono,
-    rng: SmallRng,
+    pub rng: SmallRng,
 }
 
 impl Cell {
@@ -107,6 +129,7 @@ impl Cell {
             is_stalled: |_, _| false,
             heard_share: |_, _| 1.0,
             overload: None,
+            loss: None,
             intake: Intake::new(Default::default(), 1),
             runs: BTreeMap::new(),
             streams: streams.into_iter().collect(),
@@ -137,7 +160,9 @@ impl Cell {
                     .iter()
                     .filter(|it| it.routers.contains(&router) && it.seconds.contains(&at_s));
                 streams.for_each(|stream| stream.draw(&mut self.rng, &mut samples));
-                let delivery = Delivery { from, to, samples: &samples, is_slow: false };
+                let is_lost = self.loss.as_ref().is_some_and(|it| it.hits(router, at_s));
+                let delivery =
+                    Delivery { from, to, samples: if is_lost { &[] } else { &samples }, is_slow: false };
                 if let Some((&Overload { thinning, .. }, summary)) = overload.zip(Summary::of(&delivery)) {
                     let mut kept = Vec::new();
                     self.intake.thin(&delivery, &mut kept);
@@ -151,7 +176,7 @@ impl Cell {
                     Coverage {
                         from,
                         complete_until: to,
-                        share: (self.heard_share)(router, at_s),
+                        share: if is_lost { 0.0 } else { (self.heard_share)(router, at_s) },
                         ..Coverage::default()
                     },
                 );

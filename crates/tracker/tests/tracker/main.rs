@@ -5,6 +5,7 @@ mod caches;
 mod cell;
 mod explain;
 mod handovers;
+mod missing_samples;
 mod overload;
 mod snapshots;
 mod stalls;

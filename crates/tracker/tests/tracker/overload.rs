@@ -91,21 +91,15 @@ fn large_cell(hosts: u32, pps: f64) -> Cell {
     Cell::of(400, 256 << 20, [usual])
 }
 
-fn start_in_an_overload(thinning: f32) {
-    let mut cell = large_cell(200, 2e5);
-    cell.overload = Some(Overload { seconds: 0.0..40.0, steps_per_poll: 1, thinning });
-    cell.run(60.0).assert_calm();
-}
-
 #[test]
-fn the_finer_samples_after_an_overload_are_no_flood() {
-    start_in_an_overload(10.0);
-}
-
-#[test]
-#[should_panic = "runs, such as"]
-fn known_bug_the_finer_samples_after_a_first_start_on_one_in_thirty_are_floods() {
-    start_in_an_overload(30.0);
+fn the_finer_samples_after_an_overload_in_a_first_start_are_no_flood() {
+    for (pps, thinning, from_s) in
+        [(2e5, 10.0, 0.0), (2e5, 30.0, 0.0), (8e4, 34.0, 0.0), (2e5, 30.0, 8.0), (2e5, 50.0, 4.0)]
+    {
+        let mut cell = large_cell(200, pps);
+        cell.overload = Some(Overload { seconds: from_s..from_s + 40.0, steps_per_poll: 1, thinning });
+        cell.run(from_s + 65.0).assert_calm();
+    }
 }
 
 #[test]
