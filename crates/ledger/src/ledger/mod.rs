@@ -392,7 +392,8 @@ impl Ledger {
         }
         if let Some((handover, members)) = self.handover.as_mut().zip(self.meta.members.as_ref()) {
             let is_heard = |name: &ServerName| self.peers.beats(self.ledger).any(|(heard, _)| heard == name);
-            handover.on_tick(&self.setup.me, members, is_heard);
+            let silent = self.peers.silent(&self.setup.me);
+            handover.on_tick(&self.setup.me, (members, self.wanted.as_ref()), &silent, is_heard);
         }
         self.send_beats();
         self.release_leavers();
