@@ -1,0 +1,11 @@
+# A returning owner named services that had grown
+
+**Found by** an independent tester.
+
+**How it showed** One server was cut off for 80 s, in which three services started and doubled. On its return they became attacks that stayed open.
+
+**Cause** It weighed against its old baselines for the half second until it had borrowed newer ones, and a flood kept the baseline that it began with.
+
+**Tried** [A stale owner yields to a current one](../a-stale-owner-yields.md). Such a flood also takes the borrowed baselines, and ends if they explain it. No replay starts from baselines that borrowed ones have replaced.
+
+**Still open.** That change is [not in the product](../what-an-owner-may-claim.md#why-it-is-not-in), and no test here shows the bug.

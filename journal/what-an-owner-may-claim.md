@@ -1,0 +1,43 @@
+# What an owner may claim
+
+This was built and tried together with [a stale owner's yielding](a-stale-owner-yields.md), and **neither is in the product**. The decisions and costs below are those of that trial.
+
+## The problem
+
+An owner makes three claims beside its runs: that they go on, that it has watched some time, and that its cell is calm. An independent tester broke each one. [A slow twin's floods outlasted their ends](bugs/a-slow-twin-recorded-a-campaign-twice.md), [watched time was a second opinion](bugs/a-quick-restart-was-listed-as-unwatched.md), and [calm came from a sender that dropped the flood](bugs/a-deaf-twin-hid-a-new-customers-flood.md). No claim said what it rested on.
+
+## Why it is not in
+
+On real processes, the trial cured each of the tester's scenes that was rerun, in one run each. The rig's earlier tests all passed. Two sweeps did not:
+
+- [A judge that is behind on repeats](bugs/a-judge-behind-on-repeats-held-ends.md) still delayed an end beyond 3 s, on seed 27 of 64.
+- The simulator failed on seed 437. After a storm of 50 faults, the servers waited for one ledger member, and were not ready within 2 s. The cause was not found. The trial does not change the ledger's protocol, so it may only have moved an older weakness to that seed.
+
+Its cost in CPU was not measured.
+
+## Decisions
+
+The rejected options were argued, and not built.
+
+**Runs go on until the next turn that is due.** The outbox is given that time, and not the time of the last turn. So a tracker that keeps up changes nothing, and one that stops needs to say nothing more. One time stands for all of a tracker's floods. A time for each run would be exact, but every turn would then touch the outbox. The price is that one overdue thin flood holds back the heartbeats of all. A new run is dated by its own confirmation, so its alarm does not wait.
+
+**Watched time is the tracker's coverage,** in slices of 100 ms, once no older rise waits and no run is held back. It lags behind flow caches. Two readers had used its end as a sign of life: the fold, and the list of gaps that still last. Each piece therefore also says when it was weighed, and they go by that. Without it, every NetFlow cell would have listed an open gap all the time.
+
+**Each piece names the owner's version, and the fold cuts it.** The other way was for an owner to judge itself by its receipts. But an owner that is cut off from the servers is right to count that time if nothing changed, and only the fold knows. Pieces under 250 ms are joined, and claim only what both do.
+
+**A stale sender is no silent one.** The shortest fix was to give its marks a share of zero, which would have changed twins with no further code. But the tracker ignores samples in time that was not heard, so a cell's only sender would have named no flood on any prefix.
+
+**Only a version that protects more makes a sender stale.** Otherwise each row of expected traffic would blank a region whose sender is cut off one way. A judge that has just started presumes that its first version is one. With version numbers alone, that left the simulator's regions unknown for good: its senders take no revision, and a judge restarted after one that had only removed a server. So senders also name their list's digest, and one with the latest list is never stale.
+
+## Cost
+
+- A cell with more than f silent routers is now unwatched. Before, it took half of them.
+- Each mark takes 4 to 6 more bytes, and so does a link page's head. Its reserved room went from 40 to 47 bytes.
+- A restart replays a hole that is up to a second shorter than before, since the saved watch ends before the saved mark.
+- A server that owns only guards now sends a heartbeat each minute.
+
+## What the trial left open
+
+- Whole links have no watch of their own. Time in which victims were weighed and links were not is still listed as watched.
+- A sender that lacks only the removal of an expected row is not stale, so the only collector of a whole cell goes on excusing that traffic until it hears.
+- Of 480 scenes in which all senders crash in an outage of the servers, one still lost 1.9 s of a flood just after their return, which was not listed.
