@@ -6,6 +6,10 @@
 
 **Cause.** The controller keeps those as victims of their own. 0.8.0's dismissal released the whole prefix, and the new one went by the attack's id and its own victim's pulses.
 
-**Fix.** A dismissal also covers an unconfirmed flood, or an ended attack on a narrower victim, that lies in its prefix, began before it, and has no more vectors and size than were seen. An open attack on a host keeps its route, since it is an attack that nobody has dismissed.
+**Fix.** A dismissal also covers two things in its attack's region, if they have no more vectors and size than were seen: an unconfirmed flood on its victim that is over, and an attack on a narrower victim that had ended by the order's time.
 
-**Tests.** `a_dismissed_block_keeps_no_route_of_its_first_host_unless_that_is_another_flood_or_still_open` and `a_dismissal_takes_the_route_of_its_unconfirmed_stage_but_not_of_a_far_larger_flood` in `crates/controller/src/plan/tests/scopes.rs`.
+**The first fix went too far.** It covered any unconfirmed flood in the prefix, and any narrower attack that had ended by now. A second tester showed that this took the route of a running NTP flood in another region, since an unconfirmed flood has no vectors to compare. It also took the hold of a real attack that paused later. So a service that one router of another region carries keeps its route until it is released.
+
+**Left.** A controller that is down from the dismissal until the attack's end keeps those routes for their hold.
+
+**Tests.** `a_dismissed_block_keeps_no_route_of_its_first_host_unless_that_is_another_flood_or_still_open` and `a_dismissal_takes_the_route_of_its_unconfirmed_stage_and_of_no_other_unconfirmed_flood` in `crates/controller/src/plan/tests/scopes.rs`.

@@ -50,7 +50,7 @@ pub fn decide(
         }
         let mut releases = orders.releases(victim, attack, is_open && age == 0);
         releases.extend(&dismissals[age]);
-        releases.extend(orders.dismissals_around(victim, attack));
+        releases.extend(orders.dismissals_around(victim, attack, is_open && age == 0));
         let Earned { mut earnings, notes, overruled, has_fallback } =
             Case { victim, attack, rules }.earned(&releases);
         earnings.retain(|own| {

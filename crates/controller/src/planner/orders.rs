@@ -209,11 +209,18 @@ impl Orders {
     }
 
     /// The dismissals of which this is an earlier stage, and which would otherwise leave their routes standing: the
-    /// unconfirmed flood that came before the attack, or the ended attack on a host of the dismissed block.
-    pub fn dismissals_around(&self, victim: &Victim, attack: &AttackState) -> Vec<&Order> {
+    /// unconfirmed flood that became the attack, or an attack on a host of the block that had ended by then. An unconfirmed
+    /// flood has no vectors, so one that runs on, or lies in another region, may be anything.
+    pub fn dismissals_around(&self, victim: &Victim, attack: &AttackState, is_open: bool) -> Vec<&Order> {
         let is_stage = |order: &&Order| {
-            let is_part = attack.ended.is_some() && order.prefix != Some(victim.net);
-            (is_part || !victim.is_confirmed) && attack.began_ms <= order.given_ms && attack.is_within(order)
+            let has_its_victim = order.prefix == Some(victim.net);
+            let came_before = match victim.is_confirmed {
+                true => !has_its_victim && attack.ended.is_some_and(|ended| ended.start() <= order.given_ms),
+                false => has_its_victim && !is_open && attack.began_ms <= order.given_ms,
+            };
+            came_before
+                && order.attack.as_ref().is_some_and(|id| id.region == victim.region)
+                && attack.is_within(order)
         };
         self.by_prefix.around(victim.net).flat_map(|(_, orders)| orders).filter(is_stage).collect()
     }

@@ -118,18 +118,27 @@ fn a_dismissed_block_keeps_no_route_of_its_first_host_unless_that_is_another_flo
         if has_ended {
             rig.end(&host.id);
         }
+        rig.wait(1);
         rig.dismiss(&block);
+        if !has_ended {
+            rig.wait(1);
+            rig.end(&host.id);
+        }
         rig.has(routes);
     }
 }
 
 #[test]
-fn a_dismissal_takes_the_route_of_its_unconfirmed_stage_but_not_of_a_far_larger_flood() {
-    for (times, routes) in [(1, &[][..]), (4, &[A])] {
-        let mut rig = Rig::new("[[policy]]\nunconfirmed = true");
-        let attack = rig.flood("r1", HOST, Vector::Udp);
+fn a_dismissal_takes_the_route_of_its_unconfirmed_stage_and_of_no_other_unconfirmed_flood() {
+    let scenes =
+        [("r0", 1, false, &[][..]), ("r0", 4, false, &[A]), ("r0", 1, true, &[A]), ("r1", 1, false, &[A])];
+    for (region, times, runs_on, routes) in scenes {
+        let mut rig = Rig::new("hold_s = 600\n[[policy]]\nunconfirmed = true");
+        let attack = rig.flood(region, HOST, Vector::Udp);
         rig.unconfirmed = vec![Unconfirmed { victim: net(HOST), vantages: 1, bps: times * attack.peak_bps }];
         rig.wait(1);
+        rig.unconfirmed.retain(|_| runs_on);
+        rig.wait(5);
         rig.dismiss(&attack);
         rig.has(routes);
     }
