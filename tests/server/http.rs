@@ -166,6 +166,7 @@ fn every_documented_path_answers_as_documented() {
         let path = path.replace("{name}", "c").replace("release-preview", "release-preview?prefix=192.0.2.7");
         let path = path.replace("/explain", "/explain?address=192.0.2.7");
         let path = path.replace("/passing", "/passing?attacks=r0-1-1");
+        let path = path.replace("/v1/calm", "/v1/calm?prefix=192.0.2.0/24");
         let path = path.replace("/v1/customers", "/v1/customers?attacked=true");
         let path = path.replace("/v1/report", "/v1/report?customer=acme&since=0");
         let (request, described) = match (methods.get("get"), methods.get("post")) {
