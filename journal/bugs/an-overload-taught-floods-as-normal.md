@@ -6,7 +6,7 @@
 
 **Cause** A sample was learned once the longest window had passed it, on the grounds that a flood has been named by then. After loss or thinning there may have been too few samples for a name, and each of those few stood for many packets.
 
-**Fix** `key/untested.rs` keeps a class out of one round of learning if more than f routers lacked samples, and the class has tripled and passes the floor. It is learned all the same if the rule had twice what it needs. [The decision](../missing-samples.md) has the options.
+**Fix** `key/untested.rs` keeps a class out of one round of learning if more than f routers lacked samples, and the class has tripled and passes the floor. It is learned all the same if the rule had more than it needs, beyond chance. [The decision](../missing-samples.md) has the options.
 
 **Cost** A small new service is not learned for as long as over a fifth of the exports are lost.
 

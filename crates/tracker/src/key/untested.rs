@@ -28,15 +28,17 @@ impl Key {
             return ClassSet::default();
         }
         // A router with no baseline has no rise, and must learn what it has.
-        let is_doubtful = |entry: &Entry| {
-            let router = &routers[entry.router];
-            entry.at <= router.learnable_until.min(router.lacked_samples_at)
+        let is_learnable = |entry: &Entry| {
+            entry.at <= routers[entry.router].learnable_until
                 && self.policy().can_flood(entry.class)
                 && self.baselines.has_learned(entry.router, routers)
         };
-        let mut entries = Vec::from_iter(self.log.iter().filter(is_doubtful));
+        let mut entries = Vec::from_iter(self.log.iter().filter(is_learnable));
         entries.sort_unstable_by_key(|entry| (entry.class, entry.router));
-        let by_class = entries.chunk_by(|one, next| one.class == next.class);
+        // The rule has tested all routers' samples together, so those that lacked none count too.
+        let has_lacked =
+            |own: &&[Entry]| own.iter().any(|entry| entry.at <= routers[entry.router].lacked_samples_at);
+        let by_class = entries.chunk_by(|one, next| one.class == next.class).filter(has_lacked);
         by_class.filter(|own| self.may_hide_a_flood(own, routers, limits)).map(|own| own[0].class).collect()
     }
 
@@ -65,8 +67,8 @@ impl Key {
         let by_router = entries.chunk_by(|one, next| one.router == next.router);
         let in_one_window = trimmed(by_router.map(|own| own.len() as f32), routers.liars())
             * (seconds(LONGEST_WINDOW_MS) / round_s).min(1.0);
-        let needed = shapes_of(class).map(|shape| Demand::of(shape).samples_if_small).fold(0.0, f32::max);
-        in_one_window < PLENTY * needed
+        let needed = shapes_of(class).map(|shape| Demand::of(shape).samples).fold(0.0, f32::max);
+        in_one_window < by_chance(needed)
             || seen_floors < PLENTY
             || PLENTY * seen_pps < pps && may_pass_the_ceiling
     }

@@ -144,3 +144,23 @@ fn steady_traffic_gets_no_name_in_a_fault_or_after_it() {
         (!is_right).then(|| format!("{} runs, such as {:?}: {steady:?} {fault:?}", runs.len(), runs.first()))
     });
 }
+
+/// UDP of varied sizes is a flood only above the ceiling, and then only at three times its baseline.
+#[test]
+fn a_service_that_begins_while_two_routers_lose_exports_is_learned_and_may_double() {
+    let service = |seconds: Range<f64>| {
+        (0..16).map(move |size| Stream {
+            protocol: Sample::UDP,
+            length: 100 + 50 * size,
+            weight: 8192,
+            routers: 0..5,
+            ..gre(Ipv4Addr::new(10, 1, 0, 5), 16_000.0, seconds.clone())
+        })
+    };
+    let streams = Vec::from_iter(service(30.0..200.0).chain(service(102.0..200.0)).chain([background(5)]));
+    let loss =
+        Loss { seconds: 27.0..98.0, routers: 0..2, period_s: 2.0, heard_share: 0.3, is_staggered: false };
+    for seed in 0..4 {
+        Fault { loss: Some(loss.clone()), ..Fault::NONE }.cell(seed, 5, &streams).run(125.0).assert_calm();
+    }
+}
