@@ -17,4 +17,4 @@
 
 **Cost.** A flood that looks like open connections needs 192 samples while it is under the ceiling. With loss it can now be learned if it gives fewer than that, but over about 150.
 
-**Test.** `a_service_that_begins_while_two_routers_lose_exports_is_learned_and_may_double` in `crates/tracker/tests/tracker/missing_samples.rs`.
+**Test.** `a_service_that_begins_while_two_routers_lose_exports_is_learned_and_may_grow` in `crates/tracker/tests/tracker/missing_samples.rs`. Its first form passed without the fix, since twice the service stayed under the ceiling without the loudest router.

@@ -147,17 +147,18 @@ fn steady_traffic_gets_no_name_in_a_fault_or_after_it() {
 
 /// UDP of varied sizes is a flood only above the ceiling, and then only at three times its baseline.
 #[test]
-fn a_service_that_begins_while_two_routers_lose_exports_is_learned_and_may_double() {
-    let service = |seconds: Range<f64>| {
+fn a_service_that_begins_while_two_routers_lose_exports_is_learned_and_may_grow() {
+    let service = |pps: f64, seconds: Range<f64>| {
         (0..16).map(move |size| Stream {
             protocol: Sample::UDP,
             length: 100 + 50 * size,
             weight: 8192,
             routers: 0..5,
-            ..gre(Ipv4Addr::new(10, 1, 0, 5), 16_000.0, seconds.clone())
+            ..gre(Ipv4Addr::new(10, 1, 0, 5), pps / 16.0, seconds.clone())
         })
     };
-    let streams = Vec::from_iter(service(30.0..200.0).chain(service(102.0..200.0)).chain([background(5)]));
+    let streams =
+        Vec::from_iter(service(2.6e5, 30.0..200.0).chain(service(4.2e5, 99.0..200.0)).chain([background(5)]));
     let loss =
         Loss { seconds: 27.0..98.0, routers: 0..2, period_s: 2.0, heard_share: 0.3, is_staggered: false };
     for seed in 0..4 {
