@@ -3,9 +3,24 @@
 One file for each key decision: the problem, the options and their numbers, and what went wrong. Figures, file names and words are as they
 were at the time. [The manual](../docs/README.md) has the present ones.
 
-[open-bugs-in-detail](open-bugs-in-detail.md) lists each bug that 0.8.0 still has. [`bugs/`](bugs/) has a file for each bug of 0.4.0 that has been worked on, and [limits-of-the-ledger](limits-of-the-ledger.md) says why some of the ledger's stay.
+[open-bugs-in-detail](open-bugs-in-detail.md) lists each bug that is still open. [`bugs/`](bugs/) has a file for each bug that has been worked on, and [limits-of-the-ledger](limits-of-the-ledger.md) says why some of the ledger's stay.
 
 Where 0.4 replaced an entry's mechanism, the last column names its successor. The old entry stays for its measurements and mistakes.
+
+| the designs of 0.9 | decision |
+|---|---|
+| [where-the-time-goes](where-the-time-goes.md) | Where the time goes |
+| [the-formats-of-0.9](the-formats-of-0.9.md) | The formats of 0.9 |
+| [whose-addresses](whose-addresses.md) | A customer is its exact name, and ownership comes before sums and masks |
+| [copying-beside-the-ledger](copying-beside-the-ledger.md) | When a member may go, given what lies beside the ledger |
+| [rules-on-trial](rules-on-trial.md) | A rule is on trial until all its calm has been heard |
+| [trimmed-size](trimmed-size.md) | A size that liars cannot raise |
+| [an-orders-scope](an-orders-scope.md) | An order's scope is fixed once, in attacks |
+| [what-counts-as-protected](what-counts-as-protected.md) | What counts as protected |
+| [missing-samples](missing-samples.md) | What a tracker does with missing samples |
+| [what-an-excuse-explains](what-an-excuse-explains.md) | An excuse supports clear only for the traffic that it explains |
+| [what-an-owner-may-claim](what-an-owner-may-claim.md) | What an owner may claim |
+| [a-stale-owner-yields](a-stale-owner-yields.md) | A stale owner yields to a current one |
 
 | the designs of 0.8 | decision |
 |---|---|

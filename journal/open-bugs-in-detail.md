@@ -1,4 +1,4 @@
-# The open bugs of 0.8.0, case by case
+# The open bugs, case by case
 
 [Known issues](../docs/known-issues.md) merges these by cause. Here each case has its own conditions and figures, for whoever sets out to fix it. A star (*) marks a bug whose test `cargo test --workspace known_bug` runs. What no design can cure is under [limits](../docs/limits.md). Below, f is the number of routers that may lie.
 
@@ -17,7 +17,6 @@
 - Upgrading a zone's only collector from 0.6.0 after its servers can date the ends of that time late, by the new servers' start, and so join a victim's floods. 0.6.0 stores no last sight of an open flood.
 - A carpet around a host whose usual traffic is over half of it is named in pieces, without that host's neighbours.* A piece still has no name after 19 s in one case of ten at twice its floor, and in four at 1.6 times.
 - If a collector crashes within 7 s of its first start, a flood that has just begun is learned.* For a victim that was already busy, that is 15 s.
-- A collector that starts in a modest flood with no baselines, and gets none from the servers, learns it if its twin follows that flood to its end.* If the twin then dies, the victim's next flood is lost.
 - In a guard that spans cells, a flood of 4 s can read 13% low if a router hides it.*
 - Each liar can delay a flood's name by as many samples as one of its own explains, which is 200 for bare ACKs.
 - A part of a carpet that gets its own row in mid-flood can be named as its hosts, if its service has over a quarter of its packets. Those attacks can end over 17 s late.*
@@ -41,14 +40,25 @@
 - A range across the edge of a /24 or /20 must pass the limit of the block around it, which is up to half as high again as its own. Near that it can take 20 s to name.
 - A carpet on a /12 is named only in part if it has little over half of each /16's floor.* Below that it has no name.
 - A new UDP service with over half of its ceiling is named as an attack if it touches a carpet of UDP across the edge of a /16.* So are two such services that touch there.
-- UDP that needs the ceiling, and hops from host to host of a /16, has no name. It reads clear for most of its time if it stays only 20 ms on each, or has under about twice the block's ceiling.
+- UDP that needs the ceiling, and hops among a block's hosts four at a time, reads clear for 2.5 s if each has under twice its ceiling.
 - Behind flow caches, new UDP servers with three quarters of their ceiling can be named as attacks. The cause is not traced.
 - About one carpet in 5,000 was named as its two halves. None of 21,600 has been since the test of repeats was mended, but the cause was never traced.
 - An attack that a guard confirms can stay open 15 s too long if another cell sees a trickle of it.*
+- When a guard that spans cells gains a router of a third, a steady service above the floor becomes a lasting attack.
+- So does a learned service when its guard first comes to span cells.
+- If one collector of a pair misses a new prefix, that prefix's service can become a lasting attack.
+- A collector or server that was down while a floor was raised names traffic under the old floor when it returns.
+- Behind flow caches, traffic is judged by the rows of the time of its export. So a flood is booked to its prefix's next customer, and traffic that was exempt or expected becomes an attack.
+- With other random draws in the tests, tolerated liars hid 2 of 8 short carpets, and had a host named beside its carpet. The cause is not traced.
+- Those draws also gave two false attacks: SYN-ACKs on a harmless proxy, and GRE among liars' decoys. A steady QUIC proxy was named in another backbone.
+- Behind flow caches, all of 40 new UDP servers at 87% of their ceiling were named as attacks.
+- A peak was once three times the truth, and four in whole cells were under half of it. Neither is traced.
+- At 1 in 16,384, 40 harmless new servers keep a region unknown for 14 s.
+- A carpet over several listed prefixes is missed if each is under its floor, although the samples suffice.
+- Under loss, a well-sampled flood under twice its ceiling or six times its baseline can still be learned, and so can one whose loss sFlow's weights make up for. A small new service is not learned while it has too few samples to be tested. A collector with no baselines joins a false attack of its only warm twin.
 
 ## Heavy load
 
-- If a collector is so overloaded in its first start that it thins to one sample in 30, [busy hosts are named as attacks](an-overload-that-fed-itself.md) when the thinning ends.* That gave 17 false floods among 200 steady hosts, and none at one in 10.
 - Of 50 collectors with one cell of 5,000 routers and a million samples a second, [two read unknown for most of their run](growth-with-collectors-and-zones.md), and named floods up to 3 s late. The cause is not traced.
 - A change of routers, expected traffic or tokens pauses a collector's reading, for 30 to 280 ms at 8,000 routers in a campaign.
 - In two of three campaigns on 2,000 hosts, `/v1/customers` gave a customer's 300 Gbit/s as 223 and 224, 11 s after its floods began.
@@ -71,6 +81,14 @@
 - Carpets on 500 /24s at once take 0.4 s to name. On a busy machine they took 0.8 s, and a collector lost 3% of their samples.
 - When 10,000 victims begin within a second, a webhook gets their routes up to 670 ms after their verdicts, where 0.7.0 took 320, or 240 ms if it keeps its connections open. The largest of each verdict go first. A controller needs about 15 KB for each victim.
 - A cell of over 1,000 routers with no baselines read unknown for 19 s, where 0.5.0 took 14. A fix has been measured only with 8 routers.
+- One slow collector of a pair gets 800 of 1,000 floods recorded twice, and takes its region from clear back to attack with no flood.
+- While a split cell's owners are behind, its judges throw away their findings of floods on whole links.
+- Each request for a customer's report holds that customer's whole list of attacks, so 300 of them take a server 1.5 GB.
+- A server goes on computing lists for readers who have hung up, and answers no list for long after forty such readers have gone.
+- An overload of IPFIX once had an innocent /24 named. Plain loss is not ruled out as its cause.
+- Inside a zone, the deadline of 200 ms at that distance is [missed](where-the-time-goes.md) round a loss of power, in a campaign's onset, and with 2% loss.
+- With no fault or campaign, alarms took up to 466 ms with 7 collectors of 5,000 routers each, and 8 of 50 such collectors thinned over 1% of their samples.
+- Among 100,000 victims, large floods took 447 and 619 ms on a busy host. At 12 million IPFIX records a second they take 257 ms.
 
 ## Split cells and lone vantages
 
@@ -92,6 +110,31 @@
 - If all of a cell's traffic grows ninefold, its alarm can last 1 s too long.
 - With the budget of 10,000 routers and 95% of reports lost, [a flood needs](repeats-under-heavy-loss.md) about 30 samples a second to be named within 10 s behind lone vantages, and about 100 in a busy split cell. A thin one then stays open for over 15 s after its end.
 - A lone vantage with no `lone_vantage_at` needs its new file if all its servers are replaced at once.
+- Moving a relayed cell to another region records its recent floods again there, and moving it back all floods since the first move.
+- If routers change cell while their senders are cut off, the floods in their rings are lost, and the time is not listed as unwatched.
+- An outage that is longer than the rings is not listed as unwatched for a guard that spans cells.
+- With five members, the runbook for a lost majority erases the surviving judge's files, so the outage's floods are never replayed.
+- The floods of an outage are never recorded if the cell's senders fill their budgets, although their rings hold them.
+- With a budget for 10,000 lone vantages and 2,000 samples a second at each, an outage of 22 s is never replayed.
+- If one collector of a pair stops hearing the servers and so misses a new prefix, that prefix's flood is hidden, and its region reads clear.
+- A server that returns from a cut names as attacks the services that have grown meanwhile, although the other owners have learned them.
+- A collector that is cut off from the servers records expected traffic as an attack when it returns.
+- A replay judges the past by the present rows of expected traffic, so traffic that was expected at its time becomes an attack.
+- A replay books a carpet that is already on record to the customer who has got part of its prefix since.
+- A cut of 3.7 to 3.9 s between senders and servers loses the short floods at its start.
+- After a restore, the floods since the backup are never recorded, although the rings hold them.
+- After a long outage, new floods wait 3 to 10 s for the replay. Promise 3 has a condition for that, which the brief does not.
+- Behind flow caches, a replay gives an outage's floods too early an end.
+- About every second cut of 4 to 6 s records a flood that began in it twice.
+- A flood that begins while one lone vantage of its guard is cut off for 10 s is recorded in two parts.
+- If all servers crash just after a flood and are back in 2 s, its victim's next flood can be joined to it.
+- An outage of all servers for about 2 s is listed as unwatched for good, although its samples were repeated and weighed.
+- A flood that begins in a cut of under 3 s is dated late.
+- A server that restarts just after carpets have ended can record their /24s beside them.
+- A flood was ended early after two of three servers had been down, in seed 850008 of `rig gate intervals`. The cause is not traced.
+- A relayed link with no baseline learns a flood as normal if its acks are lost while a note arrives.
+- On real processes with faults, split cells had 17 wrong details in 1,555 floods. No layout has passed ten fresh seeds of an independent record check.
+- A judge that loses 92% of its pages hears the rest a second late, and [delays about one end in 20](bugs/a-judge-behind-on-repeats-held-ends.md) to over 3 s.
 
 ## Floods on whole links
 
@@ -100,19 +143,34 @@
 - If all reports of such a flood are over a second late, a judge whose machine stood still can see it and yet not record it.*
 - A hostile class on under a third of a cell's links is flagged half a second late if it goes to one protected block, and yet names no victim.*
 - In a cell of under 20 routers, a link is no witness to a rise of under 20,000 packets a second, however many addresses that goes to.*
-- A flood of the usual mix on a few links reads clear while other links have lost half as much traffic, even if that has left the cell.* Liars can make the fall of one large link count.*
+- A flood of the usual mix on a few links reads clear if other links lose as much at its onset, if it is small and rides on the links that took a failover,* or if links that fell earlier return for a moment or hover at half of their normal.*
 - Such a flood also reads clear most of the time if it brings under about four times their normal to barely enough links for a doubt.
-- A failover that triples a few links [reads unknown](../docs/links.md#a-rise-in-doubt) until it is learned, if the routers that lost the traffic fall silent, keep over half of theirs, or are f at most. 0.7.0 read clear. A harmless workload with ten such failovers in half an hour is 99.3% available, where the aim is 99.5.
+- A failover that triples a few links [reads unknown](../docs/links.md#a-rise-in-doubt) until it is learned, unless other links have lost four fifths as much at most 2 s before. So it does if the routers that lost the traffic fall silent or are f at most, if its links dip together for a moment,* or if all judges restart meanwhile. Harmless workloads were 99.3 to 99.8% available, where the aim is 99.5.
 - A large game or crowd on a few links keeps its region unknown for hours, or until `relearn`.
 - A [rise in doubt](../docs/links.md#a-rise-in-doubt) is not listed if it passes in an outage of all its judges.
 - In small cells, weak or coarsely sampled floods are sometimes late or missed: 23 trials of `floodwatch evaluate targets harsher --quick` miss their targets.
 - If no judge has ever borne a sender's clock out, and that is stepped and its machine reboots, its floods on whole links are misdated, or recorded twice.
+- In a cell of seven, one liar turns a service on two links into an alarm.
+- Short UDP or the usual mix on a few links can read clear for 1.3 s before it reads unknown.
+- After 4,096 attacks have ended, a late report of such a flood can lose its earlier, unexplained part.
+- `explained_by` goes by time alone, so a flood on unprotected addresses can be labelled with an unrelated small attack.
 
 ## Exports
 
 - If exports are lost in bursts, a flood that begins in one is dated from its end. Behind flow caches, its peak can then be half of the truth, and its attack stay open while the bursts go on.
 - If a fifth of the exports is lost in bursts, a flood just over the floor may stay unconfirmed, as 9 of 800 did.
 - A copy of a datagram can count again if it comes over two minutes or 16,000 datagrams after the original. So can copies that are over 3 s late and begin in a pause of their router, until that pause ends.
+- An active timeout is taken to be 65 s at most. With 120 s, which the roster accepts, a steady flood's attack ends between exports, and traffic reads 58% of the truth.
+- With `direction = both`, egress samples that give the switch itself as their input count twice, so a web server under its ceiling is named.
+- A VRF's number with a spreadsheet's thousands separators is read as several VRFs, in silence. No flow then counts.
+- With `direction = both`, records that are marked as dropped are halved, although a dropped packet is sampled only once.
+- The first fragments of a protocol with no ports count as later ones, so `filter` misjudges what a rule matches.
+- A forwarding status of `unknown` is read as forwarded, so a report says that routers dropped nothing of a flood that they stopped.
+- The numbers that routers write for an AS that they cannot name are shown as source ASNs, and `asn_file` is not asked.
+- An attack's pcap shows packets of 40 bytes as 46, and lacks their flag URG.
+- By default, a flood inside a VPN is booked to the same public address, which can then be diverted. sFlow has no setting against it.
+- A standing queue of exports is forgiven after three hours for each second, and then supports clear on data that is over 1 s old.
+- The reverse half of a bidirectional flow record is ignored, so a flood in it is missed.
 
 ## The record
 
@@ -136,6 +194,19 @@
 - Beyond some 350 open floods, most show only the size that the ledger last recorded.
 - Going back to 0.3.0 fails on a member whose folder was empty at the upgrade, until that is emptied again.*
 - Five members that all start at once across a continent take about a second to be ready.*
+- If a cell changes region while its collectors are cut off, a flood that they have kept is lost.
+- A cell's unwatched times vanish from every search when it changes region or is removed.
+- A member on a new disk records up to 11 minutes of traffic without any customer that was removed in them, and never mends that.
+- After a rotation of keys, a collector that loses its state folder is locked out until it gets a new file.
+- Unwatched time can be listed from a minute too early.
+- A new server can record a kept flood on a prefix that has just been removed.
+- No backup has the customers' traffic, so a restore loses it.
+- Going back to the release before leaves at a webhook every route that was announced since the backup and not released first.
+- The upgrade from 0.7.0 sends a diversion that is in force again with NO_EXPORT, so an outside scrubber loses it.
+- After an upgrade from 0.6.0, chat is told that an open attack's mitigation has changed. That attack's peak once fell by 4%.
+- A second change of members during the copy of traffic and profiles can lose those, if the members that hold them are unheard meanwhile. So can a holder whose disk has been full for a minute. A new member that restarts early can show `disk_slots_missing` as 0 too soon.
+- A departing member whose disk hangs holds up its own removal until it is stopped, and so do new members with nearly full disks.
+- A kill at the instant of a revocation, or a full copy-on-write disk, can revive a token until that process has caught up.
 
 ## Mitigation and notifications
 
@@ -161,6 +232,42 @@
 - The ordinary SYNs in a flood on a seldom sampled victim get no rule.*
 - Behind flow caches, or routers that have never marked a drop, [rules are slow to fail](../docs/effect.md#when-rules-have-failed) or never do. A collector forgets at a restart which routers mark drops, so `otherwise` waits for their next mark unless its twin remembers.
 - A route is not held for discards that f routers or fewer see.
+- A second controller that is cut off restores a released blackhole at a shared webhook. Releasing it again exits 0 and does nothing.
+- If zones' controllers share a receiver, one zone's release takes the route from another's running flood for 10 to 16 s, while that reads `announced`.
+- With a controller in each zone, a flood through two zones is held against a threshold by halves, and gets no route and no message.
+- Behind flow caches, an unconfirmed flood's released route returns at the next export.
+- Such a flood is also told as ended at each export, and recorded as many floods of no length.
+- Two controllers mine different rules for a shared receiver, up to twice its budget. A dead one's rules outlast `release --all`.
+- A steady flood's mined rules can change 70 to 120 times in 30 s, for no gain.
+- Behind flow caches, half of `filter`'s previews have no samples of the flood.
+- Once the hubs' controller has been silent for 5 s, a zone's controller resolves the page for a flood that runs in another zone.
+- A zone's controller resolves the page for a flood through two zones when it leaves that zone.
+- Incidents that the younger of two controllers opens while the older is cut off never get `ended`.
+- After one of two controllers has lost its folder, PagerDuty's alerts stay open, since each waits for the other.
+- While two hubs reach different zones, running unconfirmed floods are told as ended again and again.
+- Two controllers give an unconfirmed flood's diversion different keys and epochs.
+- Behind flow caches, a record's mean length is mined as if a packet had it, so the rule lies between the flood's real lengths.
+- Ports that the samples lack are mined as port 0. The rule drops nothing, and counts as stopping the flood.
+- So are TCP flags that an sFlow header cuts off, as no flags.
+- If an sFlow header ends inside IPv6's extension headers, one of those is mined as the protocol.
+- IPFIX's count of layer 2 bytes is taken for IP bytes, so a mined length is 14 bytes off.
+- `filter --protocol 58` on an IPv4 prefix announces protocol 1, and so drops the victim's ICMP. IPv6 has the reverse.
+- An IPv4 flood of protocol 58 gets the broad rule for ICMP, which drops none of it, and no `otherwise`.
+- A flood that no rule matches never gets `otherwise` if it lets up every few seconds.
+- The mined rules of one victim's ended attacks fill `max_rules`, and a new flood gets none.
+- An order to discard does nothing while a policy's rate limit matches the same packets. Both read as announced.
+- Rules that drop all of a flood are taken to have failed once it has shrunk, so the victim is diverted.
+- If only a router's IPv4 template has the forwarding status, its IPv6 records read as forwarded, and working rules fail.
+- A controller that returns with an empty disk while a region's collector is down has the router drop that region's routes for 3 s.
+- With rules that cannot be merged, a campaign made about 2,700 changes at the router in the 12 s after its floods had stopped.
+- Routes were once stuck at `sending`, and a rebuilt zone once never returned. Neither cause is proved.
+- A rule whose attack ends before every region is heard is not tried again, and can drop a service for its whole hold.
+- A whole trial is not repeated, so a merged rule drops a service that begins later than 10 s before it. A controller that follows one zone hears only that zone's calm.
+- Traffic under the floor counts as a service in a trial. So the thin part of an earlier pulse in another zone, or in another region if the controller missed that pulse, gets the next pulse's rules withheld.
+- While any cell is down, no new flood gets a rule that does not spare ordinary traffic. Nor does any in a zone of over 1,024 senders.
+- One in four pulses of 0.4 s gets no blackhole, although it is far over the threshold, since only the present trimmed size is sent and not its peak. Among 600 victims, blackholes once came 24 s late.
+- A `[notify]` table that spells its customer in another case tells of no new attack, and reports that as its error. Such a policy's blackholes and rules wait for a confirmation once its state folder is lost.
+- A hubs' controller that starts while one zone is down omits "Unprotected" from the other zone's messages.
 
 ## Zones
 
@@ -168,6 +275,13 @@
 - At a hub, an attack's order from before the last 4,000 has its zone's id. In `/v1/orders?all=true`, an order that such a one ended reads as ended by itself.
 - Hubs slow down to some 30 orders a second once they hold thousands, and answered a quarter of a burst of 4,480 with 503 on three busy cores.
 - A hub with an empty disk reads unknown for a zone until it has copied its whole history, at some 80,000 verdicts a second.*
+- An `apply` that is run again for a zone that missed it undoes an acknowledged removal there, and the zones differ for good.
+- If two routers get one number across a cut, the one that a zone has confirmed is dropped, and nobody is told.
+- The `apply` that ends a zone's rebuild can make it keep a row that was removed while it was down.
+- One row that a zone cannot take keeps all other missed rows from it, removals too.
+- Once 4,000 rows of expected traffic have ended, the removal of an older row never reaches a zone that missed it.
+- After a zone is rebuilt, hubs give a customer's past traffic without that zone's part, as if it were all.
+- Once each, 7 of 18 attacks lacked their first 8 to 14 s of effect, and a search at a hub took 5.6 s.
 
 ## Configuration
 
@@ -183,8 +297,6 @@
 
 ## Dismissals and expected traffic
 
-- A dismissed attack that stays open, because its traffic was not expected, is released for an hour. A flood that joins it meanwhile is recorded and lifts the mark, but is not mitigated. Take the offered row, or run `confirm`. With the row, a flood that joins in the 3 s or so before the attack ends waits two minutes for its route.
-- The dismissal of an attack that has ended cannot be taken back.
 - Expected traffic counts for no flood on whole links at any rate, so above its ceiling only the search for victims finds it. A lone vantage that captures from an interface still counts it on its link.
 - A row for a protocol's number excuses every protocol but TCP, UDP, ICMP and GRE.
 - Profiles and mined rules do not leave expected traffic out, so another UDP flood on that host may list its samples. This was read in the code, and not run.
@@ -192,12 +304,23 @@
 
 ## Customers' tokens and reports
 
-- On loopback, an unknown or revoked token counts as no token, and so may read everything. That includes a customer's.
+- On loopback, a request with no token reads everything, and `check` does not object if customers' tokens exist beside no `read_token`.
 - An attack belongs to the customer whose row holds the whole victim. A customer whose prefix lies inside a wider carpet does not see that carpet, and no customer sees unconfirmed floods. A report does not list times that nobody watched.
-- When a prefix changes hands during an attack, the former customer still sees that attack's sizes and routes, but no packets. The new one does not see it.
+- When a prefix changes hands during an attack, the former customer still sees that attack's sizes and routes. The new one does not see it. If the prefix comes back, the first sees the packets that were sampled in between. Messages go by today's list.
 - While a hub cannot reach a zone, a report lacks that zone's attacks, although the hub has a copy. It says `incomplete`, and the command exits 2.
 - What was dropped is known only while profiles are kept, and on a server that is no member only for the newest 32 attacks.
 - A report reads all withdrawn routes back to its oldest attack in one query, at about 0.1 s for a million. The store gives up after 2 s, so an estimated 20 million routes in the period would give 503.
+- Split cells and lone vantages send calm samples to the servers unencrypted, with destination, ports and length.
+- A report counts dropped bytes twice if a host's attack lies inside a carpet of the same vector.
+- A report gives the drops of a part of an attack as those of its whole length.
+- One unbroken flood is three attacks in a report if it enters by a second region three times.
+- With a zone out of reach, a customer's commands print half of its traffic as the whole, with no warning.
+- A flood of which a mined rule drops nothing reads `whole`, as do ordinary SYNs under `adaptive`, and a smaller flood under an earlier one's held rule. Rules that fell short read `whole` in the report afterwards.
+- After a withdrawal that was carried out but not acknowledged, the next attack is reported as `whole` with no route. After one that was refused, it reads `none` although the route stands.
+- A report says that nothing was done if the output took the route over 1 s after the attack's end, as behind flow caches, or if the controller died as it was taken.
+- An attack under an older route reads mitigated afterwards even if the BGP session was down throughout. By reading, ExaBGP's acknowledgement counts as taken even with no session.
+- A controller that starts during a flood turns an old filter that matches none of it from `unknown` into `part`. A DNS flood under only the fixed rules always reads `part`.
+- A host that changed hands in mid-attack under 0.8.0 shows its former customer all of that attack's effect.
 
 ## Customers' traffic
 
@@ -206,6 +329,51 @@
 - At a hub, the total of all customers counts a packet twice if its guard is in another zone. A single customer's figure does not.
 - A customer with both guarded and unguarded prefixes reads low if its guarded traffic enters at the guard itself, since only the larger of the two sums counts.
 - A collector whose routers have different twins loses its open steps when those twins change.
-- A member with a new disk takes 15 to 30 minutes to copy a full record of 20,000 customers, extrapolated from 33 MB in 38 s. Nothing shows that progress, so wait that long between replacing members' disks.
+- A member with a new disk copies at 5 MB a second at most. Neither a full copy nor alarms during one have been timed, and charts are not copied.
 - Counting costs a collector [9 to 24 ns a sample](customers-traffic.md), and 57 to 76 ns with a million prefixes, where the aim was a few.
 - `calm_as_of_ms` is null for about one cache timeout after each verdict.
+- Dividing twins' routers between them stores the step of the change at up to 1.75 times the truth.
+- A customer that is removed reads 0 in its last step.
+
+## Orders
+
+- A cut that outlasts 4,000 ended routes still leaves a released one in the zone that was cut off.*
+- Wrong clocks, or keys that are forged a minute at a time, can push orders' stamps ahead, so that an older order wins.
+- A dismissal leaves the route of an unconfirmed flood that runs on in another region. A controller that is down from a dismissal until its attack's end keeps the routes of its earlier stages for their hold.
+- Rebuilding a zone diverts a dismissed attack for about a second. A dismissal that is sent again under its key once overrode a later `confirm`.
+- A controller never forgets a vector, so one that the ledger has given back to a nested attack voids a later dismissal. A release that is forwarded late covers unconfirmed floods that began during the cut.
+- `divert` of a prefix exits 0 although its route is only queued, if any route inside it is announced.
+
+## The pages
+
+- A released merged rule returns as host rules, which can push out another customer's rule, unnamed.
+- With `max_routes` full, a new diversion takes an open attack's route, and the notice is green.
+- A /16 is blackholed with no question, where the command asks one.
+- Confirming a proposed diversion also confirms a proposed blackhole.
+- A confirmation reads as a success although `release --all` has come meanwhile.
+- Releasing a prefix ends its own manual filter and diversion, and proposals inside it, without naming them.
+- `explain` says "Is not under attack" while 3 of a cell's 8 routers are silent, with none listed as unanswered.
+- A flood through two regions shows both regions' size with one region's vectors, ports and start, and counts twice in the customers' list.
+- Traffic and the report hide a blackhole behind "1 more", show a released diversion, and omit manual routes and dismissed attacks.
+- After signing out, another tab can show live data again by Back. A tab at another server's address stays signed in.
+- Renewing expected traffic with the defaults shortens it and changes its ceiling.
+- One router's claim of 80 Gbit/s puts a customer at the top of the wall, with no mark.
+- With seven attacks and one unconfirmed flood, the wall's tiles shrink to nothing.
+- The page cannot take back a release, and has no button for `filter`.
+- Addresses break across lines in tables and in print.
+- After a campaign, a customer's filter finds no row for its next attack.
+- A search of unconfirmed floods stops at 100, so two routers' small claims can hide a large one.
+- In the report, a heading stands above the wrong part, and later printed pages have no column headings.
+- On a phone, "Skip to the open attacks" and the low tiles lead to the wrong place.
+- Paging leaves the view at the bottom of the next page, and Back returns to the first.
+- Several screens word things wrongly: `explain` on ceilings and exempt addresses, "dropped 0 B" for a diverted attack, raw errors such as "expected u64", and "Abstaining" for a silent router.
+
+## Maintenance
+
+- Collectors that hear no server go on ignoring routers after their window has ended. Floods are lost with no time listed as unwatched, and with a cut in one direction the region reads clear.
+- Draining routers that are in maintenance raises a lasting alarm with no victim on the others, where the same failover without a window raises none.
+- `relearn` while routers are drained raises a lasting alarm with no victim when their window ends.
+- Behind flow caches, a flood that passes just before a window begins is lost.
+- A server that restarts across a window records attacks that only the ignored routers showed.
+- If most of a cell is in maintenance and not calm, time is listed as unwatched with no end.
+- Routers in maintenance still count in customers' traffic and in `top`.
