@@ -146,7 +146,9 @@ fn every_alert_fires_for_its_failure() {
     wait_for("a well cluster to fire nothing", || prometheus.get("alerts")["alerts"] == json!([]));
 
     prometheus.expect("ControllerBudgetFull", || {
-        [1, 2].map(|host| network.site.run(&format!("divert 192.0.2.{host} --config admin.toml"), 0))
+        // The second route is only queued.
+        [(1, 0), (2, 3)]
+            .map(|(host, code)| network.site.run(&format!("divert 192.0.2.{host} --config admin.toml"), code))
     });
     prometheus.expect("NotificationsFailing", || network.flood("203.0.113.200", 101..=106));
     network.calm();
