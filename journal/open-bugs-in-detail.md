@@ -134,6 +134,7 @@
 - A flood was ended early after two of three servers had been down, in seed 850008 of `rig gate intervals`. The cause is not traced.
 - A relayed link with no baseline learns a flood as normal if its acks are lost while a note arrives.
 - On real processes with faults, split cells had 17 wrong details in 1,555 floods. No layout has passed ten fresh seeds of an independent record check.
+- With no fault, a split cell of flow caches lists up to 80 s of watched time as unwatched. The cause is not traced.
 - A judge that loses 92% of its pages hears the rest a second late, and [delays about one end in 20](bugs/a-judge-behind-on-repeats-held-ends.md) to over 3 s.
 
 ## Floods on whole links

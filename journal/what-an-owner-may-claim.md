@@ -11,9 +11,15 @@ An owner makes three claims beside its runs: that they go on, that it has watche
 On real processes, the trial cured each of the tester's scenes that was rerun, in one run each. The rig's earlier tests all passed. Two sweeps did not:
 
 - [A judge that is behind on repeats](bugs/a-judge-behind-on-repeats-held-ends.md) still delayed an end beyond 3 s, on seed 27 of 64.
-- The simulator failed on seed 437. After a storm of 50 faults, the servers waited for one ledger member, and were not ready within 2 s. The cause was not found. The trial does not change the ledger's protocol, so it may only have moved an older weakness to that seed.
+- The simulator failed on seed 437, where no member heard s4 for 3 s after all faults had ended. We first suspected the ledger. But the simulator charges a queued message at a narrow link's rate for all of its bytes, past the fault's end. With that mended the seed passes, and an independent reader agreed with the cause.
 
-Its cost in CPU was not measured.
+A second try had both of those settled, and was held back for these:
+
+- Two tests of real processes failed in its full run, on a busy machine: `a_cell_that_is_renamed_never_reads_unknown` and `judges_that_move_are_reported_to_while_the_prefix_list_of_that_revision_is_on_its_way`. Both pass without it. They are not traced. The first guess is the rule that a sender with an old list supports no calm.
+- An independent tester lost three floods of three that 0.8.0 records. A maintenance window ended during an outage of the servers, and one twin restarted. The other twin still ignored those routers, counted as current, and overruled it. So a watch must also name its maintenance schedule.
+- A split cell of flow caches twice had an unwatched time with no end, where those of 0.8.0 end. That is not traced.
+
+`experiments/owners-claims/trial.patch` has the code of that try, with the simulator's fix, for `git am` on 32bb3ab6. With the other changes to detection, a calm sample cost 1,118 to 1,268 ns in three runs, and 1,120 to 1,260 in 0.8.0.
 
 ## Decisions
 
