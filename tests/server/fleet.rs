@@ -81,7 +81,7 @@ impl Fleet {
                     while let Ok((len, judge)) = socket.recv_from(&mut buffer) {
                         let answer = Envelope::parse(&buffer[..len]).unwrap();
                         if answer.header.kind == Kind::Note {
-                            let note = Note::read(answer.open(key).unwrap()).unwrap();
+                            let note = Note::read(answer.open(key, &mut [0; _]).unwrap()).unwrap();
                             shared.told_to_relearn_by.extend(note.relearn.map(|_| judge));
                         }
                         let place = judges.iter().position(|&it| it == judge).unwrap();

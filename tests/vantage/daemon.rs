@@ -81,7 +81,8 @@ impl Rig {
         let (mut page, mut answer, mut report) = ([0; wire::MAX_LEN], [0; wire::MAX_LEN], None);
         let (len, vantage) = self.judge.recv_from(&mut page).ok()?;
         let envelope = Envelope::parse(&page[..len]).unwrap();
-        let (header, body) = (envelope.header, envelope.open(&self.key).unwrap());
+        let room = &mut [0; _];
+        let (header, body) = (envelope.header, envelope.open(&self.key, room).unwrap());
         if header.asks_for_note {
             let note = Note { alarm: Some(Alarm::Closed), ..Note::default() };
             let sealed =
@@ -112,8 +113,9 @@ impl Rig {
                     let header = Header { kind: Kind::Recall, ..page.header };
                     self.judge.send_to(header.seal(&self.key, &mut [0; _], write), vantage).unwrap();
                 } else if page.header.kind == Kind::Recalled {
+                    let room = &mut [0; _];
                     let ((tag, answered, step, _), records): ((u16, u64, u64, UnixMs), _) =
-                        postcard::take_from_bytes(page.open(&self.key).unwrap()).unwrap();
+                        postcard::take_from_bytes(page.open(&self.key, room).unwrap()).unwrap();
                     // Answers to the recall before this one may still be on their way.
                     if tag != until.0 as u16 {
                         continue;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use floodwatch_model::keys::SenderKey;
 use floodwatch_model::time::{Mono, Now};
-use floodwatch_model::wire::{CellTag, DropReason, Envelope, Header, Kind};
+use floodwatch_model::wire::{CellTag, DropReason, Envelope, Header, Kind, Room};
 
 use crate::bucket::Bucket;
 
@@ -57,8 +57,14 @@ impl Channel {
     }
 
     /// The body of a judge's answer, if that is genuine, fresh and of this kind.
-    pub fn open<'a>(&self, now: Now, kind: Kind, answer: &Envelope<'a>) -> Result<&'a [u8], DropReason> {
-        let body = answer.open(&self.key)?;
+    pub fn open<'a>(
+        &self,
+        now: Now,
+        kind: Kind,
+        answer: &Envelope,
+        room: &'a mut Room,
+    ) -> Result<&'a [u8], DropReason> {
+        let body = answer.open(&self.key, room)?;
         if (answer.header.kind, answer.header.cell) != (kind, self.cell) {
             return Err(DropReason::Malformed);
         }

@@ -1,8 +1,7 @@
 //! How a sender fetches its part of the configuration: by question and answer, on the report port.
 //!
-//! That is the one way to the servers which every sender already has, and its key is the one credential. A part
-//! holds the next key and the customers' names, so answers are encrypted. A question is padded to the length of
-//! its answer, so nobody can replay one to aim a larger stream at a third party.
+//! That is the one way to the servers which every sender already has, and its key is the one credential. A question
+//! is padded to the length of its answer, so nobody can replay one to aim a larger stream at a third party.
 
 use floodwatch_model::keys::SenderKey;
 use floodwatch_model::wire::{self, Envelope, Kind};
@@ -13,7 +12,7 @@ use crate::sealed;
 use crate::shelf::Label;
 
 pub const PIECE_LEN: usize = 1280;
-/// Room for an [`Offer`], with its nonce and tag.
+/// Room for an [`Offer`].
 const OFFER_LEN: usize = 160;
 
 /// Orders configurations. A sender's own file has the version 0.
@@ -104,13 +103,16 @@ impl<Text> Step<Text> {
 impl Question {
     /// The answer repeats `sequence`.
     pub fn seal(&self, key: &SenderKey, sequence: u32) -> Vec<u8> {
-        let mut body = postcard::to_stdvec(self).expect("it can be encoded");
-        body.resize(self.padded_len(), 0);
-        sealed::seal_plain(sealed::header(Kind::Fetch, Default::default(), sequence), key, &body)
+        let write = |room: &mut [u8]| {
+            postcard::to_slice(self, room).expect("it fits a datagram");
+            self.padded_len()
+        };
+        sealed::header(Kind::Fetch, Default::default(), sequence).seal(key, &mut [0; _], write).to_vec()
     }
 
     pub fn open(envelope: &Envelope, key: &SenderKey) -> Option<Self> {
-        let body = envelope.open(key).ok().filter(|_| envelope.header.kind == Kind::Fetch)?;
+        let room = &mut [0; _];
+        let body = envelope.open(key, room).ok().filter(|_| envelope.header.kind == Kind::Fetch)?;
         postcard::from_bytes(body).ok().filter(|question: &Self| body.len() == question.padded_len())
     }
 

@@ -3,7 +3,7 @@
 use floodwatch_model::keys::{FleetSecret, Sender, SenderKey};
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::topology::Topology;
-use floodwatch_model::wire::{CellTag, DropReason, Envelope, Header, Kind, MAX_LEN};
+use floodwatch_model::wire::{CellTag, DropReason, Envelope, Header, Kind, MAX_LEN, Room};
 use rustc_hash::FxHashMap;
 
 use crate::Assignment;
@@ -121,11 +121,11 @@ impl Authenticator {
         });
     }
 
-    pub fn open<'a>(&'a self, datagram: &'a [u8]) -> Result<Verified<'a>, DropReason> {
+    pub fn open<'a>(&'a self, datagram: &[u8], room: &'a mut Room) -> Result<Verified<'a>, DropReason> {
         let envelope = Envelope::parse(datagram)?;
         let Envelope { sender, generation, header, .. } = envelope;
         let holder = self.holders.get(&(sender, generation, header.cell)).ok_or(DropReason::UnknownKey)?;
-        let body = envelope.open(&holder.key)?;
+        let body = envelope.open(&holder.key, room)?;
         let page = Verified { holder, header, body, judges_seed: self.judges_seed };
         // A note that is sent back to a judge has a right tag.
         (page.is_relayed() || matches!(header.kind, Kind::Links | Kind::Runs | Kind::Spells))

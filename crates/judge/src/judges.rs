@@ -4,28 +4,30 @@ use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_model::time::Now;
 use floodwatch_model::topology::Topology;
-use floodwatch_model::wire::DropReason;
+use floodwatch_model::wire::{DropReason, Room};
 
 use crate::{Assignment, Authenticator, Output, RegionJudge, Verified};
 
 pub struct Judges {
     authenticator: Authenticator,
     regions: Vec<RegionJudge>,
+    room: Box<Room>,
 }
 
 impl Judges {
     pub fn new(topology: &Topology, server: &ServerName, secret: &FleetSecret) -> Self {
         let assignments = Assignment::all(topology, server);
         let authenticator = Authenticator::new(&assignments, secret);
-        Self { authenticator, regions: assignments.into_iter().map(RegionJudge::new).collect() }
+        Self {
+            authenticator,
+            regions: assignments.into_iter().map(RegionJudge::new).collect(),
+            room: Box::new([0; _]),
+        }
     }
 
     /// The page in a datagram, and the judge that it is for.
-    pub fn open<'a>(
-        &'a mut self,
-        datagram: &'a [u8],
-    ) -> Result<(Verified<'a>, &'a mut RegionJudge), DropReason> {
-        let page = self.authenticator.open(datagram)?;
+    pub fn open(&mut self, datagram: &[u8]) -> Result<(Verified<'_>, &mut RegionJudge), DropReason> {
+        let page = self.authenticator.open(datagram, &mut self.room)?;
         let judge = &mut self.regions[page.region()];
         Ok((page, judge))
     }

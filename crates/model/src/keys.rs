@@ -1,7 +1,9 @@
 //! Each sender's own key, derived from one secret that only servers hold.
 
 use std::fmt;
+use std::sync::Arc;
 
+use aws_lc_rs::aead::{AES_128_GCM_SIV, LessSafeKey, UnboundKey};
 use serde::{Deserialize, Serialize};
 
 use crate::names::VantageId;
@@ -60,14 +62,29 @@ pub enum Sender {
 }
 
 /// Either kind of key.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone)]
 pub struct SenderKey {
     pub sender: Sender,
     pub generation: u16,
-    pub(crate) secret: [u8; 16],
+    secret: [u8; 16],
+    pub(crate) cipher: Arc<LessSafeKey>,
 }
 
+impl PartialEq for SenderKey {
+    fn eq(&self, other: &Self) -> bool {
+        (self.sender, self.generation, self.secret) == (other.sender, other.generation, other.secret)
+    }
+}
+
+impl Eq for SenderKey {}
+
 impl SenderKey {
+    fn new(sender: Sender, generation: u16, secret: [u8; 16]) -> Self {
+        let key = blake3::derive_key("floodwatch report cipher v1", &secret);
+        let key = UnboundKey::new(&AES_128_GCM_SIV, &key[..16]).expect("the length is right");
+        Self { sender, generation, secret, cipher: Arc::new(LessSafeKey::new(key)) }
+    }
+
     /// An unrelated key for another purpose.
     pub fn derive(&self, context: &str) -> [u8; 32] {
         blake3::derive_key(context, &self.secret)
@@ -76,17 +93,17 @@ impl SenderKey {
 
 impl From<VantageKey> for SenderKey {
     fn from(VantageKey { vantage, generation, secret }: VantageKey) -> Self {
-        Self { sender: Sender::Vantage(vantage), generation, secret }
+        Self::new(Sender::Vantage(vantage), generation, secret)
     }
 }
 
 impl From<CollectorKey> for SenderKey {
     fn from(CollectorKey { collector, generation, secret }: CollectorKey) -> Self {
-        Self { sender: Sender::Collector(collector), generation, secret }
+        Self::new(Sender::Collector(collector), generation, secret)
     }
 }
 
-/// Authenticates one collector's reports, and the notes that it gets back.
+/// Encrypts and authenticates one collector's reports, and the notes that it gets back.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct CollectorKey {
@@ -96,7 +113,7 @@ pub struct CollectorKey {
     pub secret: [u8; 16],
 }
 
-/// Authenticates one vantage's reports, and the notes that it gets back.
+/// Encrypts and authenticates one vantage's reports, and the notes that it gets back.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct VantageKey {

@@ -33,7 +33,7 @@ fn sealed() -> Vec<u8> {
 const CALM: LinkReport = LinkReport::Voting { anomalous: 0, scores: 0, rises: [Rise::NONE; 2] };
 
 fn open(datagram: &[u8], key: &SenderKey) -> Result<Vec<u8>, DropReason> {
-    Envelope::parse(datagram)?.open(key).map(<[u8]>::to_vec)
+    Envelope::parse(datagram)?.open(key, &mut [0; _]).map(<[u8]>::to_vec)
 }
 
 #[test]
@@ -54,6 +54,34 @@ fn a_page_opens_only_whole_and_under_its_own_key() {
         assert!(open(&flipped, &key()).is_err(), "bit {bit}");
     }
     assert!((0..datagram.len()).all(|len| open(&datagram[..len], &key()).is_err()));
+}
+
+/// Three judges answer a page with one header, under one key. With a plain stream cipher, the difference of two such
+/// datagrams would be that of their bodies.
+#[test]
+fn no_body_shows_even_in_datagrams_with_one_header() {
+    let kinds = (0..=u8::MAX).filter_map(|number| {
+        let mut datagram = sealed();
+        datagram[wire::FLAGS_AT + 1] = number;
+        Some(Envelope::parse(&datagram).ok()?.header.kind)
+    });
+    let kinds = Vec::from_iter(kinds);
+    assert!(kinds.contains(&Kind::Relayed) && kinds.contains(&Kind::Runs));
+    for kind in kinds {
+        let [one, other] = [1, 2].map(|first| {
+            let write = |body: &mut [u8]| {
+                body[0] = first;
+                body.len()
+            };
+            let datagram = Header { kind, ..header() }.seal(&key(), &mut [0; _], write).to_vec();
+            assert_eq!(open(&datagram, &key()).unwrap()[..3], [first, 0, 0]);
+            datagram[wire::HEADER_LEN..].to_vec()
+        });
+        let difference = Vec::from_iter(one.iter().zip(&other).map(|(one, other)| one ^ other));
+        for bytes in [one, other, difference] {
+            assert!(!bytes.windows(4).any(|run| run == [0; 4]), "{kind:?}");
+        }
+    }
 }
 
 #[test]

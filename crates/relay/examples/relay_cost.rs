@@ -70,7 +70,7 @@ fn measure(case: Case) {
         (Stream::default(), Ring::new(Now { wall: UnixMs(0), mono: mono(0) }, MachineBoot(1), 256 << 20));
     let ([mut sending, mut spooling, mut receiving], [mut offered, mut received, mut bytes]) =
         ([Duration::ZERO; 3], [0; 3]);
-    let mut pages = Vec::<([u8; wire::MAX_LEN], usize)>::new();
+    let (mut pages, mut room) = (Vec::<([u8; wire::MAX_LEN], usize)>::new(), [0; _]);
     for now in (1005..=1000 + 1000 * SECONDS).step_by(5) {
         read(&case, now, &mut rng, &mut intake, &mut stream);
         offered += stream.samples();
@@ -90,7 +90,9 @@ fn measure(case: Case) {
         });
         let sent = Instant::now();
         for (buffer, len) in &pages {
-            let body = Envelope::parse(&buffer[..*len]).and_then(|it| it.open(&key)).expect("it was sealed");
+            let body = Envelope::parse(&buffer[..*len])
+                .and_then(|it| it.open(&key, &mut room))
+                .expect("it was sealed");
             receiver
                 .on_page(now, 0, now, body, |ack| sender.on_ack(0, ack, |_| {}).expect("a sound ack"))
                 .expect("a sound page");

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use floodwatch_audit::{Span, UnixUs};
-use floodwatch_model::keys::{CollectorId, CollectorKey};
+use floodwatch_model::keys::{CollectorKey, SenderKey};
 use floodwatch_model::names::ServerName;
 use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::{self, CellTag, Header, Kind};
@@ -62,19 +62,21 @@ pub fn run(shared: &Shared, stage: &Stage, server: usize, t0: UnixUs) -> Result<
     RecordFile { t0, part: Part::Junk(total) }.write(&shared.records(), &format!("junk-{server}"))
 }
 
-/// The collectors that report to a server, with their cells. A made-up one if there are none.
-fn senders_to(topology: &Topology, server: &ServerName) -> Vec<(CollectorId, CellTag)> {
+/// The collectors that report to a server, with guessed keys and their cells. A made-up one if there are none.
+fn senders_to(topology: &Topology, server: &ServerName) -> Vec<(SenderKey, CellTag)> {
     let cells =
         topology.collectors().iter().filter_map(|it| Some((it.id, topology.seat(*it.vantages.first()?)?.0)));
     let judged = cells.filter(|(_, cell)| cell.judges.contains(server));
     let senders: Vec<_> = judged.map(|(id, cell)| (id, CellTag::of(&cell.name))).collect();
-    if senders.is_empty() { vec![Default::default()] } else { senders }
+    let senders = if senders.is_empty() { vec![Default::default()] } else { senders };
+    let guess = |collector| CollectorKey { collector, generation: 0, secret: [0; 16] }.into();
+    senders.into_iter().map(|(id, cell)| (guess(id), cell)).collect()
 }
 
 struct Aim {
     server: usize,
     address: SocketAddr,
-    senders: Vec<(CollectorId, CellTag)>,
+    senders: Vec<(SenderKey, CellTag)>,
     plan: Plan,
 }
 
@@ -106,12 +108,11 @@ impl Aim {
         let mut bytes = [0; LEN];
         rng.fill(&mut bytes[..]);
         if kind == JunkKind::Lookalike {
-            let (collector, cell) = self.senders[rng.random_range(0..self.senders.len())];
-            let key = CollectorKey { collector, generation: 0, secret: rng.random() }.into();
+            let (ref key, cell) = self.senders[rng.random_range(0..self.senders.len())];
             let (stamp, sequence) = (now.into(), rng.random());
             let header =
                 Header { kind: Kind::Links, cell, stamp, sequence, is_urgent: true, asks_for_note: true };
-            bytes.copy_from_slice(header.seal_in_place(&key, &mut [0; wire::MAX_LEN], LEN - wire::MIN_LEN));
+            bytes.copy_from_slice(header.seal_in_place(key, &mut [0; wire::MAX_LEN], LEN - wire::MIN_LEN));
         }
         bytes
     }
@@ -136,7 +137,7 @@ mod tests {
         let mut rng = SmallRng::seed_from_u64(1);
         for _ in 0..1000 {
             let lookalike = aim.forge(JunkKind::Lookalike, clock::now(), &mut rng);
-            assert_eq!(authenticator.open(&lookalike).err(), Some(DropReason::Forged));
+            assert_eq!(authenticator.open(&lookalike, &mut [0; _]).err(), Some(DropReason::Forged));
         }
     }
 }

@@ -14,7 +14,7 @@ use floodwatch_model::topology::Topology;
 use floodwatch_model::verdict::Ruling;
 use floodwatch_model::view::CellView;
 use floodwatch_model::wire::{self, Envelope, Kind};
-use floodwatch_synth::{Fleet, Scenario, WARM_UP, World, parts_of_link_page, true_clocks};
+use floodwatch_synth::{Fleet, Scenario, WARM_UP, World, body_of, parts_of_link_page, true_clocks};
 use ipnet::IpNet;
 
 use crate::ledger::Ledger;
@@ -150,12 +150,13 @@ impl Rig {
         let Self { fleet, servers, ledger, in_flight, heard, time, one_way, .. } = self;
         let (mut notes, mut is_urgent) = (Vec::new(), false);
         let mut hear = |server: usize, page: &[u8]| {
-            let header = Envelope::parse(page).expect("even liars send whole pages").header;
+            let envelope @ Envelope { header, .. } =
+                Envelope::parse(page).expect("even liars send whole pages");
             let (judges, answer) = (&mut servers[server], |note: &[u8]| notes.push((server, note.to_vec())));
             let taken = ledger.on_datagram(judges, true_clocks(*time), page, answer);
             is_urgent |= header.is_urgent;
             if server == 0 && header.kind == Kind::Links && taken.is_ok() {
-                overhear(heard, header.stamp, parts_of_link_page(page).1);
+                overhear(heard, header.stamp, parts_of_link_page(&body_of(&envelope, &SECRET)).1);
             }
         };
         fleet.step(*time, |datagram| match *time + (*one_way + datagram.delay) {

@@ -60,7 +60,7 @@ impl Crew {
             let rng = stream(seed, Purpose::Search, [site.vantages.start, 0]);
             let floods = world.scenario().floods.iter().filter(|flood| site.is_hit_by(flood));
             let kinds = floods.map(|flood| flood.kind.into()).collect();
-            Box::new(Coalition::new(cell, topology.tolerance(), kinds, rng))
+            Box::new(Coalition::new(cell, topology.tolerance(), common.secret.clone(), kinds, rng))
         };
         (!stations.is_empty()).then_some(())?;
         Some(Self {

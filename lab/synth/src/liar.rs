@@ -124,11 +124,11 @@ impl Mouth {
         page: &[u8],
         send: &mut impl FnMut(usize, &[u8]),
     ) {
-        let header = Envelope::parse(page).expect("a reporter's page").header;
-        let body = &page[wire::HEADER_LEN..][..page.len() - wire::MIN_LEN];
+        let (page, room) = (Envelope::parse(page).expect("a reporter's page"), &mut [0; _]);
+        let (header, body) = (page.header, page.open(&self.key, room).expect("its own key"));
         let all = judges.iter().copied();
         if header.kind == Page::Links {
-            parts_of_link_page(page).0.clone_into(&mut self.head);
+            parts_of_link_page(body).0.clone_into(&mut self.head);
         }
         match strategy {
             // These write their own link reports, but need notes to get a baseline.

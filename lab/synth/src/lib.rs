@@ -28,6 +28,6 @@ pub use fleet::Fleet;
 pub use scenario::Scenario;
 pub use schedule::{Schedule, Spell};
 pub use script::share_of;
-pub use senders::parts_of_link_page;
+pub use senders::{body_of, parts_of_link_page};
 pub use traffic::{SLOT, Spike};
 pub use world::{TrueFlood, World, fits};

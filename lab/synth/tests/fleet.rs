@@ -10,7 +10,7 @@ use floodwatch_model::link::{Alarm, LinkReport, unpack_scores};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::wire::{self, Envelope, Kind};
-use floodwatch_synth::{Fleet, Scenario, World, parts_of_link_page, true_clocks};
+use floodwatch_synth::{Fleet, Scenario, World, body_of, parts_of_link_page, true_clocks};
 
 const SECRET: FleetSecret = FleetSecret([3; 32]);
 const T0: UnixMs = UnixMs(1_800_000_004_000);
@@ -50,8 +50,9 @@ fn play(world: &World, vantages: Range<usize>) -> Vec<Sent> {
                     .open(it.bytes)
                     .map(|(page, judge)| judge.on_page(true_clocks(it.sent), &page, |_| true, answer));
             }
-            let header = Envelope::parse(it.bytes).unwrap().header;
-            let body = if header.kind == Kind::Links { parts_of_link_page(it.bytes).1 } else { &[] };
+            let page = Envelope::parse(it.bytes).unwrap();
+            let (header, body) = (page.header, body_of(&page, &SECRET));
+            let body = if header.kind == Kind::Links { parts_of_link_page(&body).1 } else { &[] };
             let read = wire::links::read(body, |vantage, age_ms, report| {
                 let lead_ms = i128::from(header.stamp.0) - i128::from(age_ms + it.sent.0);
                 sent.push(Sent {

@@ -164,9 +164,10 @@ impl Collector {
         let answer = Envelope::parse(datagram)?;
         let cell = self.cells.iter().find(|cell| cell.plan.tag == answer.header.cell);
         let cell = cell.ok_or(DropReason::UnknownKey)?;
-        let open = |kind| cell.channel.lock().open(now, kind, &answer);
+        let room = &mut [0; _];
+        let open = |kind, room| cell.channel.lock().open(now, kind, &answer, room);
         if answer.header.kind == Kind::Receipt {
-            let ReceiptPage { region, receipt, handovers } = ReceiptPage::read(open(Kind::Receipt)?)?;
+            let ReceiptPage { region, receipt, handovers } = ReceiptPage::read(open(Kind::Receipt, room)?)?;
             for cell in self.cells.iter().filter(|cell| cell.plan.region.as_ref() == Some(&region)) {
                 handovers.iter().for_each(|handover| cell.tell_weigher(Notice::Handover(handover.clone())));
             }
@@ -174,18 +175,18 @@ impl Collector {
                 cell.feeds.lock().notices.push(Notice::Receipt(region, receipt));
             }
         } else if answer.header.kind == Kind::RelayAck {
-            let ack = open(Kind::RelayAck)?;
+            let ack = open(Kind::RelayAck, room)?;
             // No share of such a lesson is normal.
             let spoil =
                 |router: usize| cell.feeds.lock().links.vantages[router].link.on_flooded(|| f32::INFINITY);
             cell.with_sender(judge, |sender, owner| sender.on_ack(owner, ack, spoil))?;
             self.ring().on_ack(now.mono, cell.plan.id);
         } else if answer.header.kind == Kind::Recall {
-            let recall = open(Kind::Recall)?;
+            let recall = open(Kind::Recall, room)?;
             self.ring().on_true_time(now);
             cell.with_sender(judge, |sender, owner| sender.on_recall(owner, recall))?;
         } else {
-            let note = Note::read(open(Kind::Note)?)?;
+            let note = Note::read(open(Kind::Note, room)?)?;
             self.ring().on_true_time(now);
             _ = cell.with_sender(judge, |sender, owner| {
                 sender.on_note(owner, !note.owns_nothing);

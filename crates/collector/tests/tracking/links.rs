@@ -95,7 +95,7 @@ fn an_order_to_relearn_that_comes_late_is_passed_on_under_its_own_date_or_not_at
         bench.play(2, 0);
         let envelope =
             bench.answers.iter().flat_map(|it| Envelope::parse(it)).rfind(|it| it.header.kind == Kind::Note);
-        let note = Note::read(envelope.unwrap().open(&bench.plan.key).unwrap()).unwrap();
+        let note = Note::read(envelope.unwrap().open(&bench.plan.key, &mut [0; _]).unwrap()).unwrap();
         assert_eq!(note.relearn, is_passed_on.then_some(order));
     }
 }

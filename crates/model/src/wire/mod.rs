@@ -1,4 +1,8 @@
-//! The datagrams between senders and judges: a header, a body, and a tag over both. See `docs/reports.md`.
+//! The datagrams between senders and judges: a header, an encrypted body, and a tag over both. See `docs/reports.md`.
+//!
+//! The cipher is AES-GCM-SIV (RFC 8452), and its nonce is the header's stamp and sequence number. Nonces do repeat under
+//! one key: three judges answer a page with its header, and a sender counts anew after a restart. That would break
+//! GCM or ChaCha20-Poly1305. With this cipher it only shows that two datagrams are equal.
 
 pub mod budget;
 pub mod calm;
@@ -8,8 +12,8 @@ mod reason;
 pub mod runs;
 pub mod spells;
 
+use aws_lc_rs::aead::{Aad, Nonce};
 use serde::{Deserialize, Serialize};
-use siphasher::sip128::SipHasher24;
 
 pub use self::reason::DropReason;
 use crate::keys::{CollectorId, Sender, SenderKey};
@@ -22,12 +26,16 @@ pub const MAGIC: [u8; 4] = *b"FWR\x06";
 pub const FLAGS_AT: usize = 4;
 pub const SENDER_AT: usize = 8;
 pub const SEQUENCE_AT: usize = 28;
+const STAMP_AT: usize = 20;
 pub const HEADER_LEN: usize = 32;
 const TAG_LEN: usize = 16;
 pub const MIN_LEN: usize = HEADER_LEN + TAG_LEN;
 /// Fits an MTU of 1,500 with IPv6 and a tunnel's header.
 pub const MAX_LEN: usize = 1400;
 pub const MAX_BODY: usize = MAX_LEN - MIN_LEN;
+
+/// Takes a decrypted body.
+pub type Room = [u8; MAX_BODY];
 
 pub const URGENT: u8 = 1;
 const ASKS: u8 = 2;
@@ -102,7 +110,7 @@ impl Header {
         self.seal_in_place(key, buffer, len)
     }
 
-    /// For a body that already stands behind the header's place.
+    /// For a body that already stands behind the header's place. It is overwritten.
     pub fn seal_in_place<'a>(&self, key: &SenderKey, buffer: &'a mut [u8; MAX_LEN], len: usize) -> &'a [u8] {
         let (number, from) = match key.sender {
             Sender::Vantage(vantage) => (vantage.0, 0),
@@ -116,8 +124,10 @@ impl Header {
         buffer[12..20].copy_from_slice(&self.cell.0.to_le_bytes());
         buffer[20..28].copy_from_slice(&self.stamp.0.to_le_bytes());
         buffer[28..32].copy_from_slice(&self.sequence.to_le_bytes());
-        let (covered, rest) = buffer.split_at_mut(HEADER_LEN + len);
-        rest[..TAG_LEN].copy_from_slice(&tag(key, covered).to_le_bytes());
+        let (header, rest) = buffer.split_at_mut(HEADER_LEN);
+        let (body, rest) = rest.split_at_mut(len);
+        let tag = key.cipher.seal_in_place_separate_tag(nonce(header), Aad::from(&*header), body);
+        rest[..TAG_LEN].copy_from_slice(tag.expect("the body is short").as_ref());
         &buffer[..MIN_LEN + len]
     }
 }
@@ -128,8 +138,7 @@ pub struct Envelope<'a> {
     pub sender: Sender,
     pub generation: u16,
     pub header: Header,
-    covered: &'a [u8],
-    tag: u128,
+    datagram: &'a [u8],
 }
 
 impl<'a> Envelope<'a> {
@@ -140,15 +149,14 @@ impl<'a> Envelope<'a> {
             Some(start) if start[..3] == MAGIC[..3] => return Err(DropReason::Version),
             _ => return Err(DropReason::Magic),
         }
-        let (covered, trailer) = datagram.split_at(datagram.len() - TAG_LEN);
-        let [flags, kind] = field(covered, FLAGS_AT);
-        let number = u32::from_le_bytes(field(covered, SENDER_AT));
+        let [flags, kind] = field(datagram, FLAGS_AT);
+        let number = u32::from_le_bytes(field(datagram, SENDER_AT));
         Ok(Self {
             sender: match flags & FROM_COLLECTOR {
                 0 => Sender::Vantage(VantageId(number)),
                 _ => Sender::Collector(CollectorId(number)),
             },
-            generation: u16::from_le_bytes(field(covered, 6)),
+            generation: u16::from_le_bytes(field(datagram, 6)),
             header: Header {
                 kind: *[
                     Kind::Links,
@@ -168,28 +176,30 @@ impl<'a> Envelope<'a> {
                 ]
                 .get(usize::from(kind))
                 .ok_or(DropReason::Malformed)?,
-                cell: CellTag(u64::from_le_bytes(field(covered, 12))),
-                stamp: UnixMs(u64::from_le_bytes(field(covered, 20))),
-                sequence: u32::from_le_bytes(field(covered, SEQUENCE_AT)),
+                cell: CellTag(u64::from_le_bytes(field(datagram, 12))),
+                stamp: UnixMs(u64::from_le_bytes(field(datagram, STAMP_AT))),
+                sequence: u32::from_le_bytes(field(datagram, SEQUENCE_AT)),
                 is_urgent: flags & URGENT != 0,
                 asks_for_note: flags & ASKS != 0,
             },
-            covered,
-            tag: u128::from_le_bytes(field(trailer, 0)),
+            datagram,
         })
     }
 
-    /// Gives the body. Tags compare as whole numbers, so the time taken does not tell how many bytes matched.
-    pub fn open(&self, key: &SenderKey) -> Result<&'a [u8], DropReason> {
-        match tag(key, self.covered) ^ self.tag {
-            0 => Ok(&self.covered[HEADER_LEN..]),
-            _ => Err(DropReason::Forged),
+    /// Gives the body. The datagram stays as it is, so another key can be tried.
+    pub fn open<'b>(&self, key: &SenderKey, room: &'b mut Room) -> Result<&'b [u8], DropReason> {
+        let (header, rest) = self.datagram.split_at(HEADER_LEN);
+        let (sealed, tag) = rest.split_at(rest.len() - TAG_LEN);
+        let body = &mut room[..sealed.len()];
+        match key.cipher.open_separate_gather(nonce(header), Aad::from(header), sealed, tag, body) {
+            Ok(()) => Ok(body),
+            Err(_) => Err(DropReason::Forged),
         }
     }
 }
 
-fn tag(key: &SenderKey, covered: &[u8]) -> u128 {
-    SipHasher24::new_with_key(&key.secret).hash(covered).as_u128()
+fn nonce(header: &[u8]) -> Nonce {
+    Nonce::assume_unique_for_key(field(header, STAMP_AT))
 }
 
 fn field<const N: usize>(bytes: &[u8], at: usize) -> [u8; N] {

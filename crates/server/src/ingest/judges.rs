@@ -12,9 +12,9 @@ use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, VantageId};
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::topology::Topology;
-use floodwatch_model::wire::DropReason;
 use floodwatch_model::wire::note::Relearn;
 use floodwatch_model::wire::runs::ReceiptPage;
+use floodwatch_model::wire::{DropReason, Room};
 use floodwatch_node::REVISION_GRACE;
 use floodwatch_owner::Saved;
 use parking_lot::{Mutex, MutexGuard};
@@ -61,10 +61,14 @@ pub struct Revision {
 }
 
 impl Revision {
-    /// The page in a datagram, and the judge that it is for.
-    pub fn open<'a>(&'a self, bytes: &'a [u8]) -> Result<(Verified<'a>, &'a Mutex<RegionJudge>), DropReason> {
-        let page = match (self.authenticator.open(bytes), &self.outgoing) {
-            (Err(DropReason::Forged), Some(outgoing)) => outgoing.open(bytes),
+    /// The page in a datagram, and the judge that it is for. Each fleet secret gets a room.
+    pub fn open<'a>(
+        &'a self,
+        bytes: &[u8],
+        [room, other]: &'a mut [Room; 2],
+    ) -> Result<(Verified<'a>, &'a Mutex<RegionJudge>), DropReason> {
+        let page = match (self.authenticator.open(bytes, room), &self.outgoing) {
+            (Err(DropReason::Forged), Some(outgoing)) => outgoing.open(bytes, other),
             (page, _) => page,
         }?;
         let judge = self.region(page.region()).ok_or(DropReason::UnknownKey)?;
@@ -215,7 +219,7 @@ fn a_key_that_a_later_revision_withdraws_opens_nothing() {
             (Header { kind: Kind::Links, cell, stamp, sequence, is_urgent, asks_for_note }, [0; MAX_LEN]);
         both.former[0]
             .1
-            .open(header.seal(&secret.key(VantageId(vantage), 0).into(), &mut page, |_| 0))
+            .open(header.seal(&secret.key(VantageId(vantage), 0).into(), &mut page, |_| 0), &mut [[0; _]; _])
             .is_ok()
     };
     assert_eq!([1, 2].map(opens), [false, true]);

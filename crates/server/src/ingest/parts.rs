@@ -197,7 +197,9 @@ impl Catalogue {
             .get(&sender)
             .filter(|known| known.contains(&generation))
             .ok_or(DropReason::UnknownKey)?;
-        self.keys_of(sender, generation).find(|key| envelope.open(key).is_ok()).ok_or(DropReason::Forged)
+        self.keys_of(sender, generation)
+            .find(|key| envelope.open(key, &mut [0; _]).is_ok())
+            .ok_or(DropReason::Forged)
     }
 
     fn keys_of(&self, sender: Sender, generation: u16) -> impl Iterator<Item = SenderKey> {

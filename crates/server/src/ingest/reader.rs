@@ -10,8 +10,8 @@ use floodwatch_daemon::hops;
 use floodwatch_judge::{Output, RegionJudge, Verified};
 use floodwatch_model::keys::Sender;
 use floodwatch_model::time::{Mono, Now};
-use floodwatch_model::wire::DropReason;
 use floodwatch_model::wire::runs::RunsPage;
+use floodwatch_model::wire::{DropReason, Room};
 use floodwatch_udp::{Datagram, Origin, Port};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::mpsc;
@@ -56,6 +56,7 @@ pub struct Reader {
     /// The regions that got an urgent page in this sweep.
     with_news: Vec<usize>,
     hasty_until: Mono,
+    rooms: [Room; 2],
     accepted: u64,
     dropped: [u64; DropReason::ALL.len()],
     /// When a judge next has work, even if no page comes.
@@ -75,6 +76,7 @@ impl Reader {
             shared,
             with_news,
             hasty_until: Mono::default(),
+            rooms: [[0; _]; _],
             accepted,
             dropped,
             due,
@@ -102,7 +104,7 @@ impl floodwatch_udp::Reader for Reader {
         let (judges, parts, now) = (shared.judges.read(), &shared.parts, shared.clock.now());
         let kernels_now = SystemTime::now();
         for Datagram { bytes, origin, arrived, .. } in datagrams {
-            let mut taken = judges.current.open(bytes).and_then(|(page, judge)| {
+            let mut taken = judges.current.open(bytes, &mut self.rooms).and_then(|(page, judge)| {
                 if page.is_relayed() {
                     let waited =
                         arrived.and_then(|at| kernels_now.duration_since(at).ok()).unwrap_or_default();
@@ -127,10 +129,11 @@ impl floodwatch_udp::Reader for Reader {
             // These take no runs and no samples, since the key that sealed them may have been revoked.
             for (_, former) in &judges.former {
                 let answer_to = taken.is_err().then_some(*origin);
-                let judged = former.open(bytes).and_then(|(page, judge)| match page.is_relayed() {
-                    true => Err(DropReason::UnknownKey),
-                    false => shared.judge_page(now, &mut judge.lock(), &page, answer_to),
-                });
+                let judged =
+                    former.open(bytes, &mut self.rooms).and_then(|(page, judge)| match page.is_relayed() {
+                        true => Err(DropReason::UnknownKey),
+                        false => shared.judge_page(now, &mut judge.lock(), &page, answer_to),
+                    });
                 taken = judged.map(drop).or(taken);
             }
             match taken {

@@ -9,7 +9,7 @@ mod story;
 
 use floodwatch_judge::links::Judge;
 use floodwatch_model::groups::Tolerance;
-use floodwatch_model::keys::Sender;
+use floodwatch_model::keys::{FleetSecret, Sender};
 use floodwatch_model::link::LinkReport;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, TICK, UnixMs};
@@ -22,13 +22,15 @@ use self::aim::Reaction;
 use self::story::Story;
 use crate::common::true_clocks;
 use crate::scenario::Goal;
-use crate::senders::parts_of_link_page;
+use crate::senders::{body_of, parts_of_link_page};
 
 /// How many neighbours of the best story are tried in each slot.
 const VARIATIONS: usize = 3;
 
 pub(crate) struct Coalition {
     judge: Judge,
+    /// Real liars could not read the others' reports. These are stronger.
+    secret: FleetSecret,
     first: VantageId,
     /// Pages, with the time at which each reaches the judge.
     in_flight: Vec<(UnixMs, Vec<u8>)>,
@@ -42,9 +44,16 @@ pub(crate) struct Coalition {
 
 impl Coalition {
     /// The cell's vantages have consecutive numbers. `kinds` are those of the floods that it ever has.
-    pub fn new(cell: &Cell, tolerance: Tolerance, kinds: Vec<FloodKind>, rng: SmallRng) -> Self {
+    pub fn new(
+        cell: &Cell,
+        tolerance: Tolerance,
+        secret: FleetSecret,
+        kinds: Vec<FloodKind>,
+        rng: SmallRng,
+    ) -> Self {
         Self {
             judge: Judge::new(cell, tolerance),
+            secret,
             first: cell.roster[0].vantage,
             in_flight: Vec::new(),
             kinds,
@@ -63,13 +72,16 @@ impl Coalition {
     pub fn follow(&mut self, time: UnixMs) {
         let now = true_clocks(time);
         for (_, page) in self.in_flight.extract_if(.., |(arrives, _)| *arrives <= time) {
-            let Ok(Envelope { sender, header, .. }) = Envelope::parse(&page) else { continue };
+            let Ok(page @ Envelope { sender, header, .. }) = Envelope::parse(&page) else { continue };
             if header.kind == Kind::Links {
                 let copy = if let Sender::Collector(id) = sender { id.0 as usize % 2 } else { 0 };
-                _ = links::read(parts_of_link_page(&page).1, |vantage, age_ms, report| {
-                    let end = UnixMs(header.stamp.0.saturating_sub(age_ms));
-                    self.judge.on_report(now, copy, (vantage.0 - self.first.0) as usize, end, report);
-                });
+                _ = links::read(
+                    parts_of_link_page(&body_of(&page, &self.secret)).1,
+                    |vantage, age_ms, report| {
+                        let end = UnixMs(header.stamp.0.saturating_sub(age_ms));
+                        self.judge.on_report(now, copy, (vantage.0 - self.first.0) as usize, end, report);
+                    },
+                );
             }
         }
         if self.judge.poll(now).is_some_and(|finding| finding.ruling == Ruling::Attack) {

@@ -6,11 +6,11 @@ mod twin;
 mod weigher;
 
 use floodwatch_collector::tracking::Plan;
-use floodwatch_model::keys::{Sender, SenderKey};
+use floodwatch_model::keys::{FleetSecret, Sender, SenderKey};
 use floodwatch_model::link::LinkReport;
 use floodwatch_model::sample::Delivery;
 use floodwatch_model::time::{Mono, Now};
-use floodwatch_model::wire;
+use floodwatch_model::wire::Envelope;
 use floodwatch_model::wire::calm::Calm;
 use floodwatch_score::Counts;
 
@@ -37,9 +37,14 @@ pub(crate) fn start(plan: &Plan, twin: Option<SenderKey>, now: Now, seed: u64) -
     Box::new(runs::Pair::new(plan, twin, now, seed))
 }
 
-/// The head of a sealed link page, and its reports.
-pub fn parts_of_link_page(page: &[u8]) -> (&[u8], &[u8]) {
-    let body = &page[wire::HEADER_LEN..][..page.len() - wire::MIN_LEN];
+/// The body of any sender's page.
+pub fn body_of(page: &Envelope, secret: &FleetSecret) -> Vec<u8> {
+    let key = secret.sender_key(page.sender, page.generation);
+    page.open(&key, &mut [0; _]).map(Vec::from).unwrap_or_default()
+}
+
+/// The head of a link page's body, and its reports.
+pub fn parts_of_link_page(body: &[u8]) -> (&[u8], &[u8]) {
     let reports = Calm::read(body).map_or(body, |(_, rest)| rest);
     body.split_at(body.len() - reports.len())
 }

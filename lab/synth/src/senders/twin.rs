@@ -10,7 +10,7 @@ use floodwatch_model::keys::{CollectorId, Sender, SenderKey};
 use floodwatch_model::run::{Marks, Owner, Receipt};
 use floodwatch_model::wire::calm::{Calm, MAX_HEAD_BYTES};
 use floodwatch_model::wire::runs::{News, ReceiptPage, RunsPage};
-use floodwatch_model::wire::{Envelope, HEADER_LEN, Header, Kind, MAX_LEN, MIN_LEN};
+use floodwatch_model::wire::{Envelope, Header, Kind, MAX_LEN};
 
 pub(super) struct Twin {
     /// The first collector's, and its own.
@@ -35,8 +35,9 @@ impl Twin {
 
     /// Its copy of a page of the first collector's. It asks for no note, since the first one's notes serve both.
     pub fn copy<'a>(&self, page: &[u8], buffer: &'a mut [u8; MAX_LEN]) -> &'a [u8] {
-        let header = Header { asks_for_note: false, ..Envelope::parse(page).expect("a whole page").header };
-        let original = &page[HEADER_LEN..][..page.len() - MIN_LEN];
+        let (page, room) = (Envelope::parse(page).expect("a whole page"), &mut [0; _]);
+        let header = Header { asks_for_note: false, ..page.header };
+        let original = page.open(&self.keys[0], room).expect("the first collector's page");
         header.seal(&self.keys[1], buffer, |body| match header.kind {
             Kind::Runs => self.own(RunsPage::read(original).expect("a page of runs")).write(body),
             Kind::Links => {
@@ -67,7 +68,7 @@ impl Twin {
     /// Takes a receipt for either collector, and gives the first one a receipt for what the ledger holds of both.
     pub fn on_receipt<'a>(&mut self, answer: &Envelope, buffer: &'a mut [u8; MAX_LEN]) -> Option<&'a [u8]> {
         let place = usize::from(answer.sender == self.sender());
-        let mut page = ReceiptPage::read(answer.open(&self.keys[place]).ok()?).ok()?;
+        let mut page = ReceiptPage::read(answer.open(&self.keys[place], &mut [0; _]).ok()?).ok()?;
         page.receipt.to.owner = self.owners[0];
         let (new, is_alike) =
             (page.receipt, |one: &Receipt, other: &Receipt| (one.to, one.ledger) == (other.to, other.ledger));
