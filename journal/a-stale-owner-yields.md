@@ -1,7 +1,5 @@
 # A stale owner yields to a current one
 
-This rule was built and tried, and is **[not in the product](what-an-owner-may-claim.md#why-it-is-not-in)**. What follows describes that trial.
-
 ## The problem
 
 Any one owner's run makes an attack, so that no failure hides a flood. So the least informed owner decided what was false: one that had [missed a row](bugs/a-cut-off-owner-attacked-expected-traffic.md), [replayed by later rows](bugs/a-replay-judged-the-past-by-later-rows.md), [kept old baselines](bugs/a-returning-owner-named-grown-services.md) or [seen only a carpet's end](bugs/a-restarted-server-added-a-carpets-parts.md). Each needed one ordinary fault, with sound owners watching.
@@ -12,7 +10,7 @@ These were argued, and only the last was built.
 
 - **Silence stale owners.** After an outage all are stale, and a lone survivor must name floods.
 - **Refuse their runs at admission.** An admission is never taken back, and the current owner may die in mid-flood.
-- **Cut the run by a current owner's watch, at each review.** The ledger keeps each owner's watch for that.
+- **Cut the run by a current owner's watch, at each review.** The ledger keeps each owner's watch for that. It is `fold/stale.rs`.
 
 Hiding a flood is worse than a false attack, so every doubt falls towards recording:
 
@@ -32,19 +30,19 @@ Hiding a flood is worse than a false attack, so every doubt falls towards record
 - **A doubt that ends in a name is no break.** Each carpet is a block with no name for its first moments. That broke every current watch at just the onset that mattered, and the real cluster still recorded a replayed carpet twice. The watch now waits up to 3 s for such a doubt to pass.
 - **Hearing more than f witnesses is not hearing the flood.** That was the first rule, and an independent tester lost real floods by it. With one loud entrance missed and the other trimmed, the rest was under the floor, so the current owner saw nothing and overruled the owner that did. Now no router may be missed. The price is that a cell with a silent router gets nothing from this rule until that router is in maintenance.
 - **Newer terms are no staleness in a live owner.** A floor that is lowered in mid-flood names a run whose onset lies before that row. That put the up-to-date owner in doubt, and an independent tester saw it wait 3.5 s for a twin that lacked the row. Now only a replay is doubted for later rows.
+- **A router that is left out may be in service.** A twin that [had missed the end of a maintenance](bugs/a-collector-missed-the-end-of-a-maintenance.md) missed no router by its own count, and an independent tester lost three floods of three by it.
 - **Not every owner is worth waiting for.** At first a run in doubt waited for any owner that had not spoken lately. Now an owner says so when it becomes current, and only those are waited for.
 
-With those corrections, the tester's two scenes of lost floods lost none, and the lowered floor named its flood in 0.23 s.
-
-The rig's servers do not borrow each other's baselines, nor keep earlier versions across a restart, as the daemons do. A test of this rule needs both.
+The rig's servers had never borrowed each other's baselines, nor kept earlier versions across a restart. They now do both, as the daemons do.
 
 ## Cost
 
 - A run in doubt waits up to 3 s if a current owner has died within the last 65 s. Other runs wait for nothing.
 - A region reads unknown while a stale owner follows a flood that a current one does not see. That is about 3 s after a cut heals, but lasts as long as a cut that passes only the owner's own datagrams.
 
-## What the trial left open
+## Left open
 
+- A collector that never gets one line card's exports, which its twin does get, passes for current. This was argued, and not shown.
 - If all owners miss a service's growth, it is named.
 - A stale owner that stays in touch holds an open attack open until it takes the row that would end it.
-- A stale run whose traffic stays between the limit at which a flood lasts and the one at which it is named never ends, as at 88% of a raised floor. The region then reads unknown for as long as that traffic lasts. A service that grew while its owner was cut off does the same. Its owner should test it again at the limit for a name. Both were seen on real processes, and two attempts to show the first in the rig failed.
+- A stale run whose traffic stays between the limit at which a flood lasts and the one at which it is named never ends, as at 88% of a raised floor. The region then reads unknown for as long as that traffic lasts. A service that grew while its owner was cut off does the same. Its owner should test it again at the limit for a name. Both were shown on real processes, and the rig shows the first.

@@ -6,6 +6,6 @@
 
 **Cause** The owner weighed by the version that it had. The fold held its runs against later maintenance and keys, but not against expected traffic or limits.
 
-**Tried** [A stale owner yields to a current one](../a-stale-owner-yields.md). A run keeps the version under which it was named, since its owner takes the new one before the run ends.
+**Fix** [A stale owner yields to a current one](../a-stale-owner-yields.md). A run keeps the version under which it was named, since its owner takes the new one before the run ends.
 
-**Still open.** That change is [not in the product](../what-an-owner-may-claim.md#why-it-is-not-in), and no test here shows the bug.
+**Test** `a_collector_that_misses_a_row_of_expected_traffic_names_only_the_real_flood` and `a_stale_owner_adds_nothing_to_the_record_of_a_current_one`.

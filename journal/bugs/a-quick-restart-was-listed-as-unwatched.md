@@ -6,6 +6,6 @@
 
 **Cause** An owner dated its watch by when watermarks arrived, and a new one began at its first turn. The tracker kept another account of what it had heard. The same code called time watched if half of the routers were heard, although a flood can enter through f + 1.
 
-**Tried** [Watched time comes from the tracker's own account](../what-an-owner-may-claim.md), for all but f routers.
+**Fix** [Watched time comes from the tracker's own account](../what-an-owner-may-claim.md), for all but f routers.
 
-**Still open.** That change is [not in the product](../what-an-owner-may-claim.md#why-it-is-not-in), and no test here shows the bug.
+**Test** `nor_is_an_outage_of_the_servers_that_repeats_fill` and `time_is_listed_if_more_routers_are_silent_than_may_lie`.

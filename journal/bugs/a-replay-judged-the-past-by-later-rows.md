@@ -6,6 +6,6 @@
 
 **Cause** A replay goes by the present configuration, and the fold believed it although two owners had watched that time live.
 
-**Tried** [A stale owner yields to a current one](../a-stale-owner-yields.md). A server that was away does not know the versions that it missed, so any change since a replayed flood puts that run in doubt. A replay of time that nobody watched still goes by the present rows.
+**Fix** [A stale owner yields to a current one](../a-stale-owner-yields.md). A server that was away does not know the versions that it missed, so any change since a replayed flood puts that run in doubt. A replay of time that nobody watched still goes by the present rows.
 
-**Still open.** That change is [not in the product](../what-an-owner-may-claim.md#why-it-is-not-in), and no test here shows the bug.
+**Test** `a_replay_by_a_later_prefix_list_does_not_record_a_carpet_again`.

@@ -6,6 +6,6 @@
 
 **Cause** Repeats gave the new owner only the last samples, which were too few to name the /22. The fold knew such runs for parts only while it held the carpet's own.
 
-**Tried** [A stale owner yields to a current one](../a-stale-owner-yields.md).
+**Fix** [A stale owner yields to a current one](../a-stale-owner-yields.md).
 
-**Still open.** That change is [not in the product](../what-an-owner-may-claim.md#why-it-is-not-in), and no test here shows the bug.
+**Test** `an_owner_that_starts_as_carpets_end_adds_none_of_their_parts`.

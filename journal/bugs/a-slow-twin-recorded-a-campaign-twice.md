@@ -6,6 +6,6 @@
 
 **Cause** A heartbeat said that every active run had gone on until that moment. But a busy tracker's floods wait seconds for their next turn, and nothing had looked at them. So each run seemed to outlast the attack that the twin had ended.
 
-**Tried** The tracker gives its outbox the time at which its next turn of a flood is due. No heartbeat speaks for a later time. Two more paths had the same mistake: a run that was sent again was dated by its batch, and an end counted as held up only from when it was found.
+**Fix** The tracker gives its outbox the time at which its next turn of a flood is due. No heartbeat speaks for a later time. Two more paths had the same mistake: a run that was sent again was dated by its batch, and an end counted as held up only from when it was found.
 
-**Still open.** That change is [not in the product](../what-an-owner-may-claim.md#why-it-is-not-in), and no test here shows the bug.
+**Test** `however_late_its_turns_are_no_heartbeat_makes_a_flood_outlast_its_end`, and for the opposite case `its_new_flood_is_recorded_at_once_all_the_same`.

@@ -12,10 +12,12 @@ use floodwatch_model::attack::Unconfirmed;
 use floodwatch_model::finding::Finding;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, VantageId};
+use floodwatch_model::run::{Period, TrackerNews};
 use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::unconfirmed::UnconfirmedSighting;
 use floodwatch_model::verdict::Ruling;
 use floodwatch_model::view::{CellView, Doubt, VantageState, VantageView};
+use floodwatch_model::widenings::Widenings;
 use floodwatch_model::wire::budget::Budget;
 use floodwatch_model::wire::note::{MAX_LEVELS, MAX_OUT, Maintenance, Note, Relearn};
 use floodwatch_model::wire::{self, DropReason, Kind};
@@ -54,7 +56,7 @@ pub struct RegionJudge {
     unconfirmed: Sightings,
     owning: Owning,
     past: Past,
-    maintenance: Arc<BTreeMap<VantageId, UnixMs>>,
+    maintenance: Arc<BTreeMap<VantageId, Period>>,
     /// In the order of the assignment's sources.
     sources: Vec<SourceState>,
     /// When it, or the judge before it, has heard its senders for that long.
@@ -63,6 +65,7 @@ pub struct RegionJudge {
     alarm: Option<Alarm>,
     /// Whether that may be out of date.
     is_cut_off: bool,
+    widenings: Widenings,
 }
 
 struct SourceState {
@@ -114,6 +117,7 @@ impl RegionJudge {
             acquainted: None,
             alarm: None,
             is_cut_off: false,
+            widenings: Widenings::default(),
             maintenance: Arc::default(),
             assignment,
         }
@@ -190,7 +194,11 @@ impl RegionJudge {
         let relearn = self.orders[cell].filter(is_recent).map(|(order, _)| order);
         let alarm = self.alarm.map(|alarm| self.links[cell].word_beside(now, alarm));
         let SourceState { out, out_from, .. } = &mut self.sources[source];
-        let out = out.range(*out_from..).take(MAX_OUT).copied().collect();
+        let left_ms = |vantage| {
+            let left = self.maintenance[vantage].until.since(TrackerNews::clock().date(now.mono));
+            left.as_millis().try_into().unwrap_or(u32::MAX)
+        };
+        let out = out.range(*out_from..).take(MAX_OUT).map(|it| (*it, left_ms(it))).collect();
         let maintenance = Maintenance { from: *out_from, out };
         *out_from = maintenance.next().unwrap_or_default();
         let is_cut_off = self.is_cut_off || alarm.is_none();
@@ -260,8 +268,8 @@ impl RegionJudge {
     }
 
     /// Takes these vantages out of service, and brings all others back.
-    /// Each has the date at which it went out, by the [owners' clock](floodwatch_model::run::TrackerNews::clock).
-    pub fn set_maintenance(&mut self, out: &Arc<BTreeMap<VantageId, UnixMs>>) {
+    /// Each has the period of its absence, by the [owners' clock](TrackerNews::clock).
+    pub fn set_maintenance(&mut self, out: &Arc<BTreeMap<VantageId, Period>>) {
         self.maintenance = out.clone();
         self.links.iter_mut().for_each(|judge| judge.set_maintenance(|vantage| out.contains_key(&vantage)));
         self.owners().into_iter().for_each(|owners| owners.post(Order::Maintenance(out.clone())));
@@ -283,6 +291,7 @@ impl RegionJudge {
     /// Takes over from the judge of the revision before.
     pub fn succeed(&mut self, old: &mut Self) {
         self.acquainted = old.acquainted;
+        self.widenings = old.widenings.clone();
         self.take_owners(old);
         self.links.iter_mut().for_each(|judge| old.links.iter().for_each(|old| judge.succeed(old)));
     }

@@ -42,4 +42,5 @@ pub mod unconfirmed;
 pub mod update;
 pub mod verdict;
 pub mod view;
+pub mod widenings;
 pub mod wire;

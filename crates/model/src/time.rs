@@ -13,6 +13,8 @@ pub const TICK_MS: u64 = 50;
 pub const LEASE: Duration = Duration::from_secs(1);
 /// How long a region must be calm before an alarm ends.
 pub const CALM_BEFORE_CLEAR: Duration = Duration::from_secs(2);
+/// How long a sender or a server may take to put a new version of the configuration in use.
+pub const REVISION_TAKES: Duration = Duration::from_secs(2);
 
 /// Reads a length of time such as `90s`, `30m`, `2h` or `7d`.
 pub fn parse_seconds(text: &str) -> Option<u32> {

@@ -95,7 +95,10 @@ fn a_report_of_an_earlier_release_is_refused_by_its_version() {
 #[test]
 fn the_fullest_note_fits() {
     let note = Note {
-        maintenance: Maintenance { from: VantageId(u32::MAX), out: vec![VantageId(u32::MAX); MAX_OUT] },
+        maintenance: Maintenance {
+            from: VantageId(u32::MAX),
+            out: vec![(VantageId(u32::MAX), u32::MAX); MAX_OUT],
+        },
         alarm: Some(Alarm::Volume),
         relearn: Some(Relearn { at: UnixMs(u64::MAX), is_forced: true }),
         is_cut_off: true,

@@ -88,8 +88,7 @@ impl Mirror {
     }
 
     pub fn unwatched(&self, topology: &Topology, now: UnixMs) -> Vec<Unwatched> {
-        let gaps =
-            |name| unwatched::gaps(topology, name, self.state.region(name).folds().watched(), now, |_| false);
+        let gaps = |name| unwatched::gaps(topology, name, self.state.region(name).folds(), now, |_| false);
         topology.regions().iter().flat_map(gaps).collect()
     }
 }

@@ -6,7 +6,7 @@ use floodwatch_model::attack::Unwatched;
 use floodwatch_model::names::{CellName, RegionName};
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::topology::{Cell, Topology};
-use floodwatch_record::folded::WatchLog;
+use floodwatch_record::folded::{FoldState, WatchLog};
 use floodwatch_runs::{IDLE_HEARTBEAT, LIVE_FOR};
 
 /// An owner with no flood says only now and then that it is watching. A longer silence is a gap that still lasts.
@@ -22,18 +22,19 @@ pub(crate) fn has_recent_gap(log: &WatchLog, now: UnixMs) -> bool {
 pub(crate) fn gaps(
     topology: &Topology,
     region: &RegionName,
-    log: &WatchLog,
+    folds: &FoldState,
     now: UnixMs,
     is_unheard: impl Fn(&Cell) -> bool,
 ) -> Vec<Unwatched> {
+    let log = folds.watched();
     let mut of_cells: Vec<(UnixMs, Option<UnixMs>, &CellName)> = Vec::new();
     for cell in topology.cells_of(region) {
         let id = topology.cell_id(&cell.name);
         let unfilled = log.gaps(id).filter(|gap| now.since(gap.until) > LIVE_FOR);
         of_cells.extend(unfilled.map(|gap| (gap.from, Some(gap.until), &cell.name)));
         let patience = if is_unheard(cell) { LIVE_FOR } else { SILENCE };
-        let silent_since =
-            log.extent(id).map(|extent| extent.until).filter(|&until| now.since(until) > patience);
+        let is_silent = folds.last_heard_at(id).is_some_and(|at| now.since(at) > patience);
+        let silent_since = log.extent(id).filter(|_| is_silent).map(|extent| extent.until);
         of_cells.extend(silent_since.map(|since| (since, None, &cell.name)));
     }
     of_cells.sort_unstable();

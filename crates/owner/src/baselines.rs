@@ -36,10 +36,6 @@ impl Ages {
         self.routers.binary_search_by_key(&vantage, |it| it.vantage).ok()
     }
 
-    pub fn vantages(&self) -> impl Iterator<Item = VantageId> + Clone {
-        self.routers.iter().map(|it| it.vantage)
-    }
-
     /// The owner was stalled or deaf from then on, and its twin may have learned more meanwhile.
     pub fn interrupt(&mut self, at: UnixMs) {
         for router in self.routers.iter_mut().filter(|it| it.is_current) {

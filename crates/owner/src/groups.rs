@@ -13,10 +13,11 @@ use floodwatch_model::groups::PrefixList;
 use floodwatch_model::ids::{CellId, GroupId};
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::{
-    self, Boot, Handover, Incarnation, JudgeId, OwnerClock, RunIds, TrackerNews, Watched,
+    self, Boot, Handover, Incarnation, JudgeId, NextLook, OwnerClock, Period, RunIds, TrackerNews,
 };
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::unconfirmed::UnconfirmedSighting;
+use floodwatch_model::widenings::Widenings;
 use floodwatch_model::wire::DropReason;
 use floodwatch_stream::prefix::Prefix;
 use floodwatch_tracker::Report;
@@ -39,7 +40,8 @@ pub struct Groups {
     /// The routers in maintenance, each with the date at which it went out.
     out: BTreeMap<VantageId, UnixMs>,
     /// What the groups that were given up have left, for the next turn.
-    abandoned: Vec<(Option<CellId>, Findings)>,
+    abandoned: Vec<Findings>,
+    widenings: Widenings,
 }
 
 /// What one turn has found.
@@ -99,6 +101,7 @@ impl Groups {
             all: BTreeMap::new(),
             out: BTreeMap::new(),
             abandoned: Vec::new(),
+            widenings: Widenings::default(),
         }
     }
 
@@ -109,6 +112,7 @@ impl Groups {
         let since = self.since.take().unwrap_or(now.mono);
         let latest = Vec::from_iter(former.values().filter_map(Group::last_saved).cloned());
         for setup in setups {
+            self.widenings.follow(now.wall, setup.charge.version, &setup.charge.prefixes);
             let cell = setup.cell();
             let mut group = match former.remove(&cell) {
                 Some(mut group) => {
@@ -118,10 +122,10 @@ impl Groups {
                 None => Group::start(now, since, setup, self.ids.clone(), self.clock, saved),
             };
             group.offer(now, saved.iter().chain(latest.iter().filter(|it| it.cell != cell)));
-            group.owner.update_maintenance(|own| *own = self.out.keys().copied().collect());
+            group.owner.set_maintenance(self.out.keys().copied());
             self.all.insert(cell, group);
         }
-        self.abandoned.extend(former.into_iter().map(|(cell, group)| (cell, group.abandon())));
+        self.abandoned.extend(former.into_values().map(Group::abandon));
     }
 
     /// For a list on the way to the next revision's.
@@ -131,11 +135,11 @@ impl Groups {
         }
     }
 
-    /// Each router has been out since that date, by [`TrackerNews::clock`].
-    pub fn set_maintenance(&mut self, out: &BTreeMap<VantageId, UnixMs>) {
-        self.out = out.iter().map(|(&it, &since)| (it, self.clock.convert(since, news_clock()))).collect();
+    /// Each router is out in that period, by [`TrackerNews::clock`].
+    pub fn set_maintenance(&mut self, out: &BTreeMap<VantageId, Period>) {
+        self.out = out.iter().map(|(&it, out)| (it, self.clock.convert(out.from, news_clock()))).collect();
         for group in self.all.values_mut() {
-            group.owner.update_maintenance(|own| *own = out.keys().copied().collect());
+            group.owner.set_maintenance(out.keys().copied());
         }
     }
 
@@ -212,19 +216,22 @@ impl Groups {
     pub fn weigh(&mut self, now: Now, mut recall: impl FnMut(SourceName, &[u8])) -> Outcome {
         let now = ahead(now);
         let mut outcome = Outcome {
-            news: TrackerNews::blank(self.region.clone(), self.boot),
+            news: TrackerNews {
+                next_look: Some(NextLook::Never),
+                ..TrackerNews::blank(self.region.clone(), self.boot)
+            },
             unconfirmed: Vec::new(),
             progress: Progress::default(),
             saved: Vec::new(),
             thinned: 0,
             has_backlog: false,
         };
-        self.abandoned.drain(..).for_each(|(cell, findings)| outcome.add(self.clock, cell, findings));
-        self.all.values_mut().for_each(|group| group.weigh(now, &self.out, &mut recall));
+        self.abandoned.drain(..).for_each(|findings| outcome.add(self.clock, findings));
+        self.all.values_mut().for_each(|group| group.weigh(now, &self.out, &self.widenings, &mut recall));
         let is_replaying = self.all.values().any(Group::is_replaying);
         for (&cell, group) in &mut self.all {
             let sizes_before = outcome.news.sizes.len();
-            outcome.add(self.clock, cell, group.take_findings(now.mono, is_replaying));
+            outcome.add(self.clock, group.take_findings(now.mono, is_replaying));
             if outcome.news.sizes.len() > sizes_before {
                 let heard_until = group.receiver.heard_until();
                 outcome.news.stamp = outcome.news.stamp.max(now.wall - now.mono.since(heard_until));
@@ -253,7 +260,7 @@ impl Groups {
 }
 
 impl Outcome {
-    fn add(&mut self, clock: OwnerClock, cell: Option<CellId>, Findings { reports, watched }: Findings) {
+    fn add(&mut self, clock: OwnerClock, Findings { reports, watched, next_look }: Findings) {
         let convert = |date| news_clock().convert(date, clock);
         for report in reports {
             match report {
@@ -268,10 +275,8 @@ impl Outcome {
                 }
             }
         }
-        let watched = watched
-            .into_iter()
-            .filter_map(|period| Some(Watched { cell: cell?, period: period.map(convert) }));
-        self.news.watched.extend(watched);
+        self.news.watched.extend(watched.iter().map(|watch| watch.redated(convert)));
+        self.news.next_look = self.news.next_look.map(|others| others.min(next_look.redated(convert)));
     }
 }
 

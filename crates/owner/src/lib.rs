@@ -15,10 +15,10 @@ mod deposit;
 mod expected;
 mod group;
 mod groups;
-mod hearing;
 mod owner;
 mod reporter;
 mod telemetry;
+mod watcher;
 
 pub use deposit::{Baselines, Normals};
 pub use group::saved::Saved;

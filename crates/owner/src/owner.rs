@@ -12,15 +12,16 @@ use floodwatch_model::explain::GroupTrials;
 use floodwatch_model::groups::PrefixList;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::run::{Handover, OwnerClock, Period, RunIds, Versions};
+use floodwatch_model::run::{Handover, NextLook, OwnerClock, RunIds, Versions, Watches};
 use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
+use floodwatch_model::widenings::ListStamp;
 use floodwatch_stream::time::millis;
 use floodwatch_stream::{Event, Playback, Stream, Summary, Told};
 use floodwatch_tracker::{Decided, Haste, Report, Roster, Settings, Snapshot, Spread, Tracker};
 
 use crate::baselines::Ages;
 use crate::expected::{ExpectedFilter, Origin};
-use crate::hearing::{Hearing, most_heard_at, most_heard_since};
+use crate::watcher::Watcher;
 
 /// An owner's part of one version of the configuration.
 #[derive(Clone)]
@@ -41,13 +42,16 @@ pub struct Charge {
 #[derive(Default)]
 pub struct Findings {
     pub reports: Vec<Report>,
-    pub watched: Vec<Period>,
+    pub watched: Watches,
+    /// As of the end of these.
+    pub next_look: NextLook,
 }
 
 impl Findings {
     pub fn append(&mut self, mut later: Self) {
         self.reports.append(&mut later.reports);
-        self.watched.append(&mut later.watched);
+        self.watched.extend(later.watched.iter());
+        self.next_look = later.next_look;
     }
 }
 
@@ -62,10 +66,10 @@ pub struct Owner {
     ids: RunIds,
     ages: Ages,
     maintenance: BTreeSet<VantageId>,
-    /// For each router.
-    hearing: Vec<Hearing>,
-    /// The end of the last period that it has reported as watched.
-    heard_until: UnixMs,
+    /// Whether it weighs the past, for a live owner that has missed it.
+    is_replaying: bool,
+    list: ListStamp,
+    watcher: Watcher,
     watch_due: Mono,
     held: Findings,
 }
@@ -82,8 +86,9 @@ impl Owner {
             ids,
             ages: Ages::default(),
             maintenance: BTreeSet::new(),
-            hearing: Vec::new(),
-            heard_until: UnixMs(0),
+            is_replaying: false,
+            list: ListStamp::default(),
+            watcher: Watcher::default(),
             watch_due: now,
             held: Findings::default(),
         }
@@ -104,10 +109,10 @@ impl Owner {
         });
         tracker.set_groups(&roster, decided);
         tracker.set_spread(spread);
-        tracker.set_maintenance(&self.maintenance);
-        let known = |&vantage| self.ages.place_of(vantage).map(|place| self.hearing[place].clone());
-        self.hearing = roster.routers.iter().map(|it| known(it).unwrap_or_default()).collect();
+        self.watcher.cell = cell;
+        self.watcher.set_routers(roster.routers.len());
         self.ages.set_routers(&roster.routers);
+        self.follow_maintenance();
         self.expected.set_roster(millis(self.playback.clock()), &roster);
         self.set_expected(&expected);
         self.set_prefixes(version, prefixes);
@@ -123,6 +128,8 @@ impl Owner {
 
     pub fn set_prefixes(&mut self, version: u64, prefixes: Arc<PrefixList>) {
         self.expected.set_prefixes(prefixes.clone());
+        self.list = ListStamp::of(version, &prefixes);
+        self.watcher.set_config(self.playback.clock(), version);
         if let Some(tracker) = &mut self.tracker {
             tracker.set_prefixes(self.playback.clock(), prefixes);
             // Notes do not number the maintenance that they tell of, so the fold holds each run against all of it.
@@ -130,9 +137,34 @@ impl Owner {
         }
     }
 
-    pub fn update_maintenance(&mut self, update: impl FnOnce(&mut BTreeSet<VantageId>)) {
-        update(&mut self.maintenance);
+    /// The prefix list that it goes by.
+    pub fn list(&self) -> ListStamp {
+        self.list
+    }
+
+    /// The routers at these places are read from senders whose lists lack addresses.
+    pub(crate) fn on_stale_senders(&mut self, now: Mono, routers: &[usize]) {
+        self.watcher.on_stale_senders(now, routers);
+    }
+
+    /// It weighs the past, from baselines that were right at that time. It is never current.
+    pub(crate) fn replay_from(&mut self, baselines: &Snapshot) {
+        self.is_replaying = true;
+        self.tracker.iter_mut().for_each(|tracker| tracker.restore(self.playback.clock(), baselines));
+    }
+
+    /// Takes these routers out of service, and brings all others back. They must be sorted.
+    pub fn set_maintenance(&mut self, out: impl Iterator<Item = VantageId> + Clone) {
+        if out.clone().ne(self.maintenance.iter().copied()) {
+            self.maintenance = out.collect();
+            self.follow_maintenance();
+        }
+    }
+
+    fn follow_maintenance(&mut self) {
         self.tracker.iter_mut().for_each(|tracker| tracker.set_maintenance(&self.maintenance));
+        let own = self.maintenance.iter().copied().filter(|&it| self.ages.place_of(it).is_some());
+        self.watcher.left_out = own.collect();
     }
 
     /// A handover tells of the present, so keep it while the owner [is behind](Self::is_behind).
@@ -147,7 +179,7 @@ impl Owner {
 
     /// Begins a turn. `on_flooded` is given a cold link's place, and the packets that it has carried to victims.
     pub fn count(&mut self, now: Mono, mut on_flooded: impl FnMut(usize, f32)) {
-        let Self { playback, tracker, hearing, expected, wall_clock, .. } = self;
+        let Self { playback, tracker, expected, wall_clock, .. } = self;
         let is_busy = tracker.as_ref().is_some_and(Tracker::has_backlog);
         playback.turn(now, is_busy, |now, Told { router, event, .. }, samples, soon| {
             let Some(tracker) = tracker else { return };
@@ -163,10 +195,7 @@ impl Owner {
                         on_flooded(router, to_victims.map(|sample| sample.packets()).sum());
                     }
                 }
-                Event::Coverage(coverage) => {
-                    hearing[router].on_coverage(now, &coverage);
-                    tracker.on_coverage(router, coverage);
-                }
+                Event::Coverage(coverage) => tracker.on_coverage(router, coverage),
                 Event::Grown => tracker.make_cold(router),
             }
         });
@@ -180,12 +209,23 @@ impl Owner {
     /// Ends the turn. None while it is behind.
     pub fn weigh(&mut self) -> Option<Findings> {
         let now = self.playback.clock();
-        if now >= self.watch_due {
+        let is_tick = now >= self.watch_due;
+        if is_tick {
             self.watch_due = now + TICK;
-            self.watch(now);
+            self.date_baselines(now);
         }
+        let has_newest = self.has_newest_baselines(now);
         if let Some(tracker) = &mut self.tracker {
+            tracker.set_old_baselines(!has_newest && !self.is_replaying);
             tracker.poll(now, &mut self.ids, |report| self.held.reports.push(report));
+            if !has_newest || !tracker.is_warm() || self.is_replaying {
+                self.watcher.on_outdated(now);
+            }
+            if is_tick {
+                self.watcher.poll(now, self.clock, tracker, &mut self.held.watched);
+            }
+            self.held.next_look =
+                tracker.next_look().map_or(NextLook::Never, |at| NextLook::At(self.clock.date(at)));
         }
         (!self.is_behind()).then(|| std::mem::take(&mut self.held))
     }
@@ -202,7 +242,7 @@ impl Owner {
         if let Some(tracker) = &mut self.tracker {
             tracker.abandon(self.playback.clock(), &mut self.ids, |report| self.held.reports.push(report));
         }
-        std::mem::take(&mut self.held)
+        Findings { next_look: NextLook::Never, ..std::mem::take(&mut self.held) }
     }
 
     /// Whether it is playing a backlog.
@@ -227,7 +267,7 @@ impl Owner {
 
     /// Whether it gets anything to learn from.
     pub fn hears_any_router(&self) -> bool {
-        self.serving().any(|router| router.at.is_some())
+        self.are_heard().any(|is_heard| is_heard)
     }
 
     /// Empty while it hears no router, since it cannot tell then.
@@ -248,26 +288,20 @@ impl Owner {
         self.playback.take_thinned()
     }
 
-    /// The routers that are not in maintenance.
-    fn serving(&self) -> impl Iterator<Item = &Hearing> + Clone {
-        let routers = self.ages.vantages().zip(&self.hearing);
-        routers.filter(|(vantage, _)| !self.maintenance.contains(vantage)).map(|(_, hearing)| hearing)
+    /// For each router that is not in maintenance, whether it is heard. A silence shows only after some seconds.
+    fn are_heard(&self) -> impl Iterator<Item = bool> {
+        let routers = self.tracker.iter().flat_map(|tracker| tracker.coverage(self.playback.clock()));
+        routers.map(|(_, coverage, _)| coverage.is_heard())
     }
 
-    fn watch(&mut self, now: Mono) {
-        let Some(heard_at) = most_heard_at(self.serving()).filter(|_| self.tracker.is_some()) else { return };
-        let (date, until) = (self.clock.date(now), self.clock.date(heard_at));
-        let before = std::mem::replace(&mut self.ages.watched_until, date);
-        let mut from = std::mem::replace(&mut self.heard_until, until).min(until);
-        if date.since(before) > LEASE {
-            self.ages.interrupt(before);
-            from = until;
-        } else if until.since(from) > LEASE {
-            from = self.clock.date(most_heard_since(self.serving(), heard_at)).clamp(from, until);
-        }
-        match self.held.watched.last_mut() {
-            Some(last) if last.until == from => last.until = until,
-            _ => self.held.watched.push(Period { from, until }),
+    /// Its baselines keep up while it hears most of its routers.
+    fn date_baselines(&mut self, now: Mono) {
+        if self.are_heard().map(|is_heard| if is_heard { 1 } else { -1 }).sum::<isize>() > 0 {
+            let date = self.clock.date(now);
+            let before = std::mem::replace(&mut self.ages.watched_until, date);
+            if date.since(before) > LEASE {
+                self.ages.interrupt(before);
+            }
         }
     }
 }

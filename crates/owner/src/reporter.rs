@@ -34,7 +34,7 @@ impl Reporter {
         Self { me, clock, outbox, telemetry, telemetry_due, receipt_due }
     }
 
-    pub fn take(&mut self, now: Mono, cell: CellId, Findings { reports, watched }: Findings) {
+    pub fn take(&mut self, now: Mono, cell: CellId, Findings { reports, watched, next_look }: Findings) {
         for report in reports {
             match report {
                 Report::Run(run) => self.outbox.put(now, run),
@@ -42,7 +42,8 @@ impl Reporter {
                 Report::Unconfirmed(flood) => self.telemetry.add_sighting(flood.into()),
             }
         }
-        watched.into_iter().for_each(|period| self.outbox.watch(cell, period));
+        watched.iter().for_each(|watch| self.outbox.watch(watch));
+        self.outbox.on_turn(cell, next_look);
     }
 
     /// Each piece of news fills one page.

@@ -10,6 +10,7 @@ use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{Boot, Period, TrackerNews};
 use floodwatch_model::sample::Coverage;
 use floodwatch_model::time::{Mono, Now, TICK, UnixMs};
+use floodwatch_model::widenings::ListStamp;
 use floodwatch_owner::{Charge, Groups, Saved, Setup, SourceName};
 use floodwatch_relay::{SenderSettings, Source};
 use floodwatch_stream::{Event, Stream};
@@ -51,7 +52,8 @@ impl Server {
         groups.revise(now, vec![Setup { charge, sources, seed: 1 }], saved);
         let settings =
             SenderSettings { routers: vec![ROUTER], owners: 1, pages_per_s: PAGES_PER_S, boot: 1, seed: 1 };
-        let sender = floodwatch_relay::Sender::new(now.mono, settings);
+        let mut sender = floodwatch_relay::Sender::new(now.mono, settings);
+        sender.set_list(ListStamp::of(1, &Default::default()));
         Self {
             groups,
             sender,

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodwatch_model::names::VantageId;
+use floodwatch_model::run::Period;
 use floodwatch_model::time::UnixMs;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -93,6 +94,12 @@ impl Absences {
     /// The number of the schedule by which the vantage was out all the time `from` one moment `to` another.
     pub fn of(&self, vantage: VantageId, from: UnixMs, to: UnixMs) -> Option<u64> {
         Some(self.0.get(&vantage)?.iter().find(|it| it.from <= from && to < it.until)?.number)
+    }
+
+    /// The vantage's absence that holds that moment.
+    pub fn around(&self, vantage: VantageId, at: UnixMs) -> Option<Period> {
+        let absence = self.0.get(&vantage)?.iter().find(|it| it.from <= at && at < it.until)?;
+        Some(Period { from: absence.from, until: absence.until })
     }
 
     /// When the vantage's latest absence began.

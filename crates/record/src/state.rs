@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::dismissals::{Dismissals, SeenPeaks};
 use crate::entry::{self, BadBytes, Entry, Retired, Revision};
 use crate::folded::verdict::BeginExtras;
-use crate::folded::{Fold, FoldState};
+use crate::folded::{Fold, FoldState, OwnerLog};
 use crate::maintenance::{Absences, Rescheduling, Schedule};
 use crate::orders::{Given, Keeps, Notes, Orders, Stamped};
 use crate::past::PastActions;
@@ -88,6 +88,8 @@ enum Part<C, F> {
     Dismissals(Dismissals),
     /// It follows the dismissals.
     SeenPeaks(SeenPeaks),
+    /// It follows the region's `Folds`.
+    Owners(RegionName, OwnerLog),
 }
 
 impl State {
@@ -292,6 +294,8 @@ impl State {
         let folded = self.regions.iter().filter(|(_, region)| region.folds().position().number > 0);
         let folds =
             folded.map(|(name, region)| Part::Folds(name.clone(), region.folds(), region.to_extras()));
+        let owned = self.regions.iter().filter(|(_, region)| !region.folds.owners.is_empty());
+        let owners = owned.map(|(name, region)| Part::Owners(name.clone(), region.folds.owners.clone()));
         entry::encode(
             &regions
                 .chain(self.revision.clone().map(Part::Revision))
@@ -301,6 +305,7 @@ impl State {
                 .chain(self.revised.map(Part::Revised))
                 .chain(version)
                 .chain(folds)
+                .chain(owners)
                 .chain(self.touched.clone().map(Part::Touched))
                 .chain(self.orders.to_stamps().map(Part::Stamps))
                 .chain(self.is_revision_recovered.then_some(Part::RevisionIsRecovered))
@@ -322,6 +327,9 @@ impl State {
                 Part::Region(name, core) => _ = state.regions.insert(name, core.into()),
                 Part::Folds(name, folds, extras) => {
                     state.regions.get_mut(&name).ok_or(BadBytes)?.restore_folds(folds, extras)
+                }
+                Part::Owners(name, owners) => {
+                    state.regions.get_mut(&name).ok_or(BadBytes)?.folds.owners = owners
                 }
                 Part::Touched(touched) => state.touched = Some(touched),
                 Part::Stamps(stamps) => state.orders.take_stamps(stamps),

@@ -7,7 +7,7 @@
 //! | kind | after those four bytes |
 //! |---|---|
 //! | delivery | Its router, age, sampling weight, packets and span, and then its samples |
-//! | mark | A [`Stretch`], and then each run of router numbers that has it |
+//! | mark | Its sender's [`ListStamp`], a [`Stretch`], and then each run of router numbers that has it |
 //! | grown | Its router |
 //! | unweighed | The age of the first page in the ring, if no owner has weighed that |
 //!
@@ -19,6 +19,7 @@ use std::ops::{Range, RangeInclusive};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Sample;
 use floodwatch_model::shape::Class;
+use floodwatch_model::widenings::ListStamp;
 use floodwatch_model::wire::DropReason::{self, Malformed};
 use floodwatch_stream::intake::{Entry, Portable};
 use floodwatch_stream::time::Ms;
@@ -40,6 +41,9 @@ const THINNED: u8 = 8;
 const HAS_TCP: u8 = 16;
 const LACKS_FLAGS: u8 = 32;
 const LINK_COLD: u8 = 64;
+/// Only the marks in rings of format 1 lack it.
+const HAS_LIST: u8 = 4;
+const FETCHES_LIST: u8 = 8;
 
 /// A sample's first byte has its class here, and its second, if it is unusual, how often its weight was doubled.
 const NUMBER: u8 = 31;
@@ -190,15 +194,22 @@ fn write_sample(writer: &mut Writer, sample: Portable, until: Ms, usual_weight: 
 /// `routers` must be sorted. It takes several records if their numbers are scattered, and one if there are none.
 pub fn write_mark(
     at: Ms,
+    list: ListStamp,
     stretch: &Stretch,
     routers: impl Iterator<Item = VantageId>,
     mut emit: impl FnMut(&[u8]),
 ) {
     let mut routers = routers.map(|it| it.0).peekable();
+    let flags = HAS_LIST | if list.is_fetching_next { FETCHES_LIST } else { 0 };
     loop {
-        let (mut writer, mut last) = (Writer::new(MARK, at), 0);
+        let (mut writer, mut last) = (Writer::new(MARK | flags, at), 0);
         let length_ms = (stretch.span.end - stretch.span.start).min(u32::MAX.into()) as u32;
-        writer.number(((at - stretch.span.end) as i32, length_ms, stretch.quality));
+        writer.number((
+            (list.version, list.digest),
+            (at - stretch.span.end) as i32,
+            length_ms,
+            stretch.quality,
+        ));
         while writer.len + MAX_RUN_LEN <= MAX_LEN
             && let Some(first) = routers.next()
         {
@@ -249,7 +260,7 @@ pub fn is_link_cold(record: &[u8]) -> bool {
 #[derive(Debug)]
 pub enum Record<'a> {
     Delivery { router: VantageId, summary: Summary, samples: Samples<'a> },
-    Mark { stretch: Stretch, routers: Runs<'a> },
+    Mark { list: Option<ListStamp>, stretch: Stretch, routers: Runs<'a> },
     Grown(VantageId),
     Unweighed { since: Ms },
 }
@@ -284,10 +295,13 @@ impl<'a> Record<'a> {
                 })
             }
             MARK => {
+                let list = if flags & HAS_LIST != 0 { Some(body.number()?) } else { None };
+                let is_fetching_next = flags & FETCHES_LIST != 0;
+                let list = list.map(|(version, digest)| ListStamp { version, digest, is_fetching_next });
                 let (age_ms, length_ms, quality): (i32, u32, _) = body.number()?;
                 let until = at - Ms::from(age_ms.max(0));
                 let stretch = Stretch { span: until - Ms::from(length_ms)..until, quality };
-                Some(Self::Mark { stretch, routers: Runs { body, last: 0 } })
+                Some(Self::Mark { list, stretch, routers: Runs { body, last: 0 } })
             }
             GROWN => Some(Self::Grown(VantageId(body.number()?))),
             _ => Some(Self::Unweighed { since: at - Ms::from(body.number::<u32>()?) }),

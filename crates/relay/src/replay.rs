@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use floodwatch_model::time::{Mono, Now, UnixMs};
+use floodwatch_model::widenings::ListStamp;
 use floodwatch_model::wire::DropReason::{self, Malformed};
 use floodwatch_model::wire::MAX_BODY;
 use floodwatch_stream::Stream;
@@ -190,6 +191,12 @@ impl Replay {
             }
         }
         self.asked_at = millis(now);
+    }
+
+    /// As [`Receiver::check_lists`], before each step. `is_stale` is given the date that is being played too.
+    pub fn check_lists(&mut self, is_stale: impl Fn(ListStamp, UnixMs) -> bool) -> Vec<usize> {
+        let date = UnixMs((self.origin_ms + self.time.start) as u64);
+        self.receiver.check_lists(|list| is_stale(list, date))
     }
 
     /// Moves its clock on, and adds the events up to there to `stream`. False while a source is waited for.

@@ -8,8 +8,9 @@ use floodwatch_model::groups::{Guard, Prefix};
 use floodwatch_model::ids::{CellId, GroupId};
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::{JudgeId, Owner, Run, RunState};
-use floodwatch_model::time::UnixMs;
+use floodwatch_model::time::{REVISION_TAKES, UnixMs};
 use floodwatch_model::topology::{Cell, Collector, Topology};
+use floodwatch_model::widenings::Widenings;
 use floodwatch_record::folded::Victim;
 use ipnet::IpNet;
 use smol_str::SmolStr;
@@ -26,6 +27,7 @@ pub struct Roster {
     revoked: BTreeMap<RegionName, BTreeMap<VantageId, u64>>,
     /// Earlier versions, oldest first, for the floods that are reported late.
     former: Vec<Former>,
+    widenings: Widenings,
 }
 
 #[derive(Clone, Debug)]
@@ -40,6 +42,7 @@ impl Roster {
         let ids = topology.cells().iter().map(|cell| topology.cell_id(&cell.name));
         Self {
             cells: ids.zip(0..).collect(),
+            widenings: Widenings::after(version, topology.prefixes()),
             topology,
             version,
             routers_version: version,
@@ -52,11 +55,13 @@ impl Roster {
     pub fn followed_by(&self, now: UnixMs, topology: Arc<Topology>, version: u64) -> Self {
         let mut last = self.clone();
         let mut former = std::mem::take(&mut last.former);
+        let mut widenings = self.widenings.clone();
+        widenings.follow(now, version, topology.prefixes());
         let next = last.successor(topology, version);
         former.retain(|it| it.roster.version < version);
         former.extend((last.version < version).then(|| Former { roster: last.into(), replaced_at: now }));
         thin(&mut former, MOST_FORMER, |it| now.since(it.replaced_at));
-        Self { former, ..next }
+        Self { former, widenings, ..next }
     }
 
     /// Takes up the versions from before a restart, oldest first, each with when it was replaced.
@@ -67,6 +72,26 @@ impl Roster {
         };
         self.former =
             former.into_iter().map(of_topology).filter(|it| it.roster.version < self.version).collect();
+        let Some(Former { roster: oldest, .. }) = self.former.first() else { return };
+        let mut widenings = oldest.widenings.clone();
+        let successors = self.former.iter().skip(1).map(|it| &*it.roster).chain([&*self]);
+        for (Former { replaced_at, .. }, next) in self.former.iter().zip(successors) {
+            widenings.follow(*replaced_at, next.version, next.topology.prefixes());
+        }
+        self.widenings = widenings;
+    }
+
+    pub(crate) fn widenings(&self) -> &Widenings {
+        &self.widenings
+    }
+
+    /// Until when an owner with that version was as current as one can be, by the versions that this server has had.
+    pub(crate) fn current_until(&self, version: u64) -> UnixMs {
+        if version >= self.version {
+            return UnixMs(u64::MAX);
+        }
+        let former = self.former.iter().rfind(|it| it.roster.version <= version);
+        former.map_or(UnixMs(0), |it| it.replaced_at + REVISION_TAKES)
     }
 
     /// The version that was in force at that time, or a later one that the run's owner knew of.
@@ -77,6 +102,40 @@ impl Roster {
 
     pub(crate) fn in_force_at(&self, at: UnixMs) -> &Self {
         self.former.iter().find(|it| at < it.replaced_at).map_or(self, |it| &it.roster)
+    }
+
+    /// Whether that version says anything else of the victim than the one in force at that time. A row beside a victim
+    /// counts too, since it may have parted a carpet.
+    pub(crate) fn has_other_terms(&self, victim: IpNet, version: u64, at: UnixMs) -> bool {
+        let own = self.former.iter().find(|it| version <= it.roster.version).map_or(self, |it| &it.roster);
+        let [one, other] = [own, self.in_force_at(at)].map(|it| &*it.topology);
+        if std::ptr::eq(one, other) {
+            return false;
+        }
+        let (lists, block) = ([one, other].map(Topology::prefixes), victim.supernet().unwrap_or(victim));
+        let expected = [one, other].map(|it| {
+            it.expected()
+                .rows()
+                .iter()
+                .filter(move |row| row.prefix.contains(&victim) || victim.contains(&row.prefix))
+        });
+        let [own_rows, other_rows] = expected;
+        lists[0].longest(victim) != lists[1].longest(victim)
+            || lists[0].within(block).ne(lists[1].within(block))
+            || own_rows.ne(other_rows)
+    }
+
+    /// Under which name the owners of the run's group tell of their watch, and if not all who do own it, the cell whose
+    /// judges do.
+    pub(crate) fn watched_as(&self, run: &Run) -> Option<(CellId, Option<&Cell>)> {
+        let GroupId::Guard(_) = run.group else { return Some((self.cell_of(run)?, None)) };
+        let members = self.members(run);
+        let mut cells = members.iter().filter_map(|&it| self.topology.seat(it)).map(|(cell, _)| cell);
+        let first = cells.next()?;
+        Some(match cells.all(|cell| cell.name == first.name) {
+            true => (self.topology.cell_id(&first.name), None),
+            false => (CellId::default(), Some(first)),
+        })
     }
 
     /// Whether that version is older than any that this server has had.
@@ -142,7 +201,7 @@ impl Roster {
         self.revoked.get(region)
     }
 
-    fn cell(&self, id: CellId) -> Option<&Cell> {
+    pub(crate) fn cell(&self, id: CellId) -> Option<&Cell> {
         self.cells.get(&id).map(|&place| &self.topology.cells()[place])
     }
 

@@ -112,6 +112,11 @@ impl CoverageHistory {
         self.known.end
     }
 
+    /// Whether anything came of the last stretch before the watermark.
+    pub fn is_heard(&self) -> bool {
+        self.silent_until < self.known.end
+    }
+
     /// For how much of `span` the samples account. Time after the watermark counts for nothing.
     #[inline]
     pub fn heard_ms(&self, span: Range<Ms>) -> Ms {

@@ -42,6 +42,7 @@ mod time;
 mod tracker;
 
 pub use claim::FloodTest;
+pub use coverage::CoverageHistory;
 pub use decided::Decided;
 use floodwatch_stream::{chance, intake, prefix, sampling};
 pub use prefix::Prefix;

@@ -52,6 +52,7 @@ pub struct Reporter<'a> {
     pub cell: CellId,
     pub clock: OwnerClock,
     pub versions: Versions,
+    pub has_old_baselines: bool,
     pub ids: &'a mut RunIds,
     pub emit: &'a mut dyn FnMut(Report),
 }

@@ -92,13 +92,21 @@ impl Shards {
         };
         let mut outcomes = vec![(0, Vec::new()); self.all.len()];
         let jobs = self.all.iter_mut().zip(&mut outcomes).map(|(shard, (work, reports))| {
-            let (Reporter { cell, clock, versions, .. }, mut ids) = (&*reporter, reporter.ids.clone());
+            let (Reporter { cell, clock, versions, has_old_baselines, .. }, mut ids) =
+                (&*reporter, reporter.ids.clone());
             Box::new(move || {
                 let (ids, emit) = (&mut ids, &mut |report| reports.push(report));
                 *work += shard.poll(
                     context,
                     SLICES,
-                    &mut Reporter { cell: *cell, clock: *clock, versions: *versions, ids, emit },
+                    &mut Reporter {
+                        cell: *cell,
+                        clock: *clock,
+                        versions: *versions,
+                        has_old_baselines: *has_old_baselines,
+                        ids,
+                        emit,
+                    },
                 );
                 shard.has_backlog(context.now)
             }) as _

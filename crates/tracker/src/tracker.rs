@@ -13,6 +13,7 @@ use floodwatch_model::sample::{Coverage, Delivery};
 use floodwatch_model::time::{LEASE, Mono, UnixMs};
 use floodwatch_stream::listing::ListingCache;
 
+use crate::coverage::CoverageHistory;
 use crate::decided::Decided;
 use crate::intake::{Intake, Summary, Survivor};
 use crate::listings::Listings;
@@ -74,6 +75,7 @@ struct Cell {
     routers: Routers,
     listings: Listings,
     versions: Versions,
+    has_old_baselines: bool,
 }
 
 impl Cell {
@@ -83,7 +85,8 @@ impl Cell {
     }
 
     fn reporter<'a>(&self, ids: &'a mut RunIds, emit: &'a mut dyn FnMut(Report)) -> Reporter<'a> {
-        Reporter { cell: self.id, clock: self.clock, versions: self.versions, ids, emit }
+        let Self { id: cell, clock, versions, has_old_baselines, .. } = *self;
+        Reporter { cell, clock, versions, has_old_baselines, ids, emit }
     }
 
     fn set_time(&mut self, now: Mono) {
@@ -111,6 +114,9 @@ impl Tracker {
     /// Enough for 100,000 keys and 7 million samples.
     pub const DEFAULT_MEMORY_BYTES: usize = 1 << 30;
 
+    /// Older samples are not weighed.
+    pub const LATEST_SAMPLE_MS: Ms = LATEST_MS;
+
     pub fn new(settings: Settings) -> Self {
         Self::with_shards(settings, 1)
     }
@@ -131,6 +137,7 @@ impl Tracker {
                 routers: Routers::new(roster.tolerance),
                 listings,
                 versions: Versions::default(),
+                has_old_baselines: false,
             },
             removals: Removals::default(),
             indices: Vec::new(),
@@ -189,6 +196,15 @@ impl Tracker {
     /// The numbers of the configuration and the maintenance that it has been given. Its runs carry them.
     pub fn set_versions(&mut self, versions: Versions) {
         self.cell.versions = versions;
+    }
+
+    /// Whether another owner may have newer baselines. The runs of the floods that are named meanwhile say so, and those
+    /// floods take the baselines that are [restored](Self::restore) until this is false again.
+    pub fn set_old_baselines(&mut self, are_old: bool) {
+        if std::mem::replace(&mut self.cell.has_old_baselines, are_old) && !are_old {
+            let floods = self.shards.all.iter_mut().flat_map(|shard| shard.floods.iter_mut());
+            floods.for_each(|flood| flood.awaits_baselines = false);
+        }
     }
 
     /// For an owner with no [`Intake`] of its own. `router` is a place in the roster.
@@ -298,6 +314,33 @@ impl Tracker {
     pub fn calm_until(&self) -> Option<Mono> {
         let at = self.polled_at.filter(|&at| at >= 0)?;
         self.shards.all.iter().map(|shard| shard.calm_until(at)).min()?.map(mono)
+    }
+
+    /// Since when samples have waited to be weighed. None if the last poll left none.
+    pub fn waiting_since(&self) -> Option<Mono> {
+        self.shards.all.iter().filter_map(Shard::waiting_since).min().map(mono)
+    }
+
+    /// When the next turn of an open flood is due, or was.
+    pub fn next_look(&self) -> Option<Mono> {
+        self.shards.all.iter().filter_map(|shard| shard.floods.first_due()).min().map(mono)
+    }
+
+    /// How many of its routers may lie.
+    pub fn liars(&self) -> usize {
+        self.cell.routers.liars()
+    }
+
+    /// For each router in service: its place in the roster, what was heard of it, and whether its samples have been
+    /// thinned `since` that time.
+    pub fn coverage(&self, since: Mono) -> impl Iterator<Item = (usize, &CoverageHistory, bool)> + Clone {
+        let routers = self
+            .indices
+            .iter()
+            .enumerate()
+            .filter_map(|(place, it)| Some((place, &self.cell.routers[(*it)?])));
+        let serving = routers.filter(|(_, router)| router.is_in_service());
+        serving.map(move |(place, it)| (place, &it.coverage, it.thinned_weight_since(millis(since)) > 0.0))
     }
 
     /// Whether it has baselines.

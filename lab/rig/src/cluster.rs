@@ -198,7 +198,9 @@ impl Cluster {
         let mut is_news = self.elapsed == self.step;
         while let Some((_, change)) = self.plot.changes.pop_if(|(due_s, _)| *due_s <= at_s) {
             change.apply(&mut self.deployment);
-            self.config = config(&self.deployment, self.config.topology.revision() + 1);
+            let mut former = std::mem::take(&mut self.config.former);
+            former.push((self.config.topology.clone(), START + self.elapsed));
+            self.config = Config { former, ..config(&self.deployment, self.config.topology.revision() + 1) };
             is_news = true;
         }
         let in_force =
@@ -214,10 +216,12 @@ impl Cluster {
             if let Fault::Overloaded(servers, pages_per_s) = fault {
                 self.config.overloads.push((servers.clone(), *pages_per_s));
             }
+        }
+        for (span, fault) in self.plot.faults.iter().filter(|(span, _)| span.contains(&at_s)) {
             if let Fault::Maintenance(routers) = fault {
-                self.config
-                    .maintenance
-                    .extend(self.deployment.routers[routers.clone()].iter().map(|it| it.vantage));
+                let until = START + Duration::from_secs_f64(span.end);
+                let routers = self.deployment.routers[routers.clone()].iter();
+                self.config.maintenance.extend(routers.map(|it| (it.vantage, until)));
             }
         }
         for host in 0..self.hosts.len() {
@@ -261,7 +265,12 @@ impl Cluster {
         let (host, revision) = (&mut self.hosts[place], self.config.topology.revision());
         let Some(mut program) = host.program.take_if(|_| !host.is_paused) else { return };
         let (mut inbox, uptime) = (std::mem::take(&mut host.inbox), host.uptime);
-        let seed = (std::mem::replace(&mut host.revision, revision) != revision).then(|| self.rng.next_u64());
+        let is_unrevised = |fault: &Fault| matches!(fault, Fault::Unrevised(it) if it.contains(host.machine));
+        let is_due = host.revision != revision && !self.network.faults.iter().any(is_unrevised);
+        let seed = is_due.then(|| {
+            host.revision = revision;
+            self.rng.next_u64()
+        });
         if let Some(lockstep) = self.deployment.lockstep {
             inbox.make_contiguous().sort_by_key(|letter| match letter.message {
                 Message::Export { vantage, .. } => lockstep.rank(vantage),
@@ -309,6 +318,7 @@ fn cpu_time() -> Duration {
 fn config(deployment: &Deployment, revision: u64) -> Config {
     Config {
         topology: Arc::new(deployment.topology(revision).expect("a valid deployment")),
+        former: Vec::new(),
         tunnel_ends: Arc::new(TunnelEnds::new(deployment.tunnel_ends.iter().copied())),
         maintenance: Default::default(),
         are_disks_stuck: false,

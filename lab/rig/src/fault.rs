@@ -34,6 +34,8 @@ pub enum Fault {
     Overloaded(Machines, f64),
     /// They reach no other server or collector. A collector still hears its routers.
     Isolate(Machines),
+    /// They take no revision of the configuration while they run.
+    Unrevised(Machines),
     /// Nothing passes between the two sets of machines.
     Cut(Machines, Machines),
     /// They lose this share of what they should judge, each by its own luck: a collector of its routers'
@@ -58,7 +60,7 @@ pub enum Fault {
     OnlyLinks,
     /// No baselines reach the servers, so a collector that loses its disk starts cold.
     NoDeposits,
-    /// An operator has taken these routers out of service.
+    /// An operator has taken these routers out of service, with a window that ends when this does.
     Maintenance(Range<usize>),
 }
 

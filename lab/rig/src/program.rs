@@ -4,7 +4,7 @@ mod collector;
 mod server;
 
 use std::any::Any;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -12,7 +12,7 @@ use floodwatch_flow::TunnelEnds;
 use floodwatch_model::export::ExportSettings;
 use floodwatch_model::keys::{FleetSecret, Sender};
 use floodwatch_model::names::{ServerName, VantageId};
-use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::topology::{Cell, Topology};
 use floodwatch_model::wire::CellTag;
 use floodwatch_model::wire::budget::Budget;
@@ -57,9 +57,11 @@ pub(crate) trait Program {
 /// The configuration that is in force.
 pub(crate) struct Config {
     pub topology: Arc<Topology>,
+    /// The earlier ones, oldest first, each with when it was replaced.
+    pub former: Vec<(Arc<Topology>, UnixMs)>,
     pub tunnel_ends: Arc<TunnelEnds>,
-    /// The vantages that an operator wants out of service.
-    pub maintenance: BTreeSet<VantageId>,
+    /// The vantages that an operator wants out of service, and until when.
+    pub maintenance: BTreeMap<VantageId, UnixMs>,
     pub are_disks_stuck: bool,
     /// As in [`crate::Fault::Overloaded`].
     pub overloads: Vec<(Machines, f64)>,

@@ -49,6 +49,8 @@ struct Path {
     loss: u32,
     jitter: Option<Duration>,
     bytes_per_second: u32,
+    /// What is still queued then goes on at the full rate.
+    narrow_until: UnixUs,
     is_strained: bool,
 }
 
@@ -126,7 +128,9 @@ impl Network {
         let most = if let Way::Stream = way { STREAM_QUEUE } else { QUEUE };
         let idle = &mut self.links[from][to].idle[if self.shares_queues { 0 } else { way as usize }];
         (idle.since(now) <= most).then_some(())?;
-        *idle = now.max(*idle) + Duration::from_secs(bytes as u64) / path.bytes_per_second;
+        let (start, at_rate) = (now.max(*idle), |rate| Duration::from_secs(bytes as u64) / rate);
+        *idle = (start + at_rate(path.bytes_per_second))
+            .min(start.max(path.narrow_until) + at_rate(BYTES_PER_SECOND));
         Some(path.leaves.max(*idle) + self.draw_delay(rng))
     }
 
@@ -137,6 +141,7 @@ impl Network {
             loss: 0,
             jitter: None,
             bytes_per_second: BYTES_PER_SECOND,
+            narrow_until: now,
             is_strained: false,
         };
         for fault in machines[from].faults.iter().chain(&machines[to].faults) {
@@ -149,7 +154,9 @@ impl Network {
                     path.leaves = stalls.then(|| path.leaves.max(fault.span.end))?;
                 }
                 Harm::Rough { loss, delay } if sends => (path.loss, path.jitter) = (loss, Some(delay)),
-                Harm::Narrow(rate) if sends => path.bytes_per_second = rate,
+                Harm::Narrow(rate) if sends => {
+                    (path.bytes_per_second, path.narrow_until) = (rate, path.narrow_until.max(fault.span.end))
+                }
                 Harm::Strained if sends => path.is_strained = true,
                 _ => {}
             }

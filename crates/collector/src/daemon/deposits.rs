@@ -64,7 +64,7 @@ pub(super) async fn fetch(
     }
     let mut held = Vec::new();
     for (fetcher, summary) in wanted.into_values() {
-        let deposit = fetcher.text(summary).await?;
+        let deposit = fetcher.text(summary, || {}).await?;
         held.extend(deposit.decode::<(Heading, Baselines)>().map(|(_, baselines)| baselines));
     }
     Ok(held)

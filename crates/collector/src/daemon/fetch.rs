@@ -54,9 +54,10 @@ impl<'a> Fetcher<'a> {
         WINDOW.min(self.plan.budget.per_second() as usize)
     }
 
-    pub(super) async fn text(&self, summary: Summary) -> Result<Blob> {
-        let answers =
-            self.ask_for_each_piece(summary, |number| Question::Piece { digest: summary.digest, number });
+    /// `on_progress` is called for each round of questions of which most were answered.
+    pub(super) async fn text(&self, summary: Summary, on_progress: impl Fn()) -> Result<Blob> {
+        let question = |number| Question::Piece { digest: summary.digest, number };
+        let answers = self.ask_for_each_piece(summary, question, on_progress);
         let piece = |answer| if let Answer::Piece(piece) = answer { piece } else { Vec::new() };
         let text = Blob::from(answers.await?.into_iter().flat_map(piece).collect::<Vec<_>>());
         ensure!(Summary::of(&text) == summary, "its pieces do not fit together");
@@ -78,7 +79,7 @@ impl<'a> Fetcher<'a> {
     pub(super) async fn leave(&self, deposit: &Blob) -> Result<()> {
         let (of, pieces): (_, Vec<_>) = (Summary::of(deposit), deposit.bytes().chunks(PIECE_LEN).collect());
         let question = |number| Question::Leave { of, number, piece: pieces[number as usize].into() };
-        self.ask_for_each_piece(of, question).await.map(drop)
+        self.ask_for_each_piece(of, question, || {}).await.map(drop)
     }
 
     /// It asks no faster than the sender's budget, and again for what is lost.
@@ -86,6 +87,7 @@ impl<'a> Fetcher<'a> {
         &self,
         of: Summary,
         question: impl Fn(u32) -> Question,
+        on_progress: impl Fn(),
     ) -> Result<Vec<Answer>> {
         let (per_second, count) = (self.plan.budget.per_second(), of.len.div_ceil(PIECE_LEN as u32));
         let (mut answers, mut silent_rounds) = (vec![Answer::Nothing; count as usize], 0);
@@ -96,6 +98,9 @@ impl<'a> Fetcher<'a> {
             let questions: Vec<_> = numbers.iter().copied().map(&question).collect();
             silent_rounds += 1;
             let answered = self.ask(&questions, (!missing.is_empty()).then_some(next_round)).await;
+            if 2 * answered.iter().flatten().count() > answered.len() {
+                on_progress();
+            }
             for (number, answer) in numbers.into_iter().zip(answered) {
                 match answer {
                     Some(Answer::Nothing) => bail!("it has gone on to another"),

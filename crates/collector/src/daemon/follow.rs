@@ -16,13 +16,13 @@ use tokio::task::{AbortHandle, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info, warn};
 
-use super::deposits;
 use super::fetch::Fetcher;
 use super::kept::{Kept, Part};
 use super::plan::{CellPlan, Local, Plan};
 use super::revision::Revision;
 use super::shared::Shared;
 use super::uplink::Uplink;
+use super::{clock, deposits};
 
 /// How long a new judge's name may take to resolve, before reports go without it.
 const ROUTE_WAIT: Duration = Duration::from_millis(500);
@@ -178,9 +178,11 @@ impl Follower {
     }
 
     async fn take(&mut self, fetcher: &Fetcher<'_>, offer: Offer) -> Result<()> {
+        let shared = self.shared.clone();
+        let on_progress = || shared.cells().collector.on_fetched(clock::now().mono);
         let own = match self.own.clone().filter(|(summary, _)| *summary == offer.own) {
             Some((_, own)) => own,
-            None => fetcher.text(offer.own).await?.decode::<String>()?.into(),
+            None => fetcher.text(offer.own, on_progress).await?.decode::<String>()?.into(),
         };
         self.own = Some((offer.own, own.clone()));
         if let Step::Patch(summary) | Step::Whole(summary) = offer.step {
@@ -189,7 +191,7 @@ impl Follower {
             if is_reporting && !is_running && !fetcher.is_one_round(summary) {
                 self.take_early(&own, offer.keeps_limits).await?;
             }
-            let text = fetcher.text(summary).await?;
+            let text = fetcher.text(summary, on_progress).await?;
             let from =
                 if offer.step == Step::Whole(summary) { Arc::default() } else { self.prefixes.clone() };
             let patch = move || text.decode().map(|patch| PrefixList(from.patched(&patch)));

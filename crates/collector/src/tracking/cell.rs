@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use floodwatch_model::groups::PrefixList;
 use floodwatch_model::time::Mono;
+use floodwatch_model::widenings::ListStamp;
 use floodwatch_owner::Owner;
 use floodwatch_relay::GuardFilter;
 use floodwatch_runs::Outbox;
@@ -87,6 +88,7 @@ impl Collector {
             .filter(|it| !is_kept(it))
             .map(|it| it.baselines(now, self.clock.date(now)))
             .collect();
+        let fetched_at = self.cells.first().and_then(|cell| cell.feeds.lock().fetched_at);
         for cell in &self.cells {
             let goes_on = plan.cells.iter().any(|next| cell.plan.is_continued_by(next) && plan.decides(next));
             self.wind_up(now, cell, goes_on);
@@ -96,6 +98,7 @@ impl Collector {
             let cell = self.successor(now, plan, next, &mut former);
             leaving.iter().for_each(|baselines| _ = cell.offer(self.clock.date(now), baselines));
             self.filter_by(&cell, &plan.prefixes);
+            cell.feeds.lock().fetched_at = fetched_at;
             self.cells.push(cell);
         }
         self.pass_on_recorders(now, &mut former);
@@ -126,8 +129,14 @@ impl Collector {
         for cell in &self.cells {
             cell.thin_by(prefixes);
             self.filter_by(cell, prefixes);
+            cell.feeds.lock().list = ListStamp::of(version, prefixes);
             cell.tell_weigher(Notice::Prefixes(version, prefixes.clone()));
         }
+    }
+
+    /// Pieces of the next prefix list have come.
+    pub fn on_fetched(&self, now: Mono) {
+        self.cells.iter().for_each(|cell| cell.feeds.lock().fetched_at = Some(now));
     }
 
     /// As `set_prefixes`, but it does the work itself, and each cell's weighing waits for that.

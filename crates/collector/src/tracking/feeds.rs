@@ -8,7 +8,8 @@ use floodwatch_flow::{Habits, Router, TunnelEnds};
 use floodwatch_model::link::{Abstention, LinkReport};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{BatchId, OwnerClock};
-use floodwatch_model::time::{Mono, Now, TICK};
+use floodwatch_model::time::{Mono, Now, REVISION_TAKES, TICK};
+use floodwatch_model::widenings::ListStamp;
 use floodwatch_model::wire::calm::{Calm, MAX_HEAD_BYTES};
 use floodwatch_relay::GuardFilter;
 use floodwatch_stream::{Event, Stream};
@@ -54,6 +55,11 @@ pub(super) struct Feeds {
     /// Until when the tracker has looked, and the batch with the last run that it found by then. With no tracker it is until when
     /// the stream has been relayed.
     vouched: Option<(Mono, Option<BatchId>)>,
+    /// The prefix list by which samples are kept, and the one by which they were last weighed.
+    pub list: ListStamp,
+    weighed_list: ListStamp,
+    /// When pieces of the next list last came.
+    pub fetched_at: Option<Mono>,
     /// The block for which it vouches for none, if that is the reason.
     unnamed: Option<ipnet::IpNet>,
     pub thinned: u64,
@@ -98,6 +104,9 @@ impl Feeds {
             notices: Vec::new(),
             weighing_since: None,
             vouched: None,
+            list: ListStamp::of(plan.version, &plan.prefixes),
+            weighed_list: ListStamp::default(),
+            fetched_at: None,
             unnamed: None,
             thinned: 0,
             next_tick: now,
@@ -212,7 +221,7 @@ impl Feeds {
 
     /// Ends the weigher's turn. `needs` is the batch with the region's last new run.
     pub fn take_back(&mut self, weigher: &mut Weigher, needs: Option<BatchId>, haste: Haste) {
-        self.haste = haste;
+        (self.haste, self.weighed_list) = (haste, weigher.owner.list());
         (self.weighing_since, self.vouched) = (None, weigher.owner.calm_until().zip(needs.map(Some)));
         self.unnamed = weigher.owner.unnamed_block().map(Into::into);
         self.thinned += weigher.owner.take_thinned();
@@ -279,6 +288,14 @@ impl Feeds {
         write(&mut self.links, &contents)
     }
 
+    /// Adds to a list's stamp whether the next list is on its way.
+    pub fn as_of(&self, now: Mono, list: ListStamp) -> ListStamp {
+        ListStamp {
+            is_fetching_next: self.fetched_at.is_some_and(|at| now.since(at) < REVISION_TAKES),
+            ..list
+        }
+    }
+
     fn passed_on_until(&self, at_most: Mono) -> Mono {
         self.in_hand.iter().copied().fold(at_most, Mono::min)
     }
@@ -294,7 +311,9 @@ impl Feeds {
             .flatten()
             .fold(self.passed_on_until(looked_until), Mono::min);
         match (now.since(until).as_millis().try_into(), needs) {
-            (Ok(age_ms), Some(needs)) => Calm::Tracked { age_ms, needs },
+            (Ok(age_ms), Some(needs)) => {
+                Calm::Tracked { age_ms, needs, list: self.as_of(now, self.weighed_list) }
+            }
             (Ok(age_ms), None) => Calm::Relayed { age_ms },
             (Err(_), _) => Calm::Unknown,
         }

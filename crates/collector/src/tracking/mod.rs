@@ -199,7 +199,7 @@ impl Collector {
                 feeds.exporters.iter().for_each(|exporter| exporter.lock().decoder.forgive_lag());
             }
             if feeds.links.on_note(now.mono, &note) && cell.weigher.is_some() {
-                feeds.notices.push(Notice::Maintenance(note.maintenance));
+                feeds.notices.push(Notice::Maintenance(now.mono, note.maintenance));
             }
         }
         Ok(())

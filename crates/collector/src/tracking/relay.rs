@@ -91,6 +91,7 @@ impl Collector {
             Relay::new(feeds.relayed_since().unwrap_or(now), cell, seed)
         });
         feeds.hand_to_relay(now, stream);
+        sender.set_list(feeds.as_of(now, feeds.list));
         drop(feeds);
         sender.take(now, stream, |at, page| self.ring().push(cell.plan.id, at, page));
         if now >= *next_reminder {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use floodwatch_model::groups::PrefixList;
-use floodwatch_model::names::RegionName;
+use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::{Handover, Receipt, Run, RunId};
 use floodwatch_model::time::Mono;
 use floodwatch_model::wire::note::Maintenance;
@@ -15,7 +15,8 @@ use super::{CellPlan, Plan};
 
 /// What the weigher is told, apart from traffic. It is all of the present, so it waits while a backlog is played.
 pub(super) enum Notice {
-    Maintenance(Maintenance),
+    /// With when its note came.
+    Maintenance(Mono, Maintenance),
     /// The list of this version of the configuration.
     Prefixes(u64, Arc<PrefixList>),
     Receipt(RegionName, Receipt),
@@ -31,6 +32,8 @@ pub(super) struct Weigher {
     pub unplaced: BTreeMap<RunId, Run>,
     /// Whether it was [nearly warm](Self::is_nearly_warm) at the last save.
     pub was_nearly_warm: bool,
+    /// The routers in maintenance, each with the end of its window.
+    out: BTreeMap<VantageId, Mono>,
 }
 
 /// What a turn has for the outboxes.
@@ -48,6 +51,7 @@ impl Weigher {
             flooded: Vec::new(),
             unplaced: BTreeMap::new(),
             was_nearly_warm: false,
+            out: BTreeMap::new(),
         }
     }
 
@@ -72,16 +76,20 @@ impl Weigher {
 
     /// Weighs what has been handed over, or a turn's worth of a backlog. None until it has caught up.
     pub fn turn(&mut self, now: Mono) -> Option<Outcome> {
-        let Self { owner, notices, flooded, .. } = self;
+        let Self { owner, notices, flooded, out, .. } = self;
         owner.count(now, |router, packets| flooded.push((router, packets)));
         let mut receipts = Vec::new();
         for notice in notices.drain(..if owner.is_behind() { 0 } else { notices.len() }) {
             match notice {
-                Notice::Maintenance(told) => owner.update_maintenance(|out| told.update(out)),
+                Notice::Maintenance(came, told) => told.update(came, out),
                 Notice::Prefixes(version, prefixes) => owner.set_prefixes(version, prefixes),
                 Notice::Receipt(region, receipt) => receipts.push((region, receipt)),
                 Notice::Handover(handover) => owner.adopt(&handover),
             }
+        }
+        if !owner.is_behind() {
+            out.retain(|_, until| now < *until);
+            owner.set_maintenance(out.keys().copied());
         }
         Some(Outcome { findings: owner.weigh()?, receipts })
     }

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_model::names::VantageId;
+use floodwatch_model::run::Period;
 use floodwatch_model::sample::Sample;
-use floodwatch_model::time::LEASE;
+use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_model::verdict::Ruling;
 use floodwatch_model::wire::budget::Budget;
 
@@ -13,6 +14,8 @@ use crate::bench::Bench;
 
 /// Until its sender has confirmed a flood, a lease is renewed.
 const FINDING: Duration = Duration::from_millis(150);
+
+const ENDLESS: Period = Period { from: UnixMs(0), until: UnixMs(u64::MAX) };
 
 #[test]
 fn calm_routers_make_a_clear_cell_and_a_flood_is_named() {
@@ -57,7 +60,7 @@ fn maintenance_lets_a_flood_read_clear_only_if_judges_would_not_confirm_it() {
     for (out, is_clear) in [(159..160, false), (43..90, false), (5..45, true)] {
         let mut bench = Bench { entrances: 46, ..Bench::new(160, 160, Budget::MOST) };
         bench.judges.regions()[0]
-            .set_maintenance(&Arc::new(out.map(|it| (VantageId(it), Default::default())).collect()));
+            .set_maintenance(&Arc::new(out.map(|it| (VantageId(it), ENDLESS)).collect()));
         bench.play(5, 0);
         let onset = bench.now.wall;
         bench.loses_runs = !is_clear;
@@ -123,8 +126,7 @@ fn a_judge_without_a_quorum_is_believed_only_while_no_other_answers() {
     for (has_others, is_named) in [(true, true), (false, false)] {
         let mut bench = Bench::narrow();
         let mut stale = Bench::new(40, 40, Budget::MOST).judges;
-        stale.regions()[0]
-            .set_maintenance(&Arc::new((0..12).map(|it| (VantageId(it), Default::default())).collect()));
+        stale.regions()[0].set_maintenance(&Arc::new((0..12).map(|it| (VantageId(it), ENDLESS)).collect()));
         stale.regions()[0].set_cut_off(true);
         bench.judges.regions()[0].set_cut_off(!has_others);
         bench.last_judges = Some(stale);

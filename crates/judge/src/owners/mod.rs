@@ -14,7 +14,7 @@ use floodwatch_model::groups::PrefixList;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::{RegionName, VantageId};
-use floodwatch_model::run::{Boot, Handover};
+use floodwatch_model::run::{Boot, Handover, Period};
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::wire::{self, DropReason, Kind};
 use floodwatch_owner::{Groups, Outcome, Saved, SourceName};
@@ -49,7 +49,7 @@ struct State {
 pub(crate) enum Order {
     /// With what the server had on disk at its start.
     Revise(Box<Assignment>, Arc<[Saved]>),
-    Maintenance(Arc<BTreeMap<VantageId, UnixMs>>),
+    Maintenance(Arc<BTreeMap<VantageId, Period>>),
     Handovers(Vec<Handover>),
     /// The judge has given their active runs up, so they must too.
     Lapse,

@@ -144,8 +144,10 @@ impl RegionJudge {
         }
         self.owning.progress = progress;
         self.unconfirmed.add(now, TrackerNews::clock().date(now.mono), unconfirmed);
+        let is_same = news.next_look == Some(self.owning.lease.next_look);
         self.owning.lease.renew(&news);
-        (!(news.runs.is_empty() && news.sizes.is_empty() && news.watched.is_empty())).then_some(news)
+        (!(is_same && news.runs.is_empty() && news.sizes.is_empty() && news.watched.is_empty()))
+            .then_some(news)
     }
 
     /// The newest stamp that more of a cell's routers have reached than may lie. So no liar can renew a lease.

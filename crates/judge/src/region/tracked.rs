@@ -94,7 +94,11 @@ impl RegionJudge {
         }
         let (stamp, place) = (self.admit(now, page)?, page.holder.source as usize);
         let weighed_until = self.looked_until(now, place);
-        let vouched = &mut self.sources[place].vouched;
+        self.widenings.follow(now.wall, self.assignment.version, &self.assignment.prefixes);
+        // The links of a sender whose list lacks addresses can still show a flood.
+        let is_stale = matches!(calm, Calm::Tracked { list, .. }
+            if !list.is_fetching_next && self.widenings.is_stale(list, stamp));
+        let (vouched, calm) = (&mut self.sources[place].vouched, if is_stale { Calm::Unknown } else { calm });
         let looked_until = vouched.on_page(stamp, calm, is_held).min(weighed_until);
         self.on_links(now, place, stamp, looked_until, links)?;
         self.answer(now, page, answer);
@@ -125,7 +129,8 @@ fn calm_counts_up_to_the_last_word_whose_batch_is_held() {
     let mut vouched = Vouched::default();
     let mut page = |stamp, boot, number, held| {
         let sender = Incarnation { owner: Owner::Collector(Default::default()), boot: Boot(boot) };
-        let calm = Calm::Tracked { age_ms: 10, needs: BatchId { sender, round: 0, lane: Lane::New, number } };
+        let needs = BatchId { sender, round: 0, lane: Lane::New, number };
+        let calm = Calm::Tracked { age_ms: 10, needs, list: Default::default() };
         vouched.on_page(UnixMs(stamp), calm, |batch| batch.sender == sender && batch.number <= held).0
     };
     assert_eq!([page(100, 1, 0, 0), page(200, 1, 1, 0), page(300, 1, 2, 0)], [90, 90, 90]);

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Incarnation, Period, Run, Size, TrimmedShare};
+use super::{Incarnation, Period, Run, Size, TrimmedShare, Watch};
 use crate::ids::CellId;
 use crate::time::UnixMs;
 
@@ -51,17 +51,20 @@ pub struct SenderClock {
 /// Only changes travel, so this says for how long the runs that are not mentioned have gone on.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Heartbeat {
-    /// The runs in the batch were in their states at this time.
+    /// When it was written.
     pub at: UnixMs,
+    /// The runs in the batch were in their states at this time. It is earlier while a flood's turn is overdue.
+    pub looked_at: UnixMs,
     /// The ledger has acknowledged every change of state from before this. So each run of this sender that the ledger
     /// holds as active was still active then.
     pub current_at: UnixMs,
     /// For how long the sender had run by `at`. All that its earlier boots saw lies before that.
     pub uptime_ms: u32,
     /// When the sender could have seen a flood in each cell, since it last said so.
-    pub watched: Vec<Watched>,
+    pub watched: Vec<Watch>,
 }
 
+/// Time in which some owner watched a cell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Watched {
     pub cell: CellId,

@@ -14,6 +14,12 @@ pub struct Hearing {
     pub weights: Vec<Weights>,
     /// For how long before the flood began the owner had been hearing its witnesses, with no silence.
     pub listened_ms: u16,
+    /// Whether the owner named the flood after a time away, before it had asked for newer baselines.
+    pub had_old_baselines: bool,
+    /// The version of the configuration under which it was named, unless the run is still judged under that.
+    pub first_config: Option<u64>,
+    /// Whether the flood has stopped as far as the owner has heard, and only late samples keep it from closing the run.
+    pub is_end_overdue: bool,
 }
 
 /// How many of the flood's packets passed a router for each sample that reached the owner.
@@ -46,6 +52,7 @@ enum Stored {
     OutlastsFaults,
     Weighed(Vec<Weights>, u16),
     WeighedAndOutlastsFaults(Vec<Weights>, u16),
+    Whole(bool, Vec<Weights>, u16, bool, Option<u64>, bool),
 }
 
 impl From<Stored> for Hearing {
@@ -55,13 +62,42 @@ impl From<Stored> for Hearing {
             Stored::OutlastsFaults => (true, Vec::new(), 0),
             Stored::Weighed(weights, listened_ms) => (false, weights, listened_ms),
             Stored::WeighedAndOutlastsFaults(weights, listened_ms) => (true, weights, listened_ms),
+            Stored::Whole(
+                outlasts_faults,
+                weights,
+                listened_ms,
+                had_old_baselines,
+                first_config,
+                is_end_overdue,
+            ) => {
+                return Self {
+                    outlasts_faults,
+                    weights,
+                    listened_ms,
+                    had_old_baselines,
+                    first_config,
+                    is_end_overdue,
+                };
+            }
         };
-        Self { outlasts_faults, weights, listened_ms }
+        Self { outlasts_faults, weights, listened_ms, ..Self::default() }
     }
 }
 
 impl From<Hearing> for Stored {
-    fn from(Hearing { outlasts_faults, weights, listened_ms }: Hearing) -> Self {
+    fn from(
+        Hearing { outlasts_faults, weights, listened_ms, had_old_baselines, first_config, is_end_overdue }: Hearing,
+    ) -> Self {
+        if had_old_baselines || first_config.is_some() || is_end_overdue {
+            return Self::Whole(
+                outlasts_faults,
+                weights,
+                listened_ms,
+                had_old_baselines,
+                first_config,
+                is_end_overdue,
+            );
+        }
         match (outlasts_faults, weights.is_empty() && listened_ms == 0) {
             (false, true) => Self::Plain,
             (true, true) => Self::OutlastsFaults,

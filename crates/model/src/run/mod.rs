@@ -12,6 +12,7 @@ mod ids;
 mod signature;
 mod size;
 mod vectors;
+mod watch;
 mod witness;
 
 use std::time::Duration;
@@ -25,6 +26,7 @@ pub use self::ids::{Boot, Incarnation, JudgeId, Owner, OwnerClock, RunId, RunIds
 pub use self::signature::{Mark, Role, Signature};
 pub use self::size::{Curve, Size, TrimmedShare};
 pub use self::vectors::VectorSet;
+pub use self::watch::{LeftOut, Watch, Watches};
 pub use self::witness::Witness;
 use crate::attack::Rate;
 pub use crate::ids::GroupId;
@@ -136,6 +138,24 @@ pub struct Versions {
     pub maintenance: u64,
 }
 
+/// When a tracker must next look at one of its open floods. Its active runs say nothing of any later time until it has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum NextLook {
+    At(UnixMs),
+    /// It follows no flood.
+    #[default]
+    Never,
+}
+
+impl NextLook {
+    pub fn redated(self, redate: impl FnOnce(UnixMs) -> UnixMs) -> Self {
+        match self {
+            Self::At(date) => Self::At(redate(date)),
+            Self::Never => self,
+        }
+    }
+}
+
 /// What the owners in one judge have found, for their server's outbox.
 ///
 /// They know neither that outbox's owner nor its clock. So ids count from their own `boot`, and dates are by
@@ -148,7 +168,9 @@ pub struct TrackerNews {
     pub stamp: UnixMs,
     pub runs: Vec<Run>,
     pub sizes: Vec<SizeNow>,
-    pub watched: Vec<Watched>,
+    pub watched: Vec<Watch>,
+    /// When the next turn of an open flood is due, or was. None if this news does not say.
+    pub next_look: Option<NextLook>,
     /// When they last weighed spells, by the monotonic clock, until they know that the ledger has those runs. A receipt
     /// to their `boot` says so, with this as its mark of new runs.
     pub played_at_ms: Option<u64>,
@@ -156,8 +178,8 @@ pub struct TrackerNews {
 
 impl TrackerNews {
     pub fn blank(region: crate::names::RegionName, boot: Boot) -> Self {
-        let (stamp, runs, sizes, watched, played_at_ms) = Default::default();
-        Self { region, boot, stamp, runs, sizes, watched, played_at_ms }
+        let (stamp, runs, sizes, watched, next_look, played_at_ms) = Default::default();
+        Self { region, boot, stamp, runs, sizes, watched, next_look, played_at_ms }
     }
 
     /// The monotonic clock, with a day to spare: the first samples that a judge is sent may be from before its start.

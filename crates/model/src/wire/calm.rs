@@ -8,16 +8,18 @@ use serde::{Deserialize, Serialize};
 
 use super::DropReason;
 use crate::run::BatchId;
+use crate::widenings::ListStamp;
 
 /// No head is longer.
-pub const MAX_HEAD_BYTES: usize = 40;
+pub const MAX_HEAD_BYTES: usize = 48;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Calm {
     /// The sender cannot tell yet, or a new run waits for its batch. What it said before still stands.
     Unknown,
     /// Every flood that it could name by `age_ms` before the page's stamp is in the batch `needs`, or an earlier one.
-    Tracked { age_ms: u16, needs: BatchId },
+    /// It protects the addresses of that `list`.
+    Tracked { age_ms: u16, needs: BatchId, list: ListStamp },
     /// The sender names no flood. It has relayed all that had arrived by `age_ms` before the page's stamp.
     Relayed { age_ms: u16 },
     /// As `Unknown`, because this block passes the test for a flood and has no name yet.
@@ -42,7 +44,8 @@ fn the_longest_head_fits_and_is_read_back() {
 
     let sender = Incarnation { owner: Owner::Collector(CollectorId(u32::MAX)), boot: Boot(u64::MAX) };
     let needs = BatchId { sender, round: u32::MAX, lane: Lane::New, number: u64::MAX };
-    let calm = Calm::Tracked { age_ms: u16::MAX, needs };
+    let list = ListStamp { version: u64::MAX, digest: [255; 3], is_fetching_next: true };
+    let calm = Calm::Tracked { age_ms: u16::MAX, needs, list };
     let body = [calm.write(&mut [0; MAX_HEAD_BYTES]), b"rest"].concat();
     assert_eq!(Calm::read(&body), Ok((calm, &b"rest"[..])));
     let unnamed = Calm::Unnamed("2001:db8::/32".parse().unwrap());

@@ -1,13 +1,14 @@
 //! The thin way back: what a judge answers when a page asks. No note makes a sender send more.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::DropReason;
 use crate::link::{Alarm, Level};
 use crate::names::VantageId;
-use crate::time::UnixMs;
+use crate::time::{Mono, UnixMs};
 
 /// So many vantages in maintenance fit in a datagram.
 pub const MAX_OUT: usize = 32;
@@ -41,20 +42,22 @@ pub struct Note {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Maintenance {
     pub from: VantageId,
-    /// The first [`MAX_OUT`] from there on, in order.
-    pub out: Vec<VantageId>,
+    /// The first [`MAX_OUT`] from there on, in order. Each has the milliseconds that are left of its window, so that a
+    /// sender that hears no more notes brings it back in time.
+    pub out: Vec<(VantageId, u32)>,
 }
 
 impl Maintenance {
     /// Where the next part starts, unless this is the last.
     pub fn next(&self) -> Option<VantageId> {
-        self.out.get(MAX_OUT - 1).and_then(|last| last.0.checked_add(1)).map(VantageId)
+        self.out.get(MAX_OUT - 1).and_then(|(last, _)| last.0.checked_add(1)).map(VantageId)
     }
 
-    /// Brings the part of `known` that it tells of up to date.
-    pub fn update(&self, known: &mut BTreeSet<VantageId>) {
-        known.retain(|&vantage| vantage < self.from || self.next().is_some_and(|next| vantage >= next));
-        known.extend(&self.out);
+    /// Brings the part of `known` that it tells of up to date. That has each window's end, and the note `came` then.
+    pub fn update(&self, came: Mono, known: &mut BTreeMap<VantageId, Mono>) {
+        known.retain(|&vantage, _| vantage < self.from || self.next().is_some_and(|next| vantage >= next));
+        known
+            .extend(self.out.iter().map(|&(it, left_ms)| (it, came + Duration::from_millis(left_ms.into()))));
     }
 }
 

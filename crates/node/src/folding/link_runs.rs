@@ -8,8 +8,8 @@ use floodwatch_model::finding::Finding;
 use floodwatch_model::ids::{CellId, GroupId};
 use floodwatch_model::link::Level;
 use floodwatch_model::run::{
-    Boot, Hearing, Incarnation, OwnerClock, Period, Run, RunId, RunIds, RunState, Size, SizeNow, TrackerNews,
-    Versions, Watched, Witness,
+    Boot, Hearing, Incarnation, NextLook, OwnerClock, Period, Run, RunId, RunIds, RunState, Size, SizeNow,
+    TrackerNews, Versions, Witness,
 };
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::verdict::{Evidence, FloodKind, Ruling};
@@ -22,6 +22,8 @@ use crate::clock::Time;
 const END_DELAY: Duration = CALM_BEFORE_CLEAR.saturating_add(Duration::from_millis(250));
 /// A shorter calm is only a flood that hovers around the threshold.
 const LULL: Duration = Duration::from_millis(250);
+/// A judge's trackers take their turns together.
+const ALL_TRACKERS: CellId = CellId([0; 8]);
 
 #[derive(Clone, Debug)]
 pub(crate) struct LinkRuns {
@@ -126,7 +128,7 @@ impl LinkRuns {
     pub(crate) fn on_tracked(
         &mut self,
         now: Mono,
-        TrackerNews { boot, runs, sizes, watched, .. }: TrackerNews,
+        TrackerNews { boot, runs, sizes, watched, next_look, .. }: TrackerNews,
     ) {
         // Each judge's numbers begin at a random place among 2^48, far from those of the links.
         let first = boot.0 >> 16 | 1 << 48;
@@ -138,15 +140,16 @@ impl LinkRuns {
         for size in sizes {
             self.outbox.put_size(now, SizeNow { number: first + size.number, ..size });
         }
-        for Watched { cell, period } in watched {
-            self.outbox.watch(cell, period.map(|date| self.clock.convert(date, TrackerNews::clock())));
-        }
+        let convert = |date| self.clock.convert(date, TrackerNews::clock());
+        watched.into_iter().for_each(|watch| self.outbox.watch(watch.redated(convert)));
+        next_look.into_iter().for_each(|it| self.outbox.on_turn(ALL_TRACKERS, it.redated(convert)));
     }
 
     /// The server judges no cell of the region any more, so its trackers are gone.
     pub(super) fn abandon_victims(&mut self, now: Mono) {
         let active = self.outbox.runs().filter(|run| run.is_active() && run.victim.is_some());
         self.put_all(now, active.map(|run| Run { state: RunState::Unheard, ..run.clone() }).collect());
+        self.outbox.on_turn(ALL_TRACKERS, NextLook::Never);
     }
 
     pub(crate) fn on_finding(&mut self, time: Time, cell: CellId, finding: &Finding, versions: Versions) {

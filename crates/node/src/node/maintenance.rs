@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use floodwatch_model::base::Write;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::run::TrackerNews;
+use floodwatch_model::run::{Period, TrackerNews};
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_record::{Absences, Rescheduling, Schedule};
 
@@ -20,10 +20,15 @@ impl Node {
         self.state.maintenance()
     }
 
-    /// Each vantage that is out at the date `now`, and since when by the clock of the judges' trackers.
-    pub fn out_of_service(&self, mono: Mono, now: UnixMs) -> BTreeMap<VantageId, UnixMs> {
+    /// Each vantage that is out at the date `now`, and from when until when, by the clock of the judges' trackers.
+    pub fn out_of_service(&self, mono: Mono, now: UnixMs) -> BTreeMap<VantageId, Period> {
         let age = |vantage| now.since(self.absences().since(vantage).unwrap_or_default());
-        self.maintenance().out(now).map(|it| (it, TrackerNews::clock().date(mono) - age(it))).collect()
+        let date = TrackerNews::clock().date(mono);
+        let windows = self.maintenance().open(now).flat_map(|window| {
+            let until = UnixMs(date.0.saturating_add(window.until.0 - now.0));
+            window.vantages.iter().map(move |&it| (it, Period { from: date - age(it), until }))
+        });
+        windows.collect()
     }
 
     pub fn absences(&self) -> &Absences {

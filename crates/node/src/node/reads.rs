@@ -78,9 +78,8 @@ impl Node {
             }
             None => cell.judges.iter().all(is_gone),
         };
-        let gaps = |name| {
-            unwatched::gaps(&self.topology, name, self.state.region(name).folds().watched(), time, is_unheard)
-        };
+        let gaps =
+            |name| unwatched::gaps(&self.topology, name, self.state.region(name).folds(), time, is_unheard);
         self.topology.regions().iter().flat_map(gaps).collect()
     }
 

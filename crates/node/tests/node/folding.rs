@@ -10,7 +10,7 @@ use floodwatch_model::keys::CollectorId;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{
     Boot, Curve, Handover, Incarnation, Owner, OwnerClock, Period, Run, RunIds, RunState, Size, SizeNow,
-    TrackerNews, Witness,
+    TrackerNews, Watch, Witness,
 };
 use floodwatch_model::status::Status;
 use floodwatch_model::time::{Mono, Now};
@@ -323,7 +323,11 @@ fn a_time_in_which_neither_twin_watched_is_named_and_so_is_a_long_silence() {
     let at = |seconds: u64| start + ms(1000 * seconds);
     fleet.play(20_000);
     for (tracker, from, until) in [(0, 0, 4), (1, 2, 7), (1, 15, 20), (0, 12, 20)] {
-        fleet.trackers[tracker].outbox.watch(cell, Period { from: at(from), until: at(until) });
+        fleet.trackers[tracker].outbox.watch(Watch::new(
+            cell,
+            Period { from: at(from), until: at(until) },
+            1,
+        ));
     }
     fleet.play(1000);
     let gaps = |fleet: &mut Fleet| {
@@ -343,9 +347,9 @@ fn a_twins_restart_leaves_no_unwatched_time_while_the_other_watches() {
         let from = fleet.time();
         fleet.play(1000);
         let period = Period { from, until: fleet.time() };
-        fleet.trackers[1].outbox.watch(cell, period);
+        fleet.trackers[1].outbox.watch(Watch::new(cell, period, 1));
         if !(10..20).contains(&second) {
-            fleet.trackers[0].outbox.watch(cell, period);
+            fleet.trackers[0].outbox.watch(Watch::new(cell, period, 1));
         }
         // Like an owner that has just started, one with a flood tells at once what it has watched.
         if second == 20 {
@@ -486,7 +490,7 @@ fn a_flood_on_whole_links_with_no_quorum_is_kept_on_its_judges_disk() {
     fleet.restart_all();
     fleet.find(0, "e1", Some(Ruling::Clear));
     let (cell, watched) = (CellId::first_named(&"e1".parse().unwrap()), fleet.last_two_seconds());
-    fleet.trackers[0].outbox.watch(cell, watched);
+    fleet.trackers[0].outbox.watch(Watch::new(cell, watched, 1));
     fleet.cut_off(&[]);
     fleet.play(6000);
     assert_eq!(fleet.story(), ["+links -links clear"]);

@@ -8,7 +8,7 @@ use floodwatch_model::ids::GroupId;
 use floodwatch_model::names::{CellName, VantageId};
 use floodwatch_model::run::{
     Boot, Handover, Incarnation, JudgeId, Owner, Period, Run, RunId, RunState, Size, SizeNow, TrackerNews,
-    Versions, Watched, Witness,
+    Versions, Watch, Witness,
 };
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, Mono, Now, UnixMs};
 use floodwatch_node::Node;
@@ -25,9 +25,13 @@ pub struct Tracker {
 }
 
 /// An owner's word that it has heard the cell for so long, up to now.
-pub fn watched(node: &Node, now: Now, cell: &CellName, length: Duration) -> Watched {
+pub fn watched(node: &Node, now: Now, cell: &CellName, length: Duration) -> Watch {
     let until = reading(now.mono);
-    Watched { cell: node.topology().cell_id(cell), period: Period { from: until - length, until } }
+    Watch::new(
+        node.topology().cell_id(cell),
+        Period { from: until - length, until },
+        node.topology().version(),
+    )
 }
 
 impl Tracker {
@@ -45,6 +49,7 @@ impl Tracker {
             runs: Vec::new(),
             sizes: Vec::new(),
             watched: Vec::new(),
+            next_look: None,
             played_at_ms: None,
         };
         let (now, topology) = (reading(now), node.topology());

@@ -11,8 +11,9 @@ use std::time::Duration;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::run::{Handover, OwnerClock, Period, RunIds, SizeNow};
-use floodwatch_model::time::{Mono, Now, UnixMs};
+use floodwatch_model::run::{Handover, OwnerClock, Period, RunIds, SizeNow, Watch};
+use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
+use floodwatch_model::widenings::Widenings;
 use floodwatch_relay::{Receiver, Replay, Source};
 use floodwatch_tracker::{Decided, Report};
 
@@ -93,13 +94,18 @@ impl Group {
         saved: &[Saved],
     ) -> Self {
         let own = saved.iter().filter(|it| it.cell == setup.cell()).filter_map(|it| it.watched);
-        let watched = own.map(|it| it.map(|date| redate(date, now.wall, clock.date(now.mono)))).collect();
+        let watched_until = own.clone().map(|it| it.until - Watch::GRAIN).max();
+        let own = own.map(|it| it.map(|date| redate(date, now.wall, clock.date(now.mono))));
+        let mut found = Findings::default();
+        found.watched.extend(own.map(|period| Watch::new(setup.charge.cell, period, setup.charge.version)));
         let same_kind = saved.iter().filter(|it| it.cell.is_some() == setup.cell().is_some());
         let saved = BTreeMap::from_iter(same_kind.flat_map(|it| it.whole.iter().copied()));
         let since = now.wall - now.mono.since(since);
         let whole = |name| saved.get(&name).copied().unwrap_or(Period { from: since, until: since });
         let sources_since = setup.sources.iter().map(|&(name, _)| (name, whole(name).from)).collect();
-        let missed = |source: usize| now.wall.since(whole(setup.sources[source].0).until);
+        // The saved watch ends a little earlier. A hole that is long enough to be listed as unwatched must be replayed.
+        let replayed_from = |whole: UnixMs| watched_until.map_or(whole, |it| it.clamp(whole - LEASE, whole));
+        let missed = |source: usize| now.wall.since(replayed_from(whole(setup.sources[source].0).until));
         let mut receiver = setup.receiver();
         receiver.find_gaps_since(|source| Mono(now.mono.0.saturating_sub(missed(source))));
         Self {
@@ -114,7 +120,7 @@ impl Group {
             sources_since,
             hold: Hold::default(),
             replayed: Findings::default(),
-            found: Findings { watched, ..Findings::default() },
+            found,
             last_size: None,
         }
     }
@@ -168,10 +174,13 @@ impl Group {
         &mut self,
         at: Now,
         out: &BTreeMap<VantageId, UnixMs>,
+        widenings: &Widenings,
         mut recall: impl FnMut(SourceName, &[u8]),
     ) {
         let now = at.mono;
         self.owner.set_wall_clock(at);
+        let stale = self.receiver.check_lists(|list| widenings.is_stale(list, at.wall));
+        self.owner.on_stale_senders(now, &stale);
         match self.receiver.poll(now) {
             Some(stream) => {
                 let has_samples = stream.samples() > 0;
@@ -187,7 +196,7 @@ impl Group {
         self.begin_replay(at);
         if let Some(second) = &mut self.second {
             second.replay.poll(now, |source, body| recall(self.setup.sources[source].0, body));
-            second.play(out);
+            second.play(out, widenings);
             if second.is_done() {
                 self.end_replay();
             }
@@ -206,7 +215,7 @@ impl Group {
         let waits = is_replaying && !self.replayed.reports.is_empty() && self.hold.can_wait(date);
         awaited.is_urgent |= waits;
         let mut findings = if waits { Findings::default() } else { mem::take(&mut self.replayed) };
-        let Findings { reports, watched } = mem::take(&mut self.found);
+        let (reports, next_look) = (mem::take(&mut self.found.reports), self.found.next_look);
         let (mut runs, mut others) = (Vec::new(), Vec::new());
         for report in reports {
             match report {
@@ -215,7 +224,14 @@ impl Group {
             }
         }
         findings.reports.extend(self.hold.pass(date, &awaited, runs).into_iter().map(Report::Run));
-        findings.append(Findings { reports: others, watched });
+        // Time is not watched until its runs have been given out.
+        let watched =
+            if self.hold.is_empty() { mem::take(&mut self.found.watched) } else { Default::default() };
+        for Watch { period, .. } in watched.iter() {
+            let last = self.watched.filter(|last| period.from <= last.until + Watch::GRAIN);
+            self.watched = Some(last.map_or(period, |last| last.hull(period)));
+        }
+        findings.append(Findings { reports: others, watched, next_look });
         if let Some((size, given_at)) = self.last_size.as_mut().filter(|(_, at)| now.since(*at) >= SIZE_EVERY)
         {
             *given_at = now;
@@ -246,10 +262,6 @@ impl Group {
                 Report::Size(size) => *last_size = Some((*size, now)),
                 Report::Run(_) | Report::Unconfirmed(_) => {}
             }
-        }
-        for &period in &findings.watched {
-            let from = self.watched.filter(|last| period.from <= last.until).unwrap_or(period).from;
-            self.watched = Some(Period { from, ..period });
         }
         self.found.append(findings);
         false

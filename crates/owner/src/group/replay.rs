@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use floodwatch_model::names::VantageId;
-use floodwatch_model::run::{OwnerClock, Period, Run, RunId, RunIds};
+use floodwatch_model::run::{OwnerClock, Run, RunId, RunIds, Watches};
 use floodwatch_model::time::{Now, UnixMs};
+use floodwatch_model::widenings::Widenings;
 use floodwatch_relay::{Gap, Receiver, Replay};
 use floodwatch_stream::Stream;
 use floodwatch_tracker::{Report, Snapshot};
@@ -24,7 +25,7 @@ pub(super) struct SecondInstance {
     /// The work of each slice of the step in hand. None between steps.
     slice_work: Option<usize>,
     runs: BTreeMap<RunId, Run>,
-    watched: Vec<Period>,
+    watched: Watches,
 }
 
 impl SecondInstance {
@@ -41,26 +42,28 @@ impl SecondInstance {
         let replay = Replay::new(now, gap, live, setup.receiver());
         let mut owner = setup.owner(replay.clock(), ids, clock);
         owner.set_wall_clock(now);
-        owner.tracker.iter_mut().for_each(|tracker| tracker.restore(replay.clock(), baselines));
-        Self { replay, owner, slice_work: None, runs: BTreeMap::new(), watched: Vec::new() }
+        owner.replay_from(baselines);
+        Self { replay, owner, slice_work: None, runs: BTreeMap::new(), watched: Watches::default() }
     }
 
     /// Plays a turn's worth of what has come. A router counts until the date at which it went `out` of service.
-    pub fn play(&mut self, out: &BTreeMap<VantageId, UnixMs>) {
+    pub fn play(&mut self, out: &BTreeMap<VantageId, UnixMs>, widenings: &Widenings) {
         let mut work = 0;
         while work < TURN_WORK
-            && let Some(slice_work) = self.slice_work.or_else(|| self.step(out))
+            && let Some(slice_work) = self.slice_work.or_else(|| self.step(out, widenings))
         {
             work += slice_work;
             self.slice_work = self.slice().then_some(slice_work);
         }
     }
 
-    fn step(&mut self, out: &BTreeMap<VantageId, UnixMs>) -> Option<usize> {
+    fn step(&mut self, out: &BTreeMap<VantageId, UnixMs>, widenings: &Widenings) -> Option<usize> {
         let (date, mut stream) = (self.owner.clock().date(self.replay.clock()), Stream::default());
+        let stale = self.replay.check_lists(|list, date| widenings.is_stale(list, date));
         self.replay.step(&mut stream).then_some(())?;
+        self.owner.on_stale_senders(self.replay.clock(), &stale);
         let were_out = out.iter().filter(|&(_, &since)| since <= date).map(|(&vantage, _)| vantage);
-        self.owner.update_maintenance(|own| *own = were_out.collect());
+        self.owner.set_maintenance(were_out);
         let work = (stream.samples() + stream.iter().count()) / SLICES;
         self.owner.take(&mut stream);
         Some(work.max(LEAST_SLICE_WORK))
@@ -72,18 +75,13 @@ impl SecondInstance {
         self.owner.weigh().map(|findings| self.keep(findings)).is_none() || self.owner.has_backlog()
     }
 
-    fn keep(&mut self, Findings { reports, watched }: Findings) {
+    fn keep(&mut self, Findings { reports, watched, .. }: Findings) {
         for report in reports {
             if let Report::Run(run) = report {
                 self.runs.insert(run.id, run);
             }
         }
-        for period in watched {
-            match self.watched.last_mut() {
-                Some(last) if last.until == period.from => last.until = period.until,
-                _ => self.watched.push(period),
-            }
-        }
+        self.watched.extend(watched.iter());
     }
 
     pub fn has_backlog(&self) -> bool {
@@ -104,6 +102,7 @@ impl SecondInstance {
             true => Findings {
                 reports: self.runs.into_values().map(Report::Run).collect(),
                 watched: self.watched,
+                ..Findings::default()
             },
             false => Findings::default(),
         }

@@ -79,13 +79,18 @@ pub(super) struct Saver {
     /// With where it goes on.
     copy: Option<(Snapshot, Option<Cursor>)>,
     latest: Option<Saved>,
+    /// Whether the owner has taken newer baselines than those. They would be too old for the time that is left to replay.
+    is_superseded: bool,
     /// The gaps whose runs may not have reached the disk yet. Live runs need no such care, since a replay leads in.
     pub just_replayed: Vec<(SourceName, Mono)>,
 }
 
 impl Saver {
     pub fn warm_baselines(&self) -> Option<&Snapshot> {
-        self.latest.as_ref().filter(|saved| saved.is_warm).map(|saved| &*saved.snapshot)
+        self.latest
+            .as_ref()
+            .filter(|saved| saved.is_warm && !self.is_superseded)
+            .map(|saved| &*saved.snapshot)
     }
 
     fn copy(&mut self, now: Mono, tracker: &Tracker) -> Option<(Snapshot, bool)> {
@@ -127,6 +132,7 @@ impl Group {
             is_warm,
             snapshot: snapshot.into(),
         };
+        self.saver.is_superseded = false;
         Some(self.saver.latest.insert(saved).clone())
     }
 
@@ -166,7 +172,7 @@ impl Group {
             let dates = saved.dates.iter().map(|&(vantage, date)| (vantage, redate(date, now.wall, own_now)));
             let taken = self.owner.offer(&Vec::from_iter(dates), || Some(Snapshot::clone(&saved.snapshot)));
             if !taken.is_empty() {
-                (self.saver.copy, self.saver.due) = (None, now.mono);
+                (self.saver.copy, self.saver.due, self.saver.is_superseded) = (None, now.mono, true);
             }
         }
     }

@@ -5,7 +5,9 @@
 
 mod ended;
 mod open;
+mod owners;
 mod state;
+mod stored;
 pub(crate) mod verdict;
 mod watched;
 
@@ -14,13 +16,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_model::names::{RegionName, VantageId};
-use floodwatch_model::run::{Incarnation, Marks, Period, Run, RunId, Watched};
+use floodwatch_model::run::{Incarnation, Marks, Owner, Period, Run, RunId, Watch, Watched};
 use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 pub use self::ended::{EndedAttack, EndedAttacks, Listener};
 pub use self::open::OpenIndex;
+pub use self::owners::OwnerLog;
 pub use self::state::FoldState;
 pub use self::watched::WatchLog;
 use crate::record::Record;
@@ -29,18 +32,20 @@ use crate::record::Record;
 pub type Victim = Option<IpNet>;
 
 /// What one fold changed in one region.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Fold {
     pub region: RegionName,
     /// None if no attack began, changed or ended.
-    #[serde(with = "verdict")]
     pub verdict: Option<Record>,
     pub position: Position,
     /// By how much the members' clocks were set back since the last fold. Every date in the state follows them.
     pub set_back_ms: u64,
     /// None forgets the sender.
     pub senders: Vec<(Incarnation, Option<SenderState>)>,
+    /// As formats before 8 hold watched time, with no owner.
     pub watched: Vec<Watched>,
+    /// The fold has held each against the configuration, so their versions are left out.
+    pub watches: Vec<(Owner, Watch)>,
     /// Routers for which a key could speak that has been withdrawn, each with the version that withdrew it.
     pub revoked: Vec<(VantageId, u64)>,
     /// The rest is most of its bytes, and only later folds need it. It comes last, so that it can be left unread.
@@ -63,22 +68,9 @@ impl Fold {
             ended: Vec::new(),
             forgotten: 0,
             watched: Vec::new(),
+            watches: Vec::new(),
             revoked: Vec::new(),
         }
-    }
-
-    /// With no edits of victims, and no ended attacks to remember.
-    pub(crate) fn outline_in(bytes: &[u8]) -> Option<Self> {
-        let bytes = &mut postcard::Deserializer::from_bytes(bytes);
-        let region = RegionName::deserialize(&mut *bytes).ok()?;
-        let verdict = verdict::deserialize(&mut *bytes).ok()?;
-        let (position, set_back_ms, senders, watched, revoked) = Deserialize::deserialize(bytes).ok()?;
-        Some(Self { verdict, set_back_ms, senders, watched, revoked, ..Self::empty(region, position) })
-    }
-
-    pub(crate) fn verdict_in(bytes: &[u8]) -> postcard::Result<Option<Record>> {
-        let (_, rest) = postcard::take_from_bytes::<RegionName>(bytes)?;
-        verdict::deserialize(&mut postcard::Deserializer::from_bytes(rest))
     }
 }
 

@@ -6,13 +6,16 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
+use floodwatch_model::ids::CellId;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::run::{GroupId, Incarnation, Marks, Run, RunId};
+use floodwatch_model::run::{GroupId, Incarnation, Marks, Run, RunId, Watched};
 use floodwatch_model::time::UnixMs;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use super::{EndedAttacks, Fold, Position, SenderState, Uptime, Victim, VictimEdit, VictimState, WatchLog};
+use super::{
+    EndedAttacks, Fold, OwnerLog, Position, SenderState, Uptime, Victim, VictimEdit, VictimState, WatchLog,
+};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FoldState {
@@ -22,6 +25,9 @@ pub struct FoldState {
     ended: EndedAttacks,
     watched: WatchLog,
     revoked: BTreeMap<VantageId, (u64, UnixMs)>,
+    /// A checkpoint holds it as a part of its own.
+    #[serde(skip)]
+    pub(crate) owners: OwnerLog,
     #[serde(skip)]
     index: Index,
 }
@@ -61,6 +67,15 @@ impl FoldState {
 
     pub fn watched(&self) -> &WatchLog {
         &self.watched
+    }
+
+    pub fn owners(&self) -> &OwnerLog {
+        &self.owners
+    }
+
+    /// When an owner was last known to hear the cell.
+    pub fn last_heard_at(&self, cell: CellId) -> Option<UnixMs> {
+        self.watched.extent(cell).map(|extent| extent.until).max(self.owners.last_weighed_at(cell))
     }
 
     /// The last version of the configuration that withdrew a key which could speak for this router, and when.
@@ -127,6 +142,10 @@ impl FoldState {
         for &watched in &fold.watched {
             self.watched.add(watched);
         }
+        for &(owner, watch) in &fold.watches {
+            self.watched.add(Watched { cell: watch.cell, period: watch.period });
+            self.owners.add(owner, watch);
+        }
         self.revoked
             .extend(fold.revoked.iter().map(|&(vantage, version)| (vantage, (version, fold.position.at))));
     }
@@ -164,6 +183,7 @@ impl FoldState {
             ended: self.ended.without_indexes(),
             watched: self.watched.clone(),
             revoked: self.revoked.clone(),
+            owners: self.owners.clone(),
             index: Index::default(),
         }
     }
@@ -219,7 +239,8 @@ impl FoldState {
             }
         }
         self.ended.set_back(now, by);
-        self.watched.forget_after(self.position.at);
+        self.watched.forget_after(now);
+        self.owners.forget_after(now);
     }
 
     /// Call it once the state has been read from a checkpoint.

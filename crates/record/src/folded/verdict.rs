@@ -1,7 +1,7 @@
 //! How a fold stores its verdict: in the layout of the earlier formats, followed by the fields that those lack.
 
 use floodwatch_model::attack::Rate;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use crate::record::{Begin, Key, Record};
 
@@ -23,28 +23,27 @@ impl BeginExtras {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Stored<R> {
+pub(super) struct Stored<R> {
     record: R,
     begins: Vec<BeginExtras>,
     /// Those of the changes, and then those of the ends.
     reported_peaks: Vec<Option<Rate>>,
 }
 
-pub(super) fn serialize<S: Serializer>(verdict: &Option<Record>, serializer: S) -> Result<S::Ok, S::Error> {
-    let stored = verdict.as_ref().map(|record| {
+impl<'a> Stored<&'a Record> {
+    pub(super) fn of(record: &'a Record) -> Self {
         let changes = record.changed.iter().chain(record.ended.iter().map(|end| &end.last));
-        Stored {
+        Self {
             record,
             begins: record.began.iter().map(BeginExtras::of).collect(),
             reported_peaks: changes.map(|change| change.profile.reported_peak).collect(),
         }
-    });
-    stored.serialize(serializer)
+    }
 }
 
-pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Record>, D::Error> {
-    let stored = Option::<Stored<Record>>::deserialize(deserializer)?;
-    Ok(stored.map(|Stored { mut record, begins, reported_peaks }| {
+impl Stored<Record> {
+    pub(super) fn into_record(self) -> Record {
+        let Self { mut record, begins, reported_peaks } = self;
         for (begin, extras) in record.began.iter_mut().zip(begins) {
             extras.put_into(begin);
         }
@@ -53,5 +52,5 @@ pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<
             change.profile.reported_peak = reported_peak;
         }
         record
-    }))
+    }
 }

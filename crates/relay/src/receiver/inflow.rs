@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::Mono;
+use floodwatch_model::widenings::ListStamp;
 use floodwatch_model::wire::{DropReason, MAX_BODY};
 use floodwatch_stream::time::{LONG_AGO, Ms};
 
@@ -34,6 +35,10 @@ pub struct Inflow {
     /// The time of its newest record, and the mean step in which that moves.
     pub heard_until: Ms,
     step_ms: f32,
+    /// The time of its newest mark, and the prefix list that this names.
+    list: Option<(Ms, ListStamp)>,
+    /// Whether its prefix list has lacked addresses for longer than a revision may take. It drops their samples.
+    pub is_stale: bool,
     /// The last long time of which no record had come when a later one did.
     silence: Range<Ms>,
     boot: Option<u64>,
@@ -69,6 +74,8 @@ impl Inflow {
             standby: Log::new(crate::log_bytes(pages_per_s)),
             heard_until: LONG_AGO,
             step_ms: 0.0,
+            list: None,
+            is_stale: false,
             silence: LONG_AGO..LONG_AGO,
             boot: None,
             offset_ms: 0,
@@ -141,11 +148,24 @@ impl Inflow {
         }
     }
 
+    pub fn on_list(&mut self, at: Ms, list: Option<ListStamp>) {
+        self.list = self.list.max(list.map(|list| (at, list)));
+    }
+
+    pub fn check_list(&mut self, is_stale: impl Fn(ListStamp) -> bool) {
+        self.is_stale = self.list.is_some_and(|(_, list)| is_stale(list));
+    }
+
     /// Until when its calm can count. The first pages after a silence have too few samples to show a flood that began
     /// in it, so they count only once the repeats have come, or have had their time.
     pub fn vouches_until(&self) -> Ms {
         let awaits_repeats = self.arrivals.has_holes() && self.heard_until < self.silence.end + REPAIR_MS;
-        if awaits_repeats { self.silence.start } else { self.heard_until }
+        let is_fetching = self.list.is_some_and(|(_, list)| list.is_fetching_next);
+        match awaits_repeats {
+            _ if self.is_stale && !is_fetching => LONG_AGO,
+            true => self.silence.start,
+            false => self.heard_until,
+        }
     }
 
     /// How far a twin may be behind this sender by chance.

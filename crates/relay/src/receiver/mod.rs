@@ -16,6 +16,7 @@ use std::collections::BTreeMap;
 
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::Mono;
+use floodwatch_model::widenings::ListStamp;
 use floodwatch_model::wire::DropReason;
 use floodwatch_stream::chance::Dice;
 use floodwatch_stream::time::{LONG_AGO, Ms, millis, mono};
@@ -192,10 +193,13 @@ impl Receiver {
                     self.output.stream.push(router, mono(at), Event::Grown);
                 }
             }
-            Record::Mark { .. } if number < inflow.arrivals.below() && inflow.held_marks.is_empty() => {
-                self.on_mark(source, at, bytes)
+            Record::Mark { list, .. } => {
+                inflow.on_list(at, list);
+                match number < inflow.arrivals.below() && inflow.held_marks.is_empty() {
+                    true => self.on_mark(source, at, bytes),
+                    false => _ = inflow.held_marks.insert(number, (at, bytes.into())),
+                }
             }
-            Record::Mark { .. } => _ = inflow.held_marks.insert(number, (at, bytes.into())),
             Record::Unweighed { since } => {
                 self.gaps.senders[source].look_back_to(since.max(at - LONGEST_UNWEIGHED_MS))
             }
@@ -215,7 +219,7 @@ impl Receiver {
     }
 
     fn on_mark(&mut self, source: usize, at: Ms, bytes: &[u8]) {
-        let Ok(Record::Mark { stretch, routers }) = Record::read(bytes, at) else { return };
+        let Ok(Record::Mark { stretch, routers, .. }) = Record::read(bytes, at) else { return };
         let (inflow, stream) = (&mut self.inflows[source], &mut self.output.stream);
         let share = f32::from(stretch.quality.share) / 255.0 * inflow.arrivals.losses.share(at - 1000..at);
         for run in routers {
@@ -246,6 +250,20 @@ impl Receiver {
         }
         self.cold_links.poll(now, &mut self.output.stream);
         (!self.is_waiting()).then_some(&mut self.output.stream)
+    }
+
+    /// Call it before each poll. `is_stale` says whether a prefix list lacks addresses that senders must
+    /// know by now. Such a sender is read only for want of a twin, and vouches for no calm unless it is fetching the
+    /// next list. This gives the places of the routers that are read from one.
+    pub fn check_lists(&mut self, is_stale: impl Fn(ListStamp) -> bool) -> Vec<usize> {
+        self.inflows.iter_mut().for_each(|inflow| inflow.check_list(&is_stale));
+        if !self.inflows.iter().any(|it| it.is_stale) {
+            return Vec::new();
+        }
+        let reads_stale = |&place: &usize| {
+            self.routers[place].reading.is_some_and(|(sender, _)| self.inflows[sender].is_stale)
+        };
+        (0..self.routers.len()).filter(reads_stale).collect()
     }
 
     /// Whether it has waited in vain to hear more routers than may lie.

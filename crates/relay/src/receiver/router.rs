@@ -9,6 +9,7 @@ use std::time::Duration;
 use floodwatch_model::sample::Coverage;
 use floodwatch_stream::time::{LONG_AGO, Ms, mono};
 
+use super::DEAF_AFTER_MS;
 use super::inflow::Inflow;
 use super::losses::REMEMBERED_MS;
 use crate::record::{Quality, Stretch};
@@ -70,13 +71,20 @@ impl Router {
         let parts = |(sender, feed): Twin| (&inflows[sender], &inflows[sender].feeds[feed]);
         let is_ahead = |one, other| {
             let ((inflow, feed), (other_inflow, other_feed)) = (parts(one), parts(other));
-            inflow.heard_until > other_inflow.heard_until + inflow.patience_ms()
-                || feed.delivered_at > other_feed.delivered_at + QUIET_SUMMARY_MS + inflow.patience_ms()
+            // A stale twin is read only in place of one that has stopped.
+            let is_staler = inflow.is_stale && !other_inflow.is_stale;
+            let patience_ms = inflow.patience_ms() + if is_staler { DEAF_AFTER_MS } else { 0 };
+            inflow.heard_until > other_inflow.heard_until + patience_ms
+                || feed.delivered_at > other_feed.delivered_at + QUIET_SUMMARY_MS + patience_ms
         };
         let (old, old_feed) = parts(reading);
         let is_better = |&twin: &Twin| {
-            !is_ahead(reading, twin)
-                && (is_ahead(twin, reading) || parts(twin).1.share > old_feed.share + BETTER_SHARE)
+            let (inflow, feed) = parts(twin);
+            let has_more = match inflow.is_stale == old.is_stale {
+                true => feed.share > old_feed.share + BETTER_SHARE,
+                false => old.is_stale,
+            };
+            !is_ahead(reading, twin) && (is_ahead(twin, reading) || has_more)
         };
         let next = self.twins.iter().copied().filter(|&twin| twin != reading).find(is_better)?;
         let kept_since = now - GIVE_UP_AFTER_MS;

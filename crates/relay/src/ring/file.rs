@@ -8,7 +8,9 @@ use floodwatch_stream::time::Ms;
 use serde::{Deserialize, Serialize};
 
 /// The last byte is the format's version.
-const MAGIC: [u8; 4] = *b"FWG\x01";
+const MAGIC: [u8; 4] = *b"FWG\x02";
+/// Its marks name no prefix list, and read as they are.
+const MAGIC_1: [u8; 4] = *b"FWG\x01";
 pub const MAX_HEADING_BYTES: u64 = 64;
 /// About what a frame adds to a page.
 pub const PAGE_OVERHEAD_BYTES: usize = 21;
@@ -51,7 +53,8 @@ pub fn write(heading: Option<Heading>, pages: &[Page]) -> Vec<u8> {
 /// What is torn or damaged is left out, and an owner finds a hole there.
 pub fn read(file: &[u8]) -> (Option<Heading>, Vec<Page>) {
     let (mut heading, mut pages) = (None, Vec::new());
-    for (frame, _) in file.strip_prefix(&MAGIC).and_then(|it| frames::read(it).ok()).unwrap_or_default() {
+    let frames = file.strip_prefix(&MAGIC).or(file.strip_prefix(&MAGIC_1));
+    for (frame, _) in frames.and_then(|it| frames::read(it).ok()).unwrap_or_default() {
         match frame {
             Frame::Heading(it) => heading = Some(it),
             Frame::Page(page) => pages.push(page),

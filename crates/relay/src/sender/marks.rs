@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Coverage;
+use floodwatch_model::widenings::ListStamp;
 use floodwatch_stream::time::{LONG_AGO, Ms, millis};
 
 use crate::record::{self, Quality, Stretch};
@@ -20,6 +21,8 @@ const MOST_CHANGES: u8 = 2;
 const MOST_BYTES_EACH: f64 = 18.0 * (MOST_CHANGES + 1) as f64;
 
 pub struct Marks {
+    /// The prefix list by which samples are kept.
+    pub list: ListStamp,
     period_ms: Ms,
     due_at: Ms,
     routers: Vec<Watermark>,
@@ -41,6 +44,7 @@ impl Marks {
         let period_ms = (4e3 * MOST_BYTES_EACH * routers as f64 / bytes_per_s) as Ms;
         let open = Stretch { span: LONG_AGO..LONG_AGO, quality: Quality::default() };
         Self {
+            list: ListStamp::default(),
             period_ms: period_ms.clamp(PERIODS_MS.start, PERIODS_MS.end),
             due_at: LONG_AGO,
             routers: vec![Watermark { open, told_until: LONG_AGO, changes: 0 }; routers],
@@ -91,12 +95,13 @@ impl Marks {
         }
         if self.round.is_empty() {
             let nothing = Stretch { span: now..now, quality: Quality::default() };
-            record::write_mark(now, &nothing, std::iter::empty(), &mut emit);
+            record::write_mark(now, self.list, &nothing, std::iter::empty(), &mut emit);
         }
         self.round.sort_unstable_by_key(|(it, router)| (it.span.end, it.span.start, it.quality, *router));
         for level in self.round.chunk_by(|one, next| one.0 == next.0) {
             record::write_mark(
                 now,
+                self.list,
                 &level[0].0,
                 level.iter().map(|&(_, router)| vantages[router]),
                 &mut emit,

@@ -16,6 +16,7 @@ use std::time::Duration;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::Mono;
+use floodwatch_model::widenings::ListStamp;
 use floodwatch_model::wire::{DropReason, MAX_BODY};
 use floodwatch_stream::time::{LONG_AGO, Ms, millis};
 use floodwatch_stream::{Playback, Stream};
@@ -132,6 +133,11 @@ impl Sender {
     /// The judge with that place has sent a note. If it owns nothing of this stream, it is sent none of it.
     pub fn on_note(&mut self, owner: usize, is_owner: bool) {
         self.repeats.on_note(owner, is_owner);
+    }
+
+    /// Its samples are now kept by that prefix list.
+    pub fn set_list(&mut self, list: ListStamp) {
+        self.writer.marks.list = list;
     }
 
     /// So many other pages have gone to the owners within the same budget. Those go first, since they are few.

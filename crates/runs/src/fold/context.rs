@@ -1,12 +1,14 @@
 //! All that the fold reads, apart from the batches.
 
 use floodwatch_model::names::RegionName;
-use floodwatch_model::run::{Owner, Run};
-use floodwatch_model::time::{Mono, UnixMs};
+use floodwatch_model::run::{Owner, Period, Run};
+use floodwatch_model::time::{Mono, REVISION_TAKES, UnixMs};
 use floodwatch_model::verdict::Evidence;
 use floodwatch_record::folded::FoldState;
-use floodwatch_record::{RegionState, State};
+use floodwatch_record::{RegionState, Revised, State};
+use ipnet::IpNet;
 
+use super::leg::is_replayed;
 use crate::Roster;
 
 /// The room for one fold, as it is stored. It holds 2,500 new victims that twins see through four routers each.
@@ -57,6 +59,32 @@ impl<'a> Context<'a> {
     /// A server has 2 s to take a new version. Until then it cannot tell that a group or a prefix is not listed.
     pub(super) fn is_roster_behind(&self) -> bool {
         Some(self.roster.version()) < self.ledger.version()
+    }
+
+    /// Until when an owner with that version of the configuration was as current as one can be.
+    pub(super) fn current_until(&self, version: u64) -> UnixMs {
+        let replaced = self.ledger.revised().filter(|_| Some(version) < self.ledger.version());
+        let at_most = replaced.map_or(UnixMs(u64::MAX), |it| it.at + REVISION_TAKES);
+        self.roster.current_until(version).min(at_most)
+    }
+
+    /// Whether the run's owner may have gone by other terms for its victim than those in force in that time.
+    ///
+    /// A server that was away does not know the versions that it missed. So any change since a replayed flood counts, and so
+    /// does one that this server has had the time to take and has not.
+    pub(super) fn may_have_other_terms(&self, run: &Run, victim: IpNet, flooded: Period) -> bool {
+        let config = run.hearing.first_config.unwrap_or(run.judged_under.config);
+        let is_unknown = |Revised { at, .. }| {
+            let is_overdue = at.min(run.confirmed_at) + REVISION_TAKES < self.time.best;
+            is_replayed(run) && flooded.from < at
+                || self.is_roster_behind() && is_overdue && Some(config) < self.ledger.version()
+        };
+        // A live owner that names a flood by a new row is right to date it from before that row.
+        let differs_at = |at| {
+            (is_replayed(run) || config < self.roster.in_force_at(at).version())
+                && self.roster.has_other_terms(victim, config, at)
+        };
+        self.ledger.revised().is_some_and(is_unknown) || differs_at(flooded.from) || differs_at(flooded.until)
     }
 
     /// Its owner may know of a group or a prefix that this server has yet to hear of.

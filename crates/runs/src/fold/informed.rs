@@ -6,6 +6,9 @@
 //! differently, but so they cannot make that true. They can prevent it, and both owners must then agree. So must owners
 //! that heard about as much, since either may have the wrong baseline.
 //!
+//! An owner whose samples come late need not finish its test to agree. Once it says that the flood has stopped as far as it
+//! has heard, another's calm of the whole group speaks for it from that stop.
+//!
 //! Nothing is lost by it: the poorer run counts again as soon as it is sure to have outlasted the other's calm, and
 //! from the end of that calm, unless the other [listened on](super::lulls) until the flood came back.
 
@@ -16,27 +19,30 @@ use floodwatch_model::time::UnixMs;
 use floodwatch_record::folded::{Admission, HeldRun};
 
 use super::context::Context;
-use super::leg::sure_last_sight;
+use super::leg::{CALM_MARGIN, sure_last_sight};
 use super::lulls::Lulls;
 use super::senders::Senders;
 use crate::DATING_ERROR;
 
-/// The runs of the owners that are far better informed by that weight.
-fn better_runs<'a>(
-    context: &Context,
-    run: &Run,
-    all: &'a [Arc<HeldRun>],
-    weight: fn(Weights) -> u64,
-) -> impl Iterator<Item = &'a HeldRun> {
+/// The runs of the other warm owners of the group that have all of the run's vectors.
+fn comparable_runs<'a>(run: &Run, all: &'a [Arc<HeldRun>]) -> impl Iterator<Item = &'a HeldRun> {
     all.iter().map(Arc::as_ref).filter(move |held| {
         let other = &held.run;
-        let is_comparable = held.admission != Admission::Refused
+        held.admission != Admission::Refused
             && other.group == run.group
             && other.id.series() != run.id.series()
             && !other.is_cold()
-            && (run.vectors - other.vectors).is_empty();
-        is_comparable && is_far_better(context, other, run, weight)
+            && (run.vectors - other.vectors).is_empty()
     })
+}
+
+/// Whether the one has heard all of a calm, of which the other has heard the first part and awaits the rest.
+fn is_further_on(one: &Run, behind: &Run) -> bool {
+    behind.hearing.is_end_overdue
+        && one.is_group_calm
+        && one.routers >= behind.routers
+        && behind.last_seen_at <= one.last_seen_at + CALM_MARGIN
+        && one.last_seen_at <= behind.last_seen_at + CALM_MARGIN
 }
 
 fn is_far_better(context: &Context, one: &Run, poorer: &Run, weight: fn(Weights) -> u64) -> bool {
@@ -67,7 +73,9 @@ pub(super) fn better_calm(
     lulls: &Lulls,
     recorded: Option<Period>,
 ) -> Option<Period> {
-    let better = Vec::from_iter(better_runs(context, run, all, |it| it.lately).map(|held| &held.run));
+    let is_better =
+        |other: &&Run| is_further_on(other, run) || is_far_better(context, other, run, |it| it.lately);
+    let better = Vec::from_iter(comparable_runs(run, all).map(|held| &held.run).filter(is_better));
     let calm_after = |onset: UnixMs| {
         let saw_it = better.iter().filter(|other| other.first_seen_at <= onset + DATING_ERROR);
         let calms = saw_it.filter_map(|other| calm_at_its_end(other));
@@ -87,7 +95,8 @@ pub(super) fn outweighed_until(
     all: &[Arc<HeldRun>],
     senders: &Senders,
 ) -> Option<UnixMs> {
-    let better = better_runs(context, run, all, |it| it.at_peak);
+    let better =
+        comparable_runs(run, all).filter(|held| is_far_better(context, &held.run, run, |it| it.at_peak));
     let heard_until = |held: &HeldRun| match calm_at_its_end(&held.run) {
         Some(calm) => calm.until,
         None if senders.follows(held) => UnixMs(u64::MAX),

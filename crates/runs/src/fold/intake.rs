@@ -4,13 +4,15 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
-use floodwatch_model::run::{Incarnation, Lane, Marks, RunState, SenderClock, Watched};
+use floodwatch_model::ids::CellId;
+use floodwatch_model::run::{Incarnation, Lane, Marks, Owner, RunState, SenderClock, Watch, Watches};
 use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_record::folded::{Admission, HeldRun, Position, SenderState, Victim};
 
 use super::context::{Context, FoldTime};
 use super::profile::former_release;
 use super::senders::Senders;
+use super::watches::borne_out;
 use crate::inbox::Arrival;
 use crate::outbox::FOLDED_AT_ONCE;
 use crate::{DATING_ERROR, HEARTBEAT, IDLE_HEARTBEAT, Inbox, Priority};
@@ -147,12 +149,16 @@ pub(super) fn date(context: &Context, batches: &[&Arrival]) -> UnixMs {
 #[derive(Default)]
 pub(super) struct News {
     pub runs: BTreeMap<Victim, Vec<HeldRun>>,
-    pub watched: Vec<Watched>,
+    watches: BTreeMap<(Owner, CellId), Watches>,
 }
 
 impl News {
-    pub(super) fn add(&mut self, arrival: &Arrival, time: FoldTime, now: Position, senders: &mut Senders) {
-        let batch = &arrival.batch;
+    pub(super) fn watches(&self) -> Vec<(Owner, Watch)> {
+        self.watches.iter().flat_map(|(&(owner, _), all)| all.iter().map(move |it| (owner, it))).collect()
+    }
+
+    pub(super) fn add(&mut self, context: &Context, arrival: &Arrival, now: Position, senders: &mut Senders) {
+        let (batch, time) = (&arrival.batch, context.time);
         let (stamp, truth) =
             (batch.clock.sent_at, true_send_time(time, arrival).unwrap_or(batch.clock.sent_at));
         let correct = |date: UnixMs| (date + truth.since(stamp) - stamp.since(truth)).min(now.at);
@@ -175,9 +181,10 @@ impl News {
             SenderState { marks, heard_at: now.uptime, current_at, is_behind, is_live: true, doubted_at },
         );
 
-        let watched = batch.heartbeat.watched.iter();
-        self.watched
-            .extend(watched.map(|watched| Watched { period: watched.period.map(correct), ..*watched }));
+        for watch in &batch.heartbeat.watched {
+            let pieces = borne_out(context, watch.redated(correct));
+            self.watches.entry((sender.owner, watch.cell)).or_default().extend(pieces);
+        }
         let told_at = correct(batch.heartbeat.at);
         // While the time is unknown, nothing corrects a slow stamp, which would put the start too early.
         let told_by = if time.latest.is_some() { told_at } else { now.at };
@@ -197,6 +204,9 @@ impl News {
                 run.redate(|date| (date - ahead.unwrap_or_default()).min(now.at));
                 run.state = run.state.max(RunState::Unheard);
             }
+            // A run was in its state when it was confirmed or last seen, whichever other flood's turn is overdue.
+            let told_at =
+                correct(batch.heartbeat.looked_at).max(run.confirmed_at).max(run.last_seen_at).min(told_at);
             let held = HeldRun { run, told_at, round: batch.id.round, admission: Admission::Refused };
             self.runs.entry(held.run.victim).or_default().push(held);
         }

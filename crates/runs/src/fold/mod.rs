@@ -9,6 +9,7 @@
 //! 4. A victim inside a wider attack is an attack of its own, and adds nothing to that one.
 //! 5. Late evidence inside an ended attack changes nothing. What reaches beyond it is another attack.
 //! 6. The calm and the sizes of a far better informed owner stand in place of a poorer one's.
+//! 7. A stale owner's run does not count where a current owner watched and saw no flood.
 //!
 //! Work follows changes: a fold looks only at the victims that its batches name, and at those that asked to be looked at
 //! by now. Folding a run twice changes nothing.
@@ -24,9 +25,11 @@ mod nesting;
 mod profile;
 mod review;
 mod senders;
+mod stale;
 mod timeline;
 mod verdict;
 mod victims;
+mod watches;
 
 use std::time::Duration;
 
@@ -102,14 +105,14 @@ pub fn fold(context: &Context, inbox: &Inbox) -> Option<Fold> {
     let mut fold = empty(context, intake::date(context, &batches));
     let (mut news, mut senders) = (News::default(), Senders::new(folds, fold.position.uptime));
     for arrival in batches {
-        news.add(arrival, context.time, fold.position, &mut senders);
+        news.add(context, arrival, fold.position, &mut senders);
     }
     senders.expire(fold.position, |owner| !context.is_roster_behind() && context.roster.has_lost(owner));
     news.runs.values().flatten().for_each(|held| senders.doubt_other_judges(&held.run, fold.position));
     for (_, victim) in due(fold.position).take(1 + room_bytes / REVIEW_BYTES) {
         news.runs.entry(victim).or_default();
     }
-    fold.watched = news.watched;
+    fold.watches = news.watches();
     fold.revoked = unlogged_revocations(context).take(room_bytes / REVIEW_BYTES + 1).collect();
     fold.forgotten = forgettable(folds.ended(), fold.position.at);
 

@@ -25,6 +25,7 @@ use super::lulls::{LONGEST_LULL, Lulls, has_missed_its_onset, listener, longest_
 use super::nesting::Recorded;
 use super::profile::{Parts, former_release, with_vectors_of};
 use super::senders::Senders;
+use super::stale::{Objection, is_in_doubt};
 use super::timeline::{Cover, FOR_EVER, Stretch, Timeline};
 use crate::outbox::REPEAT_AFTER;
 use crate::{DATING_ERROR, HEARTBEAT, LIVE_FOR};
@@ -139,6 +140,7 @@ impl<'a> Review<'a> {
         let stretches = review.lay_out();
         review.record(&stretches);
         review.keep_answers();
+        review.keep_corroboration();
         review.outcome.progress.waiting_since = review.is_waiting.then_some(waiting_since);
         review.outcome.progress.review_at = review.review_after.map(|wait| now.uptime + wait);
         review.outcome
@@ -192,6 +194,7 @@ impl<'a> Review<'a> {
                 || matches!(run.state, RunState::Absent { .. })
                 || (run.is_cold() && overruled.contains(&run.id));
             let extent = (!is_refused && !is_void).then(|| self.extent_of(held));
+            let extent = extent.and_then(|extent| self.beyond_current_watch(place, extent));
             let lulls = Lulls::of(run, self.runs, ended.clone());
             let extent = extent.and_then(|extent| self.beyond_better_calm(held, extent, &lulls));
             self.extents.push(extent);
@@ -213,6 +216,31 @@ impl<'a> Review<'a> {
         }
     }
 
+    /// What is left of a stale owner's run after the time in which a current owner saw no flood.
+    fn beyond_current_watch(&mut self, place: usize, mut extent: Extent) -> Option<Extent> {
+        let (held, open_from) = (&self.runs[place], self.outcome.progress.attack.map(|it| it.from));
+        let Some(objection) = Objection::to(self.recorded, &held.run, extent.flooded, self.runs, open_from)
+        else {
+            return Some(extent);
+        };
+        let is_followed = matches!(extent.standing, Standing::Followed { .. });
+        let is_covered =
+            objection.calm_until.is_some_and(|until| extent.flooded.until <= until + CALM_MARGIN);
+        // No timer runs while the members' clocks disagree, so no alarm waits then.
+        let is_awaited =
+            self.recorded.context.time.latest.is_some() && objection.is_awaited(self.now.at, self.waited);
+        if is_covered && !is_followed {
+            return None;
+        }
+        if is_covered || is_awaited {
+            self.outcome.keeps[place] = true;
+            self.await_evidence();
+            return None;
+        }
+        extent.flooded.from = extent.flooded.from.max(objection.calm_until.unwrap_or_default());
+        Some(extent)
+    }
+
     /// What is left of a run after the calms that far better informed owners have heard in it. A cold run has its own rule.
     fn beyond_better_calm(&mut self, held: &HeldRun, mut extent: Extent, lulls: &Lulls) -> Option<Extent> {
         let (context, run) = (self.recorded.context, &held.run);
@@ -228,7 +256,7 @@ impl<'a> Review<'a> {
             }
             return None;
         }
-        extent.flooded.from = from;
+        extent.flooded.from = extent.flooded.from.max(from);
         // The flood may have come back only later, and the run's size until then is that of the earlier pulse.
         let back_by = extent.sure_until.min(from + longest_lull(run));
         extent.outweighed_until = extent.outweighed_until.max(Some(back_by - TICK));
@@ -378,10 +406,9 @@ impl<'a> Review<'a> {
     fn has_listener(&self, held: &HeldRun) -> bool {
         let (context, sender) = (self.recorded.context, self.senders.get(held.run.id.by));
         let is_speaking = sender.is_some_and(|sender| self.now.uptime < sender.heard_at + SILENT_AFTER);
-        let watched =
-            context.roster.cell_of(&held.run).and_then(|cell| context.folds().watched().extent(cell));
+        let heard_at = context.roster.cell_of(&held.run).and_then(|cell| context.folds().last_heard_at(cell));
         (self.senders.follows(held) && is_speaking)
-            || watched.is_some_and(|watched| self.now.at <= watched.until + HEARTBEAT + LEASE)
+            || heard_at.is_some_and(|at| self.now.at <= at + HEARTBEAT + LEASE)
     }
 
     /// Beside victims' floods, one on whole links waits for the victim that may explain it. So does late word of it,
@@ -578,6 +605,21 @@ impl<'a> Review<'a> {
             kept.into_iter().any(|(held, _)| held.run.calm().is_none() && !self.senders.follows(held));
         for (held, is_kept) in self.runs.iter().zip(&mut self.outcome.keeps) {
             *is_kept |= is_needed && matches!(held.run.state, RunState::Absent { .. });
+        }
+    }
+
+    /// A run that a better informed one stands in for still shows that its owner saw the flood. Without it, that owner's watch
+    /// would count against a run in doubt that has yet to be recorded.
+    fn keep_corroboration(&mut self) {
+        let is_unrecorded = self.outcome.progress.attack.is_none() && !self.overruled.is_empty();
+        let needs_it = |place: usize| {
+            let extent = self.extents[place].filter(|_| self.outcome.keeps[place]);
+            extent.is_some_and(|it| is_in_doubt(self.recorded, &self.runs[place].run, it.flooded))
+        };
+        if is_unrecorded && (0..self.runs.len()).any(needs_it) {
+            for (held, is_kept) in self.runs.iter().zip(&mut self.outcome.keeps) {
+                *is_kept |= self.overruled.iter().any(|&(id, _)| id == held.run.id);
+            }
         }
     }
 

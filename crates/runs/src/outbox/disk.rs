@@ -9,8 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_model::run::{Incarnation, Owner, OwnerClock, Run, RunId, RunState, Watched};
+use floodwatch_model::run::{Incarnation, Owner, OwnerClock, Run, RunId, RunState, Watch, Watched, Watches};
 use floodwatch_model::time::{Mono, UnixMs};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::entry::Entry;
@@ -19,8 +20,10 @@ use crate::fold::likely_last_sight;
 use crate::{DATING_ERROR, frames};
 
 /// The last byte is the format's version.
-const MAGIC: [u8; 4] = *b"FWO\x03";
-/// Its frames have no sights. Its runs have no weights, and read as they are.
+const MAGIC: [u8; 4] = *b"FWO\x04";
+/// Its watched time does not say what it rests on.
+const MAGIC_3: [u8; 4] = *b"FWO\x03";
+/// Nor do its frames have sights. Its runs have no weights, and read as they are.
 const MAGIC_2: [u8; 4] = *b"FWO\x02";
 /// A change is written this long after it was made, together with all that have followed it. That a run has gone
 /// on counts as a change.
@@ -91,7 +94,7 @@ impl UnencodedWrite {
                 Single::Held(run, sight) => (Vec::new(), run, sight),
             };
             let sights = Sights { newest: last.sights.newest, each: Vec::from_iter(sight) };
-            let (runs, watched) = (vec![run], Vec::new());
+            let (runs, watched) = (vec![run], Vec::<Watch>::new());
             let frame =
                 Frame { by, at, correction_ms, runs, removed, watched, ledger, unchecked_origin, sights };
             bytes.extend(frames::encode(&frame));
@@ -111,7 +114,7 @@ fn rough_bytes(run: &Run) -> usize {
 pub struct BadOutbox;
 
 #[derive(Serialize, Deserialize)]
-struct Frame<R, S = Sights> {
+struct Frame<R, W = Watch, S = Sights> {
     by: Incarnation,
     at: UnixMs,
     /// What to add to the dates of the writer's own runs. Those of earlier boots are corrected already.
@@ -119,19 +122,28 @@ struct Frame<R, S = Sights> {
     runs: Vec<R>,
     removed: Vec<RunId>,
     /// All that the ledger had not acknowledged.
-    watched: Vec<Watched>,
+    watched: Vec<W>,
     /// The one that has the removed runs.
     ledger: Option<u64>,
     unchecked_origin: Option<(MachineBoot, UnixMs)>,
     sights: S,
 }
 
-impl<R> Frame<R, ()> {
-    fn with(self, sights: Sights) -> Frame<R> {
-        let Self { by, at, correction_ms, runs, removed, watched, ledger, unchecked_origin, sights: () } =
-            self;
-        Frame { by, at, correction_ms, runs, removed, watched, ledger, unchecked_origin, sights }
-    }
+/// Reads the frames of an earlier format. Its watched time counts whatever the configuration was, as it did then.
+fn upgraded<S: DeserializeOwned>(
+    frames: &[u8],
+    to_sights: impl Fn(S) -> Sights,
+) -> Result<Vec<(Frame<Run>, bool)>, BadOutbox> {
+    let upgrade = |(old, follows_damage): (Frame<Run, Watched, S>, bool)| {
+        let Frame { by, at, correction_ms, runs, removed, watched, ledger, unchecked_origin, sights } = old;
+        let watched = watched.iter().map(|it| Watch::new(it.cell, it.period, u64::MAX)).collect();
+        let sights = to_sights(sights);
+        (
+            Frame { by, at, correction_ms, runs, removed, watched, ledger, unchecked_origin, sights },
+            follows_damage,
+        )
+    };
+    Ok(frames::read(frames)?.into_iter().map(upgrade).collect())
 }
 
 /// When the writer's active runs were last seen. A steady flood adds nothing to it.
@@ -183,10 +195,10 @@ pub(super) fn is_worth_writing(old: &Run, new: &Run) -> bool {
 
 fn read_frames(file: &[u8]) -> Result<Vec<(Frame<Run>, bool)>, BadOutbox> {
     if let Some(frames) = file.strip_prefix(&MAGIC_2) {
-        let frames = frames::read::<Frame<Run, ()>>(frames)?.into_iter();
-        return Ok(frames
-            .map(|(frame, follows_damage)| (frame.with(Sights::default()), follows_damage))
-            .collect());
+        return upgraded(frames, |()| Sights::default());
+    }
+    if let Some(frames) = file.strip_prefix(&MAGIC_3) {
+        return upgraded(frames, |sights: Sights| sights);
     }
     frames::read(if MAGIC.starts_with(file) { &[] } else { file.strip_prefix(&MAGIC).ok_or(BadOutbox)? })
 }
@@ -250,9 +262,7 @@ impl Outbox {
             stop_hearing(&mut run, &last, &going_on);
             self.put(now, self.inherit(run, &last));
         }
-        for Watched { cell, period } in last.watched {
-            self.watch(cell, period);
-        }
+        last.watched.into_iter().for_each(|watch| self.watch(watch));
         self.ledger = last.ledger;
         Ok(self)
     }
@@ -277,7 +287,7 @@ impl Outbox {
         let changed_at =
             if self.disk.has_runs { Some(self.disk.written_at) } else { self.disk.first_changed_at };
         changed_at.is_some_and(|at| now.since(at) >= WRITE_AFTER)
-            || (self.untold_watch.iter().next().is_some() && age >= DATE_EVERY)
+            || (!self.untold_watch.is_empty() && age >= DATE_EVERY)
     }
 
     /// Whether the next write can be added to the file.
@@ -341,8 +351,8 @@ impl Outbox {
         matches!(self.me.owner, Owner::Collector(_)).then(|| self.settled.runs()).into_iter().flatten()
     }
 
-    fn unacknowledged_watch(&self) -> Vec<Watched> {
-        self.watched_in_flight().chain(self.untold_watch.iter()).collect()
+    fn unacknowledged_watch(&self) -> Vec<Watch> {
+        self.watched_in_flight().chain(self.untold_watch.values().flat_map(Watches::iter)).collect()
     }
 
     fn frame(

@@ -62,6 +62,7 @@ struct Nature {
     vectors: VectorSet,
     source_ports: usize,
     is_cold: bool,
+    is_end_overdue: bool,
     /// A judge's evidence rests on its senders' keys, so the fold may refuse it until it knows which are withdrawn.
     judged_by_config: Option<u64>,
 }
@@ -80,6 +81,7 @@ impl Sent {
             vectors: run.vectors,
             source_ports: run.source_ports.len(),
             is_cold: run.is_cold(),
+            is_end_overdue: run.hearing.is_end_overdue,
             judged_by_config: matches!(run.id.by.owner, Owner::Judge(_)).then_some(run.judged_under.config),
         };
         Self {
@@ -150,12 +152,13 @@ impl Entry {
         self.unsent_size = self.run.is_active().then(|| (SizeError::between(told, size.size), size));
     }
 
-    pub(super) fn update(&mut self, now: Mono, run: Run) {
+    /// The version before it stood until `looked_at`.
+    pub(super) fn update(&mut self, now: Mono, looked_at: Mono, run: Run) {
         self.run = run.into();
         self.unsent_size.take_if(|_| !self.run.is_active());
         let is_due = !matches!(self.wanted_queue(), Queued::AsChange { due } if due > now);
         if self.sent.is_some() && (!self.run.is_active() || (self.has_shrunk() && is_due)) {
-            self.overstated_since.get_or_insert(now);
+            self.overstated_since.get_or_insert(looked_at);
         } else if self.in_flight == [0; 2] && !self.has_shrunk() {
             self.overstated_since = None;
         }

@@ -5,7 +5,8 @@
 //! was not folded. If the ledger is replaced or forgets the sender, a new round sends every held run again.
 //!
 //! Why nothing stays open: a heartbeat speaks only for the time before the oldest end that is not acknowledged, and not
-//! for a stall that its owner has yet to catch up on. An end that may have been folded before an older version is sent once more.
+//! for a stall that its owner has yet to catch up on, nor past a flood's overdue turn.
+//! An end that may have been folded before an older version is sent once more.
 //! While the lane of changes stands still, ends go with the new runs, so an owner whose new runs keep it live also tells its ends.
 
 mod clock;
@@ -16,19 +17,18 @@ mod queues;
 mod settled;
 mod sizes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use floodwatch_model::attack::SILENCE_HOLDS;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::run::{
-    Batch, BatchId, Handover, Heartbeat, Incarnation, Lane, OwnerClock, Period, Receipt, Run, RunId,
-    RunState, SenderClock, Watched,
+    Batch, BatchId, Handover, Heartbeat, Incarnation, Lane, NextLook, OwnerClock, Receipt, Run, RunId,
+    RunState, SenderClock, Watch, Watches,
 };
 use floodwatch_model::time::{LEASE, Mono, UnixMs};
 use floodwatch_model::wire::runs::{ITEM_BYTES, encoded_len, page_of};
-use floodwatch_record::folded::WatchLog;
 
 use self::clock::Clock;
 pub use self::clock::{MachineBoot, patience_with_set_back};
@@ -64,7 +64,13 @@ pub struct Outbox {
     /// The owner's last stall, until it has had the time to look at each of its floods again.
     stall: Option<Range<Mono>>,
     /// The watched times that are in no batch yet.
-    untold_watch: WatchLog,
+    untold_watch: BTreeMap<CellId, Watches>,
+    /// The cells of which the ledger was last told that the owner is current.
+    told_current: BTreeSet<CellId>,
+    /// When the ledger was last known to hold every run that had begun.
+    all_told_at: UnixMs,
+    /// For each of the owner's trackers.
+    next_looks: BTreeMap<CellId, NextLook>,
     watched_until: BTreeMap<CellId, UnixMs>,
     sizes_due: Mono,
     newest_sight: UnixMs,
@@ -93,7 +99,10 @@ impl Outbox {
             last_heartbeat: None,
             used_at: None,
             stall: None,
-            untold_watch: WatchLog::default(),
+            untold_watch: BTreeMap::new(),
+            told_current: BTreeSet::new(),
+            all_told_at: UnixMs::default(),
+            next_looks: BTreeMap::new(),
             watched_until: BTreeMap::new(),
             sizes_due: Mono::default(),
             newest_sight: UnixMs::default(),
@@ -137,9 +146,11 @@ impl Outbox {
                     self.disk.on_changed(now, id);
                 }
                 self.on_sight(now, id, seen_at);
-                self.change(now, id, |entry| entry.update(now, run));
+                let looked_at = self.looked_at(now);
+                self.change(now, id, |entry| entry.update(now, looked_at, run));
             }
             None => {
+                self.all_told_at = self.all_told_at(now).min(run.confirmed_at);
                 self.add(Entry::new(run));
                 self.on_sight(now, id, seen_at);
                 self.change(now, id, |_| {});
@@ -159,14 +170,37 @@ impl Outbox {
         self.newest_sight = self.newest_sight.max(seen_at);
     }
 
-    /// Notes that the owner would have seen a flood in this cell at that time.
-    pub fn watch(&mut self, cell: CellId, period: Period) {
-        let until = self.watched_until.entry(cell).or_default();
-        if *until + LEASE < period.from {
+    /// Notes that the owner would have seen a flood in a cell. The runs of that time must have been put.
+    pub fn watch(&mut self, watch: Watch) {
+        let until = self.watched_until.entry(watch.cell).or_default();
+        if *until + LEASE < watch.period.from {
             self.last_heartbeat = None;
         }
-        *until = period.until.max(*until);
-        self.untold_watch.add(Watched { cell, period: period.hull(Period { until: period.from, ..period }) });
+        *until = watch.period.until.max(*until);
+        self.keep_untold([watch]);
+    }
+
+    fn keep_untold(&mut self, watches: impl IntoIterator<Item = Watch>) {
+        watches.into_iter().for_each(|watch| self.untold_watch.entry(watch.cell).or_default().add(watch));
+    }
+
+    /// Call it after each turn of a cell's tracker, once that turn's runs have been put. No heartbeat speaks for a time
+    /// after that date, until it is moved on.
+    pub fn on_turn(&mut self, cell: CellId, next_look: NextLook) {
+        self.next_looks.insert(cell, next_look);
+    }
+
+    /// Until when the trackers have had all the turns that their floods were due.
+    fn looked_at(&self, now: Mono) -> Mono {
+        match self.next_looks.values().min() {
+            Some(&NextLook::At(due)) => Mono(now.0.saturating_sub(self.clock.date(now).since(due))),
+            _ => now,
+        }
+    }
+
+    fn all_told_at(&self, now: Mono) -> UnixMs {
+        let is_all_told = self.queues.new.is_empty() && self.lane(Lane::New).batches().next().is_none();
+        if is_all_told { self.clock.date(now) } else { self.all_told_at }
     }
 
     /// For an owner that the ledger doubts, and gives only a lease.
@@ -369,9 +403,8 @@ impl Outbox {
     }
 
     fn start_round(&mut self, now: Mono, round: u32) {
-        for watched in self.watched_in_flight().collect::<Vec<_>>() {
-            self.untold_watch.add(watched);
-        }
+        self.keep_untold(Vec::from_iter(self.watched_in_flight()));
+        self.told_current.clear();
         self.round = round;
         self.lanes = Default::default();
         self.last_heartbeat = None;
@@ -380,7 +413,7 @@ impl Outbox {
         }
     }
 
-    fn watched_in_flight(&self) -> impl Iterator<Item = Watched> {
+    fn watched_in_flight(&self) -> impl Iterator<Item = Watch> {
         self.lanes
             .iter()
             .flat_map(InFlight::batches)
@@ -389,11 +422,17 @@ impl Outbox {
 
     fn current_at(&self, now: Mono) -> Mono {
         let overstated_since = self.queues.overstated_by_time.first().map(|&(since, _)| since);
-        overstated_since.into_iter().chain(self.stall.as_ref().map(|stall| stall.start)).fold(now, Mono::min)
+        let stalled_since = self.stall.as_ref().map(|stall| stall.start);
+        overstated_since.into_iter().chain(stalled_since).fold(self.looked_at(now), Mono::min)
     }
 
     fn is_heartbeat_due(&self, now: Mono) -> bool {
         let is_wanted = self.last_receipt.is_some_and(|(receipt, _)| receipt.wants_heartbeats);
+        // The ledger waits only for the word of an owner that it knows to be current.
+        let has_become_current = |(cell, untold): (_, &Watches)| {
+            !self.told_current.contains(cell) && untold.latest().is_some_and(|it| it.is_current)
+        };
+        let is_wanted = is_wanted || self.untold_watch.iter().any(has_become_current);
         let every = if self.entries.is_empty() && !is_wanted { IDLE_HEARTBEAT } else { HEARTBEAT };
         self.last_heartbeat.is_none_or(|last| {
             now.since(last.at) >= every || self.current_at(now).since(last.current_at) >= every
@@ -429,7 +468,7 @@ impl Outbox {
     }
 
     fn next_batch(&mut self, now: Mono, lane: Lane) -> Batch {
-        let watched = if lane == Lane::Changes { self.take_watched() } else { Vec::new() };
+        let watched = if lane == Lane::Changes { self.take_watched(now) } else { Vec::new() };
         let (mut runs, mut bytes) = (Vec::new(), watched.iter().map(encoded_len).sum::<usize>());
         loop {
             let mut ids = if lane == Lane::New {
@@ -458,7 +497,7 @@ impl Outbox {
             }
         }
         // A batch of new runs may wait long for its turn, so it does not stand in for the next heartbeat.
-        if lane == Lane::Changes && self.untold_watch.iter().next().is_none() {
+        if lane == Lane::Changes && self.untold_watch.is_empty() {
             self.last_heartbeat = Some(LastHeartbeat { at: now, current_at: self.current_at(now) });
         }
         let id = self.batch_id(lane, self.lane(lane).newest() + 1);
@@ -473,18 +512,26 @@ impl Outbox {
     fn heartbeat(&self, now: Mono) -> Heartbeat {
         Heartbeat {
             at: self.clock.date(now),
+            looked_at: self.clock.date(self.looked_at(now)),
             current_at: self.clock.date(self.current_at(now)),
             uptime_ms: self.clock.uptime(now).as_millis().try_into().unwrap_or(u32::MAX),
             watched: Vec::new(),
         }
     }
 
-    fn take_watched(&mut self) -> Vec<Watched> {
-        let untold = std::mem::take(&mut self.untold_watch);
-        let taken = page_of(untold.iter());
-        for watched in untold.iter().skip(taken.len()) {
-            self.untold_watch.add(watched);
+    /// A watch may overtake a new run. It must not say that the owner saw none in a time whose runs the ledger may lack.
+    fn take_watched(&mut self, now: Mono) -> Vec<Watch> {
+        let (untold, all_told_at) = (std::mem::take(&mut self.untold_watch), self.all_told_at(now));
+        let pieces = untold.values().flat_map(Watches::iter).flat_map(|it| it.current_until(all_told_at));
+        let pieces = Vec::from_iter(pieces);
+        let taken = page_of(pieces.iter().copied());
+        for watch in &taken {
+            match watch.is_current {
+                true => self.told_current.insert(watch.cell),
+                false => self.told_current.remove(&watch.cell),
+            };
         }
+        self.keep_untold(pieces.into_iter().skip(taken.len()));
         taken
     }
 }

@@ -52,3 +52,13 @@ fn a_restored_ledger_is_told_of_the_ends_from_before_a_restart() {
         assert_eq!([1, 2].map(runs_for), [0, 1]);
     }
 }
+
+#[test]
+fn a_file_of_format_3_gives_its_runs_and_its_watched_time() {
+    let mut outbox = restarted(2, include_bytes!("../fixtures/v3.runs"));
+    let gist = |run: &Run| (run.id, run.victim, run.state, run.sizes.peak());
+    assert!(outbox.runs().map(gist).eq(with_closed_runs(2).runs().map(gist)));
+    let batches = outbox.poll(mono(0));
+    let watched = batches.iter().flat_map(|batch| &batch.heartbeat.watched).map(|it| (it.cell.0, it.period));
+    assert_eq!(Vec::from_iter(watched), [([7; 8], Period { from: date(1000), until: date(9000) })]);
+}

@@ -9,3 +9,5 @@ mod outages;
 mod parts;
 mod rules;
 mod sizes;
+mod stale;
+mod starved;

@@ -3,7 +3,7 @@
 use floodwatch_model::attack::Vector;
 use floodwatch_model::ids::GroupId;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::run::{Period, Run, RunState};
+use floodwatch_model::run::{Period, Run, RunState, Watch};
 use floodwatch_record::{Entry, Schedule, Window};
 
 use crate::bench::{Bench, JUDGE};
@@ -424,9 +424,11 @@ fn the_record_says_when_nobody_was_watching_and_an_outage_is_no_such_time() {
         bench.until(1000 * (second + 1));
         for (twin, deaf) in [(0, 100..130), (1, 120..140)] {
             if !deaf.contains(&second) {
-                bench.senders[twin]
-                    .outbox
-                    .watch(cell, Period { from: date(1000 * second), until: date(bench.now_ms) });
+                bench.senders[twin].outbox.watch(Watch::new(
+                    cell,
+                    Period { from: date(1000 * second), until: date(bench.now_ms) },
+                    1,
+                ));
             }
         }
     }

@@ -10,7 +10,8 @@ use floodwatch_judge::{Assignment, Authenticator, Entrances, RegionJudge, Verifi
 use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, VantageId};
-use floodwatch_model::time::{Mono, Now, UnixMs};
+use floodwatch_model::run::Period;
+use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::note::Relearn;
 use floodwatch_model::wire::runs::ReceiptPage;
@@ -29,7 +30,7 @@ pub enum Order {
     /// Whether the server has no quorum.
     CutOff(bool),
     /// The vantages that are out of service from now on.
-    Maintenance(Arc<BTreeMap<VantageId, UnixMs>>),
+    Maintenance(Arc<BTreeMap<VantageId, Period>>),
 }
 
 /// Senders take a revision a moment after the servers. For this long the judges that it replaces work on beside
@@ -47,7 +48,7 @@ pub struct Judges {
     vantages: HashMap<VantageId, Option<Mono>>,
     /// For the judges that a new revision brings.
     alarms: HashMap<RegionName, Alarm>,
-    out: Arc<BTreeMap<VantageId, UnixMs>>,
+    out: Arc<BTreeMap<VantageId, Period>>,
 }
 
 /// The judges of one revision.

@@ -27,8 +27,7 @@ use floodwatch_config::ServerConfig;
 use floodwatch_judge::Entrances;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, VantageId};
-use floodwatch_model::run::Owner;
-use floodwatch_model::time::UnixMs;
+use floodwatch_model::run::{Owner, Period};
 use floodwatch_model::wire;
 use floodwatch_model::wire::note::Relearn;
 use floodwatch_model::wire::runs::ReceiptPage;
@@ -145,7 +144,7 @@ impl Ingest {
         self.0.orders.lock().push(Order::CutOff(is_cut_off));
     }
 
-    pub fn set_maintenance(&self, out: BTreeMap<VantageId, UnixMs>) {
+    pub fn set_maintenance(&self, out: BTreeMap<VantageId, Period>) {
         self.0.orders.lock().push(Order::Maintenance(out.into()));
     }
 

@@ -60,6 +60,7 @@ impl Account {
         let mut run = Run::new(id, group, Some(kind.selector.victim.into()), reporter.date(first.from));
         run.confirmed_at = reporter.date(scope.now);
         run.hearing.listened_ms = witnesses.listened_ms(scope, first.from).try_into().unwrap_or(u16::MAX);
+        run.hearing.had_old_baselines = scope.facts.had_old_baselines;
         let uneven = Measurement { steady_share: 1.0, ..first };
         let size_now = share_of(uneven.lower_bound(LUCKY_WINDOW_DEVIATIONS), first.steady_share);
         run.sizes.record(run.first_seen_at, size_now.zip(first.lasting_size(first.from), u64::min));
@@ -269,9 +270,13 @@ impl Account {
             || self.run.judged_under != reporter.versions
             || progress.end_delay_ms > self.run.end_delay_ms.into()
             || self.run.hearing.outlasts_faults != outlasts_faults
+            || self.run.hearing.is_end_overdue != progress.is_end_overdue
             || self.has_other_witnesses(scope, witnesses)
             || self.is_heard_otherwise(scope, witnesses);
         if has_changed {
+            if self.reported.is_some() && self.run.judged_under.config != reporter.versions.config {
+                self.run.hearing.first_config.get_or_insert(self.run.judged_under.config);
+            }
             self.reported = Some((peak, last_change));
             self.run.baseline = baseline;
             self.run.vectors = kind.vectors;
@@ -333,6 +338,7 @@ impl Account {
 
     fn report(&mut self, progress: Progress, reporter: &mut Reporter) {
         self.run.last_seen_at = self.date(progress.last_seen);
+        self.run.hearing.is_end_overdue = progress.is_end_overdue && self.run.is_active();
         // With some room, so that each wobble of the watermark is not a change.
         if progress.end_delay_ms > self.run.end_delay_ms.into() {
             self.run.end_delay_ms = (progress.end_delay_ms + progress.end_delay_ms / 4) as u32;

@@ -65,6 +65,8 @@ pub struct Facts {
     pub kind: Kind,
     pub shape: Shape,
     pub baseline: Baseline,
+    /// Whether it was named while another owner may have had newer baselines.
+    had_old_baselines: bool,
     /// How much of it is put down to its victim's other traffic, and to the carpets around it.
     excused_pps: f32,
     limits: FloodLimits,
@@ -171,6 +173,8 @@ pub struct Flood {
     excuse: Excuse,
     /// Whether it began under another owner, which has sought the parts that came with it.
     is_adopted: bool,
+    /// Whether it takes newer baselines if they come.
+    pub awaits_baselines: bool,
     tracks: Vec<Track>,
 }
 
@@ -194,6 +198,7 @@ impl Flood {
             kind,
             shape,
             baseline,
+            had_old_baselines: false,
             excused_pps: 0.0,
             followed_until: Ms::MAX,
             gappy_until: LONG_AGO,
@@ -215,24 +220,29 @@ impl Flood {
             explained_before_pps: 0.0,
             excuse: Excuse::default(),
             is_adopted: false,
+            awaits_baselines: false,
             tracks: terms.groups.iter().map(|_| Track::quiet()).collect(),
         };
         flood.take_baseline(LONG_AGO, key, &terms.limits, routers);
         flood
     }
 
-    /// A cold flood takes its key's baselines, which count for its runs once it has been seen against them.
+    /// A cold flood takes its key's baselines, which count for its runs once it has been seen against them. So does
+    /// one that awaits newer baselines, and it ends if they explain it.
     pub fn take_baseline(&mut self, now: Ms, key: &Key, limits: &Limits, routers: &Routers) {
-        if !self.is_cold() {
-            return;
-        }
+        let is_known = key.has_baselines_of(self.facts.kind.selector.classes, routers);
+        let holds_from = match self.is_cold() {
+            true => now,
+            false if self.awaits_baselines && is_known => self.facts.baseline.holds_from,
+            false => return,
+        };
         self.explained_before_pps = key.usually_explained_pps(self.facts.shape, routers);
         let Facts { kind, shape, baseline, packet_bits, .. } = &mut self.facts;
         *baseline = Baseline {
-            holds_from: now,
+            holds_from,
             ..Baseline::of(key, &kind.selector, *shape, routers, baseline.shared_weight)
         };
-        self.is_key_cold = !key.has_baselines_of(kind.selector.classes, routers);
+        self.is_key_cold = !is_known;
         let rate_of = |pps: f32| Rate { pps: pps as u64, bps: (pps * *packet_bits) as u64 };
         if !self.is_key_cold {
             let widest = Selector::of_vectors(kind.selector.victim, kind.vectors, &kind.source_ports);
@@ -422,6 +432,7 @@ impl Flood {
         reporter: &mut Reporter,
     ) {
         let Finding { group, age_ms, mut rate, steady_share, samples, weight, mut entrances, .. } = finding;
+        [self.facts.had_old_baselines, self.awaits_baselines] = [reporter.has_old_baselines; 2];
         // The rule holds all of a host's traffic against its ceiling, but the flood is only the rise.
         if self.facts.shape == Shape::Volume {
             self.facts.named_pps = rate.pps;
@@ -550,11 +561,12 @@ impl Flood {
     pub fn next_due(&self, now: Ms) -> Ms {
         let is_young =
             |track: &Track| track.account().is_some_and(|account| now < account.first_seen + STEADY_MS);
-        now + if self
-            .tracks
-            .iter()
-            .any(|track| track.is_fading() || track.is_newly_adopted(now) || is_young(track))
-        {
+        now + if self.tracks.iter().any(|track| {
+            track.is_fading()
+                || track.may_be_overdue_at(now + STEADY_MS)
+                || track.is_newly_adopted(now)
+                || is_young(track)
+        }) {
             KEEN_MS
         } else {
             STEADY_MS

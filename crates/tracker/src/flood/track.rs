@@ -145,6 +145,15 @@ impl Track {
         self.tested_until - missing_since > LEAST_CALM_MS / 2 && !self.is_thinned_out
     }
 
+    /// Whether the flood is missing from the last complete time, though that is so far behind that it should have ended
+    /// by `time`. An owner that keeps up ends it within two keen turns of the calm that it needs.
+    pub fn may_be_overdue_at(&self, time: Ms) -> bool {
+        matches!(self.state, State::Active(_))
+            && !self.is_thinned_out
+            && self.tested_until - self.last_seen > 2 * KEEN_MS
+            && time >= self.last_seen + LEAST_CALM_MS + 2 * KEEN_MS
+    }
+
     pub fn adopt(&mut self, scope: &TrackScope, handover: &Handover, witnesses: Vec<Witness>) {
         self.test = EndTest::needing(handover.end_delay_ms.into(), scope.facts.baseline.shared_weight);
         self.sure = Size { pps: handover.peak.sure.pps as f32, bps: handover.peak.sure.bps as f32 };
@@ -571,10 +580,15 @@ impl Track {
 
     fn progress(&self, scope: &TrackScope) -> Progress {
         let lag_ms = (scope.now - self.tested_until).clamp(0, 2 * LATEST_MS);
+        let (calm_ms, lull_ms) =
+            (self.test.calm_needed_ms(self.thresholds(scope)), self.tested_until - self.last_seen);
         Progress {
             last_seen: self.last_seen,
-            end_delay_ms: (self.test.calm_needed_ms(self.thresholds(scope)) + lag_ms)
-                .max(self.earliest_end(scope) - self.last_seen),
+            end_delay_ms: (calm_ms + lag_ms).max(self.earliest_end(scope) - self.last_seen),
+            is_end_overdue: self.may_be_overdue_at(scope.now - (calm_ms - LEAST_CALM_MS))
+                && 2 * lull_ms > calm_ms
+                && lag_ms > 2 * KEEN_MS
+                && !self.witnesses.are_all_slow(scope),
         }
     }
 
@@ -597,4 +611,6 @@ pub struct Progress {
     pub last_seen: Ms,
     /// How long after its flood's last packet the track would end.
     pub end_delay_ms: Ms,
+    /// It has heard half of the calm that it needs, and the rest is late. Behind flow caches it always is, for every owner.
+    pub is_end_overdue: bool,
 }

@@ -146,6 +146,11 @@ impl Shard {
         self.doubts.unnamed(now)
     }
 
+    /// Since when a rise has waited to be weighed.
+    pub fn waiting_since(&self) -> Option<Ms> {
+        self.to_weigh.waiting_since()
+    }
+
     /// Up to when every rise has been weighed, and none is in doubt.
     pub fn calm_until(&self, now: Ms) -> Option<Ms> {
         Some(self.doubts.calm_until(now)?.min(self.to_weigh.waiting_since().unwrap_or(now)))

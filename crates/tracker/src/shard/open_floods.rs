@@ -99,6 +99,10 @@ impl OpenFloods {
         if is_thin { &mut self.thin_to_advance } else { &mut self.to_advance }.add(due, id);
     }
 
+    pub fn first_due(&self) -> Option<Ms> {
+        self.to_advance.first_due().into_iter().chain(self.thin_to_advance.first_due()).min()
+    }
+
     pub fn has_due(&self, now: Ms) -> bool {
         self.to_advance.has_due(now) || self.thin_to_advance.has_due(now)
     }

@@ -12,7 +12,7 @@ use floodwatch_ledger::{LedgerId, MemoryStore};
 use floodwatch_model::ids::CellId;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{RegionName, VantageId};
-use floodwatch_model::run::Owner;
+use floodwatch_model::run::{Owner, Period};
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_node::{Action, Feed, Node, Start};
 use floodwatch_owner::Saved;
@@ -32,7 +32,7 @@ pub(crate) struct Server {
     views_due: Mono,
     /// What the node has told the judges, for those that a revision brings.
     alarms: BTreeMap<RegionName, Alarm>,
-    maintenance: Arc<BTreeMap<VantageId, UnixMs>>,
+    maintenance: Arc<BTreeMap<VantageId, Period>>,
     /// The `seq` of each region's last verdict that the reader was given.
     shown: BTreeMap<RegionName, u64>,
     /// The way back to each owner of runs.
@@ -56,7 +56,8 @@ impl Server {
         // The founding token is spent once the ledger has shown anything.
         let token = shell.reader.history.verdicts.is_empty().then_some(LedgerId([7; 16]));
         let start = Start { stored: store.stored(), kept: kept.clone(), token, nonce };
-        let node = Node::new(topology.clone(), name.clone(), start, shell.now);
+        let mut node = Node::new(topology.clone(), name.clone(), start, shell.now);
+        node.remember(shell.config.former.clone());
         let mut judges = Judges::new(topology, name, &SECRET);
         judges.regions().iter_mut().for_each(|judge| judge.set_lockstep_seed(shell.config.lockstep_seed));
         let saved = Arc::from_iter(shell.disk.files::<Files>().baselines.values().cloned());
@@ -97,10 +98,14 @@ impl Server {
     fn follow_maintenance(&mut self, shell: &Shell) {
         let (schedule, wanted) = (self.node.maintenance(), &shell.config.maintenance);
         let out: BTreeSet<_> = schedule.out(shell.now.wall).collect();
-        if out != *wanted {
-            let window =
-                Window { vantages: wanted.clone(), until: UnixMs(u64::MAX), by: "rig".into(), note: None };
-            let windows = Vec::from_iter((!wanted.is_empty()).then_some(window));
+        if out.iter().ne(wanted.keys()) {
+            let window = |(&vantage, &until)| Window {
+                vantages: [vantage].into(),
+                until,
+                by: "rig".into(),
+                note: None,
+            };
+            let windows = wanted.iter().map(window).collect();
             self.node.propose_maintenance(shell.now, Schedule { number: schedule.number + 1, windows });
         }
         if out.iter().ne(self.maintenance.keys()) {
@@ -153,9 +158,12 @@ impl Program for Server {
             Message::Datagram { from, bytes } => _ = self.on_page(shell, arrived, from, &bytes),
             Message::Own { from, body } => match body.downcast() {
                 Ok(message) => self.node.on_message(shell.now, shell.config.name_of(from), *message),
-                Err(other) => {
-                    owners::on_errand(shell, from, *other.downcast().expect("a collector's errand"))
-                }
+                Err(other) => match other.downcast() {
+                    Ok(loan) => self.on_loan(shell, from, *loan),
+                    Err(other) => {
+                        owners::on_errand(shell, from, *other.downcast().expect("a collector's errand"))
+                    }
+                },
             },
             Message::Export { .. } => unreachable!("routers send to no server"),
         }

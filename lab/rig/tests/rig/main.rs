@@ -13,6 +13,7 @@ mod scenarios;
 mod scorer;
 mod shapes;
 mod split;
+mod stale;
 mod tracker;
 mod traffic;
 mod unwatched;

@@ -56,6 +56,24 @@ fn time_that_comes_late_is_not_listed() {
     }
 }
 
+#[test]
+fn nor_is_an_outage_of_the_servers_that_repeats_fill() {
+    for from_s in [30.1, 31.2, 32.3, 33.4, 34.5] {
+        assert_unwatched(
+            Scene::new(45.0).servers(1).fault(from_s..from_s + 2.3, Fault::Kill(Servers(0..1))),
+            None,
+        );
+    }
+}
+
+/// A flood may enter through those routers alone.
+#[test]
+fn time_is_listed_if_more_routers_are_silent_than_may_lie() {
+    for (routers, gap) in [(0..1, None), (0..3, Some([WARM, 36.0]))] {
+        assert_unwatched(Scene::new(45.0).servers(1).fault(WARM..36.0, Fault::Silence(routers)), gap);
+    }
+}
+
 /// Plays pulses while all senders crash in or beside an outage of the servers, which may then be short of time. Gives the
 /// parts of those that are neither recorded nor listed.
 fn silent_losses(seed: u64) -> Vec<String> {
@@ -97,4 +115,18 @@ fn silent_losses(seed: u64) -> Vec<String> {
 #[test]
 fn each_flood_round_a_crash_of_all_senders_in_an_outage_is_recorded_or_its_time_is_listed() {
     assert_eq!(Vec::from_iter((0..6).flat_map(silent_losses)), [""; 0]);
+}
+
+/// A cache's sweep reaches the judges through one twin first, so they change twins many times within its timeout.
+#[test]
+#[should_panic]
+fn known_bug_twins_that_take_turns_leave_time_of_flow_caches_unwatched() {
+    let mut scene =
+        Scene::new(170.0).servers(1).layout(Layout::Scattered).exporting(0..8, Format::Ipfix, 20.0);
+    for turn in 0..40 {
+        let at_s = 60.0 + 1.3 * turn as f64;
+        scene = scene.fault(at_s..at_s + 0.7, Fault::Pause(Collectors(turn % 2..turn % 2 + 1)));
+    }
+    let outcome = scene.checked_every(999).run();
+    assert!(outcome.history.unwatched.is_empty(), "{:.1?}", outcome.history.unwatched);
 }

@@ -8,7 +8,9 @@ use floodwatch_model::ids::{CellId, GroupId};
 use floodwatch_model::keys::CollectorId;
 use floodwatch_model::link::Axis;
 use floodwatch_model::names::CellName;
-use floodwatch_model::run::{self, Boot, Incarnation, OwnerClock, Period, Run, RunId, Versions, Witness};
+use floodwatch_model::run::{
+    self, Boot, Incarnation, OwnerClock, Period, Run, RunId, Versions, Watch, Witness,
+};
 use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::Cell;
 use floodwatch_model::wire::calm::Calm;
@@ -55,6 +57,7 @@ pub struct Life {
     pub me: Incarnation,
     started_at: UnixUs,
     clock: OwnerClock,
+    config: u64,
     tracker: Tracker,
     outbox: Outbox,
     sizes_due: Mono,
@@ -77,7 +80,16 @@ impl Owner {
             Outbox::restore(me, clock, Mono::default(), &self.file).expect("it wrote the file itself");
         outbox.handovers().for_each(|handover| tracker.adopt(wall, &handover));
         let (sizes_due, receipt_due) = Default::default();
-        self.life = Some(Life { me, started_at: at, clock, tracker, outbox, sizes_due, receipt_due });
+        self.life = Some(Life {
+            me,
+            started_at: at,
+            clock,
+            config: judged_under.config,
+            tracker,
+            outbox,
+            sizes_due,
+            receipt_due,
+        });
     }
 
     /// `sights` is none while it hears no router.
@@ -87,7 +99,7 @@ impl Owner {
         let (date, put) = (life.clock.date(now), |run| life.outbox.put(now, run));
         let Some(sights) = sights else { return life.tracker.hear_nothing(put) };
         life.tracker.hear(date, sights, put);
-        life.outbox.watch(self.cell_id, Period { from: date - TICK, until: date });
+        life.outbox.watch(Watch::new(self.cell_id, Period { from: date - TICK, until: date }, life.config));
     }
 
     pub fn on_receipt(&mut self, at: UnixUs, page: &ReceiptPage) {
@@ -120,7 +132,7 @@ impl Owner {
     /// The head of its next page of links.
     pub fn calm(&self) -> Calm {
         let needs = self.life.as_ref().and_then(|life| life.outbox.calm_needs());
-        needs.map_or(Calm::Unknown, |needs| Calm::Tracked { age_ms: 0, needs })
+        needs.map_or(Calm::Unknown, |needs| Calm::Tracked { age_ms: 0, needs, list: Default::default() })
     }
 
     pub fn has_runs(&self) -> bool {

@@ -5,10 +5,18 @@ use std::time::Duration;
 
 use floodwatch_judge::{PageQueue, RelayedPage};
 use floodwatch_model::keys::Sender;
-use floodwatch_model::time::{Mono, Now, TICK};
+use floodwatch_model::names::VantageId;
+use floodwatch_model::time::{Mono, Now, TICK, UnixMs};
+use floodwatch_owner::Saved;
 
 use super::{Files, Server};
 use crate::program::{Machine, Shell};
+
+/// How baselines pass between servers. Each router comes with the date of those that the asker has.
+pub(super) enum Loan {
+    Question(Vec<(VantageId, UnixMs)>),
+    Answer(Vec<(VantageId, UnixMs)>, Vec<Saved>),
+}
 
 #[derive(Default)]
 pub(super) struct Weigher {
@@ -45,23 +53,50 @@ impl Weigher {
 }
 
 impl Server {
-    /// An owner that is new takes what collectors have left of its routers.
-    fn take_deposits(&mut self, shell: &mut Shell, now: Now) {
+    /// An owner that is new, or was away, asks the other servers for their owners' baselines.
+    fn borrow(&mut self, shell: &mut Shell, now: Now) {
         if now.mono < self.weigher.next_look {
             return;
         }
         self.weigher.next_look = now.mono + Duration::from_millis(500);
-        for owners in self.judges.regions().iter().filter_map(|judge| judge.owners()) {
-            let asked = Vec::from_iter(owners.lacking_baselines(now).into_iter().map(|(vantage, _)| vantage));
-            let left = shell.disk.files::<Files>().shelf.values().filter(|_| !asked.is_empty());
-            owners.on_baselines(now, &asked, &Vec::from_iter(left.filter_map(|it| it.for_owner())));
+        let owners = self.judges.regions().iter().filter_map(|judge| judge.owners());
+        let lacking = Vec::from_iter(owners.flat_map(|it| it.lacking_baselines(now)));
+        if lacking.is_empty() {
+            return;
+        }
+        let servers = (0..shell.config.topology.servers().len()).map(Machine::Server);
+        let peers = Vec::from_iter(servers.filter(|&it| it != shell.me));
+        if peers.is_empty() {
+            self.on_loan(shell, shell.me, Loan::Answer(lacking.clone(), Vec::new()));
+        }
+        peers.into_iter().for_each(|peer| shell.tell(peer, Loan::Question(lacking.clone())));
+    }
+
+    /// With an answer it also takes what collectors have left here.
+    pub(super) fn on_loan(&mut self, shell: &mut Shell, from: Machine, loan: Loan) {
+        let now = self.judges_clock(shell.now);
+        let Files { shelf, baselines, .. } = shell.disk.files();
+        match loan {
+            Loan::Question(lacking) => {
+                let is_newer =
+                    |&(vantage, date): &(_, _)| lacking.iter().any(|it| it.0 == vantage && it.1 < date);
+                let newer = baselines.values().filter(|it| it.is_warm && it.dates.iter().any(is_newer));
+                let held = newer.cloned().collect();
+                shell.tell(from, Loan::Answer(lacking, held));
+            }
+            Loan::Answer(lacking, mut held) => {
+                held.extend(shelf.values().filter_map(|it| it.for_owner()));
+                let asked = Vec::from_iter(lacking.into_iter().map(|(vantage, _)| vantage));
+                let owners = self.judges.regions().iter().filter_map(|judge| judge.owners());
+                owners.for_each(|it| it.on_baselines(now, &asked, &held));
+            }
         }
     }
 
     pub(super) fn weigh(&mut self, shell: &mut Shell) {
         let now = self.judges_clock(shell.now);
         self.weigher.deliver(shell, now);
-        self.take_deposits(shell, now);
+        self.borrow(shell, now);
         for judge in self.judges.regions() {
             let mut has_work = pages_per_s(shell) > 0.0;
             while let Some(owners) = judge.owners().filter(|_| has_work) {
