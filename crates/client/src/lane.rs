@@ -21,6 +21,9 @@ use crate::{Error, Follower, RawEvent, clock};
 
 /// A stream that lags by more has little lease left to give, and a new connection sheds its backlog.
 const MAX_LAG: Duration = Duration::from_millis(500);
+/// But a new one would have to fetch any verdicts in that backlog again, after three round trips and from a small
+/// window. So a stream that brings verdicts has this long to catch up.
+const LONGEST_BURST: Duration = Duration::from_secs(2);
 /// How long a server may confirm no region at all, when there is another to try.
 const MAX_BLINDNESS: Duration = Duration::from_secs(1);
 
@@ -85,6 +88,9 @@ pub(crate) struct Lane {
     clock: StreamClock,
     /// When this server last confirmed a verdict.
     sighted: Mono,
+    /// When statuses last came in time, and when a verdict last came.
+    prompt_at: Mono,
+    verdict_at: Option<Mono>,
     has_spoken: bool,
     /// None until this connection has told of them.
     orders: Option<StandingOrders>,
@@ -99,6 +105,8 @@ impl Lane {
             seats,
             clock: StreamClock::default(),
             sighted: Mono::default(),
+            prompt_at: Mono::default(),
+            verdict_at: None,
             has_spoken: false,
             orders: None,
             reason_to_leave: None,
@@ -152,22 +160,68 @@ impl Lane {
         if let Some(changes) = changes {
             self.orders.get_or_insert_default().apply(changes);
         }
-        if let Some(Err(why)) = statuses.as_ref().map(|statuses| self.check_health(arrived, statuses)) {
-            // The cursor has passed these verdicts, so they are handed on before the lane leaves.
-            self.reason_to_leave = Some(why);
-            return Ok(LaneEvent::Update { verdicts, statuses: None, orders: None });
-        }
+        self.verdict_at = if verdicts.is_empty() { self.verdict_at } else { Some(arrived) };
+        // The cursor has passed these verdicts, so they are handed on even if the lane then leaves.
+        let statuses = statuses.filter(|statuses| {
+            self.is_prompt(arrived, statuses).map_err(|why| self.reason_to_leave = Some(why)) == Ok(true)
+        });
         let is_vouched = statuses.iter().flat_map(|statuses| &statuses.regions).any(is_confirmed);
         Ok(LaneEvent::Update { verdicts, statuses, orders: self.orders.clone().filter(|_| is_vouched) })
     }
 
-    fn check_health(&mut self, arrived: Mono, statuses: &Statuses) -> anyhow::Result<()> {
-        let lag = self.clock.observe(arrived, statuses);
-        ensure!(lag <= MAX_LAG, "the stream has fallen behind");
+    /// An error is a reason to leave the server.
+    fn is_prompt(&mut self, arrived: Mono, statuses: &Statuses) -> anyhow::Result<bool> {
+        if self.clock.observe(arrived, statuses) > MAX_LAG {
+            let is_busy = self.verdict_at.is_some_and(|at| arrived.since(at) <= MAX_LAG);
+            ensure!(
+                is_busy && arrived.since(self.prompt_at) <= LONGEST_BURST,
+                "the stream has fallen behind"
+            );
+            return Ok(false);
+        }
+        self.prompt_at = arrived;
         if !self.seats.has_spare() || statuses.regions.iter().any(is_confirmed) {
             self.sighted = arrived;
         }
         ensure!(arrived.since(self.sighted) <= MAX_BLINDNESS, "it cannot confirm any region");
-        Ok(())
+        Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+    use crate::Client;
+
+    /// Each update has the time of its writing and of its arrival. Gives `S` where its statuses are handed on, `-` where
+    /// they are not, and `L` where the lane leaves.
+    fn follow(has_verdicts: bool, updates: &[(u64, u64)]) -> String {
+        let client = Client::new(&["http://127.0.0.1:1".into()], None, None).unwrap();
+        let mut lane = Lane::new(0, Follower::new(client, 0), Seats::new(1, [0, 1]).into());
+        let verdict = json!({"region": "r0", "seq": 1, "epoch": 1, "status": "clear", "evidence":
+            {"kind": null, "targets": [], "pps": 0, "bps": 0, "witnesses": 0, "heard": 0, "roster": 0, "distance": 0.0}});
+        let take = |&(written, arrived): &(u64, u64)| {
+            let status =
+                json!({"region": "r0", "status": "clear", "seq": 1, "valid_until_ms": written + 1000});
+            let update = json!({"verdicts": Vec::from_iter(has_verdicts.then_some(&verdict)),
+                "statuses": {"regions": [status], "now_ms": written}});
+            let event =
+                lane.parse(Mono(Duration::from_millis(arrived)), RawEvent::Update(update.to_string()));
+            let Ok(LaneEvent::Update { verdicts, statuses, .. }) = event else { panic!("it is an update") };
+            assert_eq!(verdicts.len(), usize::from(has_verdicts));
+            lane.reason_to_leave.take().map_or(if statuses.is_some() { 'S' } else { '-' }, |_| 'L')
+        };
+        updates.iter().map(take).collect()
+    }
+
+    #[test]
+    fn a_lane_rides_out_a_burst_of_verdicts_but_no_other_lag() {
+        let burst = [(100, 100), (200, 900), (300, 1500), (1500, 1600)];
+        assert_eq!(follow(true, &burst), "S--S");
+        assert_eq!(follow(false, &burst[..2]), "SL");
+        assert_eq!(follow(true, &[(100, 100), (200, 900), (1500, 2200)]), "S-L", "a slow link");
+        assert_eq!(follow(true, &[(100, 100), (200, 9000)]), "SL", "a reader that was paused");
     }
 }

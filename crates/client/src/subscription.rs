@@ -12,11 +12,13 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use crate::lane::{Delivery, Lane, LaneEvent, Seats};
+use crate::restore::Check;
 use crate::standing_orders::StandingOrders;
 use crate::{Arrival, Board, Client, Contents, Error, Event, Follower, Seen, clock, restore};
 
 /// When the reader falls this far behind, the streams wait; their cursors see that nothing is lost.
 const QUEUE_LEN: usize = 64;
+/// While a verdict that was seen is in doubt.
 const CHECK_LEDGER_EVERY: Duration = Duration::from_secs(2);
 /// How long a server may be of no use before another is tried.
 const TRADE_AFTER: Duration = Duration::from_secs(1);
@@ -38,7 +40,9 @@ pub struct Subscription {
     orders_stamp: (UnixMs, Mono),
     /// The server that has been of no use, and since when.
     idle: Option<(usize, Mono)>,
-    ledger_check: JoinSet<Vec<Seen>>,
+    ledger_check: JoinSet<Check>,
+    /// Whether a stream has begun since that check did.
+    is_check_owed: bool,
 }
 
 struct Lanes {
@@ -79,6 +83,7 @@ impl Subscription {
             orders_stamp: Default::default(),
             idle: None,
             ledger_check: JoinSet::new(),
+            is_check_owed: false,
         };
         this.check_ledger(Duration::ZERO);
         this
@@ -93,7 +98,7 @@ impl Subscription {
             }
             tokio::select! {
                 biased;
-                Some(gone) = self.ledger_check.join_next() => self.on_checked(gone.expect("a check does not panic")),
+                Some(check) = self.ledger_check.join_next() => self.on_checked(check.expect("a check does not panic")),
                 delivery = self.lanes.deliveries.recv() => self.on_delivery(delivery.expect("lanes never end")),
             }
         }
@@ -157,6 +162,10 @@ impl Subscription {
         let (verdicts, statuses, orders) = match event {
             LaneEvent::Connected(asked) => {
                 self.board.on_connected(server, asked);
+                match self.ledger_check.is_empty() {
+                    true => self.check_ledger(Duration::ZERO),
+                    false => self.is_check_owed = true,
+                }
                 return self.ready.push_back(arrival(Event::Connected(asked)));
             }
             LaneEvent::Lost(error) => return self.ready.push_back(arrival(Event::Lost(error))),
@@ -220,17 +229,19 @@ impl Subscription {
     /// What was seen is noted before the wait, or a restored ledger's own verdicts could take its place.
     fn check_ledger(&mut self, wait: Duration) {
         let (client, ledger, seen) = (self.client.clone(), self.board.ledger().cloned(), self.board.seen());
+        self.is_check_owed = false;
         self.ledger_check = JoinSet::from_iter([async move {
             tokio::time::sleep(wait).await;
-            if seen.is_empty() { seen } else { restore::gone(&client, ledger, seen).await }
+            restore::check(&client, ledger, seen).await
         }]);
     }
 
-    fn on_checked(&mut self, gone: Vec<Seen>) {
+    fn on_checked(&mut self, Check { gone, has_doubt }: Check) {
         gone.iter().for_each(|seen| self.board.forget(&seen.region));
-        self.check_ledger(CHECK_LEDGER_EVERY);
         if !gone.is_empty() {
             self.start_over(gone);
+        } else if has_doubt || self.is_check_owed {
+            self.check_ledger(CHECK_LEDGER_EVERY);
         }
     }
 

@@ -17,6 +17,8 @@ use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundK
 pub const MAX_DATAGRAM_BYTES: usize = 1232;
 const HEADER_BYTES: usize = 16;
 const MAX_BLOCK_BYTES: usize = MAX_DATAGRAM_BYTES - HEADER_BYTES - 1 - 16;
+/// So many bytes fit in a block even if they are compressed already.
+const DENSE_BYTES: usize = MAX_BLOCK_BYTES - 16;
 /// Before compression. The statuses of 64 regions fit.
 const MAX_PIECE_BYTES: usize = 16 << 10;
 
@@ -84,12 +86,13 @@ impl Cipher {
         let (mut offset, mut parts) = (offset, vec![chunk]);
         while let Some(part) = parts.pop() {
             let block = (part.len() <= MAX_PIECE_BYTES).then(|| lz4_flex::block::compress(part));
+            let is_dense = block.as_ref().is_some_and(|block| block.len() >= part.len());
             if let Some(mut block) = block.filter(|block| block.len() <= MAX_BLOCK_BYTES) {
                 block.push(parts.is_empty().into());
                 take(offset + part.len() as u64, self.seal(Kind::Piece, offset, block));
                 offset += part.len() as u64;
             } else {
-                let (first, second) = part.split_at(part.len() / 2);
+                let (first, second) = part.split_at(if is_dense { DENSE_BYTES } else { part.len() / 2 });
                 parts.extend([second, first]);
             }
         }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, stream};
@@ -10,6 +11,9 @@ use tokio::net::UdpSocket;
 
 use crate::datagram::{Cipher, Key, MAX_DATAGRAM_BYTES, Stretch};
 use crate::outbox::MAX_PIECES;
+
+/// While no copies come. An acknowledgement also tells the server our port, and opens a firewall to them.
+const ACKNOWLEDGE_EVERY: Duration = Duration::from_millis(400);
 
 /// The bytes of `body`, each as soon as it or a copy has come. `server` is the address that `body` comes from.
 /// It ends and fails with `body`.
@@ -23,8 +27,9 @@ pub async fn merged<E>(
     // Not connected, since a server with several addresses may answer from another.
     let socket = UdpSocket::bind((any, 0)).await?;
     socket.writable().await?;
+    let (cipher, joiner) = (Cipher::new(&key), Joiner::default());
     let merge =
-        Merge { body, from_body: 0, socket, server, cipher: Cipher::new(&key), joiner: Joiner::default() };
+        Merge { body, from_body: 0, socket, server, cipher, joiner, acknowledged: 0, due: Instant::now() };
     Ok(stream::unfold(merge, async |mut merge| Some((merge.next().await?, merge))))
 }
 
@@ -35,17 +40,21 @@ struct Merge<B> {
     server: SocketAddr,
     cipher: Cipher,
     joiner: Joiner,
+    acknowledged: u64,
+    /// When the next acknowledgement goes, if there is news by then.
+    due: Instant,
 }
 
 impl<E, B: Stream<Item = Result<Bytes, E>> + Unpin> Merge<B> {
     async fn next(&mut self) -> Option<Result<Bytes, E>> {
         let mut buffer = [0; MAX_DATAGRAM_BYTES];
         loop {
-            if let Some(bytes) = self.joiner.pop() {
-                // It also tells the server our port, and opens a firewall to the copies.
-                _ = self
-                    .socket
-                    .try_send_to(&self.cipher.seal_acknowledgement(self.joiner.given), self.server);
+            let (bytes, given) = (self.joiner.pop(), self.joiner.given);
+            if given > self.acknowledged && self.due <= Instant::now() {
+                _ = self.socket.try_send_to(&self.cipher.seal_acknowledgement(given), self.server);
+                (self.acknowledged, self.due) = (given, Instant::now() + ACKNOWLEDGE_EVERY);
+            }
+            if let Some(bytes) = bytes {
                 return Some(Ok(bytes));
             }
             let stretch = tokio::select! {
@@ -61,6 +70,7 @@ impl<E, B: Stream<Item = Result<Bytes, E>> + Unpin> Merge<B> {
                 },
                 len = self.socket.recv(&mut buffer) => {
                     let Some(piece) = self.cipher.open_piece(&mut buffer[..len.unwrap_or(0)]) else { continue };
+                    self.due = Instant::now();
                     piece
                 }
             };

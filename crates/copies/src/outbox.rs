@@ -9,10 +9,13 @@ use crate::datagram::Cipher;
 /// When a piece is sent, in milliseconds from the first time. Copies do not wait to hear of a loss, which would cost
 /// the round trip that they are there to save: at 45 ms four go, and with a tenth lost one piece in 10,000 loses all.
 /// The gaps double, so that a long path or a full queue gets few more.
-const COPIES_AT_MS: [u64; 7] = [0, 5, 15, 35, 75, 155, 315];
+const COPIES_AT_MS: [u64; MOST_COPIES] = [0, 5, 15, 35, 75, 155, 315];
+pub const MOST_COPIES: usize = 7;
+/// A piece that is not acknowledged holds its place for this long, however few copies it gets.
+const HELD_FOR: Duration = Duration::from_millis(COPIES_AT_MS[MOST_COPIES - 1]);
 /// A verdict of 16 KB and its status take about eight. What does not fit is left to TCP.
 pub const MAX_PIECES: usize = 32;
-/// A reader acknowledges at least four times a second, so after this long the path is closed to UDP.
+/// A reader acknowledges about twice a second or more, so after this long the path is closed to UDP.
 const MAX_SILENCE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -31,12 +34,13 @@ struct Piece {
     end: u64,
     datagram: Vec<u8>,
     made: Instant,
+    sent: usize,
     copies: usize,
 }
 
 impl Piece {
-    fn due(&self) -> Instant {
-        self.made + Duration::from_millis(COPIES_AT_MS[self.copies])
+    fn due(&self) -> Option<Instant> {
+        (self.sent < self.copies).then(|| self.made + Duration::from_millis(COPIES_AT_MS[self.sent]))
     }
 }
 
@@ -49,11 +53,12 @@ impl Outbox {
         }
     }
 
-    pub fn on_chunk(&mut self, now: Instant, cipher: &Cipher, offset: u64, chunk: &[u8]) {
+    pub fn on_chunk(&mut self, now: Instant, cipher: &Cipher, offset: u64, chunk: &[u8], copies: usize) {
+        self.pieces.retain(|piece| now <= piece.made + HELD_FOR);
         let is_heard = self.reader.as_ref().is_some_and(|reader| now < reader.heard + MAX_SILENCE);
         if is_heard && self.pieces.len() < MAX_PIECES {
             cipher.seal_chunk(offset, chunk, |end, datagram| {
-                self.pieces.push_back(Piece { end, datagram, made: now, copies: 0 });
+                self.pieces.push_back(Piece { end, datagram, made: now, sent: 0, copies });
             });
             self.pieces.truncate(MAX_PIECES);
         }
@@ -62,12 +67,11 @@ impl Outbox {
     /// Sends what is due, and says when to call again.
     pub fn poll(&mut self, now: Instant, mut send: impl FnMut(&[u8], SocketAddr)) -> Option<Instant> {
         let to = self.reader.as_ref()?.address;
-        for piece in self.pieces.iter_mut().filter(|piece| piece.due() <= now) {
+        for piece in self.pieces.iter_mut().filter(|piece| piece.due().is_some_and(|due| due <= now)) {
             send(&piece.datagram, to);
-            piece.copies += 1;
+            piece.sent += 1;
         }
-        self.pieces.retain(|piece| piece.copies < COPIES_AT_MS.len());
-        self.pieces.iter().map(Piece::due).min()
+        self.pieces.iter().filter_map(Piece::due).min()
     }
 }
 
@@ -78,6 +82,10 @@ mod tests {
 
     /// Acknowledgements are (time, port, bytes held), and chunks have ten bytes. Gives each copy's time and port.
     fn play(acknowledgements: &[(u64, u16, u64)], chunks: &[u64]) -> Vec<(u64, u16)> {
+        play_with(MOST_COPIES, acknowledgements, chunks)
+    }
+
+    fn play_with(copies: usize, acknowledgements: &[(u64, u16, u64)], chunks: &[u64]) -> Vec<(u64, u16)> {
         let (mut outbox, cipher, start) = (Outbox::default(), Cipher::new(&Key::random()), Instant::now());
         let mut sent = Vec::new();
         for ms in 0..3000 {
@@ -86,7 +94,7 @@ mod tests {
                 outbox.on_acknowledgement(now, ([192, 0, 2, 1], port).into(), holds);
             }
             for (_, place) in chunks.iter().zip(0..).filter(|(at, _)| **at == ms) {
-                outbox.on_chunk(now, &cipher, 10 * place, &[b'x'; 10]);
+                outbox.on_chunk(now, &cipher, 10 * place, &[b'x'; 10], copies);
             }
             outbox.poll(now, |_, to| sent.push((ms, to.port())));
         }
@@ -103,6 +111,12 @@ mod tests {
         assert_eq!(play(&[], &[100]), []);
         assert_eq!(play(&[(0, 1, 0)], &[100; 99]).len(), MAX_PIECES * COPIES_AT_MS.len());
         assert_eq!(play(&[(0, 1, 0), (1900, 1, 0)], &[2000]), []);
+    }
+
+    #[test]
+    fn single_copies_are_as_bounded_as_many() {
+        let chunks = Vec::from_iter((100..400).chain([500]));
+        assert_eq!(play_with(1, &[(0, 1, 0)], &chunks).len(), MAX_PIECES + 1);
     }
 
     #[test]

@@ -12,10 +12,11 @@ use tokio::sync::mpsc;
 use tokio::time::sleep_until;
 
 use crate::datagram::{Cipher, Key, MAX_DATAGRAM_BYTES, StreamId, stream_of};
-use crate::outbox::Outbox;
+use crate::need::{Need, Tcp};
+use crate::outbox::{MAX_PIECES, Outbox};
 
 /// What finds a stream's queue full is dropped, as the network might have dropped it.
-const QUEUE_LEN: usize = 16;
+const QUEUE_LEN: usize = MAX_PIECES;
 
 pub struct Port {
     socket: UdpSocket,
@@ -29,7 +30,7 @@ struct Stream {
 }
 
 enum Input {
-    Chunk { offset: u64, chunk: Bytes },
+    Chunk { offset: u64, chunk: Bytes, copies: usize },
     Acknowledgement { from: SocketAddr, holds: u64 },
 }
 
@@ -45,7 +46,8 @@ impl Port {
     pub fn open(self: &Arc<Self>, reader: IpAddr) -> (Key, Copier) {
         let (key, (inputs, queue)) = (Key::random(), mpsc::channel(QUEUE_LEN));
         let cipher = Arc::new(Cipher::new(&key));
-        let copier = Copier { port: self.clone(), stream: cipher.stream, inputs: inputs.clone(), offset: 0 };
+        let (port, need) = (self.clone(), Need::default());
+        let copier = Copier { port, stream: cipher.stream, inputs: inputs.clone(), offset: 0, need };
         tokio::spawn(self.clone().keep_sending(cipher.clone(), queue));
         self.streams.lock().insert(cipher.stream, Stream { cipher, reader: reader.to_canonical(), inputs });
         (key, copier)
@@ -77,7 +79,9 @@ impl Port {
             let due = outbox.poll(Instant::now(), |datagram, to| _ = self.socket.try_send_to(datagram, to));
             tokio::select! {
                 input = queue.recv() => match input {
-                    Some(Input::Chunk { offset, chunk }) => outbox.on_chunk(Instant::now(), &cipher, offset, &chunk),
+                    Some(Input::Chunk { offset, chunk, copies }) => {
+                        outbox.on_chunk(Instant::now(), &cipher, offset, &chunk, copies);
+                    }
                     Some(Input::Acknowledgement { from, holds }) => outbox.on_acknowledgement(Instant::now(), from, holds),
                     None => return,
                 },
@@ -93,14 +97,16 @@ pub struct Copier {
     stream: StreamId,
     inputs: mpsc::Sender<Input>,
     offset: u64,
+    need: Need,
 }
 
 impl Copier {
-    pub fn copy(&mut self, chunk: &Bytes) {
-        if !chunk.is_empty() {
-            _ = self.inputs.try_send(Input::Chunk { offset: self.offset, chunk: chunk.clone() });
-            self.offset += chunk.len() as u64;
+    pub fn copy(&mut self, chunk: &Bytes, tcp: Tcp) {
+        let copies = self.need.copies(tcp, chunk.len());
+        if copies > 0 && !chunk.is_empty() {
+            _ = self.inputs.try_send(Input::Chunk { offset: self.offset, chunk: chunk.clone(), copies });
         }
+        self.offset += chunk.len() as u64;
     }
 }
 

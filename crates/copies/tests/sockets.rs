@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
 
 use bytes::Bytes;
-use floodwatch_copies::{Port, merged};
+use floodwatch_copies::{Port, Tcp, merged};
 use futures_util::{StreamExt, stream};
 use tokio::net::UdpSocket;
 use tokio::sync::mpsc;
@@ -19,7 +19,7 @@ async fn during_a_stall(reader: IpAddr, patience: Duration) -> Vec<u8> {
     let body = stream::poll_fn(move |context| body.poll_recv(context));
     let mut merged = std::pin::pin!(merged(body, key, server).await.unwrap());
     let chunk = |k: u8| Bytes::from(vec![k]);
-    copier.copy(&chunk(0));
+    copier.copy(&chunk(0), Tcp::default());
     tcp.send(Ok(chunk(0))).unwrap();
     let mut got = merged.next().await.unwrap().unwrap().to_vec();
     // The first acknowledgement is in the server's socket already. Each sleep gives its tasks a turn, however long.
@@ -27,7 +27,7 @@ async fn during_a_stall(reader: IpAddr, patience: Duration) -> Vec<u8> {
         tokio::time::sleep(Duration::from_millis(2)).await;
     }
     for k in 1..20 {
-        copier.copy(&chunk(k));
+        copier.copy(&chunk(k), Tcp::default());
         let Ok(bytes) = timeout(patience, merged.next()).await else { break };
         got.extend(bytes.unwrap().unwrap());
     }

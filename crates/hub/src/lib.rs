@@ -25,7 +25,7 @@ use floodwatch_config::HubFile;
 use floodwatch_daemon::certificate::{certified_key, check_fits, expiry};
 use floodwatch_daemon::signals::{Signal, Signals};
 use floodwatch_daemon::systemd::{Pulse, bad_configuration};
-use floodwatch_server::shared::{Renewable, listen};
+use floodwatch_server::shared::{Renewable, listen, wake_promptly};
 use tokio::runtime::Builder;
 use tokio::sync::{mpsc, watch};
 use tracing::{error, info, warn};
@@ -41,6 +41,7 @@ const PULSE_EVERY: Duration = Duration::from_millis(250);
 /// Serves until SIGTERM or SIGINT, or until the disk fails. `path` is where `file` came from.
 pub fn run(path: &Path, file: HubFile) -> Result<()> {
     let mut signals = Signals::listen()?;
+    wake_promptly();
     let runtime =
         Builder::new_multi_thread().worker_threads(WORKERS).thread_name("api").enable_all().build()?;
     let _inside = runtime.enter();

@@ -16,18 +16,14 @@ use floodwatch_copies::{HEADER, Port};
 use floodwatch_daemon::bind;
 use futures_util::{StreamExt, stream};
 use http_body_util::BodyExt;
-use nix::sys::socket::getsockopt;
-use nix::{getsockopt_impl, libc, sockopt_impl};
 use socket2::SockRef;
-use tokio::net::{TcpStream, UdpSocket};
+use tokio::net::UdpSocket;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 use tracing::warn;
 
+use super::connection::{Connection, SharedSocket, round_trip_us};
 use super::events::starts_with_a_verdict;
-
-// The start of `struct tcp_info`, which every kernel fills. Its last field here is `tcpi_rtt`.
-sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, [u32; 18]);
 
 /// A nearer reader is at the server's own site. TCP repairs a loss there in 50 ms, and copies would more than double
 /// what the reader costs.
@@ -90,16 +86,18 @@ pub struct Path {
     means: Option<Means>,
     /// BBR does not slow down for random loss. Under Cubic each lost comment would halve the window.
     has_bbr: bool,
+    connection: Connection,
 }
 
 impl Path {
-    /// The round trip is 0 if the handshake gave no measure of it, as when it lost a packet.
-    pub fn of(tcp: &TcpStream, means: &Means) -> Self {
-        match getsockopt(tcp, TcpInfo) {
-            Ok([.., 1..LEAST_ROUND_TRIP_US]) => Self::default(),
+    pub fn of(socket: &SharedSocket, means: &Means) -> Self {
+        let tcp = &*socket.lock();
+        match round_trip_us(tcp) {
+            1..LEAST_ROUND_TRIP_US => Self::default(),
             _ => Self {
                 means: Some(means.clone()),
                 has_bbr: SockRef::from(tcp).set_tcp_congestion(b"bbr").is_ok(),
+                connection: Connection::of(socket),
             },
         }
     }
@@ -115,7 +113,7 @@ impl Path {
             stream = compressed(stream, compressor);
         }
         match port {
-            Some(port) => copied(stream, port, reader),
+            Some(port) => copied(stream, port, reader, self.connection),
             None => stream,
         }
     }
@@ -130,12 +128,12 @@ fn compressed(mut stream: Response, (mut compressor, place): (Compressor, OwnedS
     stream.map(|body| Body::from_stream(body.into_data_stream().map(compress)))
 }
 
-fn copied(mut stream: Response, port: &Arc<Port>, reader: IpAddr) -> Response {
+fn copied(mut stream: Response, port: &Arc<Port>, reader: IpAddr, connection: Connection) -> Response {
     let (key, mut copier) = port.open(reader);
     stream.headers_mut().insert(HEADER, HeaderValue::try_from(key.to_string()).expect("it is hexadecimal"));
     stream.map(|body| {
         Body::new(body.map_frame(move |frame| {
-            frame.data_ref().into_iter().for_each(|chunk| copier.copy(chunk));
+            frame.data_ref().into_iter().for_each(|chunk| copier.copy(chunk, connection.tcp()));
             frame
         }))
     })
@@ -161,13 +159,14 @@ fn with_comments(body: Body) -> Body {
 mod tests {
     use floodwatch_copies::{Key, merged};
     use futures_util::TryStreamExt;
-    use tokio::net::TcpListener;
+    use tokio::net::{TcpListener, TcpStream};
     use tokio::time::sleep;
 
     use super::*;
 
     fn distant(copies: Option<Arc<Port>>, has_bbr: bool) -> Path {
-        Path { means: Some(Means { copies, compressors: Semaphore::new(MOST_COMPRESSED).into() }), has_bbr }
+        let means = Some(Means { copies, compressors: Semaphore::new(MOST_COMPRESSED).into() });
+        Path { means, has_bbr, connection: Connection::default() }
     }
 
     fn events(chunks: &'static [&'static str], gap: Duration) -> Response {
@@ -221,7 +220,7 @@ mod tests {
         let _reader = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let (tcp, _) = listener.accept().await.unwrap();
         let means = Means::new("127.0.0.1:0".parse().unwrap());
-        let path = Path::of(&tcp, &means);
+        let path = Path::of(&Arc::new(tcp.into()), &means);
         assert!(means.copies.is_some() && path.means.is_none() && !path.has_bbr);
     }
 

@@ -9,6 +9,7 @@ use axum::body::Body;
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio_rustls::server::TlsStream;
 
 use super::connection::SharedSocket;
 use super::room::{Charge, Place};
@@ -16,6 +17,9 @@ use super::serve::MAX_HEAD_BYTES;
 
 /// A buffer grows by doubling.
 const BUFFER_OVERHEAD: usize = 2;
+/// What TLS may hold for a stranger and for anybody else, where the room does not see it. No write is longer.
+const STRANGERS_ENCRYPTED_BYTES: usize = 4 << 10;
+const ENCRYPTED_BYTES: usize = 32 << 10;
 
 pub struct Metered {
     socket: SharedSocket,
@@ -97,5 +101,52 @@ impl AsyncWrite for Metered {
 
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
         Pin::new(&mut *self.socket.lock()).poll_shutdown(cx)
+    }
+}
+
+/// Bounds what TLS holds for a connection, by who its client has turned out to be.
+pub struct Encrypted(pub TlsStream<Metered>);
+
+impl Encrypted {
+    fn bounded(&mut self) -> Pin<&mut TlsStream<Metered>> {
+        let (Metered { place, .. }, session) = self.0.get_mut();
+        session.set_buffer_limit(Some(if place.is_admitted() {
+            ENCRYPTED_BYTES
+        } else {
+            STRANGERS_ENCRYPTED_BYTES
+        }));
+        Pin::new(&mut self.0)
+    }
+}
+
+impl AsyncRead for Encrypted {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_read(cx, buffer)
+    }
+}
+
+impl AsyncWrite for Encrypted {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.bounded().poll_write(cx, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        parts: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        self.bounded().poll_write_vectored(cx, parts)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(cx)
     }
 }

@@ -176,6 +176,10 @@ impl Place {
         self.change(|held| held.is_admitted = true);
     }
 
+    pub fn is_admitted(&self) -> bool {
+        self.held().is_admitted
+    }
+
     pub fn charge(self: &Arc<Self>, bytes: usize) -> Charge {
         self.change(|held| held.bytes += bytes);
         if !self.held().is_admitted {

@@ -27,10 +27,10 @@ use tokio_rustls::TlsAcceptor;
 use tracing::warn;
 
 use super::access::{Admitted, Source};
-use super::connection::Connection;
+use super::connection::{Connection, SharedSocket};
 use super::distant::{Means, Path, Wishes};
 use super::error::Refusal;
-use super::metered::{Metered, charged};
+use super::metered::{Encrypted, Metered, charged};
 use super::replica;
 use super::room::{Place, Room};
 use crate::gate::{Gate, GateMetrics};
@@ -50,8 +50,6 @@ const PATIENCE: Duration = Duration::from_secs(5);
 pub const MAX_STALL: Duration = Duration::from_secs(30);
 /// Without this the kernel would hold megabytes of expired statuses for each stalled subscriber.
 const MAX_UNSENT_BYTES: u32 = 32 << 10;
-/// What TLS may hold besides, where the room does not see it.
-const MAX_ENCRYPTED_BYTES: usize = 4 << 10;
 /// Before TCP resends, beyond the round trip. Longer than Linux delays an acknowledgement.
 const LEAST_TIMEOUT_US: usize = 50_000;
 const TCP_RTO_MIN_US: libc::c_int = 45;
@@ -86,6 +84,7 @@ async fn serve(gate: Gate, means: Means, tls: Option<TlsAcceptor>, router: Route
         let (tcp, pass) = gate.accept_any().await;
         let (tls, router, place) = (tls.clone(), router.clone(), room.enter(pass.source()));
         let from = Source(pass.from.ip().to_canonical());
+        let tcp = Arc::new(tcp.into());
         let path = Path::of(&tcp, &means);
         tokio::spawn(async move {
             tokio::select! {
@@ -135,27 +134,28 @@ async fn answer(
     Ok(response.map(|body| charged(body, place)))
 }
 
+fn tune(tcp: &TcpStream) -> io::Result<()> {
+    SockRef::from(tcp).set_tcp_user_timeout(Some(MAX_STALL))?;
+    SockRef::from(tcp).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+    // A stream has too few packets in flight to show a loss but by a timeout, and a few that double outlast a lease.
+    SockRef::from(tcp).set_tcp_thin_linear_timeouts(true)?;
+    // Kernels before 6.15 refuse this, and keep their 200 ms.
+    _ = setsockopt(tcp, LeastTimeoutUs, &LEAST_TIMEOUT_US);
+    Ok(())
+}
+
 async fn converse(
-    tcp: TcpStream,
+    tcp: SharedSocket,
     from: Source,
     path: Path,
     tls: Option<TlsAcceptor>,
     router: Router,
     place: &Arc<Place>,
 ) -> io::Result<()> {
-    SockRef::from(&tcp).set_tcp_user_timeout(Some(MAX_STALL))?;
-    SockRef::from(&tcp).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
-    // A stream has too few packets in flight to show a loss but by a timeout, and a few that double outlast a lease.
-    SockRef::from(&tcp).set_tcp_thin_linear_timeouts(true)?;
-    // Kernels before 6.15 refuse this, and keep their 200 ms.
-    _ = setsockopt(&tcp, LeastTimeoutUs, &LEAST_TIMEOUT_US);
-    let tcp = Arc::new(tcp.into());
+    tune(&tcp.lock())?;
     let (connection, tcp) = (Connection::of(&tcp), Metered::new(tcp, place.clone()));
     let stream: Stream = match tls {
-        Some(tls) => {
-            let accept = tls.accept_with(tcp, |session| session.set_buffer_limit(Some(MAX_ENCRYPTED_BYTES)));
-            Box::new(timeout(PATIENCE, Box::pin(accept)).await??)
-        }
+        Some(tls) => Box::new(Encrypted(timeout(PATIENCE, Box::pin(tls.accept(tcp))).await??)),
         None => Box::new(tcp),
     };
     http1::Builder::new()
