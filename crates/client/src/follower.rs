@@ -7,17 +7,16 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
-use floodwatch_copies::compression::{CODING, decompressed};
-use floodwatch_copies::{HEADER, Key, merged};
+use floodwatch_copies::HEADER;
 use floodwatch_model::time::{LEASE, Mono, Now};
 use futures_util::stream::BoxStream;
-use futures_util::{Stream, StreamExt, TryStreamExt};
-use reqwest::header::{ACCEPT_ENCODING, CONTENT_ENCODING, HeaderValue};
-use reqwest::{Method, Response, StatusCode};
+use futures_util::{Stream, StreamExt};
+use reqwest::header::HeaderValue;
+use reqwest::{Method, StatusCode};
 use sse_stream::{Sse, SseByteStream};
 use tokio::time::{sleep, timeout};
 
-use crate::{Client, Error, clock};
+use crate::{Client, Error, clock, taking_compression, text_of};
 
 const MAX_EVENT_BYTES: usize = 16 << 20;
 /// For the handshakes, and again for the first event.
@@ -133,7 +132,7 @@ impl Follower {
         sleep(self.pause).await;
         self.pause = (2 * self.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE);
         let request = self.client.request(self.server, Method::GET, self.contents.path());
-        let mut request = request.header(HEADER, "?1").header(ACCEPT_ENCODING, CODING);
+        let mut request = taking_compression(request.header(HEADER, "?1"));
         if let Some(cursor) = &self.cursor {
             request = request.header("Last-Event-ID", cursor);
         }
@@ -144,18 +143,6 @@ impl Follower {
         self.connection = Some(Connection::new(text));
         Ok(RawEvent::Connected(asked))
     }
-}
-
-/// The server chooses whether to send copies, and whether to compress.
-async fn text_of(response: Response) -> io::Result<BoxStream<'static, io::Result<Bytes>>> {
-    let key = response.headers().get(HEADER).and_then(|key| Key::parse(key.as_bytes()));
-    let is_compressed = response.headers().get(CONTENT_ENCODING).is_some_and(|coding| coding == CODING);
-    let (copies, body) = (key.zip(response.remote_addr()), response.bytes_stream().map_err(io::Error::other));
-    let body = match copies {
-        Some((key, server)) => merged(body, key, server).await?.boxed(),
-        None => body.boxed(),
-    };
-    Ok(if is_compressed { decompressed(body)?.boxed() } else { body })
 }
 
 struct Connection {

@@ -22,7 +22,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::board::{CLOCKS_DISAGREE, is_confirmed};
-use crate::{Board, Error, clock, connector};
+use crate::{Board, Error, clock, connector, taking_compression, text_of};
 
 /// The largest answer that a reader takes. A prefix has some 13 bytes in `cluster.toml`, and with its customer's name up
 /// to 300 in an answer.
@@ -441,8 +441,8 @@ impl Client {
     }
 
     async fn ask(&self, server: usize, path: &str) -> Result<Response, Error> {
-        let answer =
-            timeout(ANSWER_TIMEOUT, self.send(server, self.request(server, Method::GET, path))).await;
+        let request = taking_compression(self.request(server, Method::GET, path));
+        let answer = timeout(ANSWER_TIMEOUT, self.send(server, request)).await;
         answer.map_err(|_| Error::unavailable(&self.servers[server], anyhow!("no answer")))?
     }
 
@@ -486,12 +486,10 @@ async fn parsed<T: DeserializeOwned>(response: Response) -> anyhow::Result<T> {
     Ok(serde_json::from_slice(&bounded_body(response).await?)?)
 }
 
-async fn bounded_body(mut response: Response) -> anyhow::Result<Vec<u8>> {
-    let mut body = Vec::new();
-    while let Some(chunk) =
-        timeout(MAX_STALL, response.chunk()).await.ok().context("the answer stalled")??
-    {
-        body.extend_from_slice(&chunk);
+async fn bounded_body(response: Response) -> anyhow::Result<Vec<u8>> {
+    let (mut chunks, mut body) = (text_of(response).await?, Vec::new());
+    while let Some(chunk) = timeout(MAX_STALL, chunks.next()).await.ok().context("the answer stalled")? {
+        body.extend_from_slice(&chunk?);
         anyhow::ensure!(body.len() <= MAX_BODY_BYTES, "the answer is over {} MiB", MAX_BODY_BYTES >> 20);
     }
     Ok(body)

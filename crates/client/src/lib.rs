@@ -7,6 +7,7 @@
 mod arrival;
 mod attack_feed;
 mod board;
+mod body;
 mod change;
 pub mod cli;
 pub mod clock;
@@ -29,6 +30,7 @@ pub mod words;
 pub use arrival::{Arrival, Event};
 pub use attack_feed::{AttackFeed, AttackUpdate, OpenAttacks, begun};
 pub use board::{Board, is_confirmed};
+pub use body::{taking_compression, text_of};
 pub use connector::{Credentials, connector};
 pub use error::Error;
 pub use feed::{Feed, Update};

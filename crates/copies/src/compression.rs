@@ -40,6 +40,11 @@ impl Compressor {
     }
 }
 
+/// For a body that is whole.
+pub fn compressed(body: &[u8]) -> io::Result<Bytes> {
+    Ok(Bytes::copy_from_slice(&zstd::bulk::compress(body, LEVEL)?))
+}
+
 /// Whether a request with this `Accept-Encoding` takes the coding.
 pub fn is_accepted(codings: &str) -> bool {
     codings.split(',').any(|coding| {

@@ -33,6 +33,7 @@ pub use crate::api::provision::{
 pub use crate::api::regions::{Range, page_of_verdicts};
 pub use crate::api::replica::{self, Head, Skip};
 pub use crate::api::serve::listen;
+pub use crate::api::sharing::{Sharing, share};
 pub use crate::api::spelling::respelled;
 pub use crate::api::stamps::STAMPED_BY;
 pub use crate::api::stream::{

@@ -39,8 +39,8 @@ use floodwatch_model::names::{RegionName, ZoneName, list};
 use floodwatch_model::time::TICK;
 use floodwatch_node::REVISION_GRACE;
 use floodwatch_server::shared::{
-    Admission, Answer, Callers, Computing, Refusal, cors_for, guard, no_parameters, region_among,
-    with_common_routes, with_portal,
+    Admission, Answer, Callers, Computing, Refusal, Sharing, cors_for, guard, no_parameters, region_among,
+    share, with_common_routes, with_portal,
 };
 use futures_util::future::join_all;
 use serde::Serialize;
@@ -146,6 +146,7 @@ impl Hub {
             .route("/v1/release-preview", get(diversions::release_preview))
             .route("/v1/orders", get(orders::list))
             .route("/metrics", get(state::metrics))
+            .route_layer(from_fn_with_state(Sharing::new(self.computing.clone()), share))
             .route_layer(map_request_with_state(self.clone(), traffic::respell))
             .route_layer(only(Role::Read));
         let report = Router::new()

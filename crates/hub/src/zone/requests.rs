@@ -6,7 +6,7 @@ use axum::body::{Body, Bytes};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
-use floodwatch_client::clock;
+use floodwatch_client::{clock, taking_compression, text_of};
 use floodwatch_server::shared::{FromPortal, STAMPED_BY};
 use futures_util::StreamExt;
 use futures_util::future::join_all;
@@ -20,11 +20,12 @@ use super::route::Route;
 /// How long one server has to itself, beyond a round trip, before the next is asked as well.
 const HEAD_START: Duration = Duration::from_millis(200);
 /// These describe one connection, or are for a browser and its site.
-const NOT_PASSED_ON: [&str; 10] = [
+const NOT_PASSED_ON: [&str; 11] = [
     "host",
     "connection",
     "keep-alive",
     "content-length",
+    "content-encoding",
     "transfer-encoding",
     "expect",
     "upgrade",
@@ -176,11 +177,19 @@ impl Route {
     async fn send(&self, server: usize, request: &Request) -> Option<reqwest::Response> {
         let Request { method, path, headers, body, is_own } = request.clone();
         let client = if is_own { &self.own_client } else { &self.client };
-        client.request(server, method, &path).headers(headers).body(body).send().await.ok()
+        taking_compression(client.request(server, method, &path).headers(headers))
+            .body(body)
+            .send()
+            .await
+            .ok()
     }
 }
 
 async fn whole(response: reqwest::Response) -> Option<Reply> {
     let (status, headers) = (response.status(), passed_on(response.headers()));
-    Some(Reply { status, headers, body: response.bytes().await.ok()? })
+    let (mut chunks, mut body) = (text_of(response).await.ok()?, Vec::new());
+    while let Some(chunk) = chunks.next().await {
+        body.extend_from_slice(&chunk.ok()?);
+    }
+    Some(Reply { status, headers, body: body.into() })
 }

@@ -4,6 +4,7 @@
 //! take longer than a request can wait, and the one before it then serves.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,8 +21,10 @@ use tokio::time::{sleep, timeout};
 
 use super::Zone;
 
-/// A sample that began this long before a request serves it at once.
-const NEW_FOR: Duration = Duration::from_millis(100);
+/// A sample that began this long before a request serves it at once. A long one costs the zone more, and is new for
+/// longer, up to the time in which owners repeat their sizes.
+const NEW_FOR: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(1);
+const NEW_FOR_EACH_ATTACK: Duration = Duration::from_micros(250);
 /// That leaves time to send the answer within the page's 1.5 s.
 const WAIT: Duration = Duration::from_millis(800);
 const USABLE_FOR: Duration = Duration::from_secs(10);
@@ -45,6 +48,10 @@ impl Sizes {
         sizes
     }
 
+    fn new_for(&self) -> Duration {
+        (NEW_FOR_EACH_ATTACK * self.by_id.len() as u32).clamp(*NEW_FOR.start(), *NEW_FOR.end())
+    }
+
     /// No size above the recorded peak is shown. An attack that has begun since the sample has its first size.
     pub fn add_to(&self, attack: &mut Attack) {
         let (size, trimmed, entrances) = match self.by_id.get(&attack.id) {
@@ -65,13 +72,13 @@ impl Zone {
     /// None if the zone has given none lately.
     pub async fn sizes(&self) -> Option<Arc<Sizes>> {
         let (now, mut samples) = (clock::now().mono, self.sizes.subscribe());
-        let is_within =
-            |age| move |it: &Option<Arc<Sizes>>| it.as_ref().is_some_and(|it| now.since(it.began) <= age);
-        if !is_within(NEW_FOR)(&samples.borrow()) {
+        let is_new =
+            |it: &Option<Arc<Sizes>>| it.as_ref().is_some_and(|it| now.since(it.began) <= it.new_for());
+        if !is_new(&samples.borrow()) {
             self.are_sizes_wanted.notify_one();
-            _ = timeout(WAIT, samples.wait_for(is_within(NEW_FOR))).await;
+            _ = timeout(WAIT, samples.wait_for(is_new)).await;
         }
-        Some(samples.borrow().clone()).filter(is_within(USABLE_FOR)).flatten()
+        samples.borrow().clone().filter(|it| now.since(it.began) <= USABLE_FOR)
     }
 
     pub(super) async fn keep_sampling(self: Arc<Self>) {
@@ -84,7 +91,8 @@ impl Zone {
             if let Some(sizes) = spawn_blocking(read).await.expect("a panic aborts") {
                 self.sizes.send_replace(Some(sizes));
             }
-            sleep(NEW_FOR.saturating_sub(clock::now().mono.since(began))).await;
+            let new_for = self.sizes.borrow().as_ref().map_or(*NEW_FOR.start(), |it| it.new_for());
+            sleep(new_for.saturating_sub(clock::now().mono.since(began))).await;
         }
     }
 }

@@ -71,12 +71,13 @@ pub struct Wishes {
 
 impl Wishes {
     pub fn of(request: &HeaderMap) -> Self {
-        let mut codings = request.get_all(header::ACCEPT_ENCODING).iter();
-        Self {
-            copies: request.contains_key(HEADER),
-            compression: codings.any(|codings| codings.to_str().is_ok_and(compression::is_accepted)),
-        }
+        Self { copies: request.contains_key(HEADER), compression: accepts_compression(request) }
     }
+}
+
+pub fn accepts_compression(request: &HeaderMap) -> bool {
+    let mut codings = request.get_all(header::ACCEPT_ENCODING).iter();
+    codings.any(|codings| codings.to_str().is_ok_and(compression::is_accepted))
 }
 
 /// What can be done for one connection.

@@ -55,7 +55,7 @@ pub fn charged(body: Body, place: Arc<Place>) -> Body {
         }
     }
     let piece = move |bytes: Bytes| {
-        let charge = place.charge(bytes.len());
+        let charge = place.charge_answer(&bytes);
         Bytes::from_owner(Piece(bytes, charge))
     };
     // `map_frame` forgets the length, which the router has already put in a header.

@@ -47,6 +47,7 @@ mod room;
 mod route_list;
 mod sampler;
 pub mod serve;
+pub mod sharing;
 mod sizes;
 pub(crate) mod spelling;
 pub(crate) mod stamps;
@@ -82,6 +83,7 @@ use self::callers::Callers;
 use self::computing::Computing;
 pub use self::controllers::Controllers;
 use self::error::{Answer, Refusal};
+use self::sharing::{Sharing, share};
 use self::sizes::Charts;
 use crate::copying::{Copier, Stores};
 use crate::disk::Archive;
@@ -177,6 +179,7 @@ pub fn start(
 fn router(api: Arc<Api>, more_routes: Router) -> Router {
     let admission = Admission { callers: api.callers.clone(), refused: api.metrics.access_refused.clone() };
     let only = |role| from_fn_with_state((admission.clone(), role), access::guard);
+    let shared = from_fn_with_state(Sharing::new(api.computing.clone()), share);
     let read = Router::new()
         .route("/v1/regions", get(regions::statuses))
         .route("/v1/regions/{region}", get(regions::view))
@@ -215,6 +218,7 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route("/v1/release-preview", get(release::preview))
         .route("/v1/orders", get(orders::list))
         .route("/metrics", get(state::metrics))
+        .route_layer(shared.clone())
         .route_layer(map_request_with_state(api.clone(), spelling::at_server))
         .route_layer(from_fn_with_state(api.clone(), access::check_after_catching_up))
         .route_layer(only(Role::Read));
@@ -254,6 +258,7 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route(customer_report::FOR_HUBS, get(customer_report::for_hub))
         .route(forwarding::ENDORSE, post(forwarding::endorse))
         .route(forwarding::FORWARD, post(forwarding::take))
+        .route_layer(shared)
         .route_layer(only(Role::Hub));
     let routes = Router::new()
         .route("/healthz", get(state::healthz))

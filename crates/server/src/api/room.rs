@@ -7,7 +7,7 @@
 //! Memory is the other way round for those who have shown a token. Closing a transfer wastes it, and its reader asks
 //! again, so in a crowd none would finish. Only a stalled one is closed, and otherwise the newcomer is told to wait.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -26,7 +26,7 @@ use super::error::{Answer, Refusal};
 const STRANGERS_BYTES: usize = 24 << 20;
 /// A stranger who holds no more is never closed for memory. All such together stay under `STRANGERS_BYTES`.
 const SMALL_BYTES: usize = 4 << 10;
-/// No long transfer begins while the others hold this much, which is 10,000 open attacks for each of forty operators.
+/// No long transfer begins while the others hold this much, which is thirty different lists of 10,000 open attacks.
 const ADMITTED_BYTES: usize = 256 << 20;
 /// A transfer of no more always begins, since it takes less than a request's head may.
 const SHORT_BYTES: usize = 128 << 10;
@@ -59,6 +59,8 @@ pub struct Place {
 struct Held {
     bytes: usize,
     is_admitted: bool,
+    /// The address and length of a long answer among those bytes. Other connections may be sending the same.
+    answer: Option<(usize, usize)>,
 }
 
 /// Memory that a connection holds, until this is dropped.
@@ -108,20 +110,22 @@ impl Room {
         if held.is_admitted { &self.admitted_bytes } else { &self.strangers_bytes }
     }
 
-    /// Returns what it held.
+    /// Returns whether there was one.
     fn close_one(
         &self,
         places: &mut HashMap<u64, Arc<Place>>,
         limit: &str,
         may_close: impl Fn(&Place) -> bool,
-    ) -> Option<usize> {
-        let id =
-            places.values().filter(|place| may_close(place)).min_by_key(|p| p.moved_at.load(Relaxed))?.id;
-        let place = places.remove(&id)?;
+    ) -> bool {
+        let idlest =
+            places.values().filter(|place| may_close(place)).min_by_key(|p| p.moved_at.load(Relaxed));
+        let Some(place) = idlest.map(|place| place.id).and_then(|id| places.remove(&id)) else {
+            return false;
+        };
         warn!("the API is at its limit of {limit}, so it closes the one most idle, from {}", place.source);
         self.turned_away.inc();
         place.closed.notify_one();
-        Some(place.held().bytes)
+        true
     }
 }
 
@@ -188,6 +192,13 @@ impl Place {
         Charge(self.clone(), bytes)
     }
 
+    pub fn charge_answer(self: &Arc<Self>, piece: &[u8]) -> Charge {
+        if piece.len() > SHORT_BYTES {
+            self.change(|held| held.answer = Some((piece.as_ptr().addr(), piece.len())));
+        }
+        self.charge(piece.len())
+    }
+
     /// Whether a body of that length may begin to come or go. A crowd of readers leaves as much again for controllers.
     pub fn begin_transfer(&self, bytes: usize, is_controller: bool) -> Answer<()> {
         let is_stalled = |other: &Place| {
@@ -220,12 +231,17 @@ impl Place {
         let mut places = room.places.lock();
         let shares = |place: &Place| place.held().is_admitted == own.is_admitted;
         // Those that are closing still count in the room's total.
-        let mut held: usize = places.values().filter(|it| shares(it)).map(|it| it.held().bytes).sum();
+        let sum = |places: &HashMap<u64, Arc<Place>>| -> usize {
+            let mut answers = HashSet::new();
+            let once = |Held { bytes, answer, .. }| {
+                bytes.saturating_sub(answer.filter(|&it| !answers.insert(it)).map_or(0, |(_, len)| len))
+            };
+            places.values().filter(|it| shares(it)).map(|it| it.held()).map(once).sum()
+        };
+        let mut held = sum(&places);
         let may_close = |place: &Place| place.id != self.id && shares(place) && may_close(place);
-        while held > most
-            && let Some(freed) = room.close_one(&mut places, "memory for connections", may_close)
-        {
-            held = held.saturating_sub(freed);
+        while held > most && room.close_one(&mut places, "memory for connections", may_close) {
+            held = sum(&places);
         }
         held
     }
@@ -247,7 +263,10 @@ impl Charge {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        self.0.change(|held| held.bytes -= self.1);
+        self.0.change(|held| {
+            held.bytes -= self.1;
+            held.answer.take_if(|(_, len)| *len == self.1);
+        });
     }
 }
 
@@ -336,6 +355,20 @@ mod tests {
         assert!(readers.iter().all(may_begin));
         let _held = readers.each_ref().map(|place| place.charge(2 * ADMITTED_BYTES));
         assert!(!may_begin(&reader(&room)) && !readers.iter().any(|place| is_closed(place)));
+    }
+
+    #[test]
+    fn an_answer_that_many_are_sent_counts_once_and_until_the_last_has_it() {
+        let (room, answer) = (Room::new(720, Counter::default()), vec![0; ADMITTED_BYTES / 4]);
+        let has_room = || reader(&room).begin_transfer(answer.len(), false).is_ok();
+        let mut held = Vec::from_iter((0..40).map(|_| reader(&room).charge_answer(&answer)));
+        let _other = reader(&room).charge(ADMITTED_BYTES / 2);
+        assert!(has_room());
+        held.drain(..39);
+        let _more = reader(&room).charge(ADMITTED_BYTES / 2);
+        assert!(!has_room());
+        held.clear();
+        assert!(has_room());
     }
 
     #[test]

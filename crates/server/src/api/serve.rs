@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Context;
 use axum::Router;
 use axum::body::HttpBody;
-use axum::http::{HeaderValue, Method, Request, header};
+use axum::http::{HeaderMap, HeaderValue, Method, Request, header};
 use axum::response::{IntoResponse, Response};
 use floodwatch_config::Role;
 use hyper::body::Incoming;
@@ -22,7 +22,7 @@ use nix::sys::socket::setsockopt;
 use nix::{libc, setsockopt_impl, sockopt_impl};
 use socket2::SockRef;
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tracing::warn;
 
@@ -50,6 +50,9 @@ const PATIENCE: Duration = Duration::from_secs(5);
 pub const MAX_STALL: Duration = Duration::from_secs(30);
 /// Without this the kernel would hold megabytes of expired statuses for each stalled subscriber.
 const MAX_UNSENT_BYTES: u32 = 32 << 10;
+/// A read is given up at the first such look after its client has stopped sending. So a probe that closes its sending
+/// half gets any answer that takes less.
+const LOOK_FOR_CLIENT_EVERY: Duration = Duration::from_secs(1);
 /// Before TCP resends, beyond the round trip. Longer than Linux delays an acknowledgement.
 const LEAST_TIMEOUT_US: usize = 50_000;
 const TCP_RTO_MIN_US: libc::c_int = 45;
@@ -105,17 +108,23 @@ async fn answer(
     place: Arc<Place>,
     from: Source,
     path: Path,
+    connection: Connection,
     mut request: Request<Incoming>,
 ) -> Result<Response, Infallible> {
     place.on_request();
     request.extensions_mut().insert(from);
     request.extensions_mut().insert(place.clone());
-    let claims_reserve = request.headers().get(ROLE).is_some_and(|role| role == "controller");
+    request.extensions_mut().insert(connection.clone());
+    let (claims_reserve, is_read) = (claims_reserve(request.headers()), request.method() == Method::GET);
     // The answer to a change must not be lost, and all of a hub's readers depend on its copy.
     let is_hub = request.uri().path().starts_with(replica::PREFIX);
-    let may_wait = request.method() == Method::GET && !is_hub;
+    let may_wait = is_read && !is_hub;
     let wishes = Wishes::of(request.headers());
-    let mut response = TowerToHyperService::new(router).call(request).await?;
+    let mut response = tokio::select! {
+        biased;
+        response = TowerToHyperService::new(router).call(request) => response?,
+        () = until_closed(&connection), if is_read => Refusal::unavailable("the client has gone").into_response(),
+    };
     let is_controller = claims_reserve
         && response.extensions().get().is_some_and(|Admitted(role)| role.includes(Role::Controller));
     let is_stream =
@@ -132,6 +141,17 @@ async fn answer(
         response = busy.into_response();
     }
     Ok(response.map(|body| charged(body, place)))
+}
+
+pub(super) fn claims_reserve(request: &HeaderMap) -> bool {
+    request.get(ROLE).is_some_and(|role| role == "controller")
+}
+
+async fn until_closed(connection: &Connection) {
+    sleep(LOOK_FOR_CLIENT_EVERY).await;
+    while !connection.is_closed() {
+        sleep(LOOK_FOR_CLIENT_EVERY).await;
+    }
 }
 
 fn tune(tcp: &TcpStream) -> io::Result<()> {
@@ -166,9 +186,8 @@ async fn converse(
         .max_buf_size(MAX_HEAD_BYTES)
         .serve_connection(
             TokioIo::new(stream),
-            service_fn(|mut request: Request<Incoming>| {
-                request.extensions_mut().insert(connection.clone());
-                answer(router.clone(), place.clone(), from, path.clone(), request)
+            service_fn(|request| {
+                answer(router.clone(), place.clone(), from, path.clone(), connection.clone(), request)
             }),
         )
         .await
