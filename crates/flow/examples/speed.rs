@@ -148,7 +148,7 @@ fn main() {
             let start = Instant::now();
             for (&router, (bytes, _)) in order.iter().zip(variants.iter().cycle()) {
                 floodwatch_flow::prefetch(&routers[router]);
-                routers[router].prefetch_netflow();
+                routers[router].annex().into_iter().for_each(|it| it.prefetch(0, 1));
                 routers[router]
                     .on_datagram(now, 0, bytes, &mut scratch, |delivery| _ = black_box(delivery))
                     .expect("a valid datagram");

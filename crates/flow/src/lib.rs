@@ -26,6 +26,6 @@ mod watermark;
 pub use habits::Habits;
 pub use headers::TunnelEnds;
 pub use health::{Counters, Description, Format, Refused};
-pub use prefetch::{prefetch, prefetch_start};
+pub use prefetch::{Extent, prefetch, prefetch_range};
 pub use router::{Router, agent_of, is_netflow};
 pub use scratch::Scratch;

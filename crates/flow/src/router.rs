@@ -16,7 +16,7 @@ use crate::batch::Batch;
 use crate::habits::{Clocks, Habits, OwnClock};
 use crate::headers::TunnelEnds;
 use crate::health::{Counters, Description, Format, Refused};
-use crate::prefetch::prefetch;
+use crate::prefetch::Extent;
 use crate::quality::Quality;
 use crate::scratch::Scratch;
 use crate::settings::Settings;
@@ -119,9 +119,10 @@ impl Router {
     }
 
     /// If they open or close a tunnel that the router carries, it [has grown](Self::has_grown) once that shows.
-    pub fn set_tunnel_ends(&mut self, tunnels: &TunnelEnds) {
-        (self.settings.tunnels, self.retunnelled_at) =
-            (self.settings.tunnels.followed_by(tunnels).into(), None);
+    pub fn set_tunnel_ends(&mut self, tunnels: &Arc<TunnelEnds>) {
+        // Routers share them where they can, or each datagram would miss the cache for its router's copy.
+        let own = Some(self.settings.tunnels.followed_by(tunnels)).filter(|it| it.has_differed().is_some());
+        (self.settings.tunnels, self.retunnelled_at) = (own.map_or_else(|| tunnels.clone(), Arc::new), None);
     }
 
     /// A recent reading of our own clocks, by which an exporter's clock that has been corrected is told from a queue.
@@ -140,10 +141,10 @@ impl Router {
         self.checked_clock = clock;
     }
 
-    /// Asks for the state that NetFlow and IPFIX need beyond the router itself. Call it a datagram or two ahead.
+    /// The memory that its datagrams need beyond the router itself, as those of NetFlow and of several ports do.
     #[inline]
-    pub fn prefetch_netflow(&self) {
-        self.netflow.as_deref().into_iter().for_each(prefetch);
+    pub fn annex(&self) -> Option<Extent> {
+        self.netflow.as_deref().map(Extent::of).or_else(|| self.sflow.samplers.extent())
     }
 
     /// Takes a datagram that arrived at `now`, from that UDP port. An error may follow a delivery of its good samples.

@@ -74,12 +74,13 @@ impl Sum {
 }
 
 #[derive(Clone, Debug, Default)]
+#[repr(C)]
 pub(crate) struct Learner {
     lesson: Sum,
-    /// The last whole lesson, and the worst that the judges said during it.
-    last: Option<(Sum, Alarm)>,
     /// The judges' last word, if they have spoken.
     word: Option<(Mono, Alarm)>,
+    /// The last whole lesson, and the worst that the judges said during it.
+    last: Option<(Sum, Alarm)>,
     /// The worst that they have said during this lesson.
     alarm: Alarm,
     /// The most packets a second in any lesson while the link had no normal.
@@ -97,6 +98,9 @@ pub(crate) struct Learner {
 }
 
 impl Learner {
+    /// A block that ends no lesson needs only so many of its first bytes.
+    pub const BUSY_BYTES: usize = std::mem::offset_of!(Self, last);
+
     pub fn on_word(&mut self, now: Mono, alarm: Alarm) {
         self.word = Some((now, alarm));
         self.alarm = self.alarm.max(alarm);

@@ -56,9 +56,9 @@ pub struct Link {
     exempt: Exempt,
     confirmation: Confirmation,
     average: Average,
+    learner: Learner,
     /// What it has scored since it began to, until that is enough.
     watched: Sum,
-    learner: Learner,
     /// The stricter test that the packets must pass to score in full. It rests while they are under their limit.
     surge: Confirmation,
     excess: Excess,
@@ -67,6 +67,9 @@ pub struct Link {
 impl Link {
     /// A calm delivery that ends no block needs only so many of its first bytes, and so does a calm report.
     pub const BUSY_BYTES: usize = std::mem::offset_of!(Self, confirmation) + Confirmation::BUSY_BYTES;
+    /// A delivery that ends a block needs these too.
+    pub const BLOCK_BYTES: std::ops::Range<usize> =
+        std::mem::offset_of!(Self, average)..std::mem::offset_of!(Self, learner) + Learner::BUSY_BYTES;
 
     /// For a vantage in a cell of `roster`. A damaged baseline counts as none.
     pub fn new(saved: Option<Baseline>, roster: usize) -> Self {

@@ -14,6 +14,9 @@ use socket2::{Domain, SockFilter, Socket, Type};
 
 use crate::{Origin, send_from};
 
+/// What the kernel charges a socket for a datagram of a full Ethernet frame.
+const CHARGED_BYTES: u32 = 2304;
+
 pub struct Port {
     address: SocketAddr,
     pub(crate) lanes: Vec<UdpSocket>,
@@ -54,6 +57,11 @@ impl Port {
     /// How many datagrams have found their lane full. It wraps.
     pub fn overflowed(&self) -> u32 {
         self.lanes.iter().map(drops).fold(0, u32::wrapping_add)
+    }
+
+    /// How many datagrams of a full Ethernet frame each lane holds.
+    pub(crate) fn lane_room(&self) -> u32 {
+        memory_info(&self.lanes[0])[libc::SK_MEMINFO_RCVBUF as usize] / CHARGED_BYTES
     }
 
     /// How many datagrams each sink has dropped. They wrap.

@@ -20,8 +20,8 @@ use crate::batch::{BATCH, Batch, Datagram};
 
 /// A backlog that lasts this long is more than one burst.
 const RELIEF_AFTER: Duration = Duration::from_millis(3);
-/// Half of what a lane holds under Linux's default limit on socket buffers.
-const SAFELY_GATHERED: u32 = 90;
+/// A lane fills by one part in so many between sweeps at most, which leaves room for a surge.
+const LANE_PARTS: u32 = 4;
 
 /// What one thread does with its datagrams.
 pub trait Reader: Send + 'static {
@@ -37,6 +37,11 @@ pub trait Reader: Send + 'static {
     /// For how long the next datagrams can wait, in place of [`Rhythm::gather`]. Busy lanes are read sooner.
     fn patience(&self) -> Option<Duration> {
         None
+    }
+
+    /// For how long a backlog is just what has gathered. It is read with no [`swept`](Self::swept), step or relief meanwhile.
+    fn slack(&self) -> Duration {
+        Duration::ZERO
     }
 
     /// Brings the next step forward to this.
@@ -56,8 +61,8 @@ pub struct Rhythm {
     pub longest: usize,
 }
 
-/// Starts a thread for each reader. They run until the process ends.
-pub fn start(port: &Arc<Port>, rhythm: Rhythm, readers: Vec<impl Reader>) -> io::Result<()> {
+/// Starts a thread for each reader. They run until the process ends. Unparking the one that it gives cuts a gathering short.
+pub fn start(port: &Arc<Port>, rhythm: Rhythm, readers: Vec<impl Reader>) -> io::Result<Thread> {
     let turns: Arc<[_]> = port.lanes.iter().map(|_| Mutex::new(())).collect();
     let waking = Arc::new(Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?);
     for (lane, place) in port.lanes[..rhythm.waking_lanes].iter().zip(0..) {
@@ -86,7 +91,7 @@ pub fn start(port: &Arc<Port>, rhythm: Rhythm, readers: Vec<impl Reader>) -> io:
         };
         relief = Some(thread::Builder::new().name(format!("reader-{rank}")).spawn(read)?.thread().clone());
     }
-    Ok(())
+    Ok(relief.expect("a port has a reader"))
 }
 
 struct Sweeper<'a, R> {
@@ -111,12 +116,14 @@ struct Sweeper<'a, R> {
 impl<R: Reader> Sweeper<'_, R> {
     fn lead(mut self, rhythm: Rhythm) {
         let (mut next_step, mut fullest) = (Instant::now(), 0);
-        let mut emptied_at = next_step;
+        let (mut emptied_at, mut began) = (next_step, next_step);
+        let safely_gathered = (self.port.lane_room() / LANE_PARTS).max(BATCH as u32 / 2);
         loop {
-            let began = Instant::now();
-            fullest = self.sweep(began >= next_step || fullest == BATCH);
-            if began >= next_step {
-                next_step = began + rhythm.step;
+            let now = Instant::now();
+            began = if self.is_within_slack() { began } else { now };
+            fullest = self.sweep(now >= next_step || fullest == BATCH);
+            if now >= next_step && !self.is_within_slack() {
+                next_step = now + rhythm.step;
                 self.reader.step();
             }
             next_step = self.reader.due().map_or(next_step, |due| due.min(next_step));
@@ -129,10 +136,10 @@ impl<R: Reader> Sweeper<'_, R> {
                 let mut any = [PollFd::new(self.waking.0.as_fd(), PollFlags::POLLIN)];
                 _ = ppoll(&mut any, Some(until(next_step).into()), None);
             }
-            let filling = (began - std::mem::replace(&mut emptied_at, began)) * SAFELY_GATHERED
+            let filling = (began - std::mem::replace(&mut emptied_at, began)) * safely_gathered
                 / self.gathered.swap(0, Relaxed).clamp(1, u32::MAX as usize) as u32;
             let gather = self.reader.patience().map_or(rhythm.gather, |it| it.min(filling));
-            thread::sleep(until(began + gather));
+            thread::park_timeout(until(began + gather));
         }
     }
 
@@ -168,16 +175,23 @@ impl<R: Reader> Sweeper<'_, R> {
             }
         }
         self.hand_over();
-        self.reader.swept();
         self.gathered.fetch_add(fullest, Relaxed);
         self.are_all_busy = busy == self.ready.len();
         self.behind_since = (fullest == BATCH).then(|| self.behind_since.unwrap_or_else(Instant::now));
+        if self.is_within_slack() {
+            return fullest;
+        }
+        self.reader.swept();
         if let (Some(since), Some(relief)) = (self.behind_since, &self.relief)
             && since.elapsed() > RELIEF_AFTER
         {
             relief.unpark();
         }
         fullest
+    }
+
+    fn is_within_slack(&self) -> bool {
+        self.behind_since.is_some_and(|since| since.elapsed() < self.reader.slack())
     }
 
     fn hand_over(&mut self) {

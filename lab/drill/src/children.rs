@@ -26,9 +26,9 @@ pub fn floodwatch(arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Com
     let program = std::env::current_exe().ok().filter(|path| path.exists());
     let mut command = Command::new(program.unwrap_or_else(|| format!("/proc/{}/exe", getpid()).into()));
     command.args(arguments).stdin(Stdio::null());
-    // The user's own settings are for a real cluster.
-    for (name, _) in std::env::vars_os().filter(|(name, _)| name.to_string_lossy().starts_with("FLOODWATCH_"))
-    {
+    // The user's own settings are for a real cluster. The stamps of hops are for any.
+    let is_setting = |name: &str| name.starts_with("FLOODWATCH_") && name != "FLOODWATCH_HOPS";
+    for (name, _) in std::env::vars_os().filter(|(name, _)| is_setting(&name.to_string_lossy())) {
         command.env_remove(name);
     }
     command

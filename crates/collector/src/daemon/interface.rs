@@ -32,7 +32,7 @@ pub(super) fn watch(mut capture: Capture, shared: &Arc<Shared>) -> io::Result<()
             None => cells.collector.on_blind(0, 0),
         }
         cells.step();
-        (0..cells.collector.cell_count()).for_each(|cell| _ = shared.attend(&cells, cell));
+        (0..cells.collector.cell_count()).for_each(|cell| shared.attend(&cells, cell));
         let tunnel_ends = cells.revision.tracking.tunnel_ends.clone();
         drop(cells);
         if captured.is_none_or(|captured| captured.is_drained) {

@@ -5,7 +5,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use floodwatch_flow::Scratch;
 use floodwatch_udp::{Datagram, Port, Rhythm};
@@ -15,15 +15,11 @@ use super::tap::Heard;
 use super::{clock, crew};
 use crate::Arrival;
 use crate::directory::Place;
-use crate::tracking::Haste;
+use crate::tracking::LONGEST_PATIENCE;
 
 /// Holds some 3,500 datagrams.
 const LANE_BYTES: usize = 4 << 20;
-/// Each sweep costs a wake-up, a system call for each lane, and a cold cache. A flood must outlast a burst, and
-/// its samples are dated by the kernel, so only its last ones are in a hurry.
-const CALM_GATHER: Duration = Duration::from_millis(9);
-const GATHER: Duration = Duration::from_millis(4);
-const HURRIED_GATHER: Duration = Duration::from_millis(1);
+const STEP: Duration = Duration::from_millis(5);
 
 /// The kernel keeps each router to one of the lanes.
 pub(super) fn start(
@@ -34,12 +30,7 @@ pub(super) fn start(
 ) -> io::Result<SocketAddr> {
     let port = Arc::new(Port::bind(address, lanes, LANE_BYTES)?);
     port.stamp_arrivals()?;
-    let rhythm = Rhythm {
-        waking_lanes: lanes,
-        gather: GATHER,
-        step: Duration::from_millis(5),
-        longest: u16::MAX.into(),
-    };
+    let rhythm = Rhythm { waking_lanes: lanes, gather: STEP, step: STEP, longest: u16::MAX.into() };
     let reader = |_| Reader {
         shared: shared.clone(),
         port: port.clone(),
@@ -48,9 +39,10 @@ pub(super) fn start(
         scratch: Scratch::default(),
         sorted: Vec::new(),
         touched: BTreeSet::new(),
-        haste: Haste::default(),
+        patience: Duration::ZERO,
+        next_step: Instant::now(),
     };
-    floodwatch_udp::start(&port, rhythm, (0..threads).map(reader).collect())?;
+    _ = shared.first_reader.set(floodwatch_udp::start(&port, rhythm, (0..threads).map(reader).collect())?);
     Ok(port.address())
 }
 
@@ -65,24 +57,28 @@ struct Reader {
     sorted: Vec<(Place, usize)>,
     /// The cells that have had datagrams in this sweep, or were not calm in the last.
     touched: BTreeSet<usize>,
-    /// The most that any cell has.
-    haste: Haste,
+    /// The least that any cell has.
+    patience: Duration,
+    next_step: Instant,
 }
 
 impl Reader {
-    fn pass_on(&mut self, is_step: bool) {
-        let cells = self.shared.cells();
-        if is_step {
+    /// The judges' answers are read first, so that the turn which follows has them.
+    fn pass_on(&mut self) {
+        let (cells, now) = (self.shared.cells(), Instant::now());
+        if now >= self.next_step {
+            self.next_step = now + STEP;
             cells.step();
             self.touched.extend(0..cells.collector.cell_count());
         }
         // A revision may have taken a cell away since the sweep.
         self.touched.retain(|&cell| cell < cells.collector.cell_count());
-        self.haste = Haste::Calm;
+        self.patience = LONGEST_PATIENCE;
         self.touched.retain(|&cell| {
-            let haste = self.shared.attend(&cells, cell);
-            self.haste = self.haste.max(haste);
-            haste > Haste::Calm
+            self.shared.attend(&cells, cell);
+            let patience = cells.collector.patience(clock::now().mono, cell);
+            self.patience = self.patience.min(patience);
+            patience < LONGEST_PATIENCE
         });
     }
 }
@@ -142,19 +138,19 @@ impl floodwatch_udp::Reader for Reader {
     }
 
     fn swept(&mut self) {
-        self.pass_on(false);
+        self.pass_on();
     }
 
     fn patience(&self) -> Option<Duration> {
-        Some(match self.haste {
-            Haste::Calm => CALM_GATHER,
-            Haste::Keen => GATHER,
-            Haste::Hurried => HURRIED_GATHER,
-        })
+        Some(self.patience)
+    }
+
+    /// In calm, one thread reads all that has gathered, and the weighers then take it in one turn.
+    fn slack(&self) -> Duration {
+        self.patience.saturating_sub(LONGEST_PATIENCE / 2)
     }
 
     fn step(&mut self) {
-        self.pass_on(true);
         self.steps = self.steps.wrapping_add(1);
         if self.steps == 0 {
             let before = std::mem::replace(&mut self.overflowed, self.port.overflowed());

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::SyncSender;
+use std::sync::{Arc, OnceLock};
+use std::thread::Thread;
 use std::time::{Duration, Instant};
 
 use floodwatch_config::Address;
@@ -37,6 +38,8 @@ pub(super) struct Shared {
     /// The revision's plan, but with the prefix list and the version in use, which may be later.
     plan: Mutex<Arc<Plan>>,
     pub(super) weighers: Weighers,
+    /// A weigher wakes it if its cell can no longer wait for the next sweep.
+    pub(super) first_reader: OnceLock<Thread>,
     /// What was on disk at the start, for as long as the collector has no routers to give it to.
     pub(super) unrestored: Mutex<Option<State>>,
     /// Some until it has had routers. Those that it loses later are no longer its own to watch.
@@ -90,6 +93,7 @@ impl Shared {
             revision: revision.into(),
             collector: collector.into(),
             weighers: Weighers::default(),
+            first_reader: OnceLock::new(),
             unrestored: Mutex::default(),
             inviter: Mutex::default(),
             strangers: Mutex::default(),
@@ -149,20 +153,32 @@ impl Shared {
 
     /// Returns for how long traffic waited. `baselines` are for [the first](Self::is_first).
     pub(super) fn put_in_use(&self, mut next: Revision, baselines: &[Baselines]) -> Duration {
-        let _no_long_work = self.turns.revising();
-        let caught_up = self.is_first(&next).then(|| self.catch_up(&next, baselines));
-        let (began, mut current) = (Instant::now(), self.revision.write());
-        if let Some((collector, reached)) = caught_up {
-            let rest = self.early_exports.lock().take().unwrap_or_default();
-            rest.play(&collector, &next.directory, reached, clock::now());
-            *self.collector.write() = collector;
-        } else {
-            let (mut collector, now) = (self.collector.write(), clock::now().mono);
-            collector.revise(now, &next.tracking);
-            self.restore_into(&collector, now, &next);
+        if self.is_first(&next) {
+            return self.put_first_in_use(next, baselines);
         }
+        let prepared = self.cells_for_copying().collector.prepare(clock::now().mono, &next.tracking);
+        let _no_long_work = self.turns.revising();
+        let (began, mut current) = (Instant::now(), self.revision.write());
+        let (mut collector, now) = (self.collector.write(), clock::now().mono);
+        let remains = collector.switch_to(now, &next.tracking, prepared);
+        self.restore_into(&collector, now, &next);
         *self.plan.lock() = next.plan.clone();
         std::mem::swap(&mut next, &mut current);
+        drop((collector, current));
+        let pause = began.elapsed();
+        self.cells().collector.settle(now, remains);
+        pause
+    }
+
+    fn put_first_in_use(&self, mut first: Revision, baselines: &[Baselines]) -> Duration {
+        let _no_long_work = self.turns.revising();
+        let (collector, reached) = self.catch_up(&first, baselines);
+        let (began, mut current) = (Instant::now(), self.revision.write());
+        let rest = self.early_exports.lock().take().unwrap_or_default();
+        rest.play(&collector, &first.directory, reached, clock::now());
+        *self.collector.write() = collector;
+        *self.plan.lock() = first.plan.clone();
+        std::mem::swap(&mut first, &mut current);
         began.elapsed()
     }
 

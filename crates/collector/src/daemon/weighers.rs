@@ -6,7 +6,6 @@ use std::thread::{self, Thread};
 
 use super::clock;
 use super::shared::{Cells, Shared};
-use crate::tracking::Haste;
 
 /// Beyond this many cells, they take turns on the threads.
 const MOST_THREADS: usize = 64;
@@ -22,9 +21,10 @@ impl Default for Weighers {
 
 impl Shared {
     /// Sends the cell's link pages, and wakes its weigher if that is due.
-    pub(super) fn attend(self: &Arc<Self>, cells: &Cells, cell: usize) -> Haste {
-        let haste = cells.collector.report(clock::now, cell, cells.revision.sender());
-        haste.inspect(|_| self.wake_weigher(cell)).unwrap_or(Haste::Calm)
+    pub(super) fn attend(self: &Arc<Self>, cells: &Cells, cell: usize) {
+        if cells.collector.report(clock::now, cell, cells.revision.sender()).is_some() {
+            self.wake_weigher(cell);
+        }
     }
 
     fn wake_weigher(self: &Arc<Self>, cell: usize) {
@@ -51,7 +51,10 @@ impl Shared {
     fn weigh(&self, rank: usize) -> bool {
         let (cells, mut has_backlog) = (self.cells_for_long(), false);
         for cell in (rank..cells.collector.cell_count()).step_by(MOST_THREADS) {
+            let patience = || cells.collector.patience(clock::now().mono, cell);
+            let before = patience();
             has_backlog |= cells.collector.weigh(clock::now, cell, cells.revision.sender());
+            self.first_reader.get().filter(|_| patience() < before).into_iter().for_each(Thread::unpark);
         }
         has_backlog
     }

@@ -22,7 +22,7 @@ use floodwatch_score::{Baseline, Counts, Link};
 pub(crate) use self::news::LinkNews;
 use self::notes::Notes;
 use self::spells::Spells;
-pub(crate) use self::vantage::Vantage;
+pub(crate) use self::vantage::{Vantage, Whereabouts};
 use crate::channel::Channel;
 
 /// A page with a new witness goes this often, for this long, as far as the spare budget allows.
@@ -33,7 +33,7 @@ const NEWS_STEPS: usize = 12;
 const SNAPSHOTS_PER_NOTE: u32 = 10;
 /// The two rhythms differ, so two relayed pages may fall between one snapshot and the next. More are not saved up.
 const MOST_CARRIED_AHEAD: u8 = 2;
-/// A link is fetched from memory this many deliveries before its own.
+/// A link is fetched from memory this many reports before its own.
 const AHEAD: usize = 4;
 
 pub(crate) struct Links {
@@ -56,6 +56,9 @@ pub(crate) struct Links {
     notes: Notes,
     /// When repeated news next asks whether its alarm is open.
     next_question: Mono,
+    /// How many links have passed a limit in this round of snapshots, and until when a wave of those may become witnesses.
+    risen: usize,
+    stirring_until: Mono,
 }
 
 struct Page {
@@ -106,6 +109,8 @@ impl Links {
             carried: 0,
             notes: Notes::default(),
             next_question: Mono::default(),
+            risen: 0,
+            stirring_until: Mono::default(),
         }
     }
 
@@ -120,11 +125,13 @@ impl Links {
         self.vantages[place].link.set_roster(self.roster);
     }
 
+    pub fn whereabouts(&self) -> Whereabouts {
+        Whereabouts(self.vantages.as_ptr())
+    }
+
     /// Each comes with its router's place.
     pub fn on_news(&mut self, all: &[(usize, LinkNews)]) {
-        all.iter().take(AHEAD).for_each(|&(router, _)| self.vantages[router].prefetch());
-        for (place, &(router, ref news)) in all.iter().enumerate() {
-            all.get(place + AHEAD).into_iter().for_each(|&(soon, _)| self.vantages[soon].prefetch());
+        for &(router, ref news) in all {
             let vantage = &mut self.vantages[router];
             match *news {
                 LinkNews::Traffic { from, to, ref counts, routed } => {
@@ -146,8 +153,14 @@ impl Links {
             return;
         }
         vantage.latest = vantage.latest.max(to);
-        let was_flooded = vantage.link.flooded_axes();
+        let (was_flooded, had_risen) = (vantage.link.flooded_axes(), vantage.link.may_be_flooded());
         let is_news = vantage.link.on_counts(from, to, counts);
+        if vantage.link.may_be_flooded() && !had_risen {
+            self.risen += 1;
+            if self.risen * NEWS_STEPS >= self.routers.len() {
+                self.stirring_until = to + NEWS_LASTS;
+            }
+        }
         if let axes @ 1.. = vantage.link.flooded_axes() {
             let (id, rises) = (self.routers[router], vantage.link.rises());
             self.spells.on_flooded(to, id, axes, was_flooded, rises, self.routers.len());
@@ -166,6 +179,11 @@ impl Links {
                 page.next_news = Some(to);
             }
         }
+    }
+
+    /// Whether there is news for the judges, or may soon be.
+    pub fn are_stirring(&self, now: Mono) -> bool {
+        now < self.stirring_until || self.pages.iter().any(|page| page.next_news.is_some())
     }
 
     /// Whether [`Self::poll`] has anything to do.
@@ -206,11 +224,9 @@ impl Links {
             }
         }
         // A stall is not made up for: each page goes once at most.
-        let round = self.period * (self.pages.len() as u32 - 1);
-        let mut due = self
-            .next_snapshot
-            .unwrap_or(now.mono + self.phase)
-            .max(Mono(now.mono.0.saturating_sub(round.max(self.period / 2))));
+        let round = self.period * self.pages.len() as u32 - self.period / 8;
+        let mut due =
+            self.next_snapshot.unwrap_or(now.mono + self.phase).max(Mono(now.mono.0.saturating_sub(round)));
         while due <= now.mono {
             let (turn, place) = (self.snapshots / self.pages.len(), self.snapshots % self.pages.len());
             let asks_for_note =
@@ -226,6 +242,7 @@ impl Links {
                 self.carried -= 1;
             }
             self.pages[place].wave = 0;
+            self.risen *= usize::from(place > 0);
             (self.snapshots, due) = (self.snapshots + 1, due + self.period);
         }
         self.next_snapshot = Some(due);
@@ -252,6 +269,7 @@ impl Links {
         let (head, body) = body.split_at_mut(contents.head.len());
         head.copy_from_slice(contents.head);
         let len = links::write(body, &self.routers[routers.clone()], |place| {
+            self.vantages.get(routers.start + place + AHEAD).into_iter().for_each(Vantage::prefetch);
             (contents.report)(routers.start + place, &self.vantages[routers.start + place])
         });
         let router = routers.start + self.snapshots / self.pages.len() % routers.len().max(1);

@@ -1,7 +1,9 @@
 //! One router's link, and what its vantage says of it.
 
+use std::mem::offset_of;
 use std::time::Duration;
 
+use floodwatch_flow::prefetch_range;
 use floodwatch_model::attack::SILENCE_HOLDS;
 use floodwatch_model::link::{Abstention, LinkReport};
 use floodwatch_model::time::{LEASE, Mono};
@@ -22,6 +24,20 @@ pub(crate) struct Vantage {
     pub link: Link,
 }
 
+/// Where a cell's vantages lie in memory, so that a thread can ask for one before it has their lock. Nothing reads through it.
+#[derive(Clone, Copy)]
+pub(crate) struct Whereabouts(pub(super) *const Vantage);
+
+impl Whereabouts {
+    /// Asks for the parts that a calm delivery needs.
+    #[inline]
+    pub fn prefetch(self, router: usize) {
+        let (vantage, link) = (self.0.wrapping_add(router), offset_of!(Vantage, link));
+        prefetch_range(vantage, 0..link + Link::BUSY_BYTES);
+        prefetch_range(vantage, link + Link::BLOCK_BYTES.start..link + Link::BLOCK_BYTES.end);
+    }
+}
+
 impl Vantage {
     pub fn new(roster: usize) -> Self {
         Self {
@@ -33,10 +49,10 @@ impl Vantage {
         }
     }
 
-    /// Asks for the part that a calm link needs.
+    /// Asks for the part that a calm report needs.
     #[inline]
     pub fn prefetch(&self) {
-        floodwatch_flow::prefetch_start(self, std::mem::offset_of!(Self, link) + Link::BUSY_BYTES);
+        prefetch_range(self, 0..offset_of!(Self, link) + Link::BUSY_BYTES);
     }
 
     /// What it says, and how old that is. `known` says up to when its traffic has been delivered, and its calm

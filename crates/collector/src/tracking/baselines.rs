@@ -156,7 +156,7 @@ impl Collector {
         taken.len()
     }
 
-    fn offer(&self, now: Mono, offered: &[Baselines]) -> BTreeSet<VantageId> {
+    pub(super) fn offer(&self, now: Mono, offered: &[Baselines]) -> BTreeSet<VantageId> {
         self.cells
             .iter()
             .flat_map(|cell| offered.iter().flat_map(move |it| cell.offer(self.clock.date(now), it)))

@@ -1,4 +1,4 @@
-//! One cell at one sender, and how the cells of a revision take over from those of the last.
+//! One cell at one sender.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,20 +6,17 @@ use std::time::Duration;
 use floodwatch_model::groups::PrefixList;
 use floodwatch_model::time::Mono;
 use floodwatch_model::widenings::ListStamp;
-use floodwatch_owner::Owner;
 use floodwatch_relay::GuardFilter;
-use floodwatch_runs::Outbox;
-use floodwatch_stream::Intake;
 use floodwatch_tracker::Haste;
 use parking_lot::{Mutex, MutexGuard};
 use rand::RngCore;
 
 use super::decoding::Decoding;
 use super::feeds::Feeds;
-use super::region::{Region, carriers};
+use super::region::carriers;
 use super::relay::Relay;
 use super::weigher::{Notice, Weigher};
-use super::{CellPlan, Collector, Plan};
+use super::{CellPlan, Collector};
 use crate::channel::Channel;
 
 /// A batch of 64 full datagrams takes about a third of this.
@@ -76,54 +73,6 @@ impl Collector {
         self.rng.lock().next_u64()
     }
 
-    /// Cells and routers that stay keep all that is known of them, also a router that changes its cell.
-    pub fn revise(&mut self, now: Mono, plan: &Plan) {
-        // A tracker forgets the routers that leave it, so their baselines are taken first.
-        let is_kept = |cell: &TrackedCell| {
-            plan.cells.iter().any(|next| next.holds_all_of(&cell.plan) && plan.decides(next))
-        };
-        let leaving: Vec<_> = self
-            .cells
-            .iter()
-            .filter(|it| !is_kept(it))
-            .map(|it| it.baselines(now, self.clock.date(now)))
-            .collect();
-        let fetched_at = self.cells.first().and_then(|cell| cell.feeds.lock().fetched_at);
-        for cell in &self.cells {
-            let goes_on = plan.cells.iter().any(|next| cell.plan.is_continued_by(next) && plan.decides(next));
-            self.wind_up(now, cell, goes_on);
-        }
-        let mut former = std::mem::take(&mut self.cells);
-        for next in &plan.cells {
-            let cell = self.successor(now, plan, next, &mut former);
-            leaving.iter().for_each(|baselines| _ = cell.offer(self.clock.date(now), baselines));
-            self.filter_by(&cell, &plan.prefixes);
-            cell.feeds.lock().fetched_at = fetched_at;
-            self.cells.push(cell);
-        }
-        self.pass_on_recorders(now, &mut former);
-        if !plan.cells.is_empty() {
-            self.ring().set_size(plan.ring_size());
-        }
-        for relay in former.iter_mut().filter_map(|cell| cell.relay.get_mut().take()) {
-            self.past_relays += relay.sender.statistics();
-        }
-        for name in plan.cells.iter().flat_map(|cell| &cell.region) {
-            let empty = || {
-                Region::new(
-                    name.clone(),
-                    self.me,
-                    self.clock,
-                    Outbox::new(self.me, self.clock).on_machine(self.machine),
-                )
-                .into()
-            };
-            self.regions.entry(name.clone()).or_insert_with(empty);
-        }
-        self.places = plan.places();
-        self.choose_carriers();
-    }
-
     /// For a version that changes nothing else. Neither reading nor weighing stops for it.
     pub fn set_prefixes(&self, version: u64, prefixes: &Arc<PrefixList>) {
         for cell in &self.cells {
@@ -169,55 +118,5 @@ impl Collector {
         let outcomes = [caught_up, (!goes_on).then(|| weigher.abandon())];
         outcomes.into_iter().flatten().for_each(|outcome| self.file(now, &cell.plan, weigher, outcome));
         cell.feeds.lock().take_back(weigher, None, Haste::Keen);
-    }
-
-    fn successor(
-        &mut self,
-        now: Mono,
-        plan: &Plan,
-        next: &CellPlan,
-        former: &mut [TrackedCell],
-    ) -> TrackedCell {
-        let (seed, spare_per_s) = (self.draw_seed(), plan.budget.spare_per_s(&next.routers));
-        let mut feeds = Feeds::new(now, plan, next, self.clock, seed);
-        let mut weigher = Weigher::new(Owner::new(now, self.ids.clone(), self.clock));
-        let (mut channel, mut relay) = (Channel::new(plan.key.clone(), next.tag, spare_per_s), None);
-        if let Some(before) = former.iter_mut().find(|cell| cell.plan.tag == next.tag) {
-            // A judge would take a lower sequence number for a replay.
-            let Channel { sequence, relay_sequence, .. } = *before.channel.get_mut();
-            (channel.sequence, channel.relay_sequence) = (sequence, relay_sequence);
-            let is_same = (&before.plan.routers, before.spare_per_s) == (&next.routers, spare_per_s);
-            relay = before.relay.get_mut().take_if(|_| is_same);
-            relay.iter_mut().for_each(|relay| relay.sender.set_owners(next.judges.len()));
-        }
-        if let Some(before) = former.iter_mut().find(|cell| cell.plan.is_continued_by(next)) {
-            feeds.succeed(before.feeds.get_mut());
-            before.weigher.iter_mut().for_each(|before| std::mem::swap(&mut weigher, before.get_mut()));
-        }
-        let weigher_seed = plan.lockstep_seed.unwrap_or_else(|| self.draw_seed());
-        let weigher = plan.decides(next).then(|| {
-            weigher.revise(plan, next, weigher_seed);
-            weigher.into()
-        });
-        for (place, vantage) in next.routers.iter().enumerate() {
-            if let Some(&(home, from)) = self.places.get(vantage) {
-                feeds.take_router(place, former[home].feeds.get_mut(), from);
-            }
-        }
-        let decoding = |rank: usize| {
-            let mut intake = Intake::new(plan.prefixes.clone(), seed.rotate_left(rank as u32));
-            intake.is_in_lockstep = plan.lockstep_seed.is_some();
-            Decoding::new(feeds.exporters.clone(), intake, plan.expected.clone()).into()
-        };
-        TrackedCell {
-            plan: next.clone(),
-            decodings: (0..plan.threads.count).map(decoding).collect(),
-            weigher,
-            relay: relay.into(),
-            spare_per_s,
-            is_in_lockstep: plan.lockstep_seed.is_some(),
-            feeds: feeds.into(),
-            channel: channel.into(),
-        }
     }
 }

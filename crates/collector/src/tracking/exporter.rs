@@ -140,6 +140,13 @@ impl Exporter {
         }
     }
 
+    /// Whether it has spent half of its share. Its datagrams must then not wait for a calm sweep, or they would seem to show
+    /// that reading is behind.
+    #[inline]
+    pub fn is_loud(&self, at: Mono) -> bool {
+        !self.share.has_more_than(self.share.size() / 2, at)
+    }
+
     /// Gives the stretches that have become complete since the tick that was `due`, each with the time of its tick.
     pub fn tick(&mut self, due: Mono, now: Mono, mut push: impl FnMut(Mono, Coverage)) {
         self.make_up_ticks(due, Mono(now.0.saturating_sub(TICK / 2)), &mut push);

@@ -8,7 +8,7 @@ use floodwatch_flow::{Habits, Router, TunnelEnds};
 use floodwatch_model::link::{Abstention, LinkReport};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{BatchId, OwnerClock};
-use floodwatch_model::time::{Mono, Now, REVISION_TAKES, TICK};
+use floodwatch_model::time::{LEASE, Mono, Now, REVISION_TAKES, TICK};
 use floodwatch_model::widenings::ListStamp;
 use floodwatch_model::wire::calm::{Calm, MAX_HEAD_BYTES};
 use floodwatch_relay::GuardFilter;
@@ -24,13 +24,21 @@ use super::{CellPlan, Plan};
 use crate::channel::Channel;
 use crate::links::{Contents, Links, Vantage};
 
-/// In calm, samples gather for this long before they are weighed, or until they are so many. That is every second sweep
-/// of the sockets, and leaves the larger part of a burst's length for a flood's first turn.
+/// Each sweep of the sockets costs a wake-up, a system call for each lane, and a cold cache. A flood must outlast a burst,
+/// and its samples are dated by the kernel, so only its last ones are in a hurry. Its first can wait for half of that time.
+pub const LONGEST_PATIENCE: Duration = Duration::from_millis(25);
+/// For traffic that the judges decide on, since only they can tell when that is urgent, and for a loud router.
+const SHORT_PATIENCE: Duration = Duration::from_millis(9);
+const KEEN_PATIENCE: Duration = Duration::from_millis(4);
+const HURRIED_PATIENCE: Duration = Duration::from_millis(1);
+/// In calm, samples gather for at least this long before they are weighed, or until they are so many.
 const CALM_GATHER: Duration = Duration::from_millis(17);
 const CALM_SAMPLES: usize = 4096;
 /// A tick that finds a reader held up is tried again this often, and waits for that reader once it is so late.
 const TRY_EVERY: Duration = Duration::from_millis(5);
 const TICK_OVERDUE: Duration = Duration::from_millis(100);
+/// Time alone changes nothing that a decoder says of calm which is this new.
+const FRESH: Duration = Duration::from_millis(250);
 
 pub(super) struct Feeds {
     pub exporters: Arc<[SharedExporter]>,
@@ -68,11 +76,13 @@ pub(super) struct Feeds {
     next_try: Mono,
     /// Our clocks when a judge last answered. It does so only if they agree with its own.
     pub checked_clock: Option<Now>,
-    /// What each router's decoder last said. It stands while a reader holds that decoder, since all readers would wait
-    /// with the pages if that one had lost its core.
+    /// What each router's decoder last said, as it does after each datagram. It also stands while a reader holds that
+    /// decoder, since all readers would wait with the pages if that one had lost its core.
     known: Vec<Cell<Result<Mono, Abstention>>>,
     /// Likewise, until when each slow router has shown its traffic.
     shown_until: Vec<Cell<Option<Mono>>>,
+    /// When a router that has spent half of its share last sent.
+    loud_at: Option<Mono>,
     pub stall: Stall,
     /// What the weigher's last turn found, and when that began.
     haste: Haste,
@@ -114,10 +124,16 @@ impl Feeds {
             checked_clock: None,
             known: vec![Cell::new(Err(Abstention::NoSamples)); cell.exports.len()],
             shown_until: vec![Cell::new(None); cell.exports.len()],
+            loud_at: None,
             stall: Stall::default(),
             haste: Haste::default(),
             handed_over_at: Mono::default(),
         }
+    }
+
+    /// It may have been made a while before its first datagram.
+    pub fn begin_ticks(&mut self, now: Mono) {
+        self.next_tick = now;
     }
 
     /// Carries on from the same cell, of the revision before.
@@ -162,7 +178,9 @@ impl Feeds {
     }
 
     /// Empties the harvest.
-    pub fn take(&mut self, Harvest { stream, news, .. }: &mut Harvest) {
+    pub fn take(&mut self, Harvest { stream, news, known, loud_at, .. }: &mut Harvest) {
+        self.loud_at = self.loud_at.max(loud_at.take());
+        known.drain(..).for_each(|(router, until)| self.known[router].set(until));
         self.links.on_news(news);
         news.clear();
         stream.mark_cold_links(|router| self.links.vantages[router].link.is_warm());
@@ -186,6 +204,16 @@ impl Feeds {
             return (now.since(self.handed_over_at) >= TICK).then_some(Haste::Calm);
         }
         (has_gathered || self.haste > Haste::Calm).then_some(self.haste)
+    }
+
+    pub fn patience(&self, now: Mono) -> Duration {
+        match self.haste {
+            Haste::Hurried => HURRIED_PATIENCE,
+            Haste::Keen if self.is_weighed => KEEN_PATIENCE,
+            _ if self.is_relayed() || self.links.are_stirring(now) => SHORT_PATIENCE,
+            _ if self.loud_at.is_some_and(|at| now < at + LEASE) => SHORT_PATIENCE,
+            _ => LONGEST_PATIENCE,
+        }
     }
 
     /// Begins the weigher's turn. It takes no time, so the readers never wait for it.
@@ -270,7 +298,9 @@ impl Feeds {
         let passed_on_until = self.passed_on_until(now);
         let report = |router: usize, vantage: &Vantage| {
             let known = &self.known[router];
-            if let Some(exporter) = self.exporters[router].try_lock() {
+            let is_fresh =
+                known.get().is_ok_and(|until| now < until + FRESH) && self.meters[router].is_none();
+            if !is_fresh && let Some(exporter) = self.exporters[router].try_lock() {
                 known.set(known_until(now, &self.meters[router], &exporter));
                 if known.get() == Err(Abstention::Slow) {
                     self.shown_until[router].set(exporter.shown_until);

@@ -24,11 +24,13 @@ mod plan;
 mod region;
 mod relay;
 mod stall;
+mod succession;
 mod survey;
 mod tapes;
 mod weigher;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use floodwatch_daemon::hops;
 use floodwatch_evidence::publisher::Batch;
@@ -53,6 +55,7 @@ use rand::{RngCore, SeedableRng};
 pub use self::baselines::{Saved, are_enough_answers};
 use self::cell::TrackedCell;
 pub use self::exporter::Arrival;
+pub use self::feeds::LONGEST_PATIENCE;
 use self::meter::Meter;
 pub use self::plan::{CellPlan, Plan, Threads};
 use self::region::Region;
@@ -131,12 +134,12 @@ impl Collector {
     ) {
         let Some(oldest) = arrivals.iter().map(|arrival| arrival.at).min() else { return };
         let (mut decoding, feeds) = (self.cells[cell].free_decoding(), &self.cells[cell].feeds);
-        let missed_tick = {
+        let (missed_tick, links) = {
             let mut feeds = feeds.lock();
             decoding.checked_clock = feeds.checked_clock;
-            feeds.begin_batch(now.mono, oldest)
+            (feeds.begin_batch(now.mono, oldest), feeds.links.whereabouts())
         };
-        decoding.on_datagrams(now, missed_tick, arrivals, scratch, on_new);
+        decoding.on_datagrams(now, missed_tick, links, arrivals, scratch, on_new);
         feeds.lock().end_batch(oldest, &mut decoding.harvest);
     }
 
@@ -206,14 +209,14 @@ impl Collector {
     }
 
     /// The monotonic clock has been slewed forward by so much, which no router's exports have waited.
-    pub fn on_clock_gain(&self, gain: std::time::Duration) {
+    pub fn on_clock_gain(&self, gain: Duration) {
         for cell in &self.cells {
             cell.feeds.lock().exporters.iter().for_each(|it| it.lock().decoder.on_own_clock_gain(gain));
         }
     }
 
     /// The readers' timed work: it moves the watermarks on, relays, and sends the link pages. Call it after each batch of
-    /// datagrams, and at least every 10 ms. It gives the cell's haste if that is due to be [weighed](Self::weigh).
+    /// datagrams, and as often as its [patience](Self::patience) says. It gives the cell's haste if that is due to be [weighed](Self::weigh).
     pub fn report(&self, clock: impl Fn() -> Now, cell: usize, mut send: impl Uplinks) -> Option<Haste> {
         let cell = &self.cells[cell];
         let (mut feeds, mut now) = (cell.feeds.lock(), clock());
@@ -234,6 +237,11 @@ impl Collector {
             feeds.report(now, &mut cell.channel.lock(), |datagram| send(&cell.plan.judges, datagram));
         }
         feeds.due_turn(now.mono).filter(|_| cell.weigher.is_some() || !self.regions.is_empty())
+    }
+
+    /// For how long the cell's next datagrams can wait to be read.
+    pub fn patience(&self, now: Mono, cell: usize) -> Duration {
+        self.cells[cell].feeds.lock().patience(now)
     }
 
     /// Weighs what has been read of a cell, and sends its runs. Its work is bounded, and it says whether some is left

@@ -115,7 +115,7 @@ impl CellPlan {
         self.id == next.id && (self.region.is_none() || self.region == next.region)
     }
 
-    pub(super) fn holds_all_of(&self, former: &Self) -> bool {
-        former.is_continued_by(self) && former.routers.iter().all(|it| self.routers.binary_search(it).is_ok())
+    pub(super) fn shares_a_router_with(&self, other: &Self) -> bool {
+        other.routers.iter().any(|it| self.routers.binary_search(it).is_ok())
     }
 }

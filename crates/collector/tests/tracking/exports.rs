@@ -106,6 +106,21 @@ fn a_routers_share_is_counted_in_samples() {
 }
 
 #[test]
+fn a_collector_that_rests_between_sweeps_holds_no_router_to_its_share() {
+    let (mut bench, mut sequence) = (crowded(), 0);
+    bench.play(20, 0);
+    for _ in 0..100 {
+        let at = Mono(bench.now.mono.0 - bench.collector.patience(bench.now.mono, 0));
+        for _ in 0..5 {
+            let bytes = &ipfix(sequence, 2000);
+            assert!(read(&bench, Arrival { router: 0, at, port: 1, bytes, is_crowded: false }), "{sequence}");
+            sequence += 2000;
+        }
+        bench.step();
+    }
+}
+
+#[test]
 fn a_sweep_of_200_000_flows_is_taken_whole_by_a_collector_that_is_behind() {
     for flows in [30, 2000] {
         let bench = crowded();

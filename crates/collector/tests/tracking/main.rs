@@ -7,4 +7,5 @@ mod formats;
 mod links;
 mod pages;
 mod quorum;
+mod reading;
 mod relay;

@@ -16,6 +16,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::victims::Victims;
+use crate::traffic::blocks::prefetch;
 use crate::traffic::tally::{Counting, Counts, Tally};
 
 /// Chances follow the routers' rates over about this long.
@@ -74,7 +75,9 @@ pub(super) struct Copied {
     pub cached_for: Option<Duration>,
 }
 
+/// It takes one cache line.
 #[derive(Default)]
+#[repr(align(64))]
 struct Gauge {
     vantage: VantageId,
     /// Its samples, and the packets of its cached flows, with the older ones fading.
@@ -127,10 +130,11 @@ impl Recorder {
         Batch { counts: self.tally.take_all(), ..self.batch }
     }
 
-    /// What [`Self::record`] reads for each of the router's deliveries, so that it can be fetched from memory ahead.
+    /// Asks for the memory that [`Self::record`] needs for each of the router's deliveries.
     #[inline]
-    pub fn state_of(&self, router: usize) -> &impl Sized {
-        &self.gauges[router]
+    pub fn prefetch(&self, router: usize) {
+        prefetch(&self.gauges, router);
+        self.tally.prefetch(router);
     }
 
     /// `router` is a place in the cell.

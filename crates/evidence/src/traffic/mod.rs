@@ -10,7 +10,7 @@
 //! set, adds those up, and stores the step. Only [`store`] does I/O.
 
 mod accounts;
-mod blocks;
+pub(crate) mod blocks;
 pub mod busiest;
 pub(crate) mod fetches;
 mod load;

@@ -85,6 +85,11 @@ impl Tally {
     }
 
     #[inline]
+    pub fn prefetch(&self, router: usize) {
+        self.open.last().into_iter().for_each(|newest| prefetch(&newest.packets_by_router, router));
+    }
+
+    #[inline]
     pub fn count(&mut self, router: usize, delivery: &Delivery) {
         let [from_ms, until_ms] = [delivery.from, delivery.to].map(|time| self.counting.date(time));
         if from_ms / STEP_MS == until_ms / STEP_MS {

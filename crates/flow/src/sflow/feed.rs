@@ -27,6 +27,8 @@ pub struct Feed {
     /// Only by samples that were surely taken on the way in.
     sure_entrances: Entrances,
     ports: Option<Box<Ports>>,
+    /// As those last gave it. They are seldom in the cache.
+    outrun_until: Micros,
     pub(crate) names: InterfaceNames,
 }
 
@@ -61,7 +63,7 @@ impl Feed {
 
     /// Whether a port's own counter shows far more traffic than its samples do.
     pub fn is_outrun(&self, now: Micros) -> bool {
-        self.ports.as_ref().is_some_and(|ports| ports.outrun_samples(now))
+        now < self.outrun_until
     }
 
     /// An error may come with the good samples of the same datagram.
@@ -90,8 +92,11 @@ impl Feed {
         let decoded = read_samples(&datagram, settings, scratch, batch, &mut |count, name| {
             self.names.learn(count.port, name);
             let sampled = self.samplers.on_count(now, stream.id, count);
-            self.ports.get_or_insert_default().on_count(now, count, sampled, rate);
+            let ports = self.ports.get_or_insert_default();
+            ports.on_count(now, count, sampled, rate);
+            self.outrun_until = ports.outrun_samples_until();
         });
+        self.samplers.prefetch_for(stream.id, &scratch.runs);
         let (read, mut repeats, mut all_rated) = (scratch.samples.len(), 0, true);
         let mut trail = DropTrail { latest: stream.drops, only_grew: true, lost: lost.unwrap_or(0) };
         scratch.samplers.clear();

@@ -98,7 +98,7 @@ impl Ports {
         self.polls.get(&port).map(|poll| poll.count.lag).filter(|&lag| lag != 0)
     }
 
-    pub fn outrun_samples(&self, now: Micros) -> bool {
-        now < self.short_until
+    pub fn outrun_samples_until(&self) -> Micros {
+        self.short_until
     }
 }

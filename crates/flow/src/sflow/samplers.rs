@@ -11,6 +11,7 @@ use super::stream::Stream;
 use super::ways::{Way, Ways};
 use super::wire::{Origin, PortCount};
 use crate::health::Counters;
+use crate::prefetch::{Extent, prefetch};
 use crate::scratch::Scratch;
 use crate::timing::{MAX_GAP, Micros, SECOND};
 
@@ -18,6 +19,8 @@ use crate::timing::{MAX_GAP, Micros, SECOND};
 const MAX_SAMPLERS: usize = 2048;
 /// When there is no room, a sampler that has been silent this long makes way.
 const MEMORY: Micros = 10 * SECOND;
+/// So many samplers are fetched from memory with their router, and found without the table of places.
+const FEW: usize = 4;
 /// Stands for a sampler that is not followed.
 const UNFOLLOWED: u16 = u16::MAX;
 
@@ -42,6 +45,21 @@ pub struct DropTrail {
 }
 
 impl Samplers {
+    /// None unless they are few, and lie outside their router's own memory.
+    #[inline]
+    pub fn extent(&self) -> Option<Extent> {
+        (self.all.spilled() && self.all.len() <= FEW).then(|| Extent::of(&self.all[..]))
+    }
+
+    /// Among many, only the datagram says which are needed. Their cache misses then overlap.
+    #[inline]
+    pub fn prefetch_for(&self, stream: u32, runs: &[Run]) {
+        if self.all.len() > FEW {
+            let places = runs.iter().filter_map(|run| self.places.get(&(stream, run.origin.sampler)));
+            places.for_each(|&place| prefetch(&self.all[usize::from(place)]));
+        }
+    }
+
     /// Notes a run of the present datagram, and gives its sampler's place.
     #[inline]
     pub fn note(&mut self, now: Micros, stream: u32, run: &Run, seen: &mut Vec<u16>) -> u16 {
@@ -63,7 +81,11 @@ impl Samplers {
     }
 
     fn find(&mut self, now: Micros, key: (u32, u32), run: &Run) -> u16 {
-        if let Some(&place) = self.places.get(&key) {
+        let known = match self.all.len() {
+            ..=FEW => self.all.iter().position(|it| it.key == key).map(|place| place as u16),
+            _ => self.places.get(&key).copied(),
+        };
+        if let Some(place) = known {
             return place;
         }
         if self.all.len() == MAX_SAMPLERS {
