@@ -11,6 +11,8 @@ use crate::slot::{Hash, MAX_BATCH, Slot};
 pub const PIECE_BYTES: usize = 768;
 /// A full batch, and its members.
 const MAX_PIECES: usize = MAX_BATCH / PIECE_BYTES + 8;
+/// A few new floods, each with a long list of entrances.
+const SHORT_PIECES: u16 = 8;
 /// Pieces sent for one request.
 pub const MAX_WANTED: usize = 256;
 /// Each of six voters can name two bodies, in the open slot and in the next.
@@ -28,6 +30,11 @@ pub struct Piece {
 impl Piece {
     pub fn count(slot: &Slot) -> u16 {
         slot.bytes().len().div_ceil(PIECE_BYTES) as u16
+    }
+
+    /// Whether sparing a copy of this body is worth a round trip when a piece is lost.
+    pub fn is_long(slot: &Slot) -> bool {
+        Self::count(slot) > SHORT_PIECES
     }
 
     pub fn of(slot: &Slot, index: u16) -> Option<Self> {

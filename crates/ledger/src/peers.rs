@@ -17,6 +17,8 @@ use crate::slot::Link;
 pub const FRESH_TICKS: u32 = 40;
 /// A copy turns to another source after 300 ms.
 const LIVELY_TICKS: u32 = 6;
+/// Ten seconds.
+pub const LOSSY_TICKS: u32 = 200;
 /// A minute. While a member is fenced it cannot stand in for another that fails, so a reboot should not do it.
 const SILENT_TICKS: u32 = 1200;
 
@@ -34,6 +36,8 @@ pub struct Peer {
     pub held: Option<Box<(Doubt, Incarnations, Body)>>,
     quiet_ticks: u32,
     unfit_ticks: u32,
+    /// It has asked for pieces of a long body, so its links count as lossy for this much longer.
+    pub lossy_ticks: u32,
     /// Until it may be sent a checkpoint again.
     pub checkpoint_ticks: u32,
     /// It was sent the slots after this one, and gets them again only after so many ticks.
@@ -75,6 +79,7 @@ impl Peers {
         members.into_iter().flat_map(Members::all).for_each(|member| _ = self.entry(member));
         for (name, peer) in &mut self.0 {
             peer.checkpoint_ticks = peer.checkpoint_ticks.saturating_sub(1);
+            peer.lossy_ticks = peer.lossy_ticks.saturating_sub(1);
             peer.page = peer.page.filter(|(_, ticks)| *ticks > 1).map(|(after, ticks)| (after, ticks - 1));
             peer.quiet_ticks = FRESH_TICKS.min(peer.quiet_ticks + 1);
             peer.beat.take_if(|_| peer.quiet_ticks == FRESH_TICKS);

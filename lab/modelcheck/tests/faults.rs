@@ -493,3 +493,25 @@ fn one_member_on_another_history_does_not_stop_the_rest() {
     assert!(cluster.servers[..2].iter().all(Server::is_ready));
     assert!(matches!(cluster.servers[2].standing(), Standing::Diverged(_)));
 }
+
+#[test]
+fn a_long_slot_crosses_each_link_once_until_pieces_are_lost() {
+    const BYTES: usize = 40_000;
+    let link = Pace::new(MS * 8, Duration::ZERO);
+    let mut cluster = Cluster::ready(Shape::new(3, 0), link, Pace::new(MS, MS), 1);
+    let mut copies_of_a_slot = |mark: u8, loss| {
+        cluster.open_only(Pace { loss, ..link }, |_, _| true);
+        cluster.traffic = Some(Default::default());
+        let before = cluster.promises.seq();
+        cluster.apply(0, Input::ProposeEntries(vec![vec![mark; BYTES].into()]));
+        assert!(cluster.run_until(SECOND, |c| c.servers.iter().all(|server| server.seq() > before)));
+        let copies = cluster.traffic.unwrap().bytes / BYTES;
+        cluster.run_for(SECOND);
+        copies
+    };
+    assert_eq!(copies_of_a_slot(2, 0.0), 2);
+    copies_of_a_slot(3, 0.2);
+    assert!(copies_of_a_slot(4, 0.0) > 3);
+    (5..16).for_each(|mark| _ = copies_of_a_slot(mark, 0.0));
+    assert_eq!(copies_of_a_slot(16, 0.0), 2);
+}

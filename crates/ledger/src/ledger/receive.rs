@@ -11,7 +11,7 @@ use crate::durable::Checkpoint;
 use crate::incarnations::Incarnations;
 use crate::members::Members;
 use crate::message::{Body, Message};
-use crate::peers::Peer;
+use crate::peers::{LOSSY_TICKS, Peer};
 use crate::planted::Bug;
 use crate::slot::{Hash, Link, Slot};
 
@@ -235,6 +235,9 @@ impl Ledger {
 
     fn on_want(&mut self, from: &ServerName, hash: Hash, mut pieces: Vec<u16>) {
         let Some(body) = self.bodies.get(&hash).or(self.chain.find(hash)).cloned() else { return };
+        if Piece::is_long(&body) {
+            self.peers.entry(from).lossy_ticks = LOSSY_TICKS;
+        }
         if pieces.is_empty() {
             pieces.extend(0..Piece::count(&body));
         }

@@ -84,14 +84,17 @@ impl Ledger {
         }
     }
 
-    /// A body crosses each link once, and lost pieces are for the receiver to ask for. Voters pass it on to each
-    /// other, so that its author's death costs them no round trip.
+    /// Voters pass a body on to each other, so that its author's death costs them no round trip, and repeat it. But a long
+    /// one only goes from its author, once, to a peer that has lately lost no piece. The rest is for the receiver to ask for.
     fn send_body(&mut self, to: &ServerName, body: &Slot, is_resend: bool) {
         let hash = body.link().hash;
-        if body.prev() != self.head() || !(self.is_voter(to) || self.open.authored == Some(hash)) {
+        let is_spared = Piece::is_long(body) && self.peers.get(to).is_none_or(|peer| peer.lossy_ticks == 0);
+        let is_passed_on = self.is_voter(to) && !is_spared;
+        if body.prev() != self.head() || !(is_passed_on || self.open.authored == Some(hash)) {
             return;
         }
-        let copies = if is_resend && Piece::count(body) <= MAX_REPEATED_PIECES { COPIES } else { 1 };
+        let copies =
+            if is_resend && !is_spared && Piece::count(body) <= MAX_REPEATED_PIECES { COPIES } else { 1 };
         let sent = self.open.sent.entry((to.clone(), hash)).or_default();
         if *sent < copies {
             *sent += 1;
