@@ -85,7 +85,10 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
     let (publish, feeds) = watch::channel(None);
 
     memory::keep_trimming()?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .on_thread_start(priority::give_way)
+        .enable_all()
+        .build()?;
     let _inside = runtime.enter();
     let (files, gauges, events) = (config.clone(), metrics.disk.clone(), inputs.clone());
     // It may wait for space, or check a long history.

@@ -29,6 +29,7 @@ impl Scribe {
         let ((calls, called), places) = (mpsc::sync_channel(1), Arc::<Places>::default());
         let own = places.clone();
         let work = move || {
+            crate::priority::give_way();
             for task in called.into_iter().filter_map(|()| own.task.lock().take()) {
                 let checkpoint = task.run();
                 *own.checkpoint.lock() = Some(checkpoint);

@@ -74,7 +74,7 @@ use floodwatch_model::time::Now;
 use floodwatch_node::{Feed, Node};
 use floodwatch_store::{Store, StoreError};
 use parking_lot::Mutex;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::Runtime;
 use tokio::time::{sleep, timeout};
 use tower_http::timeout::RequestBodyTimeoutLayer;
 
@@ -133,8 +133,7 @@ pub fn start(
     (unconfirmed, controllers, profiles, more_routes): (Keeper, Arc<Controllers>, Arc<Profiles>, Router),
 ) -> Result<Runtime> {
     let config = &*revisions.config();
-    let runtime =
-        Builder::new_multi_thread().worker_threads(WORKERS).thread_name("api").enable_all().build()?;
+    let runtime = crate::priority::runtime("api", WORKERS)?;
     let _inside = runtime.enter();
     let tls = tls::api_acceptor(revisions.watch(), metrics.certificate_expiry.clone())?;
     let serve = serve::listen(config.listen.api, tls, metrics.api_gate.clone())?;

@@ -139,6 +139,7 @@ fn keep_up(store: Store, metrics: DiskMetrics, tell: impl Fn(DiskEvent) + Send +
     // A hub's stores share their counters.
     let raise = |counter: &Counter, counted: &mut u64, to: u64| counter.inc_by(to - replace(counted, to));
     let thread = thread::Builder::new().name("disk-upkeep".into()).spawn(move || {
+        crate::priority::give_way();
         let (mut upkeep, mut report_at) = (Upkeep::new(store.clone(), Instant::now()), Instant::now());
         let (mut found, mut repaired) = (0, 0);
         loop {

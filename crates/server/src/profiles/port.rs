@@ -123,6 +123,7 @@ impl Profiles {
     }
 
     fn serve(&self, port: &Port, events: &Receiver<Event>) {
+        crate::priority::give_way();
         let (mut contacts, mut due) = (Contacts::default(), Mono::default());
         loop {
             let (event, now) = (events.recv_timeout(due.since(self.clock.now().mono)), self.clock.now());
