@@ -23,6 +23,11 @@ const MOST_URGENT: usize = 64;
 const PATIENCE: Duration = Duration::from_secs(1);
 /// A collector that has restarted has forgotten its sets.
 const TELL_SETS_EVERY: Duration = Duration::from_secs(2);
+/// The archive takes one piece of an answer in this long, or about 200 datagrams a second, so that a campaign's profiles
+/// leave the server's cores and link to its alarms. All that a sender can hold then takes under three minutes.
+const PIECE_EVERY: Duration = Duration::from_micros(750);
+/// What it has not taken in this long, it may take at once.
+const SAVED_UP: Duration = Duration::from_secs(2);
 const TRIES: u8 = 3;
 const PAGES_AT_ONCE: u32 = 32;
 /// More than a datagram holds.
@@ -48,7 +53,11 @@ pub(super) struct Link {
     heard_at: Option<Mono>,
     tell_sets_at: Mono,
     watches: Queue<(Arc<Watch>, Mono)>,
-    fetches: Queue<Fetch>,
+    /// Those of the largest attacks, which wait for nothing, and the others.
+    fetches: [Queue<Fetch>; 2],
+    /// When the others that have been asked for are due, each reckoned at as many pieces as the last answer had.
+    paced_until: Mono,
+    answer_pieces: u8,
     /// What leaves next.
     requests: VecDeque<Request>,
     /// By the questions' numbers.
@@ -59,7 +68,7 @@ pub(super) struct Link {
 impl Link {
     /// Numbers begin with the time, so no answer to a former run's question is taken for one to this run's.
     pub fn new(now: UnixMs, pages_per_s: f64) -> Self {
-        let (heard_at, tell_sets_at, watches, fetches, requests, awaited) = Default::default();
+        let (heard_at, tell_sets_at, watches, fetches, paced_until, requests, awaited) = Default::default();
         let bucket = Bucket::new(pages_per_s, BURST_PAGES);
         Self {
             pages_per_s,
@@ -68,6 +77,8 @@ impl Link {
             tell_sets_at,
             watches,
             fetches,
+            paced_until,
+            answer_pieces: 1,
             requests,
             awaited,
             last_number: now.0 << 1,
@@ -85,7 +96,8 @@ impl Link {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.watches.len() + self.fetches.len() + self.requests.len() + self.awaited.len() == 0
+        let fetches: usize = self.fetches.iter().map(Queue::len).sum();
+        self.watches.len() + fetches + self.requests.len() + self.awaited.len() == 0
     }
 
     pub fn tell(&mut self, now: Mono, watch: &Arc<Watch>) {
@@ -107,7 +119,7 @@ impl Link {
 
     pub fn fetch(&mut self, now: Mono, watch: &Arc<Watch>, most_headers: u16) {
         let new = || Fetch { watch: watch.clone(), most_headers, queued_at: now, tries: 0 };
-        let fetch = self.fetches.entry(&watch.attack, new);
+        let fetch = self.fetches[usize::from(!watch.is_detailed)].entry(&watch.attack, new);
         (fetch.watch, fetch.most_headers) = (watch.clone(), most_headers);
     }
 
@@ -178,12 +190,15 @@ impl Link {
                 }
                 Item::ClosedSteps(_) | Item::Statement(_) | Item::Explained(..) => {}
                 Item::Piece(piece) => {
-                    let number = piece.question;
+                    let (number, pieces) = (piece.question, piece.count);
                     let Some(Awaited { answer, .. }) = self.awaited.get_mut(&number) else { continue };
                     if !answer.on_piece(piece) {
                         continue;
                     }
                     let (is_urgent, is_complete) = (answer.question.is_urgent, answer.is_complete());
+                    if !is_urgent && answer.watch.as_ref().is_some_and(|watch| !watch.is_detailed) {
+                        self.answer_pieces = pieces;
+                    }
                     // A sender answers each kind in order, so the later questions have come closer.
                     let later = self.awaited.range_mut(number..).map(|(_, it)| it);
                     later
@@ -203,8 +218,10 @@ impl Link {
         while self.watches.first().is_some_and(|(_, at)| now.since(*at) > REACH) {
             self.watches.pop();
         }
-        while self.fetches.first().is_some_and(|fetch| now.since(fetch.queued_at) > REACH) {
-            self.fetches.pop();
+        for fetches in &mut self.fetches {
+            while fetches.first().is_some_and(|fetch| now.since(fetch.queued_at) > REACH) {
+                fetches.pop();
+            }
         }
         let mut partial = Vec::new();
         for (_, Awaited { answer, tries, .. }) in self.awaited.extract_if(.., |_, it| now >= it.until) {
@@ -212,7 +229,7 @@ impl Link {
                 partial.push(answer);
             } else if let Some(watch) = answer.watch.filter(|_| tries < TRIES) {
                 let most_headers = answer.question.most_headers;
-                self.fetches.entry(&watch.attack.clone(), || Fetch {
+                self.fetches[usize::from(!watch.is_detailed)].entry(&watch.attack.clone(), || Fetch {
                     watch,
                     most_headers,
                     queued_at: now,
@@ -221,6 +238,16 @@ impl Link {
             }
         }
         partial
+    }
+
+    fn next_fetch(&mut self, now: Mono) -> Option<Fetch> {
+        let [largest, others] = &mut self.fetches;
+        if let Some((_, fetch)) = largest.pop() {
+            return Some(fetch);
+        }
+        let (_, fetch) = (self.paced_until <= now + SAVED_UP).then(|| others.pop())??;
+        self.paced_until = self.paced_until.max(now) + PIECE_EVERY * self.answer_pieces.into();
+        Some(fetch)
     }
 
     /// Watches go before fetches, since a flood that is not watched is hardly sampled.
@@ -233,7 +260,7 @@ impl Link {
             while self.requests.len() < REQUESTS_AHEAD {
                 if let Some((_, (watch, _))) = self.watches.pop() {
                     self.requests.push_back(Request::Watch(Arc::unwrap_or_clone(watch)));
-                } else if let Some((_, fetch)) = (room > 0).then(|| self.fetches.pop()).flatten() {
+                } else if let Some(fetch) = (room > 0).then(|| self.next_fetch(now)).flatten() {
                     let wanted = (Subject::Whole, fetch.most_headers, false);
                     let request = self.question(now, Some(fetch.watch), wanted, fetch.tries + 1);
                     self.requests.push_back(request);

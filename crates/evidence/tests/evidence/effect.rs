@@ -339,3 +339,28 @@ fn a_lone_vantage_cannot_speak_for_others_or_stretch_the_steps() {
         assert_steps(&found.offered_bps, 500.0, 0.1);
     }
 }
+
+#[test]
+fn a_campaigns_profiles_come_at_a_steady_pace_and_a_large_floods_goes_first() {
+    let mut bench = Bench::new();
+    bench.senders.remove(&collector(2));
+    let attacks = begin_campaign(&mut bench, 5);
+    bench.run(10.0);
+    let large = Attack { peak_bps: u64::MAX, ..bench.attack(VICTIM, &[1, 2]) };
+    bench.open.push(large.clone());
+    bench.play(&[1, 2], 50, syn(VICTIM, 80));
+    let before = bench.saved.len();
+    bench.run(10.0);
+    assert!(!bench.saved_flood(&large).is_empty());
+    let headers: usize = attacks
+        .iter()
+        .filter(|it| bench.saved.contains_key(&AttackKey::of(it)))
+        .map(|it| bench.saved_flood(it).len())
+        .sum();
+    assert!(
+        before < bench.saved.len() && bench.saved.len() < attacks.len() && headers < 20 * 8000,
+        "{headers}"
+    );
+    bench.run(100.0);
+    assert_eq!(bench.saved.len(), attacks.len() + 1);
+}
