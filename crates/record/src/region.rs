@@ -2,7 +2,7 @@
 //!
 //! Applying a verdict costs in proportion to that verdict, however many attacks are open.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -81,6 +81,8 @@ pub struct RegionState {
     without_victim: Option<Key>,
     spans: NetIndex<Span>,
     by_target: BTreeSet<(IpNet, Key)>,
+    /// How many open attacks each target has. Each verdict asks that of all that it lists.
+    attacks_on: HashMap<IpNet, usize>,
     /// Each target, under its oldest open attack.
     targets: BTreeMap<Key, IpNet>,
     open_index: OpenIndex,
@@ -160,9 +162,12 @@ impl RegionState {
     pub fn targets_after(&self, ending: &BTreeSet<Key>, opening: impl Iterator<Item = IpNet>) -> Vec<IpNet> {
         let opening: Vec<_> = opening.map(target_of).collect();
         let opened = BTreeSet::from_iter(&opening);
-        let stays = |target: &IpNet| {
-            self.on_target(*target).any(|key| !ending.contains(&key)) || opened.contains(target)
-        };
+        let mut leaving = HashMap::<_, usize>::new();
+        for victim in ending.iter().filter_map(|key| self.core.open.get(key)?.victim) {
+            *leaving.entry(target_of(victim)).or_default() += 1;
+        }
+        let stays =
+            |target: &IpNet| self.attacks_on.get(target) > leaving.get(target) || opened.contains(target);
         let listed = self.head().map_or(&[][..], |head| head.summary.targets());
         let mut targets: BTreeSet<_> = listed.iter().copied().filter(stays).collect();
         let mut others = self.targets.values().copied().filter(stays).chain(opening.iter().copied());
@@ -269,7 +274,9 @@ impl RegionState {
         self.open_index.insert(key, begin);
         self.index_victim(key, begin.victim);
         if let Some(target) = begin.victim.map(target_of) {
-            if self.on_target(target).next().is_none() {
+            let attacks = self.attacks_on.entry(target).or_default();
+            *attacks += 1;
+            if *attacks == 1 {
                 self.targets.insert(key, target);
             }
             self.by_target.insert((target, key));
@@ -334,6 +341,10 @@ impl RegionState {
 
     fn forget_target(&mut self, key: Key, target: IpNet) {
         self.by_target.remove(&(target, key));
+        match self.attacks_on.get_mut(&target) {
+            Some(attacks @ 2..) => *attacks -= 1,
+            _ => _ = self.attacks_on.remove(&target),
+        }
         if self.targets.remove(&key).is_some() {
             let oldest = self.on_target(target).next();
             self.targets.extend(oldest.map(|oldest| (oldest, target)));

@@ -18,7 +18,7 @@ mod roster;
 
 use std::time::Duration;
 
-pub use fold::{Context, FoldTime, VERDICT_BYTES, add_up, fold, former_release, next_fold_at};
+pub use fold::{Context, FoldTime, Haste, VERDICT_BYTES, add_up, fold, former_release, next_fold_at};
 pub use inbox::Inbox;
 pub use outbox::{BadOutbox, MachineBoot, Outbox, UnencodedWrite, Write, patience_with_set_back};
 pub use priority::Priority;

@@ -13,6 +13,7 @@ use floodwatch_model::topology::{Cell, Collector, Topology};
 use floodwatch_model::widenings::Widenings;
 use floodwatch_record::folded::Victim;
 use ipnet::IpNet;
+use rustc_hash::FxHashMap;
 use smol_str::SmolStr;
 
 /// One version of the configuration. Making it costs in proportion to the routers, however many prefixes there are.
@@ -23,6 +24,8 @@ pub struct Roster {
     routers_version: u64,
     /// Places in the topology's cells.
     cells: BTreeMap<CellId, usize>,
+    /// The place of each router's cell. Every witness of every run is looked up, at each review.
+    seats: Arc<FxHashMap<VantageId, usize>>,
     /// The withdrawals of keys that this server has seen, by region. The next fold of each puts them in the ledger.
     revoked: BTreeMap<RegionName, BTreeMap<VantageId, u64>>,
     /// Earlier versions, oldest first, for the floods that are reported late.
@@ -40,9 +43,12 @@ struct Former {
 impl Roster {
     pub fn new(topology: Arc<Topology>, version: u64) -> Self {
         let ids = topology.cells().iter().map(|cell| topology.cell_id(&cell.name));
+        let cells = topology.cells().iter().enumerate();
+        let seats = cells.flat_map(|(place, cell)| cell.roster.iter().map(move |seat| (seat.vantage, place)));
         Self {
             cells: ids.zip(0..).collect(),
             widenings: Widenings::after(version, topology.prefixes()),
+            seats: Arc::new(seats.collect()),
             topology,
             version,
             routers_version: version,
@@ -249,9 +255,10 @@ impl Roster {
     /// Each witness that has left the run's group, with its cell.
     fn moved_witnesses(&self, run: &Run) -> impl Iterator<Item = (VantageId, &Cell)> + Clone {
         let has_lost_its_guard = self.has_lost_its_guard(run);
+        let own = if let GroupId::Cell(own) = run.group { Some(self.cells.get(&own)) } else { None };
         run.entrances().iter().filter_map(move |witness| {
-            let (place, _) = self.topology.place_of(witness.vantage)?;
-            let has_moved = matches!(run.group, GroupId::Cell(own) if self.cells.get(&own) != Some(&place));
+            let place = *self.seats.get(&witness.vantage)?;
+            let has_moved = own.is_some_and(|own| own != Some(&place));
             (has_lost_its_guard || has_moved).then(|| (witness.vantage, &self.topology.cells()[place]))
         })
     }

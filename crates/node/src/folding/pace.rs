@@ -11,7 +11,7 @@ use std::time::Duration;
 use floodwatch_model::run::{Incarnation, Marks, Owner};
 use floodwatch_model::time::{Epoch, LEASE, Mono, TICK, UnixMs};
 use floodwatch_record::folded::{Fold, FoldState, SenderState};
-use floodwatch_runs::{HEARTBEAT, Inbox, Priority, VERDICT_BYTES};
+use floodwatch_runs::{HEARTBEAT, Haste, Inbox, Priority, VERDICT_BYTES};
 
 use crate::clock::Time;
 
@@ -20,8 +20,8 @@ const BULK_WINDOW: Duration = Duration::from_millis(5);
 pub(super) const URGENT_BYTES: usize = 48 << 10;
 /// After so many lost slots in a row, a server goes first.
 const PATIENCE: u32 = 2;
-/// A fold of so many victims takes some 5 ms, which is worth sparing the other servers.
-const LARGE_FOLD_VICTIMS: usize = 256;
+/// A fold of so many victims takes over a millisecond and 20 datagrams, which is worth sparing the other servers.
+const LARGE_FOLD_VICTIMS: usize = 64;
 /// The server that made the last large fold has twice as long for the next as that took, within these bounds. Rival folds
 /// would make servers that are short of CPU slower still.
 const SHORTEST_YIELD: Duration = TICK.saturating_mul(5);
@@ -67,13 +67,13 @@ impl Pace {
         self.last_verdict.take_if(|last| last.awaits_victim && new_runs.any(|run| run.victim.is_some()));
     }
 
-    /// The room for a fold now, if it is its turn. `ready_at` is when it will have something to record.
+    /// The room for a fold now, and how it is filled, if it is its turn. `ready_at` is when it will have something to record.
     pub(super) fn room(
         &mut self,
         time: Time,
         ready_at: Option<Mono>,
         first: Option<Priority>,
-    ) -> Option<usize> {
+    ) -> Option<(usize, Haste)> {
         let now = time.mono;
         if ready_at.is_none_or(|at| at > now) {
             (self.turn, self.bulk_at) = (ready_at, None);
@@ -87,15 +87,15 @@ impl Pace {
         let tick_ends = (time.best + free_at.max(self.yields_until).since(now)).epoch().start() + TICK;
         let bulk_at =
             *self.bulk_at.get_or_insert(free_at.max(now + (tick_ends - BULK_WINDOW).since(time.best)));
-        let (turn, room_bytes) = if self.passed_over >= PATIENCE {
-            (free_at, VERDICT_BYTES)
+        let (turn, room_bytes, haste) = if self.passed_over >= PATIENCE {
+            (free_at, VERDICT_BYTES, Haste::AllAtOnce)
         } else if self.is_urgent(now, first) {
-            (free_at, URGENT_BYTES)
+            (free_at, URGENT_BYTES, Haste::NewFloods)
         } else {
-            (bulk_at, VERDICT_BYTES)
+            (bulk_at, VERDICT_BYTES, Haste::Spread)
         };
         self.turn = Some(turn);
-        (turn <= now).then_some(room_bytes)
+        (turn <= now).then_some((room_bytes, haste))
     }
 
     pub(super) fn is_planned(&self) -> bool {

@@ -241,8 +241,8 @@ impl FoldedRegion {
         let mut context = Context::new(state, &self.name, roster, fold_time);
         context.is_calm = self.links.has_cells() && self.links.calm_lease(time).is_ok();
         let ready_at = next_fold_at(&context, &self.inbox).map(|at| time.mono + at.since(time.best));
-        context.room_bytes =
-            self.pace.room(time, ready_at, self.inbox.highest_priority(folds))?.min(most_bytes);
+        let (room_bytes, haste) = self.pace.room(time, ready_at, self.inbox.highest_priority(folds))?;
+        (context.room_bytes, context.haste) = (room_bytes.min(most_bytes), haste);
         if context.room_bytes < URGENT_BYTES {
             return None;
         }

@@ -640,3 +640,13 @@ fn a_region_reads_clear_before_its_recorder_has_seen_an_end_that_had_waited() {
     }
     assert_eq!((fleet.story(), fleet.status(3)), (story(&["+A", "-A clear"]), Status::Clear));
 }
+
+#[test]
+fn a_burst_of_floods_is_spread_over_a_few_small_verdicts() {
+    let mut fleet = Fleet::new();
+    (0..1200).for_each(|number| _ = fleet.begin(0, host(number), 100_000));
+    fleet.play(300);
+    assert_eq!(fleet.open(0).len(), 1200);
+    let sizes = Vec::from_iter(fleet.history().iter().map(|verdict| verdict.began.len()));
+    assert!(sizes.iter().all(|&begins| begins <= 450), "{sizes:?}");
+}

@@ -8,6 +8,7 @@ use floodwatch_record::folded::FoldState;
 use floodwatch_record::{RegionState, Revised, State};
 use ipnet::IpNet;
 
+use super::haste::Haste;
 use super::leg::is_replayed;
 use crate::Roster;
 
@@ -26,6 +27,7 @@ pub struct Context<'a> {
     /// Whether any judge finds a cell's links flooded now.
     pub are_links_flooded: bool,
     pub room_bytes: usize,
+    pub haste: Haste,
     pub(super) ledger: &'a State,
     pub(super) state: &'a RegionState,
 }
@@ -51,6 +53,7 @@ impl<'a> Context<'a> {
             is_calm: false,
             are_links_flooded: false,
             room_bytes: VERDICT_BYTES,
+            haste: Haste::AllAtOnce,
             ledger,
             state: ledger.region(region),
         }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
 use floodwatch_model::ids::CellId;
-use floodwatch_model::run::{Incarnation, Lane, Marks, Owner, RunState, SenderClock, Watch, Watches};
+use floodwatch_model::run::{Incarnation, Lane, Marks, Owner, Run, RunState, SenderClock, Watch, Watches};
 use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_record::folded::{Admission, HeldRun, Position, SenderState, Victim};
 
@@ -34,15 +34,34 @@ pub(super) fn choose<'a>(context: &Context<'a>, inbox: &'a Inbox, room_bytes: us
         foldable(context, inbox, lane).map(|it| it.take(FOLDED_AT_ONCE).collect()).collect()
     };
     let (mut new, changes) = (queues(Lane::New), queues(Lane::Changes));
+    let new_step = context.haste.for_new_floods(waiting(context, &new));
+    let changes_step = context.haste.for_the_rest(waiting(context, &changes));
     let changes = in_turn(context, changes);
     let has_late_ends = changes.iter().map(|it| &it.batch.heartbeat).any(|it| it.current_at + LEASE < it.at);
     let part = if has_late_ends && new.iter().all(|queue| queue.len() < FOLDED_AT_ONCE) { 2 } else { 1 };
-    let (changes, changes_bytes) = fitting(&changes, room_bytes / CHANGES_PART * part);
+    let (changes, changes_bytes) = fitting(&changes, changes_step.min(room_bytes / CHANGES_PART * part));
     let overtaking =
         inbox.overtaking(context.folds()).filter(|arrival| true_send_time(context.time, arrival).is_some());
     new.iter_mut().for_each(|queue| cut_after_known_victims(context, queue, room_bytes / CHANGES_PART));
     let new = largest_first(new, overtaking);
-    [fitting(&new, room_bytes.saturating_sub(changes_bytes)).0, changes].concat()
+    [fitting(&new, new_step.min(room_bytes.saturating_sub(changes_bytes))).0, changes].concat()
+}
+
+/// Each batch's bytes, and how long it has waited. A full queue may have any backlog behind it, so it counts as overdue.
+fn waiting(context: &Context, queues: &[Vec<&Arrival>]) -> impl Iterator<Item = (usize, Duration)> {
+    let now = context.time.mono;
+    queues.iter().flat_map(move |queue| {
+        let waited = move |at| if queue.len() < FOLDED_AT_ONCE { now.since(at) } else { Duration::MAX };
+        queue
+            .iter()
+            .map(move |arrival| (stored_bytes(arrival, arrival.batch.runs.iter()), waited(arrival.at)))
+    })
+}
+
+/// About what folding a batch stores, if those of its runs are the first on their victims.
+fn stored_bytes<'a>(arrival: &Arrival, firsts: impl Iterator<Item = &'a Run>) -> usize {
+    let begins_bytes: usize = firsts.map(|run| BEGIN_BYTES + 2 * run.witnesses.len()).sum();
+    arrival.bytes + USUAL_RUN_BYTES * arrival.batch.runs.len() + begins_bytes
 }
 
 /// For each sender, the batches that could be folded now.
@@ -74,10 +93,7 @@ fn cut_after_known_victims(context: &Context, queue: &mut Vec<&Arrival>, room_by
 fn fitting<'a, 'b>(batches: &'b [&'a Arrival], room_bytes: usize) -> (&'b [&'a Arrival], usize) {
     let (mut victims, mut total_bytes) = (HashSet::new(), 0);
     for (place, arrival) in batches.iter().enumerate() {
-        let runs = &arrival.batch.runs;
-        let firsts = runs.iter().filter(|run| victims.insert(run.victim));
-        let begins_bytes: usize = firsts.map(|run| BEGIN_BYTES + 2 * run.witnesses.len()).sum();
-        let bytes = arrival.bytes + USUAL_RUN_BYTES * runs.len() + begins_bytes;
+        let bytes = stored_bytes(arrival, arrival.batch.runs.iter().filter(|run| victims.insert(run.victim)));
         if place > 0 && total_bytes + bytes > room_bytes {
             return (&batches[..place], total_bytes);
         }

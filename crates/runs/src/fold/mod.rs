@@ -17,6 +17,7 @@
 mod admission;
 mod context;
 mod continuation;
+mod haste;
 mod informed;
 mod intake;
 mod leg;
@@ -40,6 +41,7 @@ use floodwatch_model::wire::runs::encoded_len;
 use floodwatch_record::folded::{EndedAttack, EndedAttacks, Fold, Position};
 
 pub use self::context::{Context, FoldTime, VERDICT_BYTES};
+pub use self::haste::Haste;
 use self::intake::News;
 pub(crate) use self::leg::likely_last_sight;
 pub use self::profile::{add_up, former_release};
@@ -98,8 +100,10 @@ pub fn fold(context: &Context, inbox: &Inbox) -> Option<Fold> {
     }
     let room_bytes = context.room_bytes.saturating_sub(FIXED_BYTES);
     let due = |now: Position| folds.reviews().take_while(move |&(at, _)| at <= now.uptime);
-    let reviews =
-        due(position(context, context.time.best)).take(room_bytes / REVIEWS_PART / REVIEW_BYTES).count();
+    let (now, fitting) = (position(context, context.time.best), room_bytes / REVIEW_BYTES);
+    let waiting = due(now).take(4 * fitting).map(|(at, _)| (REVIEW_BYTES, now.uptime.since(at)));
+    let most_reviews = fitting.min(context.haste.for_the_rest(waiting) / REVIEW_BYTES);
+    let reviews = due(now).take(most_reviews.min(fitting / REVIEWS_PART)).count();
     let batches = intake::choose(context, inbox, room_bytes - reviews * REVIEW_BYTES);
 
     let mut fold = empty(context, intake::date(context, &batches));
@@ -109,7 +113,7 @@ pub fn fold(context: &Context, inbox: &Inbox) -> Option<Fold> {
     }
     senders.expire(fold.position, |owner| !context.is_roster_behind() && context.roster.has_lost(owner));
     news.runs.values().flatten().for_each(|held| senders.doubt_other_judges(&held.run, fold.position));
-    for (_, victim) in due(fold.position).take(1 + room_bytes / REVIEW_BYTES) {
+    for (_, victim) in due(fold.position).take(1 + most_reviews) {
         news.runs.entry(victim).or_default();
     }
     fold.watches = news.watches();
