@@ -55,13 +55,9 @@ pub fn summary(
             |prefix, share| SourceShare { prefix, share },
         ),
         asns: shares(&flood, |it| (it.asn != 0).then_some(it.asn), |asn, share| AsnShare { asn, share }),
-        protocols: shares(
-            &flood,
-            |it| Some(it.protocol),
-            |protocol, share| ProtocolShare { protocol, share },
-        ),
-        source_ports: shares(&flood, |it| it.has_ports().then_some(it.source_port), port),
-        destination_ports: shares(&flood, |it| it.has_ports().then_some(it.destination_port), port),
+        protocols: shares(&flood, Header::sure_protocol, |protocol, share| ProtocolShare { protocol, share }),
+        source_ports: shares(&flood, |it| it.sure_ports()[0], port),
+        destination_ports: shares(&flood, |it| it.sure_ports()[1], port),
         lengths: shares(
             &flood,
             |it| Some(length_bin(it.length)),

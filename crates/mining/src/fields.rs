@@ -43,11 +43,12 @@ pub enum Field {
 impl Field {
     pub const ALL: [Self; 3] = [Self::SourcePort, Self::DestinationPort, Self::Length];
 
+    /// None if the packet has none, or its export only a guess.
     pub fn value(self, header: &Header) -> Option<u16> {
         match self {
-            Self::SourcePort => header.has_ports().then_some(header.source_port),
-            Self::DestinationPort => header.has_ports().then_some(header.destination_port),
-            Self::Length => Some(header.length),
+            Self::SourcePort => header.sure_ports()[0],
+            Self::DestinationPort => header.sure_ports()[1],
+            Self::Length => header.sure_length(),
         }
     }
 

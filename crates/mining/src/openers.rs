@@ -14,8 +14,12 @@ pub(crate) fn rules_for_openers(traffic: &Traffic, rules: &[Match]) -> Vec<Match
     let mut by_opener = BTreeMap::<_, Vec<&Point>>::new();
     for point @ Point { header, .. } in traffic.flood.iter().filter(|own| own.is_named) {
         let may_be_masked = header.source == network_of(header.source).addr();
-        if header.tcp_flags == Some(Sample::SYN) && !may_be_masked && !point.is_matched_by(rules) {
-            by_opener.entry((header.source, header.destination_port)).or_default().push(point);
+        if header.tcp_flags == Some(Sample::SYN)
+            && !may_be_masked
+            && !point.is_matched_by(rules)
+            && let [_, Some(port)] = header.sure_ports()
+        {
+            by_opener.entry((header.source, port)).or_default().push(point);
         }
     }
     let least_load = PRICE_OF_CHANGE * traffic.sure_load(&traffic.risen);

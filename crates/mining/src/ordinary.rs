@@ -80,7 +80,7 @@ fn kinds(is_ipv6: bool) -> Vec<Kind> {
 pub(crate) fn includes(header: &Header) -> bool {
     KINDS[usize::from(header.destination.is_ipv6())]
         .iter()
-        .any(|kind| header.passes(kind.packets) == Some(true))
+        .any(|kind| header.passes(kind.packets) != Some(false))
 }
 
 /// The packets of QUIC servers, if the rule matches over the allowed share of them.

@@ -33,8 +33,14 @@ pub(crate) fn services(traffic: &Traffic) -> Vec<Match> {
         services.entry(PORTS[side].with(packets, port.map_or(ANY, |own| own..=own))).or_default().push(point);
     }
     let outline = |(packets, points): (Match, Vec<&Point>)| {
-        let is_shown = traffic.sure_count(points.iter().copied()) >= FEWEST_SAMPLES;
-        let lengths = traffic.shown_span(Field::Length, &points).filter(|_| is_shown)?;
+        if traffic.sure_count(points.iter().copied()) < FEWEST_SAMPLES {
+            return None;
+        }
+        let has_guesses =
+            traffic.sure_count(points.iter().copied().filter(|own| own.header.sure_length().is_none())) > 0.0;
+        let Some(lengths) = traffic.shown_span(Field::Length, &points).filter(|_| !has_guesses) else {
+            return Some(packets);
+        };
         // One length is one kind of message. A range may go on into the next cell.
         let (first, last) = (*lengths.start(), *lengths.end());
         let wider = Field::Length.cells(first.saturating_sub(1), last.saturating_add(1));

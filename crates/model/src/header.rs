@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv6Addr};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::flowspec::{Match, Ports, TcpFlags};
+use crate::flowspec::{Match, Ports, Protocol, TcpFlags, has_fixed_lengths};
 use crate::names::{VantageId, ZoneName};
 use crate::sample::Sample;
 use crate::time::UnixMs;
@@ -48,6 +49,10 @@ pub struct Header {
     pub is_discarded: Option<bool>,
     /// Whether it may be several packets together, with their mean length and all their flags.
     pub is_merged: bool,
+    /// What the export does not show, as a sum. 1: a port that reads zero may be any, and the packet any fragment.
+    /// 2: the TCP flags were cut off. 4: the length is a mean of several packets, or takes in a link's header.
+    #[serde(default)]
+    pub guesses: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -120,8 +125,8 @@ impl Header {
         let has_ports = sample.source_port | sample.destination_port != 0;
         let fragment =
             has(Sample::FRAGMENT).then_some(if has_ports { Fragment::First } else { Fragment::Later });
-        let has_flags =
-            sample.protocol == Sample::TCP && !has(Sample::GUESSED) && fragment != Some(Fragment::Later);
+        let lacks_flags = has(Sample::GUESSED) || sample.guesses & Sample::UNSURE_FLAGS != 0;
+        let has_flags = sample.protocol == Sample::TCP && !lacks_flags && fragment != Some(Fragment::Later);
         Self {
             at_ms,
             weight: sample.weight as f32,
@@ -138,12 +143,14 @@ impl Header {
             fragment,
             is_discarded: has(Sample::DISCARDED).then_some(true),
             is_merged: sample.has_merged_flags,
+            guesses: sample.guesses,
         }
     }
 
     /// The sample as detection saw it, as far as its class depends on that.
     pub fn to_sample(&self) -> Sample {
-        let is_guessed = self.protocol == Sample::TCP && self.has_ports();
+        let is_guessed =
+            self.protocol == Sample::TCP && self.has_ports() && !self.is_unsure(Sample::UNSURE_FLAGS);
         let tcp_flags = self.tcp_flags.unwrap_or((Sample::GUESSED | Sample::ACK) * u8::from(is_guessed));
         Sample {
             destination: Sample::destination_of(self.destination),
@@ -170,7 +177,28 @@ impl Header {
         matches!(self.protocol, Sample::TCP | Sample::UDP) && self.fragment != Some(Fragment::Later)
     }
 
-    /// Whether a Flowspec rule matches it. None if that depends on a field which no sample or this export has.
+    fn is_unsure(&self, guess: u8) -> bool {
+        self.guesses & guess != 0
+    }
+
+    /// None if the export has no protocol, or ends among IPv6's extension headers. A router looks behind those (RFC 8956,
+    /// section 3.3).
+    pub fn sure_protocol(&self) -> Option<u8> {
+        let is_extension = self.destination.is_ipv6() && matches!(self.protocol, 43 | 44 | 51 | 60);
+        Some(self.protocol).filter(|&number| number != 0 && !is_extension)
+    }
+
+    /// The source's and the destination's. None for one that the packet or its export lacks.
+    pub fn sure_ports(&self) -> [Option<u16>; 2] {
+        let is_sure = |port| self.has_ports() && (port != 0 || !self.is_unsure(Sample::UNSURE_PORTS));
+        [self.source_port, self.destination_port].map(|port| is_sure(port).then_some(port))
+    }
+
+    pub fn sure_length(&self) -> Option<u16> {
+        (!self.is_unsure(Sample::UNSURE_LENGTH)).then_some(self.length)
+    }
+
+    /// Whether a Flowspec rule matches it. None if that depends on a field which this export lacks or only guesses.
     pub fn is_matched_by(&self, destination: IpNet, rule: Match) -> Option<bool> {
         if destination.contains(&self.destination) { self.passes(rule) } else { Some(false) }
     }
@@ -178,33 +206,59 @@ impl Header {
     /// The same, whatever its destination.
     #[inline]
     pub fn passes(&self, rule: Match) -> Option<bool> {
-        let shortest = if self.length == Self::PADDED_LENGTH { 0 } else { self.length };
-        let has_port = |ports: Option<Ports>, port| {
-            ports.is_none_or(|it| self.has_ports() && it.range().contains(&port))
+        let mut is_sure = true;
+        let mut may_pass = |outcome: Option<bool>| {
+            is_sure &= outcome.is_some();
+            outcome != Some(false)
         };
-        let has_flags = |wanted: TcpFlags| match self.tcp_flags {
+        let protocol = |wanted: Protocol| Some(self.sure_protocol()? == wanted.number(self.destination));
+        let passes = rule.source.is_none_or(|source| source.contains(&self.source))
+            && rule.protocol.is_none_or(|wanted| may_pass(protocol(wanted)))
+            && (!rule.fragment || may_pass(self.is_fragment(Fragment::Later)))
+            && (!rule.first_fragment || may_pass(self.is_fragment(Fragment::First)))
+            && rule.source_port.is_none_or(|wanted| may_pass(self.has_port(0, wanted)))
+            && rule.destination_port.is_none_or(|wanted| may_pass(self.has_port(1, wanted)))
+            && rule.lengths().is_none_or(|wanted| may_pass(self.has_length(wanted, rule)))
+            && rule.tcp_flags.is_none_or(|wanted| may_pass(self.has_flags(wanted)));
+        if passes { (is_sure && rule.icmp_type.is_none()).then_some(true) } else { Some(false) }
+    }
+
+    /// Whether the export may have missed the packet's ports, and with them the signs of a fragment.
+    fn may_hide_ports(&self) -> bool {
+        self.sure_protocol().is_none()
+            || (self.is_unsure(Sample::UNSURE_PORTS) && self.source_port | self.destination_port == 0)
+    }
+
+    fn is_fragment(&self, wanted: Fragment) -> Option<bool> {
+        // Only ports tell a first fragment from a later one.
+        let has_any_place =
+            self.fragment == Some(Fragment::Later) && !matches!(self.protocol, Sample::TCP | Sample::UDP);
+        (!has_any_place && !self.may_hide_ports()).then_some(self.fragment == Some(wanted))
+    }
+
+    fn has_port(&self, side: usize, wanted: Ports) -> Option<bool> {
+        self.sure_ports()[side]
+            .map_or_else(|| self.lacks_transport(), |port| Some(wanted.range().contains(&port)))
+    }
+
+    fn has_flags(&self, wanted: TcpFlags) -> Option<bool> {
+        match self.tcp_flags {
             Some(flags) if self.is_merged => merged_flags_pass(flags, wanted),
             Some(flags) => Some(wanted.matches(flags)),
-            None => (!self.has_ports()).then_some(false),
-        };
-        let passes = rule.source.is_none_or(|source| source.contains(&self.source))
-            && rule.protocol.is_none_or(|own| own.number(self.destination) == self.protocol)
-            && (!rule.fragment || self.fragment == Some(Fragment::Later))
-            && (!rule.first_fragment || self.fragment == Some(Fragment::First))
-            && has_port(rule.source_port, self.source_port)
-            && has_port(rule.destination_port, self.destination_port)
-            && rule
-                .lengths()
-                .is_none_or(|lengths| *lengths.start() <= self.length && shortest <= *lengths.end());
-        let hangs_on_padding =
-            || rule.lengths().is_some_and(|it| !it.contains(&shortest) || !it.contains(&self.length));
-        match passes {
-            true if rule.icmp_type.is_some() || hangs_on_padding() => {
-                rule.tcp_flags.and_then(has_flags).filter(|&has_them| !has_them)
-            }
-            true => rule.tcp_flags.map_or(Some(true), has_flags),
-            false => Some(false),
+            None => self.lacks_transport(),
         }
+    }
+
+    /// The outcome of a test of ports or flags that the header lacks: it fails if the packet surely has none.
+    fn lacks_transport(&self) -> Option<bool> {
+        (!self.has_ports() && !self.may_hide_ports()).then_some(false)
+    }
+
+    fn has_length(&self, wanted: RangeInclusive<u16>, rule: Match) -> Option<bool> {
+        let longest = self.sure_length().or_else(|| has_fixed_lengths(rule).then_some(self.length))?;
+        let shortest = if longest == Self::PADDED_LENGTH { 0 } else { longest };
+        let may_pass = *wanted.start() <= longest && shortest <= *wanted.end();
+        (may_pass == (wanted.contains(&shortest) && wanted.contains(&longest))).then_some(may_pass)
     }
 }
 

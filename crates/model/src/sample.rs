@@ -31,6 +31,8 @@ pub struct Sample {
     pub flags: u8,
     /// Whether the TCP flags may be those of several packets together, as in a flow record.
     pub has_merged_flags: bool,
+    /// What the export does not show, as a bit set of the `UNSURE_` constants. Detection goes by the guess. No rule may.
+    pub guesses: u8,
 }
 
 impl Sample {
@@ -47,6 +49,13 @@ impl Sample {
     pub const DISCARDED: u8 = 0x40;
     /// The export gives no TCP flags, so `ACK` is a guess.
     pub const GUESSED: u8 = 0x80;
+
+    /// A port that reads zero may be any, and with no port a fragment may be the first.
+    pub const UNSURE_PORTS: u8 = 0x01;
+    /// The TCP flags were cut off.
+    pub const UNSURE_FLAGS: u8 = 0x02;
+    /// The length is a mean of several packets, or takes in a link's header.
+    pub const UNSURE_LENGTH: u8 = 0x04;
 
     pub const ICMP: u8 = 1;
     pub const TCP: u8 = 6;

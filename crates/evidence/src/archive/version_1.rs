@@ -87,6 +87,7 @@ impl From<OldHeader> for Header {
             fragment: old.fragment,
             is_discarded: old.is_discarded,
             is_merged: old.is_merged,
+            guesses: 0,
         }
     }
 }

@@ -115,6 +115,10 @@ impl<'a> Packet<'a> {
         let flags = payload.get(TCP_FLAGS_AT).map_or(0, |flags| flags & TCP_FLAGS) * u8::from(is_tcp);
         let has_null_ports = (self.protocol == Sample::UDP) & (payload.first_chunk() == Some(&[0; 4]));
         let flags = flags | (Sample::NULL_PORTS * u8::from(has_null_ports));
+        let is_cut_before = |end: usize| self.payload.is_some() & (payload.len() < end);
+        // Whatever the protocol, the cut may lie inside IPv6's fragment header.
+        let guesses = (Sample::UNSURE_PORTS * u8::from(is_cut_before(4)))
+            | (Sample::UNSURE_FLAGS * u8::from(is_tcp & is_cut_before(TRANSPORT_BYTES)));
         let sample = Sample {
             destination: self.destination,
             source: self.source,
@@ -122,10 +126,10 @@ impl<'a> Packet<'a> {
             destination_port: ports as u16,
             protocol: self.protocol,
             flags: flags | (Sample::FRAGMENT * u8::from(self.is_fragment)),
+            guesses,
             ..Sample::default()
         };
-        let needed = 4 * usize::from(has_ports) + (TCP_FLAGS_AT - 3) * usize::from(is_tcp);
-        (sample, self.payload.is_none() | (payload.len() >= needed))
+        (sample, !has_ports | (guesses == 0))
     }
 }
 

@@ -42,12 +42,12 @@ impl Reading {
         is_readable: bool,
     ) -> Self {
         // No header may claim more than its frame, and one that is yet to be segmented claims nothing.
-        let plain = if (1..=length).contains(&ip_length) {
-            framed(ip_length.into())
+        let (plain, guesses) = if (1..=length).contains(&ip_length) {
+            (framed(ip_length.into()), sample.guesses)
         } else {
-            length.min(u16::MAX.into()) as u16
+            (length.min(u16::MAX.into()) as u16, sample.guesses | Sample::UNSURE_LENGTH)
         };
-        Self { sample: Sample { weight: 1, length: plain, ..sample }, length, is_whole, is_readable }
+        Self { sample: Sample { weight: 1, length: plain, guesses, ..sample }, length, is_whole, is_readable }
     }
 }
 

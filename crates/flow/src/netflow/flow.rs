@@ -124,12 +124,12 @@ impl Flow {
     fn of_counts(template: &Template, values: &Values, tunnels: &TunnelEnds, shown: &mut Shown) -> Self {
         let (fields, header) = (template.fields, Header::of(template, values, tunnels));
         let Header { source, destination, is_ipv6: is_v6, protocol, overhead, .. } = header;
-        let Counts { packets, bytes, length, is_total } = Counts::of(fields, values, overhead);
+        let Counts { packets, bytes, length, is_total, is_of_ip } = Counts::of(fields, values, overhead);
         let is_one_packet = packets == 1 && fields.has_any(PACKET_FIELDS);
         let (is_tcp, [source_port, destination_port]) = (protocol == Sample::TCP, header.ports);
-        let (own_source, element) = match is_tcp {
-            true => (Field::TcpSourcePort, Element::TcpPorts),
-            false => (Field::UdpSourcePort, Element::OtherPorts),
+        let (own_source, own_destination, element) = match is_tcp {
+            true => (Field::TcpSourcePort, Field::TcpDestinationPort, Element::TcpPorts),
+            false => (Field::UdpSourcePort, Field::UdpDestinationPort, Element::OtherPorts),
         };
         // Most exporters show a later fragment only by its lack of ports.
         let has_port = source_port | destination_port != 0;
@@ -148,6 +148,15 @@ impl Flow {
             tcp_flags = Sample::ACK | Sample::GUESSED;
         }
         let flags = tcp_flags | (Sample::FRAGMENT * u8::from(is_fragment));
+        let shows_ports = has_port
+            & fields.has_any([Field::SourcePort, own_source])
+            & fields.has_any([Field::DestinationPort, own_destination]);
+        let lacks_ports =
+            has_ports(protocol) & !shows_ports & !is_tail & (values[Field::FragmentOffset] == 0);
+        // A flow of nothing but SYNs is one packet, sent again and again.
+        let has_one_length = is_one_packet | (tcp_flags == Sample::SYN);
+        let guesses = (Sample::UNSURE_PORTS * u8::from(lacks_ports))
+            | (Sample::UNSURE_LENGTH * u8::from(!(has_one_length & is_of_ip)));
         let sample = Sample {
             destination,
             source,
@@ -157,6 +166,7 @@ impl Flow {
             protocol,
             flags,
             has_merged_flags: is_tcp && !is_one_packet,
+            guesses,
             ..Sample::default()
         };
         let counting = match values[Field::FirewallEvent] {
@@ -197,6 +207,8 @@ struct Counts {
     /// The mean.
     length: u16,
     is_total: bool,
+    /// Whether the bytes are surely those of the IP packets. Other elements count a link's header too, or only the payload.
+    is_of_ip: bool,
 }
 
 impl Counts {
@@ -229,7 +241,10 @@ impl Counts {
             .saturating_sub(packets.saturating_mul(overhead.into()));
         let mean = if packets > 1 { bytes / packets } else { bytes };
         let length = if octets > 0 { framed(mean) } else { mean.min(u16::MAX.into()) as u16 };
-        Self { packets, bytes, length, is_total }
+        let is_of_ip = (octets > 0)
+            & (overhead == 0)
+            & ((values[Field::Octets] > 0) | (values[Field::OtherOctets] == 0));
+        Self { packets, bytes, length, is_total, is_of_ip }
     }
 }
 

@@ -229,8 +229,13 @@ fn filled_in(mut reading: Reading, mut xdr: Xdr, records: u32, tunnels: &TunnelE
             if reading.sample.destination == 0 {
                 reading = Reading::new(decoded, reading.length, length, false, decoded.destination != 0);
             } else if reading.sample.destination == decoded.destination {
-                let Sample { flags, length, weight, .. } = reading.sample;
-                reading.sample = Sample { flags: flags | decoded.flags, length, weight, ..decoded };
+                let Sample { flags, length, weight, guesses, .. } = reading.sample;
+                // An agent that decodes only the bytes which it has kept leaves the same fields zero.
+                let filled = (Sample::UNSURE_PORTS
+                    * u8::from(decoded.source_port | decoded.destination_port != 0))
+                    | (Sample::UNSURE_FLAGS * u8::from(decoded.flags != 0));
+                let guesses = guesses & !filled;
+                reading.sample = Sample { flags: flags | decoded.flags, length, weight, guesses, ..decoded };
             }
         }
     }

@@ -2,6 +2,7 @@ mod agent;
 mod build;
 mod exporter;
 mod flows;
+mod guesses;
 mod headers;
 mod limits;
 mod long_flows;

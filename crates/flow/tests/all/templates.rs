@@ -58,6 +58,7 @@ fn the_three_formats_read_alike() {
         source_port: 53,
         destination_port: 40_000,
         protocol: 17,
+        guesses: Sample::UNSURE_LENGTH,
         ..Sample::default()
     };
     let read: Vec<_> = flows.iter().map(|flow| (flow.sample, flow.packets, flow.bytes, flow.rate)).collect();

@@ -1,6 +1,7 @@
 //! Rules are mined from samples, and judged on fresh packets.
 
 mod floods;
+mod guesses;
 mod liars;
 mod services;
 mod stops;

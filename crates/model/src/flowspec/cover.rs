@@ -42,6 +42,17 @@ pub fn is_spare(filter: Match, vectors: &[Vector]) -> bool {
     filter.fragment && !vectors.iter().copied().any(is_fragmented)
 }
 
+/// Whether it is a fixed rule with a least length. That lies far below the lengths of its vector's packets, so even a flow
+/// record's mean tells on which side they are.
+pub fn has_fixed_lengths(rule: Match) -> bool {
+    let fixed = [
+        (udp_from(53), LONGEST_DNS),
+        (udp_from(123), LONGEST_NTP),
+        (udp_fragments(), LONGEST_LATER_FRAGMENT),
+    ];
+    fixed.into_iter().any(|(packets, length)| rule == Match { longer_than: Some(length), ..packets })
+}
+
 pub(super) fn is_fragmented(vector: Vector) -> bool {
     use Vector::{Chargen, Cldap, Dns, Fragment, Mdns, Reflection, Snmp, WsDiscovery};
     matches!(vector, Fragment | Reflection | Chargen | Cldap | Dns | Mdns | Snmp | WsDiscovery)

@@ -10,7 +10,9 @@ use std::ops::RangeInclusive;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-pub use self::cover::{Cover, LONGEST_DNS, LONGEST_LATER_FRAGMENT, LONGEST_NTP, cover, is_spare};
+pub use self::cover::{
+    Cover, LONGEST_DNS, LONGEST_LATER_FRAGMENT, LONGEST_NTP, cover, has_fixed_lengths, is_spare,
+};
 pub use self::reach::packets_of;
 pub use self::values::{FlagTest, Ports, Protocol, TcpFlags};
 
