@@ -145,13 +145,18 @@ impl Listing {
         listing
     }
 
-    /// Each row that has changed since the last call, by its number.
-    pub fn take_changes(&mut self) -> impl Iterator<Item = (u64, Option<ListRow>)> + use<> {
+    /// Up to `most` of the rows that have changed since they were last taken, by their numbers. The lowest come first.
+    pub fn take_changes(&mut self, most: usize) -> impl Iterator<Item = (u64, Option<ListRow>)> + use<> {
         let encode = |Row { number, diversion, memo }| {
             let memo = memo.map(|memo| serde_json::to_string(&memo).expect("it is plain data").into());
             ListRow { number, diversion, memo }
         };
-        std::mem::take(&mut self.changed).into_iter().map(move |(number, row)| (number, row.map(encode)))
+        let taken = Vec::from_iter(std::iter::from_fn(|| self.changed.pop_first()).take(most));
+        taken.into_iter().map(move |(number, row)| (number, row.map(encode)))
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.changed.is_empty()
     }
 
     /// Forgets surplus withdrawn routes whose numbers are before `heard`. If there were any, returns how many are left.
@@ -165,13 +170,18 @@ impl Listing {
         (count > 0).then_some(self.past.len())
     }
 
+    /// As they will be once it has the `newer` rows of routes.
     #[cfg(test)]
-    pub fn rows(&self) -> Vec<Arc<Diversion>> {
-        let all = BTreeMap::from_iter(&self.routes)
-            .into_values()
-            .chain(BTreeMap::from_iter(&self.notes).into_values().flatten())
-            .chain(&self.past);
-        all.map(|row| row.diversion.clone()).collect()
+    pub fn rows(
+        &self,
+        newer: impl Iterator<Item = ((SmolStr, Target), Option<Diversion>)>,
+    ) -> Vec<Arc<Diversion>> {
+        let mut routes = BTreeMap::from_iter(
+            self.routes.iter().map(|(key, row)| (key.clone(), Some(row.diversion.clone()))),
+        );
+        routes.extend(newer.map(|(key, row)| (key, row.map(Arc::new))));
+        let others = BTreeMap::from_iter(&self.notes).into_values().flatten().chain(&self.past);
+        routes.into_values().flatten().chain(others.map(|row| row.diversion.clone())).collect()
     }
 
     pub fn past(&self) -> impl Iterator<Item = &Diversion> {

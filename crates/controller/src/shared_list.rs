@@ -139,13 +139,13 @@ mod tests {
         let withdrawn =
             Arc::new(listing.blank_row(Default::default(), Action::Divert, DiversionState::Withdrawn));
         (0..3 * MOST_PAST).for_each(|_| listing.add_past(withdrawn.clone()));
-        list.apply(listing.take_changes());
+        list.apply(listing.take_changes(usize::MAX));
         assert_eq!(listing.forget_oldest(list.given_to(0)), None);
         list.next_for(1, None).unwrap();
         assert_eq!(listing.forget_oldest(list.given_to(1)), Some(3 * MOST_PAST - ROWS_IN_REPORT));
         while list.next_for(1, Some(1)).is_some() {}
         assert_eq!(listing.forget_oldest(list.given_to(1)), Some(MOST_PAST));
-        list.apply(listing.take_changes());
+        list.apply(listing.take_changes(usize::MAX));
         let (mut heard, mut listed) = (0, BTreeSet::new());
         // A server has restarted, and asks for the whole list.
         let mut after = None;

@@ -15,8 +15,10 @@ use nix::sys::signal::SigSet;
 use nix::sys::stat::fstat;
 use parking_lot::Mutex;
 use tracing::callsite::Identifier;
-use tracing::{Level, Metadata};
+use tracing::{Event, Level, Metadata, Subscriber};
 use tracing_subscriber::fmt::MakeWriter;
+use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
+use tracing_subscriber::util::SubscriberInitExt;
 
 const QUEUE_LINES: usize = 1024;
 const MAX_LINE_BYTES: usize = 2048;
@@ -36,7 +38,19 @@ static IS_JOURNAL: LazyLock<bool> = LazyLock::new(|| {
 /// Sends `tracing`'s events to the log.
 pub fn init() {
     let format = tracing_subscriber::fmt().with_writer(Stderr).with_ansi(io::stderr().is_terminal());
-    if *IS_JOURNAL { format.without_time().with_level(false).init() } else { format.init() }
+    match *IS_JOURNAL {
+        true => format.without_time().with_level(false).finish().with(Pacing).init(),
+        false => format.finish().with(Pacing).init(),
+    }
+}
+
+/// Spares the work of formatting a line that would be left out.
+struct Pacing;
+
+impl<S: Subscriber> Layer<S> for Pacing {
+    fn event_enabled(&self, event: &Event<'_>, _: Context<'_, S>) -> bool {
+        !stderr().leaves_out(Instant::now(), &event.metadata().callsite())
+    }
 }
 
 /// The journal keeps the time itself, and takes a line's priority from its start.
@@ -78,6 +92,12 @@ struct Allowance {
     left_out: u64,
 }
 
+impl Allowance {
+    fn is_spent(&self, now: Instant) -> bool {
+        self.full_at + PACE > now + PACE * BURST
+    }
+}
+
 impl Log {
     fn new(out: impl Write + Send + 'static) -> Self {
         let (queue, items) = mpsc::sync_channel(QUEUE_LINES);
@@ -86,11 +106,17 @@ impl Log {
         Self { queue, allowances: Mutex::default() }
     }
 
+    /// Whether the statement has spent its allowance. Its line is then counted as left out.
+    fn leaves_out(&self, now: Instant, statement: &Identifier) -> bool {
+        let mut allowances = self.allowances.lock();
+        allowances.get_mut(statement).filter(|own| own.is_spent(now)).map(|own| own.left_out += 1).is_some()
+    }
+
     fn write(&self, now: Instant, statement: Identifier, line: &str) {
         let mut allowances = self.allowances.lock();
         let allowance = allowances.entry(statement).or_insert(Allowance { full_at: now, left_out: 0 });
         let full_at = allowance.full_at.max(now) + PACE;
-        let is_queued = full_at <= now + PACE * BURST && {
+        let is_queued = !allowance.is_spent(now) && {
             let kept = line[..line.floor_char_boundary(MAX_LINE_BYTES)].trim_end();
             let cut = if line.len() > MAX_LINE_BYTES { "..." } else { "" };
             let text = match allowance.left_out {

@@ -30,8 +30,8 @@ use crate::planner::{Clocks, is_watched};
 use crate::rules::Rows;
 use crate::sizes::Sizes;
 
-/// A few milliseconds of planning.
-const SIZES_AT_ONCE: usize = 128;
+/// Under half a millisecond of planning. The loop takes one input between two slices, and a new route needs several.
+const SIZES_AT_ONCE: usize = 12;
 const SENIORS_EVERY: Duration = Duration::from_secs(1);
 /// A start waits this long to hear what other controllers have chosen, and what the last run has left.
 const WAIT_FOR_SENIORS: Duration = Duration::from_secs(1);
@@ -329,6 +329,11 @@ impl Intake {
         self.read_what_is_missing(plan);
         self.read_reports(plan);
         is_current && plan.read_missed_verdict()
+    }
+
+    /// How many new attacks it has read that the plan has not taken.
+    pub fn unplanned(&self) -> usize {
+        self.backlog.unplanned()
     }
 
     /// Gives the plan a few of the attacks that have grown, so that no verdict waits for all. Returns whether more are left.

@@ -53,6 +53,9 @@ const WAIT_FOR_DISK: Duration = Duration::from_millis(2);
 /// While there is a backlog of new routes, the state folder, the servers' list and sizes that pass no threshold wait this long,
 /// and then get a tick. To the plan that is a slow disk. `journal/controller-follows-changes.md` has the gains.
 const ROUTES_GO_FIRST_FOR: Duration = Duration::from_secs(1);
+/// A third of a millisecond of work. The list is brought up to date by so many rows at a time, so that no route waits for
+/// a campaign's. What is left after `ROUTES_GO_FIRST_FOR` is done at once.
+const ROWS_AT_ONCE: usize = 64;
 const WAIT_AT_EXIT: Duration = Duration::from_secs(2);
 
 pub struct Settings {
@@ -97,6 +100,8 @@ struct Controller {
     list: Arc<Mutex<SharedList>>,
     /// When it last did the work that a backlog puts off.
     caught_up_at: Instant,
+    /// Since when the list is being brought up to date. The next status waits for that.
+    listing_since: Option<Instant>,
     reports: JoinSet<()>,
     mining: JoinSet<Outcome>,
     /// Why the last reload was refused.
@@ -172,6 +177,7 @@ pub async fn run(settings: Settings) -> Result<()> {
         status,
         list: Arc::default(),
         caught_up_at: Instant::now(),
+        listing_since: None,
         reports: JoinSet::new(),
         mining: JoinSet::new(),
         bad_rules: None,
@@ -210,14 +216,17 @@ impl Controller {
         loop {
             let (mut input, mut outcome, mut notice, mut signal, mut saved) = (None, None, None, None, None);
             let mut mined = None;
+            // The timer is always due amid a backlog, and must not keep an input waiting. Only the cluster and the outputs
+            // can have news without end, and each turn takes all of the outputs'.
             tokio::select! {
-                next = self.intake.next() => input = Some(next),
-                Some(next) = self.mining.join_next() => mined = Some(next.expect("a panic aborts")),
-                Some(next) = self.outputs.next() => outcome = Some(next),
-                next = self.speakers.next() => notice = Some(next),
-                Some(next) = self.memory.saved() => saved = Some(next),
+                biased;
                 next = signals.next() => signal = Some(next),
                 () = &mut end => signal = Some(Signal::Stop),
+                next = self.speakers.next() => notice = Some(next),
+                Some(next) = self.memory.saved() => saved = Some(next),
+                Some(next) = self.mining.join_next() => mined = Some(next.expect("a panic aborts")),
+                next = self.intake.next() => input = Some(next),
+                Some(next) = self.outputs.next() => outcome = Some(next),
                 () = sleep_until(wake) => {}
             }
             self.plan.set_time(clock::now());
@@ -266,24 +275,33 @@ impl Controller {
                 if matches!(self.memory, Memory::Disk { .. }) && self.speakers.has_unlinked_speaker() {
                     self.plan.on_own_speaker_found();
                 }
-                self.publish();
+                if !self.do_routes_go_first() {
+                    self.listing_since.get_or_insert_with(Instant::now);
+                } else if self.listing_since.is_none() {
+                    self.publish(false);
+                }
                 if self.outputs.has_syslog() {
                     let orders = self.order_log.poll(&self.intake.client, &self.intake.last_orders);
                     self.outputs.mention(orders.into_iter().map(Mention::Order).collect());
                 }
-                if !self.plan.has_backlog() || self.caught_up_at.elapsed() >= ROUTES_GO_FIRST_FOR + TICK {
+                if !self.has_backlog() || self.caught_up_at.elapsed() >= ROUTES_GO_FIRST_FOR + TICK {
                     self.caught_up_at = Instant::now();
                 }
                 pulse.beat(None);
             }
+            let has_more = has_more | self.update_list();
             let due = self.plan.next_timer().map(|due| Instant::now() + due.since(clock::now().mono));
             wake = if has_more { Instant::now() - TICK } else { due.map_or(tick, |due| due.min(tick)) };
         }
     }
 
+    fn has_backlog(&self) -> bool {
+        self.plan.has_backlog(self.intake.unplanned())
+    }
+
     fn do_routes_go_first(&self) -> bool {
         matches!(self.memory, Memory::Disk { .. })
-            && self.plan.has_backlog()
+            && self.has_backlog()
             && self.caught_up_at.elapsed() < ROUTES_GO_FIRST_FOR
     }
 
@@ -364,16 +382,24 @@ impl Controller {
         self.reports = (0..self.intake.client.servers().len()).map(|server| reporter(server).run()).collect();
     }
 
-    fn publish(&mut self) {
-        let unsaved = if let Memory::Disk { journal, .. } = &self.memory { journal.error() } else { None };
+    /// Returns whether more rows are left.
+    fn update_list(&mut self) -> bool {
+        let Some(since) = self.listing_since else { return false };
+        let most = if since.elapsed() < ROUTES_GO_FIRST_FOR { ROWS_AT_ONCE } else { usize::MAX };
         let mut list = self.list.lock();
-        let is_list_current = !self.do_routes_go_first();
-        if is_list_current {
-            let changes = self.plan.take_list_changes(list.heard);
-            list.apply(changes);
-        }
-        let counts = list.counts.clone();
+        let changes = self.plan.take_list_changes(list.heard, most);
+        list.apply(changes);
         drop(list);
+        if !self.plan.has_list_changes() {
+            self.listing_since = None;
+            self.publish(true);
+        }
+        self.listing_since.is_some()
+    }
+
+    fn publish(&mut self, is_list_current: bool) {
+        let unsaved = if let Memory::Disk { journal, .. } = &self.memory { journal.error() } else { None };
+        let counts = self.list.lock().counts.clone();
         if let Some(notifications) = &self.notifications {
             notifications
                 .set_routes((self.plan.is_current() && self.plan.may_mitigate()).then(|| self.list.clone()));

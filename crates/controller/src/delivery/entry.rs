@@ -29,7 +29,7 @@ pub struct Entry {
     /// What only another controller, or a run that left no record, can have announced: one route for each action.
     pub strays: Vec<Sent>,
     /// Another action that the last run reported. It takes the place of `sent` once nothing is under way.
-    pub reported: Option<Sent>,
+    pub reported: Option<Box<Sent>>,
     /// Whether it was announced when another controller may already have withdrawn it.
     pub may_be_revived: bool,
     pub flight: Flight,
@@ -38,6 +38,8 @@ pub struct Entry {
     pub waits_for_facts: Option<u64>,
     /// It is not announced until a senior controller is known to have it too, or to have left room for it.
     pub waits_for_senior: bool,
+    /// Whether it has changed since its row was made.
+    pub is_unlisted: bool,
 }
 
 /// Whether the output has what is in `sent`.
@@ -217,7 +219,7 @@ impl Entry {
         let Desired { wanted, queued, .. } = &self.desired;
         let Some(Sent { route, taken_ms, .. }) = &self.sent else {
             let unread = self.announceable(stage).is_none().then_some("the ledger has not been read yet");
-            let queued = queued.as_ref().map(|(route, why)| (route, DiversionState::Queued, Some(*why)));
+            let queued = queued.as_ref().map(|(route, why)| (&**route, DiversionState::Queued, Some(*why)));
             return wanted.as_ref().map(|wanted| (&wanted.route, DiversionState::Sending, unread)).or(queued);
         };
         if self.is_leaving(stage) {

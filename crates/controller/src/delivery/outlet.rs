@@ -182,6 +182,10 @@ impl Outlet {
         Some(Delivery { output: self.name.clone(), ticket, event })
     }
 
+    pub fn has_flights(&self) -> bool {
+        !self.flights.is_empty()
+    }
+
     /// When `next` has something, unless an outcome comes first.
     pub fn next_timer(&self) -> Option<Mono> {
         TURNS.into_iter().flatten().filter_map(|&turn| self.due(turn)).map(|due| due.at).min()

@@ -5,7 +5,7 @@
 //! output never holds more than its budget. Each entry is filed in the indexes that apply to it, so no step scans.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use floodwatch_model::mitigation::{Action, Diversion, DiversionState, Taken};
@@ -52,6 +52,8 @@ pub struct Register {
     senior: Option<BTreeSet<Target>>,
     deferring: BTreeSet<Target>,
     uncarried: usize,
+    /// The entries whose rows are out of date. A new route changes four times on its way, and needs only one row.
+    unlisted: VecDeque<Target>,
 }
 
 #[derive(Debug, Default)]
@@ -143,7 +145,7 @@ impl Register {
         match self.sent(target).filter(|sent| !sent.is_refused) {
             None => self.restore(reported, effects),
             Some(sent) if self.takes_tables() || sent.route.measure.action == measure.action => {}
-            Some(_) => self.change(target, effects, |entry| entry.reported = Some(reported)),
+            Some(_) => self.change(target, effects, |entry| entry.reported = Some(reported.into())),
         }
         self.change(target, effects, |entry| entry.has_unread_cause = is_newer);
     }
@@ -339,8 +341,8 @@ impl Register {
     /// What is desired may have changed while the event was on its way.
     pub fn on_outcome(&mut self, news: &News, failure: Option<&Failure>, effects: &mut Effects) {
         let Some(route) = news.route() else { return };
-        let (now, row) =
-            (effects.now.mono, self.entries.get(&route.target).and_then(|own| self.row(own, effects)));
+        let leaving = matches!(news, News::Withdraw(..)).then(|| self.entries.get(&route.target)).flatten();
+        let (now, row) = (effects.now.mono, leaving.and_then(|own| self.row(own, effects)));
         let is_withdrawn = self.change(route.target, effects, |entry| {
             let flight = std::mem::take(&mut entry.flight);
             entry.retry = failure.map(|_| Retry::again(entry.retry, now));
@@ -439,6 +441,34 @@ impl Register {
         self.uncarried > 0
     }
 
+    /// Brings up to `most` of its rows in the listing up to date.
+    pub fn list(&mut self, most: usize, effects: &mut Effects) {
+        for _ in 0..most {
+            let Some(target) = self.unlisted.pop_front() else { return };
+            let Some(entry) = self.entries.get_mut(&target) else { continue };
+            entry.is_unlisted = false;
+            let entry = &self.entries[&target];
+            let row =
+                self.row(entry, effects).map(|row| (row, entry.memo(self.stage, self.is_at_own_speaker)));
+            effects.listing.set_route(&self.output, target, row);
+        }
+    }
+
+    pub fn is_listed(&self) -> bool {
+        self.unlisted.is_empty()
+    }
+
+    /// The rows that `list` has yet to make, by their places in the listing.
+    #[cfg(test)]
+    pub fn unlisted_rows(
+        &self,
+        effects: &Effects,
+    ) -> impl Iterator<Item = ((SmolStr, Target), Option<Diversion>)> {
+        let row =
+            |target| Some(((self.output.clone(), target), self.row(self.entries.get(&target)?, effects)));
+        self.unlisted.iter().copied().filter_map(row)
+    }
+
     /// The one way in which an entry changes, so that the indexes, the state file and the listing all follow.
     fn change<T>(
         &mut self,
@@ -461,12 +491,15 @@ impl Register {
         if entry.strays != strays {
             effects.facts.push(Fact::Strays(self.output.clone(), target, entry.strays.clone()));
         }
-        let row = self.row(&entry, effects).map(|row| (row, entry.memo(self.stage, self.is_at_own_speaker)));
-        effects.listing.set_route(&self.output, target, row);
         let is_in_use = entry.sent.is_some() || !entry.strays.is_empty() || entry.flight != Flight::None;
         if is_in_use || entry.desired != Desired::default() {
+            if !std::mem::replace(&mut entry.is_unlisted, true) {
+                self.unlisted.push_back(target);
+            }
             self.file(target, &entry, true);
             self.entries.insert(target, entry);
+        } else {
+            effects.listing.set_route(&self.output, target, None);
         }
         outcome
     }
@@ -484,7 +517,7 @@ impl Register {
             return;
         }
         if let Some(reported) = entry.reported.take() {
-            entry.strays.extend(entry.sent.replace(reported));
+            entry.strays.extend(entry.sent.replace(*reported));
             (entry.receipt, entry.tenure, entry.is_inherited) = (Receipt::Unknown, Tenure::Unclaimed, true);
             entry.follow_desired();
         }

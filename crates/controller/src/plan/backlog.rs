@@ -11,8 +11,11 @@ use foldhash::{HashMap, HashSet};
 
 use super::Plan;
 
-/// Under a millisecond of planning, in which a fast receiver does not run out of requests.
+/// Under half a millisecond of planning.
 const SLICE: usize = 12;
+/// An event that has been answered is followed by the next only between two slices. A fast receiver answers about one in
+/// the time that an attack takes to plan, so with this slice it never runs out of the 16 that it may have at once.
+const SLICE_AMID_EVENTS: usize = 4;
 /// Holds stand still while any verdict waits. So no more are taken in once there has been a backlog for this long.
 const LONGEST: Duration = Duration::from_secs(20);
 const MOST_VERDICTS: usize = 10_000;
@@ -21,6 +24,8 @@ const MOST_VERDICTS: usize = 10_000;
 pub struct Backlog {
     verdicts: VecDeque<Waiting>,
     since: Mono,
+    /// How many open attacks in those the plan lacks.
+    unplanned: usize,
 }
 
 struct Waiting {
@@ -36,6 +41,10 @@ struct Waiting {
 impl Backlog {
     pub fn is_empty(&self) -> bool {
         self.verdicts.is_empty()
+    }
+
+    pub fn unplanned(&self) -> usize {
+        self.unplanned
     }
 
     pub fn is_full(&self, now: Mono) -> bool {
@@ -57,8 +66,9 @@ impl Backlog {
             plan.on_began(free.into_iter().map(|place| began[place].clone()), verdict.epoch, age);
             // Neighbours are planned together, since they may share a route.
             open.extend(waiting);
-            open.sort_by_key(|&place| (began[place].bps.checked_ilog10(), began[place].victim));
+            open.sort_by_cached_key(|&place| (began[place].bps.checked_ilog10(), began[place].victim));
         }
+        self.unplanned += open.len();
         self.verdicts.push_back(Waiting { verdict, age, changed: 0, ended: 0, open });
     }
 
@@ -74,7 +84,7 @@ impl Backlog {
     /// Ends go before the new attacks, since they free places in a budget.
     pub fn step(&mut self, plan: &mut Plan) {
         let Some(Waiting { verdict, age, changed, ended, open }) = self.verdicts.front_mut() else { return };
-        let mut room = SLICE;
+        let mut room = if plan.has_flights() { SLICE_AMID_EVENTS } else { SLICE };
         let mut next = |taken: &mut usize, count: usize| {
             let first = std::mem::replace(taken, count.min(*taken + room));
             room -= *taken - first;
@@ -83,6 +93,7 @@ impl Backlog {
         let (changes, ends) = (next(changed, verdict.changed.len()), next(ended, verdict.ended.len()));
         plan.on_changes(&verdict.changed[changes], &verdict.ended[ends], verdict.epoch);
         let began = open.drain(open.len().saturating_sub(room)..).map(|place| verdict.began[place].clone());
+        self.unplanned -= began.len();
         plan.on_began(began, verdict.epoch, *age);
         let is_taken = open.is_empty() && (*changed, *ended) == (verdict.changed.len(), verdict.ended.len());
         if let Some(Waiting { verdict, .. }) = self.verdicts.pop_front_if(|_| is_taken) {

@@ -282,10 +282,19 @@ impl Plan {
         (has_alerts || may_act) && self.planner.victims().attacked_count() > 0
     }
 
-    /// The rows of the list that have changed since the last call, by their numbers. A server has had those before `heard`.
-    pub fn take_list_changes(&mut self, heard: u64) -> impl Iterator<Item = (u64, Option<ListRow>)> + use<> {
+    /// Up to `most` of the list's rows that have changed, by their numbers. A server has had those before `heard`.
+    pub fn take_list_changes(
+        &mut self,
+        heard: u64,
+        most: usize,
+    ) -> impl Iterator<Item = (u64, Option<ListRow>)> + use<> {
+        self.outlets.values_mut().for_each(|outlet| outlet.register.list(most, &mut self.effects));
         self.effects.facts.extend(self.effects.listing.forget_oldest(heard).map(Fact::Remembered));
-        self.effects.listing.take_changes()
+        self.effects.listing.take_changes(most)
+    }
+
+    pub fn has_list_changes(&self) -> bool {
+        self.effects.listing.has_changes() || self.outlets.values().any(|outlet| !outlet.register.is_listed())
     }
 
     pub fn may_mitigate(&self) -> bool {
@@ -300,7 +309,9 @@ impl Plan {
 
     #[cfg(test)]
     pub fn diversions(&self) -> Vec<std::sync::Arc<floodwatch_model::mitigation::Diversion>> {
-        self.effects.listing.rows()
+        self.effects
+            .listing
+            .rows(self.outlets.values().flat_map(|outlet| outlet.register.unlisted_rows(&self.effects)))
     }
 
     /// Whether a person's word would have something done for the victim.

@@ -165,11 +165,17 @@ impl Plan {
         }
     }
 
-    /// Whether more new routes wait than their output takes at once, and none waits for the disk.
-    pub fn has_backlog(&self) -> bool {
+    /// Whether more new routes wait than their output takes at once, with one for each `unplanned` attack, and none waits
+    /// for the disk.
+    pub fn has_backlog(&self, unplanned: usize) -> bool {
         let mut outlets = self.outlets.values();
-        outlets.clone().any(|outlet| outlet.register.new_jobs() > outlet.profile.max_parallel)
+        outlets.clone().any(|outlet| outlet.register.new_jobs() + unplanned > outlet.profile.max_parallel)
             && !outlets.any(|outlet| outlet.register.waits_for_disk())
+    }
+
+    /// Whether an output may at any moment be ready for its next event.
+    pub(super) fn has_flights(&self) -> bool {
+        self.outlets.values().any(Outlet::has_flights)
     }
 
     /// The speakers to keep a connection to.

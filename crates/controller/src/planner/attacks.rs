@@ -14,7 +14,7 @@ use super::steps::Case;
 use super::{Planner, Wait, possible_routes};
 use crate::event::{MAX_ATTACKS_LISTED, Route};
 use crate::listing::ReportedRoute;
-use crate::state::{AttackState, Confirmation, Grant, Phase, Victim, VictimState};
+use crate::state::{AttackState, Confirmation, Grant, Grants, Phase, Victim, VictimState};
 
 /// Of one victim's earlier attacks that keep nothing of their own, so many are remembered.
 const MAX_EARLIER: usize = 64;
@@ -110,8 +110,8 @@ impl Planner {
         let had_routes = |state: &&VictimState| state.attacks().any(|attack| !attack.grants.is_empty());
         let released = self.victims.get(victim).filter(had_routes).map(|state| VictimState {
             latest: AttackState {
-                grants: BTreeSet::new(),
-                suspected: BTreeSet::new(),
+                grants: Grants::default(),
+                suspected: Grants::default(),
                 ..state.latest.clone()
             },
             earlier: Vec::new(),
@@ -132,7 +132,7 @@ impl Planner {
                 |attack: &&mut AttackState| attack.ended.is_some_and(|ended| ended.start() + longest <= now);
             for attack in state.earlier.iter_mut().filter(is_over) {
                 for grants in [&mut attack.grants, &mut attack.suspected] {
-                    grants.retain(|grant| !lapses(grant));
+                    grants.remove_all(lapses);
                 }
             }
             self.store(&victim, Some(state));
@@ -202,9 +202,9 @@ impl Planner {
             let open_attacks = usize::from(state.phase == Phase::Open);
             for attack in state.attacks_mut().skip(open_attacks) {
                 let is_within_hold = attack.ended.is_some_and(|ended| now < ended.start() + hold);
-                let saved = if is_within_hold { BTreeSet::new() } else { mem::take(&mut attack.grants) };
+                let saved = if is_within_hold { Grants::default() } else { mem::take(&mut attack.grants) };
                 attack.suspected.extend(saved.iter().cloned());
-                for grant in attack.suspected.clone() {
+                for grant in Vec::from_iter(attack.suspected.iter().cloned()) {
                     let Some(last) = reported.get(&grant) else { continue };
                     let is_its_cause = last.route.cause == attack.cause || !victim.is_confirmed;
                     let is_its = is_its_cause || saved.contains(&grant);

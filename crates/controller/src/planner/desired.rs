@@ -76,21 +76,24 @@ impl Tables {
             if let Source::Order(_) = source {
                 self.index_order(&old, &requests);
             }
-            let mut slots = BTreeMap::<_, (Vec<Request>, bool)>::new();
-            for request in &requests {
-                let (own, _) = slots.entry((&request.output, request.route.target)).or_default();
-                // Nearly every slot keeps just one, for as long as its attack lasts.
-                own.reserve_exact(1);
-                own.push(request.clone());
-            }
-            for request in &old {
-                let (new, has_lost) = slots.entry((&request.output, request.route.target)).or_default();
-                *has_lost |= new.iter().all(|new| new.action() != request.action());
-            }
-            for ((output, target), (new, has_lost)) in slots {
+            let mut all = Vec::from_iter(
+                requests.iter().map(|own| (own, true)).chain(old.iter().map(|own| (own, false))),
+            );
+            all.sort_by_key(|(own, _)| (&own.output, &own.route.target));
+            for alike in
+                all.chunk_by(|(a, _), (b, _)| (&a.output, &a.route.target) == (&b.output, &b.route.target))
+            {
+                let (new, old) = alike.split_at(alike.partition_point(|&(_, is_new)| is_new));
+                let has_lost =
+                    old.iter().any(|(old, _)| new.iter().all(|(new, _)| new.action() != old.action()));
+                let (output, target) = (&alike[0].0.output, alike[0].0.route.target);
                 let output = self.outputs.get_mut(output).expect("requests are made for the rules' outputs");
+                let new = new.iter().map(|&(own, _)| own.clone()).collect();
                 output.table.set(target, &source, new, reason.filter(|_| has_lost));
-                if target.filter.is_none() && !matches!(source, Source::Extension(_)) {
+                if target.filter.is_none()
+                    && !matches!(source, Source::Extension(_))
+                    && self.ordered.covers(target.prefix)
+                {
                     self.unextended.insert(target.prefix);
                 }
             }
@@ -164,7 +167,7 @@ impl Tables {
             wanted.route.measure.action == Action::Divert
                 && self.blackholes_around(target.prefix).any(is_unextended)
         }) {
-            desired.queued = Some((wanted.route, "an ordered blackhole lies around it"));
+            desired.queued = Some((wanted.route.into(), "an ordered blackhole lies around it"));
         }
         // A diversion that is only tolerated gets no extension, since it may not be there at all.
         let is_beside =

@@ -4,7 +4,7 @@
 //! ended, a grant can only shrink. So a hold announces nothing new, and what a release or a budget took stays away.
 //! The exception is a host under another attack: a full budget may merge the diversion that it keeps into its block.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use floodwatch_model::mitigation::Action;
 use smol_str::SmolStr;
@@ -16,7 +16,7 @@ use super::request::{Class, Rank, Reason, Request, Standing};
 use super::steps::{Case, Note};
 use crate::event::{Route, Target};
 use crate::rules::Rules;
-use crate::state::{AttackState, Grant, Phase, Victim, VictimState};
+use crate::state::{AttackState, Grant, Grants, Phase, Victim, VictimState};
 
 #[derive(Debug, Default)]
 pub struct Decision {
@@ -41,7 +41,7 @@ pub fn decide(
     let (latest, is_open) = (state.latest.clone(), state.phase == Phase::Open);
     let held_until =
         latest.ended.filter(|_| !is_open).map(|ended| ended.start() + stretched_hold(victim, state, rules));
-    let mut requests = BTreeMap::new();
+    let mut requests = Vec::new();
     let dismissals = state.dismissals();
     for (age, attack) in state.attacks_mut().enumerate() {
         let is_asking = is_acting && age == 0;
@@ -70,7 +70,7 @@ pub fn decide(
         let is_merged_at = |output: &SmolStr| {
             earnings.iter().zip(&merged).any(|(earning, rule)| earning.output == *output && rule.is_some())
         };
-        let mut counted = Vec::new();
+        let mut counted = Vec::with_capacity(earnings.len());
         for (earning, &merged) in earnings.iter().zip(&merged) {
             let is_granted = merged.is_some() || attack.grants.contains(&earning.grant());
             let is_needed = match earning.role {
@@ -104,13 +104,13 @@ pub fn decide(
 
         attack.grants = counted.iter().filter(|request| request.is_granted()).map(Request::grant).collect();
         attack.suspected = suspected.iter().map(Request::grant).collect();
-        for request in counted.into_iter().chain(suspected) {
-            let suspicion = Some(request.standing).filter(|_| !request.counts());
-            let key = (request.output.clone(), request.route.target, request.route.measure, suspicion);
-            requests.entry(key).or_insert(Request { held_until, ..request });
-        }
+        requests.reserve_exact(counted.len() + suspected.len());
+        requests
+            .extend(counted.into_iter().chain(suspected).map(|request| Request { held_until, ..request }));
     }
-    let mut requests = Vec::from_iter(requests.into_values());
+    // Of like requests, that of the newest attack stays.
+    requests.sort_by(|a, b| likeness(a).cmp(&likeness(b)));
+    requests.dedup_by(|a, b| likeness(a) == likeness(b));
     for undercutting in take_undercutting(&mut requests, rules) {
         state.revoke(&undercutting.grant());
     }
@@ -119,8 +119,13 @@ pub fn decide(
     Decision { requests, ..decision }
 }
 
+fn likeness(request: &Request) -> impl Ord {
+    let suspicion = Some(request.standing).filter(|_| !request.counts());
+    (&request.output, &request.route.target, request.route.measure, suspicion)
+}
+
 /// The wider rule among `grants` that stands for this one, if the rules still permit that.
-fn merged_rule(earning: &Earning, grants: &BTreeSet<Grant>) -> Option<Target> {
+fn merged_rule(earning: &Earning, grants: &Grants) -> Option<Target> {
     let Earning { output, target, role: Role::Mergeable(limit), .. } = earning else { return None };
     let alike = grants.iter().filter(|grant| (&grant.output, grant.target.filter) == (output, target.filter));
     alike
@@ -190,7 +195,7 @@ struct Asker<'a> {
 impl Asker<'_> {
     /// The parts of `earning` that lie within `grants`. New rules can narrow a diversion or a rule, but they cut no
     /// blackhole into new ones.
-    fn within(&self, earning: &Earning, grants: &BTreeSet<Grant>, standing: Standing) -> Vec<Request> {
+    fn within(&self, earning: &Earning, grants: &Grants, standing: Standing) -> Vec<Request> {
         let Earning { output, target, measure, .. } = earning;
         if let Some(merged) = merged_rule(earning, grants) {
             let merged_for = Some(self.attack.vectors.iter().copied().collect());

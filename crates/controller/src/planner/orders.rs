@@ -78,7 +78,7 @@ impl Orders {
                         && is_released_by(order, victim, exact(grant.target, Measure::plain(grant.action)))
                 };
                 for grants in [&mut attack.grants, &mut attack.suspected] {
-                    has_taken |= grants.extract_if(.., is_released).count() > 0;
+                    has_taken |= grants.remove_all(is_released);
                 }
             }
         }

@@ -116,7 +116,7 @@ pub enum Class {
 pub struct Desired {
     pub wanted: Option<Wanted>,
     /// A route that is asked for and cannot be had, and why.
-    pub queued: Option<(Route, &'static str)>,
+    pub queued: Option<(Box<Route>, &'static str)>,
     /// These may stay where they are in force, but are not announced.
     pub tolerated: Vec<Route>,
     /// Another controller may have these in force, and those that are tolerated. It is too early to withdraw them for it.

@@ -119,6 +119,9 @@ impl Slot {
     }
 
     pub fn leaders(&self) -> Leaders<'_> {
+        if self.requests.len() == 1 {
+            return Leaders(self.requests.values().flatten().collect());
+        }
         let mut sources = Vec::from_iter(self.requests.keys().take_while(|_| self.groups.is_empty()));
         for Group { by_weight, by_cause } in self.groups.values() {
             sources.extend(by_weight.last().map(|(_, source)| source));

@@ -110,17 +110,22 @@ impl Victims {
         if !is_open {
             self.set_wait(victim, None);
         }
-        let old = self.states.remove(victim);
+        let old = self.states.get_mut(victim);
         let undated = self.undated.entry(victim.region.clone()).or_default();
         if let Some(id) = old.as_ref().and_then(|old| old.latest.id.as_ref()) {
             undated.remove(id);
         }
-        let Some(state) = state else { return self.by_net.retain_at(victim.net, |other| other != victim) };
-        if old.is_none() {
-            self.by_net.push(victim.net, victim.clone());
-        }
+        let Some(state) = state else {
+            self.states.remove(victim);
+            return self.by_net.retain_at(victim.net, |other| other != victim);
+        };
         undated.extend(state.latest.id.clone().filter(|_| state.latest.is_undated));
-        self.states.insert(victim.clone(), state.into());
+        if let Some(old) = old {
+            **old = state;
+        } else {
+            self.by_net.push(victim.net, victim.clone());
+            self.states.insert(victim.clone(), state.into());
+        }
         self.note_dating(victim);
     }
 

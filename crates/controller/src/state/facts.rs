@@ -15,7 +15,8 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use super::victim::{Grant, Victim, VictimState};
+use super::grants::Grant;
+use super::victim::{Victim, VictimState};
 use crate::event::{AlertKey, Cause, Ending, Route, Target, exact};
 use crate::planner::Orders;
 use crate::rules::{Customers, Destination, Rules};

@@ -296,8 +296,12 @@ impl Writer {
 fn lines(changes: impl Iterator<Item = impl serde::Serialize>) -> Vec<u8> {
     let mut text = Vec::new();
     for change in changes {
-        let json = serde_json::to_vec(&change).expect("facts are plain data");
-        text.extend([sum(&json).as_bytes(), &json, b"]\n"].concat());
+        let start = text.len();
+        text.resize(start + SUM_BYTES, 0);
+        serde_json::to_writer(&mut text, &change).expect("facts are plain data");
+        let (head, json) = text[start..].split_at_mut(SUM_BYTES);
+        head.copy_from_slice(sum(json).as_bytes());
+        text.extend(b"]\n");
     }
     text
 }

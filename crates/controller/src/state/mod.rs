@@ -2,6 +2,7 @@
 
 mod confirmation;
 mod facts;
+mod grants;
 mod journal;
 mod mining;
 mod victim;
@@ -16,9 +17,10 @@ use floodwatch_model::mitigation::Action;
 
 pub use self::confirmation::Confirmation;
 pub use self::facts::{Alerted, Calm, Fact, MOST_PAST, MOST_UNHEARD, Mark, SavedRules, Sent, State};
+pub use self::grants::{Grant, Grants};
 pub use self::journal::{Journal, Progress};
 pub use self::mining::Mining;
-pub use self::victim::{AttackState, Grant, Phase, Victim, VictimState, larger};
+pub use self::victim::{AttackState, Phase, Victim, VictimState, larger};
 use crate::rules::Rules;
 
 const FILE: &str = "state.jsonl";
@@ -210,7 +212,7 @@ mod tests {
         assert!(state.routes.len() == 12 && !state.is_damaged);
         let after = restarted(state.clone());
         assert_eq!(after.routes, state.routes);
-        assert_eq!(after.victims.values().map(|own| own.latest.grants.len()).sum::<usize>(), 10);
+        assert_eq!(after.victims.values().map(|own| own.latest.grants.iter().len()).sum::<usize>(), 10);
     }
 
     /// A diversion was confirmed as proposed, a blackhole before its proposal, and a limit before its rate was edited.
@@ -230,7 +232,10 @@ mod tests {
         ];
         assert_eq!((approved, state.is_damaged), (expected.map(String::from).into(), false));
         assert_eq!(restarted(state.clone()).routes, state.routes);
-        assert_eq!(restarted(state).victims.values().map(|own| own.latest.grants.len()).sum::<usize>(), 8);
+        assert_eq!(
+            restarted(state).victims.values().map(|own| own.latest.grants.iter().len()).sum::<usize>(),
+            8
+        );
     }
 
     /// One of two open attacks was dismissed, which gave a release, and a filter was ordered.

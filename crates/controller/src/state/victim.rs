@@ -1,8 +1,8 @@
 //! What the planner remembers of a victim: its attacks, and what each was granted.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter;
 use std::time::Duration;
-use std::{iter, mem};
 
 use floodwatch_model::attack::{AttackId, Rate, Vector};
 use floodwatch_model::mitigation::{Action, Order, OrderKind};
@@ -12,7 +12,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use super::{Confirmation, Mining};
+use super::{Confirmation, Grant, Grants, Mining};
 use crate::event::{Cause, Target};
 
 /// A victim in one region. An unconfirmed flood is kept apart, so that it never passes for an attack.
@@ -80,17 +80,9 @@ pub struct AttackState {
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unfiltered: BTreeSet<IpNet>,
     /// What a budget has admitted for it, and nothing has taken away since.
-    pub grants: BTreeSet<Grant>,
+    pub grants: Grants,
     /// What may be in force for it besides.
-    pub suspected: BTreeSet<Grant>,
-}
-
-/// An attack's right to one route or rule at one output.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Grant {
-    pub output: SmolStr,
-    pub target: Target,
-    pub action: Action,
+    pub suspected: Grants,
 }
 
 impl VictimState {
@@ -150,9 +142,10 @@ impl VictimState {
     /// Gives these outputs all that is granted at any. The planner then cuts that down to what each takes.
     pub fn share_grants(&mut self, outputs: &[SmolStr]) {
         for attack in self.attacks_mut() {
-            for grant in attack.grants.clone() {
-                attack.grants.extend(outputs.iter().map(|name| Grant { output: name.clone(), ..grant }));
-            }
+            let at = |name: &SmolStr, grant: &Grant| Grant { output: name.clone(), ..*grant };
+            let shared =
+                attack.grants.iter().flat_map(|grant| outputs.iter().map(move |name| at(name, grant)));
+            attack.grants.extend(Vec::from_iter(shared));
         }
     }
 
@@ -163,7 +156,7 @@ impl VictimState {
         };
         for attack in self.attacks_mut() {
             for grants in [&mut attack.grants, &mut attack.suspected] {
-                *grants = mem::take(grants).into_iter().map(rename).collect();
+                *grants = grants.iter().cloned().map(rename).collect();
             }
         }
     }
@@ -197,8 +190,8 @@ impl AttackState {
             mining: Mining::default(),
             has_failed: false,
             unfiltered: BTreeSet::new(),
-            grants: BTreeSet::new(),
-            suspected: BTreeSet::new(),
+            grants: Grants::default(),
+            suspected: Grants::default(),
         }
     }
 

@@ -54,7 +54,7 @@ impl Campaign {
             facts.into_iter().for_each(|fact| saved.apply(fact));
             plan.on_saved(plan.effects.facts_taken);
             deliveries.iter().for_each(|delivery| plan.on_outcome(delivery, Ok(())));
-            plan.take_list_changes(u64::MAX).for_each(drop);
+            plan.take_list_changes(u64::MAX, usize::MAX).for_each(drop);
         }
         self.routes = plan.outputs()[0].routes;
     }

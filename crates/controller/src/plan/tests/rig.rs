@@ -463,7 +463,9 @@ impl Rig {
     fn send_report(&mut self) {
         self.plan.add_to(&mut self.report.1);
         self.reported_at = self.now.wall;
-        for (number, row) in self.plan.take_list_changes(if self.is_unheard { 0 } else { u64::MAX }) {
+        for (number, row) in
+            self.plan.take_list_changes(if self.is_unheard { 0 } else { u64::MAX }, usize::MAX)
+        {
             self.reported_changes += 1;
             self.report.0.remove(&number);
             self.report.0.extend(row.map(|row| (number, row)));

@@ -20,7 +20,8 @@ use crate::state::{Grant, Victim};
 
 #[derive(Debug)]
 pub struct Table {
-    slots: HashMap<Target, Slot>,
+    /// Boxed, since no verdict is planned while the map grows.
+    slots: HashMap<Target, Box<Slot>>,
     /// The prefixes of the slots that are for routes.
     routes: BTreeSet<IpNet>,
     budgets: Budgets<Budget>,
@@ -102,7 +103,7 @@ impl Table {
     pub fn set(&mut self, target: Target, source: &Source, requests: Vec<Request>, reason: Option<&Reason>) {
         let slot = self.slots.entry(target).or_insert_with(|| {
             self.routes.extend(target.filter.is_none().then_some(target.prefix));
-            Slot::default()
+            Box::default()
         });
         self.merged.count_demand(slot.of(source), &requests);
         slot.set(source, requests);
@@ -227,7 +228,7 @@ impl Table {
         let queued = wanted.take_if(|_| !slot.is_placed).filter(|own| !is_spare_rule(own));
         Desired {
             wanted,
-            queued: queued.map(|queued| (queued.route, "the output's budget is full")),
+            queued: queued.map(|queued| (queued.route.into(), "the output's budget is full")),
             tolerated: leaders.suspected(true),
             suspected: leaders.suspected(false),
         }
