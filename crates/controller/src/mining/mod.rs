@@ -1,6 +1,7 @@
-//! Mines the rules of adaptive policies. The plan starts a [`Job`] by its `schedule`, and takes what that has found.
+//! Mines the rules of adaptive policies, and weighs any policy's fixed ones against its victim's calm. The plan starts a [`Job`] by its `schedule`, and takes what that has found.
 
 mod calm;
+mod pulses;
 mod schedule;
 mod signatures;
 
@@ -31,8 +32,12 @@ const READ_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Job {
     pub victim: Victim,
     pub attack: AttackId,
+    /// If not, no rule is mined.
+    pub is_adaptive: bool,
     /// How many vectors and ports the attack has.
     pub vectors: usize,
+    /// All packets of those vectors.
+    pub alike: BTreeSet<Match>,
     pub fixed: Vec<Match>,
     /// Those of them that get only spare budget. If the flood needs one, it is mined, and so gets a place of its own.
     pub spare: Vec<Match>,
@@ -82,11 +87,15 @@ impl Job {
         };
         let path = format!("/v1/attacks/{}/headers?{query}", self.attack);
         let headers = timeout(READ_TIMEOUT, client.fetch(&path)).await.ok().and_then(Result::ok);
-        spawn_blocking(move || self.finish(headers.unwrap_or_default())).await.expect("a panic aborts")
+        let mut headers: AttackHeaders = headers.unwrap_or_default();
+        if self.calm_wanted() == Reach::Everywhere {
+            pulses::leave_out(&mut headers, self.victim.net, &self.alike, &client).await;
+        }
+        spawn_blocking(move || self.finish(headers)).await.expect("a panic aborts")
     }
 
     pub fn calm_wanted(&self) -> Reach {
-        self.memory.calm.wanted(self.began, self.mining.vectors_read == 0)
+        self.memory.calm.wanted(self.began, self.is_adaptive && self.mining.vectors_read == 0)
     }
 
     pub fn finish(mut self, headers: AttackHeaders) -> Outcome {
@@ -100,6 +109,9 @@ impl Job {
         let is_nearby = self.calm_wanted() == Reach::Nearby;
         self.memory.calm.complete(&mut headers, self.began);
         let mut mining = self.mining.clone();
+        if !self.is_adaptive {
+            (mining.rules, mining.stopped) = Default::default();
+        }
         if let Some(rule) = self.first_rule {
             mining.adopt(rule);
             mining.has_syn_rule = true;
@@ -128,14 +140,16 @@ impl Job {
             fixed.retain(|rule| !mining.withheld.contains(rule));
             traffic = beyond(&fixed);
         }
-        mining.rules = mine(&traffic, &mining.rules, self.maturity);
+        if self.is_adaptive {
+            mining.rules = mine(&traffic, &mining.rules, self.maturity);
+            (mining.vectors_read, mining.is_unread) = (self.vectors, false);
+        }
         let all = [&fixed[..], &mining.rules].concat();
         let stopped = self.hold.map(|hold| self.memory.sightings.stopped(&traffic, &all, self.began, hold));
         for rule in stopped.into_iter().flatten() {
             mining.rules.retain(|&own| own != rule);
             mining.stopped.extend(fixed.contains(&rule).then_some(rule));
         }
-        (mining.vectors_read, mining.is_unread) = (self.vectors, false);
         mining.unheard = headers.unheard.as_ref().and_then(|groups| groups.first().cloned());
         let all = [&all[..], &self.ordered].concat();
         Some(Finding {

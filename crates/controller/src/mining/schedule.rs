@@ -34,7 +34,7 @@ const LONGEST_VISIT: Duration = Duration::from_secs(6);
 const CORE_PARTS: u32 = 4;
 const LEAST_WORK: Duration = Duration::from_millis(8);
 
-/// An open attack that has an adaptive policy.
+/// An open attack that has an adaptive policy, or a fixed rule in doubt.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Candidate {
     pub attack: AttackId,

@@ -1,13 +1,17 @@
-//! Starts the reads of the attacks that have an adaptive policy, and hands the planner what they find.
+//! Starts the reads of the attacks that have an adaptive policy, or a fixed rule that may be dropping a service, and hands
+//! the planner what they find.
 
 use floodwatch_mining::spares_ordinary;
 use floodwatch_model::flowspec;
+use floodwatch_model::mitigation::Action;
 
 use super::Plan;
+use super::trials::Filtered;
 use crate::delivery::Stage;
 use crate::event::Route;
 use crate::mining::{Candidate, Job, Outcome};
 use crate::planner::{Case, Planner};
+use crate::rules::Policy;
 use crate::state::{AttackState, Mining, Phase, Victim};
 
 /// A few milliseconds of planning.
@@ -17,25 +21,28 @@ impl Plan {
     /// Call it for each victim that has changed, and for all when the rules have.
     pub(super) fn schedule_mining<'a>(&mut self, victims: impl IntoIterator<Item = &'a Victim>) {
         for victim in victims {
-            let attack = mined_attack(&self.planner, victim);
-            self.trials.on_victim(victim, attack, self.effects.now.mono);
+            let filtered = filtered_attack(&self.planner, victim);
+            self.trials.on_victim(
+                victim,
+                self.planner.victims().get(victim),
+                filtered,
+                self.effects.now.mono,
+            );
             let is_missed = |own: &&AttackState| {
                 !flowspec::cover(&own.vectors, &own.source_ports, false).missed.is_empty()
             };
-            let missed = attack.filter(is_missed);
-            let candidate = attack.and_then(|attack| {
+            let missed = filtered.filter(|own| own.is_adaptive).map(|own| own.attack).filter(is_missed);
+            let candidate = filtered.and_then(|Filtered { attack, is_adaptive }| {
                 let (vectors, mining) = (vector_count(attack), &attack.mining);
                 let is_suspect = self.trials.suspects(victim);
+                let is_in_doubt = is_suspect || !mining.withheld.is_empty();
                 Some(Candidate {
                     is_suspect,
-                    attack: attack.id.clone()?,
+                    attack: attack.id.clone().filter(|_| is_adaptive || is_in_doubt)?,
                     bps: attack.peak.bps,
                     vectors,
-                    is_read: mining.is_unread || mining.vectors_read == vectors,
-                    needs_mining: missed.is_some()
-                        || !mining.stopped.is_empty()
-                        || !mining.withheld.is_empty()
-                        || is_suspect,
+                    is_read: !is_adaptive || mining.is_unread || mining.vectors_read == vectors,
+                    needs_mining: missed.is_some() || !mining.stopped.is_empty() || is_in_doubt,
                 })
             });
             self.mining.set(victim, candidate, self.effects.now.mono);
@@ -65,20 +72,26 @@ impl Plan {
         let mut jobs = Vec::new();
         while let Some(read) = self.mining.start_read(now) {
             let victim = &read.victim;
-            let attack = mined_attack(&self.planner, victim).expect("the schedule has followed the planner");
+            let Filtered { attack, is_adaptive } =
+                filtered_attack(&self.planner, victim).expect("the schedule has followed the planner");
             let case = Case { victim, attack, rules: self.rules() };
             let fixed = flowspec::cover(&attack.vectors, &attack.source_ports, false).matches;
             jobs.push(Job {
                 attack: attack.id.clone().expect("a candidate has an id"),
+                is_adaptive,
                 vectors: vector_count(attack),
+                alike: flowspec::cover(&attack.vectors, &attack.source_ports, true).matches,
                 fixed: fixed.iter().copied().collect(),
                 spare: fixed.into_iter().filter(|&own| flowspec::is_spare(own, &attack.vectors)).collect(),
-                first_rule: attack.mining.first_rule(&attack.vectors, victim.net.addr().is_ipv6()),
+                first_rule: attack
+                    .mining
+                    .first_rule(&attack.vectors, victim.net.addr().is_ipv6())
+                    .filter(|_| is_adaptive),
                 ordered: self.planner.orders().filters_around(victim.net, self.rules()),
                 mining: attack.mining.clone(),
                 maturity: read.maturity,
                 // A flow cache can be silent about a flood for minutes.
-                hold: (read.is_followed && !attack.is_slow).then(|| case.hold()),
+                hold: (is_adaptive && read.is_followed && !attack.is_slow).then(|| case.hold()),
                 memory: read.memory,
                 began: now,
                 victim: read.victim,
@@ -104,7 +117,7 @@ impl Plan {
 
     pub fn on_mined(&mut self, outcome: Outcome) {
         let Some(has_lasted) = self.mining.on_read(&outcome, self.effects.now.mono) else { return };
-        let Outcome { job: Job { victim, mining: before, memory, .. }, finding, .. } = outcome;
+        let Outcome { job: Job { victim, fixed, mining: before, memory, .. }, finding, .. } = outcome;
         finding.iter().for_each(|finding| self.signatures.on_read(&victim, &finding.shown, has_lasted));
         // It would undo the rules that were lent, or that a start has taken over, meanwhile.
         if self.planner.victims().get(&victim).is_none_or(|state| state.latest.mining.rules != before.rules) {
@@ -117,7 +130,7 @@ impl Plan {
             });
         }
         if memory.calm.is_heard() {
-            self.trials.on_read(&victim, &mined);
+            self.trials.on_read(&victim, &[fixed, mined].concat());
             self.schedule_mining([&victim]);
         }
     }
@@ -151,10 +164,15 @@ fn vector_count(attack: &AttackState) -> usize {
     attack.vectors.len() + attack.source_ports.len()
 }
 
+fn filtered_attack<'a>(planner: &'a Planner, victim: &Victim) -> Option<Filtered<'a>> {
+    let filters = |policy: &Policy| policy.action() == Some(Action::Flowspec);
+    let rules = Some(planner.rules()).filter(|rules| rules.policies.written().iter().any(filters))?;
+    let attack = &planner.victims().get(victim).filter(|state| state.phase == Phase::Open)?.latest;
+    let is_adaptive = Case { victim, attack, rules }.flowspec_policies().map(|own| own.adaptive).max()?;
+    (victim.is_confirmed && !attack.is_of_old_ledger).then_some(Filtered { attack, is_adaptive })
+}
+
 /// The victim's open attack, if a policy has rules mined for it.
 fn mined_attack<'a>(planner: &'a Planner, victim: &Victim) -> Option<&'a AttackState> {
-    let rules =
-        Some(planner.rules()).filter(|rules| rules.policies.written().iter().any(|own| own.adaptive))?;
-    let attack = &planner.victims().get(victim).filter(|state| state.phase == Phase::Open)?.latest;
-    (!attack.is_of_old_ledger && Case { victim, attack, rules }.is_adaptive()).then_some(attack)
+    filtered_attack(planner, victim).filter(|own| own.is_adaptive).map(|own| own.attack)
 }

@@ -112,9 +112,10 @@ impl<'a> Case<'a> {
             .unwrap_or(self.rules.hold)
     }
 
-    /// Whether rules are mined for it.
-    pub fn is_adaptive(self) -> bool {
-        self.victim.is_confirmed && self.policies().any(|policy| policy.adaptive && self.applies(policy))
+    /// Those of its policies that give it rules at its present size.
+    pub fn flowspec_policies(self) -> impl Iterator<Item = &'a Policy> {
+        self.policies()
+            .filter(move |policy| policy.action() == Some(Action::Flowspec) && self.applies(policy))
     }
 
     fn applies(self, policy: &Policy) -> bool {

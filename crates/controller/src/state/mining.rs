@@ -1,4 +1,4 @@
-//! What an adaptive policy has learned from an attack's samples.
+//! What a Flowspec policy has learned from an attack's samples.
 
 use std::collections::BTreeSet;
 
@@ -41,6 +41,13 @@ impl Mining {
         let is_taken = self.rules.len() < MAX_RULES && !self.rules.iter().any(|&own| contains(own, rule));
         self.rules.extend(is_taken.then_some(rule));
         is_taken
+    }
+
+    /// The attack no longer asks for these rules, whether they are fixed or not.
+    pub fn give_up(&mut self, rules: &BTreeSet<Match>, is_ipv6: bool) {
+        self.withheld.extend(rules);
+        self.rules.retain(|rule| !rules.contains(rule));
+        self.has_syn_rule |= rules.contains(&bare_syns(is_ipv6));
     }
 
     pub fn is_blank(&self) -> bool {

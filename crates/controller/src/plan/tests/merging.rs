@@ -234,6 +234,10 @@ fn a_merged_rule_leaves_out_an_address_whose_calm_traffic_over_f_routers_show_it
 
         let unanswered = rig.plan.start_trial().unwrap();
         rig.wait(2);
+        // The victims' own rule for fragments is on trial too.
+        let fragments = rig.plan.start_trial().filter(|own| own.filter.fragment).unwrap();
+        rig.plan.on_trial(&fragments, &AttackHeaders { unheard: Some([].into()), ..Default::default() });
+        rig.wait(1);
         let trial = rig.plan.start_trial().unwrap();
         assert_eq!((trial.filter, trial.prefix), (unanswered.filter, net("10.0.1.0/24")));
         rig.plan.on_trial(&trial, &AttackHeaders { groups, unheard: Some([].into()), ..Default::default() });

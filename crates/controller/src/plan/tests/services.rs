@@ -247,9 +247,8 @@ fn play_random(seed: u64) {
     let hosts = (0..128).map(host).choose_multiple(rng, 84);
     let (victims, bystanders) = hosts.split_at(80);
 
-    // A bystander has no attack, one that lasts, or one that has just ended. A policy that is not adaptive gives each
-    // victim its fixed rules until its hold is over, whatever they match.
-    for &host in bystanders.iter().chain(&victims[..if is_adaptive { 3 } else { 1 }]) {
+    // A bystander has no attack, one that lasts, or one that has just ended.
+    for &host in bystanders.iter().chain(&victims[..3]) {
         scene.serve(alike, host, rng.random_range(0..regions));
     }
     let large = [net("10.1.200.9"), net(CARPET)];
@@ -314,5 +313,60 @@ fn a_bold_rule_waits_for_a_silent_region_and_says_so_and_silence_never_withdraws
         scene.rig.restart();
         scene.play(5);
         assert!(scene.dropped_share(&flood) > 0.9 && scene.dropped_share(&game) == 0.0);
+    }
+}
+
+/// A poller of SNMP in the second region, and a reflection on it in the first.
+fn poller_under_reflection(policy: &str, dead: Option<usize>) -> (Scene, AttackId, Stream) {
+    let (mut scene, victim) = (Scene::new(1, &format!("hold_s = 60\n{policy}"), 100, 2), net("10.1.200.9"));
+    scene.serve(Kind::Polls, victim, 1);
+    scene.dead = dead;
+    let (id, polls) = (scene.flood(Kind::Reflection, victim, 0), scene.services[0].clone());
+    assert_eq!(scene.dropped_share(&polls), 1.0);
+    (scene, id, polls)
+}
+
+#[test]
+fn a_fixed_policy_withholds_the_rule_that_drops_a_service_and_then_takes_its_other_action_or_says_why_not() {
+    let why = "a rule for all of snmp would drop ordinary traffic too";
+    for (policy, lost, diversions, refusals) in [
+        ("otherwise = 'divert'", 0.0, 1, &[][..]),
+        ("", 0.0, 0, &[why]),
+        ("otherwise = 'divert'\nbroad = true", 1.0, 0, &[]),
+    ] {
+        let (mut scene, _, polls) = poller_under_reflection(policy, None);
+        // A broad rule waits for no calm.
+        scene.heard.extend(policy.contains("broad").then_some(polls.to));
+        scene.play(1);
+        assert_eq!(scene.dropped_share(&polls), lost, "{policy}");
+        scene.play(20);
+        assert_eq!((scene.dropped_share(&polls), scene.rig.count("divert")), (lost, diversions), "{policy}");
+        assert_eq!(scene.rig.reasons(Refused), refusals);
+    }
+}
+
+#[test]
+fn a_fixed_policy_reads_no_victim_whose_rules_pass_their_trial_or_are_opposed_by_one_router() {
+    let (mut scene, victim) = (Scene::new(1, "", 100, 2), net("10.1.200.9"));
+    scene.lies.push(Stream { kind: Kind::Polls, to: victim, routers: vec![5], weight: 1_000_000 });
+    scene.flood(Kind::Reflection, victim, 0);
+    scene.play(5);
+    assert_eq!((scene.heard.len(), scene.rig.in_force.len(), scene.rig.count("unfilter")), (0, 2, 0));
+}
+
+#[test]
+fn a_rule_stays_on_trial_through_its_hold_and_no_earlier_pulse_keeps_one_that_is_withheld() {
+    for (policy, returns) in [("", false), ("", true), (ADAPTIVE, false), (ADAPTIVE, true)] {
+        let (mut scene, id, polls) = poller_under_reflection(policy, Some(1));
+        scene.play(2);
+        scene.rig.end(&id);
+        scene.play(2);
+        assert_eq!(scene.dropped_share(&polls), 1.0);
+        if returns {
+            scene.flood(Kind::Reflection, polls.to, 0);
+        }
+        scene.dead = None;
+        scene.play(4);
+        assert_eq!(scene.dropped_share(&polls), 0.0, "{policy}, {returns}");
     }
 }

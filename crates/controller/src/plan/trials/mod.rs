@@ -1,8 +1,9 @@
 //! Tries the rules that went out before their addresses' calm traffic was heard, until it has been heard from every region.
 //!
-//! Merged rules, and an adaptive policy's fixed and borrowed ones, spare ordinary traffic of any kind, so they do not wait.
-//! But an address may have a service of its own that looks like the flood, as a poller of SNMP has. A merged rule then
-//! leaves that address out. If the address's own attack asks for the rule, its samples are read next, and the miner decides.
+//! Fixed, borrowed and merged rules spare ordinary traffic of any kind, so they do not wait. But an address may have a
+//! service of its own that looks like the flood, as a poller of SNMP has. A merged rule then leaves that address out. If the
+//! address's own attack asks for the rule, its samples are read next, and those decide. If that attack has ended unread,
+//! the rule is not held.
 //!
 //! If no more than f routers show a service, they may be lying to use up the budget. Such an address is left out only while
 //! every victim still gets its rules.
@@ -23,7 +24,7 @@ use self::docket::Docket;
 pub use self::docket::Trial;
 use super::Plan;
 use crate::event::Target;
-use crate::state::{AttackState, Phase, Victim};
+use crate::state::{AttackState, Phase, Victim, VictimState};
 
 /// Each trial has collectors search all the samples that they keep.
 const TRY_EVERY: Duration = Duration::from_millis(100);
@@ -33,8 +34,10 @@ pub struct Trials {
     docket: Docket,
     /// The merged rules, as they last stood.
     merged: BTreeSet<(Match, IpNet)>,
-    /// The open attacks that have an adaptive policy.
-    adaptive: HashMap<Victim, OwnRules>,
+    /// The attacks that have a Flowspec policy, from their start to the end of their hold.
+    own: HashMap<Victim, OwnRules>,
+    /// Those of them that have ended with a suspected rule.
+    ended_suspects: BTreeSet<Victim>,
     /// The hosts that have shown calm traffic with a merged rule's match, and since when.
     services: BTreeMap<IpNet, BTreeMap<Match, UnixMs>>,
     /// Those of them whose attacks have changed since they were last judged.
@@ -47,8 +50,15 @@ struct OwnRules {
     attack: Option<AttackId>,
     /// Those that are on trial, or have passed it.
     known: Vec<Match>,
-    /// Whether one of them matches the victim's calm traffic, and no read has weighed that yet.
-    is_suspect: bool,
+    /// Those of them that match the victim's calm traffic, until a read has weighed that.
+    suspected: BTreeSet<Match>,
+}
+
+/// An open attack that has a Flowspec policy.
+#[derive(Clone, Copy)]
+pub struct Filtered<'a> {
+    pub attack: &'a AttackState,
+    pub is_adaptive: bool,
 }
 
 /// What the routers have shown of one host's calm traffic.
@@ -59,32 +69,47 @@ enum Sight {
 }
 
 impl Trials {
-    /// Call it for each victim that has changed, with its open attack if that has an adaptive policy.
-    pub fn on_victim(&mut self, victim: &Victim, attack: Option<&AttackState>, now: Mono) {
+    /// Call it for each victim that has changed.
+    pub fn on_victim(
+        &mut self,
+        victim: &Victim,
+        state: Option<&VictimState>,
+        filtered: Option<Filtered>,
+        now: Mono,
+    ) {
         let hosts = self.services.range(victim.net..).map(|(&host, _)| host);
         self.unjudged.extend(hosts.take_while(|host| victim.net.contains(host)));
-        let old = self.adaptive.remove(victim);
-        let Some(attack) = attack else { return };
-        let new = || OwnRules { attack: attack.id.clone(), known: Vec::new(), is_suspect: false };
-        let mut own = old.filter(|own| own.attack == attack.id).unwrap_or_else(new);
-        let rules = rules_of(victim, attack);
-        for &rule in rules.iter().filter(|rule| !own.known.contains(rule)) {
-            self.docket.add(rule, victim.net, now);
-        }
-        own.known = rules;
-        self.adaptive.insert(victim.clone(), own);
+        let old =
+            self.own.remove(victim).filter(|own| state.is_some_and(|state| own.attack == state.latest.id));
+        let own = match (filtered, old) {
+            (Some(Filtered { attack, is_adaptive }), old) => {
+                let (known, suspected) = old.map(|own| (own.known, own.suspected)).unwrap_or_default();
+                let rules =
+                    if is_adaptive { rules_of(victim, attack) } else { fixed_rules(attack).collect() };
+                for &rule in rules.iter().filter(|rule| !known.contains(rule)) {
+                    self.docket.add(rule, victim.net, now);
+                }
+                OwnRules { attack: attack.id.clone(), known: rules, suspected }
+            }
+            (None, Some(old)) if state.is_some_and(|state| matches!(state.phase, Phase::Held(_))) => {
+                self.ended_suspects.extend((!old.suspected.is_empty()).then(|| victim.clone()));
+                old
+            }
+            (None, _) => return,
+        };
+        self.own.insert(victim.clone(), own);
     }
 
-    /// A read with all of the victim's calm has left it these mined rules, which need no trial.
-    pub fn on_read(&mut self, victim: &Victim, mined: &[Match]) {
-        if let Some(own) = self.adaptive.get_mut(victim) {
-            own.known.extend(mined);
-            own.is_suspect = false;
+    /// A read with all of the victim's calm has weighed these rules, so they need no trial.
+    pub fn on_read(&mut self, victim: &Victim, weighed: &[Match]) {
+        if let Some(own) = self.own.get_mut(victim) {
+            own.known.extend(weighed);
+            own.suspected.clear();
         }
     }
 
     pub fn suspects(&self, victim: &Victim) -> bool {
-        self.adaptive.get(victim).is_some_and(|own| own.is_suspect)
+        self.own.get(victim).is_some_and(|own| !own.suspected.is_empty())
     }
 }
 
@@ -97,11 +122,12 @@ impl Plan {
         }
         self.trials.next_at = now + TRY_EVERY;
         self.follow_merged_rules();
+        self.withhold_unread();
         self.judge_services();
-        let Trials { docket, merged, adaptive, .. } = &mut self.trials;
+        let Trials { docket, merged, own, .. } = &mut self.trials;
         docket.next(now, |filter, area| {
             let inside = merged.range((filter, area)..).next();
-            let has_it = |victim| adaptive.get(victim).is_some_and(|own| own.known.contains(&filter));
+            let has_it = |victim| own.get(victim).is_some_and(|own| own.known.contains(&filter));
             inside.is_some_and(|(own, prefix)| *own == filter && area.contains(prefix))
                 || around(merged, filter, area).next().is_some()
                 || self.planner.victims().overlapping(area).any(has_it)
@@ -133,6 +159,20 @@ impl Plan {
         for (rule, hosts) in doubtful {
             let hosts = BTreeSet::from_iter(self.planner.admit_doubtful(rule, hosts, spared));
             spared += self.spare(rule, hosts);
+        }
+    }
+
+    /// An attack's samples cannot be read once it has ended, so nothing will clear its suspected rules.
+    fn withhold_unread(&mut self) {
+        for victim in std::mem::take(&mut self.trials.ended_suspects) {
+            let Some(own) =
+                self.trials.own.get_mut(&victim).filter(|_| !self.planner.victims().is_open(&victim))
+            else {
+                continue;
+            };
+            let suspected = std::mem::take(&mut own.suspected);
+            self.planner
+                .edit_mining(&victim, |mining| mining.give_up(&suspected, victim.net.addr().is_ipv6()));
         }
     }
 
@@ -202,9 +242,8 @@ impl Plan {
 
     fn hasten_reads(&mut self, host: IpNet, filter: Match) {
         for victim in Vec::from_iter(self.planner.victims().overlapping(host).cloned()) {
-            if let Some(own) = self.trials.adaptive.get_mut(&victim).filter(|own| own.known.contains(&filter))
-            {
-                own.is_suspect = true;
+            if let Some(own) = self.trials.own.get_mut(&victim).filter(|own| own.known.contains(&filter)) {
+                own.suspected.insert(filter);
                 self.schedule_mining([&victim]);
             }
         }
@@ -212,11 +251,19 @@ impl Plan {
 }
 
 /// The matches that an attack asks for, but for a policy's broad ones.
-fn rules_of(victim: &Victim, AttackState { vectors, source_ports, mining, .. }: &AttackState) -> Vec<Match> {
-    let fixed = flowspec::cover(vectors, source_ports, false).matches.into_iter();
-    let fixed = fixed.filter(|rule| !mining.withheld.contains(rule) && !mining.stopped.contains(rule));
+fn rules_of(victim: &Victim, attack @ AttackState { vectors, mining, .. }: &AttackState) -> Vec<Match> {
+    let fixed = fixed_rules(attack).filter(|rule| !mining.stopped.contains(rule));
     let first = mining.first_rule(vectors, victim.net.addr().is_ipv6());
     fixed.chain(mining.rules.iter().copied()).chain(first).collect()
+}
+
+fn fixed_rules(
+    AttackState { vectors, source_ports, mining, .. }: &AttackState,
+) -> impl Iterator<Item = Match> {
+    flowspec::cover(vectors, source_ports, false)
+        .matches
+        .into_iter()
+        .filter(|rule| !mining.withheld.contains(rule))
 }
 
 /// The `merged` rules with this match that cover all of `net`.
