@@ -13,7 +13,7 @@ use smol_str::SmolStr;
 
 use super::grants;
 use super::orders::Orders;
-use super::request::{Class, Desired, Rank, Reason, Request, Source, Standing};
+use super::request::{Class, Desired, Rank, Reason, Request, Source, Standing, Wanted};
 use super::table::{Regrant, Table};
 use super::victims::Victims;
 use crate::event::Target;
@@ -40,6 +40,8 @@ pub struct Tables {
     requests: HashMap<Source, Vec<Request>>,
     /// What orders ask for, by the route's prefix.
     ordered: PrefixMap<Vec<Request>>,
+    /// The same for Flowspec rules that discard.
+    discards: PrefixMap<Vec<Request>>,
     /// The prefixes whose extension may have to change.
     unextended: BTreeSet<IpNet>,
 }
@@ -65,6 +67,7 @@ impl Tables {
             outputs: rules.profiles.iter().map(|(name, profile)| (name.clone(), output(profile))).collect(),
             requests: HashMap::default(),
             ordered: PrefixMap::default(),
+            discards: PrefixMap::default(),
             unextended: BTreeSet::new(),
         }
     }
@@ -75,6 +78,7 @@ impl Tables {
         if old != requests {
             if let Source::Order(_) = source {
                 self.index_order(&old, &requests);
+                self.index_discards(&old, &requests);
             }
             let mut all = Vec::from_iter(
                 requests.iter().map(|own| (own, true)).chain(old.iter().map(|own| (own, false))),
@@ -117,6 +121,35 @@ impl Tables {
         }
     }
 
+    fn index_discards(&mut self, old: &[Request], new: &[Request]) {
+        let discards =
+            |own: &&Request| own.route.target.filter.is_some() && own.route.measure.rate_bps.is_none();
+        let mut prefixes = BTreeSet::new();
+        for request in old.iter().filter(discards) {
+            self.discards.retain_at(request.route.target.prefix, |other| other != request);
+            prefixes.insert(request.route.target.prefix);
+        }
+        for request in new.iter().filter(discards) {
+            self.discards.push(request.route.target.prefix, request.clone());
+            prefixes.insert(request.route.target.prefix);
+        }
+        let is_inside =
+            |own: &Target| own.filter.is_some() && prefixes.iter().any(|wide| wide.contains(&own.prefix));
+        for Output { table, .. } in self.outputs.values_mut().filter(|_| !prefixes.is_empty()) {
+            for target in Vec::from_iter(table.targets().filter(is_inside)) {
+                table.changed.entry(target).or_default();
+            }
+        }
+    }
+
+    /// Whether an order has the output discard every packet that the rule matches.
+    fn is_discarded_by_order(&self, output: &str, Target { prefix, filter }: Target) -> bool {
+        self.discards.around(prefix).flat_map(|(_, requests)| requests).any(|own| {
+            own.output == output
+                && own.route.target.filter.zip(filter).is_some_and(|(wide, own)| wide.includes(own))
+        })
+    }
+
     /// Settles precedence and budgets, once all the requests of one moment are set.
     pub fn admit(&mut self) {
         for prefix in mem::take(&mut self.unextended) {
@@ -156,6 +189,14 @@ impl Tables {
     pub fn get(&self, output: &str, target: Target) -> Desired {
         let Some(Output { profile, table }) = self.outputs.get(output) else { return Desired::default() };
         let mut desired = table.get(target);
+        // A router applies only the first rule that matches, which is the narrower (RFC 8955, section 5.1).
+        if let Some(Wanted { route, rank, .. }) = &mut desired.wanted
+            && route.measure.rate_bps.is_some()
+            && rank.class != Class::Ordered
+            && self.is_discarded_by_order(output, target)
+        {
+            route.measure.rate_bps = None;
+        }
         // Where the blackhole's output has no place for an extension, the diversion has to go instead.
         let is_unextended = |blackhole: &Request| {
             let other = &self.outputs[&blackhole.output];

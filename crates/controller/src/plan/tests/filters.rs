@@ -74,3 +74,28 @@ fn a_filter_does_not_keep_an_ordered_blackhole_from_a_diversion_inside_it() {
     rig.order(Blackhole, "10.0.0.0/22");
     rig.has(&["10.0.0.0/22 blackhole", "10.0.0.0/23 discard gre", "10.0.1.0/24 blackhole"]);
 }
+
+#[test]
+fn a_policys_rate_limit_discards_for_as_long_as_an_order_around_it_does() {
+    let limits = |rig: &Rig| {
+        let rules = rig.in_force.values().filter_map(|(_, words)| words.clone());
+        Vec::from_iter(rules.filter(|words| words.starts_with("limit")))
+    };
+    for (prefix, rule, left) in
+        [(HOST, "discard udp", 0), (A, "discard udp from port 123", 1), (A, "discard tcp", 2)]
+    {
+        let mut rig = Rig::new("[[policy]]\naction = 'flowspec'\nrate_bps = 1e6");
+        rig.begin_with("r0", HOST, |began| began.vectors = vec![Vector::Ntp]);
+        let by_policy = rig.in_force.clone();
+        let until = rig.now.wall + Duration::from_secs(30);
+        rig.give_edited(Filter, prefix, |order| {
+            (order.rule, order.expires_ms) = (rule.parse().ok(), Some(until))
+        });
+        for step in [Rig::settle, Rig::restart, Rig::restart_empty] {
+            step(&mut rig);
+            assert_eq!((rig.in_force.len(), limits(&rig).len()), (3, left), "{rule}");
+        }
+        rig.wait(32);
+        assert_eq!(rig.in_force, by_policy);
+    }
+}
