@@ -13,6 +13,8 @@ use crate::floods::ntp;
 use crate::traffic::{SYN, Source, high, matched, one_of, tcp, traffic, traffic_of, udp, words};
 use crate::{WEB, networks};
 
+type Export = fn(Header) -> Header;
+
 fn with_mean(length: u16, header: Header) -> Header {
     Header { length, guesses: Sample::UNSURE_LENGTH, ..header }
 }
@@ -23,7 +25,7 @@ fn rules_that_count_as_enough_drop_the_packets_and_not_just_their_samples() {
         let lengths = one_of(r, &[(60, 200), (1_200, 1_400)]);
         udp(high(r), 27_015, r.random_range(lengths.0..lengths.1))
     };
-    let cases: [(Source, fn(Header) -> Header, Source); 3] = [
+    let cases: [(Source, Export, Source); 3] = [
         (&|r| udp(high(r), 27_015, one_of(r, &[300, 1_100])), |own| with_mean(700, own), &players),
         (
             &|r| udp(high(r), 80, 1_200),
