@@ -15,7 +15,7 @@ use floodwatch_audit::{Span, UnixUs};
 use floodwatch_model::keys::{CollectorId, Sender};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{LEASE, UnixMs};
-use floodwatch_model::wire::MAX_LEN;
+use floodwatch_model::wire::{Envelope, Kind, MAX_LEN};
 use floodwatch_synth::scenario::Action;
 use floodwatch_synth::{Datagram, Fleet, WARM_UP};
 use hdrhistogram::Histogram;
@@ -141,14 +141,27 @@ struct Page {
 
 /// The servers' answers that have arrived, in order, each with its time and its server.
 #[derive(Default)]
-struct Answers(VecDeque<(UnixMs, usize, Vec<u8>)>);
+struct Answers {
+    dated: VecDeque<(UnixMs, usize, Vec<u8>)>,
+    /// The relay's acks tell no time. If a fleet that is behind waited for them, its senders would take its lag for loss,
+    /// and their repeats would keep it behind.
+    acks: Vec<(usize, Vec<u8>)>,
+}
 
 impl Answers {
+    fn push(&mut self, arrived: UnixMs, server: usize, bytes: Vec<u8>) {
+        match Envelope::parse(&bytes).is_ok_and(|it| it.header.kind == Kind::RelayAck) {
+            true => self.acks.push((server, bytes)),
+            false => self.dated.push_back((arrived, server, bytes)),
+        }
+    }
+
     /// A fleet that is behind must not hear from its own future. A receipt tells the servers' time, so its senders
     /// would take their clocks for slow, and date their floods later by the lag.
     fn take_until(&mut self, fleets_time: UnixMs) -> Vec<(usize, Vec<u8>)> {
-        let due = self.0.partition_point(|(arrived, ..)| *arrived <= fleets_time);
-        self.0.drain(..due).map(|(_, server, bytes)| (server, bytes)).collect()
+        let due = self.dated.partition_point(|(arrived, ..)| *arrived <= fleets_time);
+        let dated = self.dated.drain(..due).map(|(_, server, bytes)| (server, bytes));
+        dated.chain(self.acks.drain(..)).collect()
     }
 }
 
@@ -274,7 +287,7 @@ impl Network {
                 Travelling::Page { server, page } if is_free(server, DEAFENS) => pages.push(page),
                 Travelling::Note { server, bytes } if is_free(server, &[Action::Isolate]) => {
                     self.tally.notes += 1;
-                    self.notes.0.push_back((due, server, bytes));
+                    self.notes.push(due, server, bytes);
                 }
                 _ => {}
             }
@@ -309,7 +322,9 @@ mod tests {
 
     #[test]
     fn a_fleet_that_is_behind_hears_no_answer_before_its_time() {
-        let mut answers = Answers([(UnixMs(1000), 0, vec![1]), (UnixMs(5000), 1, vec![2])].into());
+        let mut answers = Answers::default();
+        answers.push(UnixMs(1000), 0, vec![1]);
+        answers.push(UnixMs(5000), 1, vec![2]);
         assert_eq!(answers.take_until(UnixMs(1200)), [(0, vec![1])]);
         assert_eq!(answers.take_until(UnixMs(4999)), []);
         assert_eq!(answers.take_until(UnixMs(5000)), [(1, vec![2])]);

@@ -10,6 +10,8 @@ use crate::page::{Ack, MOST_RANGES};
 
 /// Beyond so many holes the oldest is given up. The largest budget leaves fewer at any loss.
 const MOST_HOLES: usize = 8192;
+/// A server reads urgent pages at once, and the others within its next step. So one page can overtake another by this much.
+const OVERTAKEN_MS: Ms = 15;
 
 pub struct Arrivals {
     /// All records before this one have come, or have been given up.
@@ -49,6 +51,15 @@ impl Arrivals {
 
     pub fn has_holes(&self) -> bool {
         !self.runs.is_empty()
+    }
+
+    /// Whether some hole is too old for its records to have been overtaken.
+    pub fn has_lost(&self) -> bool {
+        self.runs.front().is_some_and(|run| self.follows_a_loss(run))
+    }
+
+    fn follows_a_loss(&self, run: &Run) -> bool {
+        self.runs.back().is_some_and(|last| run.times.start + OVERTAKEN_MS <= last.times.end)
     }
 
     pub fn first_hole(&self) -> Option<Range<Ms>> {
@@ -96,8 +107,10 @@ impl Arrivals {
         }
     }
 
+    /// It ends before the holes that may yet fill by themselves.
     pub fn ack(&self, boot: u64) -> Ack {
-        let newest = self.runs.range(self.runs.len().saturating_sub(MOST_RANGES)..);
+        let told = self.runs.partition_point(|run| self.follows_a_loss(run));
+        let newest = self.runs.range(told.saturating_sub(MOST_RANGES)..told);
         Ack {
             boot,
             below: self.below,

@@ -51,6 +51,7 @@ pub struct Inflow {
 }
 
 /// One router, as one sender hears it.
+#[repr(align(32))]
 pub struct Feed {
     pub vantage: VantageId,
     /// The router's place in the group.
@@ -174,7 +175,7 @@ impl Inflow {
     }
 
     pub fn acknowledge(&mut self, now: Ms, is_busy: bool, cold_links: &ColdLinks, send: impl FnOnce(&[u8])) {
-        let every_ms = if self.arrivals.has_holes() { HOLE_ACK_EVERY_MS } else { ACK_EVERY_MS };
+        let every_ms = if self.arrivals.has_lost() { HOLE_ACK_EVERY_MS } else { ACK_EVERY_MS };
         if let Some(boot) = self.boot.filter(|_| now >= self.acked_at + every_ms) {
             self.acked_at = now;
             let body = &mut [0; MAX_BODY];

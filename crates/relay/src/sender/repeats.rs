@@ -1,13 +1,12 @@
 //! Which records the spare budget sends again.
 //!
 //! While acks come, only the holes that they show are filled, so a clean path carries each record once. An owner that has
-//! lacked a record for longer than any round trip is *behind*: it is deaf or under heavy loss, and so are its acks. Then
-//! all that it has not acknowledged is repeated, unless it may just have paused while another keeps up.
-//! Either way the newest go first, since those name a flood.
+//! lacked a record for longer than any round trip is *behind* if its acks have shown loss, or if no other owner keeps up.
+//! Then all that it has not acknowledged is repeated. One that is merely silent beside a sound owner is paused, deaf or
+//! down, and no repeat can reach it. Either way the newest records go first, since those name a flood.
 //!
 //! Repeats must not feed an overload, in which acks come late. So lateness alone is no sign of loss, a hole is filled once
-//! in a round trip, and an owner that is busy gets no repeats. One that is silent gets few, and in the end none if another
-//! keeps up.
+//! in a round trip, and an owner that is busy gets no repeats. When all are silent for long, they get few.
 
 use std::ops::Range;
 
@@ -19,15 +18,13 @@ use crate::page::{self, Ack};
 
 /// An intercontinental round trip, and the time that an owner waits before its ack.
 const OVERDUE_MS: Ms = 700;
-/// While another owner keeps up, a short pause or restart is waited out. That leaves the repeats a second.
-const PAUSE_MS: Ms = REPEAT_FOR_MS - 1000;
 /// A sweep that has not reached the oldest record by then starts again from the newest. An owner that gets few repeats has
 /// one sweep in this long.
 const LONGEST_SWEEP_MS: Ms = 250;
 /// With 95% lost each way, a budget that has room for more than those few gets an ack far more often.
 const LONG_SILENCE_MS: Ms = 10_000;
-/// No such loss keeps it silent for this long.
-const GONE_AFTER_MS: Ms = 60_000;
+/// For this long after an ack has shown loss, silence is taken for more loss. No such loss stops all acks for longer.
+const LOSSY_FOR_MS: Ms = 60_000;
 /// Acks are at least as frequent as notes, so no loss is likely to let so many notes through and no ack.
 const NOTES_FOR_BUSY: u8 = 3;
 
@@ -48,6 +45,8 @@ struct Owner {
     /// The first turn after its last ack or note, or with none, its first turn.
     heard_at: Option<Ms>,
     notes_since_ack: u8,
+    /// The first turn after its last ack that showed loss.
+    lost_at: Ms,
     /// Repeats soon make up for the loss, and must go on all the same.
     behind_until: Ms,
     is_wanted: bool,
@@ -71,6 +70,7 @@ impl Repeats {
             acked_at: Some(LONG_AGO),
             heard_at: None,
             notes_since_ack: 0,
+            lost_at: LONG_AGO,
             behind_until: LONG_AGO,
             is_wanted: true,
             part: Part::Nothing,
@@ -97,18 +97,19 @@ impl Repeats {
 
     /// `unsent` is the first record that has never been sent.
     pub fn begin_turn(&mut self, now: Ms, log: &Log, unsent: u64) {
-        for Owner { acked_at, heard_at, .. } in &mut self.owners {
+        for Owner { ack, acked_at, heard_at, lost_at, .. } in &mut self.owners {
+            // An outage leaves only one hole.
+            if acked_at.is_none() && ack.ranges.len() > 1 && !ack.is_busy {
+                *lost_at = now;
+            }
             heard_at.get_or_insert(now);
             acked_at.get_or_insert(now);
         }
         let are_all_behind =
             self.owners.iter().all(|it| !it.is_wanted || it.lacked_for(now, log, unsent) > OVERDUE_MS);
         for owner in &mut self.owners {
-            let is_gone = owner.heard_at.is_some_and(|at| now + REPEAT_FOR_MS >= at + GONE_AFTER_MS);
-            // An outage leaves only one hole.
-            let is_lossy = owner.ack.ranges.len() > 1 || now < owner.behind_until + LONG_SILENCE_MS;
-            let overdue_ms = if is_lossy { OVERDUE_MS } else { PAUSE_MS };
-            if are_all_behind || !is_gone && owner.lacked_for(now, log, unsent) > overdue_ms {
+            let is_lossy = now + REPEAT_FOR_MS < owner.lost_at + LOSSY_FOR_MS;
+            if are_all_behind || is_lossy && owner.lacked_for(now, log, unsent) > OVERDUE_MS {
                 owner.behind_until = now + REPEAT_FOR_MS;
             }
         }

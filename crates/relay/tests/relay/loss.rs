@@ -159,6 +159,23 @@ fn repeats_feed_no_overload() {
 }
 
 #[test]
+fn an_owner_that_is_deaf_or_down_costs_nothing_while_another_keeps_up() {
+    let mut path = Path::new(1, 1, 2000.0);
+    path.ends[0].sender.set_owners(2);
+    path.run(10_000, steady);
+    assert_eq!(path.ends[0].sender.statistics().repeated_pages, 0);
+}
+
+#[test]
+fn pages_that_are_only_overtaken_are_not_repeated() {
+    let mut path = Path::new(200, 1, 4000.0);
+    path.overtaken_share = 0.3;
+    path.run(2000, steady);
+    path.idle(400);
+    assert_eq!((path.samples.len(), path.ends[0].sender.statistics().repeated_pages), (80_000, 0));
+}
+
+#[test]
 fn what_is_given_up_is_not_heard_so_rates_stay_true() {
     for loss in [0.6, 0.9, 0.97] {
         let mut path = Path::new(8, 1, 60.0);

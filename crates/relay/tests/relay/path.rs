@@ -63,6 +63,9 @@ pub struct Path {
     pub round_trip_ms: Ms,
     /// Whether the owner's judge sends notes, none of which is lost.
     pub has_notes: bool,
+    /// The share of pages that is read only after those of the next step, and the pages that wait for that.
+    pub overtaken_share: f64,
+    overtaken: Vec<(usize, Ms, Vec<u8>)>,
 }
 
 pub fn vantages(routers: usize) -> Vec<VantageId> {
@@ -103,6 +106,8 @@ impl Path {
             queue_ms: 0,
             round_trip_ms: 0,
             has_notes: false,
+            overtaken_share: 0.0,
+            overtaken: Vec::new(),
         }
     }
 
@@ -152,12 +157,17 @@ impl Path {
         filter.iter_mut().for_each(|it| it.copy(&std::mem::take(&mut stream), &mut stream));
         (self.has_notes && self.now % 250 == 0).then(|| sender.on_note(0, true));
         sender.take(mono(own), &mut stream, |_, _| {});
-        sender.poll(mono(own), |Outgoing { body: page, owners, .. }| {
+        let (late, mut pages) = (std::mem::take(&mut self.overtaken), Vec::new());
+        sender.poll(mono(own), |Outgoing { body, owners, .. }| {
             if owners.contains(&0) && !self.rng.random_bool(*loss) {
-                let now = mono(self.now - self.queue_ms);
-                self.receiver.on_page(now, twin, now, page, |ack| acks.push(ack.to_vec())).unwrap();
+                let is_overtaken = self.overtaken_share > 0.0 && self.rng.random_bool(self.overtaken_share);
+                let list = if is_overtaken { &mut self.overtaken } else { &mut pages };
+                list.push((twin, self.now - self.queue_ms, body.to_vec()));
             }
         });
+        for (twin, at, page) in pages.into_iter().chain(late) {
+            self.receiver.on_page(mono(at), twin, mono(at), &page, |ack| acks.push(ack.to_vec())).unwrap();
+        }
         let kept = acks.into_iter().filter(|_| !self.rng.random_bool(*loss));
         travelling.extend(kept.map(|ack| (self.now + self.round_trip_ms, ack)));
         while let Some((_, ack)) = travelling.pop_front_if(|(due, _)| *due <= self.now) {
