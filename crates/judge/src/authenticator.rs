@@ -42,6 +42,10 @@ impl Reply {
         (self.header.stamp, self.header.sequence)
     }
 
+    pub(crate) fn is_urgent(&self) -> bool {
+        self.header.is_urgent
+    }
+
     /// For an answer that bears its own time, in place of the page's.
     pub(crate) fn stamped(&self, stamp: UnixMs) -> Self {
         Self { key: self.key.clone(), header: Header { stamp, ..self.header } }

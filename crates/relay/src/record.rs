@@ -250,6 +250,12 @@ pub fn age_ms(record: &[u8], sent_at: Ms) -> Ms {
     (sent_at as u16).wrapping_sub(u16::from_le_bytes([record[2], record[3]])).into()
 }
 
+/// The router of a delivery. None for any other record.
+#[inline]
+pub fn deliverer(record: &[u8]) -> Option<VantageId> {
+    (record[1] & KIND == DELIVERY).then(|| Reader(&record[HEAD_LEN..]).number().map(VantageId))?
+}
+
 /// Whether it is a delivery of a router whose link has no normal yet.
 #[inline]
 pub fn is_link_cold(record: &[u8]) -> bool {

@@ -158,6 +158,11 @@ impl RelayedPage {
         self.source.1
     }
 
+    /// Whether its owners should have a turn now, and not at their next step.
+    pub fn is_urgent(&self) -> bool {
+        self.reply.is_urgent()
+    }
+
     /// Gives it to its owners. `answer` is given what must go back the way that it came.
     pub fn deliver(self, now: Now, answer: impl FnOnce(&[u8])) -> Result<(), DropReason> {
         let Self { owners, source, arrived, written, body, reply } = self;

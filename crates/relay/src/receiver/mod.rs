@@ -41,6 +41,7 @@ const REPAIR_MS: Ms = 400;
 const WEIGHED_WITHIN_MS: Ms = 100;
 /// An owner whose pages wait this long after their arrival is short of time, and asks for no repeats.
 const BUSY_AFTER_MS: Ms = 200;
+const LINE_BYTES: usize = 64;
 
 /// One sender of the group.
 #[derive(Clone, Debug, PartialEq)]
@@ -144,7 +145,9 @@ impl Receiver {
 
     /// Takes a page of the source's ring, with its date by the owner's clock. Its caller sets the pace.
     pub(crate) fn on_spooled(&mut self, source: usize, written: Mono, body: &[u8]) -> Result<(), DropReason> {
+        body.chunks(LINE_BYTES).for_each(|line| prefetch(line.as_ptr()));
         let ((head, mut records), written_at) = (Head::read(body)?, millis(written));
+        self.prefetch_routers(source, records);
         if self.inflows[source].is_restarted_by(head, written_at)? {
             self.settle(source, u64::MAX, LONG_AGO);
             self.inflows[source].arrivals.restart();
@@ -165,6 +168,18 @@ impl Receiver {
         self.inflows[source].on_heard(newest);
         self.settle(source, head.first.saturating_sub(head.held_before.into()), LONG_AGO);
         outcome
+    }
+
+    /// In a large cell each record is of another router, whose state has left the cache. This lets those misses overlap.
+    /// It guesses that the sender's routers are numbered without gaps, as they mostly are.
+    fn prefetch_routers(&self, source: usize, mut records: &[u8]) {
+        let feeds = &self.inflows[source].feeds;
+        let [first, _, ..] = &feeds[..] else { return };
+        for router in std::iter::from_fn(|| record::split_off(&mut records)).filter_map(record::deliverer) {
+            let place = router.0.wrapping_sub(first.vantage.0) as usize;
+            prefetch(feeds.as_ptr().wrapping_add(place));
+            prefetch(self.routers.as_ptr().wrapping_add(first.router + place));
+        }
     }
 
     /// A sender's roster can be a revision ahead or behind, so routers that are not its own are skipped.
@@ -421,6 +436,11 @@ impl Receiver {
         };
         mono(teams.into_iter().rfind(is_over).map_or(0, |(until, _)| until))
     }
+}
+
+#[inline]
+fn prefetch<T>(value: *const T) {
+    branches::prefetch_read_data::<T, 0>(value);
 }
 
 /// Whether more than so many routers are read from senders of which that holds.

@@ -23,8 +23,9 @@ const BETTER_SHARE: f32 = 0.2;
 /// A sender's place, and the router's place among that sender's feeds.
 pub type Twin = (usize, usize);
 
+/// What each delivery needs lies in its first cache line.
+#[repr(C, align(64))]
 pub struct Router {
-    pub twins: Vec<Twin>,
     /// None until one has been heard.
     pub reading: Option<Twin>,
     /// That twin is read for the deliveries that reached it after this time.
@@ -34,6 +35,7 @@ pub struct Router {
     pub read_until: Ms,
     watermark: Ms,
     quality: Quality,
+    pub twins: Vec<Twin>,
 }
 
 impl Default for Router {

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
 
 use floodwatch_daemon::hops;
-use floodwatch_judge::{Output, RegionJudge, Verified};
+use floodwatch_judge::{Output, RegionJudge, RelayedPage, Verified};
 use floodwatch_model::keys::Sender;
 use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::wire::runs::RunsPage;
@@ -55,6 +55,8 @@ pub struct Reader {
     shared: Arc<Shared>,
     /// The regions that got an urgent page in this sweep.
     with_news: Vec<usize>,
+    /// The relayed pages of this sweep.
+    relayed: Vec<(RelayedPage, Origin)>,
     hasty_until: Mono,
     rooms: [Room; 2],
     accepted: u64,
@@ -75,6 +77,7 @@ impl Reader {
         Self {
             shared,
             with_news,
+            relayed: Vec::new(),
             hasty_until: Mono::default(),
             rooms: [[0; _]; _],
             accepted,
@@ -110,7 +113,7 @@ impl floodwatch_udp::Reader for Reader {
                         arrived.and_then(|at| kernels_now.duration_since(at).ok()).unwrap_or_default();
                     let admitted =
                         judge.lock().admit_relayed(now, Mono(now.mono.0.saturating_sub(waited)), &page)?;
-                    shared.queue(now.mono, admitted, page.is_urgent(), *origin);
+                    self.relayed.push((admitted, *origin));
                     return Ok(());
                 }
                 match shared.judge_page(now, &mut judge.lock(), &page, Some(*origin))? {
@@ -148,6 +151,7 @@ impl floodwatch_udp::Reader for Reader {
     }
 
     fn swept(&mut self) {
+        self.shared.queue(&mut self.relayed);
         let (shared, judges) = (&*self.shared, self.shared.judges.read());
         self.with_news.sort_unstable();
         self.with_news.dedup();

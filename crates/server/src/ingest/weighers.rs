@@ -4,7 +4,6 @@
 //! Each region has its own queue, and any free thread takes the region that has been due longest. One thread has a region
 //! at a time, so its runs reach the node in order.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem, thread};
@@ -17,6 +16,7 @@ use floodwatch_model::time::Mono;
 use floodwatch_model::wire::DropReason;
 use floodwatch_udp::Origin;
 use parking_lot::{Condvar, Mutex};
+use rustc_hash::FxHashMap;
 
 use super::RHYTHM;
 use super::reader::Shared;
@@ -24,12 +24,12 @@ use crate::input::Input;
 
 #[derive(Default)]
 pub struct Weighers {
-    regions: Mutex<HashMap<RegionName, RegionWork>>,
+    regions: Mutex<FxHashMap<RegionName, RegionWork>>,
     calls: Condvar,
 }
 
-/// Where each sender's last page came from.
-type Origins = HashMap<Sender, Origin>;
+/// Where each sender's last page came from. Only the configuration's senders get here, so a fast hash is safe.
+type Origins = FxHashMap<Sender, Origin>;
 
 #[derive(Default)]
 struct RegionWork {
@@ -77,14 +77,27 @@ impl Shared {
         })
     }
 
-    pub fn queue(&self, now: Mono, page: RelayedPage, is_urgent: bool, origin: Origin) {
-        let mut regions = self.weighers.regions.lock();
-        let work = regions.entry(page.region().clone()).or_default();
-        self.metrics.dropped[DropReason::Excess as usize].inc_by(work.pages.push(page, origin) as u64);
-        if is_urgent && work.due > now {
-            work.due = now;
-            work.next_turn().inspect(|_| _ = self.weighers.calls.notify_one());
+    /// Takes the pages of one sweep together, so that a weigher finds each sender's in order, and is woken once.
+    pub fn queue(&self, pages: &mut Vec<(RelayedPage, Origin)>) {
+        if pages.is_empty() {
+            return;
         }
+        let (now, mut regions) = (self.clock.now().mono, self.weighers.regions.lock());
+        let (mut dropped, mut calls) = (0, 0);
+        for (page, origin) in pages.drain(..) {
+            let work = match regions.get_mut(page.region()) {
+                Some(work) => work,
+                None => regions.entry(page.region().clone()).or_default(),
+            };
+            if page.is_urgent() && work.due > now {
+                work.due = now;
+                calls += usize::from(work.next_turn().is_some());
+            }
+            dropped += work.pages.push(page, origin);
+        }
+        drop(regions);
+        (0..calls).for_each(|_| _ = self.weighers.calls.notify_one());
+        self.metrics.dropped[DropReason::Excess as usize].inc_by(dropped as u64);
     }
 
     /// An owner weighs nothing while it takes a revision's prefixes. So most of a long change is taken before, in steps
