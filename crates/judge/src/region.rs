@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use floodwatch_model::attack::Unconfirmed;
 use floodwatch_model::finding::Finding;
-use floodwatch_model::link::Alarm;
+use floodwatch_model::link::{Alarm, Level};
 use floodwatch_model::names::{CellName, RegionName, VantageId};
 use floodwatch_model::run::{Period, TrackerNews};
 use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
@@ -66,6 +66,8 @@ pub struct RegionJudge {
     /// Whether that may be out of date.
     is_cut_off: bool,
     widenings: Widenings,
+    /// The normals in one page. It is empty between pages, and is kept for its memory.
+    levels: Vec<(VantageId, Level)>,
 }
 
 struct SourceState {
@@ -77,6 +79,8 @@ struct SourceState {
     most_relayed_per_second: u32,
     /// The stamp of the last relayed page that was admitted.
     relayed_at: UnixMs,
+    /// When a relayed page last ended a time in which this judge had none of the sender's.
+    returned_at: Option<Mono>,
     /// Its vantages that are in maintenance, and where the next note starts among them.
     out: BTreeSet<VantageId>,
     out_from: VantageId,
@@ -99,6 +103,7 @@ impl RegionJudge {
             relayed: Window::default(),
             most_relayed_per_second: 3 * assignment.budget.spare_per_s(&source.vantages) as u32,
             relayed_at: UnixMs(0),
+            returned_at: None,
             out: BTreeSet::new(),
             out_from: VantageId::default(),
             levels_from: 0,
@@ -118,6 +123,7 @@ impl RegionJudge {
             alarm: None,
             is_cut_off: false,
             widenings: Widenings::default(),
+            levels: Vec::new(),
             maintenance: Arc::default(),
             assignment,
         }
@@ -166,7 +172,7 @@ impl RegionJudge {
             self.sources[place].unvouched =
                 if looked_until + TICK * 2 < stamp { source.vantages.len() } else { 0 };
         }
-        let level = wire::links::read_with_lags(body, |vantage, age_ms, report, lag_ms| {
+        let on_report = |vantage, age_ms, report, lag_ms: Option<u64>| {
             let seat = span.seat(vantage).or_else(|| {
                 span = source.span_near(vantage);
                 span.seat(vantage)
@@ -178,11 +184,13 @@ impl RegionJudge {
                     links.on_cache((span.copy.into(), seat), stamp, stamp - lag, looked_until);
                 }
             }
-        })?;
-        if let Some((vantage, level)) = level.filter(|it| source.span_near(it.0).seat(it.0).is_some()) {
+        };
+        let read = wire::links::read_with_lags(body, on_report, |it, level| self.levels.push((it, level)));
+        for (vantage, level) in self.levels.drain(..).filter(|it| source.span_near(it.0).seat(it.0).is_some())
+        {
             links.on_level(vantage, level);
         }
-        Ok(())
+        read
     }
 
     fn note(&mut self, now: Now, source: usize) -> Note {
@@ -239,12 +247,12 @@ impl RegionJudge {
         }
     }
 
-    /// Whether every victim that the cell's senders had found when this judge began has reached it or the ledger.
+    /// Whether every victim of the time that this judge has missed has reached it or the ledger.
     fn knows_victims(&self, now: Mono, cell: usize) -> bool {
         let own = self.assignment.sources.iter().zip(&self.sources).filter(|(source, _)| source.cell == cell);
         let liars = self.assignment.tolerance.liars(self.assignment.cells[cell].roster.len());
         (self.acquainted <= Some(now) || own.map(|(_, state)| state.unvouched).sum::<usize>() <= liars)
-            && !self.owning.progress.has_victims_to_come
+            && !self.awaits_owners(now)
     }
 
     /// When a finding about links is next due. A flood that is held back should not wait for a later call.

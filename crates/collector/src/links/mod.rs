@@ -1,7 +1,8 @@
 //! The links of one cell's routers at one sender: their scores, and the pages that report them.
 //!
 //! Every page leaves at a fixed rhythm, whatever it says. No loss, flood or note changes that, so overload cannot
-//! feed itself. A lone vantage's page may ride on its relayed pages, which halves its datagrams.
+//! feed itself. A page has room for the longest reports, so several calm ones share a datagram. A lone vantage's page may
+//! ride on its relayed pages, which halves its datagrams.
 
 mod news;
 mod notes;
@@ -30,6 +31,8 @@ const NEWS_EVERY: Duration = Duration::from_millis(8);
 const NEWS_LASTS: Duration = Duration::from_millis(200);
 /// It goes at once whenever one in so many of its vantages is a new witness, or a quorum would wait for the next turn.
 const NEWS_STEPS: usize = 12;
+/// So many pages have their snapshot together, since that many calm ones fit in a datagram.
+const BUNDLE: usize = 7;
 const SNAPSHOTS_PER_NOTE: u32 = 10;
 /// The two rhythms differ, so two relayed pages may fall between one snapshot and the next. More are not saved up.
 const MOST_CARRIED_AHEAD: u8 = 2;
@@ -47,7 +50,7 @@ pub(crate) struct Links {
     pub spells: Spells,
     pages: Vec<Page>,
     period: Duration,
-    /// When the next snapshot is due. Pages take turns, so that they leave evenly.
+    /// When the next snapshot is due. Bundles of pages take turns, so that they leave evenly.
     next_snapshot: Option<Mono>,
     phase: Duration,
     snapshots: usize,
@@ -93,7 +96,8 @@ impl Links {
         let page =
             |routers| Page { routers, news_until: Mono::default(), next_news: None, unsent: 0, wave: 0 };
         let pages: Vec<_> = links::pages_after(head_bytes, &routers).into_iter().map(page).collect();
-        let period = Duration::from_secs_f64(1.0 / budget.snapshots_per_s() / pages.len() as f64);
+        let period =
+            Duration::from_secs_f64(1.0 / budget.snapshots_per_s() / pages.len().div_ceil(BUNDLE) as f64);
         Self {
             vantages: routers.iter().map(|_| Vantage::new(roster)).collect(),
             routers,
@@ -224,25 +228,26 @@ impl Links {
             }
         }
         // A stall is not made up for: each page goes once at most.
-        let round = self.period * self.pages.len() as u32 - self.period / 8;
+        let round = self.period * self.bundles() as u32 - self.period / 8;
         let mut due =
             self.next_snapshot.unwrap_or(now.mono + self.phase).max(Mono(now.mono.0.saturating_sub(round)));
         while due <= now.mono {
-            let (turn, place) = (self.snapshots / self.pages.len(), self.snapshots % self.pages.len());
+            let (turn, first) = (self.snapshots / self.bundles(), self.snapshots % self.bundles() * BUNDLE);
+            let bundle = first..self.pages.len().min(first + BUNDLE);
             let asks_for_note =
-                place == 0 && (self.notes.lacks_alarm() || turn % SNAPSHOTS_PER_NOTE as usize == 0);
+                first == 0 && (self.notes.lacks_alarm() || turn % SNAPSHOTS_PER_NOTE as usize == 0);
             if asks_for_note || self.carried == 0 {
-                let header = Header { asks_for_note, ..channel.header(Kind::Links, now) };
-                send(
-                    header.seal(&channel.key, &mut [0; wire::MAX_LEN], |body| {
-                        self.write(place, contents, body)
-                    }),
-                );
+                let mut asks_for_note = asks_for_note;
+                self.write_bundle(bundle.clone(), contents, |buffer, len| {
+                    let asks_for_note = std::mem::take(&mut asks_for_note);
+                    let header = Header { asks_for_note, ..channel.header(Kind::Links, now) };
+                    send(header.seal_in_place(&channel.key, buffer, len));
+                });
             } else {
                 self.carried -= 1;
             }
-            self.pages[place].wave = 0;
-            self.risen *= usize::from(place > 0);
+            self.pages[bundle].iter_mut().for_each(|page| page.wave = 0);
+            self.risen *= usize::from(first > 0);
             (self.snapshots, due) = (self.snapshots + 1, due + self.period);
         }
         self.next_snapshot = Some(due);
@@ -254,6 +259,32 @@ impl Links {
             let header = channel.header(Kind::Spells, now);
             send(header.seal(&channel.key, &mut [0; wire::MAX_LEN], |body| page.write(body)));
         }
+    }
+
+    fn bundles(&self) -> usize {
+        self.pages.len().div_ceil(BUNDLE)
+    }
+
+    /// Writes the pages into as few datagrams as hold them. `seal` is given each, with the length of its body.
+    fn write_bundle(
+        &self,
+        pages: Range<usize>,
+        contents: &Contents,
+        mut seal: impl FnMut(&mut [u8; wire::MAX_LEN], usize),
+    ) {
+        let (buffer, next) = (&mut [0; wire::MAX_LEN], &mut [0; wire::MAX_BODY]);
+        let mut len = self.write(pages.start, contents, &mut buffer[wire::HEADER_LEN..][..wire::MAX_BODY]);
+        for page in pages.skip(1) {
+            let end = self.write(page, contents, next);
+            let mut added = &next[contents.head.len()..end];
+            if len + added.len() > wire::MAX_BODY {
+                seal(buffer, std::mem::take(&mut len));
+                added = &next[..end];
+            }
+            buffer[wire::HEADER_LEN + len..][..added.len()].copy_from_slice(added);
+            len += added.len();
+        }
+        seal(buffer, len);
     }
 
     /// Writes a lone vantage's page, with its length, in place of a snapshot. Gives how many bytes that took.
@@ -272,14 +303,14 @@ impl Links {
             self.vantages.get(routers.start + place + AHEAD).into_iter().for_each(Vantage::prefetch);
             (contents.report)(routers.start + place, &self.vantages[routers.start + place])
         });
-        let router = routers.start + self.snapshots / self.pages.len() % routers.len().max(1);
+        let router = routers.start + self.snapshots / self.bundles() % routers.len().max(1);
         let level = self.vantages.get(router).and_then(|vantage| vantage.link.level());
         head.len() + level.map_or(len, |level| links::add_level(body, len, self.routers[router], level))
     }
 
     /// How long it goes between asking for notes.
     pub fn note_period(&self) -> Duration {
-        self.period * self.pages.len() as u32 * SNAPSHOTS_PER_NOTE
+        self.period * self.bundles() as u32 * SNAPSHOTS_PER_NOTE
     }
 
     /// The baselines of the links that have one.

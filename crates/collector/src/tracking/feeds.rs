@@ -298,10 +298,11 @@ impl Feeds {
         let passed_on_until = self.passed_on_until(now);
         let report = |router: usize, vantage: &Vantage| {
             let known = &self.known[router];
-            let is_fresh =
-                known.get().is_ok_and(|until| now < until + FRESH) && self.meters[router].is_none();
-            if !is_fresh && let Some(exporter) = self.exporters[router].try_lock() {
-                known.set(known_until(now, &self.meters[router], &exporter));
+            let is_fresh = known.get().is_ok_and(|until| now < until + FRESH);
+            if let Some(meter) = &self.meters[router] {
+                known.set(meter.known_until(now));
+            } else if !is_fresh && let Some(exporter) = self.exporters[router].try_lock() {
+                known.set(exporter.known_until(now));
                 if known.get() == Err(Abstention::Slow) {
                     self.shown_until[router].set(exporter.shown_until);
                 }

@@ -40,6 +40,9 @@ pub struct Bench {
     /// Whether every page but those of links is lost too.
     pub loses_runs: bool,
     pub loses_samples: bool,
+    /// How long the judge's owners wait for each turn, and when the next is.
+    pub owners_wait: Duration,
+    pub next_turn: Mono,
     /// How many routers a flood comes through, and its TCP flags.
     pub entrances: usize,
     pub flags: u8,
@@ -183,6 +186,8 @@ impl Bench {
             loss: 0.0,
             loses_runs: false,
             loses_samples: false,
+            owners_wait: Duration::ZERO,
+            next_turn: START.mono,
             entrances: usize::MAX,
             flags: Sample::SYN,
             protocol: Sample::TCP,
@@ -278,7 +283,8 @@ impl Bench {
         }
         let judge = &mut self.judges.regions()[0];
         let recall = |_, recall: &[u8]| self.collector.on_answer(now, 0, recall).unwrap();
-        let turn = judge.owners().map(|owners| owners.weigh(now, recall));
+        let turn = judge.owners().filter(|_| now.mono >= self.next_turn).map(|it| it.weigh(now, recall));
+        turn.iter().for_each(|_| self.next_turn = now.mono + self.owners_wait);
         let tracked = [turn.and_then(|turn| judge.on_turn(now, turn)), judge.poll_runs(now.mono)];
         self.ledger.runs.extend(tracked.into_iter().flatten().flat_map(|news| news.runs));
         self.judges.poll(now, |output| {

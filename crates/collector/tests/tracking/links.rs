@@ -149,3 +149,15 @@ fn a_restart_after_a_step_of_the_wall_clock_does_not_move_a_kept_flood() {
     assert_eq!(dates_after(3_600_000), steady);
     assert_eq!(dates_after(-3_600_000), steady);
 }
+
+#[test]
+fn an_alarm_on_whole_links_does_not_wait_for_owners_that_are_behind() {
+    let mut bench = Bench { flood_weight: 40_000, apart: 211, ..Bench::split(7, 8, Budget::MOST) };
+    bench.play(20, 0);
+    bench.owners_wait = Duration::from_millis(600);
+    for pulse in 0..6 {
+        bench.play_steps(300 + 10 * pulse, 0);
+        bench.play_steps(30, SCATTERED);
+        assert!(bench.rulings().contains(&Ruling::Attack), "pulse {pulse} raised no alarm");
+    }
+}

@@ -5,6 +5,7 @@ use std::time::Duration;
 use floodwatch_collector::tracking::{Collector, Plan};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::Now;
+use floodwatch_model::view::VantageState;
 use floodwatch_model::wire::budget::Budget;
 use floodwatch_model::wire::{CellTag, DropReason, Envelope, Kind};
 
@@ -28,6 +29,24 @@ fn neither_floods_nor_loss_raise_a_sender_past_its_budget() {
             assert!((allowed / 4..=allowed + BURST).contains(&sent), "{sent} of {allowed}, with {loss} lost");
         }
     }
+}
+
+#[test]
+fn calm_pages_share_datagrams_and_every_router_is_heard_in_calm_and_in_a_flood() {
+    const ROUTERS: u32 = 1300;
+    let mut bench = Bench::new(ROUTERS, ROUTERS, Budget::MOST);
+    bench.play(8, 0);
+    let mut play = |victims| {
+        bench.play(1, victims);
+        let headers = bench.sent.iter().map(|page| Envelope::parse(page).unwrap().header);
+        let snapshots = headers.filter(|header| header.kind == Kind::Links && !header.is_urgent).count();
+        let states = bench.judges.regions()[0].states(bench.now).next().unwrap().1;
+        (snapshots, Vec::from_iter(states.into_iter().map(|it| it.state)))
+    };
+    // They fill eight pages, and each of those goes 40 times a second.
+    assert_eq!(play(0), (2 * 40, vec![VantageState::Calm; ROUTERS as usize]));
+    play(1);
+    assert_eq!(play(1), (8 * 40, vec![VantageState::Witness; ROUTERS as usize]));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
+use std::time::Duration;
 
 use floodwatch_model::keys::Sender;
 use floodwatch_model::run::{Boot, TrackerNews};
@@ -13,9 +14,14 @@ use floodwatch_owner::{Outcome, Progress, Saved};
 use floodwatch_rule::trim::honest_most;
 use rustc_hash::FxBuildHasher;
 
-use super::{MAX_CLOCK_SKEW, RegionJudge};
+use super::{MAX_CLOCK_SKEW, RegionJudge, SourceState};
 use crate::owners::{Order, Owners, OwnersTurn, RelayedPage, RunLease};
 use crate::{Assignment, Verified};
+
+/// Owners play the pages after a longer silence as a backlog, or replay that time.
+const OUTAGE: Duration = Duration::from_millis(500);
+/// They hold the floods that they find there for this long at most.
+const REPLAY_AWAITED: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Owning {
@@ -81,7 +87,10 @@ impl RegionJudge {
         let arrived = arrived.max(written);
         let state = &mut self.sources[place];
         state.relayed.admit(arrived, header, state.most_relayed_per_second)?;
-        state.relayed_at = header.stamp;
+        let silence = header.stamp.since(std::mem::replace(&mut state.relayed_at, header.stamp));
+        if silence.max(now.mono.since(arrived)) > OUTAGE {
+            state.returned_at = Some(now.mono);
+        }
         let source = (self.assignment.cell_ids[source.cell], source.sender);
         if self.owning.owners.is_none() {
             let region = self.assignment.region.clone();
@@ -117,6 +126,19 @@ impl RegionJudge {
             Some(until) if until == Mono::default() => UnixMs(0),
             until => now.wall - now.mono.since(until.unwrap_or(now.mono)),
         }
+    }
+
+    /// Whether its owners are catching up on an outage, and may be about to name the victims of what the links show.
+    /// Owners that are behind for lack of CPU may stay so for good, and are not waited for.
+    pub(super) fn awaits_owners(&self, now: Mono) -> bool {
+        let Assignment { sources, cells, tolerance, .. } = &self.assignment;
+        let has_returned = |(place, cell): (usize, &Cell)| {
+            let is_back = |state: &SourceState| state.returned_at.is_some_and(|at| now < at + REPLAY_AWAITED);
+            let back =
+                sources.iter().zip(&self.sources).filter(|(it, state)| it.cell == place && is_back(state));
+            back.map(|(source, _)| source.vantages.len()).sum::<usize>() > tolerance.liars(cell.roster.len())
+        };
+        self.owning.progress.has_victims_to_come && cells.iter().enumerate().any(has_returned)
     }
 
     /// None until it has had a relayed page.

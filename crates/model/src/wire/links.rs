@@ -1,4 +1,6 @@
 //! A page of link reports: runs of vantages with consecutive numbers, and one byte for each that is calm.
+//!
+//! Several pages in a row read as one, so those that fit can share a datagram.
 
 use std::hint::select_unpredictable;
 use std::ops::Range;
@@ -107,30 +109,29 @@ pub fn split_carried(body: &[u8]) -> Result<(&[u8], &[u8]), DropReason> {
 }
 
 /// Hands each report to `each`, with its age in milliseconds. Those before a fault are handed over too.
-/// Gives the normal that ends the page, if one does.
 #[inline]
-pub fn read(
-    body: &[u8],
-    mut each: impl FnMut(VantageId, u64, LinkReport),
-) -> Result<Option<(VantageId, Level)>, DropReason> {
-    read_with_lags(body, |vantage, age_ms, report, _| each(vantage, age_ms, report))
+pub fn read(body: &[u8], mut each: impl FnMut(VantageId, u64, LinkReport)) -> Result<(), DropReason> {
+    read_with_lags(body, |vantage, age_ms, report, _| each(vantage, age_ms, report), |_, _| {})
 }
 
 /// As [`read`], but a slow router's report comes with the lag of its cache in milliseconds, if that is known.
+/// `on_level` is given each normal.
 ///
 /// Which vantages have scores follows no pattern that a processor can learn, so nothing branches on that.
 #[inline]
 pub fn read_with_lags(
     mut body: &[u8],
     mut each: impl FnMut(VantageId, u64, LinkReport, Option<u64>),
-) -> Result<Option<(VantageId, Level)>, DropReason> {
+    mut on_level: impl FnMut(VantageId, Level),
+) -> Result<(), DropReason> {
     while !body.is_empty() {
         let (&[first @ .., count], rest) =
             body.split_first_chunk::<RUN_HEAD>().ok_or(DropReason::Malformed)?;
-        if let (0, &[level]) = (count, rest) {
-            return Ok(Some((VantageId(u32::from_le_bytes(first)), Level(level))));
-        }
         body = rest;
+        if count == 0 {
+            let &level = body.split_off_first().ok_or(DropReason::Malformed)?;
+            on_level(VantageId(u32::from_le_bytes(first)), Level(level));
+        }
         for offset in 0..u32::from(count) {
             let entry = u64::from_le_bytes(body.first_chunk().copied().unwrap_or_else(|| padded(body)));
             let code = entry as u8;
@@ -158,7 +159,7 @@ pub fn read_with_lags(
             );
         }
     }
-    Ok(None)
+    Ok(())
 }
 
 #[cold]
