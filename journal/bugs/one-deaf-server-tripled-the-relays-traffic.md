@@ -13,6 +13,8 @@
 
 **Fix** An owner is lossy only for a minute after an ack with several holes, and never by an ack that says that it is busy. Any other silent owner gets no repeats while another keeps up. An ack leaves out the holes that are under 15 ms old. The generator passes acks on at once.
 
-**Cost** An owner that alone begins to lose nearly all of its pages gets blind repeats only once one of its acks has come through. A real loss is reported up to 15 ms later.
+**What did not work** That alone failed `a_lossy_judge_delays_no_end`. With 92% lost each way, a lone vantage got one ack in 3 s, and took its judge for dead until then. Probing a silent owner with a few repeats would have cost something for as long as a server is down. The owner knows of the loss first, so it now sends copies of an ack that shows heavy loss, within the 40 acks a second that holes always allowed.
+
+**Cost** Those copies. A real loss is reported up to 15 ms later.
 
 **Tests** `an_owner_that_is_deaf_or_down_costs_nothing_while_another_keeps_up`, `pages_that_are_only_overtaken_are_not_repeated`.

@@ -186,12 +186,12 @@ impl Groups {
         source: SourceName,
         written: Mono,
         body: &[u8],
-        acknowledge: impl FnOnce(&[u8]),
+        acknowledge: impl FnMut(&[u8]),
     ) -> Result<(), DropReason> {
         let (mut acknowledge, mut outcome) = (Some(acknowledge), Err(DropReason::UnknownKey));
         self.for_source(source, |group, place| {
-            let answer = acknowledge.take();
-            let answer = |ack: &[u8]| answer.into_iter().for_each(|answer| answer(ack));
+            let mut answer = acknowledge.take();
+            let answer = |ack: &[u8]| answer.iter_mut().for_each(|answer| answer(ack));
             outcome = group.receiver.on_page(arrived + day(), place, written + day(), body, answer);
         });
         outcome

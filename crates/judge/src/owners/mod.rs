@@ -164,15 +164,16 @@ impl RelayedPage {
     }
 
     /// Gives it to its owners. `answer` is given what must go back the way that it came.
-    pub fn deliver(self, now: Now, answer: impl FnOnce(&[u8])) -> Result<(), DropReason> {
+    pub fn deliver(self, now: Now, mut answer: impl FnMut(&[u8])) -> Result<(), DropReason> {
         let Self { owners, source, arrived, written, body, reply } = self;
         let State { groups, replies } = &mut *owners.lock(now);
         let Some(written) = written else {
             groups.on_recalled(source, &body);
             return Ok(());
         };
-        groups
-            .on_page(arrived, source, written, &body, |ack| seal(now, &reply, Kind::RelayAck, ack, answer))?;
+        groups.on_page(arrived, source, written, &body, |ack| {
+            seal(now, &reply, Kind::RelayAck, ack, &mut answer)
+        })?;
         replies.insert(source, reply);
         Ok(())
     }

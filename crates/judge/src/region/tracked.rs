@@ -64,7 +64,7 @@ impl RegionJudge {
         now: Now,
         page: &Verified,
         is_held: impl Fn(BatchId) -> bool,
-        answer: impl FnOnce(&[u8]),
+        answer: impl FnMut(&[u8]),
     ) -> Result<Option<RunsPage>, DropReason> {
         if page.is_relayed() {
             return self.admit_relayed(now, now.mono, page)?.deliver(now, answer).map(|()| None);

@@ -21,6 +21,9 @@ const CLOCK_JITTER_MS: Ms = 5;
 /// An ack waits this long after the last, or less if it tells of a hole.
 const ACK_EVERY_MS: Ms = 250;
 const HOLE_ACK_EVERY_MS: Ms = 25;
+/// Only an ack tells a sender heavy loss from an outage, and few pages then come to be answered. So each gets the acks of
+/// the time before it too, up to so many.
+const MOST_ACK_COPIES: Ms = 16;
 /// A twin that is this far behind the other, beyond the usual gap between pages, has stopped.
 const LEAST_PATIENCE_MS: Ms = 50;
 
@@ -174,14 +177,20 @@ impl Inflow {
         LEAST_PATIENCE_MS + (4.0 * self.step_ms) as Ms
     }
 
-    pub fn acknowledge(&mut self, now: Ms, is_busy: bool, cold_links: &ColdLinks, send: impl FnOnce(&[u8])) {
+    pub fn acknowledge(
+        &mut self,
+        now: Ms,
+        is_busy: bool,
+        cold_links: &ColdLinks,
+        mut send: impl FnMut(&[u8]),
+    ) {
         let every_ms = if self.arrivals.has_lost() { HOLE_ACK_EVERY_MS } else { ACK_EVERY_MS };
         if let Some(boot) = self.boot.filter(|_| now >= self.acked_at + every_ms) {
+            let ack = Ack { is_busy, flooded: cold_links.flooded(&self.feeds), ..self.arrivals.ack(boot) };
+            let (body, missed) = (&mut [0; MAX_BODY], (now - self.acked_at) / HOLE_ACK_EVERY_MS);
+            let (len, copies) = (ack.write(body), if ack.shows_heavy_loss() { missed } else { 1 });
+            (0..copies.min(MOST_ACK_COPIES)).for_each(|_| send(&body[..len]));
             self.acked_at = now;
-            let body = &mut [0; MAX_BODY];
-            let len = Ack { is_busy, flooded: cold_links.flooded(&self.feeds), ..self.arrivals.ack(boot) }
-                .write(body);
-            send(&body[..len]);
         }
     }
 }

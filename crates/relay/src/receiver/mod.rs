@@ -123,14 +123,14 @@ impl Receiver {
     }
 
     /// Takes a page that the source with that place has sealed. `written` is its stamp, by the clock that it `arrived` by.
-    /// `acknowledge` may be given an ack for the source. A page may come any number of times, and in any order.
+    /// `acknowledge` may be given acks for the source. A page may come any number of times, and in any order.
     pub fn on_page(
         &mut self,
         arrived: Mono,
         source: usize,
         written: Mono,
         body: &[u8],
-        acknowledge: impl FnOnce(&[u8]),
+        acknowledge: impl FnMut(&[u8]),
     ) -> Result<(), DropReason> {
         self.inflows[source].charge(arrived)?;
         // The owner has gone on without it, and could not weigh it in order. As a hole, its time is replayed.
