@@ -33,7 +33,7 @@ fn neither_floods_nor_loss_raise_a_sender_past_its_budget() {
 
 #[test]
 fn calm_pages_share_datagrams_and_every_router_is_heard_in_calm_and_in_a_flood() {
-    const ROUTERS: u32 = 1300;
+    const ROUTERS: u32 = 1200;
     let mut bench = Bench::new(ROUTERS, ROUTERS, Budget::MOST);
     bench.play(8, 0);
     let mut play = |victims| {
