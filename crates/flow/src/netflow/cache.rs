@@ -12,6 +12,8 @@ use crate::unheard::Unheard;
 use crate::watermark::Sender;
 
 pub const MAX_TIMEOUT: Micros = MAX_TIMEOUT_MS as Micros * MILLISECOND;
+/// A timeout that the roster or the exporter states counts up to this. An owner weighs no sample that is much older.
+const MAX_STATED_TIMEOUT: Micros = 2 * MAX_TIMEOUT;
 /// A cache that holds any traffic exports within its timeout and this much more.
 const GRACE: Micros = 5 * SECOND;
 /// A cache is swept about this often.
@@ -137,7 +139,9 @@ impl Cache {
         let all = self.both_windows();
         let (oldest_ms, stated_ms) = (all.reach_ms(), all.stated_ms);
         let stated = if stated_ms > 0 { Micros::from(stated_ms) * MILLISECOND + SWEEP } else { 0 };
-        (Micros::from(oldest_ms) * MILLISECOND).max(stated).min(MAX_TIMEOUT + GRACE)
+        // Records that repeat their flow's first start reach further back than any timeout.
+        let seen = (Micros::from(oldest_ms) * MILLISECOND).min(MAX_TIMEOUT.max(stated) + GRACE);
+        seen.max(stated).min(MAX_STATED_TIMEOUT + GRACE)
     }
 
     /// All flows of the time before this have been exported.
@@ -154,7 +158,7 @@ impl Cache {
     }
 
     pub fn is_forgotten(&self, now: Micros) -> bool {
-        now > self.last_heard + 2 * MAX_TIMEOUT
+        now > self.last_heard + (2 * MAX_TIMEOUT).max(self.timeout() + 2 * GRACE)
     }
 
     pub fn describe(&self, now: Micros) -> Description {

@@ -112,3 +112,11 @@ fn sflow_of_both_directions_counts_once_between_two_lags_and_on_a_hairpin() {
         play_on(listed(direction(Direction::Both)), arrivals).assert_steady(500..5900, CALM_PPS);
     }
 }
+
+#[test]
+fn a_timeout_of_two_minutes_holds_the_watermark_back_for_as_long() {
+    let settings = ExportSettings { active_timeout_s: NonZero::new(120), ..rate(1) };
+    let short = |ms| flow(9, 2, &[number(152, 8, UNIX_MS + ms - 900), number(153, 8, UNIX_MS + ms - 800)]);
+    let trace = play_on(listed(settings), each_10_ms(&[], 150_000, short));
+    assert!((27_000.0..29_000.0).contains(&trace.watermark_ms(149_000)));
+}
