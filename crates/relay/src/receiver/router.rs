@@ -30,8 +30,10 @@ pub struct Router {
     pub reading: Option<Twin>,
     /// That twin is read for the deliveries that reached it after this time.
     pub since: Ms,
-    /// The share of the time before it that the former twin accounts for.
+    /// The share of the time before it that the former twins account for.
     share_before: f32,
+    /// A change of twins lost deliveries then. A flow cache's may have held any earlier time.
+    lost_until: Ms,
     pub read_until: Ms,
     watermark: Ms,
     quality: Quality,
@@ -45,6 +47,7 @@ impl Default for Router {
             reading: None,
             since: LONG_AGO,
             share_before: 0.0,
+            lost_until: LONG_AGO,
             read_until: LONG_AGO,
             watermark: LONG_AGO,
             quality: Quality::default(),
@@ -57,7 +60,7 @@ impl Router {
     pub fn succeed(&mut self, old: Self, reading: Option<Twin>) {
         *self = Self { twins: std::mem::take(&mut self.twins), reading, ..old };
         if reading.is_none() {
-            (self.since, self.share_before) = (self.read_until + TWINS_APART_MS, 0.0);
+            [self.since, self.lost_until] = [self.read_until + TWINS_APART_MS; 2];
         }
     }
 
@@ -91,10 +94,14 @@ impl Router {
         let next = self.twins.iter().copied().filter(|&twin| twin != reading).find(is_better)?;
         let kept_since = now - GIVE_UP_AFTER_MS;
         // The former twin's repeats are no longer read, and nothing vouches for the time that neither was read for.
-        let is_whole =
-            !old.arrivals.has_holes() && self.read_until >= kept_since && self.watermark >= self.since;
-        self.share_before = if is_whole { f32::from(self.quality.share) / 255.0 } else { 0.0 };
+        let is_whole = !old.arrivals.has_holes() && self.read_until >= kept_since && self.quality.share > 0;
+        // A flow cache's watermark lags by its timeout, in which the twins can change many times.
+        let earlier_share = if self.watermark < self.since { self.share_before } else { 1.0 };
         (self.reading, self.since) = (Some(next), (self.read_until + TWINS_APART_MS).max(kept_since));
+        match is_whole {
+            true => self.share_before = earlier_share.min(f32::from(self.quality.share) / 255.0),
+            false => (self.lost_until, self.share_before) = (self.since, 1.0),
+        }
         Some(next.0)
     }
 
@@ -123,8 +130,11 @@ impl Router {
         );
         let (share, losses) = (f32::from(self.quality.share) / 255.0, &inflow.arrivals.losses);
         let change = self.since.clamp(span.start, span.end);
-        if span.start < change {
-            emit(coverage(span.start..change, share.min(self.share_before), self.quality));
+        let lost = self.lost_until.clamp(span.start, change);
+        for (part, share) in [(span.start..lost, 0.0), (lost..change, share.min(self.share_before))] {
+            if !part.is_empty() {
+                emit(coverage(part, share, self.quality));
+            }
         }
         match inflow.feeds[feed].lag_ms.map(|lag_ms| lag_ms as Ms) {
             _ if change == span.end => {}

@@ -119,8 +119,7 @@ fn each_flood_round_a_crash_of_all_senders_in_an_outage_is_recorded_or_its_time_
 
 /// A cache's sweep reaches the judges through one twin first, so they change twins many times within its timeout.
 #[test]
-#[should_panic]
-fn known_bug_twins_that_take_turns_leave_time_of_flow_caches_unwatched() {
+fn twins_that_take_turns_leave_no_time_of_flow_caches_unwatched() {
     let mut scene =
         Scene::new(170.0).servers(1).layout(Layout::Scattered).exporting(0..8, Format::Ipfix, 20.0);
     for turn in 0..40 {
