@@ -31,6 +31,7 @@ Hiding a flood is worse than a false attack, so every doubt falls towards record
 - **Hearing more than f witnesses is not hearing the flood.** That was the first rule, and an independent tester lost real floods by it. With one loud entrance missed and the other trimmed, the rest was under the floor, so the current owner saw nothing and overruled the owner that did. Now no router may be missed. The price is that a cell with a silent router gets nothing from this rule until that router is in maintenance.
 - **Newer terms are no staleness in a live owner.** A floor that is lowered in mid-flood names a run whose onset lies before that row. That put the up-to-date owner in doubt, and an independent tester saw it wait 3.5 s for a twin that lacked the row. Now only a replay is doubted for later rows.
 - **A router that is left out may be in service.** A twin that [had missed the end of a maintenance](bugs/a-collector-missed-the-end-of-a-maintenance.md) missed no router by its own count, and an independent tester lost three floods of three by it.
+- **A stale run need not end by itself.** One at 88% of a raised floor [kept its region unknown](bugs/a-stale-run-kept-its-region-unknown.md).
 - **Not every owner is worth waiting for.** At first a run in doubt waited for any owner that had not spoken lately. Now an owner says so when it becomes current, and only those are waited for.
 
 The rig's servers had never borrowed each other's baselines, nor kept earlier versions across a restart. They now do both, as the daemons do.
@@ -45,4 +46,3 @@ The rig's servers had never borrowed each other's baselines, nor kept earlier ve
 - A collector that never gets one line card's exports, which its twin does get, passes for current. This was argued, and not shown.
 - If all owners miss a service's growth, it is named.
 - A stale owner that stays in touch holds an open attack open until it takes the row that would end it.
-- A stale run whose traffic stays between the limit at which a flood lasts and the one at which it is named never ends, as at 88% of a raised floor. The region then reads unknown for as long as that traffic lasts. A service that grew while its owner was cut off does the same. Its owner should test it again at the limit for a name. Both were shown on real processes, and the rig shows the first.

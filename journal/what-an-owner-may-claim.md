@@ -35,6 +35,17 @@ It took three tries. Each was stopped by a test or an independent tester:
 
 ## Cost
 
+`rig evaluate` played 50 routers into one collector and three servers for 40 s, once calm and once with 1,000 floods of 35 s. The figures are of the whole process, with its generator, and the later builds have the yielding and the fixes that came with it. Both builds named the same share of floods, all of them, with the same median delay.
+
+| | before | after |
+|---|---|---|
+| Calm, instructions | 16.08 billion | 16.13 billion (+0.3%) |
+| What the floods add, instructions | 25.35 billion | 25.39 billion (+0.2%) |
+| Calm, CPU seconds in three runs in turn | 4.8, 5.7, 5.7 | 5.4, 5.8, 5.6 |
+| With floods, the same | 17.0, 18.2, 19.4 | 18.2, 19.4, 19.9 |
+
+The machine was busy, and the times rose from run to run. The later build always ran second, so its 3 to 7% more with floods may be that drift, but this was not settled.
+
 - A cell with more than f silent routers is now unwatched. Before, it took half of them.
 - Each mark takes 4 to 6 more bytes, and so does a link page's head. Its reserved room went from 40 to 48 bytes.
 - A restart replays a hole that is up to a second shorter than before, since the saved watch ends before the saved mark.

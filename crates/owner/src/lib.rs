@@ -15,6 +15,7 @@ mod deposit;
 mod expected;
 mod group;
 mod groups;
+mod maintenance;
 mod owner;
 mod reporter;
 mod telemetry;

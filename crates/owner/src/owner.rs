@@ -21,6 +21,7 @@ use floodwatch_tracker::{Decided, Haste, Report, Roster, Settings, Snapshot, Spr
 
 use crate::baselines::Ages;
 use crate::expected::{ExpectedFilter, Origin};
+use crate::maintenance::Maintenance;
 use crate::watcher::Watcher;
 
 /// An owner's part of one version of the configuration.
@@ -65,7 +66,7 @@ pub struct Owner {
     expected: ExpectedFilter,
     ids: RunIds,
     ages: Ages,
-    maintenance: BTreeSet<VantageId>,
+    maintenance: Maintenance,
     /// Whether it weighs the past, for a live owner that has missed it.
     is_replaying: bool,
     list: ListStamp,
@@ -85,7 +86,7 @@ impl Owner {
             expected: ExpectedFilter::default(),
             ids,
             ages: Ages::default(),
-            maintenance: BTreeSet::new(),
+            maintenance: Maintenance::default(),
             is_replaying: false,
             list: ListStamp::default(),
             watcher: Watcher::default(),
@@ -119,7 +120,7 @@ impl Owner {
     }
 
     pub fn set_expected(&mut self, list: &ExpectedList) {
-        self.expected.set_list(list);
+        self.expected.set_list(self.wall_clock.date(self.playback.clock()), list);
     }
 
     pub fn set_wall_clock(&mut self, now: Now) {
@@ -155,16 +156,15 @@ impl Owner {
 
     /// Takes these routers out of service, and brings all others back. They must be sorted.
     pub fn set_maintenance(&mut self, out: impl Iterator<Item = VantageId> + Clone) {
-        if out.clone().ne(self.maintenance.iter().copied()) {
-            self.maintenance = out.collect();
+        if self.maintenance.set(millis(self.playback.clock()), out) {
             self.follow_maintenance();
         }
     }
 
     fn follow_maintenance(&mut self) {
-        self.tracker.iter_mut().for_each(|tracker| tracker.set_maintenance(&self.maintenance));
-        let own = self.maintenance.iter().copied().filter(|&it| self.ages.place_of(it).is_some());
-        self.watcher.left_out = own.collect();
+        let (now, place_of) = (self.playback.clock(), |vantage| self.ages.place_of(vantage));
+        self.tracker.iter_mut().for_each(|tracker| self.maintenance.apply(now, place_of, tracker));
+        self.watcher.set_left_out(now, self.maintenance.all().filter(|&it| place_of(it).is_some()).collect());
     }
 
     /// A handover tells of the present, so keep it while the owner [is behind](Self::is_behind).
@@ -179,7 +179,7 @@ impl Owner {
 
     /// Begins a turn. `on_flooded` is given a cold link's place, and the packets that it has carried to victims.
     pub fn count(&mut self, now: Mono, mut on_flooded: impl FnMut(usize, f32)) {
-        let Self { playback, tracker, expected, wall_clock, .. } = self;
+        let Self { playback, tracker, expected, wall_clock, maintenance, .. } = self;
         let is_busy = tracker.as_ref().is_some_and(Tracker::has_backlog);
         playback.turn(now, is_busy, |now, Told { router, event, .. }, samples, soon| {
             let Some(tracker) = tracker else { return };
@@ -187,6 +187,7 @@ impl Owner {
             match event {
                 Event::Delivery { summary, is_link_cold } => {
                     let origin = || Origin { now: millis(now), date: wall_clock.date(now), router, summary };
+                    let samples = maintenance.in_service(router, samples);
                     let samples =
                         if expected.is_empty() { samples } else { expected.unexcused(origin(), samples) };
                     tracker.on_thinned(now, router, summary, samples);
@@ -213,6 +214,9 @@ impl Owner {
         if is_tick {
             self.watch_due = now + TICK;
             self.date_baselines(now);
+            if self.maintenance.has_leaving_routers() {
+                self.follow_maintenance();
+            }
         }
         let has_newest = self.has_newest_baselines(now);
         if let Some(tracker) = &mut self.tracker {

@@ -22,20 +22,40 @@ const NAMED_WITHIN: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub(crate) struct Watcher {
     pub cell: CellId,
-    /// Its routers that are in maintenance. Late samples of theirs are ignored too, so this holds for all time not yet judged.
-    pub left_out: LeftOut,
     /// The time up to here has been judged.
     judged_until: Ms,
     /// Whether the last slice before that was heard.
     was_heard: bool,
     /// A watermark, and when it stood there. The time before it is judged once the samples of then have been weighed.
     unweighed: Option<(Ms, Mono)>,
-    /// The versions of the configuration, each with when the owner took it. The first is that of `judged_until`.
-    configs: VecDeque<(Ms, u64)>,
+    /// The versions of the configuration, and the routers in maintenance.
+    configs: Changes<u64>,
+    left_out: Changes<LeftOut>,
     /// For each router, until when it was read from a sender whose list lacked addresses.
     stale_until: Vec<Ms>,
     /// Until then the owner lacked the newest baselines.
     outdated_until: Ms,
+}
+
+/// The values that something has had, each with when it took that, as far back as time can still be judged.
+#[derive(Default)]
+struct Changes<T>(VecDeque<(Ms, T)>);
+
+impl<T: Copy + Default + PartialEq> Changes<T> {
+    fn set(&mut self, now: Ms, value: T) {
+        if self.0.back().is_none_or(|&(_, last)| last != value) {
+            self.0.push_back((now, value));
+            self.at(now - Tracker::LATEST_SAMPLE_MS);
+        }
+    }
+
+    /// It forgets the values before that one.
+    fn at(&mut self, time: Ms) -> T {
+        while self.0.get(1).is_some_and(|&(taken_at, _)| taken_at <= time) {
+            self.0.pop_front();
+        }
+        self.0.front().map(|&(_, value)| value).unwrap_or_default()
+    }
 }
 
 impl Watcher {
@@ -45,8 +65,11 @@ impl Watcher {
     }
 
     pub fn set_config(&mut self, now: Mono, version: u64) {
-        self.configs.push_back((millis(now), version));
-        self.forget_configs_before(millis(now) - Tracker::LATEST_SAMPLE_MS);
+        self.configs.set(millis(now), version);
+    }
+
+    pub fn set_left_out(&mut self, now: Mono, routers: LeftOut) {
+        self.left_out.set(millis(now), routers);
     }
 
     pub fn on_stale_senders(&mut self, now: Mono, routers: &[usize]) {
@@ -71,7 +94,6 @@ impl Watcher {
         while self.judged_until < watermark {
             let slice = self.judged_until..watermark.min(self.judged_until + SLICE_MS);
             self.judged_until = slice.end;
-            self.forget_configs_before(slice.start);
             let missed_routers = self.missed_routers(tracker, &slice);
             // The first slice after a silence may hold the end of that.
             let was_heard = std::mem::replace(&mut self.was_heard, missed_routers.is_some());
@@ -80,17 +102,11 @@ impl Watcher {
                 cell: self.cell,
                 period: Period { from: clock.date(mono(slice.start)), until: clock.date(mono(slice.end)) },
                 weighed_at: clock.date(now),
-                config: self.configs.front().map_or(0, |&(_, version)| version),
+                config: self.configs.at(slice.start),
                 is_current: calm_until.is_some() && self.outdated_until <= slice.start,
                 missed_routers,
-                left_out: self.left_out,
+                left_out: self.left_out.at(slice.start),
             });
-        }
-    }
-
-    fn forget_configs_before(&mut self, time: Ms) {
-        while self.configs.get(1).is_some_and(|&(taken_at, _)| taken_at <= time) {
-            self.configs.pop_front();
         }
     }
 

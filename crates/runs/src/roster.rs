@@ -241,6 +241,10 @@ impl Roster {
             || self.prefix(victim).is_some_and(|prefix| !prefix.limits.is_exempt)
     }
 
+    pub(crate) fn exempts(&self, victim: Victim) -> bool {
+        self.prefix(victim).is_some_and(|prefix| prefix.limits.is_exempt)
+    }
+
     /// A guard stands for the cell of its first router.
     pub(crate) fn cell_of(&self, run: &Run) -> Option<CellId> {
         match run.group {

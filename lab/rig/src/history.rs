@@ -41,6 +41,7 @@ pub struct Attack {
     pub id: AttackId,
     /// None for a flood on whole links.
     pub victim: Option<IpNet>,
+    pub customer: Option<String>,
     pub vectors: Vec<Vector>,
     pub source_ports: Vec<u16>,
     pub basis: Basis,
@@ -156,6 +157,7 @@ impl Reader {
             self.history.attacks.push(Attack {
                 id: began.id,
                 victim: began.victim,
+                customer: began.customer.map(Into::into),
                 vectors: began.vectors,
                 source_ports: began.source_ports,
                 basis: began.basis,

@@ -6,8 +6,9 @@
 
 mod meter;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use floodwatch_model::expected::{Expectation, ExpectedList, PacketTraits};
 use floodwatch_model::groups::PrefixList;
@@ -16,10 +17,11 @@ use floodwatch_model::time::UnixMs;
 use floodwatch_stream::prefix::Prefix;
 use floodwatch_stream::time::Ms;
 use floodwatch_stream::{Summary, Survivor};
-use floodwatch_tracker::Roster;
+use floodwatch_tracker::{Roster, Tracker};
 
 use self::meter::{Level, Load, Meter, has_stayed, period_for, window_of_rise};
 
+const LATEST: Duration = Duration::from_millis(Tracker::LATEST_SAMPLE_MS as u64);
 /// A row's routers are added up this often,
 const REVIEW_EVERY_MS: Ms = 20;
 /// and whenever it has excused as much as its ceiling gives in so many seconds, as it does in a flow cache's sweep.
@@ -69,8 +71,15 @@ pub(crate) struct Origin {
 }
 
 impl ExpectedFilter {
-    /// A row that stays as it is keeps its meters.
-    pub fn set_list(&mut self, list: &ExpectedList) {
+    /// A row that stays as it is keeps its meters. One that is gone ends `now`, and still excuses the cached flows from before.
+    pub fn set_list(&mut self, now: UnixMs, list: &ExpectedList) {
+        let kept = BTreeSet::from_iter(list.rows().iter().map(Expectation::key));
+        let gone =
+            self.list.rows().iter().filter(|row| !kept.contains(&row.key()) && now < row.expires_ms + LATEST);
+        let ended = Vec::from_iter(
+            gone.map(|row| Expectation { expires_ms: row.expires_ms.min(now), ..row.clone() }),
+        );
+        let list = &if ended.is_empty() { list.clone() } else { [list.rows(), &ended].concat().into() };
         let keys = self.list.rows().iter().map(Expectation::key);
         let mut former = BTreeMap::from_iter(keys.zip(self.list.rows().iter().zip(self.rows.drain(..))));
         let state =
@@ -102,7 +111,8 @@ impl ExpectedFilter {
     /// Those of one delivery's samples that the tracker must weigh.
     pub fn unexcused<'a>(&'a mut self, origin: Origin, samples: &'a [Survivor]) -> &'a [Survivor] {
         let Self { list, rows, roster, prefixes, passed, overdue } = self;
-        let Some(roster) = roster.as_ref().filter(|_| list.stands_at(origin.date)) else { return samples };
+        let earliest = if origin.summary.is_slow { origin.date - LATEST } else { origin.date };
+        let Some(roster) = roster.as_ref().filter(|_| list.stands_at(earliest)) else { return samples };
         passed.clear();
         passed.extend(samples.iter().filter(|sample| {
             let (entry, packets) = (&sample.entry, sample.packets());
@@ -112,7 +122,9 @@ impl ExpectedFilter {
                 source_port: entry.source_port,
                 destination_port: entry.destination_port,
             };
-            list.find(origin.date, entry.destination, traits).is_none_or(|place| {
+            // A cached flow goes by the rows of its own time.
+            let age = Duration::from_millis((origin.now - entry.passed_at()).max(0) as u64);
+            list.find(earliest.max(origin.date - age), entry.destination, traits).is_none_or(|place| {
                 let Expectation { ceiling_pps, ceiling_bps, .. } = list.rows()[place];
                 let bits = packets * 8.0 * f32::from(entry.length);
                 let load = [packets / ceiling_pps as f32, bits / ceiling_bps as f32];

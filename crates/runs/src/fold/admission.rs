@@ -35,6 +35,9 @@ impl Group {
 
 /// Whether the flood, which lasted until `last_seen_at`, stands without the routers that do not count.
 pub(super) fn admits(context: &Context, groups: &mut Groups, run: &Run, last_seen_at: UnixMs) -> bool {
+    if context.was_exempt_until(run, last_seen_at) {
+        return false;
+    }
     let known = run.judged_under;
     let Group { members, doubtful } = groups
         .0

@@ -10,7 +10,7 @@ use ipnet::IpNet;
 
 use super::haste::Haste;
 use super::leg::is_replayed;
-use crate::Roster;
+use crate::{DATING_ERROR, Roster};
 
 /// The room for one fold, as it is stored. It holds 2,500 new victims that twins see through four routers each.
 pub const VERDICT_BYTES: usize = 768 << 10;
@@ -106,6 +106,23 @@ impl<'a> Context<'a> {
             && !known.lists(self.region, run)
             && then.lists(self.region, run);
         if was_unlisted_since { then } else { known }
+    }
+
+    /// The version that says whose the victim was. A flow cache tells of a flood up to a timeout after its onset.
+    pub(super) fn roster_at_onset(&self, run: &Run) -> &'a Roster {
+        let then = self.roster.in_force_at(run.first_seen_at + DATING_ERROR);
+        let known = self.roster_of(run);
+        if run.is_slow && then.version() < known.version() && then.lists(self.region, run) {
+            then
+        } else {
+            known
+        }
+    }
+
+    /// Whether a flow cache has told of traffic that passed while its victim was still exempt.
+    pub(super) fn was_exempt_until(&self, run: &Run, last_seen_at: UnixMs) -> bool {
+        let dates = [run.first_seen_at, last_seen_at + DATING_ERROR];
+        run.is_slow && dates.iter().all(|&at| self.roster.in_force_at(at).exempts(run.victim))
     }
 
     /// Whether only its owner knows what was listed in this past flood's time. A collector is trusted to have gone by that.

@@ -676,7 +676,7 @@ impl<'a> Review<'a> {
         let (context, first) = (self.recorded.context, parts.runs().min_by_key(|run| run.confirmed_at));
         Begin {
             victim: self.victim,
-            customer: first.map_or(context.roster, |run| context.roster_of(run)).customer(self.victim),
+            customer: first.map_or(context.roster, |run| context.roster_at_onset(run)).customer(self.victim),
             basis,
             is_slow: parts.runs().all(|run| run.is_slow),
             began: flooded.from,

@@ -108,7 +108,9 @@ impl Flood {
                 self.tracks.push(Track::quiet());
             }
         }
+        let took_pps = self.facts.pps_for_a_name();
         self.facts.set_limits(&terms.limits, routers);
+        self.facts.is_name_outdated |= self.facts.pps_for_a_name() > took_pps;
         for handover in left {
             let witnesses = handover.witnesses.iter().filter_map(|it| routers.index_of(it.vantage));
             let can_confirm = |group: &&Group| {

@@ -84,6 +84,11 @@ impl Facts {
         };
     }
 
+    /// With its baseline.
+    pub(super) fn pps_for_a_name(&self) -> f32 {
+        self.limits.baseline_pps + self.thresholds().begins_pps
+    }
+
     pub fn whole_limit_pps(&self) -> f32 {
         in_pps(self.limits.named.size, self.packet_bits)
     }
@@ -137,7 +142,11 @@ impl Facts {
     /// For a flood that has surely had the rate `sure`.
     pub(super) fn thresholds_after(&self, sure: Size, limit: Limit, packet_bits: f32) -> Thresholds {
         let sure_share = sure.pps / self.thresholds_of(limit, sure.bps / sure.pps).begins_pps;
-        self.thresholds_of(limit, packet_bits).for_flood_of(sure_share)
+        let thresholds = self.thresholds_of(limit, packet_bits);
+        match self.is_name_outdated && sure_share < 1.0 {
+            true => Thresholds { lasts_pps: thresholds.lasts_pps.max(thresholds.begins_pps), ..thresholds },
+            false => thresholds.for_flood_of(sure_share),
+        }
     }
 
     pub(super) fn thresholds_of(&self, limit: Limit, packet_bits: f32) -> Thresholds {

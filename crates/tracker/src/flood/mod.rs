@@ -67,6 +67,9 @@ pub struct Facts {
     pub baseline: Baseline,
     /// Whether it was named while another owner may have had newer baselines.
     had_old_baselines: bool,
+    /// Whether its limits or its baseline have risen since it was named. It must then reach what a name now takes, before
+    /// less keeps it open.
+    is_name_outdated: bool,
     /// How much of it is put down to its victim's other traffic, and to the carpets around it.
     excused_pps: f32,
     limits: FloodLimits,
@@ -199,6 +202,7 @@ impl Flood {
             shape,
             baseline,
             had_old_baselines: false,
+            is_name_outdated: false,
             excused_pps: 0.0,
             followed_until: Ms::MAX,
             gappy_until: LONG_AGO,
@@ -231,7 +235,8 @@ impl Flood {
     /// one that awaits newer baselines, and it ends if they explain it.
     pub fn take_baseline(&mut self, now: Ms, key: &Key, limits: &Limits, routers: &Routers) {
         let is_known = key.has_baselines_of(self.facts.kind.selector.classes, routers);
-        let holds_from = match self.is_cold() {
+        let (was_cold, took_pps) = (self.is_cold(), self.facts.pps_for_a_name());
+        let holds_from = match was_cold {
             true => now,
             false if self.awaits_baselines && is_known => self.facts.baseline.holds_from,
             false => return,
@@ -260,6 +265,10 @@ impl Flood {
             baseline.prior_pps += key.rise.naming.share_of_carpet_pps(*shape, key.prefix).unwrap_or(0.0);
         }
         self.facts.set_limits(limits, routers);
+        if !was_cold && self.facts.pps_for_a_name() > took_pps {
+            self.facts.is_name_outdated = true;
+            self.tracks.iter_mut().for_each(Track::forget_sure_rate);
+        }
     }
 
     /// Whether it may have kept a service from ever being learned.

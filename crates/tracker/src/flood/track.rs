@@ -570,6 +570,11 @@ impl Track {
         is_flood
     }
 
+    /// That rate was measured above another baseline.
+    pub fn forget_sure_rate(&mut self) {
+        self.sure = Size::default();
+    }
+
     fn raise_sure(&mut self, pps: f32, packet_bits: f32) {
         self.sure = Size { pps: self.sure.pps.max(pps), bps: self.sure.bps.max(pps * packet_bits) };
     }

@@ -162,8 +162,7 @@ fn a_returning_collector_whose_twin_dies_names_a_flood_that_is_there() {
 
 /// A flood that is open lasts at three quarters of a floor, but this stream has never had enough for a name under the new one.
 #[test]
-#[should_panic = "not recorded yet"]
-fn known_bug_a_stream_that_only_an_old_floor_has_named_keeps_its_region_unknown() {
+fn a_stream_that_only_an_old_floor_has_named_ends_under_the_new_one_and_a_flood_over_that_goes_on() {
     let limits = Limits { floor_pps: Some(150_000), floor_bps: Some(u64::MAX), ..Limits::default() };
     let scene = Scene::new(100.0).listing([listing("10.0.0.0/8")]);
     let scene = scene.change(33.0, Change::Relist(vec![Listing { limits, ..listing("10.0.0.0/8") }]));
@@ -189,5 +188,44 @@ fn a_window_ends_on_time_at_a_collector_that_hears_no_server() {
         let outcome = scene.with_all([inside, after]).checked_every(999).run();
         outcome.assert_victims([NEW_HOST]);
         assert_eq!(outcome.clear_s(41.5..47.0), 0.0, "{outcome}");
+    }
+}
+
+/// Three hosts get traffic that is still in the routers' caches when their rows change. A fourth is flooded throughout.
+#[test]
+fn cached_flows_go_by_the_rows_of_their_own_time() {
+    let rows = |customer: &str, is_exempt| {
+        let limits = Limits { is_exempt, ..Limits::default() };
+        let handed_on = Listing { customer: Some(customer.into()), ..listing("10.1.0.0/16") };
+        vec![listing("10.0.0.0/8"), handed_on, Listing { limits, ..listing("10.2.0.0/16") }]
+    };
+    let row =
+        Change::Expect { prefix: NEW_HOST, traffic: "udp to port 5004", ceiling_pps: 1e6, until_s: 82.0 };
+    let scene =
+        Scene::new(140.0).servers(1).exporting(0..8, Format::Ipfix, 30.0).inactive_timeout(0..8, 15.0);
+    let scene = scene
+        .listing(rows("first", true))
+        .change(70.0, row)
+        .change(82.0, Change::Relist(rows("next", false)));
+    let ntp = |host, until_s| flood(Vector::Ntp, host, 3e5).during(72.0..until_s);
+    let traffic =
+        [ntp(OLD_HOST, 77.0), ntp("10.2.4.9", 77.0), video(NEW_HOST, 72.0..77.0), ntp("10.2.5.9", 100.0)];
+    let outcome = scene.with_all(traffic).checked_every(999).run();
+    outcome.assert_victims([OLD_HOST, "10.2.5.9/32"]);
+    let customers = Vec::from_iter(outcome.attacks().iter().filter_map(|it| it.customer.as_deref()));
+    assert_eq!(customers, ["first"]);
+}
+
+#[test]
+fn flow_caches_count_for_the_time_before_their_maintenance_and_not_for_that_in_it() {
+    for layout in [Layout::Single, Layout::Split] {
+        let scene = Scene::new(150.0).servers(1).layout(layout).exporting(0..8, Format::Ipfix, 30.0);
+        let scene = scene.inactive_timeout(0..8, 15.0).fault(80.0..150.0, Fault::Maintenance(0..3));
+        let ntp = |host, seconds| flood(Vector::Ntp, host, 3e5).through(0..3).during(seconds);
+        let outcome =
+            scene.with_all([ntp(OLD_HOST, 72.0..76.0), ntp(NEW_HOST, 82.0..86.0)]).checked_every(999).run();
+        let dated = &outcome.assert_one(OLD_HOST, 76.0..95.0, 78.0..125.0).dated;
+        assert!((dated.start - 72.0).abs() < 0.5 && (dated.end - 76.0).abs() < 0.5, "{outcome}");
+        assert!(outcome.history.unwatched.iter().all(|it| it.end < 60.0), "{:?}", outcome.history.unwatched);
     }
 }
