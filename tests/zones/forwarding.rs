@@ -181,3 +181,22 @@ fn a_hub_lists_a_row_as_last_changed_though_the_first_zone_has_missed_that() {
         column(&fleet.get(HUBS[0], "/v1/prefixes").1["prefixes"], "customer") == "new"
     });
 }
+
+#[test]
+fn an_apply_that_reaches_a_zone_late_undoes_no_removal_since_its_first_try() {
+    let fleet = Fleet::start();
+    let revise = |rows: &str| {
+        fleet.write("prefixes.csv", &format!("prefix,customer\n203.0.113.0/24,acme\n{rows}"));
+        fleet.run("init . --update --prefixes prefixes.csv", 0);
+    };
+    fleet.insist("apply . --config admin.toml");
+    revise("10.1.0.0/16,test\n10.2.0.0/16,shop\n");
+    fleet.insist("apply . --zone eu --config admin.toml");
+    fleet.insist("prefixes remove 10.1.0.0/16 10.3.0.0/16 --config admin.toml");
+    revise("10.1.0.0/16,test\n10.2.0.0/16,shop\n10.3.0.0/16,later\n");
+    assert!(fleet.insist("apply . --config admin.toml").contains("first try for the prefixes 10.1.0.0/16"));
+    for zone in [EU, US] {
+        let listed = || column(&fleet.list(zone, "/v1/prefixes")["prefixes"], "prefix");
+        wait_for("the same rows", || listed() == "10.2.0.0/16 10.3.0.0/16 203.0.113.0/24");
+    }
+}

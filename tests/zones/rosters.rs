@@ -21,7 +21,9 @@ fn a_zone_that_is_cut_off_holds_up_no_change_of_anothers_routers() {
     let mut fleet = Fleet::start();
     HUBS.iter().for_each(|hub| _ = fleet.list(hub, "/v1/prefixes"));
     (0..2).for_each(|hub| fleet.cut(hub, 1, true));
-    assert!(fleet.insist("routers add 21 region=fra").contains("cannot reach these zones"));
+    // Zone us may be confirming a router 21 of its own.
+    assert!(fleet.run("routers add 21 region=fra", 2).contains("from 1000000 to 1999999"));
+    assert!(fleet.insist("routers add 1000021 region=fra").contains("cannot reach these zones"));
     fleet.run("routers add 22 region=par zone=eu", 2);
     fleet.kill("h1");
     wait_for("the refusal", || {

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use floodwatch_tables::{Blob, Digest};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterFile, Outline, TableDigests, Tables, read_text, replace_durably};
+use crate::{ClusterFile, Outline, Stamps, TableDigests, Tables, read_text, replace_durably};
 
 /// Names the ledger from which an export comes.
 pub const LEDGER_HEADER: &str = "floodwatch-ledger";
@@ -34,6 +34,7 @@ pub struct Submission {
     pub export: Option<(String, TableDigests)>,
     pub lineage: Lineage,
     pub undoes: Undoes,
+    pub stamps: Stamps,
     /// Those of the blobs that the servers are thought to lack.
     pub blobs: Vec<Blob>,
 }
@@ -66,6 +67,11 @@ impl Base {
 
     pub fn file(&self, outline: &Outline) -> Result<ClusterFile> {
         outline.parse(&self.text).with_context(|| format!("in {}", self.path.display()))
+    }
+
+    /// Whether that is the text of its `cluster.toml`.
+    pub fn has_text(&self, text: &str) -> bool {
+        self.text.split_once('\n').is_some_and(|(_, own)| own == text)
     }
 
     /// `text` is that of a `cluster.toml`.

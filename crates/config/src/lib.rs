@@ -24,6 +24,7 @@ mod rows;
 mod secret;
 mod seeds;
 mod server;
+mod stamps;
 mod tokens;
 mod vantage;
 mod voucher;
@@ -51,6 +52,7 @@ pub use revoked::Revoked;
 pub use rows::Rows;
 pub use secret::Secret;
 pub use server::{FoundingToken, Listen, ServerConfig, ServerFile};
+pub use stamps::Stamps;
 pub use tokens::{
     Expiry, INITIAL_ADMIN, INITIAL_READER, InitialTokens, Role, TokenDigest, TokenEntry, TokenName,
     with_initial,

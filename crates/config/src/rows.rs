@@ -29,6 +29,14 @@ impl Rows {
         self.expected.extend(other.expected);
     }
 
+    pub fn among(&self, other: &Self) -> Self {
+        Self {
+            prefixes: &self.prefixes & &other.prefixes,
+            routers: &self.routers & &other.routers,
+            expected: &self.expected & &other.expected,
+        }
+    }
+
     pub fn without(&self, other: &Self) -> Self {
         Self {
             prefixes: &self.prefixes - &other.prefixes,

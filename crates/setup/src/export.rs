@@ -12,7 +12,7 @@ use crate::comments::with_comments_of;
 use crate::deployment::{CLUSTER, ISSUED, SECRETS};
 use crate::merge::differing;
 use crate::turn::take_turn;
-use crate::{Deployment, Provisioned, ZonedFolder};
+use crate::{Deployment, Provisioned, ZonedFolder, tried};
 
 /// What was written.
 pub enum Exported {
@@ -45,6 +45,7 @@ pub fn export(dir: &Path, text: &str, ledger: &str, force: bool) -> Result<Expor
     replace_durably(&dir.join(ISSUED), text.as_bytes())?;
     Lineage::default().note(dir)?;
     Provisioned::on_export(dir, from_api)?;
+    tried::forget(dir)?;
     Base::note(dir, text, Some(ledger))?;
     match deployment {
         Some(deployment) => deployment.write_all().map(|()| Exported::AllFiles),

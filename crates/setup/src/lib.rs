@@ -29,6 +29,7 @@ mod senders;
 mod table;
 mod token_import;
 mod tokens;
+pub mod tried;
 mod turn;
 mod zones;
 

@@ -29,7 +29,7 @@ impl Sides<'_> {
     }
 
     /// The rows that both have changed, in different ways.
-    pub fn conflicts(self) -> Rows {
+    fn conflicts(self) -> Rows {
         differing_among(&self.only_in_force(), self.base, self.folder)
     }
 

@@ -41,7 +41,8 @@ pub fn run(
             sleep(ROUND).await;
         }
         if folder.needs_apply()? {
-            floodwatch_client::cli::apply(deployment.dir(), client.clone(), false, Undoes::Conflicts).await?;
+            floodwatch_client::cli::apply(deployment.dir(), None, client.clone(), false, Undoes::Conflicts)
+                .await?;
         }
         on_ready()?;
         tokio::select! {

@@ -6,10 +6,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use floodwatch_config::{
-    Base, Inventory, Lineage, Outline, Rows, ServerFile, Submission, Tables, Undoes, read_text,
+    Base, Inventory, Lineage, Outline, Rows, ServerFile, Stamps, Submission, Tables, Undoes, read_text,
 };
 use floodwatch_model::names::{ServerName, list};
-use floodwatch_setup::{Provisioned, ZonedFolder, differing_among, name_some, names_in, take_turn};
+use floodwatch_setup::{Provisioned, ZonedFolder, differing_among, name_some, names_in, take_turn, tried};
 use floodwatch_tables::{Blob, Digest};
 use reqwest::{Method, StatusCode};
 use serde::Deserialize;
@@ -41,6 +41,8 @@ struct Applied {
     revision: u64,
     members: Vec<ServerName>,
     changes: Vec<String>,
+    /// Above every write that the servers have.
+    stamp: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -58,6 +60,7 @@ struct Folder {
     base: Option<Base>,
     lineage: Lineage,
     overwritten: Rows,
+    stamps: Stamps,
     undoes: Undoes,
 }
 
@@ -72,11 +75,15 @@ struct Contents {
 
 pub async fn run(Args { dir, dry_run, replace, cluster }: Args) -> Result<()> {
     let undoes = if replace { Undoes::Everything } else { Undoes::Nothing };
-    let to_one = async |dir: &Path, client| apply(dir, client, dry_run, undoes).await;
+    let zoned = ZonedFolder::open(&dir)?;
+    let to_one = async |dir: &Path, client| apply(dir, zoned.as_ref(), client, dry_run, undoes).await;
     let whole_folder = cluster.whole_folder(&dir)?;
     if let Some((folder, hubs)) = &whole_folder {
         let step = if dry_run { Step::DryRun } else { Step::Rehearsal };
-        super::apply_zones::check_all(folder, hubs, undoes, step).await.context("nothing was changed")?;
+        let checked = super::apply_zones::check_all(folder, hubs, undoes, step).await;
+        if let Some(stamp) = checked.context("nothing was changed")?.filter(|_| !dry_run) {
+            note_try(folder, stamp)?;
+        }
     }
     match whole_folder.filter(|_| !dry_run) {
         Some((folder, hubs)) => super::apply_zones::run(&folder, &hubs, undoes).await,
@@ -96,6 +103,17 @@ pub(super) struct Checked {
     contents: Contents,
     checker: usize,
     plan: Applied,
+}
+
+impl Checked {
+    pub(super) fn stamp(&self) -> u64 {
+        self.plan.stamp
+    }
+}
+
+/// Before any zone gets a revision, its rows get one stamp for all zones.
+fn note_try(folder: &ZonedFolder, stamp: u64) -> Result<()> {
+    folder.zones().try_for_each(|(_, dir)| tried::note(&dir, stamp))
 }
 
 pub(super) async fn check(dir: &Path, client: &Client, undoes: Undoes, step: Step) -> Result<Checked> {
@@ -119,14 +137,25 @@ pub(super) fn changed_names(dir: &Path) -> Result<[BTreeSet<String>; 2]> {
     Ok([&file - &base, &base - &file])
 }
 
-pub async fn apply(dir: &Path, client: Client, dry_run: bool, undoes: Undoes) -> Result<()> {
-    let (Checked { folder, contents, checker, plan }, mut out) =
+/// `zoned` is the folder around `dir`, if that is a zone's.
+pub async fn apply(
+    dir: &Path,
+    zoned: Option<&ZonedFolder>,
+    client: Client,
+    dry_run: bool,
+    undoes: Undoes,
+) -> Result<()> {
+    let (Checked { mut folder, contents, checker, plan }, mut out) =
         (check(dir, &client, undoes, Step::DryRun).await?, io::stdout());
     for change in &plan.changes {
         writeln!(out, "revision {} {}", plan.revision, printable(change))?;
     }
     if dry_run {
         return Ok(writeln!(out, "revision {} can be applied; nothing was changed", plan.revision)?);
+    }
+    if let Some(zoned) = zoned {
+        note_try(zoned, plan.stamp)?;
+        folder.stamps = tried::stamps(dir, &folder.text)?;
     }
     // First, since the revision may come into force though this command is cut off.
     let descends = contents.note_lineage(dir);
@@ -173,7 +202,7 @@ impl Folder {
         let (path, _turn) = (dir.join("cluster.toml"), take_turn(dir)?);
         let (text, base) = (read_text(&path)?, Base::read(dir)?);
         let (lineage, overwritten) = (Lineage::read(dir)?, Provisioned::Overwritten.read(dir)?);
-        Ok(Self { path, text, base, lineage, overwritten, undoes })
+        Ok(Self { stamps: tried::stamps(dir, &text)?, path, text, base, lineage, overwritten, undoes })
     }
 
     async fn check_overwritten(&self, Contents { file, base, .. }: &Contents, client: &Client) -> Result<()> {
@@ -243,6 +272,7 @@ impl Folder {
             export: export.map(|(ledger, base)| (ledger, digests(base))),
             lineage: self.lineage.clone(),
             undoes: self.undoes,
+            stamps: self.stamps.clone(),
         })
     }
 
@@ -252,7 +282,10 @@ impl Folder {
         if self.undoes != Undoes::Nothing {
             Provisioned::on_replaced(dir, &self.overwritten)?;
         }
-        if base.as_ref() == Some(file) { Ok(()) } else { Base::note(dir, &self.text, None) }
+        if base.as_ref() != Some(file) {
+            Base::note(dir, &self.text, None)?;
+        }
+        tried::forget(dir)
     }
 }
 

@@ -31,7 +31,7 @@ pub async fn run(folder: &ZonedFolder, hubs: &Client, undoes: Undoes) -> Result<
     let failures = Mutex::new(Vec::new());
     let outcome = each(dirs.keys().copied().cloned().collect(), async |name| {
         writeln!(io::stdout(), "zone {name}:")?;
-        let outcome = apply(&dirs[name], hubs.clone().for_zone(name), false, undoes).await;
+        let outcome = apply(&dirs[name], Some(folder), hubs.clone().for_zone(name), false, undoes).await;
         if let Err(why) = &outcome {
             let is_transient = why.downcast_ref().is_some_and(Error::is_transient);
             failures.lock().expect("a panic aborts").push((name.clone(), is_transient));
@@ -52,12 +52,18 @@ pub async fn run(folder: &ZonedFolder, hubs: &Client, undoes: Undoes) -> Result<
 }
 
 /// Fails for a conflict in any zone or between two, and in a rehearsal for a new server that is not running.
-/// A zone that cannot say holds up no other.
-pub(super) async fn check_all(folder: &ZonedFolder, hubs: &Client, undoes: Undoes, step: Step) -> Result<()> {
-    let mut changes = Vec::new();
+/// A zone that cannot say holds up no other. It gives a stamp above all writes of the zones that answer.
+pub(super) async fn check_all(
+    folder: &ZonedFolder,
+    hubs: &Client,
+    undoes: Undoes,
+    step: Step,
+) -> Result<Option<u64>> {
+    let (mut changes, mut stamp) = (Vec::new(), None);
     for (zone, dir) in folder.zones() {
         let (client, in_zone) = (hubs.clone().for_zone(zone), || format!("in zone {zone}"));
-        if let Err(why) = check(&dir, &client, undoes, step).await
+        let checked = check(&dir, &client, undoes, step).await;
+        if let Err(why) = checked.map(|checked| stamp = stamp.max(Some(checked.stamp())))
             && matches!(why.downcast_ref(), None | Some(Error::Refused { status: StatusCode::CONFLICT, .. }))
         {
             return Err(why.context(in_zone()));
@@ -72,7 +78,7 @@ pub(super) async fn check_all(folder: &ZonedFolder, hubs: &Client, undoes: Undoe
         }
         names.push((zone, added));
     }
-    check_apart(names)
+    check_apart(names).map(|()| stamp)
 }
 
 /// Gives each new zone the prefixes that are in force in the others.

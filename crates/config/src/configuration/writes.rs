@@ -254,7 +254,10 @@ impl Writes {
 
     /// With the blob of the routers' entries and the expected traffic.
     pub(super) fn store(&self) -> (StoredWrites, Blob) {
-        let routers = Blob::encode(&(&*self.routers, &*self.routers_from_hubs, &self.expected));
+        let parts = (&*self.routers, &*self.routers_from_hubs, &self.expected);
+        let cut_short = &self.expected.cut_short;
+        let routers =
+            if cut_short.is_empty() { Blob::encode(&parts) } else { Blob::encode(&(parts, cut_short)) };
         let stored = StoredWrites {
             prefixes: self.prefixes.digest(),
             prefixes_from_hubs: self.prefixes_from_hubs.digest(),
@@ -271,7 +274,9 @@ impl Writes {
         like: Option<&Self>,
     ) -> Result<(Self, Blob), LoadError> {
         let (known, blob) = (like.cloned().unwrap_or_default(), blobs.get(&stored.routers)?);
-        let (routers, routers_from_hubs, expected) = blob.decode()?;
+        let ((routers, routers_from_hubs, mut expected), cut_short): ((_, _, ExpectedRows), _) =
+            blob.decode().or_else(|_| blob.decode().map(|parts| (parts, Arc::default())))?;
+        expected.cut_short = cut_short;
         let writes = Self {
             prefixes: known.prefixes.load(&stored.prefixes, blobs)?,
             routers: Arc::new(routers),

@@ -283,9 +283,9 @@ impl Hub {
         )))
     }
 
-    /// Beyond a cut, another hub may be giving some zone a router of the same number. Of the two, only one would stay.
+    /// A zone that is out of reach may be getting a router of the same number. Of the two, only one would stay.
     fn check_numbers(&self, shares: &Shares, homes: &Homes, currency: &[Currency]) -> Answer<()> {
-        if currency.iter().all(|it| *it == Currency::Fresh) || self.hears_all_other_hubs() {
+        if currency.iter().all(|it| *it == Currency::Fresh) {
             return Ok(());
         }
         let added = shares.routers.iter().filter_map(|(&vantage, &home)| Some((vantage, home?)));
@@ -297,7 +297,7 @@ impl Hub {
                 let cut_off =
                     currency.iter().position(|it| *it != Currency::Fresh).expect("not all are fresh");
                 return Err(Refusal::unavailable(format!(
-                    "{}, and so is a hub that may be adding router {number} too: until then, give new routers of zone \
+                    "{}, and may be getting a router {number} too: until it is back, give new routers of zone \
                      {zone} numbers from {first} to {}",
                     self.out_of_reach(cut_off),
                     own.end()

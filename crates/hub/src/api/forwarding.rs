@@ -131,17 +131,10 @@ impl Hub {
             let source = &self.zones[from].name;
             match (self.forward(from, to, &wanted).await, wanted) {
                 (Ok(None), _) => info!("zone {name} has taken the {what} that it lacked from zone {source}"),
-                // A zone takes all of these or none, and one that it cannot spare must not hold up the others.
-                (Ok(Some(_)), Wanted::Routers(routers)) if routers.len() > 1 => {
-                    owed.extend(
-                        routers
-                            .chunks(routers.len().div_ceil(2))
-                            .map(|it| (from, Wanted::Routers(it.into()))),
-                    );
-                }
-                (Ok(Some(why)), _) => {
-                    complaint = format!("zone {name} refuses {what} of zone {source}: {why}")
-                }
+                (Ok(Some(why)), wanted) => match halves(&wanted) {
+                    Some(halves) => owed.extend(halves.into_iter().rev().map(|half| (from, half))),
+                    None => complaint = format!("zone {name} refuses {what} of zone {source}: {why}"),
+                },
                 (Err(why), _) => {
                     return format!("cannot bring zone {name} the {what} of zone {source}: {why:#}");
                 }
@@ -160,6 +153,20 @@ impl Hub {
         let reply = self.send(to, request).await.map_err(|why| anyhow!(why))?;
         ensure!(matches!(reply.status.as_u16(), 200 | 400 | 409), "{}", reply.complaint());
         Ok(reply.status.is_client_error().then(|| reply.complaint()))
+    }
+}
+
+/// A zone takes all rows of a part or none, and one that it refuses must not hold up the others.
+fn halves(wanted: &Wanted) -> Option<[Wanted; 2]> {
+    fn of<T: Clone>(rows: &[T], wanted: fn(Vec<T>) -> Wanted) -> Option<[Wanted; 2]> {
+        let (first, second) = rows.split_at(rows.len() / 2);
+        (!first.is_empty()).then(|| [first, second].map(|half| wanted(half.into())))
+    }
+    match wanted {
+        Wanted::Prefixes(rows) => of(rows, Wanted::Prefixes),
+        Wanted::Routers(rows) => of(rows, Wanted::Routers),
+        Wanted::Expected(rows) => of(rows, Wanted::Expected),
+        Wanted::Orders(_) | Wanted::Maintenance(_) => None,
     }
 }
 

@@ -93,10 +93,6 @@ impl Hub {
         join_all(others.map(ask)).await
     }
 
-    pub(super) fn hears_all_other_hubs(&self) -> bool {
-        self.others.states.lock().iter().flatten().count() + 1 >= self.file.hubs.len()
-    }
-
     /// For each zone.
     pub(super) async fn currency(&self, parts: &Parts, reading: &Reading, homes: &Homes) -> Vec<Currency> {
         let answers: Vec<Option<Versions>> = match reading.is_fresh.contains(&false) {

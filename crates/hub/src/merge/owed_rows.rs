@@ -41,7 +41,15 @@ pub fn prefixes_owed(own: &Configuration, others: &[(usize, &Configuration)]) ->
         Vec::from_iter(rows.filter(|&(net, stamp, _)| stamp > writes.of_prefix(net).stamp))
     });
     let (mut owed, others) = (Newest::of(newer).by_zone(), BTreeMap::from_iter(others.iter().copied()));
-    owed.sort_by_cached_key(|(zone, net)| others[zone].in_force().prefixes.get(*net).is_some());
+    let is_addition = |(zone, net): &(usize, IpNet)| others[zone].in_force().prefixes.get(*net).is_some();
+    owed.sort_by_cached_key(is_addition);
+    let (removals, list) = (owed.partition_point(|it| !is_addition(it)), &own.in_force().prefixes);
+    // An empty list protects all addresses, so it must not arise between two parts.
+    if removals < owed.len()
+        && owed[..removals].iter().filter(|it| list.get(it.1).is_some()).count() == list.len()
+    {
+        owed[..=removals].rotate_right(1);
+    }
     owed
 }
 

@@ -11,7 +11,8 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use floodwatch_config::{
-    BASE_HEADER, ClusterFile, Configuration, LEDGER_HEADER, Lineage, Submission, Tables, Undoes, parse_toml,
+    BASE_HEADER, ClusterFile, Configuration, LEDGER_HEADER, Lineage, Stamps, Submission, Tables, Undoes,
+    parse_toml,
 };
 use floodwatch_model::base::Base;
 use floodwatch_model::names::{ServerName, list};
@@ -44,6 +45,14 @@ pub struct Applied {
     changes: Vec<String>,
 }
 
+#[derive(Serialize)]
+pub struct FolderApplied {
+    #[serde(flatten)]
+    applied: Applied,
+    /// Above every write in this zone. A folder with zones takes it from a dry run, for its [`Stamps`].
+    stamp: u64,
+}
+
 /// Replace the configuration with a cluster.toml
 ///
 /// It succeeds once the file is in the ledger and its members vote. It undoes the changes that the API has made to
@@ -70,8 +79,9 @@ pub async fn apply(
         cluster.topology().and_then(|_| Tables::new(cluster))
     };
     let file = spawn_blocking(read).await.expect("a panic aborts").map_err(invalid)?;
-    let file = WholeFile { file, export: None, lineage: Lineage::default(), undoes: Undoes::Everything };
-    put_in_force(&api, permit, file, options).await
+    let (lineage, stamps) = (Lineage::default(), Stamps::default());
+    let file = WholeFile { file, export: None, lineage, undoes: Undoes::Everything, stamps };
+    Ok(Json(put_in_force(&api, permit, file, options).await?.applied))
 }
 
 /// What `floodwatch apply` calls. Its body is a [`Submission`], which may change with any release.
@@ -80,7 +90,7 @@ pub async fn apply_folder(
     options: Result<Query<Options>, QueryRejection>,
     Extension(permit): Extension<Permit>,
     body: Body,
-) -> Answer<Json<Applied>> {
+) -> Answer<Json<FolderApplied>> {
     let Query(options) = options?;
     let bytes = large_body(body, MAX_SUBMISSION_BYTES).await?;
     permit.caller()?;
@@ -91,11 +101,11 @@ pub async fn apply_folder(
             Some(LoadError::Missing) => Refusal::new(StatusCode::PRECONDITION_FAILED, why),
             _ => invalid(why),
         })?;
-    put_in_force(&api, permit, file, options).await
+    put_in_force(&api, permit, file, options).await.map(Json)
 }
 
 fn unpack(submission: Submission, running: Option<&Configuration>, ledger: &str) -> Result<WholeFile> {
-    let Submission { file: digests, export, lineage, undoes, blobs } = submission;
+    let Submission { file: digests, export, lineage, undoes, stamps, blobs } = submission;
     let blobs: Blobs = running.into_iter().flat_map(Configuration::blobs).cloned().chain(blobs).collect();
     let load = |digests| {
         let tables = Tables::load(digests, &blobs, running.map(Configuration::applied))?;
@@ -105,7 +115,7 @@ fn unpack(submission: Submission, running: Option<&Configuration>, ledger: &str)
     let export =
         export.map(|(from, base)| load(base).map(|file| Export { file, is_of_this_ledger: from == ledger }));
     let export = export.transpose().context("in the folder's last export")?;
-    Ok(WholeFile { file: load(digests)?, export, lineage, undoes })
+    Ok(WholeFile { file: load(digests)?, export, lineage, undoes, stamps })
 }
 
 async fn put_in_force(
@@ -113,7 +123,7 @@ async fn put_in_force(
     permit: Permit,
     file: WholeFile,
     options: Options,
-) -> Answer<Json<Applied>> {
+) -> Answer<FolderApplied> {
     let (mut configs, mut logged) = (api.revisions.watch(), api.revisions.logged());
     if !logged.borrow().members.contains(&configs.borrow().name) {
         return Err(Refusal::unavailable("this server is not a ledger member: ask another"));
@@ -121,12 +131,12 @@ async fn put_in_force(
     let is_dry_run = options.dry_run || options.rehearse;
     let request =
         Request { permit, wish: Wish::File(file), base: options.base, if_version: options.if_version };
-    let Done { revision, version, base, members, changes } = match options.rehearse {
+    let Done { revision, version, base, members, changes, stamp } = match options.rehearse {
         true => rehearse(api, request).await?,
         false => submit(api, request, is_dry_run).await?,
     };
     if is_dry_run {
-        return Ok(Json(Applied { revision, version, base, members, changes }));
+        return Ok(FolderApplied { applied: Applied { revision, version, base, members, changes }, stamp });
     }
     let in_force = async {
         _ = logged.wait_for(|now| now.members == members).await;
@@ -143,7 +153,7 @@ async fn put_in_force(
             list(&logged.borrow().members)
         )));
     }
-    Ok(Json(Applied { revision, version, base, members, changes }))
+    Ok(FolderApplied { applied: Applied { revision, version, base, members, changes }, stamp })
 }
 
 /// A new member on a slow link gets all the time that it uses. One that is stuck, as on a full disk, does not.

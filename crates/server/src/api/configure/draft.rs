@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use axum::http::StatusCode;
-use floodwatch_config::{Configuration, ServerConfig, Tables, TakenBack, Undoes, Writes};
+use floodwatch_config::{Configuration, ServerConfig, Tables, TakenBack, Writes};
 use floodwatch_model::base::{Base, Write, next_stamp};
 use floodwatch_model::names::{RegionName, ServerName, VantageId};
 use floodwatch_model::time::UnixMs;
@@ -45,6 +45,8 @@ pub struct Done {
     pub members: BTreeSet<ServerName>,
     /// For people.
     pub changes: Vec<String>,
+    /// Above every write that it has followed.
+    pub stamp: u64,
 }
 
 pub struct Draft {
@@ -101,6 +103,7 @@ impl Draft {
             base: base.clone(),
             members: wanted.clone(),
             changes: change.summary,
+            stamp: next_stamp(state.writes.highest_stamp(), around.now, rand::random()),
         };
         let outcomes = changes.iter().cloned().map(|change| change.map(done)).collect();
         if version == last.version() {
@@ -133,14 +136,9 @@ impl State {
             Write { version, stamp: next_stamp(self.writes.highest_stamp(), around.now, rand::random()) };
         let (mut next, mut summary) = match &request.wish {
             Wish::File(file) => {
-                let (next, rows, summary) = file.follow(self, around.is_revision_recovered)?;
+                let (next, rows, summary) = file.follow(self, write, around.is_revision_recovered)?;
                 check_base(&rows)?;
-                let writes =
-                    self.writes.with(&rows, write).with_file(write, file.undoes == Undoes::Everything);
-                let has_new_zone =
-                    next.in_force.zone_keys.keys().any(|it| !self.in_force.zone_keys.contains_key(it));
-                let writes = if has_new_zone { writes.without_routers_from_hubs() } else { writes };
-                (Self { writes, ..next }, summary)
+                (next, summary)
             }
             Wish::Edit { edit: edit @ Edit::Expected(rows), by_hub, .. } => {
                 check_base(&edit.rows())?;

@@ -27,6 +27,13 @@ impl State {
             let row = new.as_ref().map(|new| new.given(giver(caller, new.by.as_ref()), now));
             (key, ExpectedEntry { row, write, is_from_hub })
         };
+        let mut added = rows.iter().filter(|(_, new)| new.is_some());
+        if let Some((key, _)) = added.find(|(key, _)| !self.writes.expected().has_room_for(key, now)) {
+            return Err(conflict(format!(
+                "there is no room for {key}: zones remember each removed expectation until it would have expired, \
+                 and too many are remembered. Give shorter times"
+            )));
+        }
         let writes = self.writes.with_expected(rows.iter().map(entry).collect(), now);
         let before = Vec::from_iter(self.writes.expected().standing(now).map(|row| row.key()));
         if writes.expected().standing(now).count() > MOST_EXPECTATIONS.max(before.len()) {

@@ -15,6 +15,7 @@ use floodwatch_setup::Edit;
 use floodwatch_tables::Patch;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
+use tracing::warn;
 
 use super::draft::State;
 use super::succession::conflict;
@@ -112,29 +113,35 @@ impl State {
     }
 
     pub(super) fn with_forwarded(&self, rows: &ForwardedRows, version: u64, now: UnixMs) -> Answer<Self> {
-        let (edit, writes) =
-            match rows.newer_than(&self.writes).ok_or_else(|| conflict("this zone has them"))? {
-                ForwardedRows::Prefixes(rows) => {
-                    let rows = rows.iter().map(|(net, stamp, terms)| (*net, *stamp, terms.as_ref()));
-                    // Nobody is left to tell that a guard's routers have changed since, and the prefix must be protected.
-                    let patch =
-                        with_own_guards(rows.clone(), |guard| lies_in_one_region(guard, &self.topology));
-                    (Edit::Prefixes(patch, Default::default()), self.writes.with_hub_prefixes(version, rows))
-                }
-                // Two zones that were apart may each be full, and must still become even.
-                ForwardedRows::Expected(mut rows) => {
-                    rows.iter_mut().for_each(|(_, entry)| entry.write.version = version);
-                    return Ok(Self { writes: self.writes.with_expected(rows, now), ..self.clone() });
-                }
-                ForwardedRows::Routers(rows) => {
-                    let removals = rows.iter().map(|&(vantage, _)| (vantage, None)).collect();
-                    (
-                        Edit::Routers(removals, Default::default()),
-                        self.writes.with_hub_routers(version, rows, false),
+        match rows.newer_than(&self.writes).ok_or_else(|| conflict("this zone has them"))? {
+            ForwardedRows::Prefixes(rows) => {
+                let rows = rows.iter().map(|(net, stamp, terms)| (*net, *stamp, terms.as_ref()));
+                // Nobody is left to tell that a guard's routers have changed since, and the prefix must be protected.
+                let keeping = |guards: &dyn Fn(&Guard) -> bool| {
+                    self.edited(
+                        &Edit::Prefixes(with_own_guards(rows.clone(), guards), Default::default()),
+                        true,
                     )
+                };
+                let mut next = keeping(&|guard| lies_in_one_region(guard, &self.topology));
+                // A hub halves a batch that is refused, until the row at fault comes alone.
+                if let (Err(why), [(net, ..)]) = (&next, &Vec::from_iter(rows.clone().take(2))[..]) {
+                    warn!("{net} has come from another zone, and is tried without its guards: {why}");
+                    next = keeping(&|_| false);
                 }
-            };
-        Ok(Self { writes, ..self.edited(&edit, true)? })
+                Ok(Self { writes: self.writes.with_hub_prefixes(version, rows), ..next? })
+            }
+            // Two zones that were apart may each be full, and must still become even.
+            ForwardedRows::Expected(mut rows) => {
+                rows.iter_mut().for_each(|(_, entry)| entry.write.version = version);
+                Ok(Self { writes: self.writes.with_expected(rows, now), ..self.clone() })
+            }
+            ForwardedRows::Routers(rows) => {
+                let removals = rows.iter().map(|&(vantage, _)| (vantage, None)).collect();
+                let next = self.edited(&Edit::Routers(removals, Default::default()), true)?;
+                Ok(Self { writes: self.writes.with_hub_routers(version, rows, false), ..next })
+            }
+        }
     }
 }
 

@@ -14,6 +14,8 @@ mod from_hubs;
 mod hand_out;
 mod request;
 mod succession;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
