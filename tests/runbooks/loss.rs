@@ -111,7 +111,14 @@ fn a_backup_is_exported_and_brings_back_a_cluster_that_lost_everything() {
     assert!(site.ledger(0, "backup b", 0).contains(&format!("{} verdicts", past.len())));
     assert!(site.ledger(0, "backup b", 2).contains("exists"));
     let whole = fs::read(site.path("online")).unwrap();
-    assert_eq!(fs::read(site.path("b")).unwrap(), whole);
+    // An unconfirmed flood may have been noted in between, which changes the checksum too.
+    let of_ledger = |name| {
+        let text = fs::read_to_string(site.path(name)).unwrap();
+        Vec::from_iter(
+            text.lines().rev().skip(1).filter(|it| !it.starts_with(r#"{"file":"#)).map(String::from),
+        )
+    };
+    assert_eq!(of_ledger("b"), of_ledger("online"));
 
     let exported = site.run("ledger export b", 0);
     assert_eq!(

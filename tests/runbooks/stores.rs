@@ -117,3 +117,58 @@ fn disks_that_are_replaced_in_turn_lose_nothing() {
         kept.check_at_the_signal(&site, k);
     }
 }
+
+#[test]
+fn a_backup_from_a_new_disk_or_a_stopped_server_brings_back_traffic_and_unconfirmed_floods() {
+    let mut site = Site::write("http");
+    let mut kept = fill(&site, &[1]);
+    kept.0.retain(|(name, _)| name.starts_with("traffic"));
+    site.start(&TRIO);
+    site.wait_until_reading(Status::Clear);
+    site.wipe(&[0]);
+    site.start(&[0]);
+    wait_for("s0 to be ready", || site.get(0, "/readyz").is_some());
+    site.run("backup --config admin.toml online", 0);
+    site.kill(&TRIO);
+    site.ledger(1, "backup stopped", 0);
+    site.wipe(&[0, 1]);
+    for backup in ["online", "stopped"] {
+        site.wipe(&[2]);
+        site.ledger(2, &format!("restore {backup}"), 0);
+        assert!(kept.is_on(&site, 2) && !site.data(2).join("profiles").exists(), "{backup}");
+    }
+    site.start(&TRIO);
+    TRIO.iter().for_each(|&k| kept.check_at_the_signal(&site, k));
+}
+
+#[test]
+fn a_recovery_keeps_what_only_another_survivor_holds() {
+    let (mut site, past) = Site::with_history();
+    site.kill(&TRIO);
+    let kept = fill(&site, &[1]);
+    site.wipe(&[2]);
+    site.ledger(0, "recover --accept-risk", 0);
+    fs::remove_dir_all(site.data(1).join("log")).unwrap();
+    fs::remove_file(site.data(1).join("ledger.redb")).unwrap();
+    site.start(&TRIO);
+    site.alarm_after(&past);
+    TRIO.iter().for_each(|&k| kept.check_at_the_signal(&site, k));
+}
+
+#[test]
+fn a_recovery_from_an_export_alone_keeps_the_expected_traffic() {
+    let (mut site, _) = Site::with_history();
+    let row = "192.0.2.7 --protocol udp --port 5004 --for 30d --ceiling-pps 5e6 --ceiling-bps 5e10";
+    site.run(&format!("expect {row} --config admin.toml"), 0);
+    let list = |site: &Site| {
+        wait_for("a list", || site.get(0, "/v1/expectations").is_some());
+        site.get(0, "/v1/expectations").unwrap().json::<serde_json::Value>().unwrap()["expectations"].take()
+    };
+    let before = list(&site);
+    site.run("export . --config admin.toml", 0);
+    site.wipe(&TRIO);
+    assert!(site.ledger(1, "recover --from-nothing --accept-risk", 0).contains("udp to port 5004"));
+    site.start(&TRIO);
+    site.wait_until_reading(Status::Clear);
+    assert_eq!((list(&site), before[0]["prefix"].as_str()), (before.clone(), Some("192.0.2.7/32")));
+}

@@ -1,9 +1,12 @@
 //! Chooses the configuration with which a recovered ledger begins.
 
+use std::time::SystemTime;
+
 use anyhow::{Context, Result, ensure};
-use floodwatch_config::{ClusterFile, Configuration, ServerConfig, Tables};
+use floodwatch_config::{ClusterFile, Configuration, ExpectedEntry, ServerConfig, Tables, Writes};
 use floodwatch_model::base::Write;
-use floodwatch_setup::{Sides, differing, differing_among, name_all};
+use floodwatch_model::expected::Expectation;
+use floodwatch_setup::{Sides, differing, differing_among, expected, name_all};
 use floodwatch_store::{Founding, SavedVersions, Store};
 
 /// The versions that a disk or a backup has.
@@ -70,7 +73,7 @@ impl Known {
             return Ok(if last.version() < logged_version { renumbered } else { last });
         }
         check_file(config, history)?;
-        let Some(last) = last else { return Configuration::of_file(next.max(file.revision), file.clone()) };
+        let Some(last) = last else { return of_folder(config, next.max(file.revision)) };
         let sides = Sides { base: last.applied(), in_force: last.in_force(), folder: file };
         // The file may have these rows from an export, and the API may have changed them since.
         let mut kept = differing_among(&last.taken_back().rows(), last.in_force(), file);
@@ -91,6 +94,25 @@ impl Known {
             last.writes().with(&differing(last.in_force(), &in_force), write).with_file(write, false);
         Ok(Configuration::new(next, in_force, applied, Default::default(), writes, Default::default()))
     }
+}
+
+/// The server's `cluster.toml`, with the expected traffic that an export has left beside it.
+fn of_folder(config: &ServerConfig, version: u64) -> Result<Configuration> {
+    let (tables, now) = (Tables::new(config.cluster.clone())?, SystemTime::now().into());
+    let mut rows = expected::read_beside(&config.file.cluster)?;
+    rows.retain(|row| now < row.expires_ms);
+    for row in &rows {
+        println!(
+            "The export expects {} until {}, even if that has been ended since.",
+            row.key(),
+            row.expires_ms.plain()
+        );
+    }
+    // Any write in another zone ranks higher.
+    let write = Write { version, stamp: 1 };
+    let entry = |row: Expectation| (row.key(), ExpectedEntry { row: Some(row), write, is_from_hub: false });
+    let writes = Writes::of_file(version).with_expected(rows.into_iter().map(entry).collect(), now);
+    Ok(Configuration::new(version, tables.clone(), tables, Default::default(), writes, Default::default()))
 }
 
 /// Whether the server's `cluster.toml` may stand in for the revision that the history names, or follow it.

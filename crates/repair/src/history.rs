@@ -12,6 +12,7 @@ use floodwatch_model::names::{RegionName, list};
 use floodwatch_model::time::Epoch;
 use floodwatch_model::verdict::{Deviations, FloodKind, Ruling, Verdict};
 use floodwatch_record::Revision;
+use floodwatch_server::backup::files_in;
 use floodwatch_store::{Backup, Founding, SavedVersions, Store};
 use serde::Serialize;
 
@@ -110,7 +111,9 @@ pub fn backup(config: &ServerConfig, path: &Path) -> Result<ExitCode> {
         let draft = Draft::new(path)?;
         let count = match &disk.holds {
             Holds::Old(old) => floodwatch_store::back_up_old_ledger(old, draft.file())?,
-            Holds::New(stored) => disk.store.backup_for_recovery(stored, draft.file())?,
+            Holds::New(stored) => {
+                disk.store.backup_for_recovery(stored, files_in(&config.data_dir), draft.file())?
+            }
             Holds::Nothing => return Err(disk.missing()),
         };
         draft.create()?;

@@ -12,7 +12,8 @@ use floodwatch_model::mitigation::{Order, OrderPage};
 use floodwatch_model::names::{ServerName, list};
 use floodwatch_model::time::UnixMs;
 use floodwatch_record::{ConfigChange, ConfigVersion, Entry, RECOVERED_AT, Revision, State, Window};
-use floodwatch_store::{Founding, SavedVersions, Store, StoreError, Upkeep};
+use floodwatch_server::backup::restore_files;
+use floodwatch_store::{Backup, Founding, SavedVersions, Store, StoreError, Upkeep};
 
 use crate::configuration::{Known, print_tokens};
 use crate::disk::{Disk, Holds};
@@ -20,8 +21,8 @@ use crate::history::{
     open_backup, print_heads, print_holes, print_old_heads, print_skipped, print_what_is_left,
 };
 
-const NEXT: &str = "Stop the controllers, empty the data folder of every other server, and then start all the \
-                    members. If the deployment's folder has a later revision, apply it at once. Later changes by the API \
+const NEXT: &str = "Stop the controllers, delete `log` and any `ledger.redb` in the data folder of every other \
+                    server, and then start all the members. If the deployment's folder has a later revision, apply it at once. Later changes by the API \
                     are lost: make them again. Later orders are lost: give them again, releases too, \
                     before you start the controllers.";
 
@@ -100,6 +101,7 @@ pub fn restore(config: &ServerConfig, path: &Path) -> Result<ExitCode> {
         Holds::Nothing => {
             print_holes(&backup.holes);
             let known = Known::in_backup(backup.versions()?);
+            add_files(&mut backup, config)?;
             let founding = backup.found(&store)?;
             print_heads(&founding, founding.base().number);
             print_skipped(&founding);
@@ -113,14 +115,20 @@ pub fn restore(config: &ServerConfig, path: &Path) -> Result<ExitCode> {
         println!("slot {} is left out: a recovery has given up the numbers of its verdicts", slot.first);
     }
     if let Some(mut meta) = stored.meta {
-        meta.fill_up_to(last, &[backup.holes, backup.given_up].concat());
+        meta.fill_up_to(last, &[&backup.holes[..], &backup.given_up].concat());
         store.write(&Write { meta, checkpoint: None, slots: Vec::new() })?;
     }
     println!(
         "added {added} slots to the ledger in {}, and the backup ends at slot {last}",
         config.data_dir.display()
     );
-    Ok(ExitCode::SUCCESS)
+    add_files(&mut backup, config).map(|()| ExitCode::SUCCESS)
+}
+
+fn add_files(backup: &mut Backup, config: &ServerConfig) -> Result<()> {
+    let count = restore_files(backup, &config.data_dir)?;
+    println!("files of customers' traffic and unconfirmed floods in the backup: {count}");
+    Ok(())
 }
 
 fn found(config: &ServerConfig, store: &Store, mut founding: Founding, known: Known) -> Result<ExitCode> {

@@ -12,6 +12,7 @@
 
 mod api;
 mod backlog;
+pub mod backup;
 pub mod cli;
 mod cluster_clock;
 mod copying;

@@ -34,8 +34,16 @@ impl<Row: Serialize + DeserializeOwned> LineFile<Row> {
 
     /// The oldest first.
     pub fn read(&self) -> impl Iterator<Item = Row> + use<Row> {
-        let file = File::open(&self.path).into_iter();
-        let mut lines = file.flat_map(|file| BufReader::new(file).split(b'\n')).map_while(Result::ok);
+        File::open(&self.path).into_iter().flat_map(|file| Self::rows_in(BufReader::new(file)))
+    }
+
+    /// A whole file.
+    pub fn text_of(rows: &[Row]) -> Vec<u8> {
+        [HEADER.as_bytes(), &lines(rows)].concat()
+    }
+
+    pub fn rows_in(text: impl BufRead) -> impl Iterator<Item = Row> {
+        let mut lines = text.split(b'\n').map_while(Result::ok);
         let header = lines.next().unwrap_or_default();
         let [is_present, is_first] = [HEADER, HEADER_1].map(|known| header == known.trim_end().as_bytes());
         lines.take_while(move |_| is_present || is_first).filter_map(move |line| {
@@ -49,7 +57,7 @@ impl<Row: Serialize + DeserializeOwned> LineFile<Row> {
         let saved = match self.room.take().and_then(|room| room.checked_sub(added.len())) {
             Some(room) => self.append(&added).map(|()| room),
             None => {
-                let text = [HEADER.as_bytes(), &lines(&all())].concat();
+                let text = Self::text_of(&all());
                 floodwatch_config::replace_durably(&self.path, &text)
                     .map(|()| text.len().max(SMALLEST_REWRITE_BYTES))
             }

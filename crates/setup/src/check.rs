@@ -134,6 +134,7 @@ fn load(path: &Path) -> Result<Topology> {
         let applied = SavedVersions::peek(&config.data_dir).map(|saved| saved.in_force().to_file());
         let applied = applied.filter(|applied| applied.revision >= config.cluster.revision);
         check_certificates(path, &config.file, applied.as_ref().unwrap_or(&config.cluster))?;
+        warn_of_open_reading(path, &config.file, applied.as_ref().unwrap_or(&config.cluster));
         return applied.filter(|_| config.cluster.is_seeds()).map_or(Ok(config.topology), |it| it.topology());
     }
     let file = if path.is_dir() { &path.join(CLUSTER) } else { path };
@@ -144,12 +145,24 @@ fn load(path: &Path) -> Result<Topology> {
             ServerConfig::check(&server, &cluster)?;
             // A company's certificate and its key are on the server's own machine.
             let own = ServerFile::load(&server)?;
+            warn_of_open_reading(&server, &own, &cluster);
             if own.certificate.as_ref().is_none_or(|files| files.key.exists()) {
                 check_certificates(&server, &own, &cluster)?;
             }
         }
     }
     Ok(topology)
+}
+
+fn warn_of_open_reading(path: &Path, file: &ServerFile, cluster: &ClusterFile) {
+    let has_customers = cluster.tokens.iter().any(|it| it.customer.is_some() && !it.digests.is_empty());
+    if has_customers && file.read_token.is_none() {
+        eprintln!(
+            "warning: {} has no read_token, so a customer who sends no token reads every customer's attacks: copy \
+             read_token there from secrets.toml",
+            path.display()
+        );
+    }
 }
 
 fn check_certificates(path: &Path, file: &ServerFile, cluster: &ClusterFile) -> Result<()> {

@@ -12,6 +12,7 @@ pub mod cli;
 mod comments;
 mod deployment;
 mod edits;
+pub mod expected;
 mod export;
 mod guards;
 mod init;

@@ -40,7 +40,7 @@ mod store;
 mod table;
 mod upkeep;
 
-pub use backup::{Backup, back_up_old_ledger};
+pub use backup::{BackedUpFile, Backup, back_up_old_ledger};
 pub use damage::Damage;
 pub use error::StoreError;
 pub use folder::Folder;

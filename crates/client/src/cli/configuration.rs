@@ -5,9 +5,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use floodwatch_config::{ClusterFile, LEDGER_HEADER, parse_toml};
+use floodwatch_model::expected::{ExpectationPage, LIST_PATH};
 use floodwatch_model::listed::{ChangePage, ListedChange};
 use floodwatch_model::names::ZoneName;
-use floodwatch_setup::{Exported, ZonedFolder};
+use floodwatch_setup::{Exported, ZonedFolder, expected};
 use reqwest::Method;
 
 use super::admin::in_turn;
@@ -40,7 +41,13 @@ pub struct ChangesArgs {
 }
 
 pub async fn export(ExportArgs { dir, force, cluster }: ExportArgs) -> Result<()> {
-    cluster.in_folders(&dir, async |dir, client| export_one(dir, client, force).await).await?;
+    let to_one = async |dir: &Path, client| {
+        export_one(dir, client, force).await?;
+        // A hub lists them only for all zones at once.
+        let ExpectationPage { expectations, .. } = cluster.cluster.client()?.fetch(LIST_PATH).await?;
+        expected::write(dir, &expectations)
+    };
+    cluster.in_folders(&dir, to_one).await?;
     ZonedFolder::open(&dir)?.map_or(Ok(()), |folder| folder.issue())
 }
 

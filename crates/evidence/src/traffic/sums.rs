@@ -37,7 +37,8 @@ pub struct Statement {
 pub struct Row {
     /// How many of the finest steps it is the mean of.
     pub steps: u32,
-    /// The routers whose statements it holds, summed over those steps. Of two rows, the higher has missed less.
+    /// The routers whose statements it holds, summed over those steps, less one for each step that lacks a customer.
+    /// Of two rows, the higher has missed less.
     pub rank: u64,
     /// Sorted. An account with no traffic is left out.
     pub loads: Vec<(Account, Load)>,
@@ -59,6 +60,8 @@ struct Step {
     /// A lone vantage chooses these keys, so they have a keyed hash.
     hosts: HashMap<IpAddr, Load>,
     has_changed: bool,
+    /// Some traffic was of a customer that is not listed here, perhaps because it has been removed since.
+    lacks_a_customer: bool,
 }
 
 impl Sums {
@@ -155,6 +158,7 @@ impl Step {
                 Content::Customers(rows) => {
                     let is_listed =
                         |it: &Account| *it == Account::NO_CUSTOMER || senders.customer(*it).is_some();
+                    self.lacks_a_customer |= !rows.iter().all(|(account, _)| is_listed(account));
                     let listed = rows.into_iter().filter(|(account, _)| is_listed(account));
                     listed.for_each(|(account, load)| *self.customers.entry(account).or_default() += load);
                 }
@@ -179,7 +183,8 @@ impl Step {
                 loads.iter().for_each(|(_, load)| all += load.settled());
                 loads.push((Account::ALL, all));
                 loads.sort_unstable_by_key(|&(account, _)| account);
-                Row { steps: 1, rank: routers.into(), loads }
+                // A peer that added the step up in time has that customer, and its row must win.
+                Row { steps: 1, rank: u64::from(routers).saturating_sub(self.lacks_a_customer.into()), loads }
             },
         )
     }

@@ -136,6 +136,21 @@ fn a_server_that_was_away_fetches_what_the_senders_still_hold() {
 }
 
 #[test]
+fn a_step_that_is_fetched_again_without_a_former_customer_ranks_below_the_first_one() {
+    let mut bench = calm();
+    let first = present(&bench);
+    bench.run(22.0);
+    let in_time = bench.steps[&first].clone();
+    bench.steps.clear();
+    bench.list(&[("10.9.0.0/16", "beta")]);
+    bench.restart_server();
+    bench.server.keep_traffic(true);
+    bench.run(8.0);
+    let again = &bench.steps[&first];
+    assert!(again.loads == in_time.loads || again.rank < in_time.rank, "{again:?} against {in_time:?}");
+}
+
+#[test]
 fn a_collectors_statements_of_its_former_routers_do_not_pass_for_its_new_ones() {
     let mut bench = calm();
     let first = present(&bench);

@@ -78,7 +78,9 @@ pub async fn backup(
     }
     permit.caller()?;
     let last_slot = if is_last_copy { u64::MAX } else { view.feed.last_slot() };
-    let chunks =
-        zone.archive.backup(vec![known.configuration.clone()], last_slot).map_err(Refusal::unavailable)?;
+    let chunks = zone
+        .archive
+        .backup(vec![known.configuration.clone()], last_slot, [])
+        .map_err(Refusal::unavailable)?;
     Ok(([(header::CONTENT_TYPE, "application/jsonl")], Body::from_stream(chunks)))
 }

@@ -1,6 +1,7 @@
 //! What only the admin token may do.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
@@ -11,11 +12,15 @@ use axum::{Extension, Json};
 use floodwatch_model::names::{CellName, ServerName};
 use floodwatch_node::RelearnError;
 use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Api;
 use super::access::Permit;
 use super::error::{Answer, Refusal};
+
+/// After a start, a member with its old disk needs a few seconds to compare its traffic with the others'.
+const COPIED_WITHIN: Duration = Duration::from_secs(8);
 
 #[derive(Serialize, ToSchema)]
 pub struct Relearning {
@@ -66,11 +71,11 @@ pub async fn relearn(
 
 /// Back up the ledger while it runs
 ///
-/// The copy holds the configuration, and every verdict that any server showed before the request began. If it fails part-way,
-/// the answer breaks off without its last chunk.
+/// The copy holds the configuration, every verdict that any server showed before the request began, customers' traffic
+/// and the unconfirmed floods. If it fails part-way, the answer breaks off without its last chunk.
 #[utoipa::path(post, path = "/v1/admin/backup", security(("admin" = [])), responses(
     (status = 200, description = "The backup", content_type = "application/jsonl"),
-    (status = 503, description = "Another backup is running, or this server is behind", body = Refusal),
+    (status = 503, description = "Another backup is running, or this server is behind or is no member", body = Refusal),
 ))]
 pub async fn backup(
     State(api): State<Arc<Api>>,
@@ -80,9 +85,26 @@ pub async fn backup(
     permit.caller_in(&feed).await?;
     api.stored_up_to(feed.last_slot()).await?;
     api.config_from(feed.config_version().max(1)).await?;
+    until_whole(&api).await?;
+    let files = crate::backup::files(api.profiles.traffic.clone(), api.unconfirmed.clone());
     let chunks = api
         .archive
-        .backup(api.revisions.present_versions(), feed.last_slot())
+        .backup(api.revisions.present_versions(), feed.last_slot(), files)
         .map_err(Refusal::unavailable)?;
     Ok(([(header::CONTENT_TYPE, "application/jsonl")], Body::from_stream(chunks)))
+}
+
+/// A backup must not lack traffic that the cluster has.
+async fn until_whole(api: &Api) -> Answer<()> {
+    if !api.profiles.keeps_traffic() {
+        return Err(Refusal::unavailable("this server is no member, and keeps no traffic: ask another"));
+    }
+    let copied = async {
+        while !api.call(|node, _| node.owed_passes().1.is_empty()).await? {
+            sleep(Duration::from_millis(50)).await;
+        }
+        Ok(())
+    };
+    let is_late = |_| Refusal::unavailable("this server is still copying customers' traffic: ask another");
+    timeout(COPIED_WITHIN, copied).await.map_err(is_late)?
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use floodwatch_config::Configuration;
-use floodwatch_store::{Store, StoreError};
+use floodwatch_store::{BackedUpFile, Store, StoreError};
 use futures_util::{Stream, stream};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::spawn_blocking;
@@ -55,18 +55,19 @@ impl Archive {
     }
 
     /// A snapshot of the history, read no faster than the client takes it.
-    pub fn backup(
+    pub fn backup<Files: IntoIterator<Item = BackedUpFile> + Send + 'static>(
         &self,
         versions: Vec<Configuration>,
         last_slot: u64,
-    ) -> Result<impl Stream<Item = io::Result<Bytes>> + use<>> {
+        files: Files,
+    ) -> Result<impl Stream<Item = io::Result<Bytes>> + use<Files>> {
         ensure!(self.store.has_all_that_is_left(), "{}: ask another", StoreError::Incomplete);
         let turn = self.backups.clone().try_acquire_owned().ok().context("another backup is running")?;
         let ((sender, mut chunks), store) = (mpsc::channel(2), self.store.clone());
         spawn_blocking(move || {
             let mut out = BufWriter::with_capacity(CHUNK_BYTES, Chunks(&sender));
             if let Err(error) = store
-                .backup(&versions, last_slot, &mut out)
+                .backup(&versions, last_slot, files, &mut out)
                 .map_err(io::Error::other)
                 .and_then(|_| out.flush())
             {

@@ -49,7 +49,7 @@ const TURNS: usize = 2;
 pub struct Profiles {
     pub archive: Archive,
     pub inlet: Arc<Inlet>,
-    pub traffic: Store,
+    pub traffic: Arc<Store>,
     /// When the other members last had nothing to add to that.
     traffic_current_at: Mutex<Option<std::time::Instant>>,
     /// What collectors say when they are asked to explain an address.
@@ -92,7 +92,7 @@ impl Profiles {
                 rand::random(),
             ),
             inlet: Inlet::new(events, senders).into(),
-            traffic: Store::open(&config.data_dir),
+            traffic: Store::open(&config.data_dir).into(),
             traffic_current_at: None.into(),
             explained: broadcast::Sender::new(QUEUE),
             clock,

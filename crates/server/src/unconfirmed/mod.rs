@@ -27,6 +27,7 @@ pub use self::rows::Row;
 use crate::driver::NodeHandle;
 use crate::line_file::LineFile;
 
+pub const FILE: &str = "unconfirmed.jsonl";
 const NOTE_EVERY: Duration = Duration::from_millis(500);
 const SAVE_EVERY: Duration = Duration::from_secs(2);
 /// The next try writes every row.
@@ -72,7 +73,7 @@ impl HistoryFile {
 impl Keeper {
     /// With the sender for this server's judges.
     pub fn open(data_dir: &Path) -> (Self, mpsc::Sender<Sightings>) {
-        let (path, mut history) = (data_dir.join("unconfirmed.jsonl"), History::new(rand::random()));
+        let (path, mut history) = (data_dir.join(FILE), History::new(rand::random()));
         let lines = LineFile::new(path.clone());
         lines.read().for_each(|row| history.add_copy(&row));
         let lines = (lines, history.changes(Mark::default(), usize::MAX).up_to).into();

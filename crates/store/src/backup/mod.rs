@@ -8,9 +8,12 @@
 //!
 //! The versions of the configuration that the server had follow the header too, since the slots hold only their hashes.
 //!
-//! A stopped server's backup ends with the slot that it voted for, if any. That may have been shown, or never chosen,
+//! From format 8, the files that a member keeps beside the ledger follow the slots. This module knows nothing of their contents.
+//!
+//! A stopped server's history ends with the slot that it voted for, if any. That may have been shown, or never chosen,
 //! so it is marked, has no lines of verdicts, and counts only for a recovery.
 
+mod files;
 mod migration;
 
 use std::fs::File;
@@ -25,6 +28,8 @@ use floodwatch_model::verdict::Verdict;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use self::files::BackedUpFile;
+use self::files::FILE_LINE;
 pub use self::migration::back_up_old_ledger;
 use crate::archive::Reading;
 use crate::contents::{self, records};
@@ -111,14 +116,25 @@ impl Store {
     /// Writes the stored slots up to `last_slot`, and returns how many verdicts they hold. The server may be running, and
     /// a later slot may name a version that `versions` lacks. It fails if a slot is missing or damaged, unless that is
     /// [lost](Self::lost).
-    pub fn backup(&self, versions: &[Configuration], last_slot: u64, out: impl Write) -> Result<u64> {
+    pub fn backup(
+        &self,
+        versions: &[Configuration],
+        last_slot: u64,
+        files: impl IntoIterator<Item = BackedUpFile>,
+        out: impl Write,
+    ) -> Result<u64> {
         let restored = Restored { holes: self.lost(), checkpoint: None };
-        self.write_backup(out, versions, last_slot, restored, std::iter::empty())
+        self.write_backup(out, versions, last_slot, restored, std::iter::empty(), files)
     }
 
     /// The same for a stopped server, with all that a recovery on this disk would keep: the slots that were restored
     /// past its head, and its vote. It goes past its holes.
-    pub fn backup_for_recovery(&self, stored: &Stored, out: impl Write) -> Result<u64> {
+    pub fn backup_for_recovery(
+        &self,
+        stored: &Stored,
+        files: impl IntoIterator<Item = BackedUpFile>,
+        out: impl Write,
+    ) -> Result<u64> {
         let (left, head) = (Founding::on_what_is_left(self, stored)?, self.head().number);
         let mut holes = self.holes()?;
         let beyond = left.missing().iter().filter(|hole| hole.last.number > head);
@@ -132,7 +148,7 @@ impl Store {
         let checkpoint =
             Restored::load(self).checkpoint.filter(|(link, _)| link.number <= left.base().number);
         let versions: Vec<_> = SavedVersions::open(self).all().cloned().collect();
-        self.write_backup(out, &versions, head, Restored { holes, checkpoint }, unconfirmed)
+        self.write_backup(out, &versions, head, Restored { holes, checkpoint }, unconfirmed, files)
     }
 
     /// Whatever the archive has under this number, though the log may not vouch for it.
@@ -147,6 +163,7 @@ impl Store {
         last_slot: u64,
         Restored { holes, checkpoint }: Restored,
         mut unconfirmed: impl Iterator<Item = Result<Slot>>,
+        files: impl IntoIterator<Item = BackedUpFile>,
     ) -> Result<u64> {
         let ledger = self.ledger().filter(|_| self.head().number > 0);
         let ledger = ledger.ok_or_else(|| StoreError::Missing(self.folder().path().into()))?;
@@ -190,6 +207,7 @@ impl Store {
             }
         }
         unconfirmed.try_for_each(|slot| writer.put(&SlotLine::new(&slot?, true)))?;
+        files.into_iter().try_for_each(|file| writer.put_file(&file))?;
         writer.finish().map(|()| verdicts)
     }
 }
@@ -249,7 +267,9 @@ impl Backup {
         read_line(&mut self.reader)?;
         let lines = (0..self.lines).map(|_| read_line(&mut self.reader));
         let kind = |line: &[u8]| {
-            [SLOT_LINE, STATE_LINE, CONFIGURATION_LINE].into_iter().find(|kind| line.starts_with(kind))
+            [SLOT_LINE, STATE_LINE, CONFIGURATION_LINE, FILE_LINE]
+                .into_iter()
+                .find(|kind| line.starts_with(kind))
         };
         Ok(lines.filter(move |line| !line.as_ref().is_ok_and(|line| kind(line) != wanted)))
     }

@@ -11,7 +11,7 @@ use crate::server::{REGIONS, Server, cluster, copy_of, expected, files, history,
 
 pub fn backup_of(store: &Store) -> Backup {
     let file = NamedTempFile::new().unwrap();
-    store.backup(&[], u64::MAX, file.as_file()).unwrap();
+    store.backup(&[], u64::MAX, [], file.as_file()).unwrap();
     Backup::open(file.path()).unwrap()
 }
 
@@ -91,7 +91,7 @@ fn a_stopped_servers_backup_keeps_its_vote_for_a_recovery_and_for_nothing_else()
     let [behind, ahead] = [(); 2].map(|()| copy_of(dead.path()));
     server.show_and_die();
     let (store, stored) = open(dead.path());
-    assert_eq!(store.backup_for_recovery(&stored, file.as_file()).unwrap(), 10);
+    assert_eq!(store.backup_for_recovery(&stored, [], file.as_file()).unwrap(), 10);
     let mut backup = Backup::open(file.path()).unwrap();
 
     let empty = tempdir().unwrap();
@@ -190,5 +190,19 @@ fn a_running_servers_folder_stays_locked_when_its_lock_file_is_removed() {
 fn a_backup_ends_at_the_slot_whose_configuration_it_was_given() {
     let dir = tempfile::tempdir().unwrap();
     // Slot n + 1 has verdict n of two regions.
-    assert_eq!(Server::with(dir.path(), 9).store.backup(&[], 5, Vec::new()).unwrap(), 8);
+    assert_eq!(Server::with(dir.path(), 9).store.backup(&[], 5, [], Vec::new()).unwrap(), 8);
+}
+
+#[test]
+fn files_of_any_size_come_back_whole_and_are_not_taken_for_verdicts() {
+    let (dir, out) = (tempfile::tempdir().unwrap(), tempfile::NamedTempFile::new().unwrap());
+    let file = |len: usize| floodwatch_store::BackedUpFile {
+        name: format!("of {len} bytes"),
+        bytes: (0..len).map(|place| (place % 251) as u8).collect(),
+    };
+    let files = [1, 1 << 20, 17 << 20, 5].map(file);
+    let verdicts = Server::with(dir.path(), 9).store.backup(&[], u64::MAX, files.clone(), out.as_file());
+    let mut backup = Backup::open(out.path()).unwrap();
+    assert!(backup.files().unwrap().map(Result::unwrap).eq(files));
+    assert_eq!(backup.verdicts().unwrap().map(Result::unwrap).count() as u64, verdicts.unwrap());
 }

@@ -171,12 +171,12 @@ fn a_slot_that_is_lost_everywhere_costs_readers_only_its_own_verdicts() {
 fn a_slot_that_is_lost_everywhere_stops_no_backup_and_no_search() {
     let (dir, restored) = (tempdir().unwrap(), tempdir().unwrap());
     let (server, lost) = with_a_lost_slot(dir.path());
-    assert!(server.store.backup(&[], u64::MAX, Vec::new()).is_err(), "another server may have it");
+    assert!(server.store.backup(&[], u64::MAX, [], Vec::new()).is_err(), "another server may have it");
     let hole = [Gap { first: lost.number(), last: lost.link() }];
     server.store.on_lost(&hole);
     let path = dir.path().join("backup");
     assert_eq!(
-        server.store.backup(&[], u64::MAX, std::fs::File::create(&path).unwrap()).unwrap(),
+        server.store.backup(&[], u64::MAX, [], std::fs::File::create(&path).unwrap()).unwrap(),
         2 * VERDICTS - 2
     );
 

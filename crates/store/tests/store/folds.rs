@@ -50,7 +50,7 @@ fn large_folds_outlast_a_restart_and_a_restore() {
     let folds = Vec::from_iter((1..=15).map(|seq| fold(seq, 8000)));
     let mut server = Server::with(dir.path(), 0);
     folds.iter().for_each(|fold| commit(&mut server, fold.clone()));
-    server.store.backup(&[], u64::MAX, backup.as_file()).unwrap();
+    server.store.backup(&[], u64::MAX, [], backup.as_file()).unwrap();
     let state = server.state.checkpoint();
     drop(server);
     Backup::open(backup.path()).unwrap().found(&open(restored.path()).0).unwrap().finish([me()]).unwrap();

@@ -67,7 +67,7 @@ fn a_history_with_a_gap_is_not_vouched_for_until_it_is_filled_from_the_end() {
     keep_up(&store).unwrap();
     assert!(matches!(history(&store, "r0"), Err(StoreError::Incomplete)));
     assert!(matches!(store.search(&Default::default(), None, 1), Err(StoreError::Incomplete)));
-    assert!(store.backup(&[], u64::MAX, Vec::new()).is_err() && store.load(1..=head.number).is_empty());
+    assert!(store.backup(&[], u64::MAX, [], Vec::new()).is_err() && store.load(1..=head.number).is_empty());
     assert_eq!((store.missing(), store.damage().found()), (head.number, 0));
 
     let (mut last, mut pages) = (head, 0);

@@ -48,7 +48,7 @@ pub fn recover(dir: &Path) -> Server {
 
 fn backup_for_recovery(dir: &Path) -> Backup {
     let ((store, stored), file) = (open(dir), NamedTempFile::new().unwrap());
-    store.backup_for_recovery(&stored, file.as_file()).unwrap();
+    store.backup_for_recovery(&stored, [], file.as_file()).unwrap();
     Backup::open(file.path()).unwrap()
 }
 

@@ -75,7 +75,7 @@ fn a_folder_of_the_trial_of_runs_is_refused_by_name_and_keeps_its_label() {
     let (store, stored) =
         Store::open(Folder::read_only(dir.path()).unwrap(), &"floodwatch-eu".parse().unwrap()).unwrap();
     let (recovery, backup) =
-        (Founding::on_what_is_left(&store, &stored), store.backup_for_recovery(&stored, Vec::new()));
+        (Founding::on_what_is_left(&store, &stored), store.backup_for_recovery(&stored, [], Vec::new()));
     for outcome in [store.check_contents(), recovery.map(drop), backup.map(drop)] {
         assert!(matches!(outcome, Err(StoreError::UnreadableSlot(_))));
     }

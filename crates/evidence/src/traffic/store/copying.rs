@@ -1,10 +1,11 @@
 //! Copies between members' stores. One says all that it holds, and the other sends the files that would add to that.
+//! A backup takes all files, by their names.
 
 use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use floodwatch_model::time::UnixMs;
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +30,14 @@ pub struct Copies {
 impl Copies {
     pub fn bytes(&self) -> usize {
         self.files.iter().map(|(_, file)| file.len()).sum()
+    }
+}
+
+impl Name {
+    fn parse(text: &str) -> Option<Self> {
+        let (seconds, number) = text.split_once("s/")?;
+        let tier = TIERS.iter().position(|tier| seconds.parse() == Ok(tier.0 / 1000))?;
+        Some(Self(tier, number.parse().ok()?))
     }
 }
 
@@ -71,6 +80,27 @@ impl Store {
             files.push((name, file));
         }
         Copies { files, is_all: false }
+    }
+
+    /// Such as `10s/179960000`.
+    pub fn file_names(&self) -> Vec<String> {
+        let index = self.index().lock().clone();
+        let tiers = TIERS.iter().zip(&index.0);
+        tiers
+            .flat_map(|(tier, heads)| heads.keys().map(|number| format!("{}s/{number}", tier.0 / 1000)))
+            .collect()
+    }
+
+    /// None if it is gone or damaged.
+    pub fn file(&self, name: &str) -> Option<Vec<u8>> {
+        Some(self.read(Name::parse(name)?)?.1)
+    }
+
+    /// It keeps its own file if that has missed no more, and syncs nothing.
+    pub fn take_file(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        let checked = Name::parse(name).zip(file::checked(bytes));
+        let (name, (head, bytes)) = checked.context("it is no step of traffic")?;
+        self.put(name, head, &bytes)
     }
 
     /// It syncs nothing, and adds the files' paths to `written`.
