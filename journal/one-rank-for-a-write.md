@@ -13,6 +13,8 @@ Zones settle each row by the highest stamp, and a hub gives its change one stamp
 
 The stamp comes from the zones' dry runs, and not from the operator's clock, so it is above every write that they have.
 
+`every_zone_ends_with_the_last_write_of_each_row` plays random revisions, cuts, exports and rebuilds on three zones. It fails if the stamps are left out. It was written with the fix, and not run against the code before.
+
 ## What it costs
 
 One copy of `cluster.toml` for each zone is written and removed in each `apply`. That was not timed with a large list.

@@ -10,4 +10,4 @@
 
 **Cost** Each refused row costs up to 16 more pairs of requests in a batch of 50,000. Thousands of refused rows would delay the next batch, which was not measured.
 
-**Test** None in this repository. The tester's case passes on real processes.
+**Test** `a_forwarded_prefix_whose_guard_is_refused_is_protected_once_it_comes_alone`. The hub's halving has none here, and the tester's case shows it on real processes.

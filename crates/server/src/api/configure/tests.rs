@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use floodwatch_config::{ClusterFile, Configuration, Lineage, Stamps, Tables, Undoes, Writes, parse_toml};
 use floodwatch_model::base::Write;
-use floodwatch_model::groups::{PrefixList, Terms};
+use floodwatch_model::groups::{Guard, PrefixList, Terms};
+use floodwatch_model::names::VantageId;
 use floodwatch_model::time::UnixMs;
 use floodwatch_setup::{Edit, differing};
 use ipnet::IpNet;
@@ -56,6 +57,24 @@ fn row_of(file: &ClusterFile, row: u8) -> Option<Arc<Terms>> {
     file.prefixes.get(net(row)).map(|it| it.value.clone())
 }
 
+fn state_of(cells: &str) -> State {
+    let server = |k| {
+        format!(
+            "{{name = 's{k}', reports = '[::1]:1{k}', peer = '[::1]:2{k}', api = 'http://[::1]:3{k}', member = true}}"
+        )
+    };
+    let servers = [0, 1, 2].map(server).join(", ");
+    let text = format!("name = 'x'\nrevision = 1\nserver = [{servers}]\ncell = [{cells}]");
+    let file = Tables::new(parse_toml(&text).unwrap()).unwrap();
+    State {
+        topology: file.topology().unwrap(),
+        in_force: file.clone(),
+        applied: file,
+        taken_back: Default::default(),
+        writes: Writes::of_file(1),
+    }
+}
+
 struct Zone {
     state: State,
     /// The rest is what its folder notes.
@@ -74,18 +93,8 @@ struct World {
 
 impl World {
     fn new() -> Self {
-        let server =
-            "{name = 's0', reports = '[::1]:1', peer = '[::1]:2', api = 'http://[::1]:3', member = true}";
-        let cell = "{name = 'c', region = 'r', vantages = '1-4', judges = ['s0']}";
-        let text = format!("name = 'x'\nrevision = 1\nserver = [{server}]\ncell = [{cell}]");
-        let folder = Tables::new(parse_toml(&text).unwrap()).unwrap();
-        let state = State {
-            in_force: folder.clone(),
-            applied: folder.clone(),
-            taken_back: Default::default(),
-            writes: Writes::of_file(1),
-            topology: folder.topology().unwrap(),
-        };
+        let state = state_of("{name = 'c', region = 'r', vantages = '1-4', judges = ['s0']}");
+        let folder = state.in_force.clone();
         let zones = [(); 3].map(|()| Zone { state: state.clone(), tried: None, export: None });
         Self { zones, folder, last_written: BTreeMap::new(), clock: 1 }
     }
@@ -179,6 +188,24 @@ impl World {
             Step::Rebuild(zone) => self.zones[zone].export.iter_mut().for_each(|export| export.1 = false),
         }
     }
+}
+
+#[test]
+fn a_forwarded_prefix_whose_guard_is_refused_is_protected_once_it_comes_alone() {
+    let state = state_of(
+        "{name = 'a', region = 'r', vantages = '1-4', judges = ['s0', 's1']}, \
+         {name = 'b', region = 'r', vantages = '5-8', judges = ['s1', 's2']}",
+    );
+    let row = |row, guard: [u32; 2]| {
+        let guards = vec![Guard { vantages: guard.map(VantageId).into() }];
+        (net(row), 9, Some(Terms { guards, ..Terms::default() }))
+    };
+    let guards_after = |rows: &[_]| {
+        let next = state.with_forwarded(&ForwardedRows::Prefixes(rows.into()), 2, UnixMs(0)).ok()?;
+        Some(Vec::from_iter(next.in_force.prefixes.iter().map(|it| it.guards.len())))
+    };
+    let rows = [row(0, [1, 2]), row(1, [4, 5])];
+    assert_eq!([&rows[..], &rows[..1], &rows[1..]].map(guards_after), [None, Some(vec![1]), Some(vec![0])]);
 }
 
 proptest! {
