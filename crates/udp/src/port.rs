@@ -6,7 +6,7 @@
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 
 use nix::libc::{self, sock_filter, sock_fprog};
 use nix::sys::socket::{setsockopt, sockopt};
@@ -41,6 +41,12 @@ impl Port {
     /// Has the kernel note when each datagram arrives.
     pub fn stamp_arrivals(&self) -> io::Result<()> {
         Ok(self.lanes.iter().try_for_each(|lane| setsockopt(lane, sockopt::ReceiveTimestampns, &true))?)
+    }
+
+    /// For a port that never [answers](Self::answer). The kernel then spares itself a search of the routes for each
+    /// datagram, by which it would tell the address to answer from.
+    pub fn forgo_answers(&self) -> io::Result<()> {
+        self.lanes.iter().try_for_each(|lane| note_local_addresses(lane, self.address, false))
     }
 
     /// `program` is classic BPF, which needs no privilege. It sees the UDP payload, and returns the number
@@ -95,14 +101,17 @@ fn socket_for(address: SocketAddr) -> io::Result<Socket> {
 fn join(address: SocketAddr, prepare: impl Fn(&Socket) -> io::Result<()>) -> io::Result<UdpSocket> {
     let socket = socket_for(address)?;
     socket.set_reuse_port(true)?;
-    match address {
-        _ if !address.ip().is_unspecified() => {}
-        SocketAddr::V4(_) => setsockopt(&socket, sockopt::Ipv4PacketInfo, &true)?,
-        SocketAddr::V6(_) => setsockopt(&socket, sockopt::Ipv6RecvPacketInfo, &true)?,
-    }
+    note_local_addresses(&socket, address, address.ip().is_unspecified())?;
     prepare(&socket)?;
     socket.bind(&address.into())?;
     Ok(socket.into())
+}
+
+fn note_local_addresses(socket: &impl AsFd, address: SocketAddr, is_wanted: bool) -> io::Result<()> {
+    Ok(match address {
+        SocketAddr::V4(_) => setsockopt(socket, sockopt::Ipv4PacketInfo, &is_wanted),
+        SocketAddr::V6(_) => setsockopt(socket, sockopt::Ipv6RecvPacketInfo, &is_wanted),
+    }?)
 }
 
 fn drops(socket: &UdpSocket) -> u32 {

@@ -21,7 +21,9 @@ use crate::batch::{BATCH, Batch, Datagram};
 /// A backlog that lasts this long is more than one burst.
 const RELIEF_AFTER: Duration = Duration::from_millis(3);
 /// A lane fills by one part in so many between sweeps at most, which leaves room for a surge.
-const LANE_PARTS: u32 = 4;
+const LANE_PARTS: u32 = 8;
+/// But it may always gather a quarter of what it holds under Linux's default limit on socket buffers.
+const ALWAYS_GATHERED: u32 = 46;
 
 /// What one thread does with its datagrams.
 pub trait Reader: Send + 'static {
@@ -40,6 +42,7 @@ pub trait Reader: Send + 'static {
     }
 
     /// For how long a backlog is just what has gathered. It is read with no [`swept`](Self::swept), step or relief meanwhile.
+    /// There is none on a port so busy that its lanes cut the patience short, or once one is crowded.
     fn slack(&self) -> Duration {
         Duration::ZERO
     }
@@ -86,6 +89,7 @@ pub fn start(port: &Arc<Port>, rhythm: Rhythm, readers: Vec<impl Reader>) -> io:
                 reader,
                 relief: next,
                 behind_since: None,
+                slack: Duration::ZERO,
             };
             if rank == 0 { sweeper.lead(rhythm) } else { sweeper.relieve() }
         };
@@ -111,13 +115,15 @@ struct Sweeper<'a, R> {
     reader: R,
     relief: Option<Thread>,
     behind_since: Option<Instant>,
+    /// Only the first thread has any.
+    slack: Duration,
 }
 
 impl<R: Reader> Sweeper<'_, R> {
     fn lead(mut self, rhythm: Rhythm) {
         let (mut next_step, mut fullest) = (Instant::now(), 0);
         let (mut emptied_at, mut began) = (next_step, next_step);
-        let safely_gathered = (self.port.lane_room() / LANE_PARTS).max(BATCH as u32 / 2);
+        let safely_gathered = (self.port.lane_room() / LANE_PARTS).max(ALWAYS_GATHERED);
         loop {
             let now = Instant::now();
             began = if self.is_within_slack() { began } else { now };
@@ -139,7 +145,9 @@ impl<R: Reader> Sweeper<'_, R> {
             let filling = (began - std::mem::replace(&mut emptied_at, began)) * safely_gathered
                 / self.gathered.swap(0, Relaxed).clamp(1, u32::MAX as usize) as u32;
             let gather = self.reader.patience().map_or(rhythm.gather, |it| it.min(filling));
-            thread::park_timeout(until(began + gather));
+            self.slack = if gather < filling { self.reader.slack() } else { Duration::ZERO };
+            // Even a timeout of zero would give the core away.
+            Some(until(began + gather)).filter(|it| !it.is_zero()).into_iter().for_each(thread::park_timeout);
         }
     }
 
@@ -191,11 +199,16 @@ impl<R: Reader> Sweeper<'_, R> {
     }
 
     fn is_within_slack(&self) -> bool {
-        self.behind_since.is_some_and(|since| since.elapsed() < self.reader.slack())
+        self.behind_since.is_some_and(|since| since.elapsed() < self.slack)
     }
 
     fn hand_over(&mut self) {
-        self.batch.hand_over(|datagrams| self.reader.take(datagrams));
+        self.batch.hand_over(|datagrams| {
+            if datagrams.iter().any(|it| it.is_crowded) {
+                self.slack = Duration::ZERO;
+            }
+            self.reader.take(datagrams)
+        });
         self.held.clear();
     }
 }

@@ -30,6 +30,7 @@ pub(super) fn start(
 ) -> io::Result<SocketAddr> {
     let port = Arc::new(Port::bind(address, lanes, LANE_BYTES)?);
     port.stamp_arrivals()?;
+    port.forgo_answers()?;
     let rhythm = Rhythm { waking_lanes: lanes, gather: STEP, step: STEP, longest: u16::MAX.into() };
     let reader = |_| Reader {
         shared: shared.clone(),

@@ -228,7 +228,13 @@ impl Builder {
             time_unit,
             is_ipv6_first,
             min_length,
-            runs: runs.into(),
+            // A conversion would keep the vector's memory, and each datagram would miss the cache for it.
+            runs: runs.into_iter().collect(),
         })
     }
+}
+
+#[test]
+fn a_plain_template_has_its_fields_in_its_own_memory() {
+    assert!(!V5.runs.spilled() && !V5.runs[0].numbers.spilled());
 }
