@@ -15,7 +15,7 @@ A script played three servers, which name 10,000 hosts within a second, at up to
 | 100,000 hosts at BIRD, one run: p99 of all | 6,460 | 5,539 |
 | the same: a large flood's median, and p99 | 27, 101 | 19, 142 |
 
-**The target of 100 ms to a webhook that closes each connection is missed, and nothing here moved it.**
+**The target of 100 ms to a webhook that closes each connection is missed, and nothing here moved it.** One run of the outside storm, with one collector and one core for each server, gave 337 ms, and its webhook was at most 38% busy.
 
 ## What changed
 
