@@ -1,5 +1,6 @@
 //! One server's event stream, unparsed. It reconnects with its cursor, so it has no gap and no repeat.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -7,7 +8,9 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
+use floodwatch_config::Address;
 use floodwatch_copies::HEADER;
+use floodwatch_daemon::dns;
 use floodwatch_model::time::{LEASE, Mono, Now};
 use futures_util::stream::BoxStream;
 use futures_util::{Stream, StreamExt};
@@ -16,7 +19,7 @@ use reqwest::{Method, StatusCode};
 use sse_stream::{Sse, SseByteStream};
 use tokio::time::{sleep, timeout};
 
-use crate::{Client, Error, clock, taking_compression, text_of};
+use crate::{Client, Error, clock, knock, taking_compression, text_of};
 
 const MAX_EVENT_BYTES: usize = 16 << 20;
 /// For the handshakes, and again for the first event.
@@ -76,13 +79,15 @@ pub struct Follower {
     connection: Option<Connection>,
     /// Before the next attempt to connect.
     pause: Duration,
+    /// The servers that gave no answer at all to the last attempt.
+    silent: BTreeSet<usize>,
 }
 
 impl Follower {
     /// `server` is an index into [`Client::servers`].
     pub fn new(client: Client, server: usize) -> Self {
-        let contents = Contents::default();
-        Self { client, server, contents, cursor: None, connection: None, pause: Duration::ZERO }
+        let (contents, silent) = Default::default();
+        Self { client, server, contents, cursor: None, connection: None, pause: Duration::ZERO, silent }
     }
 
     pub fn carrying(self, contents: Contents) -> Self {
@@ -128,9 +133,24 @@ impl Follower {
         Error::unavailable(&self.client.servers()[self.server], why)
     }
 
+    /// That has been pause enough.
+    fn on_silence(&mut self) -> Error {
+        self.silent.insert(self.server);
+        self.pause = FIRST_PAUSE;
+        self.unavailable(anyhow!("no answer"))
+    }
+
     async fn connect(&mut self) -> Result<RawEvent, Error> {
         sleep(self.pause).await;
         self.pause = (2 * self.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE);
+        if self.silent.remove(&self.server) {
+            let url = self.client.servers()[self.server].parse().ok();
+            if let Some(address) = url.as_ref().and_then(Address::of_url) {
+                let answered =
+                    timeout(CONNECT_TIMEOUT, knock::until_answered(|| dns::connect(&address))).await;
+                answered.map_err(|_| self.on_silence())?;
+            }
+        }
         let request = self.client.request(self.server, Method::GET, self.contents.path());
         let mut request = taking_compression(request.header(HEADER, "?1"));
         if let Some(cursor) = &self.cursor {
@@ -138,7 +158,7 @@ impl Follower {
         }
         let asked = clock::now().mono;
         let response = timeout(CONNECT_TIMEOUT, self.client.send(self.server, request)).await;
-        let response = response.map_err(|_| self.unavailable(anyhow!("no answer")))??;
+        let response = response.map_err(|_| self.on_silence())??;
         let text = text_of(response).await.map_err(|why| self.unavailable(why.into()))?;
         self.connection = Some(Connection::new(text));
         Ok(RawEvent::Connected(asked))

@@ -16,6 +16,7 @@ mod error;
 mod feed;
 mod follower;
 mod http;
+mod knock;
 mod lane;
 mod orders;
 mod prefix_copy;

@@ -17,7 +17,7 @@ mod port;
 
 pub use datagram::Key;
 pub use merge::merged;
-pub use need::Tcp;
+pub use need::{Need, Tcp};
 pub use port::{Copier, Port};
 
 /// A reader asks for copies with this header. If the server agrees, its answer has the [`Key`] under the same name.

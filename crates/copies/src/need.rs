@@ -31,16 +31,21 @@ pub struct Need {
 }
 
 impl Need {
-    /// Call it for each chunk, before TCP gets that. One that must wait a round trip for the window gets a copy too.
-    pub fn copies(&mut self, tcp: Tcp, chunk_bytes: usize) -> usize {
+    pub fn is_lossy(&mut self, tcp: Tcp) -> bool {
         let sent = f64::from(tcp.sent.wrapping_sub(self.last.sent));
         if sent > 0.0 {
             let lost = f64::from(tcp.resent.wrapping_sub(self.last.resent)) / sent;
             self.loss = lost + (self.loss - lost) * (-sent / SEGMENTS).exp();
             (self.last, self.queued_bytes) = (tcp, 0);
         }
+        self.loss >= NEGLIGIBLE_LOSS
+    }
+
+    /// Call it for each chunk, before TCP gets that. One that must wait a round trip for the window gets a copy too.
+    pub fn copies(&mut self, tcp: Tcp, chunk_bytes: usize) -> usize {
+        let is_lossy = self.is_lossy(tcp);
         self.queued_bytes += chunk_bytes;
-        if self.loss < NEGLIGIBLE_LOSS {
+        if !is_lossy {
             return usize::from(self.queued_bytes > tcp.room_bytes);
         }
         let is_enough = |copies: &usize| self.loss.powi(1 + *copies as i32) <= LOST_WHOLLY;

@@ -12,7 +12,7 @@ use axum::http::{HeaderMap, HeaderValue, header};
 use axum::response::Response;
 use bytes::Bytes;
 use floodwatch_copies::compression::{self, CODING, Compressor};
-use floodwatch_copies::{HEADER, Port};
+use floodwatch_copies::{HEADER, Need, Port, Tcp};
 use floodwatch_daemon::bind;
 use futures_util::{StreamExt, stream};
 use http_body_util::BodyExt;
@@ -80,41 +80,39 @@ pub fn accepts_compression(request: &HeaderMap) -> bool {
     codings.any(|codings| codings.to_str().is_ok_and(compression::is_accepted))
 }
 
-/// What can be done for one connection.
-#[derive(Clone, Default)]
+/// What can be done for a distant reader's connection.
+#[derive(Clone)]
 pub struct Path {
-    /// None for a near reader.
-    means: Option<Means>,
+    means: Means,
     /// BBR does not slow down for random loss. Under Cubic each lost comment would halve the window.
     has_bbr: bool,
-    connection: Connection,
+    tcp: Arc<dyn Fn() -> Tcp + Send + Sync>,
 }
 
 impl Path {
-    pub fn of(socket: &SharedSocket, means: &Means) -> Self {
-        let tcp = &*socket.lock();
-        match round_trip_us(tcp) {
-            1..LEAST_ROUND_TRIP_US => Self::default(),
-            _ => Self {
-                means: Some(means.clone()),
-                has_bbr: SockRef::from(tcp).set_tcp_congestion(b"bbr").is_ok(),
-                connection: Connection::of(socket),
-            },
-        }
+    /// None for a near reader.
+    pub fn of(socket: &SharedSocket, means: &Means) -> Option<Self> {
+        let (tcp, connection) = (&*socket.lock(), Connection::of(socket));
+        (!(1..LEAST_ROUND_TRIP_US).contains(&round_trip_us(tcp))).then(|| Self {
+            means: means.clone(),
+            has_bbr: SockRef::from(tcp).set_tcp_congestion(b"bbr").is_ok(),
+            tcp: Arc::new(move || connection.tcp()),
+        })
     }
 
     /// A hub or a controller `is_daemon`.
     pub fn carry(self, mut stream: Response, reader: IpAddr, wishes: Wishes, is_daemon: bool) -> Response {
-        let Some(means) = self.means else { return stream };
+        let Self { means, has_bbr, tcp } = self;
         let port = means.copies.as_ref().filter(|_| wishes.copies);
-        if port.is_none() && self.has_bbr {
-            stream = stream.map(with_comments);
+        if port.is_none() && has_bbr {
+            let (tcp, mut need) = (tcp.clone(), Need::default());
+            stream = stream.map(|body| with_comments(body, move || need.is_lossy(tcp())));
         }
         if let Some(compressor) = wishes.compression.then(|| means.compressor(is_daemon)).flatten() {
             stream = compressed(stream, compressor);
         }
         match port {
-            Some(port) => copied(stream, port, reader, self.connection),
+            Some(port) => copied(stream, port, reader, move || tcp()),
             None => stream,
         }
     }
@@ -129,29 +127,36 @@ fn compressed(mut stream: Response, (mut compressor, place): (Compressor, OwnedS
     stream.map(|body| Body::from_stream(body.into_data_stream().map(compress)))
 }
 
-fn copied(mut stream: Response, port: &Arc<Port>, reader: IpAddr, connection: Connection) -> Response {
+fn copied(
+    mut stream: Response,
+    port: &Arc<Port>,
+    reader: IpAddr,
+    tcp: impl Fn() -> Tcp + Send + 'static,
+) -> Response {
     let (key, mut copier) = port.open(reader);
     stream.headers_mut().insert(HEADER, HeaderValue::try_from(key.to_string()).expect("it is hexadecimal"));
     stream.map(|body| {
         Body::new(body.map_frame(move |frame| {
-            frame.data_ref().into_iter().for_each(|chunk| copier.copy(chunk, connection.tcp()));
+            frame.data_ref().into_iter().for_each(|chunk| copier.copy(chunk, tcp()));
             frame
         }))
     })
 }
 
 /// TCP resends a segment as soon as a later one is acknowledged, and otherwise waits for two round trips or more.
-/// So small ones follow each chunk that begins with a verdict.
-fn with_comments(body: Body) -> Body {
-    Body::from_stream(stream::unfold((body.into_data_stream(), 0), async |(mut chunks, owed)| {
-        let chunk = match owed {
+/// So on a path that loses packets, small ones follow each chunk that begins with a verdict.
+fn with_comments(body: Body, mut is_lossy: impl FnMut() -> bool + Send + 'static) -> Body {
+    let chunks = body.into_data_stream().map(move |chunk| {
+        (is_lossy() && chunk.as_ref().is_ok_and(|chunk| starts_with_a_verdict(chunk)), chunk)
+    });
+    Body::from_stream(stream::unfold((chunks, 0), async |(mut chunks, owed)| {
+        let (is_verdict, chunk) = match owed {
             0 => chunks.next().await?,
             _ => match timeout(COMMENT_EVERY, chunks.next()).await {
                 Ok(chunk) => chunk?,
                 Err(_) => return Some((Ok(COMMENT), (chunks, owed - 1))),
             },
         };
-        let is_verdict = chunk.as_ref().is_ok_and(|chunk| starts_with_a_verdict(chunk));
         Some((chunk, (chunks, if is_verdict { COMMENTS } else { owed })))
     }))
 }
@@ -166,8 +171,8 @@ mod tests {
     use super::*;
 
     fn distant(copies: Option<Arc<Port>>, has_bbr: bool) -> Path {
-        let means = Some(Means { copies, compressors: Semaphore::new(MOST_COMPRESSED).into() });
-        Path { means, has_bbr, connection: Connection::default() }
+        let means = Means { copies, compressors: Semaphore::new(MOST_COMPRESSED).into() };
+        Path { means, has_bbr, tcp: Arc::new(|| Tcp { sent: 10, resent: 1, room_bytes: 0 }) }
     }
 
     fn events(chunks: &'static [&'static str], gap: Duration) -> Response {
@@ -203,13 +208,15 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn comments_follow_only_a_verdict_and_only_under_bbr() {
+    async fn comments_follow_only_a_verdict_and_only_under_bbr_on_a_lossy_path() {
         let [status, verdict] = ["event: status\n\n", "event: verdict\n\n"];
-        for (has_bbr, comments) in [(true, COMMENTS as usize), (false, 0)] {
+        let sound = Path { tcp: Arc::new(|| Tcp { sent: 10, ..Tcp::default() }), ..distant(None, true) };
+        for (path, comments) in
+            [(distant(None, true), COMMENTS as usize), (distant(None, false), 0), (sound, 0)]
+        {
             let stream =
                 events(&["event: status\n\n", "event: verdict\n\n", "event: status\n\n"], 99 * COMMENT_EVERY);
-            let stream =
-                distant(None, has_bbr).carry(stream, [192, 0, 2, 1].into(), Wishes::default(), false);
+            let stream = path.carry(stream, [192, 0, 2, 1].into(), Wishes::default(), false);
             let text = stream.into_body().collect().await.unwrap().to_bytes();
             assert_eq!(text, [status, verdict, &":\n".repeat(comments), status].concat());
         }
@@ -222,7 +229,7 @@ mod tests {
         let (tcp, _) = listener.accept().await.unwrap();
         let means = Means::new("127.0.0.1:0".parse().unwrap());
         let path = Path::of(&Arc::new(tcp.into()), &means);
-        assert!(means.copies.is_some() && path.means.is_none() && !path.has_bbr);
+        assert!(means.copies.is_some() && path.is_none());
     }
 
     #[tokio::test(start_paused = true)]

@@ -107,7 +107,7 @@ async fn answer(
     router: Router,
     place: Arc<Place>,
     from: Source,
-    path: Path,
+    path: Option<Path>,
     connection: Connection,
     mut request: Request<Incoming>,
 ) -> Result<Response, Infallible> {
@@ -133,9 +133,10 @@ async fn answer(
         response = Refusal::unavailable("this server has all the streams that it can take: ask another")
             .into_response();
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
-    } else if is_stream {
+    } else if let Some(path) = path.filter(|_| is_stream) {
         response = path.carry(response, from.0, wishes, is_controller || is_hub);
     } else if may_wait
+        && !is_stream
         && let Err(busy) = place.begin_transfer(response.size_hint().lower() as usize, is_controller)
     {
         response = busy.into_response();
@@ -167,7 +168,7 @@ fn tune(tcp: &TcpStream) -> io::Result<()> {
 async fn converse(
     tcp: SharedSocket,
     from: Source,
-    path: Path,
+    path: Option<Path>,
     tls: Option<TlsAcceptor>,
     router: Router,
     place: &Arc<Place>,
@@ -192,4 +193,39 @@ async fn converse(
         )
         .await
         .map_err(io::Error::other)
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_read_is_given_up_once_its_client_has_gone_and_a_change_never() {
+    use tokio::io::AsyncWriteExt;
+    use tokio::sync::mpsc;
+
+    // Each handler reports its method when it is dropped.
+    struct Work(Method, mpsc::UnboundedSender<Method>);
+    impl Drop for Work {
+        fn drop(&mut self) {
+            _ = self.1.send(self.0.clone());
+        }
+    }
+    let (report, mut dropped) = mpsc::unbounded_channel();
+    let router = Router::new().fallback(async move |method| {
+        let _work = Work(method, report.clone());
+        std::future::pending::<()>().await;
+    });
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, room) = (listener.local_addr().unwrap(), Room::new(72, Default::default()));
+    let mut waiting = Vec::new();
+    for (method, leaves) in [("POST", true), ("GET", false), ("GET", true)] {
+        let mut client = TcpStream::connect(address).await.unwrap();
+        client.write_all(format!("{method} / HTTP/1.1\r\nhost: a\r\n\r\n").as_bytes()).await.unwrap();
+        waiting.extend((!leaves).then_some(client));
+        let (tcp, router, place) =
+            (listener.accept().await.unwrap().0, router.clone(), room.enter(address.ip()));
+        tokio::spawn(async move {
+            converse(Arc::new(tcp.into()), Source(address.ip()), None, None, router, &place).await
+        });
+    }
+    assert_eq!(timeout(MAX_STALL, dropped.recv()).await, Ok(Some(Method::GET)));
+    assert!(timeout(LOOK_FOR_CLIENT_EVERY * 3 / 2, dropped.recv()).await.is_err());
 }

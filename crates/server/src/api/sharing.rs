@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::{Request, State};
-use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, Uri, header};
+use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use floodwatch_config::Role;
@@ -51,6 +51,9 @@ const MOST_UNDER_WAY: usize = 2;
 /// A crowd's rounds take one part in so many of the time, as far as the longest gap between their starts allows.
 const ROUNDS_PART: u32 = 4;
 const LONGEST_GAP: Duration = Duration::from_millis(250);
+/// Those who were answered together ask again together. So after a crowd's round, the first of them waits for the others, for
+/// one part in so many of that round's gap.
+const GATHERING_PART: u32 = 5;
 /// Less fits in TCP's first window.
 const LEAST_COMPRESSED_BYTES: usize = 12 << 10;
 
@@ -65,7 +68,8 @@ pub struct Sharing {
 
 #[derive(PartialEq, Eq, Hash)]
 struct Question {
-    uri: Uri,
+    /// A digest, since the text would keep its request's whole buffer.
+    path_and_query: blake3::Hash,
     is_for_customer: bool,
     has_exact_name: bool,
     is_from_portal: bool,
@@ -78,6 +82,7 @@ struct Rounds {
     /// The round that has not begun, and how many have joined it.
     next: Mutex<Option<(WeakShared<Making>, usize)>>,
     not_before: watch::Sender<Instant>,
+    gathering: Mutex<Duration>,
     under_way: Semaphore,
 }
 
@@ -116,7 +121,9 @@ impl Question {
         let asked = request.headers();
         let caller = || request.extensions().get::<Permit>()?.caller().ok();
         Self {
-            uri: request.uri().clone(),
+            path_and_query: blake3::hash(
+                request.uri().path_and_query().map_or("", |it| it.as_str()).as_bytes(),
+            ),
             is_for_customer: asked.contains_key(FOR_CUSTOMER),
             has_exact_name: asked.contains_key(EXACT_NAME),
             is_from_portal: request.extensions().get::<FromPortal>().is_some(),
@@ -141,7 +148,7 @@ impl Sharing {
         }
         let new = || {
             let (not_before, under_way) = (watch::Sender::new(now), Semaphore::new(MOST_UNDER_WAY));
-            Arc::new(Rounds { next: Mutex::default(), not_before, under_way })
+            Arc::new(Rounds { next: Mutex::default(), gathering: Mutex::default(), not_before, under_way })
         };
         questions.entry(question).or_insert_with(new).clone()
     }
@@ -170,8 +177,11 @@ impl Rounds {
         turns: Arc<Semaphore>,
         answer: impl Future<Output = Response>,
     ) -> Arc<Made> {
+        let gathered = Instant::now() + *self.gathering.lock();
         let (_place, mut not_before) = (self.under_way.acquire().await, self.not_before.subscribe());
-        while let Some(at) = { Some(*not_before.borrow_and_update()).filter(|&at| Instant::now() < at) } {
+        while let Some(at) =
+            { Some(gathered.max(*not_before.borrow_and_update())).filter(|&at| Instant::now() < at) }
+        {
             _ = timeout_at(at, not_before.changed()).await;
         }
         let (_turn, began) = (turns.acquire().await, Instant::now());
@@ -179,11 +189,12 @@ impl Rounds {
         let joined = self.next.lock().take().map_or(0, |(_, joined)| joined);
         let made = Made::of(answer.await).await;
         let is_crowd = joined > 1 || self.next.lock().is_some();
-        let gap = if is_crowd { ROUNDS_PART * began.elapsed() } else { Duration::ZERO };
+        let gap = if is_crowd { LONGEST_GAP.min(ROUNDS_PART * began.elapsed()) } else { Duration::ZERO };
+        *self.gathering.lock() = gap / GATHERING_PART;
         self.not_before.send_modify(|at| {
             // Unless a later round has begun.
             if *at == began + LONGEST_GAP {
-                *at = began + gap.min(LONGEST_GAP);
+                *at = began + gap;
             }
         });
         made.into()
@@ -293,6 +304,19 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_crowd_that_comes_back_together_needs_one_round() {
+        let bench = Bench::new(200 * MS);
+        let ask = async |reader: u32| {
+            sleep(1000 * MS + reader * MS).await;
+            bench.wait_for("/v1/attacks").await
+        };
+        for rounds in [2, 1, 1] {
+            join_all((0..40).map(ask)).await;
+            assert_eq!(bench.begun.swap(0, Relaxed), rounds);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_lone_reader_never_waits() {
         let bench = Bench::new(50 * MS);
         for _ in 0..5 {
@@ -317,11 +341,11 @@ mod tests {
     async fn a_round_outlasts_its_first_reader_and_is_shared_with_no_other_question_or_refusal() {
         let bench = Bench::new(100 * MS);
         let ask = async |headers| {
-            sleep(MS).await;
+            sleep(LONGEST_GAP / GATHERING_PART + MS).await;
             bench.ask("/v1/attacks", headers).await.status().as_u16()
         };
         let first = || bench.ask("/v1/attacks", &[]);
-        let (_, left, stayed) = tokio::join!(biased; first(), timeout(50 * MS, ask(&[])), ask(&[]));
+        let (_, left, stayed) = tokio::join!(biased; first(), timeout(80 * MS, ask(&[])), ask(&[]));
         assert_eq!((left.is_err(), stayed, bench.begun.swap(0, Relaxed)), (true, 200, 2));
 
         let [revoked, for_customer] = [[("revoked", "1")], [("floodwatch-for-customer", "1")]];
