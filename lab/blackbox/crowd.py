@@ -3,7 +3,8 @@
     cargo build --release -p floodwatch -p floodwatch-routers
     python3 -m lab.blackbox.crowd target/release/floodwatch
 
-That needs six cores, and takes 100 s, on loopback. The server that is asked and the hub share two cores. All forty
+That needs eight cores, and takes 100 s, on loopback. The server that is asked and the hub share two cores, and the
+readers have two. All forty
 load both long lists at the same moment, every two seconds, and ask for the page's short ones every second.
 It exits 1 if an answer is refused, lacks an attack or takes over a second.
 """
@@ -19,7 +20,7 @@ import sys
 import tempfile
 import time
 import tomllib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from dataclasses import dataclass
@@ -60,7 +61,7 @@ def scenario(seed: int, victims: int) -> str:
         f"[[attack]]\nregions = 'all'\nat_s = 1\nfor_s = {END_S - 1}\nvectors = ['syn']\npacket_bytes = [40, 60]\ngbps = 0.05\n"
         f"entrances = 10\nvictims = {victims}\n"
     )
-    flood = {"site": 0, "for_s": layout.PROBE_S, "vector": "udp", "gbps": 2, "entrances": 20}
+    flood = {"site": 0, "for_s": layout.PROBE_S, "vector": "udp", "gbps": 10, "entrances": 20}
     return text + "".join(layout.PROBE.format(victim=victim, at_s=at_s, **flood) for victim, at_s in probes().items())
 
 
@@ -70,7 +71,7 @@ class World:
         self.folder = Path(exits.enter_context(tempfile.TemporaryDirectory(prefix="floodwatch-crowd-")))
         self.asked = dict[str, subprocess.Popen[bytes]]()
         self.lines = list[tuple[float, bytes]]()
-        os.sched_setaffinity(0, self.cores[2:])
+        os.sched_setaffinity(0, self.cores[-2:])
         self.write_deployment()
         self.t0 = round(time.time() + WARM_UP_S, 3)
         self.start_all()
@@ -79,7 +80,7 @@ class World:
         subprocess.run([program, *command.split()], cwd=self.folder, check=True, stdout=subprocess.DEVNULL)
 
     def start(self, command: str, cores: list[int] | None = None, stdout: int | None = None) -> "subprocess.Popen[bytes]":
-        words = ["taskset", "-c", ",".join(map(str, cores or self.cores[2:])), self.options.binary, *command.split()]
+        words = ["taskset", "-c", ",".join(map(str, cores or self.cores[2:-2])), self.options.binary, *command.split()]
         with ((self.options.logs or self.folder) / f"{command.split()[0]}.log").open("a") as log:
             process = subprocess.Popen(words, cwd=self.folder, stdout=stdout or log, stderr=log)
         self.exits.callback(process.wait)
@@ -126,7 +127,7 @@ class World:
     def poll(self, phase: tuple[str, str], kind: str, path: str, times: list[float]) -> list[Answer]:
         """An answer that takes too long makes it skip the requests that were due meanwhile."""
         (whom, coding), answers, buffer = phase, [], bytearray(1 << 20)
-        for at_s in (at_s for at_s in times if time.time() < self.t0 + at_s + 0.1):
+        for at_s in (at_s for at_s in times if time.time() < self.t0 + at_s + 0.5):
             self.wait_until(at_s)
             with closing(self.connect(whom, path, coding)) as connection:
                 response = connection.getresponse()
@@ -136,7 +137,7 @@ class World:
         return answers
 
     def play(self, phase: tuple[str, str], start_s: float) -> list[Answer]:
-        self.wait_until(start_s - 0.5)
+        self.wait_until(start_s - 1.5)
         with ThreadPoolExecutor(READERS * (len(LONG) + len(SHORT))) as pool:
             polls = []
             for reader in range(READERS if phase[0] in PORTS else 0):
@@ -176,7 +177,8 @@ def measure(world: World) -> list[str]:
         before, began = world.cpu_s(), time.time()
         for answer in world.play(phase, start_s):
             by_kind[answer.kind].append(answer)
-            faults += [f"{' in '.join(phase)}: {answer}"] * (not answer.is_whole or answer.took_ms > 1000)
+            faults += [f"{' in '.join(phase)}: {answer.kind} refused or incomplete"] * (not answer.is_whole)
+            faults += [f"{' in '.join(phase)}: {answer.kind} over 1 s"] * (answer.took_ms > 1000)
         cores = [(now - then) / (time.time() - began) for then, now in zip(before, world.cpu_s(), strict=True)]
         screen_mb = sum(max((it.length for it in by_kind[kind]), default=0) for kind in LONG) / 1e6
         times = "".join(spread([it.took_ms for it in by_kind[kind]]) for kind in (*LONG, "short"))
@@ -201,7 +203,7 @@ def main() -> None:
     options.generator = options.generator or options.binary.with_name("routers")
     with ExitStack() as exits:
         faults = measure(World(exits, options))
-    sys.exit("\n".join([f"{len(faults)} faults, such as:", *faults[:2]]) if faults else None)
+    sys.exit("\n".join(f"{count} times: {fault}" for fault, count in Counter(faults).items()) if faults else None)
 
 
 if __name__ == "__main__":
