@@ -8,7 +8,7 @@ The header has no field that is unique under a key. Three judges answer a page w
 
 ## The options
 
-`experiments/sealing`, on one core of a busy AMD EPYC with AES-NI and VAES. Nanoseconds to seal / open / refuse a forgery, by the body's length. Each is the least of 25 rounds, in the best of three runs. In the worst run RustCrypto's GCM-SIV was up to 55% slower, and AWS-LC's up to 15%.
+`experiments/sealing`, on one core of a busy AMD EPYC with AES-NI and VAES. Nanoseconds to seal / open / refuse a forgery, by the body's length. Each is the least of 25 rounds, in the best of three runs. In the worst run RustCrypto's GCM-SIV was up to 55% slower, and AWS-LC's up to 15%. A fourth run, on a busier core, was up to 60% slower for AWS-LC, and kept the order of the two.
 
 | cipher | survives a repeated nonce | 8 bytes: a lone vantage's link report | 54: the drill's junk | 400: a link page | 1,352: a full relayed page |
 |---|---|---|---|---|---|
@@ -28,6 +28,7 @@ Leaving link pages with SipHash, since they hold no addresses, would save 150 ns
 
 - **Sizes** are the same. Parts and evidence lose 28 bytes and their second layer.
 - **Junk** with a wrong length, magic, sender, generation or cell is still refused before any cryptography. A small lookalike costs about 170 ns more to refuse. The dearest one, of 1,400 bytes, costs what it did.
+- **A real server under junk,** at 120,000 to 210,000 lookalikes a second on loopback. Its whole CPU time for each, in three runs of each build in turn, was 2,025, 1,965 and 1,886 ns before, and 2,362, 1,760 and 1,969 ns after, at 102 bytes. At 1,400 bytes it was 2,837, 2,878 and 2,782 ns before, and 3,162, 3,050 and 2,503 ns after. The machine was busy, and the later build may have had other changes too. The drill's million a second was not run.
 - **The relay,** by `relay_cost`, three runs of each in turn. Nanoseconds for each sample to send / receive. The first run of the new code was on another, busier core.
 
 | traffic | SipHash | AES-GCM-SIV |
