@@ -39,7 +39,7 @@ The rig's servers had never borrowed each other's baselines, nor kept earlier ve
 ## Cost
 
 - A run in doubt waits up to 3 s if a current owner has died within the last 65 s. Other runs wait for nothing.
-- A region reads unknown while a stale owner follows a flood that a current one does not see. That is about 3 s after a cut heals, but lasts as long as a cut that passes only the owner's own datagrams.
+- A region reads unknown while a stale owner follows a flood that a current one does not see. That is about 3 s after a cut heals, or 15 s if the traffic is just under its limit. It lasts as long as a cut that passes only the owner's own datagrams.
 
 ## Left open
 

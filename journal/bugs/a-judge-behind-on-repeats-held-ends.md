@@ -12,6 +12,6 @@ Letting the first judge's calm end the attack alone would have been shorter, but
 
 **Cost** An owner that is over half a second behind takes up to four more turns for each end, and sends one more version of the run. An owner that keeps up does neither. One that is more than about 1.7 s behind still delays the end.
 
-**Left** On one seed of a sweep of 64, one end still came after 3.20 s. With other random draws none of the 64 did, so no test holds it.
+**Left** At 92% loss, one seed of 64 still had an end after 3.20 s. With other random draws none of 114 did. At 94%, 3 seeds of 30 had one, after 3.15 to 4.15 s. A judge that is only delayed, by 0.6 to 2.5 s, holds no end beyond 2.75 s. The late ends were not traced. `known_bug_a_judge_that_loses_94_per_cent_of_its_pages_can_delay_an_end_beyond_3_s` shows them.
 
 **Test** `a_lossy_judge_delays_no_end`, unchanged, and for the opposite cases `an_end_waits_for_an_owner_that_is_behind_only_until_it_says_that_the_flood_has_stopped`.

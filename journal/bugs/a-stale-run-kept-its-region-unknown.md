@@ -11,3 +11,5 @@
 Letting the region read clear beside such a run would have been shorter. But the run would never be learned, and would become an attack when the current owner next restarted.
 
 **Test.** `a_stream_that_only_an_old_floor_has_named_ends_under_the_new_one_and_a_flood_over_that_goes_on`. Without the fix, the third of its seeds stays unknown.
+
+**Cost.** So small a shortfall takes the longest calm. On real processes both scenes read unknown for 15 s after the cut healed.

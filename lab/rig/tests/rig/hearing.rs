@@ -157,3 +157,18 @@ fn a_flood_that_began_in_a_silence_never_reads_clear_after_it() {
         assert_eq!(outcome.clear_s(31.2..38.0), 0.0, "{outcome}");
     }
 }
+
+/// Repeats bring it every page in the end, so it hears as much as the others, but up to three seconds later.
+#[test]
+#[should_panic = "an end is late"]
+fn known_bug_a_judge_that_loses_94_per_cent_of_its_pages_can_delay_an_end_beyond_3_s() {
+    let pulses = CLOSE_PULSES.map(|[from_s, until_s]| flood(Vector::Syn, HOST, 6e5).during(from_s..until_s));
+    let scene = Scene::new(58.0).layout(Layout::Lone).sampling(0..8, 2048).with_all(pulses);
+    // About one seed in ten shows it.
+    for seed in 151..400 {
+        let outcome = scene.clone().seed(seed).fault(28.0..58.0, Fault::Lossy(Servers(2..3), 0.94));
+        let outcome = outcome.checked_every(2000).run();
+        let is_prompt = outcome.attacks().iter().all(|it| it.shown.end < it.dated.end + 3.0);
+        assert!(is_prompt, "an end is late: {outcome}");
+    }
+}
