@@ -10,6 +10,10 @@ use clap::{CommandFactory, Parser};
 use floodwatch_daemon::{hops, log, systemd};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
+/// In a storm, glibc's allocator took a quarter of a tracker's time: see `journal/a-storms-allocator.md`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Tells network operators which regions are under flood attack.
 #[derive(Parser)]
 #[command(

@@ -26,7 +26,6 @@ mod ingest;
 mod input;
 mod line_file;
 mod lists;
-mod memory;
 mod metrics;
 mod peers;
 mod priority;
@@ -85,7 +84,6 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
     let (publish_open, open) = watch::channel(None);
     let (publish, feeds) = watch::channel(None);
 
-    memory::keep_trimming()?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .on_thread_start(priority::give_way)
         .enable_all()

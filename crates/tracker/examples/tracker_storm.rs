@@ -26,6 +26,9 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Poisson;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const ROUTERS: usize = 1250;
 const SHARDS: usize = 6;
 const WEIGHT: u32 = 8192;
