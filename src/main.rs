@@ -10,7 +10,7 @@ use clap::{CommandFactory, Parser};
 use floodwatch_daemon::{hops, log, systemd};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
-/// In a storm, glibc's allocator took a quarter of a tracker's time: see `journal/a-storms-allocator.md`.
+/// In a storm, glibc's allocator took a quarter of a tracker's time: see `journal/no-shard-waits.md`.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

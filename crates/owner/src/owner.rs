@@ -180,7 +180,7 @@ impl Owner {
     /// Begins a turn. `on_flooded` is given a cold link's place, and the packets that it has carried to victims.
     pub fn count(&mut self, now: Mono, mut on_flooded: impl FnMut(usize, f32)) {
         let Self { playback, tracker, expected, wall_clock, maintenance, .. } = self;
-        let is_busy = tracker.as_ref().is_some_and(Tracker::has_backlog);
+        let is_busy = tracker.as_ref().is_some_and(|it| it.has_backlog() || it.is_working());
         playback.turn(now, is_busy, |now, Told { router, event, .. }, samples, soon| {
             let Some(tracker) = tracker else { return };
             tracker.prefetch(soon);
@@ -222,6 +222,9 @@ impl Owner {
         if let Some(tracker) = &mut self.tracker {
             tracker.set_old_baselines(!has_newest && !self.is_replaying);
             tracker.poll(now, &mut self.ids, |report| self.held.reports.push(report));
+            if self.playback.is_behind() {
+                tracker.help(&mut self.ids, |report| self.held.reports.push(report));
+            }
             if !has_newest || !tracker.is_warm() || self.is_replaying {
                 self.watcher.on_outdated(now);
             }

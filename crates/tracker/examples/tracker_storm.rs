@@ -1,14 +1,13 @@
-//! Times one tracker on a cell of 1,250 routers through a storm. Time is virtual, and only the tracker is timed.
+//! Times one tracker on a cell of 1,250 routers through a storm. Only the tracker is timed.
 //!
-//! `cargo run --release -p floodwatch-tracker --example tracker_storm -- VICTIMS ADDRESSES_OF_EACH SAMPLES_A_SECOND_OF_EACH [CORES]`
+//! `cargo run --release -p floodwatch-tracker --example tracker_storm -- VICTIMS ADDRESSES_OF_EACH SAMPLES_A_SECOND_OF_EACH [live]`
 //!
 //! Each victim gets SYNs through all routers, which fill their datagrams as sFlow does. A host lies in a /24 of its own,
 //! and a carpet in a /20. Now and then, a large flood begins on one more host.
 //!
-//! With `CORES`, the clock moves on by the time that so many would have taken, so the tracker can fall behind. Without,
-//! it always has enough time, and two versions that decide alike print the same digest.
+//! With `live`, the storm runs in real time and each shard has a thread, so the tracker can fall behind. Give it fewer
+//! cores with `taskset`. Without, time is virtual, and two versions that decide alike print the same digest.
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
@@ -128,35 +127,8 @@ fn resident_mb() -> u64 {
     pages.unwrap_or(0) / 256
 }
 
-thread_local! {
-    static CORES: Cell<usize> = const { Cell::new(0) };
-    /// How much sooner so many would have done the work so far.
-    static SAVED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
-}
-
-/// Runs the jobs in turn, and works out how long a collector's threads would have taken side by side.
-fn spread(jobs: Vec<Job>) {
-    let (mut threads, began) =
-        (Vec::from_iter((0..CORES.get().max(1)).map(|_| (Duration::ZERO, None))), Instant::now());
-    for job in jobs {
-        let (taken, unfinished) = threads.iter_mut().min_by_key(|(taken, _)| *taken).expect("there is one");
-        *unfinished = run(job, taken);
-    }
-    let slowest = threads.iter().map(|&(taken, _)| taken).max().unwrap_or_default();
-    for (taken, unfinished) in &mut threads {
-        while let Some(job) = unfinished.take_if(|_| *taken < slowest) {
-            *unfinished = run(job, taken);
-        }
-    }
-    let slowest = threads.iter().map(|&(taken, _)| taken).max().unwrap_or_default();
-    SAVED.set(SAVED.get() + began.elapsed().saturating_sub(slowest));
-}
-
-/// Gives the job back if it has more to do.
-fn run<'a>(mut job: Job<'a>, taken: &mut Duration) -> Option<Job<'a>> {
-    let (began, has_more) = (Instant::now(), job());
-    *taken += began.elapsed();
-    has_more.then_some(job)
+fn spread(mut job: Job) {
+    std::thread::spawn(move || while job().has_more {});
 }
 
 fn new_tracker() -> Tracker {
@@ -170,16 +142,17 @@ fn new_tracker() -> Tracker {
         seed: 1,
         clock: OwnerClock::new(Now::default()),
     };
-    let mut tracker = Tracker::with_shards(settings, SHARDS);
-    tracker.set_spread(Some(spread));
-    tracker
+    Tracker::with_shards(settings, SHARDS)
 }
 
 fn main() {
-    let arguments: Result<Vec<u32>, _> = std::env::args().skip(1).map(|argument| argument.parse()).collect();
-    let Ok(&[victims @ 1..=500_000, addresses @ 1..=4096, per_s, ref cores @ ..]) = arguments.as_deref()
-    else {
-        return eprintln!("give the victims, the addresses and the samples a second of each, and any cores");
+    let mut arguments = Vec::from_iter(std::env::args().skip(1));
+    let is_live = arguments.pop_if(|last| last == "live").is_some();
+    let numbers: Result<Vec<u32>, _> = arguments.iter().map(|argument| argument.parse()).collect();
+    let Ok(&[victims @ 1..=500_000, addresses @ 1..=4096, per_s]) = numbers.as_deref() else {
+        return eprintln!(
+            "give the victims, the addresses and the samples a second of each, and perhaps `live`"
+        );
     };
     let mut traffic = Traffic {
         victims,
@@ -190,19 +163,26 @@ fn main() {
         intake: Intake::new(Arc::default(), 1),
         stream: Stream::default(),
     };
-    CORES.set(cores.first().map_or(0, |&cores| cores as usize));
     let mut playback = Playback::new(at(0));
     let (mut tracker, mut records) = (new_tracker(), BTreeMap::<u64, Record>::new());
     let mut ids = RunIds::new(Incarnation { owner: Owner::Judge(JudgeId(0)), boot: Boot(0) });
-    let (mut now_ms, mut turn_ms, mut covered_ms) = (0, SHORTEST_TURN_MS, vec![0; ROUTERS]);
+    let (mut now_ms, mut covered_ms, mut storm_began) = (0, vec![0; ROUTERS], None::<Instant>);
 
     println!(
-        "| phase | CPU s | µs a victim | and second | work a victim and second | keys | floods | MB | runs reported | longest turn, ms |"
+        "| phase | s in polls | µs a victim | and second | work a victim and second | keys | floods | MB | runs reported | longest turn, ms |"
     );
     for (phase, until_ms) in PHASES {
         let (mut cpu, mut reported, mut longest_ms) = (Duration::ZERO, 0, 0);
         let (length_s, work_before) = ((until_ms - now_ms) as f64 / 1e3, tracker.statistics().work);
+        if is_live && now_ms >= STORM_MS.start && storm_began.is_none() {
+            tracker.set_spread(Some(spread));
+            storm_began = Some(Instant::now());
+        }
+        let real_ms = || storm_began.map(|it| STORM_MS.start + it.elapsed().as_millis() as u64);
         while now_ms < until_ms {
+            let early_ms = real_ms().map_or(0, |real_ms| (now_ms + SHORTEST_TURN_MS).saturating_sub(real_ms));
+            std::thread::sleep(Duration::from_millis(early_ms));
+            let turn_ms = real_ms().map_or(0, |real_ms| real_ms.saturating_sub(now_ms)).max(SHORTEST_TURN_MS);
             (now_ms..now_ms + turn_ms).for_each(|at_ms| traffic.play_millisecond(at_ms));
             now_ms += turn_ms;
             for router in (0..ROUTERS).filter(|_| now_ms % TICK_MS < turn_ms) {
@@ -214,9 +194,6 @@ fn main() {
             }
             playback.take(&mut traffic.stream);
             let (mut runs, started) = (Vec::new(), Instant::now());
-            SAVED.take();
-            let taken_ms =
-                || if cores.is_empty() { 0 } else { (started.elapsed() - SAVED.get()).as_millis() as u64 };
             loop {
                 playback.turn(at(now_ms), tracker.has_backlog(), |now, told, samples, _| match told.event {
                     Event::Delivery { summary, .. } => tracker.on_thinned(now, told.router, summary, samples),
@@ -228,15 +205,15 @@ fn main() {
                         runs.push(run);
                     }
                 });
-                if !tracker.has_backlog() || taken_ms() >= SHORTEST_TURN_MS {
+                if !tracker.has_backlog() {
                     break;
                 }
             }
-            (cpu, turn_ms) = (cpu + started.elapsed(), taken_ms().max(SHORTEST_TURN_MS));
+            cpu += started.elapsed();
             longest_ms = longest_ms.max(turn_ms);
             reported += runs.len();
             for run in runs {
-                let until_ms = now_ms + turn_ms;
+                let until_ms = real_ms().unwrap_or(now_ms);
                 let from_ms = records.get(&run.id.number).map_or(until_ms, |it| it.reported_ms.start);
                 records.insert(run.id.number, Record { run, reported_ms: from_ms..until_ms });
             }

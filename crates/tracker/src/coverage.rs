@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 
 use floodwatch_rule::trim::honest_most;
 
@@ -18,6 +19,7 @@ const RECENT_GAPS: usize = 16;
 const SAME_FAULT_MS: Ms = 5000;
 
 /// A stretch in which some of the router's traffic is not accounted for.
+#[derive(Clone)]
 struct Gap {
     span: Range<Ms>,
     missed_ms: f32,
@@ -31,6 +33,7 @@ impl Gap {
     }
 }
 
+#[derive(Clone)]
 #[repr(C)]
 pub struct CoverageHistory {
     /// Nothing has been missed since then. It spares a search of the gaps, which are seldom in the cache.
@@ -39,8 +42,8 @@ pub struct CoverageHistory {
     known: Range<Ms>,
     /// The gaps since then are only losses, in which some samples still came.
     silent_until: Ms,
-    /// Oldest first.
-    gaps: VecDeque<Gap>,
+    /// Oldest first. Copies of the history share them.
+    gaps: Option<Arc<VecDeque<Gap>>>,
     /// As its latest stretch gave them.
     pub longest_hole_ms: Ms,
     pub inactive_timeout_ms: Ms,
@@ -55,7 +58,7 @@ impl Default for CoverageHistory {
             unbroken_since: LONG_AGO,
             known: LONG_AGO..LONG_AGO,
             silent_until: LONG_AGO,
-            gaps: VecDeque::new(),
+            gaps: None,
             longest_hole_ms: 0,
             inactive_timeout_ms: 0,
             all_missed_ms: 0.0,
@@ -81,18 +84,19 @@ impl CoverageHistory {
             return;
         }
         self.unbroken_since = until;
-        while self.gaps.pop_front_if(|gap| gap.span.end < until - REMEMBERED_MS).is_some() {}
+        let gaps = Arc::make_mut(self.gaps.get_or_insert_default());
+        while gaps.pop_front_if(|gap| gap.span.end < until - REMEMBERED_MS).is_some() {}
         let missed_ms = (until - from) as f32 * (1.0 - share.max(0.0));
         let missed_before_ms = self.all_missed_ms;
         self.all_missed_ms += f64::from(missed_ms);
-        match self.gaps.back_mut() {
+        match gaps.back_mut() {
             Some(last) if until <= last.span.start + SHORTEST_GAP_MS => {
                 last.span.end = until;
                 last.missed_ms += missed_ms;
             }
-            _ => self.gaps.push_back(Gap { span: from..until, missed_ms, missed_before_ms }),
+            _ => gaps.push_back(Gap { span: from..until, missed_ms, missed_before_ms }),
         }
-        if self.gaps.back().is_some_and(|last| last.missed_share() >= 1.0) {
+        if gaps.back().is_some_and(|last| last.missed_share() >= 1.0) {
             self.silent_until = until;
         }
     }
@@ -130,6 +134,14 @@ impl CoverageHistory {
         (until - from - (self.missed_ms_until(until) - self.missed_ms_until(from)).round() as Ms).max(0)
     }
 
+    /// Whether any of `span` was heard. A router that keeps losing datagrams has hundreds of gaps, which this seldom searches.
+    #[inline]
+    pub fn has_heard_any(&self, span: Range<Ms>) -> bool {
+        span.start.max(self.known.start).max(self.silent_until) + LEAST_CALM_MS
+            <= span.end.min(self.known.end)
+            || self.heard_ms(span) > 0
+    }
+
     /// The share of `span` that was heard, as far as that is known. For time after a prompt router's watermark, as much
     /// time before the span stands in. A cache's watermark is too old for that.
     #[inline]
@@ -156,7 +168,7 @@ impl CoverageHistory {
 
     /// For how long before that time there had been no silence. Zero if too much of that has yet to be accounted for.
     pub fn listened_ms(&self, until: Ms) -> Ms {
-        let mut gaps = self.gaps.range(..self.gaps_until(self.silent_until));
+        let mut gaps = self.gaps().range(..self.gaps_until(self.silent_until));
         let silence = gaps.rfind(|gap| gap.span.start < until && gap.missed_share() >= 1.0);
         let since = silence.map_or(self.known.start, |gap| gap.span.end);
         if self.known.end + LEAST_CALM_MS < until { 0 } else { (until - since).max(0) }
@@ -191,15 +203,20 @@ impl CoverageHistory {
             && (self.silent_until < at || !self.gaps_after(at - 1).next().is_some_and(is_silence))
     }
 
+    fn gaps(&self) -> &VecDeque<Gap> {
+        static NONE: VecDeque<Gap> = VecDeque::new();
+        self.gaps.as_deref().unwrap_or(&NONE)
+    }
+
     fn gaps_after(&self, time: Ms) -> impl Iterator<Item = &Gap> {
-        self.gaps.range(self.gaps_until(time)..)
+        self.gaps().range(self.gaps_until(time)..)
     }
 
     /// How many are over by then. That time is mostly recent, and the older gaps are not in the cache.
     fn gaps_until(&self, time: Ms) -> usize {
-        match self.gaps.iter().rev().take(RECENT_GAPS).position(|gap| gap.span.end <= time) {
-            Some(later) => self.gaps.len() - later,
-            None => self.gaps.partition_point(|gap| gap.span.end <= time),
+        match self.gaps().iter().rev().take(RECENT_GAPS).position(|gap| gap.span.end <= time) {
+            Some(later) => self.gaps().len() - later,
+            None => self.gaps().partition_point(|gap| gap.span.end <= time),
         }
     }
 }

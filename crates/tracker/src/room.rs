@@ -108,6 +108,13 @@ impl RefusedBlocks {
     }
 }
 
+/// What a cell's shards have last said that they hold: of the common room, and of each router's quota.
+#[derive(Default)]
+pub struct SharedRoom {
+    total: Usage,
+    usage: Vec<Usage>,
+}
+
 pub struct MemoryQuota {
     usage: Vec<Usage>,
     refused_at: Vec<Ms>,
@@ -124,6 +131,8 @@ pub struct MemoryQuota {
     /// What the cell's other shards have of those, and of each router's quota, as of the last poll.
     others_total: Usage,
     others_usage: Vec<Usage>,
+    /// Its own part of the [`SharedRoom`].
+    told: SharedRoom,
     shards: usize,
     has_lent: bool,
     counts: Vec<EpochCount>,
@@ -153,6 +162,7 @@ impl MemoryQuota {
             total: Usage::default(),
             others_total: Usage::default(),
             others_usage: Vec::new(),
+            told: SharedRoom::default(),
             shards,
             has_lent: false,
             counts,
@@ -177,13 +187,22 @@ impl MemoryQuota {
     }
 
     /// A cell's shards have one room between them, however unevenly they fill it.
-    pub fn compare_notes(rooms: &mut [&mut Self]) {
-        let (total, common) = (Usage::sum(rooms.iter().map(|room| room.total)), rooms[0].common);
-        rooms.iter_mut().for_each(|room| room.others_total = total.without(room.total));
-        let do_quotas_count = total.keys >= common.keys || total.entries > common.entries;
-        for router in (0..rooms[0].usage.len()).take_while(|_| do_quotas_count) {
-            let all = Usage::sum(rooms.iter().map(|room| room.usage[router]));
-            rooms.iter_mut().for_each(|room| room.others_usage[router] = all.without(room.usage[router]));
+    pub fn compare_notes(&mut self, shared: &mut SharedRoom) {
+        let exchange = |all: &mut Usage, told: &mut Usage, own: Usage| {
+            let others = all.without(std::mem::replace(told, own));
+            *all = Usage::sum([others, own].into_iter());
+            others
+        };
+        self.others_total = exchange(&mut shared.total, &mut self.told.total, self.total);
+        if self.shards > 1
+            && (shared.total.keys >= self.common.keys || shared.total.entries > self.common.entries)
+        {
+            shared.usage.resize(shared.usage.len().max(self.usage.len()), Usage::default());
+            self.told.usage.resize(self.usage.len(), Usage::default());
+            for (router, &own) in self.usage.iter().enumerate() {
+                self.others_usage[router] =
+                    exchange(&mut shared.usage[router], &mut self.told.usage[router], own);
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 //! What the tracker knows about each router of its cell, apart from any destination.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use branches::prefetch_read_data;
 use floodwatch_model::groups::Tolerance;
@@ -40,6 +41,7 @@ pub enum Standing {
 }
 
 // What a delivery touches lies in the first cache line, and so does what learning asks of a sample's router.
+#[derive(Clone)]
 #[repr(C, align(64))]
 pub struct Router {
     pub vantage: VantageId,
@@ -113,7 +115,7 @@ impl Router {
 
     /// If not, it is idle or gone, and its silence hides nothing.
     pub fn was_lately_heard(&self, now: Ms) -> bool {
-        self.weight > 0.0 && self.coverage.heard_ms(now - 2 * LATEST_MS..now) > 0
+        self.weight > 0.0 && self.coverage.has_heard_any(now - 2 * LATEST_MS..now)
     }
 
     fn unlearned_quiet_ms(&self) -> Ms {
@@ -211,9 +213,10 @@ pub fn faded(packets: f32, age_ms: Ms) -> f32 {
 }
 
 /// The routers of one cell. Every shard reads this, and none writes it.
+#[derive(Clone)]
 pub struct Routers {
     all: Vec<Router>,
-    indices: FxHashMap<VantageId, RouterIndex>,
+    indices: Arc<FxHashMap<VantageId, RouterIndex>>,
     pub tolerance: Tolerance,
     /// How many routers the cell has now.
     pub roster: usize,
@@ -225,7 +228,7 @@ pub struct Routers {
     /// How much time could be learned from some router, at each of the last seconds.
     learnable_ms: [Ms; LEARNING_HISTORY],
     /// The same for each router. These wrap. A key asks for all its routers at two seconds, so each second lies together.
-    each_learnable_ms: Vec<Vec<u32>>,
+    each_learnable_ms: Arc<Vec<Vec<u32>>>,
     /// Where that time ends. It counts once, in whichever second each router's watermark passes it.
     learnable_until: Ms,
     /// The same on average, over the routers that have lately been heard.
@@ -255,7 +258,7 @@ impl Routers {
     pub fn new(tolerance: Tolerance) -> Self {
         Self {
             all: Vec::new(),
-            indices: FxHashMap::default(),
+            indices: Arc::default(),
             tolerance,
             doubt_per_s: 1.0,
             lacked_samples_second: None,
@@ -264,7 +267,7 @@ impl Routers {
             second: 0,
             eldest: 0,
             learnable_ms: [0; LEARNING_HISTORY],
-            each_learnable_ms: vec![Vec::new(); LEARNING_HISTORY],
+            each_learnable_ms: vec![Vec::new(); LEARNING_HISTORY].into(),
             learnable_until: LONG_AGO,
             mean_learnable_ms: [0; LEARNING_HISTORY],
             typical_weight: FINEST_WEIGHT,
@@ -282,6 +285,7 @@ impl Routers {
     /// once 65,536 others have had one.
     pub fn enrol(&mut self, vantages: &[VantageId]) -> Vec<Option<RouterIndex>> {
         let mut indices = vec![None; vantages.len()];
+        let each_learnable_ms = Arc::make_mut(&mut self.each_learnable_ms);
         for (index, router) in self.all.iter_mut().enumerate() {
             match vantages.binary_search(&router.vantage) {
                 Ok(place) => {
@@ -298,7 +302,7 @@ impl Routers {
                         learned_density,
                         ..Router::new(router.vantage)
                     };
-                    self.each_learnable_ms.iter_mut().for_each(|second| second[index] = 0);
+                    each_learnable_ms.iter_mut().for_each(|second| second[index] = 0);
                 }
             }
         }
@@ -306,8 +310,8 @@ impl Routers {
             *index = RouterIndex::try_from(self.all.len()).ok();
             self.all.extend(index.map(|_| Router::new(vantage)));
         }
-        self.each_learnable_ms.iter_mut().for_each(|second| second.resize(self.all.len(), 0));
-        self.indices = self.iter().map(|(index, router)| (router.vantage, index)).collect();
+        each_learnable_ms.iter_mut().for_each(|second| second.resize(self.all.len(), 0));
+        self.indices = Arc::new(self.iter().map(|(index, router)| (router.vantage, index)).collect());
         indices
     }
 
@@ -413,6 +417,7 @@ impl Routers {
         let ([mut most_heard_ms, mut all_heard_ms, mut lately_heard], counted_until) =
             ([0; 3], self.learnable_until);
         let (mut lacking, mut finer) = (0, Vec::new());
+        let each_learnable_ms = Arc::make_mut(&mut self.each_learnable_ms);
         for (index, router) in self.all.iter_mut().enumerate() {
             let until =
                 router.learnable_until.max(router.coverage.complete_until().min(at) - LONGEST_WINDOW_MS);
@@ -427,8 +432,7 @@ impl Routers {
             all_heard_ms += heard_ms;
             lately_heard += Ms::from(at < router.learned_at + MEMORY_MS);
             router.learnable_until = until;
-            self.each_learnable_ms[next][index] =
-                self.each_learnable_ms[last][index].wrapping_add(heard_ms as u32);
+            each_learnable_ms[next][index] = each_learnable_ms[last][index].wrapping_add(heard_ms as u32);
             router.exposure_ms += heard_ms;
             let gain = heard_ms as f32 / router.exposure_ms.clamp(1, MEMORY_MS) as f32;
             let past_weight = &mut router.past_weights[self.second as usize % UNLEARNED_S];

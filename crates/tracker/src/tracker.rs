@@ -13,25 +13,23 @@ use floodwatch_model::sample::{Coverage, Delivery};
 use floodwatch_model::time::{LEASE, Mono, UnixMs};
 use floodwatch_stream::listing::ListingCache;
 
+use crate::cell::Cell;
 use crate::coverage::CoverageHistory;
 use crate::decided::Decided;
 use crate::intake::{Intake, Summary, Survivor};
 use crate::listings::Listings;
 use crate::prefix::Prefix;
 use crate::removals::Removals;
-use crate::report::{Report, Reporter};
+use crate::report::Report;
 use crate::routers::{RouterIndex, Routers, Standing};
+use crate::shard::Context;
 use crate::shard::haste::Haste;
-use crate::shard::{Context, Shard};
 use crate::shards::{Shards, Spread};
 use crate::snapshot::{Cursor, Snapshot};
 use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms, WINDOWS_MS, millis, mono};
 
-/// Samples are counted in the next poll, unless so many have gathered for one shard.
-const MOST_GATHERED: usize = 131_072;
 /// After a start or a stall, a flood that is already there may take this long to show.
 const WAKING_MS: Ms = WINDOWS_MS[1];
-const DAY_MS: u64 = 86_400_000;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -67,33 +65,6 @@ pub struct Statistics {
     pub visits: u64,
 }
 
-/// What every shard reads.
-struct Cell {
-    id: CellId,
-    now: Ms,
-    clock: OwnerClock,
-    routers: Routers,
-    listings: Listings,
-    versions: Versions,
-    has_old_baselines: bool,
-}
-
-impl Cell {
-    fn context(&self) -> Context<'_> {
-        let day = (self.clock.date(mono(self.now)).0 / DAY_MS) as u32;
-        Context { now: self.now, day, routers: &self.routers, listings: &self.listings }
-    }
-
-    fn reporter<'a>(&self, ids: &'a mut RunIds, emit: &'a mut dyn FnMut(Report)) -> Reporter<'a> {
-        let Self { id: cell, clock, versions, has_old_baselines, .. } = *self;
-        Reporter { cell, clock, versions, has_old_baselines, ids, emit }
-    }
-
-    fn set_time(&mut self, now: Mono) {
-        self.now = self.now.max(millis(now));
-    }
-}
-
 /// Decides one cell, and the guards in it.
 pub struct Tracker {
     cell: Cell,
@@ -107,7 +78,6 @@ pub struct Tracker {
     /// None until a router has been heard.
     polled_at: Option<Ms>,
     next_second_at: Ms,
-    work: u64,
 }
 
 impl Tracker {
@@ -144,13 +114,12 @@ impl Tracker {
             shards: Shards::new(shards, memory_bytes, seed),
             polled_at: None,
             next_second_at: 0,
-            work: 0,
         };
         tracker.set_roster(&roster);
         tracker
     }
 
-    /// Without one, all shards are polled on the caller's thread.
+    /// Without one, all shards are polled on the caller's thread, and the reports do not depend on any thread's pace.
     pub fn set_spread(&mut self, spread: Option<Spread>) {
         self.shards.spread = spread;
     }
@@ -169,13 +138,13 @@ impl Tracker {
         self.listed.forget(Prefix::default());
         routers.tolerance = roster.tolerance;
         routers.summarize();
-        self.shards.all.iter_mut().for_each(|it| it.room.set_routers(routers.len(), roster.routers.len()));
+        self.shards.each_mut().for_each(|mut it| it.room.set_routers(routers.len(), roster.routers.len()));
     }
 
     /// It costs as much as the rows that differ, and the keys in those.
     pub fn set_prefixes(&mut self, now: Mono, prefixes: Arc<PrefixList>) {
         self.cell.set_time(now);
-        self.shards.flush(self.cell.context());
+        self.shards.flush(&self.cell);
         let next = Listings { list: prefixes, ..self.cell.listings.clone() };
         let former = std::mem::replace(&mut self.cell.listings, next);
         self.intake.set_prefixes(self.cell.listings.list.clone());
@@ -202,8 +171,9 @@ impl Tracker {
     /// floods take the baselines that are [restored](Self::restore) until this is false again.
     pub fn set_old_baselines(&mut self, are_old: bool) {
         if std::mem::replace(&mut self.cell.has_old_baselines, are_old) && !are_old {
-            let floods = self.shards.all.iter_mut().flat_map(|shard| shard.floods.iter_mut());
-            floods.for_each(|flood| flood.awaits_baselines = false);
+            for mut shard in self.shards.each_mut() {
+                shard.floods.iter_mut().for_each(|flood| flood.awaits_baselines = false);
+            }
         }
     }
 
@@ -225,11 +195,7 @@ impl Tracker {
         self.cell.routers[index].on_delivery(summary);
         for kept in kept.iter().filter(|it| it.entry.at > self.cell.now - LATEST_MS) {
             let Ok(listed) = self.listed.get(&self.cell.listings, kept.destination()) else { continue };
-            let shard = self.shards.of_mut(Prefix::host(kept.destination()));
-            shard.inbox.push(kept.observed(self.cell.now, index, listed, summary.is_slow));
-            if shard.inbox.len() >= MOST_GATHERED {
-                shard.flush(self.cell.context());
-            }
+            self.shards.gather(&self.cell, kept.observed(self.cell.now, index, listed, summary.is_slow));
         }
     }
 
@@ -271,7 +237,7 @@ impl Tracker {
         let Some(polled_at) = self.polled_at.as_mut() else { return };
         let is_first = *polled_at == Ms::MIN;
         if std::mem::replace(polled_at, now) <= now - millis(Mono(LEASE)) {
-            for shard in &mut self.shards.all {
+            for mut shard in self.shards.each_mut() {
                 shard.doubts.be_blind_until(now + WAKING_MS);
             }
             self.cell.routers.are_marks_stale = !is_first;
@@ -279,20 +245,28 @@ impl Tracker {
         // A key that was picked just before a stall must find the time of the stall in the seconds that it learns.
         self.next_second_at = self.next_second_at.max(now - if is_first { 0 } else { 2 * LONGEST_WINDOW_MS });
         while now >= self.next_second_at {
-            self.shards.flush(self.cell.context());
+            self.shards.flush(&self.cell);
             self.cell.routers.on_second(self.next_second_at);
             self.next_second_at += 1000;
         }
-        let mut reporter = self.cell.reporter(ids, &mut emit);
-        self.work += self.shards.poll(self.cell.context(), &mut reporter) as u64;
+        self.shards.poll(&self.cell, ids, &mut emit);
+    }
+
+    /// For an owner that has nothing else to do while it [is working](Self::is_working). It takes a share of that work.
+    pub fn help(&mut self, ids: &mut RunIds, mut emit: impl FnMut(Report)) {
+        self.shards.help(ids, &mut emit);
     }
 
     /// Reports every active run as unheard, with its last sight. It is for a tracker that stops, or loses its cell.
     pub fn abandon(&mut self, now: Mono, ids: &mut RunIds, mut emit: impl FnMut(Report)) {
         self.cell.set_time(now);
+        self.shards.halt(&mut emit);
         let mut reporter = self.cell.reporter(ids, &mut emit);
-        for flood in self.shards.all.iter_mut().flat_map(|shard| shard.floods.iter_mut()) {
-            flood.abandon(self.cell.now, &self.cell.routers, &mut reporter);
+        for mut shard in self.shards.each_mut() {
+            shard
+                .floods
+                .iter_mut()
+                .for_each(|it| it.abandon(self.cell.now, &self.cell.routers, &mut reporter));
         }
     }
 
@@ -302,28 +276,33 @@ impl Tracker {
 
     /// As of the last poll.
     pub fn haste(&self) -> Haste {
-        self.shards.all.iter().map(|shard| shard.signs.haste(self.cell.now)).fold(Haste::Calm, Haste::max)
+        let least = if self.is_working() { Haste::Keen } else { Haste::Calm };
+        self.shards.outlooks().map(|it| it.haste).fold(least, Haste::max)
     }
 
     pub fn has_backlog(&self) -> bool {
-        self.polled_at.is_some() && self.shards.all.iter().any(|shard| shard.has_backlog(self.cell.now))
+        self.shards.have_backlog()
+    }
+
+    /// Whether shards were at work on other threads, as of the last poll. A later poll gives their reports.
+    pub fn is_working(&self) -> bool {
+        self.shards.are_working()
     }
 
     /// Any flood in the samples that had arrived by then has been reported as a run, or is too thin to be named yet.
     /// None while it cannot tell: just after a start or a stall, or if only the lack of a baseline excuses some traffic.
     pub fn calm_until(&self) -> Option<Mono> {
-        let at = self.polled_at.filter(|&at| at >= 0)?;
-        self.shards.all.iter().map(|shard| shard.calm_until(at)).min()?.map(mono)
+        self.shards.outlooks().map(|it| it.calm_until).min()?.map(mono)
     }
 
     /// Since when samples have waited to be weighed. None if the last poll left none.
     pub fn waiting_since(&self) -> Option<Mono> {
-        self.shards.all.iter().filter_map(Shard::waiting_since).min().map(mono)
+        self.shards.waiting_since().map(mono)
     }
 
     /// When the next turn of an open flood is due, or was.
     pub fn next_look(&self) -> Option<Mono> {
-        self.shards.all.iter().filter_map(|shard| shard.floods.first_due()).min().map(mono)
+        self.shards.outlooks().filter_map(|it| it.next_look).min().map(mono)
     }
 
     /// How many of its routers may lie.
@@ -355,8 +334,7 @@ impl Tracker {
 
     /// A block that passes the test for a flood, and has no name yet. There is no calm meanwhile.
     pub fn unnamed_block(&self) -> Option<Prefix> {
-        let at = self.polled_at?;
-        self.shards.all.iter().find_map(|shard| shard.unnamed_block(at))
+        self.shards.outlooks().find_map(|it| it.unnamed_block)
     }
 
     /// Takes up a flood of an open attack that has no live owner, or that it would learn as normal. Repeats change nothing.
@@ -370,7 +348,7 @@ impl Tracker {
         if let Some(victim) = handover.victim {
             let (context, began) =
                 (Context { now, ..self.cell.context() }, self.time_of(handover.first_seen_at));
-            let shard = self.shards.of_mut(victim.into());
+            let mut shard = self.shards.of_mut(victim.into());
             let lacks_baseline = shard.unlearn(context, victim.into(), handover, began);
             if lacks_baseline || !handover.is_followed {
                 shard.adopt(context, self.cell.id, victim.into(), handover);
@@ -381,12 +359,7 @@ impl Tracker {
     /// Whether the address is a victim now, or lies in one.
     #[inline]
     pub fn is_flooded(&mut self, address: u128) -> bool {
-        let shard = self.shards.of(Prefix::host(address));
-        !shard.floods.is_empty()
-            && self
-                .listed
-                .get(&self.cell.listings, address)
-                .is_ok_and(|listed| shard.is_flooded(address, listed.length))
+        self.shards.is_flooded(address, || Some(self.listed.get(&self.cell.listings, address).ok()?.length))
     }
 
     /// Why the address is a victim or is none, in each of its groups, as of the last poll.
@@ -426,25 +399,19 @@ impl Tracker {
     }
 
     pub fn statistics(&self) -> Statistics {
-        let each = || self.shards.all.iter();
-        Statistics {
-            keys: each().map(|shard| shard.keys.len()).sum(),
-            floods: each().map(|shard| shard.floods.len()).sum(),
-            logged_samples: each()
-                .flat_map(|shard| shard.room.usage())
-                .map(|usage| usage.entries as usize)
-                .sum(),
-            routers_over_quota: each()
-                .map(|shard| shard.room.refusals(self.cell.now).count())
-                .max()
-                .unwrap_or(0),
-            work: self.work,
-            visits: each().map(Shard::visits).sum(),
+        let mut all = Statistics { work: self.shards.work, ..Statistics::default() };
+        for shard in self.shards.each() {
+            all.keys += shard.keys.len();
+            all.floods += shard.floods.len();
+            all.logged_samples += shard.room.usage().iter().map(|it| it.entries as usize).sum::<usize>();
+            all.routers_over_quota = all.routers_over_quota.max(shard.room.refusals(self.cell.now).count());
+            all.visits += shard.visits();
         }
+        all
     }
 
     /// Panics if its state is not one that it should ever be in. It looks at everything, so it is for simulations.
     pub fn check_invariants(&self) {
-        self.shards.all.iter().for_each(Shard::check_invariants);
+        self.shards.each().for_each(|shard| shard.check_invariants());
     }
 }

@@ -10,9 +10,9 @@ use std::time::{Duration, Instant};
 use floodwatch_flow::Scratch;
 use floodwatch_udp::{Datagram, Port, Rhythm};
 
+use super::clock;
 use super::shared::{Cells, Shared};
 use super::tap::Heard;
-use super::{clock, crew};
 use crate::Arrival;
 use crate::directory::Place;
 use crate::tracking::LONGEST_PATIENCE;
@@ -129,7 +129,7 @@ impl floodwatch_udp::Reader for Reader {
                     shared.forwarder.is_some().then(|| ((origin.ip(), origin.port()).into(), bytes.to_vec())),
                 );
             };
-            crew::with_own_core(|| collector.on_datagrams(clock.now, cell, &arrivals, scratch, on_new));
+            collector.on_datagrams(clock.now, cell, &arrivals, scratch, on_new);
             touched.insert(cell);
         }
         let count = to_forward.len() as u64;

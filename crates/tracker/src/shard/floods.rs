@@ -5,7 +5,7 @@ use floodwatch_model::ids::CellId;
 use floodwatch_model::run::Handover;
 
 use super::lengths::Lengths;
-use super::open_floods::GIVES_WAY_MS;
+use super::open_floods::{GIVES_WAY_MS, is_thin};
 use super::reviews::open_carpet;
 use super::table::KeyId;
 use super::{Context, Shard};
@@ -98,6 +98,7 @@ impl Shard {
         flood.set_carriers(self.carriers(context, id, terms));
         flood.facts.fringe_limit_pps = self.fringe_limit_pps(context.now, &flood);
         flood.begin(context.now, finding, backlog_from.is_some(), &terms.limits, context.routers, reporter);
+        self.named += u64::from(!is_thin(&flood));
         self.install(context, id, flood, carpet, lengths);
         // Once a part is released, its block's copies of the carpet's first samples would pass for a flood of that time.
         if !selector.victim.is_host() {

@@ -29,7 +29,7 @@ mod workload;
 use self::agenda::WeighingQueue;
 use self::calendar::Calendar;
 use self::counting::Counting;
-use self::haste::Signs;
+use self::haste::{Haste, Signs};
 use self::open_floods::OpenFloods;
 use self::picking::Unfollowed;
 use self::table::KeyTable;
@@ -40,6 +40,7 @@ use crate::key::edges::Edges;
 use crate::key::learning::Scratch;
 use crate::listings::Listings;
 use crate::prefetch::Wanted;
+use crate::prefix::Prefix;
 use crate::report::{Report, Reporter};
 use crate::room::{MemoryQuota, Payer, Usage};
 use crate::routers::Routers;
@@ -58,9 +59,38 @@ pub struct Context<'a> {
     pub listings: &'a Listings,
 }
 
+/// What a tracker tells its owner of a shard, as of one of that shard's polls.
+#[derive(Clone, Copy)]
+pub struct Outlook {
+    pub at: Ms,
+    /// Since when a rise has waited to be weighed.
+    pub waiting_since: Option<Ms>,
+    /// When the next turn of an open flood is due.
+    pub next_look: Option<Ms>,
+    /// Up to when every rise has been weighed, and none is in doubt.
+    pub calm_until: Option<Ms>,
+    pub unnamed_block: Option<Prefix>,
+    pub haste: Haste,
+    pub has_backlog: bool,
+    pub has_floods: bool,
+}
+
+impl Default for Outlook {
+    fn default() -> Self {
+        Self {
+            at: 0,
+            waiting_since: None,
+            next_look: None,
+            calm_until: None,
+            unnamed_block: None,
+            haste: Haste::Calm,
+            has_backlog: false,
+            has_floods: false,
+        }
+    }
+}
+
 pub struct Shard {
-    /// The samples that are yet to be counted.
-    pub inbox: Vec<Observation>,
     counting: Counting,
     pub unfollowed: Unfollowed,
     pub keys: KeyTable,
@@ -74,6 +104,8 @@ pub struct Shard {
     pub doubts: Doubts,
     pub signs: Signs,
     workload: Workload,
+    /// How many floods it has named that were not thin.
+    pub named: u64,
     /// It is empty between two uses, and is kept for its memory.
     wanted: Wanted,
 }
@@ -82,7 +114,6 @@ impl Shard {
     /// So many `shards` share the memory.
     pub fn new(memory_bytes: usize, shards: usize, seed: u64) -> Self {
         Self {
-            inbox: Vec::new(),
             counting: Counting::default(),
             unfollowed: Unfollowed::new(memory_bytes, shards),
             keys: KeyTable::new(seed),
@@ -95,31 +126,24 @@ impl Shard {
             doubts: Doubts::default(),
             signs: Signs::default(),
             workload: Workload::default(),
+            named: 0,
             wanted: Wanted::default(),
         }
     }
 
-    pub fn flush(&mut self, context: Context) {
-        let mut inbox = std::mem::take(&mut self.inbox);
-        inbox.chunks(BATCH).for_each(|batch| self.count(context, batch));
-        inbox.clear();
-        self.inbox = inbox;
+    pub fn count_all(&mut self, context: Context, samples: &[Observation]) {
+        self.unfollowed.picker.set_second(context.routers.second);
+        samples.chunks(BATCH).for_each(|batch| self.count(context, batch));
     }
 
     pub fn visits(&self) -> u64 {
         self.counting.visits
     }
 
-    /// A guess at the next poll's.
-    pub fn likely_work(&self) -> usize {
-        self.workload.last_work() + 2 * self.inbox.len()
-    }
-
     /// Does what is due, up to one of so many `slices` of the limit. Returns how many samples' worth of work that was.
     pub fn poll(&mut self, context: Context, slices: usize, reporter: &mut Reporter) -> usize {
         self.unfollowed.picker.set_second(context.routers.second);
-        self.flush(context);
-        let Budget { weighing, each_other: limit } = self.workload.next_budget(slices);
+        let Budget { weighing, each_other: limit } = self.workload.next_budget(context.now, slices);
         let reviewed = work_up_to(limit, || self.review_next(context));
         self.floods
             .size_to_repeat(context.now)
@@ -133,7 +157,7 @@ impl Shard {
             + weighed
             + work_up_to(limit, || self.advance_next(context, reporter))
             + work_up_to(limit, || self.learn_next(context, reporter));
-        self.workload.on_polled(context.now, work, slices, self.has_backlog(context.now));
+        self.workload.on_polled(context.now, self.has_backlog(context.now));
         work
     }
 
@@ -142,18 +166,18 @@ impl Shard {
         self.to_weigh.waiting_since().is_some() || self.floods.has_due(now) || self.to_learn.has_due(now)
     }
 
-    pub fn unnamed_block(&self, now: Ms) -> Option<crate::prefix::Prefix> {
-        self.doubts.unnamed(now)
-    }
-
-    /// Since when a rise has waited to be weighed.
-    pub fn waiting_since(&self) -> Option<Ms> {
-        self.to_weigh.waiting_since()
-    }
-
-    /// Up to when every rise has been weighed, and none is in doubt.
-    pub fn calm_until(&self, now: Ms) -> Option<Ms> {
-        Some(self.doubts.calm_until(now)?.min(self.to_weigh.waiting_since().unwrap_or(now)))
+    pub fn outlook(&self, now: Ms) -> Outlook {
+        let waiting_since = self.to_weigh.waiting_since();
+        Outlook {
+            at: now,
+            waiting_since,
+            next_look: self.floods.first_due(),
+            calm_until: self.doubts.calm_until(now).map(|until| until.min(waiting_since.unwrap_or(now))),
+            unnamed_block: self.doubts.unnamed(now),
+            haste: self.signs.haste(now),
+            has_backlog: self.has_backlog(now),
+            has_floods: !self.floods.is_empty(),
+        }
     }
 
     pub fn check_invariants(&self) {

@@ -28,6 +28,10 @@ const THIN_GIVES_WAY_MS: Ms = 4000;
 /// A thin flood has under this many samples a second, so its size takes as long as that anyway.
 const THIN_PER_S: f32 = GOOD_SAMPLES * 1e3 / THIN_GIVES_WAY_MS as f32;
 
+pub fn is_thin(flood: &Flood) -> bool {
+    flood.samples_per_s() < THIN_PER_S
+}
+
 #[derive(Default)]
 pub struct OpenFloods {
     floods: Slab<Flood>,
@@ -95,8 +99,7 @@ impl OpenFloods {
     }
 
     pub fn advance_at(&mut self, due: Ms, id: FloodId) {
-        let is_thin = self.floods[id].samples_per_s() < THIN_PER_S;
-        if is_thin { &mut self.thin_to_advance } else { &mut self.to_advance }.add(due, id);
+        if is_thin(&self.floods[id]) { &mut self.thin_to_advance } else { &mut self.to_advance }.add(due, id);
     }
 
     pub fn first_due(&self) -> Option<Ms> {

@@ -20,15 +20,14 @@ impl Shards {
         for &prefix in &changes {
             match (former.listed(prefix), context.listings.listed(prefix)) {
                 (None, Some(_)) => self.watch(context, prefix, former),
-                (Some(before), Some(listed)) => self
-                    .across(prefix)
-                    .iter_mut()
-                    .for_each(|shard| shard.regroup(context, prefix, before, listed)),
+                (Some(before), Some(listed)) => {
+                    self.across(prefix).for_each(|mut shard| shard.regroup(context, prefix, before, listed))
+                }
                 (_, None) => {}
             }
         }
         for prefix in changes {
-            self.across(prefix).iter_mut().for_each(|shard| shard.revise(context, prefix, former));
+            self.across(prefix).for_each(|mut shard| shard.revise(context, prefix, former));
         }
     }
 
@@ -37,7 +36,7 @@ impl Shards {
         let mut blocks = BTreeMap::<Prefix, Vec<Prefix>>::new();
         for part in former.parts_outside_rows(prefix) {
             let Some(listed) = context.listings.listed(part) else { continue };
-            self.across(part).iter_mut().for_each(|shard| shard.make_cold(context, part, Extent::AllWithin));
+            self.across(part).for_each(|mut shard| shard.make_cold(context, part, Extent::AllWithin));
             part.blocks(listed.length).for_each(|block| blocks.entry(block).or_default().push(part));
         }
         for (block, parts) in blocks {
@@ -47,7 +46,7 @@ impl Shards {
                     .and(context.listings.listed(row))
                     .is_some_and(|it| it.length <= block.length())
             };
-            let shard = self.of_mut(block);
+            let mut shard = self.of_mut(block);
             match counts_for_it(block) || former.rows_within(block).any(counts_for_it) {
                 true => shard.annex(context, block, parts),
                 false => shard.make_cold(context, block, Extent::OwnKey),

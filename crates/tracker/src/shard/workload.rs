@@ -8,13 +8,15 @@ const WORK_PER_POLL: usize = 32_768;
 /// A victim's sample goes to four keys until it has a name, which takes as long as weighing so many. While weighing
 /// names floods, it gets as much time as counting, since each name makes that cheaper.
 const WEIGHED_PER_COUNTED: usize = 6;
+/// A shard whose slices are no further apart than this keeps up with its samples, and weighs in all the time that is
+/// left anyway. More weighing for those samples would only make each slice longer than the last.
+const KEPT_UP_MS: Ms = 12;
 
 #[derive(Default)]
 pub struct Workload {
     /// How many samples have come since the last poll. Learning and floods get that much more work, to keep pace.
     counted: usize,
-    /// What the last poll did, or would have done if it had been a whole one.
-    last_work: usize,
+    budgeted_at: Ms,
     /// Since when each poll has left some of what was due.
     behind_since: Option<Ms>,
     /// Whether a flood has been named since the last budget.
@@ -33,23 +35,21 @@ impl Workload {
     }
 
     /// For a poll that may do one of so many `slices` of a whole one.
-    pub fn next_budget(&mut self, slices: usize) -> Budget {
+    pub fn next_budget(&mut self, now: Ms, slices: usize) -> Budget {
         let counted = std::mem::take(&mut self.counted);
-        let for_counted =
-            if std::mem::take(&mut self.has_named) { WEIGHED_PER_COUNTED * counted } else { counted / 2 };
+        let apart_ms = (now - std::mem::replace(&mut self.budgeted_at, now)).max(KEPT_UP_MS);
+        let overdue =
+            counted - if slices > 1 { counted * KEPT_UP_MS as usize / apart_ms as usize } else { 0 };
+        let for_names = if std::mem::take(&mut self.has_named) { WEIGHED_PER_COUNTED * overdue } else { 0 };
+        let for_counted = for_names.max(counted / 2);
         Budget {
             weighing: WORK_PER_POLL / slices / 2 + for_counted,
             each_other: (WORK_PER_POLL + 4 * counted) / slices,
         }
     }
 
-    pub fn on_polled(&mut self, now: Ms, work: usize, slices: usize, is_behind: bool) {
-        self.last_work = if is_behind { work * slices } else { work };
+    pub fn on_polled(&mut self, now: Ms, is_behind: bool) {
         self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
-    }
-
-    pub fn last_work(&self) -> usize {
-        self.last_work
     }
 
     /// Whether time has passed while work was left undone.

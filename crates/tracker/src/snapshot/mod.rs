@@ -116,9 +116,12 @@ impl Snapshot {
             exposure_ms: routers.lasting_exposure_ms(router).cast_unsigned(),
         });
         // The counters are not saved, and they are all that is known of the keys that had no room.
-        let overrun = shards.all.iter().flat_map(|shard| shard.room.overrun_blocks(now, routers.liars()));
-        let cold = shards.all.iter().flat_map(|shard| shard.unfollowed.unwatched.cold(routers));
-        let unwatched: BTreeSet<_> = cold.chain(overrun.map(|block| (block, Extent::AllWithin))).collect();
+        let mut unwatched = BTreeSet::new();
+        for shard in shards.each() {
+            let overrun = shard.room.overrun_blocks(now, routers.liars());
+            unwatched.extend(overrun.map(|block| (block, Extent::AllWithin)));
+            unwatched.extend(shard.unfollowed.unwatched.cold(routers));
+        }
         Self {
             taken_at,
             routers: saved.collect(),
@@ -137,7 +140,7 @@ impl Snapshot {
         Cursor { shard, first }: Cursor,
     ) -> Option<Cursor> {
         let mut work = 0;
-        for key in shards.all.get(shard)?.keys.from(first) {
+        for key in shards.get(shard)?.keys.from(first) {
             if work >= SLICE_ROWS {
                 return Some(Cursor { shard, first: key.prefix });
             }

@@ -54,11 +54,11 @@ impl Snapshot {
         let former = Listings { list, ..context.listings.clone() };
         self.bring_keys(Context { listings: &former, ..context }, &replaced, shards);
         shards.relist(context, &former);
-        shards.all.iter_mut().for_each(|shard| settle(context, shard));
+        shards.each_mut().for_each(|mut shard| settle(context, &mut shard));
     }
 
     fn bring_keys(&self, context: Context, replaced: &Replaced, shards: &mut Shards) {
-        for shard in &mut shards.all {
+        for mut shard in shards.each_mut() {
             self.unwatched
                 .iter()
                 .for_each(|&(net, extent)| shard.unfollowed.unwatched.add(net.into(), extent, context));
@@ -70,7 +70,7 @@ impl Snapshot {
         for saved in self.keys.iter() {
             let prefix = Prefix::from(saved.net);
             let Some(terms) = context.listings.terms(prefix) else { continue };
-            let shard = shards.of_mut(prefix);
+            let shard = &mut *shards.of_mut(prefix);
             let id = shard.keys.find(prefix).unwrap_or_else(|| shard.follow(context, prefix, terms.listed));
             let key = &mut shard.keys[id];
             replaced.bring(&saved, key, context);

@@ -257,10 +257,7 @@ pub fn tracker_tolerating(most: Option<u32>, routers: usize, memory_bytes: usize
         },
         3,
     );
-    tracker.set_spread(Some(|jobs| {
-        std::thread::scope(|scope| {
-            jobs.into_iter().for_each(|mut job| _ = scope.spawn(move || job() && job()))
-        })
-    }));
+    // The overloads that tests set need a poll's work to be bounded, and the same in each run.
+    tracker.set_spread(Some(|mut job| _ = job().has_more && job().has_more));
     tracker
 }
