@@ -15,6 +15,8 @@ const GROWTH_EVERY: Duration = Duration::from_secs(1);
 /// Each minor change waits twice as long as the last, up to this many times. So a noisy flood of any length costs
 /// about nine versions, and then one in four minutes.
 const MAX_DOUBLINGS: u32 = 8;
+/// A thin flood has under so many samples a second, so its size takes seconds to settle anyway.
+const THIN_SAMPLES_PER_S: u64 = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Entry {
@@ -189,6 +191,15 @@ impl Entry {
             None => return Queued::No,
         };
         Queued::AsChange { due: sent.at + wait }
+    }
+
+    /// Whether its change only refines a thin flood's figures, none of which the ledger has too high.
+    pub(super) fn is_refinement(&self) -> bool {
+        let (Queued::AsChange { due }, Some(sent), None) = (self.queued, self.sent, self.overstated_since)
+        else {
+            return false;
+        };
+        due > sent.at && self.run.sizes.peak().sure.pps / THIN_SAMPLES_PER_S < sent.weight
     }
 
     /// Whether the ledger may hold it as active, and the lane of new runs does not yet say otherwise.

@@ -20,6 +20,7 @@ mod sizes;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use floodwatch_model::attack::SILENCE_HOLDS;
 use floodwatch_model::ids::CellId;
@@ -43,6 +44,9 @@ use crate::{DATING_ERROR, HEARTBEAT, IDLE_HEARTBEAT};
 
 /// How many unacknowledged runs on its victim a new run takes along.
 const MAX_COMPANIONS: usize = 3;
+/// While new runs wait, thin floods' better figures wait up to this long. In a campaign they would take as much of the
+/// servers' time as the new victims do.
+const REFINEMENTS_GIVE_WAY: Duration = Duration::from_secs(5);
 
 /// One owner's runs in one region.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -440,7 +444,10 @@ impl Outbox {
     }
 
     fn next_change(&self, now: Mono) -> Option<RunId> {
-        self.queues.changes.first().filter(|(due, _)| *due <= now).map(|&(_, id)| id)
+        let wait = if self.queues.new.is_empty() { Duration::ZERO } else { REFINEMENTS_GIVE_WAY };
+        let change = self.queues.changes.first().filter(|(due, _)| *due <= now);
+        let refinement = self.queues.refinements.first().filter(|(due, _)| *due + wait <= now);
+        change.into_iter().chain(refinement).min().map(|&(_, id)| id)
     }
 
     /// The owner cannot tell an outage from the loss of its receipts, in which its batches are still folded.

@@ -14,6 +14,8 @@ use crate::Priority;
 pub(super) struct Queues {
     pub new: BTreeSet<(Priority, RunId)>,
     pub changes: BTreeSet<(Mono, RunId)>,
+    /// The changes that give way to new runs.
+    pub refinements: BTreeSet<(Mono, RunId)>,
     pub overstated_by_time: BTreeSet<(Mono, RunId)>,
     pub unsent_ends: BTreeSet<(Mono, RunId)>,
     pub sizes: BTreeSet<(SizeError, RunId)>,
@@ -26,6 +28,7 @@ pub(super) struct Queues {
 pub(super) struct Places {
     new: Option<Priority>,
     change: Option<Mono>,
+    refinement: Option<Mono>,
     overstated: Option<Mono>,
     unsent_end: Option<Mono>,
     size: Option<SizeError>,
@@ -34,9 +37,12 @@ pub(super) struct Places {
 
 impl Places {
     pub(super) fn of(entry: &Entry) -> Self {
+        let due = if let Queued::AsChange { due } = entry.queued { Some(due) } else { None };
+        let (change, refinement) = if entry.is_refinement() { (None, due) } else { (due, None) };
         Self {
             new: if let Queued::AsNew(priority) = entry.queued { Some(priority) } else { None },
-            change: if let Queued::AsChange { due } = entry.queued { Some(due) } else { None },
+            change,
+            refinement,
             overstated: entry.overstated_since,
             unsent_end: entry.overstated_since.filter(|_| entry.has_unsent_end()),
             size: entry.unsent_size.map(|(error, _)| error),
@@ -50,6 +56,7 @@ impl Queues {
     pub(super) fn move_run(&mut self, id: RunId, from: Places, to: Places) {
         move_in(&mut self.new, id, from.new, to.new);
         move_in(&mut self.changes, id, from.change, to.change);
+        move_in(&mut self.refinements, id, from.refinement, to.refinement);
         move_in(&mut self.overstated_by_time, id, from.overstated, to.overstated);
         move_in(&mut self.unsent_ends, id, from.unsent_end, to.unsent_end);
         move_in(&mut self.sizes, id, from.size, to.size);

@@ -127,6 +127,11 @@ impl Bench {
                 self.inbox.add(time.mono, self.ledger.folds(), batch);
             }
         }
+        self.fold_and_answer(time);
+        self.now_ms += TICK_MS;
+    }
+
+    pub fn fold_and_answer(&mut self, time: FoldTime) {
         if let Some(fold) = fold(&self.ledger.context(&self.roster, time), &self.inbox) {
             self.verdicts.extend(fold.verdict.clone());
             let entry = Entry::Folded(fold.into());
@@ -138,7 +143,6 @@ impl Bench {
         for sender in self.senders.iter_mut().filter(|sender| !sender.is_cut_off && !sender.is_unanswered) {
             sender.outbox.on_receipt(time.mono, self.ledger.receipt(sender.me, time));
         }
-        self.now_ms += TICK_MS;
     }
 
     /// In the order of their dates.
