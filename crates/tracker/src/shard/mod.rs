@@ -143,7 +143,7 @@ impl Shard {
     /// Does what is due, up to one of so many `slices` of the limit. Returns how many samples' worth of work that was.
     pub fn poll(&mut self, context: Context, slices: usize, reporter: &mut Reporter) -> usize {
         self.unfollowed.picker.set_second(context.routers.second);
-        let Budget { weighing, each_other: limit } = self.workload.next_budget(context.now, slices);
+        let Budget { weighing, each_other: limit } = self.workload.next_budget(slices);
         let reviewed = work_up_to(limit, || self.review_next(context));
         self.floods
             .size_to_repeat(context.now)

@@ -8,15 +8,14 @@ const WORK_PER_POLL: usize = 32_768;
 /// A victim's sample goes to four keys until it has a name, which takes as long as weighing so many. While weighing
 /// names floods, it gets as much time as counting, since each name makes that cheaper.
 const WEIGHED_PER_COUNTED: usize = 6;
-/// A shard whose slices are no further apart than this keeps up with its samples, and weighs in all the time that is
-/// left anyway. More weighing for those samples would only make each slice longer than the last.
-const KEPT_UP_MS: Ms = 12;
+/// A shard that works in slices weighs in all the time that counting leaves, so a slice gets no more than this for names.
+/// With more, each slice would be longer than the last, until the stream had to thin its samples.
+const MOST_FOR_NAMES: usize = WORK_PER_POLL / 4;
 
 #[derive(Default)]
 pub struct Workload {
     /// How many samples have come since the last poll. Learning and floods get that much more work, to keep pace.
     counted: usize,
-    budgeted_at: Ms,
     /// Since when each poll has left some of what was due.
     behind_since: Option<Ms>,
     /// Whether a flood has been named since the last budget.
@@ -35,13 +34,11 @@ impl Workload {
     }
 
     /// For a poll that may do one of so many `slices` of a whole one.
-    pub fn next_budget(&mut self, now: Ms, slices: usize) -> Budget {
+    pub fn next_budget(&mut self, slices: usize) -> Budget {
         let counted = std::mem::take(&mut self.counted);
-        let apart_ms = (now - std::mem::replace(&mut self.budgeted_at, now)).max(KEPT_UP_MS);
-        let overdue =
-            counted - if slices > 1 { counted * KEPT_UP_MS as usize / apart_ms as usize } else { 0 };
-        let for_names = if std::mem::take(&mut self.has_named) { WEIGHED_PER_COUNTED * overdue } else { 0 };
-        let for_counted = for_names.max(counted / 2);
+        let for_names = if std::mem::take(&mut self.has_named) { WEIGHED_PER_COUNTED * counted } else { 0 };
+        let for_counted =
+            for_names.min(if slices > 1 { MOST_FOR_NAMES } else { usize::MAX }).max(counted / 2);
         Budget {
             weighing: WORK_PER_POLL / slices / 2 + for_counted,
             each_other: (WORK_PER_POLL + 4 * counted) / slices,

@@ -22,6 +22,9 @@ use crate::time::Ms;
 
 /// A slice is this part of a poll's work. A new flood waits for one, and for the samples that came during the last.
 pub const SLICES: usize = 8;
+/// A shard stops until so many reports have been collected. Shards can report faster than one outbox takes that in, and a
+/// new flood's run must not queue behind thousands.
+const MOST_REPORTS: usize = 128;
 
 /// Does a slice of one shard's work.
 pub type Job = Box<dyn FnMut() -> Progress + Send>;
@@ -203,7 +206,7 @@ impl Shift {
         // It leaves under the same lock that a turn is given under, so no turn is left without a job.
         self.seat.take_if(|seat| {
             let mut desk = seat.desk.lock();
-            desk.has_job = desk.cell.is_some();
+            desk.has_job = desk.cell.is_some() && desk.output.reports.len() < MOST_REPORTS;
             !desk.has_job
         });
         Progress { has_named, has_more: self.seat.is_some() }

@@ -65,3 +65,12 @@ fn shards_that_get_no_core_are_worked_for() {
     JOBS.take();
     assert_all_named_once_and_ended(cell.run(32.0));
 }
+
+#[test]
+fn a_shard_whose_reports_are_not_collected_stops() {
+    let mut cell = campaign();
+    let before = cell.run(22.1).runs().len();
+    JOBS.take().into_iter().for_each(|mut job| while job().has_more {});
+    let named = cell.run(22.11).runs().len() - before;
+    assert!((100..VICTIMS / 4).contains(&named), "{named} runs at once");
+}
