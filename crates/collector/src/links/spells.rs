@@ -3,7 +3,6 @@
 //! A spell is kept if the notes of judges with a quorum paused while it lasted, or said that they heard too few links.
 //! If any of them told of an alarm, or it outlasts the pause, it is sent only as a part of a flood that they know.
 
-use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::time::Duration;
 
@@ -13,7 +12,7 @@ use floodwatch_model::run::{OwnerClock, Period};
 use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::wire::note::Note;
 use floodwatch_model::wire::spells::{MAX_SPELLS, Spell, SpellsPage, most_pages};
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 /// A shorter calm is only a flood that hovers around its limit.
 const LULL: Duration = Duration::from_millis(250);
@@ -24,7 +23,7 @@ const LONGEST_KEPT: Duration = Duration::from_secs(23 * 3600);
 pub(crate) struct Spells {
     clock: OwnerClock,
     /// The latest of each link and axis, until it can no longer go on.
-    open: BTreeMap<(VantageId, u8), (Spell, Hearing)>,
+    open: FxHashMap<(VantageId, u8), (Spell, Hearing)>,
     /// Those that have ended since the last note.
     ended: Vec<(Spell, Hearing)>,
     pages: Vec<SpellsPage>,
@@ -122,7 +121,7 @@ impl Spells {
             let is_alarmed = note.alarm > Some(Alarm::Closed) && date < period.until + LEASE;
             *own = if is_alarmed { Hearing::Alarmed } else { hearing.max(*own) };
         }
-        let over = self.open.extract_if(.., |_, (spell, _)| date > spell.period.until + 2 * LEASE);
+        let over = self.open.extract_if(|_, (spell, _)| date > spell.period.until + 2 * LEASE);
         let over = over.map(|(_, over)| over);
         let kept = self.ended.drain(..).chain(over).filter(|&(_, own)| hearing.max(own) == Hearing::Broken);
         self.pages.extend(pages_of(kept, false));

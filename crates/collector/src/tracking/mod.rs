@@ -149,7 +149,11 @@ impl Collector {
         let mut decoding = self.cells[cell].free_decoding();
         decoding.harvest.date =
             batch.first().map(|(_, delivery, _)| self.clock.date(delivery.to)).unwrap_or_default();
-        batch.iter().for_each(|(router, delivery, counts)| decoding.on_counted(*router, delivery, *counts));
+        let links = self.cells[cell].feeds.lock().links.whereabouts();
+        for (router, delivery, counts) in batch {
+            links.prefetch(*router);
+            decoding.on_counted(*router, delivery, *counts);
+        }
         let mut feeds = self.cells[cell].feeds.lock();
         for (router, delivery, _) in batch {
             feeds.meters[*router].get_or_insert(Meter::new(delivery.from)).on_delivery(delivery);
