@@ -32,8 +32,9 @@ from .continents import CONTINENTS, FAR_MS
 # Site k has region rk, and the hubs have the last two.
 SITES, HUBS = range(9), {9: "eu", 10: "us"}
 NEAR_MS, ROUTERS, WARM_UP_S = 10, 360, 30
-CAMPAIGN_S, LOSS, CUT_ZONE = 8, 0.02, "us"
-PHASES = {"calm": (0, 8), "onset": (8, 13), "campaign": (13, 25), "loss": (25, 33), "cut": (33, 45), "heal": (45, 50)}
+CAMPAIGN_S, CUT_ZONE = 8, "us"
+PHASES = {"calm": (0, 8), "onset": (8, 13), "campaign": (13, 21), "new loss": (21, 23), "loss": (23, 33)}
+PHASES |= {"cut": (33, 45), "heal": (45, 50)}
 END_S = 54
 
 Name = tuple[str, int]
@@ -167,7 +168,7 @@ class World:
         usages = {}
         for name, (start, end) in PHASES.items():
             time.sleep(max(0, t0 + start - time.time()))
-            self.loss.value, self.is_cut.value = LOSS * (name == "loss"), name == "cut"
+            self.loss.value, self.is_cut.value = self.options.loss * ("loss" in name), name == "cut"
             before = self.usage()
             time.sleep(max(0, t0 + end - time.time()))
             usages[name] = self.usage() - before
@@ -214,6 +215,7 @@ def main() -> None:
     parser.add_argument("binary", type=lambda path: Path(path).resolve())
     parser.add_argument("--generator", type=lambda path: Path(path).resolve(), help="default: `routers`, beside it")
     parser.add_argument("--victims", type=int, default=10_000)
+    parser.add_argument("--loss", type=float, default=0.02, help="the share of all packets that is lost in those phases")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--logs", type=Path, help="a folder in which the daemons' logs are kept")
     options = parser.parse_args()
