@@ -10,6 +10,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | the designs of 0.9 | decision |
 |---|---|
 | [where-the-time-goes](where-the-time-goes.md) | Where the time goes |
+| [figures-of-0.9](figures-of-0.9.md) | The figures of 0.9, with the raw results |
 | [the-formats-of-0.9](the-formats-of-0.9.md) | The formats of 0.9 |
 | [whose-addresses](whose-addresses.md) | A customer is its exact name, and ownership comes before sums and masks |
 | [copying-beside-the-ledger](copying-beside-the-ledger.md) | When a member may go, given what lies beside the ledger |
@@ -21,6 +22,15 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [what-an-excuse-explains](what-an-excuse-explains.md) | An excuse supports clear only for the traffic that it explains |
 | [what-an-owner-may-claim](what-an-owner-may-claim.md) | What an owner may claim |
 | [a-stale-owner-yields](a-stale-owner-yields.md) | A stale owner yields to a current one |
+| [an-alarm-amid-a-campaign](an-alarm-amid-a-campaign.md) | What a large flood waits for at the servers, amid a campaign |
+| [the-wait-for-evidence](the-wait-for-evidence.md) | The wait for evidence is the routers' filling of datagrams |
+| [reading-in-long-sweeps](reading-in-long-sweeps.md) | What a sample's reading costs, and why calm is read every 25 ms |
+| [what-split-cells-cost](what-split-cells-cost.md) | What split cells cost, and why two drills still fail |
+| [what-a-stream-costs](what-a-stream-costs.md) | A stream's copies follow the loss on its path |
+| [one-answer-for-a-crowd](one-answer-for-a-crowd.md) | Requests for the same list share one answer |
+| [the-controllers-turn](the-controllers-turn.md) | What a route waits for in the controller |
+| [encrypting-reports](encrypting-reports.md) | A cipher for the reports, and what it costs |
+| [one-rank-for-a-write](one-rank-for-a-write.md) | One rank for a write in all zones |
 
 | the designs of 0.8 | decision |
 |---|---|

@@ -47,8 +47,12 @@
 - When a guard that spans cells gains a router of a third, a steady service above the floor becomes a lasting attack.
 - So does a learned service when its guard first comes to span cells.
 - If one collector of a pair misses a new prefix, that prefix's service can become a lasting attack.
-- A collector or server that was down while a floor was raised names traffic under the old floor when it returns.
-- Behind flow caches, traffic is judged by the rows of the time of its export. So a flood is booked to its prefix's next customer, and traffic that was exempt or expected becomes an attack.
+- A collector or server that was down while a floor was raised names traffic under the old floor when it returns, unless [a current owner](a-stale-owner-yields.md) watched that time. In a cell with a silent router that is not in maintenance, no owner is current.
+- A region reads unknown while an owner with old rows follows traffic that a current one does not see: for about 3 s after a cut, or 15 s if that is just under its new limit. Such an owner holds an open attack open until it takes the row that would end it.
+- A cell's only collector goes on excusing traffic whose row has been removed, until it hears of that. Its region reads clear meanwhile.
+- While a long prefix list is on its way to a sender, a flood on one of its new prefixes reads clear. That time is listed as unwatched.
+- A collector that never gets one line card's exports passes for current, so it could overrule a twin that has just restarted and sees a flood there. This was argued, and not run.
+- Behind flow caches, traffic is judged by the floor and ceiling of the time of its export. A flood is lost if its prefix has been removed or made exempt by then.
 - With other random draws in the tests, tolerated liars hid 2 of 8 short carpets, and had a host named beside its carpet. The cause is not traced.
 - Those draws also gave two false attacks: SYN-ACKs on a harmless proxy, and GRE among liars' decoys. A steady QUIC proxy was named in another backbone.
 - Behind flow caches, all of 40 new UDP servers at 87% of their ceiling were named as attacks.
@@ -60,9 +64,9 @@
 ## Heavy load
 
 - Of 50 collectors with one cell of 5,000 routers and a million samples a second, [two read unknown for most of their run](growth-with-collectors-and-zones.md), and named floods up to 3 s late. The cause is not traced.
-- A change of routers, expected traffic or tokens pauses a collector's reading, for 30 to 280 ms at 8,000 routers in a campaign.
+- A change of routers, expected traffic or tokens [pauses a collector's reading](bugs/a-revision-paused-reading.md) for 23 ms at 8,000 routers. It has not been timed in a campaign.
 - In two of three campaigns on 2,000 hosts, `/v1/customers` gave a customer's 300 Gbit/s as 223 and 224, 11 s after its floods began.
-- Every screen of the operators' page loads all open attacks and routes, which is 26 MB of JSON with 10,000 of each.
+- Every screen of the operators' page loads all open attacks and routes, which is 11.7 MB of JSON with 10,000 of each, or 1.7 MB on the wire.
 - `floodwatch changes` reads the whole ledger if that has fewer changes than its limit, which takes 6 s for a million attacks.
 - A tracker with about a tenth of a core names only half of a campaign on 2,000 neighbouring hosts while it lasts. With a quarter, the last takes 10.6 s. Such a campaign's onset takes some 5 s of CPU, mostly in weighing blocks.
 - After a cut heals in a campaign, a hub 160 ms from the zone needs [about 2 s to catch up](distant-readers-in-a-campaign.md), and that zone's new floods wait meanwhile. It took 3.3 s at 220 ms, after a cut of 32 s with 10,000 victims. On separate machines, distant readers waited up to 2.2 s as a campaign began and as a cut healed. In an earlier run they once waited 2.8 s in mid-cut, which is not explained.
@@ -76,15 +80,13 @@
 - An overloaded collector can need 15 s of calm to end an attack, so closer pulses become one.
 - When one collector stalled while its twin restarted, 792 of 3,500 floods were once recorded twice. The cause is not known.
 - At 6 million sFlow samples a second on six cores, floods take up to 0.26 s to name, and samples can be lost, as 0.93% were in one run. An innocent address was named there in [one run of one](what-the-speed-work-gained.md). [Its probable cause](an-overload-that-fed-itself.md) is fixed.
-- When forty readers polled one server as 5,000 attacks began, 7 to 14 had the whole list within 35 s. In one run of 0.7.0, 28 had. On four cores of their own all forty had, so the machine was probably starved.
+- When forty pages load 10,000 attacks and routes at once, [the slowest waits](one-answer-for-a-crowd.md) up to 1.1 s at a server and 1.4 s at a hub, where the aim is 1 s. That has not been run at a campaign's onset. A hub's threads for lists rank with those that carry its streams.
+- When a path begins to lose 10% of its packets, [a verdict can take 366 ms](what-a-stream-costs.md) in the first 2 s, where 0.8.0 took 190. A starved host's needless TCP retransmissions probably count as loss too, and turn on copies.
 - In a campaign, a large new flood once took 0.24 s while a server was stalled. If the server that folds the campaign dies, its other victims can wait 1 s.
 - Carpets on 500 /24s at once take 0.4 s to name. On a busy machine they took 0.8 s, and a collector lost 3% of their samples.
-- When 10,000 victims begin within a second, a webhook gets their routes up to 670 ms after their verdicts, where 0.7.0 took 320, or 240 ms if it keeps its connections open. The largest of each verdict go first. A controller needs about 15 KB for each victim.
+- When 10,000 victims begin within a second, [a webhook gets their routes](the-controllers-turn.md) 1 to 1.5 s after their verdicts at the 99th percentile on a busy machine, or 0.3 to 0.4 s if it keeps its connections open. The aim is 0.1 s. The largest of each verdict go first. A controller needs about 15 KB for each victim.
 - A cell of over 1,000 routers with no baselines read unknown for 19 s, where 0.5.0 took 14. A fix has been measured only with 8 routers.
-- One slow collector of a pair gets 800 of 1,000 floods recorded twice, and takes its region from clear back to attack with no flood.
-- While a split cell's owners are behind, its judges throw away their findings of floods on whole links.
-- Each request for a customer's report holds that customer's whole list of attacks, so 300 of them take a server 1.5 GB.
-- A server goes on computing lists for readers who have hung up, and answers no list for long after forty such readers have gone.
+- For 10 s after a server's own outage, or while its reading threads keep stalling, a short flood on whole links can raise no alarm if its owners are behind. With starved owners, a victim's flood can be recorded as one on whole links too.
 - An overload of IPFIX once had an innocent /24 named. Plain loss is not ruled out as its cause.
 - Inside a zone, the deadline of 200 ms at that distance is [missed](where-the-time-goes.md) round a loss of power, in a campaign's onset, and with 2% loss.
 - With no fault or campaign, alarms took up to 466 ms with 7 collectors of 5,000 routers each, and 8 of 50 such collectors thinned over 1% of their samples.
@@ -102,9 +104,10 @@
 - A carpet that widens in an outage can be dated as ended a second before the wider one begins.* The cause is in the tracker, so a whole cell may do the same.
 - A liar that falls silent and returns can delay by up to 3 s the alarm of a flood that needs it as a witness.
 - After an outage of its judges or of a sender, a carpet's /24s can be recorded beside it, and it can then be dated short.*
-- The drill of 100,000 vantages fills 32 cores and fails. It breaks the deadline or the promise that readers are served, or does not finish. [Its last run](figures-of-0.8.md), on a busy host, had 38 false alarms and was 72% available, and 126 of 512 floods began while an alarm was still open.
-- The drill of 4,000 sampling vantages, 20 ms from five servers that fail in turn, misses its deadline of 240 ms. Its median was 257 ms and its worst 869, where 0.7.0 had 169 and 268. The cause is not traced.
-- A drill with 1,000 lying lone vantages and 20 ms between machines holds on 32 cores. On 8 cores of a busy machine, half of which its generator takes, its largest region seldom reads clear, where 0.6.0 passed on an idle one. The drills `split-drowning` and `split-starved` run 24 trackers, and fail on 12 and 14 cores of a busy machine, where regions read unknown as the baselines come into use. They have not been played on more. [Three causes](a-large-cell-overloaded-its-owner.md) are fixed.
+- The drill of 100,000 vantages fills 32 cores and fails. It breaks the deadline or the promise that readers are served, or does not finish. [A run of 0.8.0](figures-of-0.8.md) on a busy host had 38 false alarms and was 72% available, and 126 of 512 floods began while an alarm was still open. [On an idle host](what-split-cells-cost.md), one run of this release was 53% available with a median of 847 ms, where one of 0.8.0 had 96.5% and 168 ms. Neither had a wrong verdict.
+- The drill of 4,000 sampling vantages, 20 ms from five servers that fail in turn, misses its deadline of 240 ms. [On 8 idle cores](what-split-cells-cost.md) its worst alarms took 252 and 256 ms in two runs, and readers went unserved in one, where 0.8.0 held with 177. Encryption in the drill's generator is the likely cause. On busy cores 0.8.0 took up to 869 ms, and once left an attack open for 5 s after its flood.
+- A drill's generator that falls a second behind drops its pages. Its senders then repeat at their full budget, and it never recovers.
+- A drill with 1,000 lying lone vantages and 20 ms between machines holds on 32 cores. On 8 cores of a busy machine, half of which its generator takes, its largest region seldom reads clear, where 0.6.0 passed on an idle one. The drills `split-drowning` and `split-starved` run 24 trackers, and fail on 12 and 14 cores of a busy machine, where regions read unknown as the baselines come into use. Each [held once](what-split-cells-cost.md) on 8 idle cores. [Three causes](a-large-cell-overloaded-its-owner.md) are fixed.
 - A growing crowd on one /24 can take over a core in each tracker that hears it. If the tracker falls behind, its region reads unknown while the crowd stays, and the reason says that routers are late. That left split cells 98.6% and 99.25% available in two runs of harmless traffic.
 - A thin carpet can be named as its halves. A short, weak one can raise an alarm with no victim, so the drill `late-alarm` fails, as it did in 0.5.0.
 - If all of a cell's traffic grows ninefold, its alarm can last 1 s too long.
@@ -113,14 +116,9 @@
 - Moving a relayed cell to another region records its recent floods again there, and moving it back all floods since the first move.
 - If routers change cell while their senders are cut off, the floods in their rings are lost, and the time is not listed as unwatched.
 - An outage that is longer than the rings is not listed as unwatched for a guard that spans cells.
-- With five members, the runbook for a lost majority erases the surviving judge's files, so the outage's floods are never replayed.
 - The floods of an outage are never recorded if the cell's senders fill their budgets, although their rings hold them.
 - With a budget for 10,000 lone vantages and 2,000 samples a second at each, an outage of 22 s is never replayed.
-- If one collector of a pair stops hearing the servers and so misses a new prefix, that prefix's flood is hidden, and its region reads clear.
-- A server that returns from a cut names as attacks the services that have grown meanwhile, although the other owners have learned them.
-- A collector that is cut off from the servers records expected traffic as an attack when it returns.
-- A replay judges the past by the present rows of expected traffic, so traffic that was expected at its time becomes an attack.
-- A replay books a carpet that is already on record to the customer who has got part of its prefix since.
+- If all of a cell's owners are away while a service triples, they name it as an attack when they return.
 - A cut of 3.7 to 3.9 s between senders and servers loses the short floods at its start.
 - After a restore, the floods since the backup are never recorded, although the rings hold them.
 - After a long outage, new floods wait 3 to 10 s for the replay. Promise 3 has a condition for that, which the brief does not.
@@ -128,14 +126,11 @@
 - About every second cut of 4 to 6 s records a flood that began in it twice.
 - A flood that begins while one lone vantage of its guard is cut off for 10 s is recorded in two parts.
 - If all servers crash just after a flood and are back in 2 s, its victim's next flood can be joined to it.
-- An outage of all servers for about 2 s is listed as unwatched for good, although its samples were repeated and weighed.
 - A flood that begins in a cut of under 3 s is dated late.
-- A server that restarts just after carpets have ended can record their /24s beside them.
 - A flood was ended early after two of three servers had been down, in seed 850008 of `rig gate intervals`. The cause is not traced.
 - A relayed link with no baseline learns a flood as normal if its acks are lost while a note arrives.
 - On real processes with faults, split cells had 17 wrong details in 1,555 floods. No layout has passed ten fresh seeds of an independent record check.
-- With no fault, a split cell of flow caches lists up to 80 s of watched time as unwatched. The cause is not traced.
-- A judge that loses 92% of its pages hears the rest a second late, and [delays about one end in 20](bugs/a-judge-behind-on-repeats-held-ends.md) to over 3 s.
+- A judge that loses 94% of its pages [delayed an end](bugs/a-judge-behind-on-repeats-held-ends.md) to between 3.15 and 4.15 s in 3 scenes of 30.* The cause is not traced.
 
 ## Floods on whole links
 
@@ -155,17 +150,18 @@
 - Short UDP or the usual mix on a few links can read clear for 1.3 s before it reads unknown.
 - After 4,096 attacks have ended, a late report of such a flood can lose its earlier, unexplained part.
 - `explained_by` goes by time alone, so a flood on unprotected addresses can be labelled with an unrelated small attack.
+- Time in which victims were weighed and whole links were not is listed as watched.
 
 ## Exports
 
 - If exports are lost in bursts, a flood that begins in one is dated from its end. Behind flow caches, its peak can then be half of the truth, and its attack stay open while the bursts go on.
 - If a fifth of the exports is lost in bursts, a flood just over the floor may stay unconfirmed, as 9 of 800 did.
 - A copy of a datagram can count again if it comes over two minutes or 16,000 datagrams after the original. So can copies that are over 3 s late and begin in a pause of their router, until that pause ends.
-- An active timeout is taken to be 65 s at most. With 120 s, which the roster accepts, a steady flood's attack ends between exports, and traffic reads 58% of the truth.
+- An active timeout of over 120 s, or one of over 65 s that neither the roster nor the exporter states, ends a steady flood's attack between exports. With 120 s, a customer's traffic read 58% of the truth, which has not been measured since attacks were mended.
 - With `direction = both`, egress samples that give the switch itself as their input count twice, so a web server under its ceiling is named.
 - A VRF's number with a spreadsheet's thousands separators is read as several VRFs, in silence. No flow then counts.
 - With `direction = both`, records that are marked as dropped are halved, although a dropped packet is sampled only once.
-- The first fragments of a protocol with no ports count as later ones, so `filter` misjudges what a rule matches.
+- For a protocol with no ports, first fragments cannot be told from later ones, so `filter`'s preview cannot say what a rule on those matches.
 - A forwarding status of `unknown` is read as forwarded, so a report says that routers dropped nothing of a flood that they stopped.
 - The numbers that routers write for an AS that they cannot name are shown as source ASNs, and `asn_file` is not asked.
 - An attack's pcap shows packets of 40 bytes as 46, and lacks their flag URG.
@@ -197,11 +193,11 @@
 - Five members that all start at once across a continent take about a second to be ready.*
 - If a cell changes region while its collectors are cut off, a flood that they have kept is lost.
 - A cell's unwatched times vanish from every search when it changes region or is removed.
-- A member on a new disk records up to 11 minutes of traffic without any customer that was removed in them, and never mends that.
+- One lying lone vantage can make a member on a new disk record up to 11 minutes of traffic without a customer that was removed in them. This was read in the code, and not run.
 - After a rotation of keys, a collector that loses its state folder is locked out until it gets a new file.
 - Unwatched time can be listed from a minute too early.
 - A new server can record a kept flood on a prefix that has just been removed.
-- No backup has the customers' traffic, so a restore loses it.
+- A hub's backup of a zone has neither customers' traffic nor unconfirmed floods. If no member can finish copying, as after a restart with all disks nearly full, only `ledger backup` gives a backup.
 - Going back to the release before leaves at a webhook every route that was announced since the backup and not released first.
 - The upgrade from 0.7.0 sends a diversion that is in force again with NO_EXPORT, so an outside scrubber loses it.
 - After an upgrade from 0.6.0, chat is told that an open attack's mitigation has changed. That attack's peak once fell by 4%.
@@ -228,7 +224,7 @@
 - A merged rule drops a bystander's service that enters by f routers or fewer, if `max_rules` has no room. Cutting the rule, which a liar can cause, uncovers flooded addresses until they have attacks of their own.
 - With `adaptive`, a flood that ran unnoticed through over half of the ten minutes before its date, or on an idle victim, can have its fixed rule withheld. A shorter one can keep a mined rule away.
 - After a controller's restart, a liar's false marks can get a rule withdrawn for a moment, if one honest router marks drops and the others hide them.
-- A fixed rule that matches the victim's own traffic drops it until the attack's samples are read, which in a campaign may be never. Without `adaptive` it drops it throughout, even if a liar has made up the attack by echoing that traffic.
+- A fixed rule that matches the victim's own traffic drops it until the attack's samples are read, which in a campaign may be never. Without `adaptive` it drops it throughout if that enters by f routers or fewer, if the flood is unconfirmed, or if the policy is `broad`.
 - A mined rule for a carpet can drop over 1% of a quiet host's traffic, while it keeps within 1% of the carpet's.
 - The ordinary SYNs in a flood on a seldom sampled victim get no rule.*
 - Behind flow caches, or routers that have never marked a drop, [rules are slow to fail](../docs/effect.md#when-rules-have-failed) or never do. A collector forgets at a restart which routers mark drops, so `otherwise` waits for their next mark unless its twin remembers.
@@ -247,24 +243,21 @@
 - After one of two controllers has lost its folder, PagerDuty's alerts stay open, since each waits for the other.
 - While two hubs reach different zones, running unconfirmed floods are told as ended again and again.
 - Two controllers give an unconfirmed flood's diversion different keys and epochs.
-- Behind flow caches, a record's mean length is mined as if a packet had it, so the rule lies between the flood's real lengths.
-- Ports that the samples lack are mined as port 0. The rule drops nothing, and counts as stopping the flood.
-- So are TCP flags that an sFlow header cuts off, as no flags.
-- If an sFlow header ends inside IPv6's extension headers, one of those is mined as the protocol.
-- IPFIX's count of layer 2 bytes is taken for IP bytes, so a mined length is 14 bytes off.
+- Behind flow caches no length is mined, and a flood from few sources can get rules for only some of them. Of twelve bots' packets, 66% were dropped, and [no `otherwise` came](bugs/a-guess-shaped-a-rule.md) in 12 s. The fixed rules still go by a mean length, and a record of nothing but SYNs is trusted to have one length.
 - `filter --protocol 58` on an IPv4 prefix announces protocol 1, and so drops the victim's ICMP. IPv6 has the reverse.
 - An IPv4 flood of protocol 58 gets the broad rule for ICMP, which drops none of it, and no `otherwise`.
 - A flood that no rule matches never gets `otherwise` if it lets up every few seconds.
 - The mined rules of one victim's ended attacks fill `max_rules`, and a new flood gets none.
-- An order to discard does nothing while a policy's rate limit matches the same packets. Both read as announced.
+- An order to discard misses the packets that a rate limit also matches, if the router sorts that first, and it only overlaps the order or is an order itself. Both read as announced.
 - Rules that drop all of a flood are taken to have failed once it has shrunk, so the victim is diverted.
 - If only a router's IPv4 template has the forwarding status, its IPv6 records read as forwarded, and working rules fail.
 - A controller that returns with an empty disk while a region's collector is down has the router drop that region's routes for 3 s.
 - With rules that cannot be merged, a campaign made about 2,700 changes at the router in the 12 s after its floods had stopped.
 - Routes were once stuck at `sending`, and a rebuilt zone once never returned. Neither cause is proved.
-- A rule whose attack ends before every region is heard is not tried again, and can drop a service for its whole hold.
+- A rule that is still on trial in its hold stays untried if the controller restarts, or if another vector's attack begins on its victim.
+- If routers hide what they drop, a rule can come and go for a host with stray matching calm traffic at more than f routers, whose attacks end before their samples are read.
 - A whole trial is not repeated, so a merged rule drops a service that begins later than 10 s before it. A controller that follows one zone hears only that zone's calm.
-- Traffic under the floor counts as a service in a trial. So the thin part of an earlier pulse in another zone, or in another region if the controller missed that pulse, gets the next pulse's rules withheld.
+- Traffic under the floor counts as a service in the trial of a merged rule's bystanders, and of a victim whose attack ends before its samples are read. So the thin part of an earlier pulse can get such a rule withheld.
 - While any cell is down, no new flood gets a rule that does not spare ordinary traffic. Nor does any in a zone of over 1,024 senders.
 - One in four pulses of 0.4 s gets no blackhole, although it is far over the threshold, since only the present trimmed size is sent and not its peak. Among 600 victims, blackholes once came 24 s late.
 - A `[notify]` table that spells its customer in another case tells of no new attack, and reports that as its error. Such a policy's blackholes and rules wait for a confirmation once its state folder is lost.
@@ -276,11 +269,8 @@
 - At a hub, an attack's order from before the last 4,000 has its zone's id. In `/v1/orders?all=true`, an order that such a one ended reads as ended by itself.
 - Hubs slow down to some 30 orders a second once they hold thousands, and answered a quarter of a burst of 4,480 with 503 on three busy cores.
 - A hub with an empty disk reads unknown for a zone until it has copied its whole history, at some 80,000 verdicts a second.*
-- An `apply` that is run again for a zone that missed it undoes an acknowledged removal there, and the zones differ for good.
-- If two routers get one number across a cut, the one that a zone has confirmed is dropped, and nobody is told.
-- The `apply` that ends a zone's rebuild can make it keep a row that was removed while it was down.
-- One row that a zone cannot take keeps all other missed rows from it, removals too.
-- Once 4,000 rows of expected traffic have ended, the removal of an older row never reaches a zone that missed it.
+- An `apply` that is run again for a zone that missed it undoes a later removal there, if it has `--replace` or comes from another copy of the folder.
+- A cut-off zone's own servers take a router's number from another zone's range. If that zone gives out the same number, the earlier router is dropped, and nobody is told.
 - After a zone is rebuilt, hubs give a customer's past traffic without that zone's part, as if it were all.
 - Once each, 7 of 18 attacks lacked their first 8 to 14 s of effect, and a search at a hub took 5.6 s.
 
@@ -301,17 +291,15 @@
 - Expected traffic counts for no flood on whole links at any rate, so above its ceiling only the search for victims finds it. A lone vantage that captures from an interface still counts it on its link.
 - A row for a protocol's number excuses every protocol but TCP, UDP, ICMP and GRE.
 - Profiles and mined rules do not leave expected traffic out, so another UDP flood on that host may list its samples. This was read in the code, and not run.
-- `export` has no rows of expected traffic, so a recovery from a folder alone loses them. Backups have them.
 
 ## Customers' tokens and reports
 
-- On loopback, a request with no token reads everything, and `check` does not object if customers' tokens exist beside no `read_token`.
+- On loopback, a request with no token reads everything. `check` only warns if customers' tokens exist beside no `read_token`.
 - An attack belongs to the customer whose row holds the whole victim. A customer whose prefix lies inside a wider carpet does not see that carpet, and no customer sees unconfirmed floods. A report does not list times that nobody watched.
 - When a prefix changes hands during an attack, the former customer still sees that attack's sizes and routes. The new one does not see it. If the prefix comes back, the first sees the packets that were sampled in between. Messages go by today's list.
 - While a hub cannot reach a zone, a report lacks that zone's attacks, although the hub has a copy. It says `incomplete`, and the command exits 2.
 - What was dropped is known only while profiles are kept, and on a server that is no member only for the newest 32 attacks.
 - A report reads all withdrawn routes back to its oldest attack in one query, at about 0.1 s for a million. The store gives up after 2 s, so an estimated 20 million routes in the period would give 503.
-- Split cells and lone vantages send calm samples to the servers unencrypted, with destination, ports and length.
 - A report counts dropped bytes twice if a host's attack lies inside a carpet of the same vector.
 - A report gives the drops of a part of an attack as those of its whole length.
 - One unbroken flood is three attacks in a report if it enters by a second region three times.
@@ -371,10 +359,9 @@
 
 ## Maintenance
 
-- Collectors that hear no server go on ignoring routers after their window has ended. Floods are lost with no time listed as unwatched, and with a cut in one direction the region reads clear.
+- If a window is ended early, a collector that hears no server ignores its routers until the planned end. The region can read clear meanwhile, and the time is listed as unwatched.
 - Draining routers that are in maintenance raises a lasting alarm with no victim on the others, where the same failover without a window raises none.
 - `relearn` while routers are drained raises a lasting alarm with no victim when their window ends.
-- Behind flow caches, a flood that passes just before a window begins is lost.
 - A server that restarts across a window records attacks that only the ignored routers showed.
 - If most of a cell is in maintenance and not calm, time is listed as unwatched with no end.
 - Routers in maintenance still count in customers' traffic and in `top`.
