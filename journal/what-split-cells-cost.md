@@ -33,7 +33,7 @@ No part is large. In `wan` about a third of the time is spent by the datagram, a
 
 ## On an idle machine
 
-32 cores of an AMD EPYC, with release builds without LTO. Each line is one run. The new code, e7a2d6b3, lacks the last two changes above. It has other work of the same day, above all encrypted reports, so these lines compare commits and not changes.
+32 cores of an AMD EPYC, with release builds without LTO. Each line is one run. The new code, e7a2d6b3, lacks the hash table of spells, the fetching of counted links, and mimalloc, and later code was not run. It has other work of the same day, above all encrypted reports, so these lines compare commits and not changes.
 
 | drill | code | p50, p99 in ms | available | servers' cores | generator's | holds |
 |---|---|---|---|---|---|---|
