@@ -124,8 +124,8 @@ impl SamplingPolicy {
         let by_volume = floor_seconds(weight, length) / (policy.pick_floor_s * self.fineness * floors);
         // Where samples are fine, a quarter of the volume will do once it has four times the samples. So a modest
         // flood is not picked late.
-        let early = (4.0 * by_volume).min(0.25 / (policy.pick_samples + 2.0 * more_samples + 0.5));
-        by_volume.max(early).min(1.0 / (policy.pick_samples + more_samples))
+        let early = smaller(4.0 * by_volume, 0.25 / (policy.pick_samples + 2.0 * more_samples + 0.5));
+        smaller(larger(by_volume, early), 1.0 / (policy.pick_samples + more_samples))
     }
 
     /// The same for a usual packet, from a router that samples one in `router_weight`.
@@ -160,17 +160,17 @@ impl SamplingPolicy {
 
 /// Weights are never NaN, so this takes one instruction where [`f32::min`] takes five.
 #[inline(always)]
-fn smaller(one: f32, other: f32) -> f32 {
+pub fn smaller(one: f32, other: f32) -> f32 {
     if other < one { other } else { one }
 }
 
 #[inline(always)]
-fn larger(one: f32, other: f32) -> f32 {
+pub fn larger(one: f32, other: f32) -> f32 {
     if other > one { other } else { one }
 }
 
 /// For how long a host at the default floor takes to receive what a sample stands for.
 #[inline]
 pub fn floor_seconds(weight: f32, length: u16) -> f32 {
-    weight * (f32::from(length) * (8.0 / FLOOR.bps)).max(1.0 / FLOOR.pps)
+    weight * larger(f32::from(length) * (8.0 / FLOOR.bps), 1.0 / FLOOR.pps)
 }

@@ -15,7 +15,7 @@ pub struct Wanted(Vec<usize>);
 
 impl Wanted {
     /// The line in which the value begins.
-    #[inline]
+    #[inline(always)]
     pub fn line<T>(&mut self, value: *const T) {
         self.0.push(value.addr());
     }
@@ -29,5 +29,14 @@ impl Wanted {
 
     pub fn fetch(&mut self) {
         self.0.drain(..).for_each(|it| prefetch_read_data::<u8, 0>(std::ptr::without_provenance(it)));
+    }
+}
+
+/// Asks for all lines of each list at once. It is for callers that cannot change a [`Wanted`].
+#[inline]
+pub fn fetch_each<'a, T: 'a>(lists: impl Iterator<Item = &'a [T]>) {
+    for list in lists {
+        let lines = (0..size_of_val(list)).step_by(LINE_BYTES);
+        lines.for_each(|offset| prefetch_read_data::<T, 0>(list.as_ptr().wrapping_byte_add(offset)));
     }
 }

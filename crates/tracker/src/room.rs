@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::chance::{Dice, Digest, mix};
 use crate::intake::Entry;
+use crate::key::ring::SpareChunks;
 use crate::prefetch::Wanted;
 use crate::prefix::Prefix;
 use crate::routers::{MEMORY_MS, RouterIndex};
@@ -139,13 +140,14 @@ pub struct MemoryQuota {
     /// When a sample last came from a router that had more than its room.
     pub overflowed_at: Ms,
     dice: Dice,
+    pub spare_chunks: SpareChunks,
 }
 
 impl MemoryQuota {
     /// A quarter of the memory is for keys, and the rest for their logs.
     pub fn new(memory_bytes: usize, shards: usize, seed: u64) -> Self {
         let half = |bytes: usize, each: usize| u32::try_from(bytes / 2 / each).unwrap_or(u32::MAX / 2);
-        // A log's capacity is about twice its length.
+        // A logged sample takes about half of an entry, but a weighing copies each twice.
         let common = Usage {
             keys: half(memory_bytes / 4, KEY_BYTES),
             entries: half(memory_bytes / 4 * 3, 2 * size_of::<Entry>()),
@@ -168,6 +170,7 @@ impl MemoryQuota {
             counts,
             overflowed_at: LONG_AGO,
             dice: Dice { state: !seed },
+            spare_chunks: SpareChunks::default(),
         }
     }
 
@@ -364,14 +367,11 @@ impl MemoryQuota {
     /// A router's n-th sample of one key and class in an epoch is kept with a chance of some allowance over n. That
     /// takes most from the largest floods, and leaves no class of any key blind. The chance is known, so no rate is
     /// biased.
-    #[inline]
+    #[inline(always)]
     pub fn admit(&mut self, now: Ms, key: Digest, entry: &Entry, log_len: usize) -> Option<f32> {
         let overflow = self.overflow(entry.router);
         if overflow == 0.0 && log_len < SHORT_LOG {
             return Some(entry.weight);
-        }
-        if overflow > 0.0 {
-            self.overflowed_at = self.overflowed_at.max(now);
         }
         let (count, epoch) = (&mut self.counts[epoch_counter(key, entry)], (now / EPOCH_MS) as u16);
         *count = EpochCount {
@@ -379,9 +379,16 @@ impl MemoryQuota {
             samples: if count.epoch == epoch { count.samples.saturating_add(1) } else { 1 },
         };
 
-        let halvings = HALVINGS_AT_TWICE * overflow.sqrt().sqrt().max(overflow);
-        let factor = f32::from(count.samples) * halvings.exp2() / KEPT_IN_FULL;
-        (factor <= 1.0 || self.dice.roll() * factor < 1.0).then(|| entry.weight * factor.max(1.0))
+        let mut factor = f32::from(count.samples) / KEPT_IN_FULL;
+        if overflow > 0.0 {
+            self.overflowed_at = self.overflowed_at.max(now);
+            factor *= (HALVINGS_AT_TWICE * overflow.sqrt().sqrt().max(overflow)).exp2();
+        }
+        if factor <= 1.0 {
+            Some(entry.weight)
+        } else {
+            (self.dice.roll() * factor < 1.0).then_some(entry.weight * factor)
+        }
     }
 }
 

@@ -141,6 +141,7 @@ impl Router {
 
     /// The weight at which its packets are learned as samples. Once the samples that are being learned are finer, the
     /// levels must follow as quickly as its learned weight does.
+    #[inline]
     pub fn pooling_weight(&self) -> f32 {
         let latest = if self.is_slow { 0.0 } else { density(self.learnable_weight) };
         self.learned_density.max(latest).recip()
@@ -384,12 +385,17 @@ impl Routers {
     #[inline]
     pub fn learnable_since(&self, second: u32, router: Option<RouterIndex>) -> Ms {
         let [then, now] = self.places_since(second);
-        match router.map(usize::from) {
-            Some(router) => {
-                self.each_learnable_ms[now][router].wrapping_sub(self.each_learnable_ms[then][router]).into()
-            }
+        match router {
+            Some(router) => self.each_learnable_since(second)(router),
             None => self.learnable_ms[now] - self.learnable_ms[then],
         }
+    }
+
+    /// The same for each router that it is given.
+    #[inline]
+    pub fn each_learnable_since(&self, second: u32) -> impl Fn(RouterIndex) -> Ms {
+        let [then, now] = self.places_since(second).map(|place| &self.each_learnable_ms[place][..]);
+        move |router| now[usize::from(router)].wrapping_sub(then[usize::from(router)]).into()
     }
 
     /// The same for the average router.

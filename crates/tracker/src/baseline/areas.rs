@@ -7,9 +7,10 @@ use std::ops::RangeInclusive;
 use floodwatch_model::shape::{CLASSES, Class};
 use serde::{Deserialize, Serialize};
 
-use super::level::Level;
+use super::levels::Levels;
 use crate::prefetch::Wanted;
 use crate::prefix::Prefix;
+use crate::sampling::larger;
 use crate::thresholds::QUIET_SHARE;
 
 /// An area of a /24 is then a /29, which is the narrowest carpet.
@@ -47,12 +48,32 @@ impl Grid {
 
     #[inline]
     pub fn area_of(self, block: Prefix, address: u128) -> u8 {
-        let shift = (128 - block.length()).saturating_sub(AREA_BITS * (self.depth + 1));
-        ((address - block.first()) >> shift) as u8 % AREAS as u8
+        Cut::of(block.length(), self.depth).area_of(address)
     }
 
     pub fn areas_of(self, block: Prefix, part: Prefix) -> RangeInclusive<u8> {
         self.area_of(block, part.first())..=self.area_of(block, part.last())
+    }
+}
+
+/// The bits of an address that are its area in one grid.
+#[derive(Clone, Copy)]
+pub struct Cut {
+    shift: u8,
+    mask: u8,
+}
+
+impl Cut {
+    #[inline(always)]
+    pub fn of(block_length: u8, depth: u8) -> Self {
+        let host_bits = 128 - block_length;
+        let shift = host_bits.saturating_sub(AREA_BITS * (depth + 1));
+        Self { shift, mask: (1 << (host_bits - shift).min(AREA_BITS)) - 1 }
+    }
+
+    #[inline(always)]
+    pub fn area_of(self, address: u128) -> u8 {
+        (address >> self.shift) as u8 & self.mask & (AREAS as u8 - 1)
     }
 }
 
@@ -61,11 +82,10 @@ impl Grid {
 pub struct Position(u16);
 
 impl Position {
-    /// For a block that has so many `grids`.
-    #[inline]
-    pub fn of(block: Prefix, grids: u8, address: u128) -> Self {
-        let area = |depth| u16::from(Grid { class: Class::Udp, depth }.area_of(block, address));
-        Self((0..grids).fold(0, |bits, depth| bits | area(depth) << (AREA_BITS * depth)))
+    /// By the cuts of its block's grids.
+    #[inline(always)]
+    pub fn of(cuts: &[Cut], address: u128) -> Self {
+        Self(cuts.iter().rfold(0, |bits, cut| bits << AREA_BITS | u16::from(cut.area_of(address))))
     }
 
     #[inline]
@@ -88,7 +108,7 @@ impl From<Grid> for u8 {
 
 /// The packets a second that each area of a block has, for the classes that it has at all.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Areas(Vec<(Grid, [Level; AREAS])>);
+pub struct Areas(Vec<(Grid, Levels)>);
 
 /// Some areas of one grid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,11 +118,11 @@ pub struct AreaSet {
 }
 
 impl Areas {
-    pub fn of(&self, grid: Grid) -> Option<&[Level; AREAS]> {
+    pub fn of(&self, grid: Grid) -> Option<&Levels> {
         self.0.iter().find(|(own, _)| *own == grid).map(|(_, levels)| levels)
     }
 
-    pub fn of_mut(&mut self, grid: Grid) -> &mut [Level; AREAS] {
+    pub fn of_mut(&mut self, grid: Grid) -> &mut Levels {
         let place = self.0.iter().position(|(own, _)| *own == grid).unwrap_or_else(|| {
             self.0.reserve_exact(1);
             self.0.push((grid, Default::default()));
@@ -115,32 +135,23 @@ impl Areas {
         wanted.list(&self.0);
     }
 
-    pub fn levels(&self) -> impl Iterator<Item = Level> {
-        self.0.iter().flat_map(|(_, levels)| *levels)
+    pub fn iter(&self) -> impl Iterator<Item = (Grid, &Levels)> {
+        self.0.iter().map(|(grid, levels)| (*grid, levels))
     }
 
-    pub fn levels_mut(&mut self) -> impl Iterator<Item = (Class, &mut Level)> {
-        self.0.iter_mut().flat_map(|(grid, levels)| levels.iter_mut().map(|level| (grid.class, level)))
-    }
-
-    pub fn usual_pps(&self, grid: Grid) -> [f32; AREAS] {
-        self.of(grid).map_or([0.0; AREAS], |levels| levels.map(Level::usual))
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (Class, &mut Levels)> {
+        self.0.iter_mut().map(|(grid, levels)| (grid.class, levels))
     }
 
     /// The most that a part of the block usually has, and the grid that gives this bound.
     pub fn most_pps(&self, block: Prefix, part: Prefix, class: Class) -> (f32, Grid) {
         let bound = |grid: Grid| {
-            let sum = |levels: &[Level; AREAS]| {
-                grid.areas_of(block, part).map(|area| levels[usize::from(area)].usual()).sum()
-            };
+            let sum =
+                |levels: &Levels| grid.areas_of(block, part).map(|area| levels.usual_of(area.into())).sum();
             (self.of(grid).map_or(0.0f32, sum), grid)
         };
         let bounds = Grid::all(class, block).map(bound);
         bounds.min_by(|one, other| one.0.total_cmp(&other.0)).expect("each block has a grid")
-    }
-
-    pub fn grids(&self, class: Class) -> impl Iterator<Item = Grid> {
-        self.0.iter().map(|&(grid, _)| grid).filter(move |grid| grid.class == class)
     }
 }
 
@@ -170,10 +181,17 @@ impl AreaSet {
 
     /// The largest sum of the areas' figures in any prefix that lies wholly in the set.
     pub fn most_in_one_prefix(self, each: [f32; AREAS]) -> f32 {
-        let parts = (0..=AREA_BITS)
-            .flat_map(|bits| (0..AREAS).step_by(1 << bits).map(move |it| it..it + (1 << bits)));
-        let quiet = parts.filter(|part| part.clone().all(|area| self.has_area(area)));
-        quiet.map(|part| each[part].iter().sum()).fold(0.0, f32::max)
+        // Each turn joins the halves. One that lies outside the set spoils every prefix around it.
+        let mut sums: [_; AREAS] =
+            std::array::from_fn(|area| if self.has_area(area) { each[area] } else { f32::NEG_INFINITY });
+        let mut most = sums.into_iter().fold(0.0, larger);
+        for parts in (0..AREA_BITS).rev().map(|bits| 1 << bits) {
+            for part in 0..parts {
+                sums[part] = sums[2 * part] + sums[2 * part + 1];
+                most = larger(most, sums[part]);
+            }
+        }
+        most
     }
 
     pub fn count(self) -> u32 {

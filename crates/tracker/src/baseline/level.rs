@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize, Serializer};
 
 /// Today, and the seven days before.
-const DAYS: usize = 8;
+pub(super) const DAYS: usize = 8;
 /// The first day whose peak a ramp of today or yesterday cannot have raised.
-const BEFORE_YESTERDAY: usize = 2;
+pub(super) const BEFORE_YESTERDAY: usize = 2;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
 #[serde(try_from = "&[u8]")]
@@ -13,7 +13,7 @@ pub struct Level {
     /// The mean of about five minutes.
     pub recent: f32,
     /// The highest that the mean has been on each day, today first. Each is a float's upper 16 bits.
-    peaks: [u16; DAYS],
+    pub(super) peaks: [u16; DAYS],
 }
 
 impl Level {
@@ -117,12 +117,12 @@ fn highest(peaks: &[u16]) -> f32 {
 }
 
 #[inline]
-fn shorten(rate: f32) -> u16 {
+pub(super) fn shorten(rate: f32) -> u16 {
     (rate.abs().to_bits() >> 16) as u16
 }
 
 #[inline]
-fn lengthen(bits: u16) -> f32 {
+pub(super) fn lengthen(bits: u16) -> f32 {
     f32::from_bits(u32::from(bits) << 16)
 }
 

@@ -5,6 +5,7 @@
 
 pub mod areas;
 pub mod level;
+pub mod levels;
 pub mod sharing;
 pub mod surplus;
 
@@ -13,6 +14,7 @@ use floodwatch_rule::tiers::is_service;
 
 use self::areas::Areas;
 use self::level::Level;
+use self::levels::{LEVELS, Levels};
 use self::surplus::Surpluses;
 use crate::classes::ClassSet;
 use crate::prefix::Prefix;
@@ -21,7 +23,7 @@ use crate::thresholds::LEAST_LEARNED_MS;
 use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
 
 /// How many levels the lengths of a key's packets share.
-pub const LENGTH_LEVELS: usize = 32;
+pub const LENGTH_LEVELS: usize = LEVELS;
 
 /// One router's baseline for one class, in packets a second.
 #[derive(Clone, Copy, Debug)]
@@ -75,7 +77,7 @@ pub struct Baselines {
     pub shared: [Shared; CLASSES],
     /// How many samples a second can be of one length. Without this, a flood of one size would have to outgrow all
     /// sizes of its class. Collisions can only add, and at worst the whole baseline counts.
-    pub lengths: Option<Box<[Level; LENGTH_LEVELS]>>,
+    pub lengths: Option<Box<Levels>>,
     /// A host has none.
     pub areas: Areas,
     pub surpluses: Surpluses,
@@ -152,8 +154,8 @@ impl Baselines {
         self.rows.retain(|row| !classes.has(row.class));
         self.surpluses.0.retain(|(_, slot), _| !slot.class().is_some_and(|class| classes.has(class)));
         classes.iter().for_each(|class| self.shared[class as usize] = Shared::default());
-        let areas = self.areas.levels_mut().filter(|&(class, _)| classes.has(class));
-        areas.for_each(|(_, level)| *level = Level::default());
+        let areas = self.areas.iter_mut().filter(|&(class, _)| classes.has(class));
+        areas.for_each(|(_, levels)| *levels = Levels::default());
     }
 
     /// The log has nothing from before now, and that time must not be learned as a lull.
@@ -163,22 +165,22 @@ impl Baselines {
 
     /// The most samples a second that are usually of this class and length.
     pub fn of_length(&self, class: Class, length: u16) -> f32 {
-        self.lengths.as_ref().map_or(0.0, |lengths| lengths[length_place(class, length)].usual())
+        self.lengths.as_ref().map_or(0.0, |lengths| lengths.usual_of(length_place(class, length)))
     }
 
-    pub fn levels_mut(&mut self) -> impl Iterator<Item = &mut Level> {
-        let rows = self.rows.iter_mut().map(|row| &mut row.level);
-        let lengths = self.lengths.iter_mut().flat_map(|lengths| lengths.iter_mut());
-        rows.chain(self.shared.iter_mut().map(|shared| &mut shared.pool))
-            .chain(lengths)
-            .chain(self.areas.levels_mut().map(|(_, level)| level))
-            .chain(self.surpluses.0.values_mut())
+    /// Those of its lengths, and of each grid's areas.
+    pub fn all_shared_mut(&mut self) -> impl Iterator<Item = &mut Levels> {
+        self.lengths.as_deref_mut().into_iter().chain(self.areas.iter_mut().map(|(_, levels)| levels))
     }
 
     /// Moves the peaks on to `day`. A clock that has gone back moves nothing.
     pub fn set_day(&mut self, day: u32) {
         if let days @ 1.. = day.saturating_sub(std::mem::replace(&mut self.day, day)) {
-            self.levels_mut().for_each(|level| level.pass_days(days as usize));
+            let pass = |level: &mut Level| level.pass_days(days as usize);
+            self.rows.iter_mut().for_each(|row| pass(&mut row.level));
+            self.shared.iter_mut().for_each(|shared| pass(&mut shared.pool));
+            self.surpluses.0.values_mut().for_each(pass);
+            self.all_shared_mut().for_each(|levels| levels.change(|all| all.iter_mut().for_each(pass)));
         }
     }
 }

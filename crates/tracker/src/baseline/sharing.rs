@@ -10,6 +10,7 @@ use super::surplus::Slot;
 use super::{Baselines, LENGTH_LEVELS};
 use crate::bits::ones;
 use crate::routers::RouterIndex;
+use crate::thresholds::NEGLIGIBLE_SURPLUS_PER_S;
 
 /// The lengths, and then each grid.
 const LISTS: usize = 1 + CLASSES * MOST_GRIDS;
@@ -41,7 +42,7 @@ impl Default for SharedAdditions {
 
 impl SharedAdditions {
     /// `grid` is none for a length. All of one router's figures must come together.
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, grid: Option<Grid>, place: u8, router: RouterIndex, figure: f32) {
         let (list, place) =
             (grid.map_or(0, |grid| 1 + usize::from(u8::from(grid))), usize::from(place) % AREAS);
@@ -57,15 +58,23 @@ impl SharedAdditions {
         }
     }
 
-    /// Moves them into the recent means. `by_chance` is what a router may add to a slot that no other has.
-    pub fn share(&mut self, baselines: &mut Baselines, liars: usize, by_chance: impl Fn(Slot) -> f32) {
+    /// Moves them into the recent means. `sample` is what a typical sample a second is in a slot's unit, and a router may add
+    /// so many of those `by_chance` to a slot that no other has.
+    pub fn share(
+        &mut self,
+        baselines: &mut Baselines,
+        liars: usize,
+        by_chance: f32,
+        sample: impl Fn(Slot) -> f32,
+    ) {
         let addition = |number: u32| self.additions.get((number as usize).wrapping_sub(1));
         for list in ones(std::mem::take(&mut self.lists)) {
             let grid = list.checked_sub(1).map(|number| Grid::from(number as u8));
             let slot =
                 |place: usize| grid.map_or(Slot::Length(place as u8), |grid| Slot::Area(grid, place as u8));
-            let (by_chance, Baselines { areas, lengths, surpluses, .. }) =
-                (by_chance(slot(0)), &mut *baselines);
+            let [by_chance, negligible] =
+                [by_chance, NEGLIGIBLE_SURPLUS_PER_S].map(|it| it * sample(slot(0)));
+            let Baselines { areas, lengths, surpluses, .. } = &mut *baselines;
             let levels = match grid {
                 Some(grid) => areas.of_mut(grid),
                 None => &mut **lengths.get_or_insert_default(),
@@ -88,10 +97,10 @@ impl SharedAdditions {
                 if largest > most {
                     sum = each().map(|it| it.figure.min(most)).sum();
                     for it in each().filter(|it| it.figure > most) {
-                        surpluses.level(it.router, slot(place)).recent += it.figure - most;
+                        surpluses.add(it.router, slot(place), it.figure - most, negligible);
                     }
                 }
-                levels[place].recent += sum;
+                levels.recent_mut()[place] += sum;
             }
         }
         self.additions.clear();
@@ -105,8 +114,8 @@ fn a_router_shares_twice_an_honest_figure_and_keeps_the_rest() {
         for (router, place, figure) in [(0, 3, 1.0), (1, 3, 4.0), (1, 4, 7.0), (2, 3, 50.0), (2, 3, 50.0)] {
             additions.add(None, place, router, figure);
         }
-        additions.share(&mut baselines, 1, |_| 2.0);
-        let shared = baselines.lengths.as_ref().unwrap().map(|level| level.recent / round);
+        additions.share(&mut baselines, 1, 2.0, |_| 1.0);
+        let shared = baselines.lengths.as_ref().unwrap().all().map(|level| level.recent / round);
         assert_eq!(shared[2..6], [0.0, 15.0, 2.0, 0.0]);
         let surplus = |router, place| baselines.surpluses.of(router, Slot::Length(place)) / round;
         assert_eq!([surplus(1, 3), surplus(1, 4), surplus(2, 3)], [0.0, 5.0, 90.0]);

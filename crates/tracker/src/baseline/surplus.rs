@@ -78,20 +78,28 @@ impl Surpluses {
         levels.fold(0.0, |sum, level| sum + level.usual())
     }
 
+    /// Adds to the recent mean. A new surplus that is `negligible` would only be dropped in the next round, and in a large
+    /// cell every second sample has one.
+    pub fn add(&mut self, router: RouterIndex, slot: Slot, figure: f32, negligible: f32) {
+        if figure >= negligible {
+            self.level(router, slot).recent += figure;
+        } else if let Some(level) = self.0.get_mut(&(router, slot)) {
+            level.recent += figure;
+        }
+    }
+
     pub fn level(&mut self, router: RouterIndex, slot: Slot) -> &mut Level {
         self.0.entry((router, slot)).or_default()
     }
 }
 
 impl Baselines {
-    pub fn shared_levels(&mut self, slot: Slot) -> &mut [Level] {
-        let all: &mut [Level] = match slot.grid() {
+    /// As [`Level::absorb`], for the shared level of one length or area.
+    pub fn absorb_shared(&mut self, grid: Option<Grid>, place: u8, other: Level, share: f32) {
+        let levels = match grid {
             Some(grid) => self.areas.of_mut(grid),
-            None => &mut **self.lengths.get_or_insert_default(),
+            None => self.lengths.get_or_insert_default(),
         };
-        match slot {
-            Slot::Length(place) | Slot::Area(_, place) => &mut all[place.into()..=place.into()],
-            Slot::AnyLength | Slot::AnyArea(_) => all,
-        }
+        levels.change(|all| all[usize::from(place)].absorb(other, share));
     }
 }

@@ -107,24 +107,25 @@ impl Key {
         };
         part.baselines.rows.iter().for_each(|row| self.add_to_row(row.router, row.class, row.level, share));
         let (block, baselines) = (self.prefix, &mut self.baselines);
-        let slots_in = |grid: Grid| grid.areas_of(block, part.prefix).map(move |area| Slot::Area(grid, area));
-        let slots = |class| Grid::all(class, block).flat_map(slots_in);
+        let areas_in = |grid: Grid| grid.areas_of(block, part.prefix).map(move |area| (grid, area));
+        let areas = |class| Grid::all(class, block).flat_map(areas_in);
         for (class, theirs) in Class::ALL.into_iter().zip(&part.baselines.shared) {
             let own = &mut baselines.shared[class as usize];
             own.prior += share * theirs.prior * thinning(class);
             own.pool.absorb(theirs.pool.times(thinning(class)), share);
             let pooled = theirs.pool.times(policies[0].thinned(class, routers.typical_weight));
-            for slot in slots(class).filter(|_| policies[1].can_flood(class) && pooled.usual() > 0.0) {
-                baselines.shared_levels(slot)[0].absorb(pooled, share);
+            for (grid, area) in areas(class).filter(|_| policies[1].can_flood(class) && pooled.usual() > 0.0)
+            {
+                baselines.absorb_shared(Some(grid), area, pooled, share);
             }
         }
         for row in part.baselines.rows.iter().filter(|row| policies[1].can_flood(row.class)) {
-            for slot in slots(row.class) {
-                baselines.surpluses.level(row.router, slot).absorb(row.level, share);
+            for (grid, area) in areas(row.class) {
+                baselines.surpluses.level(row.router, Slot::Area(grid, area)).absorb(row.level, share);
             }
         }
-        for (place, level) in (0..).zip(part.baselines.lengths.iter().flat_map(|levels| **levels)) {
-            baselines.shared_levels(Slot::Length(place))[0].absorb(level.times(thinning(Class::Udp)), share);
+        for (place, level) in (0..).zip(part.baselines.lengths.iter().flat_map(|levels| levels.all())) {
+            baselines.absorb_shared(None, place, level.times(thinning(Class::Udp)), share);
         }
         for (&(router, slot), level) in
             part.baselines.surpluses.0.iter().filter(|(it, _)| it.1.class().is_none())

@@ -4,13 +4,15 @@ use floodwatch_model::shape::Class;
 
 use super::bucket::{Bucket, Leak};
 use super::gauges::Arrival;
-use crate::baseline::areas::{AREAS, AreaSet, Areas, Grid, MOST_GRIDS};
+use crate::baseline::areas::{AREAS, AreaSet, Areas, Cut, Grid, MOST_GRIDS};
 use crate::baseline::surplus::Surpluses;
-use crate::intake::Entry;
 use crate::prefetch::Wanted;
 use crate::prefix::Prefix;
 use crate::thresholds::{BUSY_MARK_SAMPLES, DRAIN_BASELINES, LUMP_S};
 use crate::time::{Ms, WINDOWS_MS};
+
+/// The blocks of IPv4 that are wider than a /24. Their busy areas have no gauges.
+const WIDE_V4_LENGTHS: std::ops::Range<u8> = 112..120;
 
 #[derive(Clone, Copy, Default)]
 struct AreaGauge {
@@ -42,11 +44,12 @@ pub struct AreaGauges {
 impl AreaGauges {
     /// Keeps the levels of the gauges from `before`. None if no area needs a gauge.
     pub fn renew(before: Option<Box<Self>>, class: Class, block: Prefix, areas: &Areas) -> Option<Box<Self>> {
-        areas.grids(class).next()?;
+        let grids = || areas.iter().filter(|(grid, _)| grid.class == class);
+        grids().next()?;
         let mut gauges = before.unwrap_or_default();
         (gauges.quiet, gauges.has_each) = Default::default();
-        for grid in areas.grids(class) {
-            let (usual_pps, depth) = (areas.usual_pps(grid), usize::from(grid.depth));
+        for (grid, levels) in grids() {
+            let (usual_pps, depth) = (levels.usual(), usize::from(grid.depth));
             let (quiet, baseline_pps) = AreaSet::quiet(grid, &usual_pps);
             (gauges.quiet[depth], gauges.of_quiet[depth].baseline_pps) = (quiet.bits, baseline_pps);
             if grid.has_carpets_in_one_area(block) {
@@ -57,47 +60,57 @@ impl AreaGauges {
         (gauges.has_each || gauges.quiet != [0; _]).then_some(gauges)
     }
 
-    #[inline]
-    pub fn prefetch(&self, block: Prefix, entry: &Entry, wanted: &mut Wanted) {
-        let area = Grid { class: entry.class, depth: 0 }.area_of(block, entry.destination);
+    #[inline(always)]
+    pub fn prefetch(&self, block_length: u8, address: u128, wanted: &mut Wanted) {
         wanted.line(self);
-        if block.narrower_block_length().is_none() || !block.is_v4() {
-            wanted.line(&self.of_each[usize::from(area)]);
+        if !WIDE_V4_LENGTHS.contains(&block_length) {
+            wanted.line(&self.of_each[usize::from(Cut::of(block_length, 0).area_of(address))]);
         }
     }
 
     /// Whether the sample's class has risen in its area.
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, arrival: Arrival, surpluses: &Surpluses) -> bool {
-        let Arrival { now, entry, is_late, doubt_per_s, key: block, .. } = arrival;
-        let mut has_risen = false;
-        for depth in 0..MOST_GRIDS {
-            let has_each = depth == 0 && self.has_each;
-            if self.quiet[depth] == 0 && !has_each {
-                continue;
-            }
-            let quiet = self.quiet(entry.class, depth);
-            let area = usize::from(quiet.grid.area_of(block, entry.destination));
-            let gauge = match quiet.has_area(area) {
-                true => &mut self.of_quiet[depth],
-                false if has_each => &mut self.of_each[area],
-                false => continue,
-            };
-            let per_s = DRAIN_BASELINES * (gauge.baseline_pps / entry.weight + doubt_per_s)
-                + BUSY_MARK_SAMPLES / 32.0;
-            let leak = Leak { per_s, mark: BUSY_MARK_SAMPLES, credit_s: if is_late { LUMP_S } else { 0.0 } };
-            let mut bucket = gauge.bucket;
-            let is_full = bucket.add(arrival.fills_at(), 1.0, leak);
-            // A surplus is costly to look up, and matters only to a gauge that is filling.
-            if bucket.level > leak.mark / 3.0 && surpluses.has_area_of(quiet.grid, block, entry) {
-                continue;
-            }
-            gauge.bucket = bucket;
-            if is_full {
-                (gauge.risen_until, has_risen) = ((now + WINDOWS_MS[2]) as u32, true);
-            }
+        let has_risen = self.add_to_grid(0, arrival, surpluses);
+        if self.quiet[1..] == [0; MOST_GRIDS - 1] {
+            has_risen
+        } else {
+            has_risen | self.add_deeper(arrival, surpluses)
         }
-        has_risen
+    }
+
+    #[inline(never)]
+    fn add_deeper(&mut self, arrival: Arrival, surpluses: &Surpluses) -> bool {
+        (1..MOST_GRIDS)
+            .fold(false, |has_risen, depth| has_risen | self.add_to_grid(depth, arrival, surpluses))
+    }
+
+    #[inline(always)]
+    fn add_to_grid(&mut self, depth: usize, arrival: Arrival, surpluses: &Surpluses) -> bool {
+        let Arrival { now, entry, is_late, doubt_per_s, key_length, .. } = arrival;
+        let (quiet, has_each) = (self.quiet(entry.class, depth), depth == 0 && self.has_each);
+        let area = usize::from(Cut::of(key_length, depth as u8).area_of(entry.destination));
+        let gauge = match quiet.has_area(area) {
+            true => &mut self.of_quiet[depth],
+            false if has_each => &mut self.of_each[area],
+            false => return false,
+        };
+        let per_s =
+            DRAIN_BASELINES * (gauge.baseline_pps / entry.weight + doubt_per_s) + BUSY_MARK_SAMPLES / 32.0;
+        let leak = Leak { per_s, mark: BUSY_MARK_SAMPLES, credit_s: if is_late { LUMP_S } else { 0.0 } };
+        let mut bucket = gauge.bucket;
+        let is_full = bucket.add(arrival.fills_at(), 1.0, leak);
+        // A surplus is costly to look up, and matters only to a gauge that is filling.
+        if bucket.level > leak.mark / 3.0
+            && surpluses.has_area_of(quiet.grid, Prefix::new(entry.destination, key_length), entry)
+        {
+            return false;
+        }
+        gauge.bucket = bucket;
+        if is_full {
+            gauge.risen_until = (now + WINDOWS_MS[2]) as u32;
+        }
+        is_full
     }
 
     /// The areas of each grid in which the class has lately risen.

@@ -1,5 +1,6 @@
 //! A leaky bucket.
 
+use crate::sampling::{larger, smaller};
 use crate::time::{Ms, PROMPT_MS};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -20,13 +21,13 @@ pub struct Leak {
 
 impl Bucket {
     /// Whether it is now up to the mark. Prompt samples may come out of order, and then nothing drains.
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, now: Ms, amount: f32, leak: Leak) -> bool {
         let is_out_of_order = self.at.wrapping_sub(now as u32) <= PROMPT_MS as u32;
-        let now = if is_out_of_order { self.at.into() } else { now };
-        let drained = (now as u32).wrapping_sub(self.at) as f32 * 1e-3 * leak.per_s;
-        let left = (self.level - drained).max(-leak.credit_s * leak.per_s);
-        *self = Self { level: left.min(1.5 * leak.mark) + amount, at: now as u32 };
+        let at = std::hint::select_unpredictable(is_out_of_order, self.at, now as u32);
+        let drained = at.wrapping_sub(self.at) as f32 * 1e-3 * leak.per_s;
+        let left = larger(self.level - drained, -leak.credit_s * leak.per_s);
+        *self = Self { level: smaller(left, 1.5 * leak.mark) + amount, at };
         self.level >= leak.mark
     }
 }

@@ -38,7 +38,7 @@ impl ByRouter {
         self.routers[usize::from(router / 64)] |= 1 << (router % 64);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, router: RouterIndex, sample: Learnable) {
         self.include(router);
         let latest = &mut self.latest[usize::from(router)];
@@ -47,7 +47,7 @@ impl ByRouter {
     }
 
     /// Visits the routers in their order, and leaves it empty.
-    #[inline]
+    #[inline(always)]
     pub fn drain(&mut self, mut visit: impl FnMut(RouterIndex, Chain)) {
         for (word, bits) in self.routers.iter_mut().enumerate() {
             for router in ones(std::mem::take(bits)).map(|bit| 64 * word + bit) {

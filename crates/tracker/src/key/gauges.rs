@@ -16,7 +16,7 @@ use crate::intake::Entry;
 use crate::prefetch::Wanted;
 use crate::prefix::Prefix;
 use crate::routers::{RouterIndex, Routers};
-use crate::sampling::{SamplingPolicy, floor_seconds};
+use crate::sampling::{SamplingPolicy, floor_seconds, larger, smaller};
 use crate::thresholds::{BUSY_MARK_SAMPLES, DRAIN_BASELINES, LUMP_S, SELDOM_PER_S};
 use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
 
@@ -67,16 +67,16 @@ struct LoudRouter {
     bucket: Bucket,
 }
 
-/// A calm sample reads only its first two fields.
+/// A calm sample reads only its last two fields.
 #[derive(Default)]
 #[repr(C)]
 pub struct Gauges {
-    /// In the order of the classes that are `gauged`. Most keys have only a few.
-    classes: Box<[ClassGauges]>,
-    gauged: ClassSet,
     baselines_per_s: [f32; CLASSES],
     /// All classes, in seconds at a ceiling that the operator has set.
     ceiling: Bucket,
+    gauged: ClassSet,
+    /// In the order of the classes that are `gauged`. Most keys have only a few.
+    classes: Box<[ClassGauges]>,
 }
 
 /// A sample on its way into a key's gauges.
@@ -87,7 +87,7 @@ pub struct Arrival<'a> {
     pub is_late: bool,
     /// As [`Routers::doubt_per_s`].
     pub doubt_per_s: f32,
-    pub key: Prefix,
+    pub key_length: u8,
     pub policy: SamplingPolicy,
 }
 
@@ -106,7 +106,7 @@ impl Gauges {
         self.gauged.has(class).then(|| &self.classes[self.gauged.rank(class)])
     }
 
-    #[inline]
+    #[inline(always)]
     fn of_mut(&mut self, class: Class) -> &mut ClassGauges {
         if !self.gauged.has(class) {
             self.add_class(class);
@@ -123,25 +123,30 @@ impl Gauges {
         (self.classes, self.gauged) = (classes.into(), self.gauged | class.into());
     }
 
-    #[inline]
-    pub fn prefetch_class(&self, class: Class, wanted: &mut Wanted) {
-        self.of(class).into_iter().for_each(|it| wanted.line(it));
+    /// Asks for the class's gauges, and gives a guess at their place for [`Self::prefetch_parts`].
+    #[inline(always)]
+    pub fn prefetch_class(&self, class: Class, wanted: &mut Wanted) -> u8 {
+        let place = if self.gauged.has(class) { self.gauged.rank(class) as u8 } else { u8::MAX };
+        self.classes.get(usize::from(place)).into_iter().for_each(|it| wanted.line(it));
+        place
     }
 
-    /// Asks for what the gauges of the sample's class point to.
-    #[inline]
-    pub fn prefetch_parts(&self, key_length: u8, entry: &Entry, wanted: &mut Wanted) {
-        if let Some(gauges) = self.of(entry.class) {
+    /// Asks for what the gauges in that place point to.
+    #[inline(always)]
+    pub fn prefetch_parts(&self, place: u8, key_length: u8, entry: &Entry, wanted: &mut Wanted) {
+        if let Some(gauges) = self.classes.get(usize::from(place)) {
             gauges.loud.prefetch(entry.router, wanted);
-            gauges
-                .areas
-                .iter()
-                .for_each(|areas| areas.prefetch(Prefix::new(entry.destination, key_length), entry, wanted));
+            gauges.areas.iter().for_each(|areas| areas.prefetch(key_length, entry.destination, wanted));
         }
     }
 
     pub fn prefetch_all(&self, wanted: &mut Wanted) {
         wanted.list(&self.classes);
+    }
+
+    /// Asks for the gauges of areas, which each round of learning sets anew.
+    pub fn prefetch_areas(&self, wanted: &mut Wanted) {
+        self.classes.iter().flat_map(|it| &it.areas).for_each(|it| wanted.list(std::slice::from_ref(&**it)));
     }
 
     /// A class's baseline in samples a second, without the part that liars could have poisoned.
@@ -183,7 +188,11 @@ impl Gauges {
     pub fn add(&mut self, arrival: Arrival, surpluses: &Surpluses) -> bool {
         arrival.policy.can_flood(arrival.entry.class) && {
             let gauges = self.of_mut(arrival.entry.class);
-            gauges.add(arrival) | gauges.areas.as_mut().is_some_and(|areas| areas.add(arrival, surpluses))
+            let has_risen = gauges.add(arrival);
+            match &mut gauges.areas {
+                Some(areas) => has_risen | areas.add(arrival, surpluses),
+                None => has_risen,
+            }
         }
     }
 
@@ -260,7 +269,7 @@ impl Gauges {
 
 impl ClassGauges {
     /// Whether the class has risen, and has a good part of the floor.
-    #[inline]
+    #[inline(always)]
     fn add(&mut self, arrival: Arrival) -> bool {
         let Arrival { now, entry, is_late, doubt_per_s, policy, .. } = arrival;
         let least = policy.least_floor_s(entry.class);
@@ -274,13 +283,16 @@ impl ClassGauges {
             None if is_late => (&mut self.late, self.baseline_per_s, least_rise),
             None => {
                 let excused_per_s = self.excuse.per_s(now) / DRAIN_BASELINES;
-                (&mut self.prompt, self.baseline_per_s.max(excused_per_s), least_rise)
+                (&mut self.prompt, larger(self.baseline_per_s, excused_per_s), least_rise)
             }
         };
         let baseline_per_s = baseline_per_s + doubt_per_s;
         let leak = Leak {
             per_s: DRAIN_BASELINES * baseline_per_s + least_rise / 32.0,
-            mark: (1.5 + baseline_per_s * seconds(LONGEST_WINDOW_MS)).min(BUSY_MARK_SAMPLES).max(least_rise),
+            mark: larger(
+                smaller(1.5 + baseline_per_s * seconds(LONGEST_WINDOW_MS), BUSY_MARK_SAMPLES),
+                least_rise,
+            ),
             credit_s: if is_late { LUMP_S } else { 0.0 },
         };
         bucket.add(arrival.fills_at(), 1.0, leak)

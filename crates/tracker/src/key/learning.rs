@@ -8,67 +8,27 @@ use floodwatch_model::shape::{CLASSES, Class};
 
 use super::Key;
 use super::by_router::{ByRouter, Learnable};
-use crate::baseline::areas::{Grid, Position};
+use super::gains::{Gain, Gains};
+use super::pooling::{Pooling, Terms as PoolingTerms};
+use crate::baseline::areas::{Cut, Grid, MOST_GRIDS, Position};
 use crate::baseline::level::Level;
 use crate::baseline::sharing::SharedAdditions;
 use crate::baseline::surplus::Slot;
 use crate::baseline::{Row, has_lengths, length_place};
 use crate::classes::ClassSet;
-use crate::group::Group;
 use crate::intake::Entry;
 use crate::listings::Terms;
 use crate::room::MemoryQuota;
 use crate::routers::{MEMORY_MS, RouterIndex, Routers, Standing};
-use crate::thresholds::{
-    MOST_POOLED_PER_S, NEGLIGIBLE_PER_S, NEGLIGIBLE_SURPLUS_PER_S, SELDOM_PER_S, UNPOOLED_ROUTERS,
-    YOUNG_BASELINE_MS,
-};
-use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
-
-/// What chance may give one router in a round is reckoned for a round of up to this length, and grows with a longer one.
-const USUAL_ROUND_MS: Ms = 6000;
-
-/// How one round of learning changes the means of one router, or the shared ones.
-#[derive(Clone, Copy)]
-struct Gain {
-    /// The share of a mean that is replaced. A young mean is a plain one.
-    replaced: f32,
-    /// What each packet or sample adds to a rate.
-    per_unit: f32,
-    is_young: bool,
-    /// How many usual rounds it stands for, and at least one.
-    rounds: f32,
-}
-
-impl Gain {
-    #[inline]
-    fn new(heard_ms: Ms, exposure_ms: Ms) -> Self {
-        let per_unit =
-            if heard_ms > 0 { seconds(exposure_ms.min(MEMORY_MS).max(heard_ms)).recip() } else { 0.0 };
-        Self {
-            replaced: (seconds(heard_ms) * per_unit).min(1.0),
-            per_unit,
-            is_young: exposure_ms < YOUNG_BASELINE_MS,
-            rounds: heard_ms.max(USUAL_ROUND_MS) as f32 / USUAL_ROUND_MS as f32,
-        }
-    }
-}
-
-/// A row, with the samples that it has just had.
-struct Learned {
-    row: Row,
-    samples: u32,
-    /// What one of those stands for, and how many it usually has in a second.
-    weight: f32,
-    rate: f32,
-}
+use crate::thresholds::{MOST_POOLED_PER_S, NEGLIGIBLE_SURPLUS_PER_S, SELDOM_PER_S};
+use crate::time::{LONGEST_WINDOW_MS, Ms};
 
 /// The lists of one round. They are empty between two rounds, and a shard keeps them for their memory.
 #[derive(Default)]
 pub struct Scratch {
     by_router: ByRouter,
     shared: SharedAdditions,
-    learned: Vec<Learned>,
+    pooling: Pooling,
 }
 
 impl Key {
@@ -91,25 +51,22 @@ impl Key {
         let exposure_ms = self.baselines.exposure_ms;
         self.baselines.watched_from.take_if(|_| exposure_ms > 2 * MEMORY_MS);
         self.baselines.relearning.take_if(|it| now > it.from + 2 * MEMORY_MS);
-        let (watched_from, distrusted) = (self.watched_from(), self.distrusted.clone());
+        let distrusted = self.distrusted.clone();
         // A flood that too few routers have shown waits for the slowest cache, which may confirm it.
         let learnable_until = |router: RouterIndex| match distrusted.iter().any(|it| it.router == router) {
             true => routers[router].learnable_until.min(routers.all_complete_until),
             false => routers[router].learnable_until,
         };
         self.distrusted.retain(|distrust| distrust.flooded_at > learnable_until(distrust.router));
-        // With no class, it is that of the classes which are neither claimed nor learned anew.
-        let all_watched_from = self.baselines.watched_from;
-        let gain_of = |router: RouterIndex, class: Option<Class>| {
-            let is_claimed = class.is_some_and(|class| claimed.has(class));
-            // Its rows fade like those of a router that has nothing.
-            if routers[router].standing == Standing::Departed && !is_claimed {
-                return Gain::new(heard_ms, exposure_ms);
-            }
-            let is_trusted = !is_claimed && distrusted.iter().all(|distrust| distrust.router != router);
-            let heard_ms = if is_trusted { routers.learnable_since(since, Some(router)) } else { 0 };
-            let watched_ms = routers[router].exposure_since(class.map_or(all_watched_from, &watched_from));
-            Gain::new(heard_ms.min(watched_ms), watched_ms.min(exposure_ms))
+        let gains = Gains {
+            routers,
+            heard_ms: routers.each_learnable_since(since),
+            of_departed: Gain::new(heard_ms, exposure_ms),
+            exposure_ms,
+            watched_from: self.baselines.watched_from,
+            relearning: self.baselines.relearning,
+            claimed,
+            distrusted: &distrusted,
         };
         let others = self.traffic_beside(growing, routers);
         let shared_ms = exposure_ms.min(routers.exposure_ms());
@@ -119,14 +76,15 @@ impl Key {
             (routers.mean_learnable_since(since) as f32 / shared_ms.clamp(1, MEMORY_MS) as f32).min(1.0);
         self.fade_shared(shared_gain.replaced, heard, claimed);
         self.take_learnable(now, routers, room, learnable_until, &mut scratch.by_router);
-        self.learn_rows(routers, claimed, gain_of, scratch);
+        let (rounds, most_pooled) = (shared_gain.rounds, MOST_POOLED_PER_S * shared_gain.replaced);
+        let pooling = PoolingTerms { routers, groups: &terms.groups, rounds, most_pooled };
+        self.learn_rows(&pooling, &gains, scratch);
         self.learn_shared(&mut scratch.shared, routers, shared_gain);
-        self.pool_seldom_rows(&mut scratch.learned, routers, &terms.groups, shared_gain);
-        let note_peak = |level: &mut Level| level.note_peak(shared_gain.is_young);
         let shared = Class::ALL.into_iter().zip(&mut self.baselines.shared);
-        shared.filter(|&(class, _)| has_peaks(class)).for_each(|(_, shared)| note_peak(&mut shared.pool));
-        self.baselines.lengths.iter_mut().for_each(|lengths| lengths.iter_mut().for_each(note_peak));
-        self.baselines.areas.levels_mut().for_each(|(_, level)| note_peak(level));
+        shared
+            .filter(|&(class, _)| has_peaks(class))
+            .for_each(|(_, shared)| shared.pool.note_peak(shared_gain.is_young));
+        self.baselines.all_shared_mut().for_each(|levels| levels.note_peaks(shared_gain.is_young));
         self.grow_with_other_traffic(growing, others, routers);
         self.settle(routers, terms);
     }
@@ -144,8 +102,10 @@ impl Key {
             level.usual() >= NEGLIGIBLE_SURPLUS_PER_S * sample(slot)
                 && routers[router].standing != Standing::Departed
         });
-        additions.share(baselines, routers.liars(), |slot| gain.rounds * gain.per_unit * sample(slot));
-        for (&(_, slot), level) in &mut baselines.surpluses.0 {
+        additions.share(baselines, routers.liars(), gain.rounds * gain.per_unit, sample);
+        let surpluses = &mut baselines.surpluses.0;
+        surpluses.shrink_to(surpluses.len() + surpluses.len() / 4);
+        for (&(_, slot), level) in surpluses {
             if level.usual() >= SELDOM_PER_S * sample(slot) {
                 level.note_peak(gain.is_young);
             }
@@ -159,8 +119,8 @@ impl Key {
             shared.prior *= 1.0 - prior_share;
             shared.pool.recent *= 1.0 - share;
         }
-        let areas = self.baselines.areas.levels_mut().filter(|&(class, _)| !claimed.has(class));
-        areas.for_each(|(_, level)| level.recent *= 1.0 - share);
+        let areas = self.baselines.areas.iter_mut().filter(|&(class, _)| !claimed.has(class));
+        areas.for_each(|(_, levels)| levels.fade(1.0 - share));
         for (&(_, slot), level) in &mut self.baselines.surpluses.0 {
             if !slot.class().map_or_else(|| claimed.iter().any(has_lengths), |class| claimed.has(class)) {
                 level.recent *= 1.0 - share;
@@ -168,9 +128,10 @@ impl Key {
         }
         // The classes share the levels of lengths, so those stand still with any of them.
         let lengths = self.baselines.lengths.iter_mut().filter(|_| !claimed.iter().any(has_lengths));
-        lengths.for_each(|lengths| lengths.iter_mut().for_each(|level| level.recent *= 1.0 - share));
+        lengths.for_each(|lengths| lengths.fade(1.0 - share));
     }
 
+    #[inline(never)]
     fn take_learnable(
         &mut self,
         now: Ms,
@@ -181,18 +142,21 @@ impl Key {
     ) {
         // Samples that are yet to be weighed need their windows, so those are learned in the next round.
         let weighed_until = self.moments_from(routers).unwrap_or(Ms::MAX) - LONGEST_WINDOW_MS - 1;
-        let (prefix, grids, watched_from) = (self.prefix, self.grids(), self.watched_from());
+        let cuts: [_; MOST_GRIDS] = std::array::from_fn(|depth| Cut::of(self.prefix.length(), depth as u8));
+        let (cuts, watched_from) = (&cuts[..self.grids().into()], self.watched_from());
         let is_newly_watched = self.baselines.watched_from.is_some() || self.baselines.relearning.is_some();
         by_router.set_routers(routers.len());
         self.log.take_learnable(
             now,
+            #[inline(always)]
             |router| learnable_until(router).min(weighed_until),
             room,
+            #[inline(always)]
             |entry| {
                 let &Entry { router, at, weight, class, length, destination, .. } = entry;
                 let was_watched = !is_newly_watched || Some(at) > watched_from(class);
                 if was_watched && routers[router].coverage.was_heard_at(at) {
-                    let position = Position::of(prefix, grids, destination);
+                    let position = Position::of(cuts, destination);
                     by_router.add(router, Learnable { weight, class, length, position });
                 }
             },
@@ -204,94 +168,67 @@ impl Key {
         if self.prefix.is_host() { 0 } else { Grid::count_in(self.prefix) }
     }
 
-    /// Gives every row its new mean, and a new row to each router and class that has samples and no row.
+    /// Gives every row its new mean, and a new row to each router and class that has samples and no row. Those that do
+    /// not matter go into the pool.
+    #[inline(never)]
     fn learn_rows(
         &mut self,
-        routers: &Routers,
-        claimed: ClassSet,
-        gain_of: impl Fn(RouterIndex, Option<Class>) -> Gain,
-        Scratch { by_router, shared, learned }: &mut Scratch,
+        terms: &PoolingTerms,
+        gains: &Gains<impl Fn(RouterIndex) -> Ms>,
+        Scratch { by_router, shared, pooling }: &mut Scratch,
     ) {
-        let (policy, grids, learns_lengths) = (self.policy(), self.grids(), !claimed.iter().any(has_lengths));
+        let (policy, routers, claimed) = (self.policy(), terms.routers, gains.claimed);
+        let count = self.grids();
+        let grids = Class::ALL.map(|class| if policy.can_flood(class) { count } else { 0 });
+        let learns_lengths = !claimed.iter().any(has_lengths);
+        let with_lengths =
+            ClassSet::from_iter(Class::ALL.into_iter().filter(|&it| learns_lengths && has_lengths(it)));
         let apart = self.baselines.relearning.map_or(claimed, |it| claimed | it.classes);
         let (mut rows, mut additions) = (&self.baselines.rows[..], [(0, 0.0); CLASSES]);
         rows.iter().for_each(|row| by_router.include(row.router));
-        by_router.drain(|router, samples| {
-            let (usual_gain, mut classes) = (gain_of(router, None), ClassSet::default());
-            let gain_of = |class| if apart.has(class) { gain_of(router, Some(class)) } else { usual_gain };
-            for Learnable { weight, class, length, position } in samples {
-                let pps = weight * gain_of(class).per_unit;
-                for depth in 0..if policy.can_flood(class) { grids } else { 0 } {
-                    shared.add(Some(Grid { class, depth }), position.area(depth), router, pps);
+        by_router.drain(
+            #[inline(always)]
+            |router, samples| {
+                let (usual_gain, mut classes) = (gains.usual(router), ClassSet::default());
+                let gain_of =
+                    |class| if apart.has(class) { gains.of_class(router, class) } else { usual_gain };
+                let router_weight = routers[router].pooling_weight();
+                for Learnable { weight, class, length, position } in samples {
+                    let pps = weight * gain_of(class).per_unit;
+                    for depth in 0..grids[class as usize] {
+                        shared.add(Some(Grid { class, depth }), position.area(depth), router, pps);
+                    }
+                    if with_lengths.has(class) {
+                        let per_s = pps / policy.thinned(class, router_weight);
+                        shared.add(None, length_place(class, length) as u8, router, per_s);
+                    }
+                    let (samples, added_pps) = &mut additions[class as usize];
+                    (*samples, *added_pps, classes) =
+                        (*samples + 1, *added_pps + pps, classes | class.into());
                 }
-                if learns_lengths && has_lengths(class) {
-                    let per_s = pps / policy.thinned(class, routers[router].pooling_weight());
-                    shared.add(None, length_place(class, length) as u8, router, per_s);
+                let mut own;
+                (own, rows) = rows.split_at(rows.iter().take_while(|row| row.router == router).count());
+                for class in own.iter().fold(classes, |classes, row| classes | row.class.into()).iter() {
+                    let (gain, (samples, added_pps)) =
+                        (gain_of(class), std::mem::take(&mut additions[class as usize]));
+                    let weight = policy.thinned(class, router_weight);
+                    let mut row = Row { router, class, level: Level::default(), baseline_pps: 0.0 };
+                    if let [first, rest @ ..] = own
+                        && first.class == class
+                    {
+                        (row, own) = (*first, rest);
+                    } else if pooling.takes_new(terms, (router, class), samples, added_pps / weight) {
+                        continue;
+                    }
+                    row.level.recent = row.level.recent * (1.0 - gain.replaced) + added_pps;
+                    if has_peaks(class) {
+                        row.level.note_peak(gain.is_young);
+                    }
+                    pooling.add(row, samples, weight);
                 }
-                let (samples, added_pps) = &mut additions[class as usize];
-                (*samples, *added_pps, classes) = (*samples + 1, *added_pps + pps, classes | class.into());
-            }
-            let mut own;
-            (own, rows) = rows.split_at(rows.iter().take_while(|row| row.router == router).count());
-            let router_weight = routers[router].pooling_weight();
-            for class in own.iter().fold(classes, |classes, row| classes | row.class.into()).iter() {
-                let (gain, (samples, added_pps)) =
-                    (gain_of(class), std::mem::take(&mut additions[class as usize]));
-                let mut row = Row { router, class, level: Level::default(), baseline_pps: 0.0 };
-                if let [first, rest @ ..] = own
-                    && first.class == class
-                {
-                    (row, own) = (*first, rest);
-                }
-                row.level.recent = row.level.recent * (1.0 - gain.replaced) + added_pps;
-                if has_peaks(class) {
-                    row.level.note_peak(gain.is_young);
-                }
-                let weight = policy.thinned(class, router_weight);
-                learned.push(Learned { row, samples, weight, rate: row.level.usual() / weight });
-            }
-        });
-    }
-
-    /// Keeps the rows that matter, and moves the others into the pool.
-    fn pool_seldom_rows(
-        &mut self,
-        learned: &mut Vec<Learned>,
-        routers: &Routers,
-        groups: &[Group],
-        gain: Gain,
-    ) {
-        let mut largest = [[0.0f32; UNPOOLED_ROUTERS]; CLASSES];
-        for &Learned { ref row, mut rate, .. } in &*learned {
-            for held in &mut largest[row.class as usize] {
-                (*held, rate) =
-                    (if rate > *held { rate } else { *held }, if rate < *held { rate } else { *held });
-            }
-        }
-        // A guard is weighed without the pool, so its routers keep their rows.
-        let is_guard =
-            |row: &Row| groups.iter().any(|group| group.is_guard() && group.counts(&routers[row.router]));
-        learned.retain_mut(|&mut Learned { ref mut row, samples, weight, rate }| {
-            let is_seldom = rate < SELDOM_PER_S && samples as f32 <= 2.0 * gain.rounds;
-            let is_spare = || rate < largest[row.class as usize][UNPOOLED_ROUTERS - 1] && !is_guard(row);
-            if is_seldom && (rate < NEGLIGIBLE_PER_S || is_spare()) {
-                // A router refills the pool no faster than a few samples would, however heavy it says they are.
-                let recent = row.level.recent / weight;
-                let pooled = recent.min(MOST_POOLED_PER_S * gain.replaced);
-                self.baselines.shared[row.class as usize].pool.recent += pooled;
-                if pooled == recent {
-                    return false;
-                }
-                row.level = row.level.blend(1.0 - pooled / recent, Level::default(), 0.0);
-            }
-            true
-        });
-        let rows = &mut self.baselines.rows;
-        rows.clear();
-        if !(learned.len()..=learned.len() * 3 / 2 + 4).contains(&rows.capacity()) {
-            *rows = Vec::with_capacity(learned.len() * 9 / 8);
-        }
-        rows.extend(learned.drain(..).map(|it| it.row));
+            },
+        );
+        pooling.finish(terms, &mut self.baselines);
     }
 }
 

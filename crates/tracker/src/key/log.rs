@@ -1,8 +1,7 @@
 //! A key's samples, from their arrival until they are learned or a track takes them.
 
-use super::ring::Ring;
+use super::ring::{Both, Ring};
 use crate::intake::Entry;
-use crate::prefetch::Wanted;
 use crate::room::MemoryQuota;
 use crate::routers::RouterIndex;
 use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms, PROMPT_MS};
@@ -16,9 +15,9 @@ const RECOUNTED_EVERY: usize = 1024;
 #[derive(Default)]
 #[repr(C)]
 pub struct Log {
+    unusual: Option<Box<Unusual>>,
     /// These are also in the order of time, to within [`PROMPT_MS`].
     prompt: Ring,
-    unusual: Option<Box<Unusual>>,
 }
 
 #[derive(Default)]
@@ -52,26 +51,27 @@ impl RouterCounts {
 impl Log {
     #[inline]
     pub fn len(&self) -> usize {
-        self.prompt.len() + self.late().len()
-    }
-
-    /// Asks for the memory that the next prompt sample will be written to.
-    #[inline]
-    pub fn prefetch(&self, wanted: &mut Wanted) {
-        self.prompt.prefetch(wanted);
+        self.prompt.len() + self.unusual.as_ref().map_or(0, |it| it.late.len())
     }
 
     /// So many of the cell's routers may be `liars`.
     #[inline(always)]
-    pub fn push(&mut self, entry: Entry, is_late: bool, liars: usize, room: &mut MemoryQuota) {
+    pub fn push(
+        &mut self,
+        entry: &Entry,
+        key_length: u8,
+        is_late: bool,
+        liars: usize,
+        room: &mut MemoryQuota,
+    ) {
         room.hold_entry(entry.router);
         let ring = if is_late { &mut self.unusual.get_or_insert_default().late } else { &mut self.prompt };
-        ring.push(entry);
+        ring.push(entry, key_length, &mut room.spare_chunks);
         if let Some(Unusual { counts: Some(counts), .. }) = self.unusual.as_deref_mut() {
             counts.add(entry.router);
-        } else if !is_late
+        } else if self.prompt.len().is_multiple_of(RECOUNTED_EVERY)
             && self.prompt.len() >= LONG_LOG
-            && self.prompt.len().is_multiple_of(RECOUNTED_EVERY)
+            && !is_late
         {
             self.count_few_routers(liars);
         }
@@ -95,7 +95,7 @@ impl Log {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Entry> + Clone {
-        self.prompt.iter().chain(self.late().iter())
+        Both([self.prompt.iter(), self.late().iter()])
     }
 
     /// The last to arrive, up to so many of each list.
@@ -117,16 +117,17 @@ impl Log {
     pub fn since(&self, time: Ms) -> impl Iterator<Item = Entry> + Clone {
         // Whatever comes before a sample that is this old is itself too old, wherever the search lands.
         let skipped = self.prompt.count_until(time - PROMPT_MS - 1);
-        self.prompt.range(skipped..self.prompt.len()).chain(self.late().iter())
+        Both([self.prompt.range(skipped..self.prompt.len()), self.late().iter()])
     }
 
     /// Takes out the samples that `take` accepts.
     pub fn take(&mut self, room: &mut MemoryQuota, take: impl FnMut(&Entry) -> bool) {
-        self.take_among(self.prompt.len(), room, take);
+        self.take_among(Ms::MAX, room, take);
     }
 
     /// Takes out the samples that are no longer needed to find a flood. Those of a router whose
     /// watermark stands still are taken too in the end.
+    #[inline(always)]
     pub fn take_learnable(
         &mut self,
         now: Ms,
@@ -134,25 +135,45 @@ impl Log {
         room: &mut MemoryQuota,
         mut learn: impl FnMut(&Entry),
     ) {
-        let old = self.prompt.iter().take_while(|entry| entry.at <= now - LONGEST_WINDOW_MS).count();
-        self.take_among(old, room, |entry| {
-            let until = learnable_until(entry.router).max(now - LATEST_MS - LONGEST_WINDOW_MS);
-            (entry.at <= until).then(|| learn(entry)).is_some()
-        });
+        self.take_among(
+            now - LONGEST_WINDOW_MS,
+            room,
+            #[inline(always)]
+            |entry| {
+                let is_learnable = entry.at <= learnable_until(entry.router)
+                    || entry.at <= now - LATEST_MS - LONGEST_WINDOW_MS;
+                if is_learnable {
+                    learn(entry);
+                }
+                is_learnable
+            },
+        );
     }
 
-    /// Looks at so many of the first prompt samples, and at all late ones.
-    fn take_among(&mut self, prompt: usize, room: &mut MemoryQuota, mut take: impl FnMut(&Entry) -> bool) {
-        let mut counts = self.unusual.as_mut().and_then(|it| it.counts.take());
-        let mut release = |router| {
-            room.release_entry(router);
-            counts.iter_mut().for_each(|counts| counts.remove(router));
-        };
-        let mut take = |entry: &Entry| take(entry).then(|| release(entry.router)).is_some();
-        self.prompt.take(prompt, &mut take);
-        if let Some(unusual) = &mut self.unusual {
-            unusual.late.take(unusual.late.len(), &mut take);
-            unusual.counts = counts.filter(|_| self.prompt.len() >= LONG_LOG);
+    /// Looks at the first prompt samples, as long as they are from up to `until`, and at all late ones.
+    #[inline(always)]
+    fn take_among(&mut self, until: Ms, room: &mut MemoryQuota, mut take: impl FnMut(&Entry) -> bool) {
+        let Self { unusual, prompt } = self;
+        let (late, mut counts) = unusual.as_deref_mut().map(|it| (&mut it.late, it.counts.take())).unzip();
+        let mut spare = std::mem::take(&mut room.spare_chunks);
+        for (ring, until) in [(&mut *prompt, until)].into_iter().chain(late.map(|late| (late, Ms::MAX))) {
+            ring.take(
+                until,
+                &mut spare,
+                #[inline(always)]
+                |entry| {
+                    let is_taken = take(entry);
+                    if is_taken {
+                        room.release_entry(entry.router);
+                        counts.iter_mut().flatten().for_each(|counts| counts.remove(entry.router));
+                    }
+                    is_taken
+                },
+            );
+        }
+        room.spare_chunks = spare;
+        if let Some(unusual) = unusual {
+            unusual.counts = counts.flatten().filter(|_| prompt.len() >= LONG_LOG);
         }
         self.unusual.take_if(|it| it.late.is_empty() && it.counts.is_none());
     }

@@ -7,12 +7,15 @@ mod bucket;
 mod by_router;
 pub mod claimed;
 pub mod edges;
+mod gains;
 pub mod gauges;
 pub mod learning;
 pub mod log;
 pub mod naming;
+pub mod packed;
+mod pooling;
 pub mod ramps;
-mod ring;
+pub mod ring;
 pub mod rise;
 mod router_table;
 mod untested;
@@ -53,17 +56,21 @@ pub struct Distrust {
     pub flooded_at: Ms,
 }
 
-// A calm sample touches only the first two cache lines, which end in the gauges' first fields.
+// A calm sample touches one cache line, from the last fields of the gauges to the first of the log.
 #[repr(C, align(64))]
 pub struct Key {
-    pub log: Log,
+    /// The narrowest victim first. Only [`Self::add_claim`] adds one.
+    pub claims: Vec<Claim>,
+    pub prefix: Prefix,
+    /// When its log last had no room for a sample.
+    pub thinned_at: Ms,
+    pub gauges: Gauges,
     /// That of its prefix, which its table gives it.
     pub digest: Digest,
-    /// The narrowest victim first.
-    pub claims: Vec<Claim>,
-    pub gauges: Gauges,
+    /// If not, it has none.
+    pub may_have_claims: bool,
+    pub log: Log,
     pub listed: Listed,
-    pub prefix: Prefix,
     /// The classes of which a flood that began elsewhere may claim samples that are still in the log.
     pub stale_classes: ClassSet,
     /// A key with a flood in it is free.
@@ -78,11 +85,11 @@ pub struct Key {
     pub parted_at: Ms,
     /// Since when it is known to lie outside the list.
     pub unlisted_at: Option<Ms>,
-    /// When its log last had no room for a sample.
-    pub thinned_at: Ms,
     /// When a block has logged its samples as finely as a host does.
     pub fine: Range<Ms>,
 }
+
+const _: () = assert!(std::mem::offset_of!(Key, digest) % 64 == 24);
 
 impl Key {
     pub fn new(prefix: Prefix, listed: Listed, baselines: Baselines) -> Self {
@@ -90,6 +97,7 @@ impl Key {
             log: Log::default(),
             digest: 0,
             claims: Vec::new(),
+            may_have_claims: false,
             listed,
             prefix,
             stale_classes: ClassSet::default(),
@@ -115,15 +123,14 @@ impl Key {
     /// Asks for the fields that a sample will need.
     #[inline]
     pub fn prefetch(&self, wanted: &mut Wanted) {
-        wanted.line(&self.log);
         wanted.line(&self.digest);
     }
 
     /// Asks for the lists that learning will go through.
     pub fn prefetch_baselines(&self, wanted: &mut Wanted) {
-        self.log.prompt().prefetch_oldest(wanted);
+        self.log.prompt().prefetch_list(wanted);
         wanted.list(&self.baselines.rows);
-        self.baselines.lengths.iter().for_each(|lengths| wanted.list(&**lengths));
+        self.baselines.lengths.iter().for_each(|lengths| wanted.list(std::slice::from_ref(&**lengths)));
         self.baselines.areas.prefetch(wanted);
         self.gauges.prefetch_all(wanted);
     }
@@ -173,6 +180,12 @@ impl Key {
         !self.prefix.is_host() && !self.is_warm(routers)
     }
 
+    /// Its claims. A key that has none is spared their cache line.
+    #[inline]
+    pub fn standing_claims(&self) -> &[Claim] {
+        if self.may_have_claims { &self.claims } else { &[] }
+    }
+
     pub fn floods(&self) -> impl Iterator<Item = FloodId> {
         self.claims.iter().filter_map(Claim::flood)
     }
@@ -180,6 +193,7 @@ impl Key {
     pub fn add_claim(&mut self, claim: Claim) {
         // What passed for a tunnel's other sizes may have been this flood.
         self.rise.tunnel.take_if(|shape| claim.selector.classes.has(sieve::classes(*shape)[0]));
+        self.may_have_claims = true;
         self.claims.reserve_exact(1);
         self.claims.push(claim);
         self.claims.sort_by_key(|claim| (!claim.selector.victim.length(), claim.role));
@@ -254,7 +268,7 @@ impl Key {
             }
             shared[class as usize].pool = shared[class as usize].pool.times(share);
             for grid in Grid::all(class, part).filter(|_| most_pps > 0.0) {
-                baselines.areas.of_mut(grid).fill(Level::standing(most_pps));
+                *baselines.areas.of_mut(grid) = [Level::standing(most_pps); _].into();
             }
         }
         baselines.learn_only_the_future(routers);

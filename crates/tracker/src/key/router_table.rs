@@ -43,6 +43,9 @@ impl<T> RouterTable<T> {
 
     #[inline]
     pub fn get_mut(&mut self, router: RouterIndex) -> Option<&mut T> {
+        if self.0.is_empty() {
+            return None;
+        }
         let place = self.place(router);
         self.0.get_mut(place)?.as_mut().map(|(_, value)| value)
     }

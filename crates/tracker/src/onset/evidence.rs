@@ -102,7 +102,7 @@ impl<'a> Evidence<'a> {
             Shape::Volume => 0.0,
             _ => 1.0,
         };
-        evidence.routers = window.routers.iter().map(|&own| evidence.of_router(own, share)).collect();
+        evidence.routers = evidence.of_routers(&window.routers, share);
         if sieve.shape() != Shape::Volume {
             evidence.follow_the_end_of_thinning();
             evidence.add_shared(share);
@@ -245,12 +245,28 @@ impl<'a> Evidence<'a> {
     }
 
     /// `share` of the baseline of the shape's classes can be of the shape. The rest is other traffic.
-    fn of_router(&self, own: RouterSamples<'a>, share: f32) -> RouterEvidence<'a> {
+    fn of_routers(&self, routers: &[RouterSamples<'a>], share: f32) -> Vec<RouterEvidence<'a>> {
+        let (weight_of, is_warm) = (self.window.weights_of(self.class()), self.window.of.is_warm());
+        let mut each = Vec::with_capacity(routers.len());
+        for &own in routers {
+            each.push(self.of_router(own, share, is_warm, &weight_of));
+        }
+        each
+    }
+
+    #[inline(always)]
+    fn of_router(
+        &self,
+        own: RouterSamples<'a>,
+        share: f32,
+        is_key_warm: bool,
+        weight_of: impl Fn(f32) -> f32,
+    ) -> RouterEvidence<'a> {
         let [mut samples, mut packets, mut bits, mut explained_packets] = [0.0; 4];
-        let mut has_kin = false;
+        let (mut has_kin, is_whole_key) = (false, self.victim == self.window.of.key.prefix);
         for entry in own.entries {
             match self.sieve.sort(&entry.header()) {
-                Sorted::Shaped if self.victim.has(entry.destination) => {
+                Sorted::Shaped if is_whole_key || self.victim.has(entry.destination) => {
                     samples += 1.0;
                     packets += entry.weight;
                     bits += entry.bits();
@@ -270,17 +286,13 @@ impl<'a> Evidence<'a> {
             let most_pps = if are_padded { row.level.settled() } else { f32::INFINITY };
             baseline_pps += row.baseline_pps_for(self.shape()).min(most_pps) * share;
             // A cold key's rows are only bounds, which must not take away what explains its shape.
-            if self.window.of.is_warm() {
+            if is_key_warm {
                 usually_explained_pps += row.level.recent.min(row.baseline_pps)
                     * (1.0 - share)
                     * self.sieve.explained_by(row.class);
             }
         }
-        let weight = if samples > 0.0 {
-            packets / samples
-        } else {
-            self.window.weight_of(self.class(), own.router.weight)
-        };
+        let weight = if samples > 0.0 { packets / samples } else { weight_of(own.router.weight) };
         let expected_pps = f32::max(baseline_pps, self.rare_share() * usually_explained_pps);
         let explained_packets = explained_packets - usually_explained_pps * self.window.seconds();
         let expected = expected_pps * self.window.seconds() / weight;
@@ -302,7 +314,7 @@ impl<'a> Evidence<'a> {
     fn follow_the_end_of_thinning(&mut self) {
         let Window { liars, ends_at, .. } = *self.window;
         let is_stale = |it: &RouterEvidence| it.samples == 0.0 && it.own.router.was_lately_thinned(ends_at);
-        if !self.routers.iter().any(is_stale) {
+        if !self.window.may_be_thinned || !self.routers.iter().any(is_stale) {
             return;
         }
         let finer = self.sum(liars, |it| it.samples) / self.samples_at_usual_weights();
@@ -324,7 +336,7 @@ impl<'a> Evidence<'a> {
     /// What the victim's other guards have lost of the shape may have failed over to this one.
     fn lost_by_other_guards(&self, share: f32) -> f32 {
         let lost = |other: &Window<'a>| {
-            let each = other.routers.iter().map(|&own| self.of_router(own, share));
+            let each = self.of_routers(&other.routers, share).into_iter();
             let sure_loss =
                 |it: RouterEvidence| (it.expected - by_chance(it.samples).max(it.samples)) * it.weight;
             trimmed(each.map(sure_loss), other.liars).max(0.0)
@@ -401,13 +413,18 @@ impl<'a> Evidence<'a> {
             self.shared_expected += pps * self.window.seconds() * samples / packets.max(1.0);
         }
         // The shared baseline of other traffic can only cancel other traffic that is there.
-        let explained = trimmed(self.routers.iter().map(|router| router.explained.max(0.0)), liars);
-        self.shared_credit = (finer * self.window.expected(credit_per_s)).min(explained);
+        if credit_per_s > 0.0 {
+            let explained = trimmed(self.routers.iter().map(|router| router.explained.max(0.0)), liars);
+            self.shared_credit = (finer * self.window.expected(credit_per_s)).min(explained);
+        }
     }
 
     /// How many samples of the shape it has for each that the same packets gave while the baselines were learned. None
     /// unless they are finer than any were then. It goes by their own weights, since an overload's thinning ends at once.
     fn refinement(&self) -> Option<f32> {
+        if !self.window.may_be_thinned {
+            return None;
+        }
         let (policy, liars) = (self.window.of.key.policy(), self.window.liars);
         let samples = self.sum(liars, |it| it.samples);
         let was_thinned = |router: &Router| router.was_lately_thinned(self.window.ends_at);
@@ -530,7 +547,8 @@ impl<'a> Evidence<'a> {
     /// In a thin service each router has one sample, so even a router that may lie explains as much as one of the shape's
     /// kin does. Other traffic outnumbers the shape in any service, so with only that it takes one sample away.
     pub fn unexplained(&self, Trust { loudest, liars }: Trust, demand: &Demand) -> f32 {
-        let least = |it: &RouterEvidence| if it.has_kin { demand.most_explained() } else { 1.0 };
+        let most_explained = demand.most_explained();
+        let least = |it: &RouterEvidence| if it.has_kin { most_explained } else { 1.0 };
         excess_of_each(self.routers.iter().map(|it| (it.unexplained(), least(it))), loudest, liars)
             - self.shared_expected
             + self.shared_credit

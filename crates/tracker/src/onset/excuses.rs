@@ -21,6 +21,7 @@ use super::gate::narrowest_victim;
 use super::window::Window;
 use crate::classes::ClassSet;
 use crate::group::Group;
+use crate::intake::Entry;
 use crate::key::gauges::Excuse;
 use crate::thresholds::{DRAIN_BASELINES, FEWEST_EXCUSED_SAMPLES, LEAST_SPARE_SHARE, RISE};
 use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
@@ -69,13 +70,23 @@ impl Weighing<'_> {
         let mut excuses = Excuses { length_ms, work: gathered.len(), each: Vec::new() };
         for class in lacking {
             let by_router = gathered.chunk_by(|one, next| one.router == next.router);
-            let counts = by_router.map(|own| own.iter().filter(|it| it.class == class).count() as f32);
-            let (all, honest) = (counts.clone().sum::<f32>(), || trimmed(counts.clone(), routers.liars()));
-            if all < FEWEST_EXCUSED_SAMPLES || honest() < FEWEST_EXCUSED_SAMPLES {
+            let count = |own: &[Entry]| own.iter().filter(|it| it.class == class).count() as f32;
+            let all = count(&gathered);
+            // A key's guard may be all that sees it, and have fewer routers than can lie in the whole cell.
+            let honest_in = |group: &Group| {
+                let own = by_router
+                    .clone()
+                    .filter(|own| !group.is_guard() || group.counts(&routers[own[0].router]));
+                trimmed(own.map(count), group.liars(routers))
+            };
+            let honest = || terms.groups.iter().filter(is_here).map(honest_in).fold(0.0, f32::max);
+            let Some(honest) =
+                (all >= FEWEST_EXCUSED_SAMPLES).then(honest).filter(|&it| it >= FEWEST_EXCUSED_SAMPLES)
+            else {
                 continue;
-            }
+            };
             let spare = windows.iter().map(|window| window.spare_samples(class, &mut excuses.work));
-            let (spare, honest) = (spare.reduce(f32::min).unwrap_or(0.0), honest());
+            let spare = spare.reduce(f32::min).unwrap_or(0.0);
             if spare >= LEAST_SPARE_SHARE * honest {
                 let samples = (honest + spare.min(RISE * honest)).min(DRAIN_BASELINES * all);
                 let per_s = samples / seconds(length_ms);

@@ -33,12 +33,14 @@ impl Weighing<'_> {
 
     /// As [`Self::gather`], for one window alone.
     pub fn gather_enough(&self, anchor: &Anchor, length_ms: Ms) -> (Vec<Entry>, Strides) {
-        let mut counts = [const { Vec::new() }; CLASSES];
-        for (entry, _) in self.aged(anchor, length_ms) {
+        let mut counts = [const { Vec::<u32>::new() }; CLASSES];
+        self.aged(anchor, length_ms).for_each(|(entry, _)| {
             let by_router = &mut counts[entry.class as usize];
-            by_router.resize(self.routers.len(), 0u32);
+            if by_router.is_empty() {
+                *by_router = vec![0u32; self.routers.len()];
+            }
             by_router[usize::from(entry.router)] += 1;
-        }
+        });
         let strides = Class::ALL.map(|class| {
             let each = counts[class as usize].iter().filter(|&&count| count > 0).map(|&count| count as f32);
             let usual = self.key.gauges.baseline_per_s(class)
@@ -47,6 +49,9 @@ impl Weighing<'_> {
             ((trimmed(each, self.routers.liars()) / self.least_kept().max(KEPT_BASELINES * usual)) as u32)
                 .max(1)
         });
+        if strides == [1; _] {
+            return (self.gather(anchor, length_ms), strides);
+        }
         // Routers begin their strides at different places, or each would give a sample however few it has.
         let taken = self.aged(anchor, length_ms).filter_map(|(entry, age_ms)| {
             let (stride, count) =

@@ -11,7 +11,7 @@ use crate::group::Group;
 use crate::intake::Entry;
 use crate::routers::{PICKING_MS, Router, RouterIndex};
 use crate::sampling::{Breadth, SamplingPolicy};
-use crate::time::{LONGEST_WINDOW_MS, Ms, seconds};
+use crate::time::{LATEST_MS, LONGEST_WINDOW_MS, Ms, seconds};
 
 /// One router's samples and baselines for a key.
 #[derive(Clone, Copy)]
@@ -35,6 +35,8 @@ pub struct Window<'a> {
     pub ends_at: Ms,
     pub length_ms: Ms,
     pub strides: Strides,
+    /// Whether overload may have thinned any samples that its routers' baselines remember.
+    pub may_be_thinned: bool,
     pub routers: Vec<RouterSamples<'a>>,
     /// For a guard, the same window of the victim's other guards.
     pub other_guards: Vec<Window<'a>>,
@@ -56,15 +58,23 @@ impl Window<'_> {
 
     /// What one of its samples stands for on average, from a router that samples one in `router_weight`.
     pub fn weight_of(&self, class: Class, router_weight: f32) -> f32 {
+        self.weights_of(class)(router_weight)
+    }
+
+    /// The same for each weight that it is given.
+    #[inline]
+    pub fn weights_of(&self, class: Class) -> impl Fn(f32) -> f32 + use<> {
         let Weighing { key, now, .. } = *self.of;
-        let (weight, stride) =
-            (key.policy().thinned(class, router_weight), self.strides[class as usize] as f32);
+        let (policy, stride, length_s) = (key.policy(), self.strides[class as usize] as f32, self.seconds());
         let fine_ms = key.fine.end.min(now) - key.fine.start.max(now - self.length_ms);
-        if fine_ms <= 0 {
-            return stride * weight;
+        move |router_weight| {
+            let weight = policy.thinned(class, router_weight);
+            if fine_ms <= 0 {
+                return stride * weight;
+            }
+            let fine = SamplingPolicy { breadth: Breadth::Host, ..policy }.thinned(class, router_weight);
+            stride * weight / (1.0 + (weight / fine - 1.0) * seconds(fine_ms) / length_s)
         }
-        let fine = SamplingPolicy { breadth: Breadth::Host, ..key.policy() }.thinned(class, router_weight);
-        stride * weight / (1.0 + (weight / fine - 1.0) * seconds(fine_ms) / self.seconds())
     }
 
     /// How many samples it has for each that the key's usual thinning would leave.
@@ -91,10 +101,14 @@ impl Survey for Window<'_> {
 
 impl<'a> Weighing<'a> {
     /// The samples of the last `length_ms`, each with its age behind the end of its router's windows.
+    #[inline(always)]
     pub(super) fn aged(&self, anchor: &Anchor, length_ms: Ms) -> impl Iterator<Item = (Entry, Ms)> {
         let age = move |entry: &Entry| anchor.end_for(entry.router) - entry.at;
         let entries = self.key.log.since(anchor.earliest - length_ms);
-        entries.map(move |entry| (entry, age(&entry))).filter(move |(_, age)| (0..=length_ms).contains(age))
+        entries.filter_map(
+            #[inline(always)]
+            move |entry| Some((entry, age(&entry))).filter(|(_, age)| (0..=length_ms).contains(age)),
+        )
     }
 
     /// The samples of the last `length_ms` by router, newest first. Their times are moved so that all windows end now.
@@ -104,7 +118,10 @@ impl<'a> Weighing<'a> {
 
     pub(super) fn lay_out(&self, aged: impl Iterator<Item = (Entry, Ms)>) -> Vec<Entry> {
         let mut entries = Vec::with_capacity(aged.size_hint().1.unwrap_or(0));
-        aged.for_each(|(entry, age)| entries.push(Entry { at: self.now - age, ..entry }));
+        aged.for_each(
+            #[inline(always)]
+            |(entry, age)| entries.push(Entry { at: self.now - age, ..entry }),
+        );
         // Plain numbers sort several times faster than entries do.
         let number = |(place, entry): (u64, &Entry)| {
             u64::from(entry.router) << 48 | ((self.now - entry.at) as u64) << 32 | place
@@ -155,6 +172,7 @@ impl<'a> Weighing<'a> {
             ends_at: self.now,
             length_ms,
             strides: [1; _],
+            may_be_thinned: routers.iter().any(|own| own.router.was_lately_thinned(self.now - 2 * LATEST_MS)),
             other_guards: Vec::new(),
             routers,
         }

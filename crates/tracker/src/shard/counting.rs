@@ -28,16 +28,20 @@ pub struct Counting {
 }
 
 /// Until when some block in each /16 or /32 logs the samples that blocks are usually spared. Several may share a place.
-pub struct FineBlocks([Ms; 256]);
+pub struct FineBlocks {
+    each: [Ms; 256],
+    any: Ms,
+}
 
 impl FineBlocks {
     pub fn add(&mut self, block: Prefix, until: Ms) {
-        self.0[Self::place(block.first())] = until;
+        self.each[Self::place(block.first())] = until;
+        self.any = self.any.max(until);
     }
 
     #[inline]
     fn may_have(&self, now: Ms, address: u128) -> bool {
-        now < self.0[Self::place(address)]
+        now < self.any && now < self.each[Self::place(address)]
     }
 
     #[inline]
@@ -50,7 +54,14 @@ impl FineBlocks {
 impl Default for Counting {
     fn default() -> Self {
         let [hosts, steps, unfollowed] = Default::default();
-        Self { fine: FineBlocks([LONG_AGO; _]), annexes_until: LONG_AGO, visits: 0, hosts, steps, unfollowed }
+        Self {
+            fine: FineBlocks { each: [LONG_AGO; _], any: LONG_AGO },
+            annexes_until: LONG_AGO,
+            visits: 0,
+            hosts,
+            steps,
+            unfollowed,
+        }
     }
 }
 
@@ -61,14 +72,11 @@ struct Step {
     key: Option<KeyId>,
     observation: u16,
     length: u8,
+    /// Where the key may have the gauges of the sample's class.
+    gauges: u8,
 }
 
 impl Step {
-    #[inline]
-    fn prefix(&self, entry: &Entry) -> Prefix {
-        Prefix::new(entry.destination, self.length)
-    }
-
     /// With its weight for this key. None if it was thinned out of the blocks.
     #[inline]
     fn entry(&self, observation: &Observation) -> Option<Entry> {
@@ -89,23 +97,31 @@ impl Shard {
         let mut has_claims = false;
         for step in &mut steps {
             step.key = self.keys.confirm(step.digest, step.key);
-            has_claims |= step.key.is_some_and(|id| !self.keys[id].claims.is_empty());
+            if let Some(key) = step.key.map(|id| &self.keys[id]) {
+                let entry = &batch[usize::from(step.observation)].entry;
+                has_claims |= key.may_have_claims;
+                step.gauges = key.gauges.prefetch_class(entry.class, &mut self.wanted);
+                // Most samples of a key with a claim go to a flood, and not into its log.
+                if !key.may_have_claims {
+                    key.log.prompt().prefetch_next(&mut self.wanted);
+                    self.room.prefetch(step.digest, entry, key.log.len(), &mut self.wanted);
+                }
+            }
         }
+        self.wanted.fetch();
         if has_claims {
             self.give_to_floods(context, batch, &mut steps);
         }
-        steps.retain(|step| {
-            let Some(id) = step.key else {
-                unfollowed.push(*step);
-                return false;
-            };
-            let (key, entry) = (&self.keys[id], &batch[usize::from(step.observation)].entry);
-            key.gauges.prefetch_class(entry.class, &mut self.wanted);
-            key.log.prefetch(&mut self.wanted);
-            self.room.prefetch(step.digest, entry, key.log.len(), &mut self.wanted);
-            true
-        });
-        self.wanted.fetch();
+        // Chance decides which steps have a key, so nothing branches on it.
+        let mut followed = 0;
+        unfollowed.extend_from_slice(&steps);
+        for place in 0..steps.len() {
+            let step = steps[place];
+            (steps[followed], unfollowed[place - followed]) = (step, step);
+            followed += usize::from(step.key.is_some());
+        }
+        unfollowed.truncate(steps.len() - followed);
+        steps.truncate(followed);
         for step in unfollowed.drain(..) {
             let observation = &batch[usize::from(step.observation)];
             if let Some(entry) = step.entry(observation)
@@ -117,12 +133,13 @@ impl Shard {
         }
         for (step, id) in steps.iter().filter_map(|step| Some((step, step.key?))) {
             let entry = &batch[usize::from(step.observation)].entry;
-            self.keys[id].gauges.prefetch_parts(step.length, entry, &mut self.wanted);
+            self.keys[id].gauges.prefetch_parts(step.gauges, step.length, entry, &mut self.wanted);
         }
         self.wanted.fetch();
-        for (step, id) in steps.drain(..).filter_map(|step| Some((step, step.key?))) {
-            self.count_followed(context, id, &step, &batch[usize::from(step.observation)]);
+        for (step, id) in steps.iter().filter_map(|step| Some((step, step.key?))) {
+            self.count_followed(context, id, step, &batch[usize::from(step.observation)]);
         }
+        steps.clear();
         (self.counting.hosts, self.counting.steps, self.counting.unfollowed) = (hosts, steps, unfollowed);
     }
 
@@ -135,10 +152,10 @@ impl Shard {
         hosts: &mut Vec<Step>,
         steps: &mut Vec<Step>,
     ) {
-        hosts.extend(
-            (0..).zip(batch).map(|(place, it)| self.step(place, it, Prefix::host(it.entry.destination))),
-        );
-        self.wanted.fetch();
+        for (place, it) in (0..).zip(batch) {
+            hosts.push(self.step(place, Prefix::host(it.entry.destination)));
+        }
+        self.guess_keys(batch, hosts.iter_mut());
         self.prefetch_floods(hosts);
 
         for (host, observation) in hosts.drain(..).zip(batch) {
@@ -147,31 +164,44 @@ impl Shard {
                 || self.floods.has_carpets()
                 || self.counting.fine.may_have(context.now, observation.entry.destination);
             if has_blocks && !self.ends_at_host(&host, observation) {
-                let blocks = Prefix::host(observation.entry.destination).blocks(observation.listed.length);
-                blocks.for_each(|block| steps.push(self.step(host.observation, observation, block)));
+                for block in Prefix::host(observation.entry.destination).blocks(observation.listed.length) {
+                    steps.push(self.step(host.observation, block));
+                }
+            }
+        }
+        self.guess_keys(batch, steps.iter_mut().filter(|step| step.length < 128));
+    }
+
+    #[inline(always)]
+    fn step(&mut self, observation: u16, prefix: Prefix) -> Step {
+        let digest = self.keys.digester.of(prefix);
+        self.keys.prefetch(digest, &mut self.wanted);
+        Step { digest, key: None, observation, length: prefix.length(), gauges: u8::MAX }
+    }
+
+    /// Asks for each step's key, or for the counters that stand in for it.
+    #[inline(always)]
+    fn guess_keys<'a>(&mut self, batch: &[Observation], steps: impl Iterator<Item = &'a mut Step>) {
+        self.wanted.fetch();
+        for step in steps {
+            let (observation, is_host) = (&batch[usize::from(step.observation)], step.length == 128);
+            step.key = self.keys.guess(step.digest);
+            match step.key {
+                Some(id) => self.keys[id].prefetch(&mut self.wanted),
+                None if is_host || observation.block_weight > 0.0 => {
+                    self.unfollowed.prefetch(step.digest, is_host, observation.entry.class, &mut self.wanted)
+                }
+                None => {}
             }
         }
         self.wanted.fetch();
     }
 
-    #[inline(always)]
-    fn step(&mut self, place: u16, observation: &Observation, prefix: Prefix) -> Step {
-        let digest = self.keys.digester.of(prefix);
-        let key = self.keys.guess(digest);
-        match key {
-            Some(id) => self.keys[id].prefetch(&mut self.wanted),
-            None if prefix.is_host() || observation.block_weight > 0.0 => {
-                self.unfollowed.prefetch(digest, prefix.is_host(), observation.entry.class, &mut self.wanted)
-            }
-            None => {}
-        }
-        Step { digest, key, observation: place, length: prefix.length() }
-    }
-
     /// Whether a flood on the host takes the sample, and no block has any use for it.
     #[inline]
     fn ends_at_host(&self, host: &Step, observation: &Observation) -> bool {
-        let is_claimed = |id| self.keys[id].claims.iter().any(|claim| claim.takes(&observation.entry));
+        let is_claimed =
+            |id| self.keys[id].standing_claims().iter().any(|claim| claim.takes(&observation.entry));
         !self.floods.is_empty() && host.key.is_some_and(is_claimed)
     }
 
@@ -181,8 +211,9 @@ impl Shard {
             return;
         }
         steps.iter_mut().for_each(|step| step.key = self.keys.confirm(step.digest, step.key));
-        let keys = || steps.iter().filter_map(|step| step.key);
+        let keys = || steps.iter().filter_map(|step| step.key).filter(|&id| self.keys[id].may_have_claims);
         let floods = || keys().filter_map(|id| self.keys[id].claims.first()?.flood());
+        keys().for_each(|id| branches::prefetch_read_data::<_, 0>(&self.keys[id].claims));
         keys().for_each(|id| self.keys[id].prefetch_claim());
         floods().for_each(|id| self.floods[id].prefetch());
         floods().for_each(|id| self.floods[id].prefetch_tracks());
@@ -206,7 +237,8 @@ impl Shard {
     #[inline]
     fn give_to_flood(&mut self, context: Context, observation: &Observation, path: &[Step]) -> usize {
         let entry = &observation.entry;
-        let mut claims = path.iter().filter_map(|step| step.key).flat_map(|id| &self.keys[id].claims);
+        let mut claims =
+            path.iter().filter_map(|step| step.key).flat_map(|id| self.keys[id].standing_claims());
         let Some(&claim) = claims.find(|claim| claim.takes(entry)) else { return path.len() };
         if self.floods.lets_pass(context.now, &claim, entry) {
             return path.len();
@@ -218,7 +250,7 @@ impl Shard {
         if claim.is_exclusive() { 0 } else { 1 + own_key().unwrap_or(0) }
     }
 
-    #[inline]
+    #[inline(always)]
     fn count_followed(&mut self, context: Context, id: KeyId, step: &Step, observation: &Observation) {
         let Context { now, routers, .. } = context;
         let is_late = observation.is_slow || observation.entry.at < now - PROMPT_MS;
@@ -229,23 +261,23 @@ impl Shard {
         {
             self.log_finely(context, id, step, observation, is_late);
         } else if let Some(entry) = step.entry(observation) {
-            self.log(context, id, (step.prefix(&entry), observation.listed), entry, is_late);
+            self.log(context, id, (step.length, observation.listed), entry, is_late);
         }
     }
 
-    /// It is told the key's prefix and listing, so that a calm sample need not fetch the key's own copies.
+    /// It is told the key's length and listing, so that a calm sample need not fetch the key's own copies.
     #[inline(always)]
     pub(super) fn log(
         &mut self,
         Context { now, routers, .. }: Context,
         id: KeyId,
-        (prefix, listed): (Prefix, Listed),
+        (key_length, listed): (u8, Listed),
         entry: Entry,
         is_late: bool,
     ) {
-        let key = &mut self.keys[id];
+        let (key, prefix) = (&mut self.keys[id], Prefix::new(entry.destination, key_length));
         let (digest, policy, doubt_per_s) = (key.digest, listed.policy(prefix), routers.doubt_per_s());
-        let arrival = Arrival { now, entry: &entry, is_late, doubt_per_s, key: prefix, policy };
+        let arrival = Arrival { now, entry: &entry, is_late, doubt_per_s, key_length, policy };
         let mut has_risen = key.gauges.add(arrival, &key.baselines.surpluses);
         if listed.has_ceiling() && prefix.is_host() {
             has_risen |= key.gauges.add_volume(now, &entry, listed.volume_ceiling);
@@ -259,13 +291,16 @@ impl Shard {
                 policy.pick_share(entry.class, entry.weight, entry.length),
             );
         }
-        let spared = (is_on_loan && key.log.len() < SPARED_LOG).then_some(entry.weight);
-        let Some(weight) = spared.or_else(|| self.room.admit(now, digest, &entry, key.log.len())) else {
+        let weight = match key.log.len() {
+            ..SPARED_LOG if is_on_loan => Some(entry.weight),
+            log_len => self.room.admit(now, digest, &entry, log_len),
+        };
+        let Some(weight) = weight else {
             key.thinned_at = now;
             return;
         };
         let entry = Entry { weight, ..entry };
-        key.log.push(entry, is_late, routers.liars(), &mut self.room);
+        key.log.push(&entry, key_length, is_late, routers.liars(), &mut self.room);
         if has_risen {
             if !key.is_cold_block(routers) && !routers.has_many_liars() {
                 self.signs.on_rise(now, &mut key.rise);
@@ -288,14 +323,15 @@ impl Shard {
         let (Context { now, routers, .. }, key) = (context, &mut self.keys[id]);
         let fills_gauge = step.entry(observation).is_some_and(|entry| {
             let (doubt_per_s, policy) = (routers.doubt_per_s(), key.policy());
-            let arrival = Arrival { now, entry: &entry, is_late, doubt_per_s, key: key.prefix, policy };
+            let arrival =
+                Arrival { now, entry: &entry, is_late, doubt_per_s, key_length: step.length, policy };
             key.gauges.add(arrival, &key.baselines.surpluses)
         });
         let Some(weight) = self.room.admit(now, step.digest, &observation.entry, key.log.len()) else {
             return;
         };
         let entry = Entry { weight, ..observation.entry };
-        key.log.push(entry, is_late, routers.liars(), &mut self.room);
+        key.log.push(&entry, step.length, is_late, routers.liars(), &mut self.room);
         if fills_gauge || key.rise.classes.has(entry.class) {
             key.rise.add(now, &entry).into_iter().for_each(|due| self.to_weigh.add(due, step.digest));
             key.rise.has_late_news |= is_late;

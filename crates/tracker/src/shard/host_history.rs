@@ -10,6 +10,7 @@ use floodwatch_model::shape::Class;
 use crate::chance::Digest;
 use crate::classes::ClassSet;
 use crate::intake::Entry;
+use crate::key::packed::{Packed, network_of, time_near};
 use crate::prefetch::Wanted;
 use crate::time::{LONGEST_WINDOW_MS, Ms};
 
@@ -19,8 +20,10 @@ const MOST_SEARCHED: usize = 128;
 const CHAIN_SAMPLES: usize = 16;
 
 struct Link {
-    entry: Entry,
-    arrived: Ms,
+    host: Digest,
+    sample: Packed,
+    /// The low bits of the time.
+    arrived: u32,
     /// The number of the sample before it in its chain.
     previous: u32,
 }
@@ -54,10 +57,10 @@ impl HostHistory {
     }
 
     #[inline]
-    pub fn add(&mut self, now: Ms, host: Digest, entry: Entry) {
+    pub fn add(&mut self, now: Ms, host: Digest, entry: &Entry) {
         if self.ring.len() == self.ring.capacity() {
             if self.ring.len() >= self.most_samples
-                || self.ring.front().is_some_and(|it| it.arrived < now - LONGEST_WINDOW_MS)
+                || self.ring.front().is_some_and(|it| time_near(now, it.arrived) < now - LONGEST_WINDOW_MS)
             {
                 self.ring.pop_front();
                 self.first = self.first.wrapping_add(1);
@@ -67,7 +70,7 @@ impl HostHistory {
         }
         let (chain, number) = (self.chain_of(host), self.first.wrapping_add(self.ring.len() as u32));
         let previous = std::mem::replace(&mut self.latest[chain], number);
-        self.ring.push_back(Link { entry, arrived: now, previous });
+        self.ring.push_back(Link { host, sample: Packed::of(entry), arrived: now as u32, previous });
     }
 
     /// With the times of their arrival, the oldest first.
@@ -78,10 +81,10 @@ impl HostHistory {
         let latest = before(self.ring.len(), self.latest[self.chain_of(host)]);
         let chain = std::iter::successors(latest, |&place| before(place, self.ring[place].previous));
         let links = chain.take(MOST_SEARCHED).map(|place| &self.ring[place]);
-        let recent = links.take_while(|it| it.arrived >= now - LONGEST_WINDOW_MS);
-        let mut own = Vec::from_iter(
-            recent.filter(|it| it.entry.destination == address).map(|it| (it.arrived, it.entry)),
-        );
+        let recent =
+            links.take_while(|it| (now - LONGEST_WINDOW_MS..=now).contains(&time_near(now, it.arrived)));
+        let unpack = |it: &Link| (time_near(now, it.arrived), it.sample.entry(network_of(address), now));
+        let mut own = Vec::from_iter(recent.filter(|it| it.host == host).map(unpack));
         own.reverse();
         own
     }
@@ -111,7 +114,7 @@ fn a_host_gets_its_own_recent_samples_across_a_wrap_of_their_numbers() {
             source_port,
             destination_port,
         };
-        history.add(40 * at, destination as Digest, entry);
+        history.add(40 * at, destination as Digest, &entry);
     }
     let arrivals = Vec::from_iter(history.of_host(40_000, 70, 70).into_iter().map(|(arrived, _)| arrived));
     assert_eq!(arrivals, [30_800, 34_800, 38_800]);

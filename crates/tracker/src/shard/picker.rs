@@ -9,6 +9,7 @@ use floodwatch_model::shape::{CLASSES, Class};
 use crate::chance::Digest;
 use crate::prefetch::Wanted;
 use crate::routers::MEMORY_MS;
+use crate::sampling::{larger, smaller};
 
 /// The recent count fades in this many seconds. A key is picked when that count reaches one.
 pub const RECENT_S: f32 = 8.0;
@@ -67,7 +68,18 @@ impl Table {
 
     #[inline]
     fn wanted(&self, small: f32) -> f32 {
-        (self.added * self.sparseness).min(small).max(self.needed)
+        larger(smaller(self.added * self.sparseness, small), self.needed)
+    }
+
+    /// Beyond its `quota` of counters, it takes from the `spare` ones.
+    #[cold]
+    fn grow(&mut self, small: f32, quota: usize, spare: &mut usize) {
+        while self.wanted(small) > self.counters.len() as f32 {
+            let beyond_quota = (2 * self.counters.len()).saturating_sub(quota.max(self.counters.len()));
+            let Some(left) = spare.checked_sub(beyond_quota) else { break };
+            *spare = left;
+            self.counters.extend_from_within(..);
+        }
     }
 
     /// Sets its unit back to one, and gives back the room that a storm has left. No key's count is lowered by that.
@@ -142,21 +154,17 @@ impl Picker {
     #[inline]
     pub fn prefetch(&self, key: Digest, class: Class, wanted: &mut Wanted) {
         let table = &self.tables[class as usize];
-        wanted.line(&table.counters[table.place(key)]);
+        wanted.line(table.counters.as_ptr().wrapping_add(table.place(key)));
     }
 
     /// Adds a sample that is `share` of the count, and returns the recent count if that is now one or more.
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, key: Digest, class: Class, share: f32) -> Option<f32> {
         let table = &mut self.tables[class as usize];
         table.added += share;
         table.needed += share * (share * COUNTERS_PER_SHARE).clamp(LEAST_PER_COUNT, COUNTERS_PER_COUNT);
-        while table.wanted(self.small) > table.counters.len() as f32 {
-            let beyond_quota =
-                (2 * table.counters.len()).saturating_sub(self.quota.max(table.counters.len()));
-            let Some(spare) = self.spare.checked_sub(beyond_quota) else { break };
-            self.spare = spare;
-            table.counters.extend_from_within(..);
+        if table.wanted(self.small) > table.counters.len() as u32 as f32 {
+            table.grow(self.small, self.quota, &mut self.spare);
         }
         let place = table.place(key);
         let counter = &mut table.counters[place];

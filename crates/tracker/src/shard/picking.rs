@@ -45,7 +45,7 @@ impl Unfollowed {
     }
 
     /// Asks for what a sample of a key that is not followed will need.
-    #[inline]
+    #[inline(always)]
     pub fn prefetch(&self, key: Digest, is_host: bool, class: Class, wanted: &mut Wanted) {
         self.picker.prefetch(key, class, wanted);
         if is_host && HostHistory::keeps(class) {
@@ -57,7 +57,7 @@ impl Unfollowed {
 impl Shard {
     /// Returns the key if it is followed from now on. A followed key is not counted, or it would get every key
     /// picked that shares its counters.
-    #[inline]
+    #[inline(always)]
     pub(super) fn count_unfollowed(
         &mut self,
         context: Context,
@@ -76,7 +76,7 @@ impl Shard {
         // An earlier sample of the batch may have picked it.
         let id = self.keys.find_digest(digest).or_else(|| self.pick(context, entry, prefix, listed, count?));
         if id.is_none() && is_kept {
-            self.unfollowed.history.add(context.now, digest, *entry);
+            self.unfollowed.history.add(context.now, digest, entry);
         }
         id
     }
@@ -125,7 +125,13 @@ impl Shard {
     fn log_host_history(&mut self, context: Context, id: KeyId) {
         let Key { prefix: host, digest, listed, .. } = self.keys[id];
         for (now, entry) in self.unfollowed.history.of_host(context.now, digest, host.first()) {
-            self.log(Context { now, ..context }, id, (host, listed), entry, entry.at < now - PROMPT_MS);
+            self.log(
+                Context { now, ..context },
+                id,
+                (host.length(), listed),
+                entry,
+                entry.at < now - PROMPT_MS,
+            );
         }
     }
 
@@ -171,6 +177,11 @@ impl Shard {
             Baselines { exposure_ms, watched_from, relearning, day: context.day, ..Baselines::default() };
         baselines.learn_only_the_future(context.routers);
         let id = self.keys.insert(Key::new(prefix, listed, baselines));
+        let digest = self.keys[id].digest;
+        Class::ALL
+            .into_iter()
+            .for_each(|class| self.unfollowed.picker.prefetch(digest, class, &mut self.wanted));
+        self.wanted.fetch();
         for class in Class::ALL {
             let share = listed.policy(prefix).usual_pick_share(class, context.routers.typical_weight);
             self.keys[id].baselines.shared[class as usize].prior = self.prior(context, id, class, share);

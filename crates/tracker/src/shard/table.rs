@@ -8,6 +8,7 @@ use hashbrown::HashTable;
 use crate::chance::{Digest, Digester};
 use crate::key::Key;
 use crate::listings::Listed;
+use crate::prefetch::Wanted;
 use crate::prefix::Prefix;
 
 /// A key's place in its table. Another key may get it once that one is removed.
@@ -15,6 +16,29 @@ pub type KeyId = u32;
 
 /// Keys lie side by side in pages of so many, so a growing table copies none.
 const PAGE_KEYS: usize = 64;
+
+/// A key's place, under some more bits of its digest. The table's own seven would take one unknown host in ten for a key.
+#[derive(Clone, Copy, Debug)]
+struct Marked(u32);
+
+impl Marked {
+    const ID_MASK: u32 = (1 << 26) - 1;
+
+    fn new(id: KeyId, digest: Digest) -> Self {
+        assert!(id <= Self::ID_MASK, "no shard has the memory for so many keys");
+        Self(id | (digest >> 16) as u32 & !Self::ID_MASK)
+    }
+
+    #[inline]
+    fn id(self) -> KeyId {
+        self.0 & Self::ID_MASK
+    }
+
+    #[inline]
+    fn may_be(self, digest: Digest) -> bool {
+        self.0 ^ (digest >> 16) as u32 <= Self::ID_MASK
+    }
+}
 
 pub struct KeyTable {
     /// A key's address follows from its place, so it can be fetched ahead with no other cache miss.
@@ -24,7 +48,7 @@ pub struct KeyTable {
     pub digester: Digester,
     /// Five bytes for each key, so that it stays in the cache. A digest is secret, and long enough never to be another
     /// key's.
-    by_digest: HashTable<KeyId>,
+    by_digest: HashTable<Marked>,
     by_address: BTreeMap<Prefix, KeyId>,
 }
 
@@ -45,13 +69,21 @@ impl KeyTable {
 
     #[inline]
     pub fn find_digest(&self, digest: Digest) -> Option<KeyId> {
-        self.by_digest.find(digest, |&id| self[id].digest == digest).copied()
+        self.by_digest
+            .find(digest, |it| it.may_be(digest) && self[it.id()].digest == digest)
+            .map(|it| it.id())
+    }
+
+    /// Asks for what a [guess](Self::guess) will read.
+    #[inline]
+    pub fn prefetch(&self, digest: Digest, wanted: &mut Wanted) {
+        self.by_digest.find(digest, |_| true).into_iter().for_each(|it| wanted.line(it));
     }
 
     /// It reads no key's memory, and so may give a wrong key. None is always right.
     #[inline]
     pub fn guess(&self, digest: Digest) -> Option<KeyId> {
-        self.by_digest.find(digest, |_| true).copied()
+        self.by_digest.find(digest, |it| it.may_be(digest)).map(|it| it.id())
     }
 
     /// The key that was sought by a [guess](Self::guess), or by an earlier call of this.
@@ -119,8 +151,8 @@ impl KeyTable {
         let id = self.vacant.pop().unwrap_or_else(|| self.add_page());
         let (prefix, digest) = (key.prefix, self.digester.of(key.prefix));
         self[id] = Key { digest, ..key };
-        let digest_of = |&id: &KeyId| self.pages[place(id).0][place(id).1].digest;
-        self.by_digest.insert_unique(digest, id, digest_of);
+        let digest_of = |it: &Marked| self.pages[place(it.id()).0][place(it.id()).1].digest;
+        self.by_digest.insert_unique(digest, Marked::new(id, digest), digest_of);
         self.by_address.insert(prefix, id);
         id
     }
@@ -136,7 +168,7 @@ impl KeyTable {
 
     pub fn remove(&mut self, id: KeyId) -> Key {
         let key = std::mem::replace(&mut self[id], stand_in());
-        self.by_digest.find_entry(key.digest, |&other| other == id).expect("it is followed").remove();
+        self.by_digest.find_entry(key.digest, |other| other.id() == id).expect("it is followed").remove();
         self.by_address.remove(&key.prefix);
         self.vacant.push(id);
         key
@@ -146,6 +178,7 @@ impl KeyTable {
         let held = self.pages.len() * PAGE_KEYS - self.vacant.len();
         assert_eq!([self.by_digest.len(), self.by_address.len()], [held; 2]);
         for (&prefix, &id) in &self.by_address {
+            assert!(self[id].may_have_claims || self[id].claims.is_empty());
             assert_eq!((self[id].prefix, self.find(prefix)), (prefix, Some(id)));
         }
     }

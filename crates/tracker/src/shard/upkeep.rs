@@ -9,7 +9,6 @@ use super::{Context, Shard};
 use crate::baseline::Relearning;
 use crate::claim::Selector;
 use crate::key::Key;
-
 use crate::prefix::Prefix;
 use crate::removals::REMOVED_ROW_MS;
 use crate::report::Reporter;
@@ -52,10 +51,10 @@ impl Shard {
         let Context { now, day, routers, listings } = context;
         let id = self.to_learn.take_due(now)?;
         self.keys[id].prefetch_baselines(&mut self.wanted);
-        self.to_learn
-            .next()
-            .into_iter()
-            .for_each(|next| self.wanted.list(std::slice::from_ref(&self.keys[next])));
+        let next = self.to_learn.next().map(|next| std::slice::from_ref(&self.keys[next]));
+        self.wanted.list(next.unwrap_or_default());
+        self.wanted.fetch();
+        self.keys[id].gauges.prefetch_areas(&mut self.wanted);
         self.wanted.fetch();
         let mut work = LEAST_WORK + self.drop_claimed_samples(now, id);
         // A flood that has waited this long must not become its own baseline.
@@ -79,7 +78,7 @@ impl Shard {
         // By then every log has been cleared of an ended flood's samples, and no more can come.
         let forgotten = routers.all_complete_until.max(now - LATEST_MS) - 2 * LONGEST_WINDOW_MS;
         key.claims.retain(|claim| claim.reaches(forgotten));
-
+        key.may_have_claims = !key.claims.is_empty();
         key.former_baselines.retain(|former| now < former.holds_until);
         key.forget_old_annexes(now);
         key.rise.forget_if_long_over(now);

@@ -51,7 +51,7 @@ fn key(peaks: KeyPeaks, KeyMeans { net, exposure_ms, shared, rows }: KeyMeans) -
         day: None,
         shared: shared.into_iter().map(of_all).collect(),
         rows: rows.into_iter().enumerate().map(of_router).collect(),
-        lengths: lengths(&peaks, exposure_ms),
+        lengths: lengths(&peaks, exposure_ms).map(|all| Box::new((*all).into())),
         areas: None,
         surpluses: Vec::new(),
     }

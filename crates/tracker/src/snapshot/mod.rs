@@ -19,9 +19,9 @@ use serde::{Deserialize, Serialize};
 
 use self::keys::SavedKeys;
 use self::list::SavedList;
-use crate::baseline::LENGTH_LEVELS;
 use crate::baseline::areas::Areas;
 use crate::baseline::level::Level;
+use crate::baseline::levels::Levels;
 use crate::baseline::surplus::Slot;
 use crate::key::Key;
 use crate::prefix::Prefix;
@@ -76,7 +76,7 @@ struct SavedKey {
     shared: Vec<SavedShared>,
     rows: Vec<SavedRow>,
     /// None if it is not known how its baselines divide into lengths.
-    lengths: Option<Box<[Level; LENGTH_LEVELS]>>,
+    lengths: Option<Box<Levels>>,
     /// None if it is not known where in a block they lie.
     areas: Option<Areas>,
     surpluses: Vec<(VantageId, Slot, Level)>,
@@ -190,14 +190,14 @@ impl Snapshot {
     fn is_sane(&self) -> bool {
         let is_sane = |key: SavedKey| {
             let shared = key.shared.iter().flat_map(|shared| [shared.pool, Level::standing(shared.prior)]);
-            let lengths = key.lengths.iter().flat_map(|lengths| **lengths);
+            let lengths = key.lengths.iter().flat_map(|lengths| lengths.all());
             key.rows
                 .iter()
                 .map(|row| row.level)
                 .chain(shared)
                 .chain(lengths)
                 .chain(key.surpluses.iter().map(|&(.., level)| level))
-                .chain(key.areas.iter().flat_map(Areas::levels))
+                .chain(key.areas.iter().flat_map(Areas::iter).flat_map(|(_, levels)| levels.all()))
                 .all(Level::is_sane)
         };
         self.keys.decode().all(|key| key.is_some_and(is_sane))

@@ -6,6 +6,7 @@ use rustc_hash::FxHashSet;
 use super::{SavedKey, Snapshot};
 use crate::baseline::areas::Grid;
 use crate::baseline::level::Level;
+use crate::baseline::levels::{LEVELS, Levels};
 use crate::baseline::{Row, has_lengths};
 use crate::key::Key;
 use crate::listings::Listings;
@@ -153,7 +154,7 @@ impl Replaced {
             Class::ALL.into_iter().filter(|&class| !key.prefix.is_host() && policy.can_flood(class));
         for grid @ Grid { class, .. } in classes.flat_map(|class| Grid::all(class, key.prefix)) {
             let brought = match &saved.areas {
-                Some(areas) => areas.of(grid).map(|levels| levels.map(aged)),
+                Some(areas) => areas.of(grid).map(|levels| levels.all().map(aged)),
                 None => Some(
                     [Level::standing(saved.pps_of(class, policy.thinned(class, routers.typical_weight))); _],
                 ),
@@ -161,16 +162,14 @@ impl Replaced {
             let Some(brought) = brought.filter(|levels| levels.iter().any(|it| it.usual() > 0.0)) else {
                 continue;
             };
-            for (own, brought) in baselines.areas.of_mut(grid).iter_mut().zip(brought) {
-                *own = own.blend(1.0, brought, 1.0);
-            }
+            add(baselines.areas.of_mut(grid), brought);
         }
         if saved.lengths.is_some() || of_any_length > 0.0 {
-            for (place, own) in baselines.lengths.get_or_insert_default().iter_mut().enumerate() {
-                let brought =
-                    saved.lengths.as_ref().map_or(Level::standing(of_any_length), |it| aged(it[place]));
-                *own = own.blend(1.0, brought, 1.0);
-            }
+            let brought = saved.lengths.as_ref().map(|levels| levels.all().map(aged));
+            add(
+                baselines.lengths.get_or_insert_default(),
+                brought.unwrap_or([Level::standing(of_any_length); _]),
+            );
         }
     }
 
@@ -191,4 +190,10 @@ impl SavedKey {
 
 fn at_most_the_memory(exposure_ms: u64) -> Ms {
     exposure_ms.min(MEMORY_MS.cast_unsigned()).cast_signed()
+}
+
+fn add(own: &mut Levels, brought: [Level; LEVELS]) {
+    own.change(|all| {
+        all.iter_mut().zip(brought).for_each(|(own, brought)| *own = own.blend(1.0, brought, 1.0))
+    });
 }
