@@ -1,6 +1,6 @@
-# A calm sample's cache lines, and the shapes that are never tried
+# A calm sample's cache lines
 
-**Problem.** The aim was a tracker that costs calm traffic several times less, in time and in memory: 100 to 150 ns for a sample. **That was missed.** A warm sample takes a fifth fewer instructions, a cold one a third fewer, and the tracker holds a fifth to a quarter less memory. This page says what gave that, what failed, and what stands in the way.
+**Problem.** The aim was a tracker that costs calm traffic several times less, in time and in memory: 100 to 150 ns for a sample. **That was missed.** A warm sample takes a fifth fewer instructions, and the tracker holds a fifth to a quarter less memory. Two changes to weighing were built too, and [held back](#what-was-held-back). This page says what gave that, what failed, and what stands in the way.
 
 **Method.** Recorded sFlow was played to a bare tracker in virtual time, with a poll every 18 ms unless it asked for haste. The machine had four to five runnable threads for each core, and one program's speed swung twofold within a minute. So old and new ran at once on one core, and a time is still good only to about a sixth. Instructions were counted by callgrind, in builds without LTO, and are exact. Memory is the live heap at the end.
 
@@ -11,6 +11,8 @@
 | that region's guards | 64; 16 | about 11,000, all coarse | the same 9 |
 
 ## The result
+
+These figures include the two changes that were held back. The warm sample and the memory do not depend on those, since a warm tracker hardly weighs. The cold cost without them was not measured.
 
 | | before | after |
 |---|---|---|
@@ -30,9 +32,9 @@ Each against the step before.
 | change | gain |
 |---|---|
 | Logs in chunks of 16 samples that pass between keys; a grid's levels side by side; packed samples in the hosts' history; one line of a key for a calm sample; most samples pooled without a row. These were not measured apart | All of the memory. With the later changes, learning takes 24% fewer instructions and counting 19% fewer. But **time changed by only −5 to +2%** |
-| Plain counts rule out shapes before their sieves are built; bare counts go before a cold key's gate; a guard's keys get excuses; the table of keys is fetched ahead | Cold time falls by 15% on one collector and on the entrances, and by half on the guards |
-| The log's fold and each router's figures are inlined, and tests for thinning are skipped where there was none; hosts' shapes are ruled out too; a negligible surplus is never stored | Cold instructions fall by 12 to 16% |
-| A block leaves a lone host's flood to that host's key | Weighing amid floods on the entrances: 3,770 to 2,180 million instructions. Their whole run: 19.3 to 18.1 s. The guards gain nothing |
+| Plain counts rule out shapes before their sieves are built, and go before a cold key's gate (held back); a guard's keys get excuses; the table of keys is fetched ahead | Cold time falls by 15% on one collector and on the entrances, and by half on the guards |
+| The log's fold and each router's figures are inlined, and tests for thinning are skipped where there was none; hosts' shapes are ruled out too (held back); a negligible surplus is never stored | Cold instructions fall by 12 to 16% |
+| A block leaves a lone host's flood to that host's key (held back) | Weighing amid floods on the entrances: 3,770 to 2,180 million instructions. Their whole run: 19.3 to 18.1 s. The guards gain nothing |
 
 - **Guards never had an excuse.** It counts from the samples that are left without the *cell's* f routers, and a /16's guard has 8 routers where f is 16. It now counts from whichever group has most left. So [what an excuse loses](the-cost-of-a-calm-sample.md#excuses) now holds for those keys too.
 - **A grid's levels take 264 bytes in place of 640 only on a key's first day.** Afterwards the older peaks take 448 more, which learning does not read. So about two fifths of the gain in memory lasts only for a day.
@@ -42,11 +44,17 @@ Each against the step before.
 - **Prefetching a dozen steps ahead, amid the work,** was up to twice as fast as gathered prefetches in a bare loop over 16 or 64 MB. In the tracker it was 15% *slower* than the code before. One prefetch of a log's end took a quarter of counting's time. The bare loop does that too at 256 MB: 230 ns a line, against 43 when gathered. So prefetches are still gathered.
 - **Huge pages** for the heap gave a quarter on one traffic with that variant, and nothing on another, in one run each. The machine had few to give.
 - **The first wrong guess was again that fewer lines and instructions would show as time.** Chunks put a log on more pages, which may have taken the gain back. That is inferred, since the machine has no counters.
-- **Counting all hosts of a batch before their blocks** saved a pass, but changed who gets a key when room is short. A test of overrun routers failed, and passed again with the old order. Charging the plain counts as a whole weighing slowed a tracker with little time in the same way.
+- **Counting all hosts of a batch before their blocks** saved a pass, but changed who gets a key when room is short. A test of overrun routers failed, and so did one of a tracker with little time. Both passed again with the old order, and with the plain counts charged as an eighth of a weighing. The two were not tried apart.
+
+## What was held back
+
+`experiments/fewer-shapes` has the plain counts and the lone host. An earlier form passed all 698 of the rig's tests. It lacked the lone host, counted a batch's hosts first, and charged the plain counts in full.
+
+The last form fails `a_range_across_the_middle_of_a_wide_prefix_is_held_against_one_limit` and `a_restart_ends_no_prefix_that_has_only_a_share_of_its_ranges_limit`. One prefix of a range of surges is not under an attack 12 s after the onset, and others are named only after 10 s. The cause was not traced, and that run had other new commits beneath it. The guess is that cheaper weighings rest for less time, which moves the searches that find a range. If so, a range's name depends on the luck of that schedule, and that is the fault to cure first.
 
 ## Decisions
 
-Old and new got the same samples, on fresh seeds, as a cell of 32 entrances and a cell of guards.
+With all changes, old and new got the same samples, on fresh seeds, as a cell of 32 entrances and a cell of guards.
 
 | | runs, before and after | other times |
 |---|---|---|
