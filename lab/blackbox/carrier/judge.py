@@ -83,6 +83,13 @@ class Run:
             onset = clock.true(clock.t0 + event["at"] - WARM_UP_S)
             region, victim = f"r{event['cell']}", IPv4Network(event["dst"])[0]
             self.floods.append(Flood(region, victim, onset, onset + event["for"], event["believed_pps"]))
+        # A probe that was drawn on a victim of the campaign only adds to an attack that is open.
+        campaign = {flood.victim: flood for flood in self.floods if not flood.is_probe}
+        self.floods = [
+            flood
+            for flood in self.floods
+            if not (flood.victim in campaign and campaign[flood.victim].onset < flood.onset)
+        ]
         self.floods.sort(key=lambda flood: flood.victim)
         self.stamps = Stamps(out, lambda host, at: clocks[host].true(at))
         self.forms: dict[Name, int] = {}
