@@ -25,8 +25,7 @@ use floodwatch_config::HubFile;
 use floodwatch_daemon::certificate::{certified_key, check_fits, expiry};
 use floodwatch_daemon::signals::{Signal, Signals};
 use floodwatch_daemon::systemd::{Pulse, bad_configuration};
-use floodwatch_server::shared::{Renewable, listen, wake_promptly};
-use tokio::runtime::Builder;
+use floodwatch_server::shared::{Renewable, listen, runtime, wake_promptly};
 use tokio::sync::{mpsc, watch};
 use tracing::{error, info, warn};
 
@@ -42,8 +41,7 @@ const PULSE_EVERY: Duration = Duration::from_millis(250);
 pub fn run(path: &Path, file: HubFile) -> Result<()> {
     let mut signals = Signals::listen()?;
     wake_promptly();
-    let runtime =
-        Builder::new_multi_thread().worker_threads(WORKERS).thread_name("api").enable_all().build()?;
+    let runtime = runtime("api", WORKERS)?;
     let _inside = runtime.enter();
     let metrics = Metrics::new();
     let (address, mut certificate) = (file.listen()?, None);

@@ -47,7 +47,7 @@ pub use crate::disk::{Archive, Disk, DiskEvent};
 pub use crate::gate::GateMetrics;
 pub use crate::lists::Lists;
 pub use crate::metrics::{AttackMetrics, DiskMetrics, Labelled, StatusMetrics, add, get};
-pub use crate::priority::wake_promptly;
+pub use crate::priority::{runtime, wake_promptly};
 pub use crate::revisions::Saver;
 pub use crate::space::keep_measuring;
 pub use crate::tls::Renewable;
