@@ -1,12 +1,13 @@
 //! What the fold reads of the configuration in force.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodwatch_model::former::{MOST_FORMER, thin};
 use floodwatch_model::groups::{Guard, Prefix};
 use floodwatch_model::ids::{CellId, GroupId};
-use floodwatch_model::names::{RegionName, VantageId};
+use floodwatch_model::keys::CollectorId;
+use floodwatch_model::names::{RegionName, ServerName, VantageId};
 use floodwatch_model::run::{JudgeId, Owner, Run, RunState};
 use floodwatch_model::time::{REVISION_TAKES, UnixMs};
 use floodwatch_model::topology::{Cell, Collector, Topology};
@@ -26,6 +27,8 @@ pub struct Roster {
     cells: BTreeMap<CellId, usize>,
     /// The place of each router's cell. Every witness of every run is looked up, at each review.
     seats: Arc<FxHashMap<VantageId, usize>>,
+    /// For each cell's place, the collectors that hear any of its routers.
+    collectors: Arc<[BTreeSet<CollectorId>]>,
     /// The withdrawals of keys that this server has seen, by region. The next fold of each puts them in the ledger.
     revoked: BTreeMap<RegionName, BTreeMap<VantageId, u64>>,
     /// Earlier versions, oldest first, for the floods that are reported late.
@@ -45,10 +48,18 @@ impl Roster {
         let ids = topology.cells().iter().map(|cell| topology.cell_id(&cell.name));
         let cells = topology.cells().iter().enumerate();
         let seats = cells.flat_map(|(place, cell)| cell.roster.iter().map(move |seat| (seat.vantage, place)));
+        let seats = FxHashMap::from_iter(seats);
+        let mut collectors = vec![BTreeSet::new(); topology.cells().len()];
+        for collector in topology.collectors() {
+            for &place in collector.vantages.iter().filter_map(|vantage| seats.get(vantage)) {
+                collectors[place].insert(collector.id);
+            }
+        }
         Self {
             cells: ids.zip(0..).collect(),
             widenings: Widenings::after(version, topology.prefixes()),
-            seats: Arc::new(seats.collect()),
+            seats: seats.into(),
+            collectors: collectors.into(),
             topology,
             version,
             routers_version: version,
@@ -303,6 +314,22 @@ impl Roster {
             GroupId::Guard(_) => self.members(run).len(),
         };
         self.topology.tolerance().liars(routers)
+    }
+
+    /// Those that hear any router of the run's group. A cell's cost no walk over its routers, since each tick asks.
+    pub fn collectors(&self, run: &Run) -> BTreeSet<CollectorId> {
+        if let GroupId::Cell(id) = run.group {
+            return self.cells.get(&id).map(|&place| self.collectors[place].clone()).unwrap_or_default();
+        }
+        let members = self.members(run);
+        let hears_one =
+            |it: &&Collector| members.iter().any(|member| it.vantages.binary_search(member).is_ok());
+        self.topology.collectors().iter().filter(hears_one).map(|collector| collector.id).collect()
+    }
+
+    /// Those of the cell that the run's group stands for.
+    pub fn judges(&self, run: &Run) -> &[ServerName] {
+        self.cell_of(run).and_then(|id| self.cell(id)).map_or(&[], |cell| &cell.judges)
     }
 
     /// The routers of the run's group, sorted.

@@ -99,17 +99,8 @@ impl Handovers {
 
 /// The newest boot of each collector of the run's group, and this server if it is one of its judges.
 fn owners_of(state: &FoldState, roster: &Roster, run: &Run, me: Incarnation) -> Vec<Incarnation> {
-    let (topology, members) = (roster.topology(), roster.members(run));
-    let collectors = topology.collectors().iter().filter(|_| run.victim.is_some());
-    let collectors = collectors
-        .filter(|collector| members.iter().any(|member| collector.vantages.binary_search(member).is_ok()));
-    let mut judges = members
-        .first()
-        .and_then(|&first| topology.seat(first))
-        .into_iter()
-        .flat_map(|(cell, _)| &cell.judges);
-    let is_judge = judges.any(|judge| Owner::Judge(JudgeId::of(judge)) == me.owner);
-    let owners = collectors.map(|collector| Owner::Collector(collector.id));
+    let is_judge = roster.judges(run).iter().any(|judge| Owner::Judge(JudgeId::of(judge)) == me.owner);
+    let owners = roster.collectors(run).into_iter().filter(|_| run.victim.is_some()).map(Owner::Collector);
     let newest_boot = |owner| {
         let boots = state.senders().iter().filter(|(sender, _)| sender.owner == owner);
         boots.max_by_key(|(_, sender)| sender.current_at).map(|(&sender, _)| sender)
