@@ -242,7 +242,7 @@ pub struct Piece {
     pub question: u64,
     pub place: u8,
     pub count: u8,
-    /// The time in which the sender was sampling the flood.
+    /// The time in which the sender was sampling the flood. For a calm, its later half.
     pub period: Period,
     pub headers: Vec<Header>,
 }

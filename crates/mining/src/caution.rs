@@ -171,13 +171,15 @@ impl Caution {
 }
 
 /// Whether the rule's packets are only in the later half of the calm, as those of a flood are that began too thin to be
-/// noticed. Each router's calm is halved by itself, so that no liar moves another's middle.
+/// noticed. Each router's calm is halved by itself, so that no liar moves another's middle. The victim's other packets halve
+/// it, or if it has none, the middle that the router's collector gives.
 fn has_begun_lately(traffic: &Traffic, rule: Match) -> bool {
     let early = traffic.calm.chunk_by(same_router).flat_map(|own| {
         let (matched, mut others): (Vec<&Point>, Vec<_>) =
             own.iter().partition(|it| may_match(traffic, rule, it));
         others.sort_by_key(|it| it.header.at_ms);
         let middle = others.get(others.len() / 2).map(|it| it.header.at_ms);
+        let middle = middle.or_else(|| traffic.calm_middles.get(&own[0].router()).copied());
         matched.into_iter().filter(move |it| middle.is_none_or(|middle| it.header.at_ms <= middle))
     });
     traffic.sure_count(early) == 0.0

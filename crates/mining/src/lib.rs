@@ -92,7 +92,7 @@ pub fn mine(traffic: &Traffic, in_force: &[Match], maturity: Maturity) -> Vec<Ma
 /// A flood's first few samples may have shown no way around a router's service, and later ones do. A rule that hides its
 /// flood is never replaced, since nothing shows that others would match that.
 fn without_overruling(traffic: &Traffic, in_force: &[Match]) -> Option<Vec<Match>> {
-    let is_contested = |&rule: &Match| traffic.objects_to(rule, false) && traffic.needs(rule);
+    let is_contested = |&rule: &Match| Caution::forbids_fixed(traffic, rule, false) && traffic.needs(rule);
     let (contested, others): (Vec<Match>, Vec<Match>) = in_force.iter().copied().partition(is_contested);
     contested.first()?;
     let (caution, fresh) = most_cautious_cover(traffic, false);

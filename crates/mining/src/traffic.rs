@@ -7,6 +7,7 @@ use floodwatch_model::flowspec::Match;
 use floodwatch_model::header::{AttackHeaders, Header};
 use floodwatch_model::sample::Sample;
 use floodwatch_model::shape::Class;
+use floodwatch_model::time::UnixMs;
 
 use crate::Maturity;
 use crate::caution::Caution;
@@ -52,7 +53,9 @@ pub struct Traffic {
     /// The sure count of `risen`.
     pub(crate) flood_count: f64,
     pub(crate) calm: Vec<Point>,
-    /// Whether that is of every group. Until it is, rules spare ordinary traffic of any kind.
+    /// By group and router, the middle of the calm's period.
+    pub(crate) calm_middles: BTreeMap<(usize, u32), UnixMs>,
+    /// Whether the calm is of every group. Until it is, rules spare ordinary traffic of any kind.
     pub(crate) is_calm_heard: bool,
     /// For each field, the calm traffic's values right beside which a rule may end.
     pub(crate) common_values: [CommonValues; 3],
@@ -68,7 +71,7 @@ pub struct Traffic {
 impl Traffic {
     /// Rules are mined only for what the `fixed` ones do not match.
     pub fn new(headers: &AttackHeaders, fixed: &[Match]) -> Self {
-        let (mut recent, mut calm) = (Vec::new(), Vec::new());
+        let (mut recent, mut calm, mut calm_middles) = (Vec::new(), Vec::new(), BTreeMap::new());
         for (group, own) in headers.groups.values().enumerate() {
             let points = |headers: &[Header], is_named| {
                 let sound = headers.iter().filter(|header| header.weight > 0.0 && header.weight.is_finite());
@@ -76,6 +79,7 @@ impl Traffic {
             };
             recent.extend([points(&own.flood, true), points(&own.other, false)].concat());
             calm.extend(points(&own.calm, false));
+            calm_middles.extend(own.calm_middles_ms.iter().map(|(router, &at)| ((group, router.0), at)));
         }
         for points in [&mut recent, &mut calm] {
             points.sort_by_key(Point::router);
@@ -85,6 +89,7 @@ impl Traffic {
             is_ipv6: recent.first().is_some_and(|own| own.header.destination.is_ipv6()),
             recent,
             calm,
+            calm_middles,
             is_calm_heard: headers.is_calm_heard(),
             ..Self::default()
         };
@@ -133,9 +138,16 @@ impl Traffic {
         self.sure_count(self.risen.iter().filter(|own| own.is_matched_by(&[rule]))) >= FEWEST_SAMPLES
     }
 
-    /// Whether a rule would drop over 1% of the victim's own traffic. Say whether the flood has ever needed it.
+    /// Whether a fixed rule would drop over 1% of the victim's own traffic. Say whether the flood has ever needed it.
+    ///
+    /// Packets whose ports the export hides count neither for nor against it, or any ordinary UDP would withhold it.
     pub fn objects_to(&self, rule: Match, is_needed: bool) -> bool {
-        Caution::forbids_fixed(self, rule, is_needed)
+        let is_blind = |own: &Point| own.header.may_hide_ports() && own.header.passes(rule).is_none();
+        if !self.calm.iter().any(is_blind) {
+            return Caution::forbids_fixed(self, rule, is_needed);
+        }
+        let calm = self.calm.iter().filter(|own| !is_blind(own)).copied().collect();
+        Caution::forbids_fixed(&Self { calm, ..self.clone() }, rule, is_needed)
     }
 
     /// The same for a mined rule, of which fewer samples are enough, whatever f routers say.
@@ -272,7 +284,7 @@ impl Traffic {
 }
 
 impl Point {
-    fn router(&self) -> (usize, u32) {
+    pub fn router(&self) -> (usize, u32) {
         (self.group, self.header.vantage.0)
     }
 

@@ -89,6 +89,10 @@ pub struct GroupHeaders {
     pub other: Vec<Header>,
     /// The victim's packets of the ten minutes before the attack, outside earlier attacks.
     pub calm: Vec<Header>,
+    /// By router, the time before which a steady service would have half of its calm samples.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, u64>)]
+    pub calm_middles_ms: BTreeMap<VantageId, UnixMs>,
 }
 
 impl AttackHeaders {
@@ -224,7 +228,7 @@ impl Header {
     }
 
     /// Whether the export may have missed the packet's ports, and with them the signs of a fragment.
-    fn may_hide_ports(&self) -> bool {
+    pub fn may_hide_ports(&self) -> bool {
         self.sure_protocol().is_none()
             || (self.is_unsure(Sample::UNSURE_PORTS) && self.source_port | self.destination_port == 0)
     }

@@ -56,7 +56,9 @@ impl KnownCalm {
         }
         headers.groups.values_mut().for_each(|group| group.calm.clear());
         for (name, known) in &*self.groups {
-            headers.groups.entry(name.clone()).or_insert_with(|| known.clone()).calm.clone_from(&known.calm);
+            let group = headers.groups.entry(name.clone()).or_insert_with(|| known.clone());
+            group.calm.clone_from(&known.calm);
+            group.calm_middles_ms.clone_from(&known.calm_middles_ms);
         }
         headers.unheard.clone_from(&self.unheard);
     }
@@ -72,8 +74,7 @@ impl KnownCalm {
         self.unheard.clone_from(&headers.unheard);
         for (name, group) in &headers.groups {
             if group.calm.len() > self.groups.get(name).map_or(0, |known| known.calm.len()) {
-                let calm =
-                    GroupHeaders { liars: group.liars, calm: group.calm.clone(), ..Default::default() };
+                let calm = GroupHeaders { flood: Vec::new(), other: Vec::new(), ..group.clone() };
                 Arc::make_mut(&mut self.groups).insert(name.clone(), calm);
             }
         }

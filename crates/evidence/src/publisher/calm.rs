@@ -12,7 +12,7 @@ use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_tracker::FloodTest;
 use ipnet::IpNet;
 use rand::rngs::SmallRng;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::past::{Past, Pick};
 use super::victims::Victims;
@@ -34,6 +34,8 @@ pub(super) struct Calm {
     pub headers: Vec<Header>,
     /// Of any other router's traffic, nothing is known.
     pub heard: Vec<VantageId>,
+    /// A steady service has as many headers before this as within it.
+    pub later_half: Period,
 }
 
 /// All that a sender has to tell a calm from.
@@ -178,6 +180,27 @@ impl Gathering<'_> {
         length + self.until.since(calm_from)
     }
 
+    /// It goes by the samples that are kept, which thin with age, and leaves out each time in which a service could have
+    /// gone unseen: an earlier attack, or before one of the headers' routers was heard.
+    fn middle(&self, Sources { now, past, .. }: &Sources, routers: &[(VantageId, Heard)]) -> Option<UnixMs> {
+        self.headers.first()?;
+        let entrances = FxHashSet::from_iter(self.headers.iter().map(|header| header.vantage));
+        let heard = routers.iter().filter(|(router, _)| entrances.contains(router));
+        let heard_s = heard.map(|(_, own)| own.seconds).fold(REACH.as_secs_f64(), f64::min);
+        let mut from = now.wall - Duration::from_secs_f64(heard_s.max(0.0));
+        let (mut floods, mut sums, mut sum) = (self.floods.iter().peekable(), Vec::new(), 0.0);
+        for (at, share) in past.kept_shares(*now).take_while(|&(at, _)| at < self.until) {
+            while let Some((_, flood)) = floods.next_if(|(_, flood)| flood.from <= at) {
+                from = from.max(flood.until);
+            }
+            if at >= from {
+                sum += share;
+                sums.push((at, sum));
+            }
+        }
+        sums.into_iter().find(|&(_, so_far)| so_far > sum / 2.0).map(|(at, _)| at)
+    }
+
     pub fn finish(mut self, from: &Sources, routers: &[(VantageId, Heard)], rng: &mut SmallRng) -> Calm {
         let Sources { now, started, past, rows, .. } = *from;
         let is_long_enough = self.length(started.max(now.wall - REACH)) >= LEAST_CALM;
@@ -191,7 +214,9 @@ impl Gathering<'_> {
         let heard = routers.iter().filter(is_heard).map(|&(router, _)| router).collect();
         let length = self.length(now.wall - past.reach(now.mono)).max(CALM_MARGIN / 2);
         thin_calm(&mut self.headers, CALM_HEADERS, rows, rng);
-        Calm { headers: self.headers.iter().map(|&header| hourly(header, length)).collect(), heard }
+        let later_half = Period { from: self.middle(from, routers).unwrap_or(self.until), until: self.until };
+        let headers = self.headers.iter().map(|&header| hourly(header, length)).collect();
+        Calm { headers, heard, later_half }
     }
 }
 

@@ -167,11 +167,10 @@ impl<Server: Clone + Ord> Publisher<Server> {
         let sources = Sources { now, started, past, rows: &setup.prefixes, heard: &|| routers.heard() };
         let mut answer = |attack: Option<&AttackKey>, question: Question| {
             let Question { number, subject, most_headers, is_urgent } = question;
-            let mut items_of_calm = |Calm { mut headers, heard }, rng: &mut SmallRng| {
+            let mut items_of_calm = |Calm { mut headers, heard, later_half }, rng: &mut SmallRng| {
                 thin_calm(&mut headers, usize::from(most_headers).max(1), &setup.prefixes, rng);
                 let heard = heard.chunks(ROUTERS_IN_REQUEST).map(|some| Item::Heard(number, some.into()));
-                let period = Period { from: started, until };
-                heard.chain(answers::items_of(question, period, headers, (routers, known), rng)).collect()
+                heard.chain(answers::items_of(question, later_half, headers, (routers, known), rng)).collect()
             };
             let attack = match (subject, attack) {
                 (Subject::Search(search), _) => {

@@ -102,6 +102,14 @@ impl Past {
             .map_or(Duration::ZERO, |&(second, _)| now.since(Mono(Duration::from_secs(second))))
     }
 
+    /// When each second that has picks began, the oldest first, and roughly what share of its samples those are.
+    pub fn kept_shares(&self, now: Now) -> impl Iterator<Item = (UnixMs, f32)> {
+        self.seconds.iter().filter_map(move |(second, picks)| {
+            let age = now.mono.since(Mono(Duration::from_secs(*second)));
+            Some((now.wall - age, picks.first()?.factor.recip()))
+        })
+    }
+
     /// The picks that have arrived within that long, or up to a second more.
     pub fn picks_within(&self, now: Mono, age: Duration) -> impl Iterator<Item = &Pick> {
         let first = now.0.saturating_sub(age).as_secs();

@@ -83,6 +83,11 @@ impl Answer {
             && self.pieces.insert(place, headers).is_none()
     }
 
+    /// Where the period of its pieces begins.
+    pub fn since(&self) -> Option<UnixMs> {
+        self.whole.map(|(_, period)| period.from)
+    }
+
     pub fn has_begun(&self) -> bool {
         !self.pieces.is_empty()
     }

@@ -39,6 +39,8 @@ pub struct Reading {
     pub(super) traffic: BTreeMap<Subject, BTreeMap<RouterSet, Vec<Header>>>,
     /// The routers whose calm traffic that has. None if no calm was asked for.
     pub(super) heard: Option<BTreeSet<VantageId>>,
+    /// Where the later half of each router's calm headers' period begins.
+    pub(super) calm_middles: BTreeMap<VantageId, UnixMs>,
     /// Whether a sender had no room for all the addresses at which a rule matches.
     pub(super) is_crowded: bool,
 }
@@ -239,6 +241,8 @@ impl Reading {
                 let by_set = reading.traffic.entry(subject).or_default();
                 for (set, header) in answer.headers(now, sender, senders) {
                     by_set.entry(set).or_default().push(header);
+                    let middle = answer.since().filter(|_| subject.is_calm());
+                    reading.calm_middles.extend(middle.map(|middle| (header.vantage, middle)));
                 }
             }
         }
@@ -255,6 +259,9 @@ impl Reading {
             for (set, headers) in by_set {
                 let own = self.traffic.entry(subject).or_default().entry(set).or_default();
                 if headers.len() > own.len() {
+                    let routers = headers.iter().map(|header| header.vantage).filter(|_| subject.is_calm());
+                    self.calm_middles
+                        .extend(routers.filter_map(|it| Some((it, *other.calm_middles.get(&it)?))));
                     *own = headers;
                 }
             }

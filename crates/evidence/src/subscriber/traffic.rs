@@ -56,7 +56,10 @@ impl Groups<'_> {
                 let group =
                     groups.entry(name).or_insert_with(|| GroupHeaders { liars, ..Default::default() });
                 match subject.is_calm() {
-                    true => group.calm.push(header),
+                    true => {
+                        group.calm.push(header);
+                        group.calm_middles_ms.extend(reading.calm_middles.get_key_value(&header.vantage));
+                    }
                     false if test.selects(&header.to_sample()) => group.flood.push(header),
                     false => group.other.push(header),
                 }

@@ -64,6 +64,26 @@ fn an_earlier_attack_is_no_part_of_the_calm() {
 }
 
 #[test]
+fn the_calms_middle_halves_a_steady_services_headers_despite_thinning_and_an_earlier_attack() {
+    for (flooded_s, calm_s) in [(0.0, 20.0), (0.0, 200.0), (60.0, 20.0)] {
+        let mut bench = Bench::new();
+        bench.play(&[1, 2], 200, download(VICTIM));
+        if flooded_s > 0.0 {
+            bench.begin(VICTIM, &[1, 2]);
+            bench.run(flooded_s);
+            bench.end_all();
+            bench.play(&[1, 2], 200, download(VICTIM));
+        }
+        bench.run(calm_s);
+        let attack = bench.begin(VICTIM, &[1, 2]);
+        let cell = &read(&mut bench, &attack).0.groups["c0"];
+        let early = cell.calm.iter().filter(|own| own.at_ms <= cell.calm_middles_ms[&own.vantage]).count();
+        let share = early as f64 / cell.calm.len() as f64;
+        assert!((0.4..0.8).contains(&share), "{share} after {flooded_s} s and {calm_s} s");
+    }
+}
+
+#[test]
 fn a_long_attack_keeps_its_calm_and_a_dead_twin_delays_no_reader() {
     let mut bench = Bench::new();
     bench.play(&[1, 2], 20, download(VICTIM));

@@ -3,7 +3,7 @@
 use floodwatch_mining::Maturity::Provisional;
 use floodwatch_mining::mine;
 use floodwatch_model::attack::Vector;
-use floodwatch_model::flowspec::cover;
+use floodwatch_model::flowspec::{Rule, cover};
 use floodwatch_model::header::Header;
 use floodwatch_model::sample::Sample;
 use rand::Rng;
@@ -45,6 +45,24 @@ fn rules_that_count_as_enough_drop_the_packets_and_not_just_their_samples() {
             let rules = mine(&seen, &[], Provisional);
             assert!(matched(&rules, flood, random) >= 0.9 || seen.falls_short(&rules), "{:?}", words(&rules));
             assert!(matched(&rules, victim, random) <= 0.01, "{:?}", words(&rules));
+        }
+    }
+}
+
+#[test]
+fn routers_that_export_no_ports_withhold_no_fixed_rule_and_hide_no_service_that_the_others_show() {
+    let rule = "discard udp from port 123 over 300 bytes".parse::<Rule>().unwrap().filter;
+    for (network, ref mut random) in networks(3) {
+        for (source_port, is_withheld) in [(40_000, false), (123, true)] {
+            let victim =
+                |r: &mut SmallRng| if r.random_bool(0.3) { udp(source_port, 443, 1_250) } else { WEB(r) };
+            let mut samples = network.sample(&ntp, Some(&victim), random);
+            for header in samples.routers.iter_mut().step_by(2).flat_map(|own| &mut own.calm) {
+                (header.source_port, header.destination_port, header.guesses) = (0, 0, Sample::UNSURE_PORTS);
+            }
+            let seen = traffic(&samples, &ntp, random);
+            assert_eq!([true, false].map(|is_needed| seen.objects_to(rule, is_needed)), [is_withheld; 2]);
+            assert!(seen.forbids(rule), "a mined rule spares what may match");
         }
     }
 }

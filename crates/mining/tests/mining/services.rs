@@ -11,7 +11,7 @@ use rand::rngs::SmallRng;
 
 use crate::floods::{bare_syn, ntp, perfect_syn};
 use crate::traffic::{
-    ACK, Network, SYN, Source, first_rules, from, high, matched, one_of, tcp, traffic, udp, words,
+    ACK, Network, SYN, Source, first_rules, from, high, matched, one_of, tcp, traffic, traffic_of, udp, words,
 };
 use crate::{WEB, networks, seeds};
 
@@ -138,6 +138,29 @@ fn a_trickle_before_the_attacks_date_withholds_no_fixed_rule_as_an_older_service
             // A liar says that it has always had such packets.
             samples.routers[3].calm.push(ntp(random));
             assert_eq!(traffic(&samples, &ntp, random).objects_to(rule, true), is_withheld);
+        }
+    }
+}
+
+#[test]
+fn a_trickle_on_an_idle_host_withholds_no_fixed_rule_as_its_only_service_does() {
+    let rule = "discard udp from port 123 over 300 bytes".parse::<Rule>().unwrap().filter;
+    // The collector of the third has just started, and that of the last gives no middle.
+    let cases = [(575, Some(300), false), (0, Some(300), true), (575, Some(587), true), (575, None, true)];
+    for (network, ref mut random) in networks(3) {
+        for (first_s, middle_s, is_withheld) in cases {
+            let mut cell = network.sample(&ntp, Some(&ntp), random).group(|_| true);
+            for header in &mut cell.calm {
+                header.at_ms = UnixMs(1_000 * random.random_range(first_s..600));
+                cell.calm_middles_ms.extend(middle_s.map(|own| (header.vantage, UnixMs(1_000 * own))));
+            }
+            // A liar says that it has always had such packets.
+            cell.calm[0].at_ms = UnixMs(0);
+            assert_eq!(
+                traffic_of([cell], &[]).objects_to(rule, true),
+                is_withheld,
+                "{first_s}, {middle_s:?}"
+            );
         }
     }
 }
