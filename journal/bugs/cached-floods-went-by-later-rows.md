@@ -8,6 +8,6 @@
 
 **Fix.** A cached flood belongs to the customer at its onset. The fold refuses one that lay wholly in an exemption, and admits it once it outlasts that. An owner matches a cached flow against the rows of expected traffic of its own time, and keeps a row that has ended for as long as such a flow can come.
 
-**Left.** Floors and ceilings still go by the export. So does a prefix that has been removed or made exempt by then, whose samples its senders drop.
+**Left.** Floors and ceilings still go by the export. So does a prefix that has been removed or made exempt by then, whose samples its senders drop. This fix brought two bugs of its own: [a leak](a-returning-server-booked-floods-to-the-former-customer.md) and [a delay](a-lifted-exemption-waited-a-timeout.md).
 
 **Test.** `cached_flows_go_by_the_rows_of_their_own_time`.

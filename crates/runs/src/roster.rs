@@ -12,6 +12,7 @@ use floodwatch_model::run::{JudgeId, Owner, Run, RunState};
 use floodwatch_model::time::{REVISION_TAKES, UnixMs};
 use floodwatch_model::topology::{Cell, Collector, Topology};
 use floodwatch_model::widenings::Widenings;
+use floodwatch_record::Revised;
 use floodwatch_record::folded::Victim;
 use ipnet::IpNet;
 use rustc_hash::FxHashMap;
@@ -39,8 +40,10 @@ pub struct Roster {
 #[derive(Clone, Debug)]
 struct Former {
     roster: Arc<Roster>,
-    /// By the ledger's time.
+    /// By the ledger's time. It is too late if this server missed the next version.
     replaced_at: UnixMs,
+    /// The date of the very next version, if this server has seen that in the ledger since it started.
+    ended_at: Option<UnixMs>,
 }
 
 impl Roster {
@@ -68,15 +71,26 @@ impl Roster {
         }
     }
 
-    /// The roster of a later version, which comes into force `now`.
-    pub fn followed_by(&self, now: UnixMs, topology: Arc<Topology>, version: u64) -> Self {
+    /// The roster of a later version, which comes into force `now`. Others may have come between the two, so
+    /// `ended_at` is when this version was replaced, if that is known.
+    pub fn followed_by(
+        &self,
+        now: UnixMs,
+        ended_at: Option<UnixMs>,
+        topology: Arc<Topology>,
+        version: u64,
+    ) -> Self {
         let mut last = self.clone();
         let mut former = std::mem::take(&mut last.former);
         let mut widenings = self.widenings.clone();
         widenings.follow(now, version, topology.prefixes());
         let next = last.successor(topology, version);
         former.retain(|it| it.roster.version < version);
-        former.extend((last.version < version).then(|| Former { roster: last.into(), replaced_at: now }));
+        former.extend((last.version < version).then(|| Former {
+            roster: last.into(),
+            replaced_at: now,
+            ended_at,
+        }));
         thin(&mut former, MOST_FORMER, |it| now.since(it.replaced_at));
         Self { former, widenings, ..next }
     }
@@ -86,6 +100,7 @@ impl Roster {
         let of_topology = |(topology, replaced_at): (Arc<Topology>, _)| Former {
             roster: Self::new(topology.clone(), topology.version()).into(),
             replaced_at,
+            ended_at: None,
         };
         self.former =
             former.into_iter().map(of_topology).filter(|it| it.roster.version < self.version).collect();
@@ -119,6 +134,15 @@ impl Roster {
 
     pub(crate) fn in_force_at(&self, at: UnixMs) -> &Self {
         self.former.iter().find(|it| at < it.replaced_at).map_or(self, |it| &it.roster)
+    }
+
+    /// The version in force at that time, or None if it may be one that this server missed. The ledger's `last`
+    /// revision dates the end of the version before it, even after a restart.
+    pub(crate) fn surely_in_force_at(&self, at: UnixMs, last: Option<Revised>) -> Option<&Self> {
+        let Some(former) = self.former.iter().find(|it| at < it.replaced_at) else { return Some(self) };
+        let last = last.filter(|it| it.from == Some(former.roster.version));
+        let ended_at = former.ended_at.or(last.map(|it| it.at))?;
+        (at < ended_at).then_some(&former.roster)
     }
 
     /// Whether that version says anything else of the victim than the one in force at that time. A row beside a victim

@@ -75,8 +75,14 @@ impl Folding {
         self.regions.entry(name.clone()).or_insert_with(new)
     }
 
-    pub(crate) fn set_topology(&mut self, now: Mono, topology: Arc<Topology>, since: UnixMs) {
-        let next = self.roster.followed_by(since, topology.clone(), topology.version());
+    pub(crate) fn set_topology(
+        &mut self,
+        now: Mono,
+        topology: Arc<Topology>,
+        since: UnixMs,
+        ended_at: Option<UnixMs>,
+    ) {
+        let next = self.roster.followed_by(since, ended_at, topology.clone(), topology.version());
         let before = std::mem::replace(&mut self.roster, next);
         let collectors = before.topology().collectors().iter();
         let doubted: Vec<_> = collectors

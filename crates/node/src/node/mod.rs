@@ -21,7 +21,7 @@ use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::run::Boot;
 use floodwatch_model::time::{Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::Topology;
-use floodwatch_record::{ConfigVersion, Given, State};
+use floodwatch_record::{ConfigVersion, Given, Revised, State};
 
 pub use self::orders::OrderError;
 use self::past::WantedPast;
@@ -80,6 +80,8 @@ pub struct Node {
     wanted_version: Option<ConfigVersion>,
     /// The revisions that were replaced lately, and until when each may still be run.
     grace: Vec<(Option<u64>, Mono)>,
+    /// The revision that replaced the version that this server runs. More may follow before it takes one.
+    replacement: Option<Revised>,
     /// Each with its hub's stamp.
     wanted_orders: Vec<(Given, Option<u64>)>,
     wanted_past: WantedPast,
@@ -133,6 +135,7 @@ impl Node {
             held: Arc::default(),
             wanted_version: None,
             grace: Vec::new(),
+            replacement: None,
             wanted_orders: Vec::new(),
             wanted_past: WantedPast::default(),
             wanted_maintenance: Default::default(),
@@ -192,7 +195,12 @@ impl Node {
         }
         let revised = self.state.revised().filter(|_| self.version() == Some(topology.version()));
         let since = revised.map(|it| it.at).unwrap_or_else(|| self.time(now).best);
-        let input = Input::Configured { now: now.mono, topology: topology.clone(), since };
+        let ended_at = match self.version() {
+            Some(_) => self.replacement().map(|it| it.at),
+            // While the log names no version, each is in force from when it is taken.
+            None => (topology.version() == self.topology.version() + 1).then_some(since),
+        };
+        let input = Input::Configured { now: now.mono, topology: topology.clone(), since, ended_at };
         self.recording.add(input, Need::Vital);
         self.adopt(now.mono, topology);
         since

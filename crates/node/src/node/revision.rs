@@ -7,7 +7,7 @@ use std::time::Duration;
 use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::topology::Topology;
-use floodwatch_record::{ConfigVersion, Revision};
+use floodwatch_record::{ConfigVersion, Revised, Revision};
 
 use super::Node;
 use super::recording::Need;
@@ -96,7 +96,14 @@ impl Node {
         next.version() != self.topology.version() && self.lacked_revision(now).is_some()
     }
 
+    /// The revision that directly followed the version that this server runs, if this server has seen it.
+    pub(super) fn replacement(&self) -> Option<Revised> {
+        let mut seen = self.state.revised().into_iter().chain(self.replacement);
+        seen.find(|it| it.from == Some(self.topology.version()))
+    }
+
     pub(super) fn on_revised(&mut self, now: Now) {
+        self.replacement = self.replacement();
         let (Some(revision), revised) = (self.revision().cloned(), self.state.revised()) else { return };
         let time = self.time(now).best;
         let left = |at| REVISION_GRACE.saturating_sub(time.since(at));

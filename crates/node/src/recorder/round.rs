@@ -41,6 +41,8 @@ pub(crate) enum Input {
         topology: Arc<Topology>,
         /// When the ledger put it in force.
         since: UnixMs,
+        /// When the ledger replaced the version that this server ran, if it knows.
+        ended_at: Option<UnixMs>,
     },
     /// The calm that this server has heard was found under a configuration that was not in force.
     CalmIsVoid,

@@ -30,13 +30,15 @@ pub(super) struct Runs {
 impl Runs {
     pub(super) fn new(topology: Arc<Topology>, me: &ServerName, now: Now, boot: Boot, kept: &[u8]) -> Self {
         let mut folding = Folding::new(now, topology.clone(), me, boot, Kept::read(kept));
-        folding.set_topology(now.mono, topology, now.wall);
+        folding.set_topology(now.mono, topology, now.wall, None);
         Self { folding, is_urgent: false }
     }
 
     pub(super) fn take(&mut self, state: &State, input: Input, context: &Context, outcome: &mut Outcome) {
         match input {
-            Input::Configured { now, topology, since } => self.folding.set_topology(now, topology, since),
+            Input::Configured { now, topology, since, ended_at } => {
+                self.folding.set_topology(now, topology, since, ended_at)
+            }
             Input::Remembered(former) => self.folding.roster.remember(former),
             Input::CalmIsVoid => {
                 self.folding.regions.values_mut().for_each(|region| region.links.forget_calm())

@@ -110,19 +110,22 @@ impl<'a> Context<'a> {
 
     /// The version that says whose the victim was. A flow cache tells of a flood up to a timeout after its onset.
     pub(super) fn roster_at_onset(&self, run: &Run) -> &'a Roster {
-        let then = self.roster.in_force_at(run.first_seen_at + DATING_ERROR);
         let known = self.roster_of(run);
-        if run.is_slow && then.version() < known.version() && then.lists(self.region, run) {
-            then
-        } else {
-            known
-        }
+        self.surely_in_force_at(run.first_seen_at + DATING_ERROR)
+            .filter(|then| run.is_slow && then.version() < known.version() && then.lists(self.region, run))
+            .unwrap_or(known)
     }
 
     /// Whether a flow cache has told of traffic that passed while its victim was still exempt.
     pub(super) fn was_exempt_until(&self, run: &Run, last_seen_at: UnixMs) -> bool {
         let dates = [run.first_seen_at, last_seen_at + DATING_ERROR];
-        run.is_slow && dates.iter().all(|&at| self.roster.in_force_at(at).exempts(run.victim))
+        run.is_slow
+            && dates.iter().all(|&at| self.surely_in_force_at(at).is_some_and(|it| it.exempts(run.victim)))
+    }
+
+    /// Only such a version may overrule the later one that a run's owner went by.
+    fn surely_in_force_at(&self, at: UnixMs) -> Option<&'a Roster> {
+        self.roster.surely_in_force_at(at, self.ledger.revised())
     }
 
     /// Whether only its owner knows what was listed in this past flood's time. A collector is trusted to have gone by that.

@@ -1,9 +1,11 @@
 //! Outboxes that a test fills by hand, joined to one server.
 
+use std::sync::Arc;
+
 use floodwatch_model::attack::Vector;
 use floodwatch_model::run::{Incarnation, JudgeId, Owner, OwnerClock, Period, Run, RunIds, RunState};
 use floodwatch_model::time::{Now, TICK_MS, UnixMs};
-use floodwatch_model::topology::Server;
+use floodwatch_model::topology::{Server, Topology};
 use floodwatch_record::{Entry, Record, State};
 use floodwatch_runs::{FoldTime, Inbox, Outbox, Roster, fold};
 
@@ -99,6 +101,11 @@ impl Bench {
     pub fn close(&mut self, run: &Run) {
         let calm = self.calm();
         self.put(Run { last_seen_at: calm.from, state: RunState::Closed { calm }, ..run.clone() });
+    }
+
+    /// The server that folds takes the version that follows its own.
+    pub fn revise(&mut self, at: UnixMs, next: Arc<Topology>, version: u64) {
+        self.roster = self.roster.followed_by(at, Some(at), next, version);
     }
 
     pub fn cut_all(&mut self, is_cut_off: bool) {

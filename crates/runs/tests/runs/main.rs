@@ -1,4 +1,5 @@
 mod bench;
+mod cached;
 mod faults;
 mod files;
 mod histories;

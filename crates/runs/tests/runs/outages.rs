@@ -297,7 +297,7 @@ fn a_kept_flood_is_recorded_as_things_stood_when_it_happened() {
         // Many more versions follow than are remembered.
         for version in 2..200 {
             bench.until(9000 + 50 * version);
-            bench.roster = bench.roster.followed_by(date(bench.now_ms), next.clone(), version);
+            bench.revise(date(bench.now_ms), next.clone(), version);
         }
         if later_customer.is_some() {
             bench.begin(0, group, HOST, 1000);
@@ -348,7 +348,7 @@ fn a_router_that_moves_after_a_kept_flood_takes_nothing_from_its_size() {
         let seat = parts.cells[0].roster.remove(runs[0].witnesses[0].vantage.0 as usize);
         parts.cells[1].roster.insert(0, seat);
     });
-    bench.roster = bench.roster.followed_by(date(9000), moved, 2);
+    bench.revise(date(9000), moved, 2);
     bench.cut_all(false);
     bench.until(15_000);
     assert_eq!(bench.ledger.attacks[0].peak_pps, 2000);

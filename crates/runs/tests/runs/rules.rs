@@ -330,7 +330,7 @@ fn a_judges_run_that_rests_on_withdrawn_keys_is_refused_until_it_knows_of_them()
             seat.keys = vec![1];
         }
     });
-    bench.roster = bench.roster.followed_by(bench.time().best, rekeyed.clone(), 2);
+    bench.revise(bench.time().best, rekeyed.clone(), 2);
     bench.until(100);
     // A server that has started since knows of the withdrawal only from the ledger.
     bench.roster = floodwatch_runs::Roster::new(rekeyed, 2);
@@ -363,7 +363,7 @@ fn a_leg_ends_when_its_group_or_its_prefix_is_removed() {
         let mut bench = Bench::new();
         let run = bench.begin(2, 1, HOST, 1000);
         bench.until(5000);
-        bench.roster = bench.roster.followed_by(bench.time().best, next, 2);
+        bench.revise(bench.time().best, next, 2);
         bench.put(Run { last_seen_at: date(5000), state: RunState::Unheard, ..run });
         bench.begin(3, 1, CARPET, 1000);
         bench.tick();
@@ -376,8 +376,7 @@ fn an_owner_that_hears_of_a_removal_late_adds_no_second_attack() {
     let mut bench = Bench::new();
     let [first, twin] = [0, 1].map(|sender| bench.begin(sender, 0, HOST, 1000));
     bench.until(5900);
-    bench.roster =
-        bench.roster.followed_by(bench.time().best, topology(|parts| parts.prefixes = list("11.0.0.0/8")), 2);
+    bench.revise(bench.time().best, topology(|parts| parts.prefixes = list("11.0.0.0/8")), 2);
     bench.put(Run { routers: first.routers + 1, ..first });
     bench.until(7500);
     bench.put(Run { last_seen_at: date(7500), state: RunState::Unheard, ..twin });

@@ -65,7 +65,7 @@ fn revise_floor(bench: &mut Bench, floor_pps: u64, is_taken: bool) {
     let revision = Revision { number: 2, digest: [2; 32], members: Default::default() };
     bench.ledger.apply(&Entry::Configured(revision.into(), date(bench.now_ms)));
     if is_taken {
-        bench.roster = bench.roster.followed_by(date(bench.now_ms), next, 2);
+        bench.revise(date(bench.now_ms), next, 2);
     }
 }
 

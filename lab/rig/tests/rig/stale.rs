@@ -216,6 +216,25 @@ fn cached_flows_go_by_the_rows_of_their_own_time() {
     assert_eq!(customers, ["first"]);
 }
 
+/// A prefix is handed on, and then another is changed. The server takes only the second version, before the export.
+#[test]
+fn a_server_that_skips_a_version_books_no_cached_flood_to_the_former_customer() {
+    let rows = |customer: &str, other| {
+        vec![Listing { customer: Some(customer.into()), ..listing("10.0.0.0/8") }, listing(other)]
+    };
+    let scene =
+        Scene::new(120.0).servers(1).exporting(0..8, Format::Ipfix, 30.0).inactive_timeout(0..8, 15.0);
+    let scene = scene
+        .listing(rows("former", "11.0.0.0/8"))
+        .fault(68.0..86.0, Fault::Unrevised(Servers(0..1)))
+        .change(70.0, Change::Relist(rows("next", "11.0.0.0/8")))
+        .change(85.0, Change::Relist(rows("next", "12.0.0.0/8")));
+    let outcome =
+        scene.with_all([flood(Vector::Ntp, OLD_HOST, 3e5).during(75.0..79.0)]).checked_every(999).run();
+    let customers = Vec::from_iter(outcome.attacks().iter().filter_map(|it| it.customer.as_deref()));
+    assert_eq!(customers, ["next"], "{outcome}");
+}
+
 #[test]
 fn flow_caches_count_for_the_time_before_their_maintenance_and_not_for_that_in_it() {
     for layout in [Layout::Single, Layout::Split] {
