@@ -8,7 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::former::{MOST_FORMER, thin};
-use crate::groups::PrefixList;
+use crate::groups::{Limits, PrefixList, Terms};
 use crate::time::{REVISION_TAKES, UnixMs};
 
 /// Names the prefix list by which a sender keeps samples.
@@ -69,11 +69,16 @@ impl Widenings {
         self.all.iter().find(|it| version < it.version).map(|it| it.due_at)
     }
 
-    /// A sender that has the latest list lacks nothing, whatever its version.
+    /// A sender that has the latest list lacks nothing, whatever its version. Nor does one with an empty list, which keeps
+    /// every sample, unless a prefix has limits or guards.
     pub fn is_stale(&self, stamp: ListStamp, at: UnixMs) -> bool {
-        let is_latest = |(_, list): &(_, Arc<_>)| ListStamp::of(stamp.version, list).digest == stamp.digest;
+        let has = |list: &PrefixList| ListStamp::of(stamp.version, list).digest == stamp.digest;
+        let is_plain = |terms: &Terms| terms.guards.is_empty() && terms.limits == Limits::default();
+        let lacks_nothing = |(_, list): &(_, Arc<PrefixList>)| {
+            has(list) || has(&PrefixList::default()) && list.values().all(is_plain)
+        };
         self.stale_from(stamp.version).is_some_and(|from| from <= at)
-            && !self.latest.as_ref().is_some_and(is_latest)
+            && !self.latest.as_ref().is_some_and(lacks_nothing)
     }
 }
 
@@ -112,4 +117,16 @@ fn a_sender_is_stale_two_seconds_after_the_first_addition_that_it_lacks() {
     assert_eq!(stale_from_s(6), [22, 22, 42, 42, 62, 62, 0]);
     let is_stale = |list| widenings.is_stale(ListStamp::of(0, list), UnixMs(70_000));
     assert!(is_stale(&lists[3]) && !is_stale(&lists[4]));
+}
+
+#[test]
+fn a_sender_with_no_list_is_stale_only_if_a_prefix_has_terms_of_its_own() {
+    let is_stale = |floor_pps| {
+        let limits = Limits { floor_pps, ..Limits::default() };
+        let row = crate::groups::Listing { net: "10.0.0.0/8".parse().unwrap(), limits, ..Default::default() };
+        let mut widenings = Widenings::default();
+        widenings.follow(UnixMs(0), 3, &Arc::new(PrefixList::new(vec![row]).unwrap()));
+        widenings.is_stale(ListStamp::of(1, &PrefixList::default()), UnixMs(10_000))
+    };
+    assert_eq!([None, Some(1000)].map(is_stale), [false, true]);
 }
