@@ -25,6 +25,8 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [an-alarm-amid-a-campaign](an-alarm-amid-a-campaign.md) | What a large flood waits for at the servers, amid a campaign |
 | [the-wait-for-evidence](the-wait-for-evidence.md) | The wait for evidence is the routers' filling of datagrams |
 | [reading-in-long-sweeps](reading-in-long-sweeps.md) | What a sample's reading costs, and why calm is read every 25 ms |
+| [a-calm-samples-cache-lines](a-calm-samples-cache-lines.md) | What a calm sample's cost fell by, what failed, and what stands in the way |
+| [no-shard-waits](no-shard-waits.md) | No shard waits for another, and what a storm still costs |
 | [what-split-cells-cost](what-split-cells-cost.md) | What split cells cost, and why two drills still fail |
 | [what-a-stream-costs](what-a-stream-costs.md) | A stream's copies follow the loss on its path |
 | [one-answer-for-a-crowd](one-answer-for-a-crowd.md) | Requests for the same list share one answer |

@@ -53,6 +53,8 @@
 - While a long prefix list is on its way to a sender, a flood on one of its new prefixes reads clear. That time is listed as unwatched.
 - A collector that never gets one line card's exports passes for current, so it could overrule a twin that has just restarted and sees a flood there. This was argued, and not run.
 - Behind flow caches, traffic is judged by the floor and ceiling of the time of its export. A flood is lost if its prefix has been removed or made exempt by then.
+- A server that has [missed a change of a prefix](bugs/a-returning-server-booked-floods-to-the-former-customer.md) books an earlier cached flood to the next customer, or raises an attack for time that was exempt.*
+- If an exemption is lifted behind flow caches, a flood that stops before the collector names it [is recorded only once its end is reported](bugs/a-lifted-exemption-waited-a-timeout.md).
 - With other random draws in the tests, tolerated liars hid 2 of 8 short carpets, and had a host named beside its carpet. The cause is not traced.
 - Those draws also gave two false attacks: SYN-ACKs on a harmless proxy, and GRE among liars' decoys. A steady QUIC proxy was named in another backbone.
 - Behind flow caches, all of 40 new UDP servers at 87% of their ceiling were named as attacks.
@@ -63,7 +65,7 @@
 
 ## Heavy load
 
-- Of 50 collectors with one cell of 5,000 routers and a million samples a second, [two read unknown for most of their run](growth-with-collectors-and-zones.md), and named floods up to 3 s late. The cause is not traced.
+- Of 50 collectors with one cell of 5,000 routers and a million samples a second, [two read unknown for most of their run](growth-with-collectors-and-zones.md), and named floods up to 3 s late. The cause is not traced, but such a cell [outgrows its tracker's room](a-calm-samples-cache-lines.md).
 - A change of routers, expected traffic or tokens [pauses a collector's reading](bugs/a-revision-paused-reading.md) for 23 ms at 8,000 routers. It has not been timed in a campaign.
 - In two of three campaigns on 2,000 hosts, `/v1/customers` gave a customer's 300 Gbit/s as 223 and 224, 11 s after its floods began.
 - Every screen of the operators' page loads all open attacks and routes, which is 11.7 MB of JSON with 10,000 of each, or 1.7 MB on the wire.
@@ -77,13 +79,16 @@
 - A server grew by 0.8 KB for each of 135,000 short floods, and no run has reached a plateau. [No leak was found](one-state-and-its-snapshots.md#memory): it keeps about 200 bytes for an hour for each of up to 524,288 ended attacks, and has bounded caches.
 - One router's junk once took a collector to 500 MB. That is not traced.
 - With 100,000 victims at once, the last takes 10 to 11.4 s to name, and a large new flood up to 0.28 s. On a busy machine the last took 20 s, and a third of the attacks stayed open for over 25 s after their floods.
+- In [a shortened storm](no-shard-waits.md) with two cores for each server, the last of 100,000 victims took 14 to 17.5 s, since some thousands were named only when it had stopped. The cause is not traced, and 0.8.0 was not run beside it. While the host withheld CPU, the last took 30 s and the collector lost 4.9% of its datagrams.
+- A collector that was starved of CPU lost 6% of its datagrams, and never recorded 31,073 of 100,000 victims.
+- A collector's turn that files its reports for over 0.5 s counts as a stall, whose backlog can cause the next.
 - An overloaded collector can need 15 s of calm to end an attack, so closer pulses become one.
 - When one collector stalled while its twin restarted, 792 of 3,500 floods were once recorded twice. The cause is not known.
 - At 6 million sFlow samples a second on six cores, floods take up to 0.26 s to name, and samples can be lost, as 0.93% were in one run. An innocent address was named there in [one run of one](what-the-speed-work-gained.md). [Its probable cause](an-overload-that-fed-itself.md) is fixed.
-- When forty pages load 10,000 attacks and routes at once, [the slowest waits](one-answer-for-a-crowd.md) up to 1.1 s at a server and 1.4 s at a hub, where the aim is 1 s. That has not been run at a campaign's onset. A hub's threads for lists rank with those that carry its streams.
+- When forty pages load 10,000 attacks and routes at once, [the slowest waits](one-answer-for-a-crowd.md) up to 1.1 s at a server and 1.4 s at a hub, where the aim is 1 s. That has not been run at a campaign's onset.
 - When a path begins to lose 10% of its packets, [a verdict can take 366 ms](what-a-stream-costs.md) in the first 2 s, where 0.8.0 took 190. A starved host's needless TCP retransmissions probably count as loss too, and turn on copies.
 - In a campaign, a large new flood once took 0.24 s while a server was stalled. If the server that folds the campaign dies, its other victims can wait 1 s.
-- Carpets on 500 /24s at once take 0.4 s to name. On a busy machine they took 0.8 s, and a collector lost 3% of their samples.
+- Of carpets on 500 /24s at once, the last takes [0.6 to 0.7 s](no-shard-waits.md) to name, against 0.52 to 0.56 before a tracker's shards ran apart. On a busy machine 0.8.0 took 0.8 s, and a collector lost 3% of their samples.
 - When 10,000 victims begin within a second, [a webhook gets their routes](the-controllers-turn.md) 1 to 1.5 s after their verdicts at the 99th percentile on a busy machine, or 0.3 to 0.4 s if it keeps its connections open. The aim is 0.1 s. The largest of each verdict go first. A controller needs about 15 KB for each victim.
 - A cell of over 1,000 routers with no baselines read unknown for 19 s, where 0.5.0 took 14. A fix has been measured only with 8 routers.
 - For 10 s after a server's own outage, or while its reading threads keep stalling, a short flood on whole links can raise no alarm if its owners are behind. With starved owners, a victim's flood can be recorded as one on whole links too.
@@ -104,7 +109,7 @@
 - A carpet that widens in an outage can be dated as ended a second before the wider one begins.* The cause is in the tracker, so a whole cell may do the same.
 - A liar that falls silent and returns can delay by up to 3 s the alarm of a flood that needs it as a witness.
 - After an outage of its judges or of a sender, a carpet's /24s can be recorded beside it, and it can then be dated short.*
-- The drill of 100,000 vantages fills 32 cores and fails. It breaks the deadline or the promise that readers are served, or does not finish. [A run of 0.8.0](figures-of-0.8.md) on a busy host had 38 false alarms and was 72% available, and 126 of 512 floods began while an alarm was still open. [On an idle host](what-split-cells-cost.md), one run of this release was 53% available with a median of 847 ms, where one of 0.8.0 had 96.5% and 168 ms. Neither had a wrong verdict.
+- The drill of 100,000 vantages fills 32 cores and fails. It breaks the deadline or the promise that readers are served, or does not finish. [A run of 0.8.0](figures-of-0.8.md) on a busy host had 38 false alarms and was 72% available, and 126 of 512 floods began while an alarm was still open. [On an idle host](what-split-cells-cost.md), one run of this release was 53% available with a median of 847 ms, where one of 0.8.0 had 96.5% and 168 ms. Neither had a wrong verdict. One cause, which took 85% of the recorders' work, has been fixed since.
 - The drill of 4,000 sampling vantages, 20 ms from five servers that fail in turn, misses its deadline of 240 ms. [On 8 idle cores](what-split-cells-cost.md) its worst alarms took 252 and 256 ms in two runs, and readers went unserved in one, where 0.8.0 held with 177. Encryption in the drill's generator is the likely cause. On busy cores 0.8.0 took up to 869 ms, and once left an attack open for 5 s after its flood.
 - A drill's generator that falls a second behind drops its pages. Its senders then repeat at their full budget, and it never recovers.
 - A drill with 1,000 lying lone vantages and 20 ms between machines holds on 32 cores. On 8 cores of a busy machine, half of which its generator takes, its largest region seldom reads clear, where 0.6.0 passed on an idle one. The drills `split-drowning` and `split-starved` run 24 trackers, and fail on 12 and 14 cores of a busy machine, where regions read unknown as the baselines come into use. Each [held once](what-split-cells-cost.md) on 8 idle cores. [Three causes](a-large-cell-overloaded-its-owner.md) are fixed.
@@ -157,6 +162,7 @@
 - If exports are lost in bursts, a flood that begins in one is dated from its end. Behind flow caches, its peak can then be half of the truth, and its attack stay open while the bursts go on.
 - If a fifth of the exports is lost in bursts, a flood just over the floor may stay unconfirmed, as 9 of 800 did.
 - A copy of a datagram can count again if it comes over two minutes or 16,000 datagrams after the original. So can copies that are over 3 s late and begin in a pause of their router, until that pause ends.
+- With an active timeout of 120 s, a split cell once recorded a flood's end after 220 s, where a whole cell took 137.
 - An active timeout of over 120 s, or one of over 65 s that neither the roster nor the exporter states, ends a steady flood's attack between exports. With 120 s, a customer's traffic read 58% of the truth, which has not been measured since attacks were mended.
 - With `direction = both`, egress samples that give the switch itself as their input count twice, so a web server under its ceiling is named.
 - A VRF's number with a spreadsheet's thousands separators is read as several VRFs, in silence. No flow then counts.
@@ -198,6 +204,9 @@
 - Unwatched time can be listed from a minute too early.
 - A new server can record a kept flood on a prefix that has just been removed.
 - A hub's backup of a zone has neither customers' traffic nor unconfirmed floods. If no member can finish copying, as after a restart with all disks nearly full, only `ledger backup` gives a backup.
+- A member with under a tenth and under 1 GiB of its disk free stops writing customers' traffic, and serves a backup that lacks it with no warning.
+- A backup silently leaves out a file of traffic that is damaged at the member that serves it, although its peers have that whole.
+- By reading, a new member may serve a backup while the members that hold the traffic are unheard. A restore writes the traffic before the ledger, so a small disk may stop it.
 - Going back to the release before leaves at a webhook every route that was announced since the backup and not released first.
 - The upgrade from 0.7.0 sends a diversion that is in force again with NO_EXPORT, so an outside scrubber loses it.
 - After an upgrade from 0.6.0, chat is told that an open attack's mitigation has changed. That attack's peak once fell by 4%.
@@ -222,9 +231,9 @@
 - If a liar echoes new traffic from over four addresses at an honest router, that is mined as flood, unless rules must spare it anyway. A liar can also bring about `otherwise` with a transfer that is a third of the attack's traffic.
 - A later UDP vector from up to four addresses, or from port 443, gets no mined rule, and no `otherwise` while it is under a third of the attack.
 - A merged rule drops a bystander's service that enters by f routers or fewer, if `max_rules` has no room. Cutting the rule, which a liar can cause, uncovers flooded addresses until they have attacks of their own.
-- With `adaptive`, a flood that ran unnoticed through over half of the ten minutes before its date, or on an idle victim, can have its fixed rule withheld. A shorter one can keep a mined rule away.
+- A flood that ran unnoticed through over half of the calm period before its date can have its fixed rule withheld. A shorter one can keep a mined rule away.
 - After a controller's restart, a liar's false marks can get a rule withdrawn for a moment, if one honest router marks drops and the others hide them.
-- A fixed rule that matches the victim's own traffic drops it until the attack's samples are read, which in a campaign may be never. Without `adaptive` it drops it throughout if that enters by f routers or fewer, if the flood is unconfirmed, or if the policy is `broad`.
+- A fixed rule that matches the victim's own traffic drops it until the attack's samples are read, which in a campaign may be never. Without `adaptive` it drops it throughout if that enters by f routers or fewer, if the flood is unconfirmed, or if the policy is `broad`. With any policy it does so if only routers that export no ports carry that traffic.
 - A mined rule for a carpet can drop over 1% of a quiet host's traffic, while it keeps within 1% of the carpet's.
 - The ordinary SYNs in a flood on a seldom sampled victim get no rule.*
 - Behind flow caches, or routers that have never marked a drop, [rules are slow to fail](../docs/effect.md#when-rules-have-failed) or never do. A collector forgets at a restart which routers mark drops, so `otherwise` waits for their next mark unless its twin remembers.
@@ -243,7 +252,9 @@
 - After one of two controllers has lost its folder, PagerDuty's alerts stay open, since each waits for the other.
 - While two hubs reach different zones, running unconfirmed floods are told as ended again and again.
 - Two controllers give an unconfirmed flood's diversion different keys and epochs.
-- Behind flow caches no length is mined, and a flood from few sources can get rules for only some of them. Of twelve bots' packets, 66% were dropped, and [no `otherwise` came](bugs/a-guess-shaped-a-rule.md) in 12 s. The fixed rules still go by a mean length, and a record of nothing but SYNs is trusted to have one length.
+- Behind flow caches no length is mined, and a flood from few sources can get rules for only some of them. Of twelve bots' packets, 66% were dropped, and [no `otherwise` came](bugs/a-guess-shaped-a-rule.md) in 30 s, where 0.8.0 mined their one length. The fixed rules still go by a mean length, and a record of nothing but SYNs is trusted to have one length.
+- Behind flow caches, an adaptive policy withdraws the rule for bare SYNs, so none of a SYN flood is dropped. 0.8.0 kept it. Exports of layer 2 bytes probably do the same.
+- By reading, a service's samples in other regions are left out of its host's calm for the time of an earlier attack with such packets. With `broad = true`, a withheld rule goes by the trimmed size, and can fall to a proposal.
 - `filter --protocol 58` on an IPv4 prefix announces protocol 1, and so drops the victim's ICMP. IPv6 has the reverse.
 - An IPv4 flood of protocol 58 gets the broad rule for ICMP, which drops none of it, and no `otherwise`.
 - A flood that no rule matches never gets `otherwise` if it lets up every few seconds.
@@ -255,7 +266,7 @@
 - With rules that cannot be merged, a campaign made about 2,700 changes at the router in the 12 s after its floods had stopped.
 - Routes were once stuck at `sending`, and a rebuilt zone once never returned. Neither cause is proved.
 - A rule that is still on trial in its hold stays untried if the controller restarts, or if another vector's attack begins on its victim.
-- If routers hide what they drop, a rule can come and go for a host with stray matching calm traffic at more than f routers, whose attacks end before their samples are read.
+- If routers hide what they drop, a steady flood's fixed rule can come and go when its victim has stray matching calm traffic at more than f routers. With another region's cell down, one was withdrawn 16 times in 45 s. With no fault, 200 victims that had been thinly probed had 3 and 78 withdrawals in two runs. 0.8.0 had none.
 - A whole trial is not repeated, so a merged rule drops a service that begins later than 10 s before it. A controller that follows one zone hears only that zone's calm.
 - Traffic under the floor counts as a service in the trial of a merged rule's bystanders, and of a victim whose attack ends before its samples are read. So the thin part of an earlier pulse can get such a rule withheld.
 - While any cell is down, no new flood gets a rule that does not spare ordinary traffic. Nor does any in a zone of over 1,024 senders.
@@ -272,6 +283,8 @@
 - An `apply` that is run again for a zone that missed it undoes a later removal there, if it has `--replace` or comes from another copy of the folder.
 - A cut-off zone's own servers take a router's number from another zone's range. If that zone gives out the same number, the earlier router is dropped, and nobody is told.
 - After a zone is rebuilt, hubs give a customer's past traffic without that zone's part, as if it were all.
+- The steps for rebuilding a zone do not use the zone's own backup, which has its traffic. That must be restored after the hub's.
+- `export` writes all zones' expected traffic into each zone's `expected.json`. So `ledger recover --from-nothing` gives a zone rows that only another had, and prints them.
 - Once each, 7 of 18 attacks lacked their first 8 to 14 s of effect, and a search at a hub took 5.6 s.
 
 ## Configuration
@@ -362,6 +375,7 @@
 - If a window is ended early, a collector that hears no server ignores its routers until the planned end. The region can read clear meanwhile, and the time is listed as unwatched.
 - Draining routers that are in maintenance raises a lasting alarm with no victim on the others, where the same failover without a window raises none.
 - `relearn` while routers are drained raises a lasting alarm with no victim when their window ends.
+- Behind flow caches, two routers that were switched off just after their window began delayed an attack's end by 25 to 28 s more than in 0.8.0. The cause is not traced.
 - A server that restarts across a window records attacks that only the ignored routers showed.
 - If most of a cell is in maintenance and not calm, time is listed as unwatched with no end.
 - Routers in maintenance still count in customers' traffic and in `top`.
