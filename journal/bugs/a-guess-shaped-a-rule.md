@@ -18,11 +18,11 @@ The preview of `filter` also took an ICMP flood's first fragments for later ones
 
 **Fix.** A sample and its header have a byte of guesses, which fits the sample's padding. A test of a guessed field is unknown, which the miner already counted as a miss in a flood and as a match in the calm. Detection reads no guess bit, so it decides as before. An extension header or 0 in the protocol's place needs no bit.
 
-Two guesses are still trusted. The three fixed rules with a least length go by a mean, or every NTP flood behind a flow cache would be diverted. And a record of nothing but SYNs counts as one packet sent again and again, which an attacker could make untrue.
+Two guesses are still trusted. The three fixed rules with a least length, and the rule for bare SYNs, go by a mean, or every NTP flood behind a flow cache would be diverted. And a record of nothing but SYNs counts as one packet sent again and again, which an attacker could make untrue.
 
 **Cost.** No length is mined from records of several packets, which takes in all those of an exporter that scales its counts up, or from elements 23, 231, 312 and 352. A flood that only its length tells from its victim's traffic then gets `otherwise`.
 
 **Tests.** `guesses.rs` in `flow` holds `passes` against a matcher of its own, on random packets, cuts and templates. `rules_that_count_as_enough_drop_the_packets_and_not_just_their_samples` is in `mining`.
 The first of those found one more gap in the fix: a cut inside IPv6's fragment header hid a fragment of a protocol with no ports.
 
-**Still open.** With no length to go by, the cached flood of twelve bots got rules for eight of their source ports. The profile now says that only three quarters are matched, but no `otherwise` came in 12 s. By reading, the four bots that are left pass for a transfer, and a few heavy records make no significant shortfall.
+**What it broke.** [The rule for bare SYNs](cached-connections-withdrew-the-syn-rule.md), and [a botnet behind flow caches](a-botnets-last-bots-passed-for-a-transfer.md).

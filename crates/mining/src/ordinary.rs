@@ -131,9 +131,3 @@ pub(crate) fn harmed_by(
         .find(is_harmed)
         .map(|kind| kind.packets)
 }
-
-/// The rule for SYNs with no option but their segment size. It needs no samples.
-pub fn bare_syns(is_ipv6: bool) -> Match {
-    let shorter_than = Some(if is_ipv6 { 65 } else { *HANDSHAKE_LENGTHS.start() });
-    Match { protocol: Some(Tcp), tcp_flags: Some(TcpFlags::Syn), shorter_than, ..Match::default() }
-}

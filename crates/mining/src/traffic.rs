@@ -13,7 +13,7 @@ use crate::Maturity;
 use crate::caution::Caution;
 use crate::fields::{Field, Span};
 use crate::services::services;
-use crate::transfers::{Transfers, streams};
+use crate::transfers::{Transfers, share_of_bots_left, streams};
 
 /// Traffic at one router is the victim's own while it is under this many times what it was.
 const ORDINARY_GROWTH: f64 = 3.0;
@@ -170,16 +170,21 @@ impl Traffic {
         self.unmatched_share(rules) + overfit + self.noise_of(tolerated).min(tolerated / 2.0) <= tolerated
     }
 
+    pub fn shows_a_flood(&self) -> bool {
+        self.flood_count >= FEWEST_SAMPLES
+    }
+
     /// Whether a flood is seen, and these and the fixed rules match nine tenths of it.
     pub fn is_covered_by(&self, rules: &[Match]) -> bool {
-        self.flood_count >= FEWEST_SAMPLES && self.unmatched_share(rules) <= 1.0 - ENOUGH_MATCHED
+        self.shows_a_flood() && self.unmatched_share(rules) <= 1.0 - ENOUGH_MATCHED
     }
 
     /// Whether over a tenth of the named vectors passes the rules, whatever f routers say. The victim's own traffic of
     /// the same classes is taken to go on as it was.
     pub fn falls_short(&self, rules: &[Match]) -> bool {
         let transfers = Transfers::new(self, rules, Maturity::Settled);
-        let may_be_a_vector = transfers.may_be_a_vector(self);
+        let may_be_a_vector =
+            transfers.may_be_a_vector(self) || share_of_bots_left(self, rules) > 1.0 - ENOUGH_MATCHED;
         let is_named = |point: &Point| point.is_named && (may_be_a_vector || !transfers.have(point));
         let named = BTreeSet::from_iter(self.recent.iter().filter(|own| is_named(own)).map(Point::class));
         // Other regions show only their calm, which is no sign that anything has fallen there.

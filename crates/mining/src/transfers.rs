@@ -11,8 +11,9 @@ use floodwatch_model::sample::Sample;
 use floodwatch_model::shape::Class;
 
 use crate::Maturity;
+use crate::fields::Field;
 use crate::ordinary;
-use crate::traffic::{Point, Traffic, same_router};
+use crate::traffic::{Point, Traffic, recurring, same_router};
 
 /// Streams from more addresses than this are a botnet's.
 const MOST_SOURCES: f64 = 4.0;
@@ -90,6 +91,27 @@ impl<'a> Transfers<'a> {
         traffic.sure_load(named.clone().filter(|own| self.have(own)))
             >= SHARE_OF_A_VECTOR * traffic.sure_load(named)
     }
+}
+
+/// The share of the attack that is surely the streams of a botnet's last few bots. The rules pick out more senders than a
+/// transfer has, one by one, and these streams go to the same port.
+pub(crate) fn share_of_bots_left(traffic: &Traffic, rules: &[Match]) -> f64 {
+    let names_a_sender = |rule: &Match| rule.source.is_some() || rule.source_port.is_some();
+    let by_sender = Vec::from_iter(rules.iter().copied().filter(names_a_sender));
+    let streams = traffic.flood.iter().filter(|own| own.is_named && own.is_stream);
+    let stopped = streams.clone().filter(|own| own.is_matched_by(&by_sender));
+    let is_botnets = |(_, points): &(u16, Vec<&Point>)| {
+        let has_bot = |&&rule: &&Match| {
+            traffic.sure_count(points.iter().copied().filter(|own| own.is_matched_by(&[rule]))) > 0.0
+        };
+        by_sender.iter().filter(has_bot).count() as f64 > MOST_SOURCES
+    };
+    let ports = BTreeSet::from_iter(
+        recurring(stopped, Field::DestinationPort).filter(is_botnets).map(|(port, _)| port),
+    );
+    let is_left = |own: &&Point| ports.contains(&own.header.destination_port) && !own.is_matched_by(rules);
+    let left = traffic.sure_load(streams.filter(is_left));
+    if left > 0.0 { left / traffic.sure_load(traffic.risen.iter().filter(|own| own.is_named)) } else { 0.0 }
 }
 
 /// An address that several routers show is shared among them, so f routers cannot raise the count.

@@ -35,6 +35,11 @@ impl KnownCalm {
         self.unheard.as_ref().is_some_and(BTreeSet::is_empty)
     }
 
+    /// Those that have shown some.
+    pub fn groups(&self) -> impl Iterator<Item = &String> {
+        self.groups.keys()
+    }
+
     pub fn wanted(&self, now: Mono, is_new_attack: bool) -> Reach {
         let is_due = self.answered.is_none_or(|(first, last)| match self.is_heard() {
             true => now.since(last) >= PAUSES[1],

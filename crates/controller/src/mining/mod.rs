@@ -18,8 +18,7 @@ use nix::time::{ClockId, clock_gettime};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use self::calm::KnownCalm;
-pub use self::calm::Reach;
+pub use self::calm::{KnownCalm, Reach};
 pub use self::schedule::{Candidate, Schedule};
 pub use self::signatures::Signatures;
 use crate::state::{Mining, Victim};
@@ -34,6 +33,8 @@ pub struct Job {
     pub attack: AttackId,
     /// If not, no rule is mined.
     pub is_adaptive: bool,
+    /// Whether only flow caches show the flood.
+    pub is_slow: bool,
     /// How many vectors and ports the attack has.
     pub vectors: usize,
     /// All packets of those vectors.
@@ -73,6 +74,7 @@ pub struct Finding {
     pub mining: Mining,
     /// Those of its rules that the flood surely matches.
     pub shown: Vec<Match>,
+    pub shows_a_flood: bool,
     /// Whether the rules surely match nine tenths of the flood, and whether they surely do not. With few samples, neither.
     pub is_enough: bool,
     pub falls_short: bool,
@@ -155,6 +157,7 @@ impl Job {
         Some(Finding {
             shown: mining.rules.iter().copied().filter(|&rule| traffic.needs(rule)).collect(),
             mining,
+            shows_a_flood: traffic.shows_a_flood(),
             is_enough: traffic.is_covered_by(&all) && (!is_nearby || headers.is_calm_heard()),
             falls_short: traffic.falls_short(&all),
         })
@@ -168,6 +171,7 @@ impl Job {
         (mining != before).then_some(Finding {
             mining,
             shown: Vec::new(),
+            shows_a_flood: false,
             is_enough: false,
             falls_short: false,
         })

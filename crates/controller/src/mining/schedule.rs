@@ -240,8 +240,12 @@ impl Schedule {
         };
         own.due = Some(now + pause);
         let falls_short = finding.as_ref().is_some_and(|it| it.falls_short);
-        own.short_since = falls_short.then(|| own.short_since.unwrap_or(now));
-        Some(own.short_since.is_some_and(|since| now.since(since) >= PATIENCE))
+        // Between two of a flow cache's exports, nothing is known of the flood.
+        let is_between_exports = job.is_slow && !finding.as_ref().is_some_and(|it| it.shows_a_flood);
+        if falls_short || !is_between_exports {
+            own.short_since = falls_short.then(|| own.short_since.unwrap_or(now));
+        }
+        Some(falls_short && own.short_since.is_some_and(|since| now.since(since) >= PATIENCE))
     }
 
     /// Those that have waited too long for their samples. Each waits anew, unless it is then set as read.

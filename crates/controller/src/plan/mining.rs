@@ -79,6 +79,7 @@ impl Plan {
             jobs.push(Job {
                 attack: attack.id.clone().expect("a candidate has an id"),
                 is_adaptive,
+                is_slow: attack.is_slow,
                 vectors: vector_count(attack),
                 alike: flowspec::cover(&attack.vectors, &attack.source_ports, true).matches,
                 fixed: fixed.iter().copied().collect(),
@@ -129,10 +130,8 @@ impl Plan {
                 *mining = Mining { falls_short: mining.falls_short || has_lasted, ..finding.mining };
             });
         }
-        if memory.calm.is_heard() {
-            self.trials.on_read(&victim, &[fixed, mined].concat());
-            self.schedule_mining([&victim]);
-        }
+        self.trials.on_read(&victim, &[fixed, mined].concat(), &memory.calm);
+        self.schedule_mining([&victim]);
     }
 
     /// The last run's rules for attacks that are still open stay, even if its folder is lost. They may be hiding the floods.

@@ -2,10 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use floodwatch_mining::ordinary::bare_syns;
 use floodwatch_mining::{MAX_RULES, contains};
 use floodwatch_model::attack::Vector;
-use floodwatch_model::flowspec::Match;
+use floodwatch_model::flowspec::{Match, bare_syns};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,16 +1,18 @@
 //! Exports that lack a field, or give a guess for it.
 
-use floodwatch_mining::Maturity::Provisional;
+use floodwatch_mining::Maturity::{Provisional, Settled};
 use floodwatch_mining::mine;
 use floodwatch_model::attack::Vector;
-use floodwatch_model::flowspec::{Rule, cover};
+use floodwatch_model::flowspec::{Rule, bare_syns, cover};
 use floodwatch_model::header::Header;
 use floodwatch_model::sample::Sample;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use crate::floods::ntp;
-use crate::traffic::{SYN, Source, high, matched, one_of, tcp, traffic, traffic_of, udp, words};
+use crate::floods::{bare_syn, ntp};
+use crate::traffic::{
+    ACK, Network, SYN, Source, from, high, matched, one_of, tcp, traffic, traffic_of, udp, words,
+};
 use crate::{WEB, networks};
 
 type Export = fn(Header) -> Header;
@@ -79,5 +81,48 @@ fn a_fixed_rule_is_judged_by_a_flows_mean_length() {
             &fixed,
         );
         assert!(seen.is_covered_by(&fixed) && !seen.falls_short(&fixed));
+    }
+}
+
+#[test]
+fn the_rule_for_bare_syns_stands_beside_cached_connections_unless_their_syns_are_bare() {
+    for (network, ref mut random) in networks(2) {
+        for (syn_length, stands) in [(60, true), (40, false)] {
+            let connections = |r: &mut SmallRng| {
+                let flags = one_of(r, &[SYN, SYN | ACK | Sample::PSH, ACK | Sample::PSH, ACK]);
+                let record = Header { is_merged: true, ..tcp(high(r), 443, flags, syn_length) };
+                if flags == SYN { record } else { with_mean(r.random_range(100..1_400), record) }
+            };
+            let seen = traffic(&network.sample(&bare_syn, Some(&connections), random), &bare_syn, random);
+            let rules = mine(&seen, &[bare_syns(false)], Provisional);
+            assert_eq!(rules.contains(&bare_syns(false)), stands, "{:?}", words(&rules));
+        }
+    }
+}
+
+#[test]
+fn bots_that_find_no_room_among_the_rules_fall_short_and_a_transfer_beside_a_botnet_does_not() {
+    let bot = |number: u16| from(number.into(), with_mean(1_400, udp(5_000 * number, 27_015, 1_400)));
+    let transfer = |_: &mut SmallRng| from(99, with_mean(1_344, udp(62_001, 5_000, 1_344)));
+    let players = |r: &mut SmallRng| udp(high(r), 27_015, r.random_range(60..400));
+    for ref mut random in crate::seeds(3) {
+        for (bots, transfers) in [(11, 0), (8, 12)] {
+            let mut samples = Network::SMALL.sample(&|_| bot(1), Some(&players), random);
+            samples
+                .routers
+                .iter_mut()
+                .for_each(|own| own.recent = (1..=bots).flat_map(|it| [bot(it); 6]).collect());
+            let seen = traffic_of([samples.group(|_| true)], &[]);
+            let rules = mine(&seen, &[], Provisional);
+            for router in &mut samples.routers {
+                router.recent.extend((0..transfers).map(|_| transfer(random)));
+            }
+            let seen = traffic_of([samples.group(|_| true)], &[]);
+            let rules = mine(&seen, &rules, Settled);
+            let dropped = matched(&rules, &|r| bot(r.random_range(1..=bots)), random);
+            assert_eq!(seen.falls_short(&rules), dropped < 0.9, "{dropped}, {:?}", words(&rules));
+            assert_eq!(matched(&rules, &transfer, random), 0.0, "{:?}", words(&rules));
+            assert!(matched(&rules, &players, random) <= 0.01, "{:?}", words(&rules));
+        }
     }
 }

@@ -2,8 +2,7 @@
 
 use floodwatch_mining::Maturity::{Provisional, Settled};
 use floodwatch_mining::mine;
-use floodwatch_mining::ordinary::bare_syns;
-use floodwatch_model::flowspec::Rule;
+use floodwatch_model::flowspec::{Rule, bare_syns};
 use floodwatch_model::header::Header;
 use floodwatch_model::time::UnixMs;
 use rand::Rng;

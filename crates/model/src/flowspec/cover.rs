@@ -42,8 +42,14 @@ pub fn is_spare(filter: Match, vectors: &[Vector]) -> bool {
     filter.fragment && !vectors.iter().copied().any(is_fragmented)
 }
 
-/// Whether it is a fixed rule with a least length. That lies far below the lengths of its vector's packets, so even a flow
-/// record's mean tells on which side they are.
+/// The rule for SYNs with no option but their segment size. It needs no samples.
+pub fn bare_syns(is_ipv6: bool) -> Match {
+    let shorter_than = Some(if is_ipv6 { 65 } else { 47 });
+    Match { tcp_flags: Some(TcpFlags::Syn), shorter_than, ..all(Protocol::Tcp) }
+}
+
+/// Whether it is a fixed rule whose length is judged even by a flow record's mean. A least length lies far below those of
+/// its vector's packets. The rule for bare SYNs, from which ports may have been cut, would else match every connection.
 pub fn has_fixed_lengths(rule: Match) -> bool {
     let fixed = [
         (udp_from(53), LONGEST_DNS),
@@ -51,6 +57,7 @@ pub fn has_fixed_lengths(rule: Match) -> bool {
         (udp_fragments(), LONGEST_LATER_FRAGMENT),
     ];
     fixed.into_iter().any(|(packets, length)| rule == Match { longer_than: Some(length), ..packets })
+        || [false, true].map(bare_syns).contains(&Match { source_port: None, destination_port: None, ..rule })
 }
 
 pub(super) fn is_fragmented(vector: Vector) -> bool {

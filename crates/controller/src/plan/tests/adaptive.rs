@@ -94,6 +94,19 @@ fn fixed_rules_come_at_once_and_rules_follow_each_vector_as_it_begins_stops_and_
 }
 
 #[test]
+fn a_shortfall_lasts_through_a_flow_caches_silence_but_not_through_a_pause_or_once_the_rules_match() {
+    for (is_slow, between, diversions) in [(true, &[][..], 1), (false, &[], 0), (true, &[LONG_PING], 0)] {
+        let mut rig = Rig::new(POLICY);
+        rig.begin_with("r0", HOST, |began| (began.vectors, began.slow) = (vec![Vector::Icmp], is_slow));
+        for _ in 0..3 {
+            play(&mut rig, 1_000, &[PING]);
+            play(&mut rig, 1_000, between);
+        }
+        assert_eq!(rig.count("divert"), diversions, "{is_slow}, {between:?}");
+    }
+}
+
+#[test]
 fn the_rule_for_bare_syns_needs_no_read_and_goes_if_the_victims_clients_send_such() {
     let mut rig = Rig::new(POLICY);
     rig.begin(HOST);

@@ -36,6 +36,8 @@ enum Kind {
     Web,
     Game,
     Polls,
+    /// Too few packets like those to be a service.
+    Strays,
     LongPings,
     /// No rule for it spares ordinary traffic.
     Junk,
@@ -62,7 +64,7 @@ impl Stream {
         let (protocol, from, to, lengths) = match self.kind {
             Kind::Web => (Sample::TCP, CLIENTS, 443..=443, 70..=1_500),
             Kind::Game => (Sample::UDP, CLIENTS, 27_015..=27_015, 80..=400),
-            Kind::Polls => (Sample::UDP, 161..=161, 40_161..=40_161, 110..=400),
+            Kind::Polls | Kind::Strays => (Sample::UDP, 161..=161, 40_161..=40_161, 110..=400),
             Kind::LongPings => (Sample::ICMP, 0..=0, 0..=0, 700..=760),
             Kind::Junk => (Sample::UDP, CLIENTS, CLIENTS, 80..=1_400),
             Kind::Reflection => (Sample::UDP, 161..=161, CLIENTS, 1_400..=1_400),
@@ -86,7 +88,11 @@ impl Stream {
 
     /// At each of its routers.
     fn samples(&self) -> usize {
-        if self.kind == Kind::Web { 90 } else { 40 }
+        match self.kind {
+            Kind::Web => 90,
+            Kind::Strays => 2,
+            _ => 40,
+        }
     }
 }
 
@@ -369,4 +375,39 @@ fn a_rule_stays_on_trial_through_its_hold_and_no_earlier_pulse_keeps_one_that_is
         scene.play(4);
         assert_eq!(scene.dropped_share(&polls), 0.0, "{policy}, {returns}");
     }
+}
+
+#[test]
+fn a_rule_that_a_read_has_cleared_is_held_while_a_cell_is_down_and_goes_if_that_cell_then_shows_a_service() {
+    for (policy, has_poller) in [("", false), ("", true), (ADAPTIVE, false), (ADAPTIVE, true)] {
+        let (mut scene, victim) =
+            (Scene::new(1, &format!("hold_s = 60\n{policy}"), 100, 2), net("10.1.200.9"));
+        scene.serve(Kind::Web, victim, 0);
+        scene.serve(Kind::Strays, victim, 0);
+        if has_poller {
+            scene.serve(Kind::Polls, victim, 1);
+        }
+        (scene.dead, scene.hides_drops) = (Some(1), true);
+        let id = scene.flood(Kind::Reflection, victim, 0);
+        let flood = scene.floods[&id].clone();
+        scene.play(3);
+        scene.rig.end(&id);
+        scene.play(5);
+        assert_eq!((scene.dropped_share(&flood), scene.rig.count("unfilter")), (1.0, 0), "{policy}");
+        scene.dead = None;
+        scene.play(4);
+        assert_eq!(scene.dropped_share(&flood), f64::from(!has_poller), "{policy}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the rule has lost its hold")]
+fn known_bug_stray_packets_cost_a_rule_its_hold_if_its_attack_ends_unread() {
+    let (mut scene, victim) = (Scene::new(1, "hold_s = 60", 100, 1), net("10.1.200.9"));
+    scene.serve(Kind::Strays, victim, 0);
+    let id = scene.flood(Kind::Reflection, victim, 0);
+    let flood = scene.floods[&id].clone();
+    scene.rig.end(&id);
+    scene.play(2);
+    assert!(scene.dropped_share(&flood) == 1.0, "the rule has lost its hold");
 }

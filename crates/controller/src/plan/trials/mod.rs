@@ -24,6 +24,7 @@ use self::docket::Docket;
 pub use self::docket::Trial;
 use super::Plan;
 use crate::event::Target;
+use crate::mining::KnownCalm;
 use crate::state::{AttackState, Phase, Victim, VictimState};
 
 /// Each trial has collectors search all the samples that they keep.
@@ -45,13 +46,16 @@ pub struct Trials {
     next_at: Mono,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct OwnRules {
     attack: Option<AttackId>,
     /// Those that are on trial, or have passed it.
     known: Vec<Match>,
-    /// Those of them that match the victim's calm traffic, until a read has weighed that.
-    suspected: BTreeSet<Match>,
+    /// Those of them that match the victim's calm traffic in a group, until a read has weighed that.
+    suspected: BTreeSet<(Match, String)>,
+    /// Those that a read has weighed against a group's calm. A trial goes on while any other group is unheard, and
+    /// shows the same samples each time.
+    weighed: BTreeSet<(Match, String)>,
 }
 
 /// An open attack that has a Flowspec policy.
@@ -62,9 +66,9 @@ pub struct Filtered<'a> {
 }
 
 /// What the routers have shown of one host's calm traffic.
-enum Sight {
-    /// More than f routers of a group have had it since then.
-    Sure(UnixMs),
+enum Sight<'a> {
+    /// More than f routers of each of these groups have had it, and those of one since then.
+    Sure(UnixMs, Vec<&'a String>),
     Doubtful,
 }
 
@@ -83,13 +87,13 @@ impl Trials {
             self.own.remove(victim).filter(|own| state.is_some_and(|state| own.attack == state.latest.id));
         let own = match (filtered, old) {
             (Some(Filtered { attack, is_adaptive }), old) => {
-                let (known, suspected) = old.map(|own| (own.known, own.suspected)).unwrap_or_default();
+                let old = old.unwrap_or_default();
                 let rules =
                     if is_adaptive { rules_of(victim, attack) } else { fixed_rules(attack).collect() };
-                for &rule in rules.iter().filter(|rule| !known.contains(rule)) {
+                for &rule in rules.iter().filter(|rule| !old.known.contains(rule)) {
                     self.docket.add(rule, victim.net, now);
                 }
-                OwnRules { attack: attack.id.clone(), known: rules, suspected }
+                OwnRules { attack: attack.id.clone(), known: rules, ..old }
             }
             (None, Some(old)) if state.is_some_and(|state| matches!(state.phase, Phase::Held(_))) => {
                 self.ended_suspects.extend((!old.suspected.is_empty()).then(|| victim.clone()));
@@ -100,11 +104,15 @@ impl Trials {
         self.own.insert(victim.clone(), own);
     }
 
-    /// A read with all of the victim's calm has weighed these rules, so they need no trial.
-    pub fn on_read(&mut self, victim: &Victim, weighed: &[Match]) {
-        if let Some(own) = self.own.get_mut(victim) {
-            own.known.extend(weighed);
-            own.suspected.clear();
+    /// A read has weighed these rules against that calm. If no group's is missing, they need no trial.
+    pub fn on_read(&mut self, victim: &Victim, rules: &[Match], calm: &KnownCalm) {
+        let Some(own) = self.own.get_mut(victim) else { return };
+        for group in calm.groups() {
+            own.weighed.extend(rules.iter().map(|&rule| (rule, group.clone())));
+        }
+        own.suspected.retain(|it| !calm.is_heard() && !own.weighed.contains(it));
+        if calm.is_heard() {
+            own.known.extend(rules);
         }
     }
 
@@ -141,9 +149,9 @@ impl Plan {
         for (host, sight) in sights(answer).into_iter().filter(|&(host, _)| trial.is_about(host)) {
             let merged = Vec::from_iter(around(&self.trials.merged, filter, host));
             match sight {
-                Sight::Sure(since) if self.is_flood(host, filter, since) => {}
-                Sight::Sure(since) => {
-                    self.hasten_reads(host, filter);
+                Sight::Sure(since, _) if self.is_flood(host, filter, since) => {}
+                Sight::Sure(since, groups) => {
+                    self.hasten_reads(host, filter, &groups);
                     if !merged.is_empty() {
                         self.trials.services.entry(host).or_default().insert(filter, since);
                         self.trials.unjudged.insert(host);
@@ -170,7 +178,7 @@ impl Plan {
             else {
                 continue;
             };
-            let suspected = std::mem::take(&mut own.suspected);
+            let suspected = std::mem::take(&mut own.suspected).into_iter().map(|(rule, _)| rule).collect();
             self.planner
                 .edit_mining(&victim, |mining| mining.give_up(&suspected, victim.net.addr().is_ipv6()));
         }
@@ -240,10 +248,11 @@ impl Plan {
         self.asking(host, filter).any(|attack| attack.began_ms <= since + TIME_TO_NAME)
     }
 
-    fn hasten_reads(&mut self, host: IpNet, filter: Match) {
+    fn hasten_reads(&mut self, host: IpNet, filter: Match, groups: &[&String]) {
         for victim in Vec::from_iter(self.planner.victims().overlapping(host).cloned()) {
             if let Some(own) = self.trials.own.get_mut(&victim).filter(|own| own.known.contains(&filter)) {
-                own.suspected.insert(filter);
+                let opposed = groups.iter().map(|&group| (filter, group.clone()));
+                own.suspected.extend(opposed.filter(|it| !own.weighed.contains(it)));
                 self.schedule_mining([&victim]);
             }
         }
@@ -274,9 +283,9 @@ fn around(merged: &BTreeSet<(Match, IpNet)>, filter: Match, net: IpNet) -> impl 
         .map(move |prefix| Target { prefix, filter: Some(filter) })
 }
 
-fn sights(answer: &AttackHeaders) -> BTreeMap<IpNet, Sight> {
+fn sights(answer: &AttackHeaders) -> BTreeMap<IpNet, Sight<'_>> {
     let mut sights = BTreeMap::new();
-    for group in answer.groups.values() {
+    for (name, group) in &answer.groups {
         let mut hosts = BTreeMap::<IpNet, BTreeMap<_, _>>::new();
         for header in &group.calm {
             hosts.entry(header.destination.into()).or_default().insert(header.vantage, header.at_ms);
@@ -285,9 +294,12 @@ fn sights(answer: &AttackHeaders) -> BTreeMap<IpNet, Sight> {
             let mut dates = Vec::from_iter(routers.into_values());
             dates.sort_unstable();
             let sight = sights.entry(host).or_insert(Sight::Doubtful);
-            match (dates.get(group.liars), &sight) {
-                (Some(since), Sight::Sure(known)) if known <= since => {}
-                (Some(&since), _) => *sight = Sight::Sure(since),
+            match (dates.get(group.liars), sight) {
+                (Some(&since), Sight::Sure(known, groups)) => {
+                    *known = since.min(*known);
+                    groups.push(name);
+                }
+                (Some(&since), sight) => *sight = Sight::Sure(since, vec![name]),
                 (None, _) => {}
             }
         }
