@@ -13,10 +13,11 @@ use floodwatch_model::names::VantageId;
 use floodwatch_model::run::Period;
 use floodwatch_model::status::Status;
 use floodwatch_model::time::UnixMs;
+use nix::sched::{CloneFlags, unshare};
 use serde_json::json;
 
 use crate::site::{Site, TRIO, server};
-use crate::support::wait_for;
+use crate::support::{run, wait_for};
 
 /// More than one answer of a peer holds.
 const FILES: u64 = 1050;
@@ -139,6 +140,78 @@ fn a_backup_from_a_new_disk_or_a_stopped_server_brings_back_traffic_and_unconfir
     }
     site.start(&TRIO);
     TRIO.iter().for_each(|&k| kept.check_at_the_signal(&site, k));
+}
+
+#[test]
+fn a_backup_has_a_damaged_file_from_another_member_or_says_that_it_lacks_it() {
+    let mut site = Site::write("http");
+    let mut kept = fill(&site, &TRIO);
+    kept.0.retain(|(name, _)| name.starts_with("traffic"));
+    kept.0.sort();
+    let damage = |site: &Site, servers: &[usize], file: usize| {
+        let (name, mut bytes) = kept.0[file].clone();
+        *bytes.last_mut().unwrap() ^= 4;
+        servers.iter().for_each(|&k| fs::write(site.data(k).join(&name), &bytes).unwrap());
+        format!("{}: it is damaged", name.display())
+    };
+    site.start(&TRIO);
+    site.wait_until_reading(Status::Clear);
+    damage(&site, &[0], 500);
+    site.run("backup --config admin.toml whole", 0);
+    let everywhere = damage(&site, &TRIO, 501);
+    assert!(site.run("backup --config admin.toml lacking", 1).contains(&everywhere));
+
+    site.kill(&TRIO);
+    let stopped = damage(&site, &[1], 502);
+    assert!(site.ledger(1, "backup stopped", 1).contains(&stopped));
+    site.wipe(&TRIO);
+    site.ledger(0, "restore whole", 0);
+    assert!(kept.is_on(&site, 0));
+    assert!(site.ledger(1, "restore lacking", 0).contains(&everywhere));
+    assert!(site.ledger(2, "restore stopped", 0).contains(&stopped));
+}
+
+/// Fills the members' disks in turn, until no member saves traffic.
+fn back_up_on_nearly_full_disks(members: &[usize]) {
+    const LEFT: usize = 2 << 20;
+    unshare(CloneFlags::CLONE_NEWNS).unwrap();
+    run("mount", "--make-rprivate /");
+    let mut site = Site::write("http");
+    site.revise(|file| file.servers.truncate(members.len()));
+    for &k in members {
+        fs::create_dir_all(site.data(k)).unwrap();
+        run("mount", &format!("-t tmpfs -o size=32m,mode=700 small {}", site.data(k).display()));
+    }
+    site.start(members);
+    let past = site.alarm_after(&[]);
+    for &k in members {
+        assert!(site.run(&format!("backup --config admin.toml whole{k}"), 0).contains("saved"));
+        let filler = fs::File::create(site.data(k).join("filler")).unwrap();
+        std::io::copy(&mut std::io::repeat(0), &mut &filler).unwrap_err();
+        filler.set_len(filler.metadata().unwrap().len() - LEFT as u64).unwrap();
+        wait_for("it to notice", || {
+            site.metric(k, "disk_free_bytes").is_some_and(|it| it <= 1.5 * LEFT as f64)
+        });
+        let request = site.http().post(format!("{}v1/admin/backup", site.api(k))).bearer_auth(&site.token);
+        assert_eq!(request.send().unwrap().status(), 503);
+    }
+    assert!(site.run("backup --config admin.toml lacking", 1).contains("saves no new traffic"));
+    assert!(site.run("ledger export lacking", 0).lines().count() >= past.len());
+    site.kill(members);
+    members.iter().for_each(|&k| run("umount", &site.data(k).display().to_string()));
+    assert!(site.ledger(0, "restore lacking", 0).contains("saves no new traffic"));
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_nearly_full_member_leaves_the_backup_to_another_and_the_last_says_what_it_lacks() {
+    back_up_on_nearly_full_disks(&TRIO);
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_lone_member_that_is_nearly_full_gives_a_backup_that_says_what_it_lacks() {
+    back_up_on_nearly_full_disks(&[0]);
 }
 
 #[test]

@@ -103,7 +103,14 @@ pub fn print_holes(holes: &[Gap]) {
     }
 }
 
-/// It fails if the file has holes, which another server may be able to fill.
+/// It gives whether the backup lacks any traffic.
+pub fn print_lacks(backup: &mut Backup) -> Result<bool> {
+    let lacks = backup.lacks()?;
+    lacks.iter().for_each(|why| eprintln!("This backup lacks some traffic: {why}"));
+    Ok(!lacks.is_empty())
+}
+
+/// It fails if the file has holes or lacks traffic, which another server may have.
 pub fn backup(config: &ServerConfig, path: &Path) -> Result<ExitCode> {
     ensure!(!path.exists(), "{} exists already: choose another name", path.display());
     let disk = Disk::read(config)?;
@@ -121,9 +128,13 @@ pub fn backup(config: &ServerConfig, path: &Path) -> Result<ExitCode> {
     };
     let count = write().with_context(|| format!("writing {}", path.display()))?;
     println!("wrote {count} verdicts to {}", path.display());
-    let holes = open_backup(path)?.holes;
-    print_holes(&holes);
-    Ok(if holes.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    let mut backup = open_backup(path)?;
+    print_holes(&backup.holes);
+    Ok(if print_lacks(&mut backup)? || !backup.holes.is_empty() {
+        ExitCode::FAILURE
+    } else {
+        ExitCode::SUCCESS
+    })
 }
 
 pub fn open_backup(path: &Path) -> Result<Backup> {

@@ -18,7 +18,7 @@ use floodwatch_store::{Backup, Founding, SavedVersions, Store, StoreError, Upkee
 use crate::configuration::{Known, print_tokens};
 use crate::disk::{Disk, Holds};
 use crate::history::{
-    open_backup, print_heads, print_holes, print_old_heads, print_skipped, print_what_is_left,
+    open_backup, print_heads, print_holes, print_lacks, print_old_heads, print_skipped, print_what_is_left,
 };
 
 const NEXT: &str = "Stop the controllers, delete `log` and any `ledger.redb` in the data folder of every other \
@@ -128,7 +128,7 @@ pub fn restore(config: &ServerConfig, path: &Path) -> Result<ExitCode> {
 fn add_files(backup: &mut Backup, config: &ServerConfig) -> Result<()> {
     let count = restore_files(backup, &config.data_dir)?;
     println!("files of customers' traffic and unconfirmed floods in the backup: {count}");
-    Ok(())
+    print_lacks(backup).map(drop)
 }
 
 fn found(config: &ServerConfig, store: &Store, mut founding: Founding, known: Known) -> Result<ExitCode> {

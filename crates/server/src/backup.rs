@@ -16,24 +16,40 @@ use crate::unconfirmed::{self, Keeper, Mark, SharedHistory};
 
 const TRAFFIC: &str = "traffic/";
 
-/// Each is read only when it is asked for.
-pub(crate) fn files(traffic: Arc<Store>, floods: SharedHistory) -> impl Iterator<Item = BackedUpFile> {
+/// Each is read only when it is asked for. With `is_lenient`, a note stands in for a file that cannot be read.
+pub(crate) fn files(
+    traffic: Arc<Store>,
+    floods: SharedHistory,
+    is_lenient: bool,
+) -> impl Iterator<Item = Result<BackedUpFile>> {
     let floods = once_with(move || floods.lock().changes(Mark::default(), usize::MAX).rows);
     let floods = floods
         .filter(|rows| !rows.is_empty())
-        .map(|rows| BackedUpFile { name: unconfirmed::FILE.into(), bytes: LineFile::text_of(&rows) });
+        .map(|rows| Ok(BackedUpFile { name: unconfirmed::FILE.into(), bytes: LineFile::text_of(&rows) }));
     let steps = once_with(move || {
-        let names = traffic.file_names().into_iter();
-        names.filter_map(move |name| {
-            Some(BackedUpFile { bytes: traffic.file(&name)?, name: format!("{TRAFFIC}{name}") })
+        traffic.file_names().into_iter().filter_map(move |step| {
+            let name = format!("{TRAFFIC}{step}");
+            Some(match traffic.file(&step).transpose()?.with_context(|| name.clone()) {
+                Ok(bytes) => Ok(BackedUpFile { name, bytes }),
+                Err(why) if is_lenient => {
+                    traffic.forget_loss(&step);
+                    Ok(lack(&why))
+                }
+                Err(why) => Err(why),
+            })
         })
     });
     floods.chain(steps.flatten())
 }
 
-/// Those of a stopped server.
+/// A note on traffic that the backup lacks.
+pub(crate) fn lack(why: &anyhow::Error) -> BackedUpFile {
+    BackedUpFile { name: BackedUpFile::LACKS.into(), bytes: format!("{why:#}").into() }
+}
+
+/// Those of a stopped server, with a note for each that cannot be read.
 pub fn files_in(data_dir: &Path) -> impl Iterator<Item = BackedUpFile> + use<> {
-    files(Store::open(data_dir).into(), Keeper::open(data_dir).0.file.history.clone())
+    files(Store::open(data_dir).into(), Keeper::open(data_dir).0.file.history.clone(), true).flatten()
 }
 
 /// Adds the backup's files to what a stopped server has, as a peer's copies would be added. It gives their number.
@@ -45,6 +61,7 @@ pub fn restore_files(backup: &mut Backup, data_dir: &Path) -> Result<usize> {
             Some(step) => {
                 traffic.take_file(step, &bytes).with_context(|| format!("cannot restore {name}"))?
             }
+            None if name == BackedUpFile::LACKS => continue,
             None => {
                 ensure!(name == unconfirmed::FILE, "the backup has the unknown file {name:?}");
                 LineFile::rows_in(&bytes[..]).for_each(|row| floods.history.lock().add_copy(&row));

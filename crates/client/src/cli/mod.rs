@@ -204,7 +204,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
             Command::Prefixes(command) => provision::prefixes(command).await?,
             Command::Routers(command) => provision::edit(&provision::ROUTERS, command).await?,
             Command::Changes(args) => configuration::changes(args).await?,
-            Command::Backup { file, cluster } => admin::backup(&cluster, &file).await?,
+            Command::Backup { file, cluster } => return admin::backup(&cluster, &file).await,
         }
         Ok(ExitCode::SUCCESS)
     });

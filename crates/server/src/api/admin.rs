@@ -3,21 +3,23 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::{Context, Result, ensure};
 use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use floodwatch_model::names::{CellName, ServerName};
 use floodwatch_node::RelearnError;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Api;
 use super::access::Permit;
 use super::error::{Answer, Refusal};
+use crate::backup::{files, lack};
 
 /// After a start, a member with its old disk needs a few seconds to compare its traffic with the others'.
 const COPIED_WITHIN: Duration = Duration::from_secs(8);
@@ -73,20 +75,31 @@ pub async fn relearn(
 ///
 /// The copy holds the configuration, every verdict that any server showed before the request began, customers' traffic
 /// and the unconfirmed floods. If it fails part-way, the answer breaks off without its last chunk.
+///
+/// With `Prefer: handling=lenient`, a member that lacks some traffic serves a copy with notes on what it lacks.
 #[utoipa::path(post, path = "/v1/admin/backup", security(("admin" = [])), responses(
     (status = 200, description = "The backup", content_type = "application/jsonl"),
-    (status = 503, description = "Another backup is running, or this server is behind or is no member", body = Refusal),
+    (status = 503, description = "Another backup is running, or this server is behind, lacks traffic or is no member", body = Refusal),
 ))]
 pub async fn backup(
     State(api): State<Arc<Api>>,
     Extension(permit): Extension<Permit>,
+    headers: HeaderMap,
 ) -> Answer<impl IntoResponse> {
     let feed = api.confirmed_read().await?;
     permit.caller_in(&feed).await?;
     api.stored_up_to(feed.last_slot()).await?;
     api.config_from(feed.config_version().max(1)).await?;
-    until_whole(&api).await?;
-    let files = crate::backup::files(api.profiles.traffic.clone(), api.unconfirmed.clone());
+    if !api.profiles.keeps_traffic() {
+        return Err(Refusal::unavailable("this server is no member, and keeps no traffic: ask another"));
+    }
+    let is_lenient = headers.get("prefer").is_some_and(|it| it == "handling=lenient");
+    let note = match until_whole(&api, if is_lenient { Duration::ZERO } else { COPIED_WITHIN }).await {
+        Err(why) if !is_lenient => return Err(Refusal::unavailable(format!("{why:#}: ask another"))),
+        whole => whole.err().map(|why| Ok(lack(&why))),
+    };
+    let files =
+        note.into_iter().chain(files(api.profiles.traffic.clone(), api.unconfirmed.clone(), is_lenient));
     let chunks = api
         .archive
         .backup(api.revisions.present_versions(), feed.last_slot(), files)
@@ -94,17 +107,15 @@ pub async fn backup(
     Ok(([(header::CONTENT_TYPE, "application/jsonl")], Body::from_stream(chunks)))
 }
 
-/// A backup must not lack traffic that the cluster has.
-async fn until_whole(api: &Api) -> Answer<()> {
-    if !api.profiles.keeps_traffic() {
-        return Err(Refusal::unavailable("this server is no member, and keeps no traffic: ask another"));
+/// A backup must not silently lack traffic that the cluster has.
+async fn until_whole(api: &Api, patience: Duration) -> Result<()> {
+    api.profiles.check_room().context("this server saves no new traffic")?;
+    let deadline = Instant::now() + patience;
+    let owes_no_pass = async || api.call(|node, _| node.owed_passes().1.is_empty()).await.unwrap_or(false);
+    let is_lone = api.profiles.config().topology.members().count() == 1;
+    while !(owes_no_pass().await && (is_lone || api.profiles.has_current_traffic())) {
+        ensure!(Instant::now() < deadline, "this server is still copying customers' traffic");
+        sleep(Duration::from_millis(50)).await;
     }
-    let copied = async {
-        while !api.call(|node, _| node.owed_passes().1.is_empty()).await? {
-            sleep(Duration::from_millis(50)).await;
-        }
-        Ok(())
-    };
-    let is_late = |_| Refusal::unavailable("this server is still copying customers' traffic: ask another");
-    timeout(COPIED_WITHIN, copied).await.map_err(is_late)?
+    Ok(())
 }

@@ -12,6 +12,7 @@ use futures_util::{Stream, stream};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
+use tracing::warn;
 
 const CONCURRENT_PAGES: usize = 2;
 const PAGE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -54,8 +55,8 @@ impl Archive {
         timeout(PAGE_TIMEOUT, load).await.ok().context("this server's disk is too slow: ask another")?
     }
 
-    /// A snapshot of the history, read no faster than the client takes it.
-    pub fn backup<Files: IntoIterator<Item = BackedUpFile> + Send + 'static>(
+    /// A snapshot of the history, read no faster than the client takes it. It breaks off at a file that has failed.
+    pub fn backup<Files: IntoIterator<Item = Result<BackedUpFile>> + Send + 'static>(
         &self,
         versions: Vec<Configuration>,
         last_slot: u64,
@@ -65,6 +66,11 @@ impl Archive {
         let turn = self.backups.clone().try_acquire_owned().ok().context("another backup is running")?;
         let ((sender, mut chunks), store) = (mpsc::channel(2), self.store.clone());
         spawn_blocking(move || {
+            let break_off = |why: anyhow::Error| {
+                warn!("a backup breaks off: {why:#}");
+                _ = sender.blocking_send(Err(io::Error::other(why)));
+            };
+            let files = files.into_iter().map_while(|file| file.map_err(break_off).ok());
             let mut out = BufWriter::with_capacity(CHUNK_BYTES, Chunks(&sender));
             if let Err(error) = store
                 .backup(&versions, last_slot, files, &mut out)

@@ -88,11 +88,15 @@ impl Profiles {
         *self.traffic_current_at.lock() = at;
     }
 
+    /// Whether the other members have lately had nothing to add.
+    pub fn has_current_traffic(&self) -> bool {
+        self.traffic_current_at.lock().is_some_and(|at| at.elapsed() < CURRENT_FOR)
+    }
+
     /// None if this server keeps no record, and reaches no member.
     pub async fn series(self: &Arc<Self>, peers: &Peers, selection: Selection) -> Option<LoadSeries> {
         let is_member = is_member(&self.config());
-        let is_current =
-            is_member && self.traffic_current_at.lock().is_some_and(|at| at.elapsed() < CURRENT_FOR);
+        let is_current = is_member && self.has_current_traffic();
         let own = async {
             let turn = self.disk_turns.clone().acquire_owned().await;
             self.blocking(move |own| (own.look_up_traffic(TrafficLookup::Series(selection)), turn).0).await

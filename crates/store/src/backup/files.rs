@@ -18,6 +18,11 @@ pub struct BackedUpFile {
     pub bytes: Vec<u8>,
 }
 
+impl BackedUpFile {
+    /// The name of a note, in English, on traffic that the backup lacks.
+    pub const LACKS: &str = "lacks";
+}
+
 #[derive(Serialize, Deserialize)]
 struct FileLine {
     file: String,
@@ -39,6 +44,13 @@ impl<W: Write> Writer<W> {
 }
 
 impl Backup {
+    /// Its notes on the traffic that it lacks.
+    pub fn lacks(&mut self) -> Result<Vec<String>> {
+        let notes =
+            self.files()?.filter(|file| !file.as_ref().is_ok_and(|it| it.name != BackedUpFile::LACKS));
+        notes.map(|note| Ok(String::from_utf8_lossy(&note?.bytes).into())).collect()
+    }
+
     /// The backups of hubs, and of releases up to 0.8.0, have none.
     pub fn files(&mut self) -> Result<impl Iterator<Item = Result<BackedUpFile>>> {
         const COMPLAINT: &str = "one of its files cannot be read";

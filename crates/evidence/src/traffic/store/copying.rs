@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use floodwatch_model::time::UnixMs;
 use serde::{Deserialize, Serialize};
 
@@ -82,18 +82,30 @@ impl Store {
         Copies { files, is_all: false }
     }
 
-    /// Such as `10s/179960000`.
+    /// Such as `10s/179960000`. The files that were lost to damage come first.
     pub fn file_names(&self) -> Vec<String> {
-        let index = self.index().lock().clone();
-        let tiers = TIERS.iter().zip(&index.0);
-        tiers
-            .flat_map(|(tier, heads)| heads.keys().map(|number| format!("{}s/{number}", tier.0 / 1000)))
-            .collect()
+        let (index, lost) = (self.index().lock().clone(), self.lost.lock().clone());
+        let tiers = index.0.iter().enumerate();
+        let held = tiers.flat_map(|(tier, heads)| heads.keys().map(move |&number| Name(tier, number)));
+        let names = lost.into_iter().chain(held);
+        names.map(|Name(tier, number)| format!("{}s/{number}", TIERS[tier].0 / 1000)).collect()
     }
 
-    /// None if it is gone or damaged.
-    pub fn file(&self, name: &str) -> Option<Vec<u8>> {
-        Some(self.read(Name::parse(name)?)?.1)
+    /// None if it has been pruned.
+    pub fn file(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        let name = Name::parse(name).context("it is no step of traffic")?;
+        if let Some((_, bytes)) = self.read(name) {
+            return Ok(Some(bytes));
+        }
+        let index = self.index().lock();
+        ensure!(!index.0[name.0].contains_key(&name.1), "it cannot be read");
+        ensure!(!self.lost.lock().contains(&name), "it is damaged");
+        Ok(None)
+    }
+
+    /// Once an operator has been told of a damaged file, it counts as never written.
+    pub fn forget_loss(&self, name: &str) {
+        Name::parse(name).map(|name| self.lost.lock().remove(&name));
     }
 
     /// It keeps its own file if that has missed no more, and syncs nothing.

@@ -9,7 +9,7 @@
 mod copying;
 mod file;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::hash::{BuildHasher, RandomState};
 use std::os::unix::fs::DirBuilderExt;
@@ -51,7 +51,7 @@ pub struct Selection {
 }
 
 /// A place in [`TIERS`], and a step's number among those of that length.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Name(usize, u64);
 
 /// The heads of all files.
@@ -62,6 +62,8 @@ pub struct Store {
     root: PathBuf,
     /// It is held while a file is put in place or removed, and never while one is written.
     index: OnceLock<Mutex<Index>>,
+    /// The files that were removed as damaged, and have not been replaced. Nothing is locked while this is held.
+    lost: Mutex<BTreeSet<Name>>,
     draft: Mutex<PathBuf>,
     /// How many files have been scrubbed. It starts anywhere, or frequent restarts would leave the last ones out.
     scrubbed: AtomicUsize,
@@ -72,7 +74,13 @@ impl Store {
     pub fn open(data_dir: &Path) -> Self {
         let root = data_dir.join("traffic");
         let scrubbed = (RandomState::new().hash_one(()) as u32 as usize).into();
-        Self { draft: root.join("draft").into(), root, index: OnceLock::new(), scrubbed }
+        Self {
+            draft: root.join("draft").into(),
+            root,
+            index: OnceLock::new(),
+            lost: Mutex::default(),
+            scrubbed,
+        }
     }
 
     fn index(&self) -> &Mutex<Index> {
@@ -81,7 +89,10 @@ impl Store {
             let head = |number| {
                 let path = self.path(Name(tier, number));
                 let head = Head::read(&path);
-                head.is_none().then(|| fs::remove_file(path));
+                if head.is_none() {
+                    self.lost.lock().insert(Name(tier, number));
+                    _ = fs::remove_file(path);
+                }
                 Some((number, head?))
             };
             numbers.into_iter().filter_map(head).collect()
@@ -114,6 +125,7 @@ impl Store {
         self.remove(name, index);
         fs::rename(&*draft, self.path(name))?;
         index.0[tier].insert(number, head);
+        self.lost.lock().remove(&name);
         Ok(())
     }
 
@@ -130,7 +142,11 @@ impl Store {
         let checked =
             bytes.ok().and_then(|bytes| file::checked(&bytes).map(|(head, it)| (head, it.into_owned())));
         if checked.is_none() && is_lost {
-            self.remove(name, &mut self.index().lock());
+            let index = &mut *self.index().lock();
+            if index.0[name.0].contains_key(&name.1) {
+                self.lost.lock().insert(name);
+            }
+            self.remove(name, index);
         }
         checked
     }
@@ -151,6 +167,7 @@ impl Store {
         });
         for (tier, (_, kept)) in TIERS.into_iter().enumerate() {
             let old = Vec::from_iter(self.index().lock().0[tier].keys().rev().skip(kept as usize).copied());
+            self.lost.lock().retain(|it| it.0 != tier || Some(&it.1) > old.first());
             old.into_iter().for_each(|number| self.remove(Name(tier, number), &mut self.index().lock()));
         }
         rolled
