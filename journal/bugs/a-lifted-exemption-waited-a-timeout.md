@@ -1,13 +1,13 @@
 # A lifted exemption waited a timeout
 
-**Found by** an independent tester, before any release had it.
+**Found by** an independent tester. **It is open.**
 
-**How it showed.** An exemption was lifted in the middle of a flood behind flow caches. The first flows from after the change were exported 16 s later, but the attack came after 36 s.
+**How it showed.** An exemption was lifted in the middle of a flood behind flow caches, with timeouts of 30 and 15 s. The first flows from after the change were exported 16 s later, but the attack came after 32 to 37 s.
 
-**Cause.** The collector named the flood at once, from flows of the exempt time, and the fold rightly refused that run. A run was not sent again merely because its flood had been seen again. So the fold learned that the flood had outlasted the exemption only from heartbeats, which prove a flood up to a whole export delay ago.
+**Cause.** The collector names the flood at once, from flows of the exempt time, and the fold rightly refuses that run. A run is not sent again merely because its flood has been seen again. So the fold learns that the flood has outlasted the exemption only from heartbeats, which prove a flood up to a whole export delay ago.
 
-**Fix.** A run from flow caches is sent once more when it first has traffic from after it was named. The fold's test is unchanged, so no flood is admitted on less evidence. It costs at most one more version of each cached flood.
+**What failed.** The outbox sent a cached run once more when it first had traffic from after its naming. That passed the test below, but real processes still took 33 s. They also took 33 s when the tracker reported the run at that moment. So the cause is not complete. An untested guess is that the tracker's last sight itself waits for all caches. Neither change was kept. The same scene in the rig is on time with or without the outbox's change.
 
-**Left.** A flood whose last traffic passed between the change and its naming still waits for its end to be reported.
+Refusing only closed runs would be quick, but would raise an attack for exempt traffic whose end has not been exported yet.
 
-**Test.** `a_flood_that_outlasts_an_exemption_is_an_attack_once_later_flows_are_exported`, which also has a flood that stopped in time. The same scene in the rig was on time even without the fix, so it was not kept.
+**Test.** `known_bug_a_cached_flood_that_outlasts_an_exemption_waits_a_whole_timeout` shows the outbox's part only.

@@ -55,9 +55,6 @@ struct Sent {
     routers: u32,
     end_delay: Duration,
     weight: u64,
-    /// Flow caches had told only of traffic from before the flood was named. Its victim may have been exempt then, so
-    /// the fold may refuse the run until it hears of later traffic.
-    is_all_past: bool,
 }
 
 /// The parts of a run in which any change is sent at once.
@@ -98,7 +95,6 @@ impl Sent {
             routers: run.routers,
             end_delay: run.end_delay(),
             weight: run.hearing.usual_weight(),
-            is_all_past: run.is_slow && run.last_seen_at < run.confirmed_at,
         }
     }
 
@@ -118,7 +114,6 @@ impl Sent {
         } else if new.peak.exceeds(self.peak, 25)
             || sure(new.peak).exceeds(sure(self.peak), 5)
             || self.is_outlasted_by(run)
-            || self.is_all_past && !new.is_all_past
             || new.routers.saturating_sub(self.routers) > self.routers / 4
             || new.weight < self.weight / Hearing::FAR_BETTER
         {
