@@ -54,7 +54,7 @@
 - A collector that never gets one line card's exports passes for current, so it could overrule a twin that has just restarted and sees a flood there. This was argued, and not run.
 - Behind flow caches, traffic is judged by the floor and ceiling of the time of its export. A flood is lost if its prefix has been removed or made exempt by then.
 - A server that has [missed a change of a prefix](bugs/a-returning-server-booked-floods-to-the-former-customer.md) books an earlier cached flood to the next customer, or raises an attack for time that was exempt.*
-- If an exemption is lifted behind flow caches, a flood that stops before the collector names it [is recorded only once its end is reported](bugs/a-lifted-exemption-waited-a-timeout.md).
+- If an exemption is lifted in mid-flood behind flow caches, [the attack comes after 32 to 37 s](bugs/a-lifted-exemption-waited-a-timeout.md).* The first later flows come after 16 s, and 0.8.0 took 2. The cause is only partly traced.
 - With other random draws in the tests, tolerated liars hid 2 of 8 short carpets, and had a host named beside its carpet. The cause is not traced.
 - Those draws also gave two false attacks: SYN-ACKs on a harmless proxy, and GRE among liars' decoys. A steady QUIC proxy was named in another backbone.
 - Behind flow caches, all of 40 new UDP servers at 87% of their ceiling were named as attacks.
@@ -203,9 +203,8 @@
 - After a rotation of keys, a collector that loses its state folder is locked out until it gets a new file.
 - Unwatched time can be listed from a minute too early.
 - A new server can record a kept flood on a prefix that has just been removed.
-- A hub's backup of a zone has neither customers' traffic nor unconfirmed floods. If no member can finish copying, as after a restart with all disks nearly full, only `ledger backup` gives a backup.
-- A member with under a tenth and under 1 GiB of its disk free stops writing customers' traffic, and serves a backup that lacks it with no warning.
-- A backup silently leaves out a file of traffic that is damaged at the member that serves it, although its peers have that whole.
+- A hub's backup of a zone has neither customers' traffic nor unconfirmed floods.
+- If no member has all the traffic, `backup` takes the first that answers, and not the fullest. A damaged file that no peer has is named only by the first backup that lacks it. `ledger backup` does not say what a nearly full server failed to save.
 - By reading, a new member may serve a backup while the members that hold the traffic are unheard. A restore writes the traffic before the ledger, so a small disk may stop it.
 - Going back to the release before leaves at a webhook every route that was announced since the backup and not released first.
 - The upgrade from 0.7.0 sends a diversion that is in force again with NO_EXPORT, so an outside scrubber loses it.
@@ -231,7 +230,7 @@
 - If a liar echoes new traffic from over four addresses at an honest router, that is mined as flood, unless rules must spare it anyway. A liar can also bring about `otherwise` with a transfer that is a third of the attack's traffic.
 - A later UDP vector from up to four addresses, or from port 443, gets no mined rule, and no `otherwise` while it is under a third of the attack.
 - A merged rule drops a bystander's service that enters by f routers or fewer, if `max_rules` has no room. Cutting the rule, which a liar can cause, uncovers flooded addresses until they have attacks of their own.
-- A flood that ran unnoticed through over half of the calm period before its date can have its fixed rule withheld. A shorter one can keep a mined rule away.
+- A flood that ran unnoticed through over half of the calm period before its date can have its fixed rule withheld. At a busy collector that can be under a minute. A shorter one can keep a mined rule away. A service that began in the later half counts as the flood's beginning, and is not spared.
 - After a controller's restart, a liar's false marks can get a rule withdrawn for a moment, if one honest router marks drops and the others hide them.
 - A fixed rule that matches the victim's own traffic drops it until the attack's samples are read, which in a campaign may be never. Without `adaptive` it drops it throughout if that enters by f routers or fewer, if the flood is unconfirmed, or if the policy is `broad`. With any policy it does so if only routers that export no ports carry that traffic.
 - A mined rule for a carpet can drop over 1% of a quiet host's traffic, while it keeps within 1% of the carpet's.
@@ -252,8 +251,8 @@
 - After one of two controllers has lost its folder, PagerDuty's alerts stay open, since each waits for the other.
 - While two hubs reach different zones, running unconfirmed floods are told as ended again and again.
 - Two controllers give an unconfirmed flood's diversion different keys and epochs.
-- Behind flow caches no length is mined, and a flood from few sources can get rules for only some of them. Of twelve bots' packets, 66% were dropped, and [no `otherwise` came](bugs/a-guess-shaped-a-rule.md) in 30 s, where 0.8.0 mined their one length. The fixed rules still go by a mean length, and a record of nothing but SYNs is trusted to have one length.
-- Behind flow caches, an adaptive policy withdraws the rule for bare SYNs, so none of a SYN flood is dropped. 0.8.0 kept it. Exports of layer 2 bytes probably do the same.
+- Behind flow caches no length is mined. So a flood from twelve bots is only two thirds dropped and [gets `otherwise`](bugs/a-botnets-last-bots-passed-for-a-transfer.md), where 0.8.0 dropped it all with one rule. The fixed rules still go by a mean length, and a record of nothing but SYNs is trusted to have one length.
+- A client's bare SYN that shows only inside a cached connection's record does not get the rule for bare SYNs withdrawn.
 - By reading, a service's samples in other regions are left out of its host's calm for the time of an earlier attack with such packets. With `broad = true`, a withheld rule goes by the trimmed size, and can fall to a proposal.
 - `filter --protocol 58` on an IPv4 prefix announces protocol 1, and so drops the victim's ICMP. IPv6 has the reverse.
 - An IPv4 flood of protocol 58 gets the broad rule for ICMP, which drops none of it, and no `otherwise`.
@@ -266,7 +265,7 @@
 - With rules that cannot be merged, a campaign made about 2,700 changes at the router in the 12 s after its floods had stopped.
 - Routes were once stuck at `sending`, and a rebuilt zone once never returned. Neither cause is proved.
 - A rule that is still on trial in its hold stays untried if the controller restarts, or if another vector's attack begins on its victim.
-- If routers hide what they drop, a steady flood's fixed rule can come and go when its victim has stray matching calm traffic at more than f routers. With another region's cell down, one was withdrawn 16 times in 45 s. With no fault, 200 victims that had been thinly probed had 3 and 78 withdrawals in two runs. 0.8.0 had none.
+- In a campaign, if routers hide what they drop, a steady flood's fixed rule [can come and go](bugs/a-dead-cell-made-a-rule-flap.md) when its victim has had stray matching packets at more than f routers.* 200 victims that had been thinly probed had 3 and 78 withdrawals in two runs, where 0.8.0 had none. By reading, samples without ports count as such packets, and can also split a merged rule.
 - A whole trial is not repeated, so a merged rule drops a service that begins later than 10 s before it. A controller that follows one zone hears only that zone's calm.
 - Traffic under the floor counts as a service in the trial of a merged rule's bystanders, and of a victim whose attack ends before its samples are read. So the thin part of an earlier pulse can get such a rule withheld.
 - While any cell is down, no new flood gets a rule that does not spare ordinary traffic. Nor does any in a zone of over 1,024 senders.
@@ -283,7 +282,6 @@
 - An `apply` that is run again for a zone that missed it undoes a later removal there, if it has `--replace` or comes from another copy of the folder.
 - A cut-off zone's own servers take a router's number from another zone's range. If that zone gives out the same number, the earlier router is dropped, and nobody is told.
 - After a zone is rebuilt, hubs give a customer's past traffic without that zone's part, as if it were all.
-- The steps for rebuilding a zone do not use the zone's own backup, which has its traffic. That must be restored after the hub's.
 - `export` writes all zones' expected traffic into each zone's `expected.json`. So `ledger recover --from-nothing` gives a zone rows that only another had, and prints them.
 - Once each, 7 of 18 attacks lacked their first 8 to 14 s of effect, and a search at a hub took 5.6 s.
 
