@@ -71,15 +71,15 @@
 - Every screen of the operators' page loads all open attacks and routes, which is 11.7 MB of JSON with 10,000 of each, or 1.7 MB on the wire.
 - `floodwatch changes` reads the whole ledger if that has fewer changes than its limit, which takes 6 s for a million attacks.
 - A tracker with about a tenth of a core names only half of a campaign on 2,000 neighbouring hosts while it lasts. With a quarter, the last takes 10.6 s. Such a campaign's onset takes some 5 s of CPU, mostly in weighing blocks.
-- After a cut heals in a campaign, a hub 160 ms from the zone needs [about 2 s to catch up](distant-readers-in-a-campaign.md), and that zone's new floods wait meanwhile. It took 3.3 s at 220 ms, after a cut of 32 s with 10,000 victims. On separate machines, distant readers waited up to 2.2 s as a campaign began and as a cut healed. In an earlier run they once waited 2.8 s in mid-cut, which is not explained.
+- After a cut heals in a campaign, a hub 160 ms from the zone needs [about 2 s to catch up](distant-readers-in-a-campaign.md), and that zone's new floods wait meanwhile. It took 3.3 s at 220 ms, after a cut of 32 s with 10,000 victims. On separate machines, distant readers waited up to 1.2 s as a campaign began and as a cut healed. In an earlier run they once waited 2.8 s in mid-cut, which is not explained.
 - In a campaign's first 1.3 s, a large flood takes 210 to 460 ms to reach a reader in its own zone, on shared cores.
 - Only 96 readers of each server or hub, and 32 more hubs and controllers, get a compressed stream.
 - The collectors of 10,000 routers take 6.4 cores and 3.5 GB soon after a start with no baselines. That is over twice the memory of 0.6.0.
 - While all owners of a relayed cell are too slow even to read its pages, a flood raises only an alarm on whole links. Its victim is recorded afterwards.
 - A server grew by 0.8 KB for each of 135,000 short floods, and no run has reached a plateau. [No leak was found](one-state-and-its-snapshots.md#memory): it keeps about 200 bytes for an hour for each of up to 524,288 ended attacks, and has bounded caches.
 - One router's junk once took a collector to 500 MB. That is not traced.
-- With 100,000 victims at once, the last takes 10 to 11.4 s to name, and a large new flood up to 0.28 s. On a busy machine the last took 20 s, and a third of the attacks stayed open for over 25 s after their floods.
-- In [a shortened storm](no-shard-waits.md) with two cores for each server, the last of 100,000 victims took 14 to 17.5 s, since some thousands were named only when it had stopped. The cause is not traced, and 0.8.0 was not run beside it. While the host withheld CPU, the last took 30 s and the collector lost 4.9% of its datagrams.
+- With 100,000 victims at once, [the last took 20 s to name](figures-of-0.9.md), and a large new flood up to 0.26 s. The collector lost 1.6% of its datagrams, where 0.8.0 lost 0.18%. On a busy machine the last took 20 s, and a third of the attacks stayed open for over 25 s after their floods.
+- In [a shortened storm](no-shard-waits.md) with two cores for each server, the last of 100,000 victims took 14 to 17.5 s, since some thousands were named only when it had stopped. The cause is not traced. While the host withheld CPU, the last took 30 s and the collector lost 4.9% of its datagrams.
 - A collector that was starved of CPU lost 6% of its datagrams, and never recorded 31,073 of 100,000 victims.
 - A collector's turn that files its reports for over 0.5 s counts as a stall, whose backlog can cause the next.
 - An overloaded collector can need 15 s of calm to end an attack, so closer pulses become one.
@@ -87,6 +87,7 @@
 - At 6 million sFlow samples a second on six cores, floods take up to 0.26 s to name, and samples can be lost, as 0.93% were in one run. An innocent address was named there in [one run of one](what-the-speed-work-gained.md). [Its probable cause](an-overload-that-fed-itself.md) is fixed.
 - When forty pages load 10,000 attacks and routes at once, [the slowest waits](one-answer-for-a-crowd.md) up to 1.1 s at a server and 1.4 s at a hub, where the aim is 1 s. That has not been run at a campaign's onset.
 - When a path begins to lose 10% of its packets, [a verdict can take 366 ms](what-a-stream-costs.md) in the first 2 s, where 0.8.0 took 190. A starved host's needless TCP retransmissions probably count as loss too, and turn on copies.
+- With one of three members dead, [one commit stood still for 200 ms](an-alarm-amid-a-campaign.md#what-failed-and-wrong-guesses). That is not traced.
 - In a campaign, a large new flood once took 0.24 s while a server was stalled. If the server that folds the campaign dies, its other victims can wait 1 s.
 - Of carpets on 500 /24s at once, the last takes [0.6 to 0.7 s](no-shard-waits.md) to name, against 0.52 to 0.56 before a tracker's shards ran apart. On a busy machine 0.8.0 took 0.8 s, and a collector lost 3% of their samples.
 - When 10,000 victims begin within a second, [a webhook gets their routes](the-controllers-turn.md) 1 to 1.5 s after their verdicts at the 99th percentile on a busy machine, or 0.3 to 0.4 s if it keeps its connections open. The aim is 0.1 s. The largest of each verdict go first. A controller needs about 15 KB for each victim.
@@ -109,8 +110,8 @@
 - A carpet that widens in an outage can be dated as ended a second before the wider one begins.* The cause is in the tracker, so a whole cell may do the same.
 - A liar that falls silent and returns can delay by up to 3 s the alarm of a flood that needs it as a witness.
 - After an outage of its judges or of a sender, a carpet's /24s can be recorded beside it, and it can then be dated short.*
-- The drill of 100,000 vantages fills 32 cores and fails. It breaks the deadline or the promise that readers are served, or does not finish. [A run of 0.8.0](figures-of-0.8.md) on a busy host had 38 false alarms and was 72% available, and 126 of 512 floods began while an alarm was still open. [On an idle host](what-split-cells-cost.md), one run of this release was 53% available with a median of 847 ms, where one of 0.8.0 had 96.5% and 168 ms. Neither had a wrong verdict. One cause, which took 85% of the recorders' work, has been fixed since.
-- The drill of 4,000 sampling vantages, 20 ms from five servers that fail in turn, misses its deadline of 240 ms. [On 8 idle cores](what-split-cells-cost.md) its worst alarms took 252 and 256 ms in two runs, and readers went unserved in one, where 0.8.0 held with 177. Encryption in the drill's generator is the likely cause. On busy cores 0.8.0 took up to 869 ms, and once left an attack open for 5 s after its flood.
+- The drill of 100,000 vantages fills 32 cores and fails. It breaks the deadline or the promise that readers are served, or does not finish. [A run of 0.8.0](figures-of-0.8.md) on a busy host had 38 false alarms and was 72% available, and 126 of 512 floods began while an alarm was still open. [On an idle host](figures-of-0.9.md), this release was 90 to 95% available, and 0.8.0 69 to 92%. Neither had a wrong verdict.
+- The drill of 4,000 sampling vantages, 20 ms from five servers that fail in turn, fills 8 idle cores, and [holds its deadline of 240 ms](figures-of-0.9.md) by as little as 23 ms. On busy cores 0.8.0 took up to 869 ms, and once left an attack open for 5 s after its flood.
 - A drill's generator that falls a second behind drops its pages. Its senders then repeat at their full budget, and it never recovers.
 - A drill with 1,000 lying lone vantages and 20 ms between machines holds on 32 cores. On 8 cores of a busy machine, half of which its generator takes, its largest region seldom reads clear, where 0.6.0 passed on an idle one. The drills `split-drowning` and `split-starved` run 24 trackers, and fail on 12 and 14 cores of a busy machine, where regions read unknown as the baselines come into use. Each [held once](what-split-cells-cost.md) on 8 idle cores. [Three causes](a-large-cell-overloaded-its-owner.md) are fixed.
 - A growing crowd on one /24 can take over a core in each tracker that hears it. If the tracker falls behind, its region reads unknown while the crowd stays, and the reason says that routers are late. That left split cells 98.6% and 99.25% available in two runs of harmless traffic.

@@ -6,6 +6,58 @@ On the carrier's 32 machines, at which hop does a large flood wait, typically an
 
 One machine cannot answer it, for [the reasons](the-carrier-on-separate-machines.md#the-question) that the carrier has always had: its routers and collectors need more than 32 cores, and power and distance are real only between machines.
 
+## Now
+
+The code is c602a11f, in runs with seeds 31 and 32. Between them, 0.8.0 ran on the same machines with seed 33. [The method](#method) is unchanged. Power was lost from 66 to 99 s, packets from 127 to 157 s, and `us` was cut off from 162 to 190 s, so this time floods were timed after the cut had healed. The first run's cut is dated by the other two, which had the same plan, and by its hubs' logs.
+
+| p99, ms | limit | 0.8.0 | now | target |
+|---|---|---|---|---|
+| To the zone's slowest reader | 77 | 237 | **182, 184** | 160 |
+| To the router | 82 | 234 | 186, 193 | 250 |
+| To every reader | 233 | 704 | 368, 391 | 1,000 |
+| To every reader, the last of all | | 1,634 | 1,227, 1,048 | |
+
+These machines were quieter than those of the first table, so 0.8.0 met two of the targets too. Only this table compares the code. Each cell below has both runs, over 927 floods each.
+
+| leg, ms | limit | half | 90% | 99% | last | the slowest 1% |
+|---|---|---|---|---|---|---|
+| From the onset until a collector's samples make it an attack | 55 | 78, 79 | 88, 88 | 97, 101 | 151, 159 | 88, 103 |
+| The tracker hands over its run, and the outbox sends it | 0 | 2.4, 2.4 | 3.1, 3.2 | 4.4, 4.3 | 10, 15 | 3, 3 |
+| A server reads it | 5 | 4.9, 4.9 | 5.8, 5.6 | 7.2, 7.9 | 15, 16 | 6, 7 |
+| A server offers the verdict | 0 | 0.9, 0.8 | 10, 5.6 | 33, 22 | 61, 65 | 16, 16 |
+| The commit, until a server shows it | 12 | 16, 15 | 27, 26 | 60, 60 | 104, 128 | **77, 61** |
+| The zone's slowest reader has it | 5 | 9.8, 9.8 | 15, 15 | 26, 21 | 42, 36 | 20, 16 |
+| **To the zone's slowest reader** | **77** | **116, 115** | **138, 135** | **182, 184** | **255, 233** | **209, 205** |
+| From the showing, until the last hub shows it | 41 to 111 | 44, 44 | 113, 114 | 131, 128 | 1,775, 1,115 | 635, 330 |
+| **To every reader** | **158 to 233** | **228, 224** | **284, 286** | **368, 391** | **1,227, 1,048** | **810, 633** |
+
+So the median is 1.5 times the limit, and the p99 2.4 times. [The routers' filling of their datagrams](the-wait-for-evidence.md) takes 9 to 35 ms that this limit leaves out.
+
+| host, in the campaign | | computing | kernel | disk | stolen | idle | the daemon's cores | queued | MB |
+|---|---|---|---|---|---|---|---|---|---|
+| Server | 0.8.0 | 32% | 33% | 0.4% | 6% | 30% | 0.86 | 3.0 | 348 |
+| | now | 21, 20% | 22, 20% | 0.8% | 11, 4% | 46, 55% | 0.65, 0.57 | 1.7, 0.9 | 379, 372 |
+| Two collectors | 0.8.0 | 21% | 19% | 0.2% | 7% | 54% | 0.79 | 0.5 | 823 |
+| | now | 16, 16% | 18, 17% | 0.2% | 7, 9% | 59, 58% | 0.60, 0.68 | 0.3, 0.7 | 515, 536 |
+| Hub | 0.8.0 | 17% | 25% | 0.6% | 2% | 54% | 0.32 | 0.6 | 676 |
+| | now | 11, 12% | 13, 14% | 1.1% | 5, 13% | 70, 60% | 0.21, 0.21 | 0.3, 0.3 | 501, 491 |
+
+No verdict was lost or reordered, no innocent address was named, and no zone's reader saw unknown. Of the campaigns' floods, 0 and 12 got no attack, and 13 with 0.8.0. All of those were under the floor without their loudest router.
+
+### What stands in the way of 160 ms
+
+Of the twenty slowest floods of the two runs:
+
+1. **Ten came in the campaign's first seconds, or as a server and its collectors returned,** and waited 70 to 150 ms for the fold and the commit. A round then takes up to 387 ms and a sync up to 52, since two threads or three queue for a server's two cores. Half of that host's work is the kernel's and the tunnel's.
+2. **Six had a slow commit at another time,** three of them while one member was dead, so that both others had to answer. The log decides one slot at a time, so a flood that meets a slot pays for two.
+3. **Four waited 150 ms or so for evidence,** with the generator on time. That is not traced.
+
+Even with no fault and no campaign the slowest of some 93 floods took 139 and 159 ms. The next steps are a slot of its own for an alarm, and a cheaper review: the fold takes some 40 µs a victim on a busy core.
+
+A run of da1f6885, on machines that lost 20% of their time to their hosts, gave 281, 279 and 450 ms. In eight of its ten slowest floods the generator was over 50 ms late. One more flood of that run fell on a victim of the campaign, and the judge now leaves such floods out.
+
+The rest of this page is the first table, which is of 0.8.0 and chose what to speed up.
+
 ## Method
 
 The layout, load and faults are [those of 0.8](the-carrier-on-separate-machines.md#method): 154 cores, 10,000 routers, a million prefixes, a campaign on 10,008 victims, 40 readers, and 927 timed floods. The code is 61e7042e, which is 0.8.0 with the stamps and the new version numbers. With `FLOODWATCH_HOPS`, each daemon appends a line as a run or verdict passes it, and `python3 -m lab.blackbox.carrier judge` joins those by victim. Each host also samples the kernel's counters once a second. The stamps' own cost was not measured apart, but the totals are those of 0.8.0's run without them (124 ms and 293).
