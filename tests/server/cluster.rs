@@ -68,7 +68,7 @@ fn made_up(seq: u64) -> Record {
         });
     } else {
         let last = Change { key: Key { seq: seq - 1, place: 1 }, victim, profile };
-        record.ended.push(End { last, ended: at, calm_until: at });
+        record.ended.push(End { last, began: None, ended: at, calm_until: at });
     }
     record
 }

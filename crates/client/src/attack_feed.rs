@@ -362,6 +362,7 @@ pub fn begun(began: Began) -> Attack {
         entrances,
         entrance_rates: Vec::new(),
         trimmed: Default::default(),
+        first_began_ms: None,
         explained_by: None,
         dismissed: None,
     }

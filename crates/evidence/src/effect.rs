@@ -36,7 +36,7 @@ pub type Rates = BTreeMap<VantageId, RouterRate>;
 /// All but the actions.
 pub fn effect(profile: &Profile, rates: &Rates, attack: &Attack, senders: &Senders) -> Effect {
     let (step_s, mut steps) = steps(profile, attack, senders);
-    let (from_ms, step_ms) = (origin_of(attack.began_ms), u64::from(step_s) * 1000);
+    let (from_ms, step_ms) = (origin_of(attack.first_began()), u64::from(step_s) * 1000);
     if let Some(ended) = attack.ended_ms {
         steps.truncate((ended.0.saturating_sub(from_ms.0) / step_ms) as usize + 1);
     }

@@ -68,7 +68,7 @@ pub struct AttackKey {
 
 impl AttackKey {
     pub fn of(attack: &Attack) -> Self {
-        Self { began: attack.began_ms, id: attack.id.clone() }
+        Self { began: attack.first_began(), id: attack.id.clone() }
     }
 }
 

@@ -85,6 +85,9 @@ pub struct Attack {
     pub basis: Basis,
     pub slow: bool,
     pub began_ms: UnixMs,
+    /// Present if its end has moved `began_ms` back: the date that it had while it was open.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_began_ms: Option<UnixMs>,
     /// Null while it is open.
     pub ended_ms: Option<UnixMs>,
     /// Its size now. Zero once no judge sees the flood.
@@ -120,6 +123,18 @@ pub struct Attack {
 }
 
 impl Attack {
+    /// The date in its first verdict. That never changes, so with the id it names the attack across restored ledgers.
+    pub fn first_began(&self) -> UnixMs {
+        self.first_began_ms.unwrap_or(self.began_ms)
+    }
+
+    /// Takes the start that its end gives, if it gives one.
+    pub fn restate(&mut self, began_ms: Option<UnixMs>) {
+        if let Some(began_ms) = began_ms {
+            (self.first_began_ms, self.began_ms) = (Some(self.first_began()), began_ms);
+        }
+    }
+
     /// Both of its sizes now.
     pub fn size(&self) -> Size {
         Size::of_figures((self.pps, self.bps), (Some(self.reported_pps), Some(self.reported_bps)))

@@ -118,12 +118,15 @@ impl Changed {
     }
 }
 
-/// The end of an attack.
+/// The end of an attack, with its final figures. Its peaks are lower than earlier ones if those were another flood's.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
 pub struct Ended {
     pub id: AttackId,
     #[schema(value_type = Option<String>)]
     pub victim: Option<IpNet>,
+    /// When the flood began. Present only if later word has shown that to be earlier than the attack's start said.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub began_ms: Option<UnixMs>,
     /// When the flood was last seen.
     pub ended_ms: UnixMs,
     pub peak_pps: u64,

@@ -36,6 +36,7 @@ interface Attack {
   routers: number;
   entrances: number[];
   entrance_rates: Entrance[];
+  first_began_ms?: number;
   explained_by?: string;
   dismissed?: { by: string; at_ms: number };
 }

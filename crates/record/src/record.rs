@@ -64,6 +64,9 @@ pub struct Change {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct End {
     pub last: Change,
+    /// When the flood began, if that was earlier than its [`Begin`] says. Only a fold records it, from format 8 on.
+    #[serde(skip)]
+    pub began: Option<UnixMs>,
     /// When the flood was last seen.
     pub ended: UnixMs,
     /// The end of the calm that was heard after that. Only newer evidence begins another attack here.
@@ -176,9 +179,10 @@ impl Record {
                 peak_reported_bps: reported_peak.map(|rate| rate.bps),
             }
         });
-        let ended = self.ended.iter().map(|End { last, ended, .. }| Ended {
+        let ended = self.ended.iter().map(|End { last, began, ended, .. }| Ended {
             id: last.key.id(&self.region),
             victim: last.victim,
+            began_ms: *began,
             ended_ms: *ended,
             peak_pps: last.profile.peak.pps,
             peak_bps: last.profile.peak.bps,
@@ -213,6 +217,7 @@ impl Begin {
             basis: self.basis,
             slow: self.is_slow,
             began_ms: self.began,
+            first_began_ms: None,
             ended_ms,
             pps: 0,
             bps: 0,
@@ -282,7 +287,8 @@ pub fn attack(id: &AttackId, began: &Record, ended: Option<&Record>) -> Option<A
     let begin = begin.filter(|_| began.seq == key.seq && began.region == id.region)?;
     let end = ended.and_then(|record| record.ended.iter().find(|end| end.last.key == key));
     let profile = end.map_or(&begin.profile, |end| &end.last.profile);
-    let attack = begin.to_attack(id.clone(), profile.clone(), end.map(|end| end.ended));
+    let mut attack = begin.to_attack(id.clone(), profile.clone(), end.map(|end| end.ended));
+    attack.restate(end.and_then(|end| end.began));
     let last = ended.filter(|_| begin.victim.is_none()).map(Record::to_verdict);
-    Some(Attack { explained_by: last.and_then(|it| it.explanation(id, begin.began).cloned()), ..attack })
+    Some(Attack { explained_by: last.and_then(|it| it.explanation(id, attack.began_ms).cloned()), ..attack })
 }

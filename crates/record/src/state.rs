@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::dismissals::{Dismissals, SeenPeaks};
 use crate::entry::{self, BadBytes, Entry, Retired, Revision};
 use crate::folded::verdict::BeginExtras;
-use crate::folded::{Fold, FoldState, OwnerLog};
+use crate::folded::{DebtLog, Fold, FoldState, OwnerLog};
 use crate::maintenance::{Absences, Rescheduling, Schedule};
 use crate::orders::{Given, Keeps, Notes, Orders, Stamped};
 use crate::past::PastActions;
@@ -90,6 +90,8 @@ enum Part<C, F> {
     SeenPeaks(SeenPeaks),
     /// It follows the region's `Folds`.
     Owners(RegionName, OwnerLog),
+    /// So does this.
+    Debts(RegionName, DebtLog),
 }
 
 impl State {
@@ -296,6 +298,8 @@ impl State {
             folded.map(|(name, region)| Part::Folds(name.clone(), region.folds(), region.to_extras()));
         let owned = self.regions.iter().filter(|(_, region)| !region.folds.owners.is_empty());
         let owners = owned.map(|(name, region)| Part::Owners(name.clone(), region.folds.owners.clone()));
+        let owing = self.regions.iter().filter(|(_, region)| !region.folds.debts.is_empty());
+        let debts = owing.map(|(name, region)| Part::Debts(name.clone(), region.folds.debts.clone()));
         entry::encode(
             &regions
                 .chain(self.revision.clone().map(Part::Revision))
@@ -306,6 +310,7 @@ impl State {
                 .chain(version)
                 .chain(folds)
                 .chain(owners)
+                .chain(debts)
                 .chain(self.touched.clone().map(Part::Touched))
                 .chain(self.orders.to_stamps().map(Part::Stamps))
                 .chain(self.is_revision_recovered.then_some(Part::RevisionIsRecovered))
@@ -331,6 +336,7 @@ impl State {
                 Part::Owners(name, owners) => {
                     state.regions.get_mut(&name).ok_or(BadBytes)?.folds.owners = owners
                 }
+                Part::Debts(name, debts) => state.regions.get_mut(&name).ok_or(BadBytes)?.folds.debts = debts,
                 Part::Touched(touched) => state.touched = Some(touched),
                 Part::Stamps(stamps) => state.orders.take_stamps(stamps),
                 Part::RevisionIsRecovered => state.is_revision_recovered = true,

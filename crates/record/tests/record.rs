@@ -43,6 +43,7 @@ fn next(state: &RegionState, victims: &[Option<IpNet>], ending: &BTreeSet<Key>) 
         let Begin { victim, profile, began, .. } = Begin::clone(&state.open()[&key]);
         End {
             last: Change { key, victim, profile },
+            began: None,
             ended: UnixMs(began.0 + 4000),
             calm_until: UnixMs(began.0 + 6000),
         }

@@ -69,7 +69,7 @@ fn with_attack(mut record: Record, region: usize, has_busiest: bool) -> Record {
         });
     } else {
         let last = Change { key: Key { seq, place: 1 }, victim, profile };
-        record.ended.push(End { last, ended: at, calm_until: at });
+        record.ended.push(End { last, began: None, ended: at, calm_until: at });
     }
     record
 }

@@ -136,7 +136,7 @@ impl Index {
                 let first_attack = mark.begun + begins.len() as u64;
                 begins.extend(record.keyed_begins().map(|(key, _)| [slot.number(), place, key.place.into()]));
                 keys.extend(record.began.iter().map(|begin| keys::of(&record.region, begin)));
-                let times = record.ended.iter().map(|end| end.ended);
+                let times = record.ended.iter().map(|end| (end.began, end.ended));
                 ends.extend(record.ends().zip(times).map(|(id, at)| (id, at, [slot.number(), place])));
                 let (_, rows) = verdicts.entry(record.region).or_insert((record.seq, Vec::new()));
                 rows.push([slot.number(), place, first_attack]);

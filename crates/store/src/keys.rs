@@ -18,8 +18,8 @@ pub fn of(region: &RegionName, begin: &Begin) -> Keys {
     [begin.began.0.min(NEVER), NEVER, address, u64::from(length) << 40 | region_hash(region) << 24 | customer]
 }
 
-pub fn with_end([began, _, address, labels]: Keys, ended: UnixMs) -> Keys {
-    [began, ended.0.min(NEVER), address, labels]
+pub fn with_end([first, _, address, labels]: Keys, (began, ended): (Option<UnixMs>, UnixMs)) -> Keys {
+    [began.map_or(first, |it| it.0.min(NEVER)), ended.0.min(NEVER), address, labels]
 }
 
 /// Two bits of family and then the address, with how many of those 48 bits are the prefix's.

@@ -137,7 +137,7 @@ fn lost_ends(region: &RegionState, record: &Record) -> Vec<End> {
     let end = |key: &Key| {
         let begin = &region.open()[key];
         let last = Change { key: *key, victim: begin.victim, profile: begin.profile.clone() };
-        End { last, ended: at, calm_until: at }
+        End { last, began: None, ended: at, calm_until: at }
     };
     over.difference(&ending).map(end).collect()
 }

@@ -64,6 +64,7 @@ fn end(seq: u64, place: u32, ms: u64) -> Ended {
     Ended {
         id,
         victim: None,
+        began_ms: None,
         ended_ms: UnixMs(T0 + ms),
         peak_pps: 1000,
         peak_bps: 1_000_000,

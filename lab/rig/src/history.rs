@@ -182,7 +182,9 @@ impl Reader {
         }
         for ended in &verdict.ended {
             let (shown_s, dated_s) = (self.history.until_s, self.seconds(ended.ended_ms));
+            let began_s = ended.began_ms.map(|date| self.seconds(date));
             let attack = &mut self.history.attacks[self.open.remove(&ended.id)?];
+            attack.dated.start = began_s.unwrap_or(attack.dated.start);
             (attack.shown.end, attack.dated.end) = (shown_s, dated_s);
             attack.peak = Rate { pps: ended.peak_pps, bps: ended.peak_bps };
         }

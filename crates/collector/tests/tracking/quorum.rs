@@ -37,6 +37,7 @@ fn attack_of(run: &Run) -> Attack {
         entrances: run.witnesses.iter().map(|it| it.vantage).collect(),
         trimmed: Default::default(),
         entrance_rates: run.witnesses.iter().map(entrance).collect(),
+        first_began_ms: None,
         explained_by: None,
         dismissed: None,
     }

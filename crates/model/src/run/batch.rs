@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Incarnation, Period, Run, Size, TrimmedShare, Watch};
+use super::{Incarnation, Owed, Period, Run, Size, TrimmedShare, Watch};
 use crate::ids::CellId;
 use crate::time::UnixMs;
 
@@ -62,6 +62,8 @@ pub struct Heartbeat {
     pub uptime_ms: u32,
     /// When the sender could have seen a flood in each cell, since it last said so.
     pub watched: Vec<Watch>,
+    /// The time that it has missed, and whose runs the ledger may yet get.
+    pub owed: Owed,
 }
 
 /// Time in which some owner watched a cell.

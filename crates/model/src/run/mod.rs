@@ -7,6 +7,7 @@
 //! Every date in a run is by its owner's [`OwnerClock`], which never steps. The fold corrects that clock's error.
 
 mod batch;
+mod debt;
 mod hearing;
 mod ids;
 mod signature;
@@ -21,6 +22,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 pub use self::batch::{Batch, BatchId, Heartbeat, Lane, Marks, Receipt, SenderClock, SizeNow, Watched};
+pub use self::debt::{Debt, Debts, Owed};
 pub use self::hearing::{Hearing, Weights};
 pub use self::ids::{Boot, Incarnation, JudgeId, Owner, OwnerClock, RunId, RunIds};
 pub use self::signature::{Mark, Role, Signature};
@@ -169,6 +171,8 @@ pub struct TrackerNews {
     pub runs: Vec<Run>,
     pub sizes: Vec<SizeNow>,
     pub watched: Vec<Watch>,
+    /// All that they owe, no later than the runs that touch it. None if this news does not say.
+    pub debts: Option<Debts>,
     /// When the next turn of an open flood is due, or was. None if this news does not say.
     pub next_look: Option<NextLook>,
     /// When they last weighed spells, by the monotonic clock, until they know that the ledger has those runs. A receipt
@@ -178,8 +182,8 @@ pub struct TrackerNews {
 
 impl TrackerNews {
     pub fn blank(region: crate::names::RegionName, boot: Boot) -> Self {
-        let (stamp, runs, sizes, watched, next_look, played_at_ms) = Default::default();
-        Self { region, boot, stamp, runs, sizes, watched, next_look, played_at_ms }
+        let (stamp, runs, sizes, watched, debts, next_look, played_at_ms) = Default::default();
+        Self { region, boot, stamp, runs, sizes, watched, debts, next_look, played_at_ms }
     }
 
     /// The monotonic clock, with a day to spare: the first samples that a judge is sent may be from before its start.

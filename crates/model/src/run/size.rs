@@ -148,6 +148,11 @@ impl Curve {
         }
     }
 
+    /// Whether steps may have been merged, so that the outline is too low in places.
+    pub fn is_coarse(&self) -> bool {
+        self.steps.len() >= MAX_STEPS
+    }
+
     /// The size now, roughly.
     pub fn latest(&self) -> Size {
         self.at(UnixMs(u64::MAX))

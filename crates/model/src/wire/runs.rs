@@ -112,7 +112,11 @@ pub fn encoded_len(value: &impl Serialize) -> usize {
 
 /// As many of the first items as fit one page.
 pub fn page_of<T: Serialize>(items: impl IntoIterator<Item = T>) -> Vec<T> {
-    let mut bytes = 0;
+    page_beside(0, items)
+}
+
+/// The same, for a page whose other items take so many bytes.
+pub fn page_beside<T: Serialize>(mut bytes: usize, items: impl IntoIterator<Item = T>) -> Vec<T> {
     let fits = |item: &T| {
         bytes += encoded_len(item);
         bytes <= ITEM_BYTES

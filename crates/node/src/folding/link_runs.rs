@@ -8,8 +8,8 @@ use floodwatch_model::finding::Finding;
 use floodwatch_model::ids::{CellId, GroupId};
 use floodwatch_model::link::Level;
 use floodwatch_model::run::{
-    Boot, Hearing, Incarnation, NextLook, OwnerClock, Period, Run, RunId, RunIds, RunState, Size, SizeNow,
-    TrackerNews, Versions, Witness,
+    Boot, Debts, Hearing, Incarnation, NextLook, OwnerClock, Period, Run, RunId, RunIds, RunState, Size,
+    SizeNow, TrackerNews, Versions, Witness,
 };
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::verdict::{Evidence, FloodKind, Ruling};
@@ -107,6 +107,7 @@ impl LinkRuns {
             state.senders().iter().filter(|(sender, state)| sender.owner == self.me.owner && state.is_live);
         self.outbox.runs().len() > 0
             || self.outbox.has_watched()
+            || self.outbox.has_owed()
             || boots.any(|(&sender, _)| sender != self.me && state.active_runs_of(sender).next().is_some())
     }
 
@@ -128,7 +129,7 @@ impl LinkRuns {
     pub(crate) fn on_tracked(
         &mut self,
         now: Mono,
-        TrackerNews { boot, runs, sizes, watched, next_look, .. }: TrackerNews,
+        TrackerNews { boot, runs, sizes, watched, debts, next_look, .. }: TrackerNews,
     ) {
         // Each judge's numbers begin at a random place among 2^48, far from those of the links.
         let first = boot.0 >> 16 | 1 << 48;
@@ -142,6 +143,7 @@ impl LinkRuns {
         }
         let convert = |date| self.clock.convert(date, TrackerNews::clock());
         watched.into_iter().for_each(|watch| self.outbox.watch(watch.redated(convert)));
+        debts.into_iter().for_each(|debts| self.outbox.owe(debts.redated(convert)));
         next_look.into_iter().for_each(|it| self.outbox.on_turn(ALL_TRACKERS, it.redated(convert)));
     }
 
@@ -150,6 +152,7 @@ impl LinkRuns {
         let active = self.outbox.runs().filter(|run| run.is_active() && run.victim.is_some());
         self.put_all(now, active.map(|run| Run { state: RunState::Unheard, ..run.clone() }).collect());
         self.outbox.on_turn(ALL_TRACKERS, NextLook::Never);
+        self.outbox.owe(Debts::default());
     }
 
     pub(crate) fn on_finding(&mut self, time: Time, cell: CellId, finding: &Finding, versions: Versions) {

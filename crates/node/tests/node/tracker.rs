@@ -49,6 +49,7 @@ impl Tracker {
             runs: Vec::new(),
             sizes: Vec::new(),
             watched: Vec::new(),
+            debts: None,
             next_look: None,
             played_at_ms: None,
         };

@@ -3,6 +3,7 @@
 //! The fold itself is in the `runs` crate, and only a proposer runs it. A [`Fold`] lists rows to put and to remove, and
 //! applying it decides nothing. So a later release can change the fold's rules without changing any stored verdict.
 
+mod debts;
 mod ended;
 mod open;
 mod owners;
@@ -21,6 +22,7 @@ use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
+pub use self::debts::{DebtLog, HeldDebts};
 pub use self::ended::{EndedAttack, EndedAttacks, Listener};
 pub use self::open::OpenIndex;
 pub use self::owners::OwnerLog;
@@ -46,6 +48,8 @@ pub struct Fold {
     pub watched: Vec<Watched>,
     /// The fold has held each against the configuration, so their versions are left out.
     pub watches: Vec<(Owner, Watch)>,
+    /// Each in place of that sender's last list.
+    pub debts: DebtLog,
     /// Routers for which a key could speak that has been withdrawn, each with the version that withdrew it.
     pub revoked: Vec<(VantageId, u64)>,
     /// The rest is most of its bytes, and only later folds need it. It comes last, so that it can be left unread.
@@ -69,6 +73,7 @@ impl Fold {
             forgotten: 0,
             watched: Vec::new(),
             watches: Vec::new(),
+            debts: DebtLog::new(),
             revoked: Vec::new(),
         }
     }
@@ -140,7 +145,8 @@ pub struct VictimState {
 /// How far the fold has come with a victim's runs.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
-    /// From the open attack's date, until the end of the runs that were part of it and are no longer held.
+    /// From when the open attack's flood is known to have begun, until its first verdict's date or the end of the runs that
+    /// were part of it and are no longer held.
     pub attack: Option<Period>,
     /// Since when a flood or an end has waited for more evidence before it is recorded.
     pub waiting_since: Option<Uptime>,

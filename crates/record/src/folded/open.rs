@@ -3,8 +3,6 @@
 use std::collections::BTreeSet;
 
 use floodwatch_model::attack::Rate;
-use floodwatch_model::run::Period;
-use floodwatch_model::time::UnixMs;
 
 use crate::record::{Begin, Key};
 
@@ -14,7 +12,6 @@ pub struct OpenIndex {
     total_bps: u128,
     by_peak_pps: BTreeSet<(u64, Key)>,
     by_routers: BTreeSet<(u32, Key)>,
-    by_date: BTreeSet<(UnixMs, Key)>,
 }
 
 impl OpenIndex {
@@ -23,7 +20,6 @@ impl OpenIndex {
         self.total_bps += u128::from(begin.profile.peak.bps);
         self.by_peak_pps.insert((begin.profile.peak.pps, key));
         self.by_routers.insert((begin.profile.routers, key));
-        self.by_date.insert((begin.began, key));
     }
 
     pub(crate) fn remove(&mut self, key: Key, begin: &Begin) {
@@ -31,7 +27,6 @@ impl OpenIndex {
         self.total_bps -= u128::from(begin.profile.peak.bps);
         self.by_peak_pps.remove(&(begin.profile.peak.pps, key));
         self.by_routers.remove(&(begin.profile.routers, key));
-        self.by_date.remove(&(begin.began, key));
     }
 
     /// The sum of their peaks.
@@ -47,10 +42,5 @@ impl OpenIndex {
     /// Those that come through at least this many routers, the widest first.
     pub fn through(&self, routers: u32) -> impl Iterator<Item = Key> {
         self.by_routers.range((routers, Key::default())..).rev().map(|&(_, key)| key)
-    }
-
-    pub fn begun_in(&self, period: Period) -> impl Iterator<Item = Key> {
-        let later = self.by_date.range((period.from, Key::default())..);
-        later.take_while(move |(began, _)| *began <= period.until).map(|&(_, key)| key)
     }
 }

@@ -8,13 +8,14 @@ use std::time::Duration;
 
 use floodwatch_model::ids::CellId;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::run::{GroupId, Incarnation, Marks, Run, RunId, Watched};
+use floodwatch_model::run::{GroupId, Incarnation, Marks, Period, Run, RunId, Watched};
 use floodwatch_model::time::UnixMs;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    EndedAttacks, Fold, OwnerLog, Position, SenderState, Uptime, Victim, VictimEdit, VictimState, WatchLog,
+    DebtLog, EndedAttacks, Fold, OwnerLog, Position, SenderState, Uptime, Victim, VictimEdit, VictimState,
+    WatchLog,
 };
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -28,6 +29,9 @@ pub struct FoldState {
     /// A checkpoint holds it as a part of its own.
     #[serde(skip)]
     pub(crate) owners: OwnerLog,
+    /// Likewise.
+    #[serde(skip)]
+    pub(crate) debts: DebtLog,
     #[serde(skip)]
     index: Index,
 }
@@ -38,8 +42,9 @@ struct Index {
     active_runs: BTreeSet<(RunId, Victim)>,
     reviews: BTreeSet<(Uptime, Victim)>,
     handovers: BTreeSet<(GroupId, Victim)>,
-    attacks: usize,
-    waiting: usize,
+    /// The open attacks, by when their floods are known to have begun.
+    attacks: BTreeSet<(UnixMs, Victim)>,
+    waiting: BTreeSet<Victim>,
 }
 
 impl FoldState {
@@ -71,6 +76,10 @@ impl FoldState {
 
     pub fn owners(&self) -> &OwnerLog {
         &self.owners
+    }
+
+    pub fn debts(&self) -> &DebtLog {
+        &self.debts
     }
 
     /// When an owner was last known to hear the cell.
@@ -110,18 +119,23 @@ impl FoldState {
 
     /// How many of the open attacks the fold has begun or taken over.
     pub fn attacks(&self) -> usize {
-        self.index.attacks
+        self.index.attacks.len()
+    }
+
+    /// The victims of the open attacks whose floods began in that time, as far as is known by now.
+    pub fn begun_in(&self, period: Period) -> impl Iterator<Item = Victim> {
+        let later = self.index.attacks.range((period.from, None)..);
+        later.take_while(move |(began, _)| *began <= period.until).map(|&(_, victim)| victim)
     }
 
     /// How many victims have a flood or an end that is not recorded yet. No region reads clear while one has.
     pub fn waiting(&self) -> usize {
-        self.index.waiting
+        self.index.waiting.len()
     }
 
     /// Whole links do not count: what they wait for is their judges' calm.
     pub fn has_waiting_victim(&self) -> bool {
-        let links = self.victims.get(&None).and_then(|state| state.progress.waiting_since);
-        self.index.waiting > usize::from(links.is_some())
+        self.index.waiting.last().is_some_and(Option::is_some)
     }
 
     pub(crate) fn apply(&mut self, fold: &Fold) {
@@ -135,6 +149,12 @@ impl FoldState {
         for (victim, edit) in &fold.victims {
             self.edit(*victim, edit);
         }
+        let has_owed = |sender| self.debts.get(sender).is_some_and(|it| !it.owed.debts.is_empty());
+        if fold.debts.keys().any(has_owed) {
+            // What they wait for may have been paid.
+            self.index.waiting.clone().into_iter().for_each(|victim| self.make_due(victim));
+        }
+        self.debts.extend(fold.debts.clone());
         self.ended.forget_oldest(fold.forgotten as usize);
         for attack in &fold.ended {
             self.ended.push(attack.clone());
@@ -153,6 +173,7 @@ impl FoldState {
     fn put_sender(&mut self, sender: Incarnation, state: Option<SenderState>) {
         let Some(new) = state else {
             self.senders.remove(&sender);
+            self.debts.remove(&sender);
             return;
         };
         let Some(old) = self.senders.insert(sender, new) else { return };
@@ -184,6 +205,7 @@ impl FoldState {
             watched: self.watched.clone(),
             revoked: self.revoked.clone(),
             owners: self.owners.clone(),
+            debts: self.debts.clone(),
             index: Index::default(),
         }
     }
@@ -238,6 +260,10 @@ impl FoldState {
                 held.run.set_back(now, by);
             }
         }
+        for held in self.debts.values_mut() {
+            held.owed.debts = std::mem::take(&mut held.owed.debts).redated(redate);
+        }
+        self.index = Index::of(&self.victims);
         self.ended.set_back(now, by);
         self.watched.forget_after(now);
         self.owners.forget_after(now);
@@ -283,8 +309,8 @@ impl Index {
         self.active_runs.extend(active.map(|held| (held.run.id, victim)));
         self.reviews.extend(state.progress.review_at.map(|at| (at, victim)));
         self.handovers.extend(state.handovers().map(|run| (run.group, victim)));
-        self.attacks += usize::from(state.progress.attack.is_some());
-        self.waiting += usize::from(state.progress.waiting_since.is_some());
+        self.attacks.extend(state.progress.attack.map(|period| (period.from, victim)));
+        self.waiting.extend(state.progress.waiting_since.map(|_| victim));
     }
 
     fn remove(&mut self, victim: Victim, state: &VictimState) {
@@ -297,7 +323,9 @@ impl Index {
         for run in state.handovers() {
             self.handovers.remove(&(run.group, victim));
         }
-        self.attacks -= usize::from(state.progress.attack.is_some());
-        self.waiting -= usize::from(state.progress.waiting_since.is_some());
+        if let Some(period) = state.progress.attack {
+            self.attacks.remove(&(period.from, victim));
+        }
+        self.waiting.remove(&victim);
     }
 }

@@ -5,7 +5,7 @@ use floodwatch_model::run::{Owner, Period, Run};
 use floodwatch_model::time::{Mono, REVISION_TAKES, UnixMs};
 use floodwatch_model::verdict::Evidence;
 use floodwatch_record::folded::FoldState;
-use floodwatch_record::{RegionState, Revised, State};
+use floodwatch_record::{Key, RegionState, Revised, State};
 use ipnet::IpNet;
 
 use super::haste::Haste;
@@ -138,6 +138,11 @@ impl<'a> Context<'a> {
 
     pub(super) fn roster_at(&self, run: &Run, at: UnixMs) -> &'a Roster {
         self.roster.earlier(run, at)
+    }
+
+    /// The open attacks whose floods began in that time.
+    pub(super) fn begun_in(&self, period: Period) -> impl Iterator<Item = Key> {
+        self.folds().begun_in(period).filter_map(|victim| self.state.key_of(victim))
     }
 
     pub(super) fn folds(&self) -> &'a FoldState {

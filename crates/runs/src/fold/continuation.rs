@@ -26,7 +26,7 @@ pub(super) fn flood_onset(held: &HeldRun) -> UnixMs {
 /// Whether the open attacks that began with the run's flood come, together, through half of its witnesses. Less may be
 /// a small attack that began then by chance, which must not hide a flood that began in a silence.
 pub(super) fn began_with_open_campaign(context: &Context, held: &HeldRun) -> bool {
-    let keys = context.state.open_index().begun_in(coinciding_with(flood_onset(held)));
+    let keys = context.begun_in(coinciding_with(flood_onset(held)));
     let attacks = keys.map(|key| &context.state.open()[&key]).filter(|attack| attack.victim.is_some());
     let mut routers = 0;
     attacks.into_iter().any(|attack| {

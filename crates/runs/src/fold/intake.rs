@@ -5,9 +5,11 @@ use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
 use floodwatch_model::ids::CellId;
-use floodwatch_model::run::{Incarnation, Lane, Marks, Owner, Run, RunState, SenderClock, Watch, Watches};
+use floodwatch_model::run::{
+    Incarnation, Lane, Marks, Owed, Owner, Run, RunState, SenderClock, Watch, Watches,
+};
 use floodwatch_model::time::{LEASE, UnixMs};
-use floodwatch_record::folded::{Admission, HeldRun, Position, SenderState, Victim};
+use floodwatch_record::folded::{Admission, HeldDebts, HeldRun, Position, SenderState, Victim};
 
 use super::context::{Context, FoldTime};
 use super::profile::former_release;
@@ -196,6 +198,10 @@ impl News {
             sender,
             SenderState { marks, heard_at: now.uptime, current_at, is_behind, is_live: true, doubted_at },
         );
+
+        let Owed { number, debts } = batch.heartbeat.owed.clone();
+        let owed = Owed { number, debts: debts.redated(correct) };
+        senders.put_debts(sender, HeldDebts { round: batch.id.round, owed });
 
         for watch in &batch.heartbeat.watched {
             let pieces = borne_out(context, watch.redated(correct));

@@ -123,7 +123,7 @@ pub fn fold(context: &Context, inbox: &Inbox) -> Option<Fold> {
     let mut victims =
         Victims::new(context, fold.position, senders, room_bytes.saturating_sub(encoded_len(&fold)));
     victims.review_all(news.runs);
-    fold.senders = victims.senders.into_edits();
+    (fold.senders, fold.debts) = victims.senders.into_edits();
     fold.victims = victims.edits;
     if !victims.draft.is_empty() || needs_first_verdict(context) {
         let (record, ended) = victims.draft.finish(context, fold.position.at);

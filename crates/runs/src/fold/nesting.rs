@@ -125,7 +125,7 @@ impl Recorded<'_> {
             |cover: &Cover| onsets.clone().any(|it| (it.from..=it.until).contains(&cover.period.from));
 
         let index = self.context.state.open_index();
-        let older = onsets.clone().flat_map(|onset| index.begun_in(onset).take(MAX_ASKED));
+        let older = onsets.clone().flat_map(|onset| self.context.begun_in(onset).take(MAX_ASKED));
         let older = older.chain(index.through(enough).take(MAX_ASKED));
         let recent = older.chain(self.draft.begun()).filter(|&key| self.draft.attack(key).victim.is_some());
         let recent = recent.map(|key| (self.heard_cover(key), self.draft.profile(key).routers));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use floodwatch_model::run::{Incarnation, Marks, Owner, Run};
 use floodwatch_model::time::{LEASE, UnixMs};
-use floodwatch_record::folded::{FoldState, HeldRun, Position, SenderState, Uptime};
+use floodwatch_record::folded::{DebtLog, FoldState, HeldDebts, HeldRun, Position, SenderState, Uptime};
 
 use crate::LIVE_FOR;
 
@@ -18,11 +18,12 @@ pub(super) struct Senders<'a> {
     state: &'a FoldState,
     now: Uptime,
     edits: BTreeMap<Incarnation, Option<SenderState>>,
+    debts: DebtLog,
 }
 
 impl<'a> Senders<'a> {
     pub(super) fn new(state: &'a FoldState, now: Uptime) -> Self {
-        Self { state, now, edits: BTreeMap::new() }
+        Self { state, now, edits: BTreeMap::new(), debts: DebtLog::new() }
     }
 
     pub(super) fn get(&self, sender: Incarnation) -> Option<SenderState> {
@@ -31,6 +32,14 @@ impl<'a> Senders<'a> {
 
     pub(super) fn put(&mut self, sender: Incarnation, state: SenderState) {
         self.edits.insert(sender, Some(state));
+    }
+
+    /// Only the newest list counts.
+    pub(super) fn put_debts(&mut self, sender: Incarnation, new: HeldDebts) {
+        let old = self.debts.get(&sender).or(self.state.debts().get(&sender));
+        if old.map_or(new.owed.number > 0, |old| new.is_newer_than(old)) {
+            self.debts.insert(sender, new);
+        }
     }
 
     /// Before this fold.
@@ -123,8 +132,8 @@ impl<'a> Senders<'a> {
         }
     }
 
-    pub(super) fn into_edits(self) -> Vec<(Incarnation, Option<SenderState>)> {
-        self.edits.into_iter().collect()
+    pub(super) fn into_edits(self) -> (Vec<(Incarnation, Option<SenderState>)>, DebtLog) {
+        (self.edits.into_iter().collect(), self.debts)
     }
 }
 

@@ -51,7 +51,12 @@ impl<'a> Draft<'a> {
         // After the clocks were set back, the flood's end may lie before the date that readers were given.
         let ended = attack.flooded.until.max(self.attack(attack.key).began);
         let last = Change { key: attack.key, victim: attack.victim, profile };
-        self.ends.push(End { last, ended, calm_until: UnixMs(ended.0 + u64::from(attack.calm_ms)) });
+        self.ends.push(End {
+            last,
+            began: None,
+            ended,
+            calm_until: UnixMs(ended.0 + u64::from(attack.calm_ms)),
+        });
         self.ended.insert(attack.key, attack);
     }
 

@@ -10,6 +10,7 @@
 //! While the lane of changes stands still, ends go with the new runs, so an owner whose new runs keep it live also tells its ends.
 
 mod clock;
+mod debts;
 mod disk;
 mod entry;
 mod lane;
@@ -25,14 +26,15 @@ use std::time::Duration;
 use floodwatch_model::attack::SILENCE_HOLDS;
 use floodwatch_model::ids::CellId;
 use floodwatch_model::run::{
-    Batch, BatchId, Handover, Heartbeat, Incarnation, Lane, NextLook, OwnerClock, Receipt, Run, RunId,
+    Batch, BatchId, Debts, Handover, Heartbeat, Incarnation, Lane, NextLook, OwnerClock, Receipt, Run, RunId,
     RunState, SenderClock, Watch, Watches,
 };
 use floodwatch_model::time::{LEASE, Mono, UnixMs};
-use floodwatch_model::wire::runs::{ITEM_BYTES, encoded_len, page_of};
+use floodwatch_model::wire::runs::{ITEM_BYTES, encoded_len, page_beside};
 
 use self::clock::Clock;
 pub use self::clock::{MachineBoot, patience_with_set_back};
+use self::debts::DebtList;
 pub use self::disk::{BadOutbox, UnencodedWrite, Write};
 use self::disk::{Disk, FRESH_SIGHT};
 use self::entry::Entry;
@@ -76,6 +78,7 @@ pub struct Outbox {
     /// For each of the owner's trackers.
     next_looks: BTreeMap<CellId, NextLook>,
     watched_until: BTreeMap<CellId, UnixMs>,
+    debts: DebtList,
     sizes_due: Mono,
     newest_sight: UnixMs,
     disk: Disk,
@@ -108,6 +111,7 @@ impl Outbox {
             all_told_at: UnixMs::default(),
             next_looks: BTreeMap::new(),
             watched_until: BTreeMap::new(),
+            debts: DebtList::default(),
             sizes_due: Mono::default(),
             newest_sight: UnixMs::default(),
             disk: Disk::default(),
@@ -182,6 +186,15 @@ impl Outbox {
         }
         *until = watch.period.until.max(*until);
         self.keep_untold([watch]);
+    }
+
+    /// Takes all that the owner owes now. The runs of the time that it has paid must have been put.
+    pub fn owe(&mut self, debts: Debts) {
+        self.debts.owe(debts);
+    }
+
+    pub fn has_owed(&self) -> bool {
+        self.debts.listed().number > 0
     }
 
     fn keep_untold(&mut self, watches: impl IntoIterator<Item = Watch>) {
@@ -387,6 +400,7 @@ impl Outbox {
 
     fn add(&mut self, entry: Entry) {
         self.queues.move_run(entry.run.id, Places::default(), Places::of(&entry));
+        self.debts.on_held(entry.run.id, true);
         self.entries.insert(entry.run.id, entry);
     }
 
@@ -403,6 +417,7 @@ impl Outbox {
         self.queues.move_run(id, before, if entry.is_done() { Places::default() } else { Places::of(entry) });
         if entry.is_done() {
             self.entries.remove(&id).into_iter().for_each(|entry| self.settled.push(now, entry.run));
+            self.debts.on_held(id, false);
         }
     }
 
@@ -437,7 +452,14 @@ impl Outbox {
             !self.told_current.contains(cell) && untold.latest().is_some_and(|it| it.is_current)
         };
         let is_wanted = is_wanted || self.untold_watch.iter().any(has_become_current);
-        let every = if self.entries.is_empty() && !is_wanted { IDLE_HEARTBEAT } else { HEARTBEAT };
+        let is_idle = self.entries.is_empty() && !is_wanted && !self.debts.is_paying();
+        let every = if is_idle { IDLE_HEARTBEAT } else { HEARTBEAT };
+        // Ends may be waiting for a debt that has been paid.
+        let every = match self.debts.has_news() {
+            true if is_wanted => LEASE / 4,
+            true => HEARTBEAT,
+            false => every,
+        };
         self.last_heartbeat.is_none_or(|last| {
             now.since(last.at) >= every || self.current_at(now).since(last.current_at) >= every
         })
@@ -476,7 +498,8 @@ impl Outbox {
 
     fn next_batch(&mut self, now: Mono, lane: Lane) -> Batch {
         let watched = if lane == Lane::Changes { self.take_watched(now) } else { Vec::new() };
-        let (mut runs, mut bytes) = (Vec::new(), watched.iter().map(encoded_len).sum::<usize>());
+        let heartbeat = Heartbeat { watched, ..self.heartbeat(now) };
+        let (mut runs, mut bytes) = (Vec::new(), item_bytes(&heartbeat));
         loop {
             let mut ids = if lane == Lane::New {
                 self.next_new_runs(now)
@@ -506,12 +529,13 @@ impl Outbox {
         // A batch of new runs may wait long for its turn, so it does not stand in for the next heartbeat.
         if lane == Lane::Changes && self.untold_watch.is_empty() {
             self.last_heartbeat = Some(LastHeartbeat { at: now, current_at: self.current_at(now) });
+            self.debts.on_heartbeat();
         }
         let id = self.batch_id(lane, self.lane(lane).newest() + 1);
         Batch {
             id,
             clock: self.clock.stamp(now),
-            heartbeat: Heartbeat { watched, ..self.heartbeat(now) },
+            heartbeat: Heartbeat { watched: heartbeat.watched, ..self.heartbeat(now) },
             runs,
         }
     }
@@ -523,6 +547,7 @@ impl Outbox {
             current_at: self.clock.date(self.current_at(now)),
             uptime_ms: self.clock.uptime(now).as_millis().try_into().unwrap_or(u32::MAX),
             watched: Vec::new(),
+            owed: self.debts.listed().clone(),
         }
     }
 
@@ -531,7 +556,7 @@ impl Outbox {
         let (untold, all_told_at) = (std::mem::take(&mut self.untold_watch), self.all_told_at(now));
         let pieces = untold.values().flat_map(Watches::iter).flat_map(|it| it.current_until(all_told_at));
         let pieces = Vec::from_iter(pieces);
-        let taken = page_of(pieces.iter().copied());
+        let taken = page_beside(encoded_len(self.debts.listed()), pieces.iter().copied());
         for watch in &taken {
             match watch.is_current {
                 true => self.told_current.insert(watch.cell),
@@ -557,9 +582,13 @@ fn refreshed(
     heartbeat: &Heartbeat,
 ) -> Batch {
     let runs: Vec<_> = first.runs.iter().map(|run| Run::clone(&entries[&run.id].run)).collect();
-    let watched = first.heartbeat.watched.clone();
-    if runs.iter().map(encoded_len).chain(watched.iter().map(encoded_len)).sum::<usize>() > ITEM_BYTES {
+    let heartbeat = Heartbeat { watched: first.heartbeat.watched.clone(), ..heartbeat.clone() };
+    if item_bytes(&heartbeat) + runs.iter().map(encoded_len).sum::<usize>() > ITEM_BYTES {
         return Batch { clock, ..first.clone() };
     }
-    Batch { id: first.id, clock, heartbeat: Heartbeat { watched, ..*heartbeat }, runs }
+    Batch { id: first.id, clock, heartbeat, runs }
+}
+
+fn item_bytes(heartbeat: &Heartbeat) -> usize {
+    heartbeat.watched.iter().map(encoded_len).sum::<usize>() + encoded_len(&heartbeat.owed)
 }

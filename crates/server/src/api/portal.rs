@@ -37,7 +37,7 @@ use crate::revisions::prefix_history::{PrefixHistory, concerns};
 
 /// Asks a handler for only what a customer may see, where the portal cannot sort that out. A hub passes it on to its zones.
 pub(super) const FOR_CUSTOMER: HeaderName = HeaderName::from_static("floodwatch-for-customer");
-const ATTACK_FIELDS: &str = "id region victim customer vectors source_ports basis slow began_ms ended_ms began_at ended_at \
+const ATTACK_FIELDS: &str = "id region victim customer vectors source_ports basis slow began_ms first_began_ms ended_ms began_at ended_at \
     pps bps peak_pps peak_bps reported_pps reported_bps peak_reported_pps peak_reported_bps routers";
 const SIZES_FIELDS: &str = "from_ms step_ms pps bps reported_pps reported_bps";
 const PROFILE_FIELDS: &str = "samples sources asns protocols source_ports destination_ports lengths tcp_flags \

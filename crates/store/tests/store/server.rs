@@ -45,7 +45,7 @@ pub fn record(name: &str, seq: u64) -> Record {
     let end = |place| {
         let last =
             Change { key: Key { seq: seq - 1, place }, victim: victim(place), profile: profile.clone() };
-        End { last, ended: at, calm_until: at }
+        End { last, began: None, ended: at, calm_until: at }
     };
     let (status, began, ended) = match seq % 2 {
         1 => (Ruling::Attack, vec![begin(1), begin(2)], Vec::new()),

@@ -264,6 +264,7 @@ fn read(history: &[Verdict]) -> Vec<Attack<'_>> {
         for end in &verdict.ended {
             // The audit reports an end with no begin.
             if let Some(attack) = attacks.iter_mut().find(|it| *it.id == end.id && it.victim == end.victim) {
+                attack.span.start = end.began_ms.map_or(attack.span.start, Into::into);
                 attack.span.end = end.ended_ms.into();
                 attack.closed = (end.id.seq != verdict.seq).then(|| verdict.epoch.start().into());
             }

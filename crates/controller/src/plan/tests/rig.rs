@@ -212,6 +212,7 @@ impl Rig {
         let ended = Ended {
             id: id.clone(),
             victim,
+            began_ms: None,
             ended_ms: self.now.wall,
             peak_pps,
             peak_bps,

@@ -249,7 +249,7 @@ mod tests {
 
         let change =
             |place| Change { key: Key { seq: 1, place }, victim: victim(place), profile: profile(5000) };
-        let ended = vec![End { last: change(7000), ended: UnixMs(2), calm_until: UnixMs(2) }];
+        let ended = vec![End { last: change(7000), began: None, ended: UnixMs(2), calm_until: UnixMs(2) }];
         let (second, count) = sample(Some(Record { changed: vec![change(3000)], ended, ..verdict(2) }));
         let has = |number| second.changed.iter().any(|attack| attack.victim == victim(number));
         assert!(has(3000) && has(7000 - LARGEST as u32) && !has(4000));
