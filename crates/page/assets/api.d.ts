@@ -382,6 +382,7 @@ interface View {
   title: string;
   /** Called again and again while the view is shown. */
   poll?(cluster: import("./cluster.js").Cluster): Promise<void>;
+  onClick?(cluster: import("./cluster.js").Cluster, target: HTMLElement): void;
   /** Undefined if nothing has changed. */
   draw(): import("./dom.js").Child[] | undefined;
 }

@@ -15,7 +15,7 @@ const HEADINGS = ["victim", "customer", "vectors", "now", "peak", "for", "mitiga
 /** So many proposals go before the largest floods. */
 const LIFTED = 5;
 
-/** @typedef {{parts: Row, extent: () => string, isProposed: boolean, states: () => string[]}} Item */
+/** @typedef {{parts: Row, extent: () => string, isProposed: boolean, texts: () => string[]}} Item */
 
 /** @type {LongList<Item>} */
 export const attackList = new LongList("attacks", {
@@ -27,10 +27,10 @@ export const attackList = new LongList("attacks", {
     victim: ({ parts: [{ victim }] }) => (victim ? bits(victim) : ""),
     customer: ({ parts: [{ customer }] }) => customer?.toLowerCase() ?? "",
   },
-  describe: ({ parts, states }) => ({
+  describe: ({ parts, texts }) => ({
     prefix: parts[0].victim,
     customers: [parts[0].customer],
-    text: () => [...parts.flatMap(({ id, vectors }) => [id, ...vectors]), ...states()],
+    text: () => [...parts.flatMap(({ id, vectors }) => [id, ...vectors]), ...texts()],
   }),
 });
 
@@ -44,7 +44,7 @@ export function showAttackList(floor, selected) {
     parts,
     extent: () => mitigation.extent(parts[0]),
     isProposed: parts.some(({ id }) => mitigation.proposals(id).length),
-    states: () => parts.flatMap((attack) => mitigation.of(attack).map(words.mitigation)),
+    texts: () => [...parts.flatMap((attack) => mitigation.of(attack).map(words.mitigation)), ...routerNames(floor, parts)],
   }));
   const found = attackList.select(all);
   const lifted = attackList.isInUsualOrder ? found.filter(({ isProposed }) => isProposed).slice(0, LIFTED) : [];
@@ -76,8 +76,14 @@ export const regions = (parts) => (parts.length > 1 ? regionLinks(parts) : parts
  * @param {Floor} floor
  * @param {Row} parts
  */
-export function entrances({ routers }, parts) {
-  const names = parts.flatMap(({ region, entrances }) => entrances.map((vantage) => routers.name(region, vantage)));
+const routerNames = ({ routers }, parts) => parts.flatMap(({ region, entrances }) => entrances.map((vantage) => routers.name(region, vantage)));
+
+/**
+ * @param {Floor} floor
+ * @param {Row} parts
+ */
+export function entrances(floor, parts) {
+  const names = routerNames(floor, parts);
   const total = parts.reduce((sum, attack) => sum + attack.routers, 0);
   return el("span", { title: names.join(", ") }, words.someOf(names, ENTRANCES, total));
 }
@@ -97,7 +103,7 @@ function row(floor, parts) {
     largest.customer,
     words.vectors(vectorsOf(parts)),
     attacks.isFresh ? sizeNow(floor, parts) : "?",
-    largest.victim && upTo(parts) + words.rate(peak.bps, "bit/s") + words.sure(peak),
+    largest.victim && upTo(parts) + words.bits(peak),
     words.age(floor.time() - beganOf(parts)),
     el("span", { class: "chips" }, ...done.values(), proposing && orderButton("confirm", proposing)),
     acknowledged ? el("span", { title: acknowledged.note ?? "" }, `✓ ${acknowledged.by}`) : orderButton("acknowledge", largest),

@@ -3,7 +3,7 @@
 import { regionLinks, sizeNow, upTo } from "./attack-list.js";
 import { now } from "./clock.js";
 import { Refusal } from "./cluster.js";
-import { byId, el, table } from "./dom.js";
+import { byId, el, facts, table } from "./dom.js";
 import { EffectSection } from "./effect.js";
 import { explainLink } from "./explain-view.js";
 import { diversionTable } from "./mitigation-view.js";
@@ -13,7 +13,7 @@ import { Poll, pauseAfter } from "./poll.js";
 import { ProfileSection } from "./profile.js";
 import { RemarksSection, addNote, dismiss } from "./remarks.js";
 import { chartWidth, sizeChart } from "./size-chart.js";
-import { rowsOf, totalPeak } from "./totals.js";
+import { beganOf, rowsOf, totalPeak, vectorsOf } from "./totals.js";
 import { customerLink } from "./traffic-view.js";
 import * as words from "./words.js";
 
@@ -50,7 +50,7 @@ export class AttackView {
   }
 
   get title() {
-    return this.#attack ? `${words.vectors(this.#attack)} on ${words.victim(this.#attack)}` : `Attack ${this.#id}`;
+    return this.#attack ? `${words.vectors(vectorsOf([this.#attack, ...(this.#elsewhere ?? [])]))} on ${words.victim(this.#attack)}` : `Attack ${this.#id}`;
   }
 
   /** @param {import("./cluster.js").Cluster} cluster */
@@ -79,7 +79,7 @@ export class AttackView {
     // No poll waits for a server that is out of reach.
     if (!this.#error) cluster.getEach(`/v1/attacks/${id}/sizes`, SERVERS_FOR_SIZES, keepIfFuller);
     if (!this.#error && this.#attack?.victim) for (const { evidence } of [this.#effect, this.#profile]) evidence.poll(cluster, this.#attack);
-    if (!this.#error && this.#attack) this.#remarks.evidence.poll(cluster, this.#attack);
+    if (!this.#error && this.#attack) this.#remarks.poll(cluster, [this.#attack, ...(this.#elsewhere ?? [])]);
     await this.#poll.rest(this.#error ? undefined : 1);
   }
 
@@ -183,17 +183,20 @@ export class AttackView {
 
   /** @param {Attack} attack */
   #facts(attack) {
-    const { id, region, victim, customer, began_ms, ended_ms, source_ports } = attack;
+    const { id, region, victim, customer } = attack;
     /** @param {Record<string, string>} query @param {string} text */
     const search = (query, text) => el("a", { href: `#/search?${new URLSearchParams(query)}`, title: "Search for its other attacks" }, text);
     const others = this.#elsewhere ?? [];
     const [peak, theirs] = [this.#peak(attack), totalPeak(others)];
     const total = { bps: peak.bps + theirs.bps, pps: peak.pps + theirs.pps, sureBps: peak.sureBps + theirs.sureBps };
-    const [first, ...rest] = [attack, ...others].filter((part) => part.ended_ms === null);
+    /** @type {import("./totals.js").Row} */
+    const parts = [attack, ...others];
+    const [first, ...rest] = parts.filter((part) => part.ended_ms === null);
+    const [began_ms, ended_ms] = [beganOf(parts), first ? null : Math.max(...parts.map((part) => part.ended_ms ?? 0))];
+    const source_ports = [...new Set(parts.flatMap((part) => part.source_ports))];
     // Until the other regions are known, a figure is only this one's.
     const scope = this.#elsewhere ? "" : ` in ${region}`;
-    /** @type {[string, import("./dom.js").Child][]} */
-    const facts = [
+    return facts([
       ["Victim", victim ? search({ prefix: victim }, victim) : "None: whole links show the flood"],
       ["Same flood as", attack.explained_by && el("a", { href: `#/attack/${attack.explained_by}` }, `${attack.explained_by}, which names its victim`)],
       ["Customer", customerLink(customer, ended_ms === null ? undefined : began_ms)],
@@ -202,16 +205,15 @@ export class AttackView {
       ["Ended", ended_ms !== null && `${words.date(ended_ms)} UTC`],
       [ended_ms === null ? "Open for" : "Lasted", words.age((ended_ms ?? this.#floor.time()) - began_ms, true)],
       [`Now${scope}`, first && victim && (this.#isLive ? unbroken(sizeNow(this.#floor, [first, ...rest])) : "?")],
-      [`Peak${scope}`, victim && unbroken(upTo([attack, ...others]) + words.bothSizes(total))],
+      [`Peak${scope}`, victim && unbroken(upTo(parts) + words.bothSizes(total))],
       [`Peak in ${region}`, others.length > 0 && unbroken(words.bothSizes(peak))],
-      ["Vectors", words.vectors(attack)],
+      ["Vectors", words.vectors(vectorsOf(parts))],
       ["Source ports", source_ports.join(", ") || "No reflector's"],
       ["Confirmed by", `${BASES[attack.basis]}${attack.slow ? ", from cached flows: the times are coarse" : ""}`],
       ["Region", el("a", { href: `#${region}` }, region)],
       ["Also attacked in", others.length > 0 && regionLinks(others)],
       ["Id", id],
-    ];
-    return el("dl", {}, ...facts.map(([name, fact]) => fact && el("div", { "data-key": name }, el("dt", {}, name), el("dd", {}, fact))));
+    ]);
   }
 
   /**

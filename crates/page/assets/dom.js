@@ -69,6 +69,27 @@ function present(children) {
 export const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 
 /**
+ * Moves the keyboard and the screen to an element's beginning. By itself, `focus` would show the middle of a tall one.
+ * @param {Element | null} element
+ */
+export function goTo(element) {
+  if (!(element instanceof HTMLElement)) return;
+  element.focus({ preventScroll: true });
+  element.scrollTop = 0;
+  element.scrollIntoView({ block: "start" });
+}
+
+/** A longer word, such as an IPv6 address, would break in a list's narrow column. */
+const LONG_WORD = /\S{22}/;
+
+/** @param {[string, Child][]} all each name with its fact, which may be lacking */
+export function facts(all) {
+  /** @param {string | Node} fact */
+  const isWide = (fact) => LONG_WORD.test((typeof fact === "string" ? fact : fact.textContent) ?? "");
+  return el("dl", {}, ...all.map(([name, fact]) => fact && el("div", { "data-key": name, class: isWide(fact) ? "wide" : "" }, el("dt", {}, name), el("dd", {}, fact))));
+}
+
+/**
  * Each cell carries its heading, for a narrow screen.
  * @param {string[]} headings
  * @param {Child[][]} rows
@@ -78,7 +99,7 @@ export function table(headings, rows, keys) {
   return el(
     "table",
     {},
-    el("tr", { class: "headings" }, ...headings.map((heading) => el("th", { scope: "col" }, heading))),
+    el("thead", {}, el("tr", { class: "headings" }, ...headings.map((heading) => el("th", { scope: "col" }, heading)))),
     ...rows.map((row, k) => el("tr", keys?.[k] ? { "data-key": keys[k] } : {}, ...row.map((cell, column) => el("td", { "data-heading": headings[column] ?? "" }, cell)))),
   );
 }

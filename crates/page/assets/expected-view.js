@@ -1,28 +1,37 @@
 // The traffic that operators expect, and the forms that add and remove it.
 
+import { Refusal } from "./cluster.js";
 import { el, table } from "./dom.js";
 import { input, openForm } from "./form-dialog.js";
 import { Poll } from "./poll.js";
+import { bits, isHost } from "./prefixes.js";
 import * as words from "./words.js";
 
 /** @typedef {{prefix: string, traffic: string, ceiling_pps: number, ceiling_bps: number}} Terms */
 /** @typedef {Terms & {expires_ms: number, by: string, note: string | null}} Expectation */
 
+/** The most that the form takes. JSON would write a much larger number in a way that no server reads. */
+const MOST = { mbps: 1e9, pps: 1e12 };
+const USUAL_SPAN = "7 days";
 const HEADINGS = ["prefix", "traffic", "ceiling", "until (UTC)", "by", "note", ""];
 const SPANS = { "1 hour": 3600, "1 day": 86_400, "7 days": 7 * 86_400, "30 days": 30 * 86_400 };
 /** The ceiling that any service has. */
 const BLANK = { prefix: "", traffic: "", ceiling_pps: 4e5, ceiling_bps: 4e9 };
 const EFFECT = "This traffic is no attack while it stays under both ceilings. Other floods on the prefix still are.";
 
-/** @param {Terms} row */
-export function expectationFields({ prefix, traffic, ceiling_pps, ceiling_bps }) {
+/**
+ * @param {Terms} row
+ * @param {number} [leftS] how long it stands already, which the form does not shorten by itself
+ */
+export function expectationFields({ prefix, traffic, ceiling_pps, ceiling_bps }, leftS = 0) {
   const number = { type: "number", min: 0, step: "any", required: "" };
-  const spans = Object.entries(SPANS).map(([name, s]) => el("option", { value: s, ...(name === "7 days" && { selected: "" }) }, name));
+  const all = { ...SPANS, ...(leftS > SPANS[USUAL_SPAN] && { "as long as before": leftS }) };
+  const spans = Object.entries(all).map(([name, s]) => el("option", { value: s, ...(s === Math.max(leftS, SPANS[USUAL_SPAN]) && { selected: "" }) }, name));
   return [
     input("Prefix", "prefix", { value: prefix, required: "" }),
     input("Traffic", "traffic", { value: traffic, required: "", placeholder: "udp to port 5004" }),
-    input("Ceiling in Mbit/s", "mbps", { ...number, value: Math.ceil(ceiling_bps / 1e6) }),
-    input("Ceiling in packets a second", "pps", { ...number, value: ceiling_pps }),
+    input("Ceiling in Mbit/s", "mbps", { ...number, max: MOST.mbps, value: ceiling_bps / 1e6 }),
+    input("Ceiling in packets a second", "pps", { ...number, max: MOST.pps, value: ceiling_pps }),
     el("label", {}, "For", el("select", { name: "for" }, ...spans)),
   ];
 }
@@ -32,9 +41,11 @@ export function expectationFields({ prefix, traffic, ceiling_pps, ceiling_bps })
  * @param {import("./cluster.js").Cluster} cluster
  * @param {import("./form-dialog.js").Submission} submission
  */
-export function expect(cluster, { value, by, post }) {
+export async function expect(cluster, { value, by, post }) {
   const typed = value("prefix");
   const prefix = typed.includes("/") ? typed : `${typed}/${typed.includes(":") ? 128 : 32}`;
+  const host = isHost(bits(prefix)) && (await cluster.get(`/v1/explain?${new URLSearchParams({ address: prefix.split("/")[0] ?? "" })}`));
+  if (host?.finding === "unlisted") throw new Refusal(400, `${typed} is in no listed prefix, so none of its traffic is ever an attack.`);
   const [ceiling_pps, ceiling_bps] = [Number(value("pps")), 1e6 * Number(value("mbps"))].map(Math.round);
   const row = { prefix, traffic: value("traffic"), ceiling_pps, ceiling_bps, for_s: Number(value("for")), by, note: value("note") || undefined };
   return change(cluster, post, { add: [row] });
@@ -55,6 +66,12 @@ export class ExpectedView {
   /** @type {{expectations: Expectation[]} & Listed | undefined} */
   #page;
   #poll = new Poll();
+  #floor;
+
+  /** @param {Floor} floor */
+  constructor(floor) {
+    this.#floor = floor;
+  }
 
   /** @param {import("./cluster.js").Cluster} cluster */
   async poll(cluster) {
@@ -93,7 +110,8 @@ export class ExpectedView {
   onClick(cluster, { dataset }) {
     const row = this.#page?.expectations.find((row) => keyOf(row) === dataset["row"]);
     if (dataset["expected"] === "add") {
-      const fields = [...expectationFields(row ?? BLANK), input("Note", "note", { maxlength: 200, value: row?.note ?? "" })];
+      const leftS = row && Math.ceil((row.expires_ms - this.#floor.time()) / 1000);
+      const fields = [...expectationFields(row ?? BLANK, leftS), input("Note", "note", { maxlength: 200, value: row?.note ?? "" })];
       openForm(cluster, { title: "Expect traffic", effect: EFFECT, verb: "Expect", fields }, (submission) => expect(cluster, submission));
     } else if (dataset["expected"] === "remove" && row) {
       const form = { title: `Stop expecting ${keyOf(row)}`, effect: "If that traffic is there, it may become an attack at once.", verb: "Remove", fields: [] };

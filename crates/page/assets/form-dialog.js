@@ -52,7 +52,7 @@ export function openForm(cluster, { title, effect, verb, fields }, send) {
     if (give.ariaDisabled) return;
     const data = new FormData(form);
     /** @param {string} name */
-    const value = (name) => String(data.get(name) ?? "").trim();
+    const value = (name) => String(data.get(name) ?? "").replaceAll("\t", " ").trim();
     /** @type {Submission["post"]} */
     const post = (path, body) => cluster.ask(path, { token: value("token"), body: JSON.stringify(body), cancelled: closed.signal });
     localStorage.setItem("name", value("by"));

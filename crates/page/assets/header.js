@@ -31,8 +31,10 @@ export function showSummary(readings, view) {
  */
 export function showCluster(view, followed) {
   if (view) show(byId("cluster"), view.cluster);
+  const members = view?.servers.filter(({ member }) => member) ?? [];
+  const unready = members.length > 0 && 2 * members.filter(({ reachable }) => reachable).length <= members.length ? "no quorum" : "catching up";
   const chips = view?.servers.map(({ name, member, reachable, ready }) => {
-    const [sign, state] = !isInContact() ? ["?", "not known"] : !reachable ? ["✕", "unreachable"] : !ready ? ["…", "catching up"] : ["●", "up"];
+    const [sign, state] = !isInContact() ? ["?", "not known"] : !reachable ? ["✕", "unreachable"] : !ready ? ["…", view.zones ? "catching up" : unready] : ["●", "up"];
     const title = `${name}: ${state}${member ? ", ledger member" : ""}${followed.includes(name) ? ", followed by this page" : ""}`;
     return el("li", { class: state === "up" ? "up" : "down", title }, `${sign} ${name}`, state !== "up" && ` ${state}`);
   });

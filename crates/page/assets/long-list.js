@@ -20,6 +20,8 @@ export const BY_CUSTOMER = "customer:";
 /** @template T */
 export class LongList {
   filter = "";
+  /** Whether any row has passed the filter since it was set. */
+  #hasFound = false;
   #order;
   #pager;
   #traits;
@@ -48,7 +50,7 @@ export class LongList {
   setFilter(filter) {
     const field = document.querySelector(`#${this.#name} input`);
     if (field instanceof HTMLInputElement && field.value !== filter) field.value = filter;
-    [this.filter, this.#pager.first] = [filter, 0];
+    [this.filter, this.#pager.first, this.#hasFound] = [filter, 0, false];
     this.revision++;
   }
 
@@ -61,19 +63,24 @@ export class LongList {
     if (!holder) return;
     if (type === "input" && target instanceof HTMLInputElement) this.setFilter(target.value);
     else if (type === "input" && target instanceof HTMLSelectElement) [this.#order, this.#pager.first] = [target.value, 0];
-    else if (type === "click" && this.#pager.turn(target)) holder.querySelector("h2, h3")?.scrollIntoView({ block: "nearest" });
-    else return;
+    else if (type !== "click" || !this.#pager.turn(target)) return;
     this.revision++;
   }
 
   /**
-   * Those that pass the filter, in the chosen order.
+   * Those that pass the filter, in the chosen order. A filter goes with the last of its rows, so that it hides no later attack.
    * @param {T[]} all
+   * @returns {T[]}
    */
   select(all) {
     const key = this.#traits.orders[this.#order] ?? (() => 0);
-    const tests = testsOf(this.filter);
+    const tests = testsOf(this.filter, () => all.flatMap((item) => this.#traits.describe(item).customers));
     const passing = tests.length ? all.filter((item) => tests.every((test) => test(this.#traits.describe(item)))) : all;
+    if (this.filter && !passing.length && (this.#hasFound || !all.length)) {
+      this.setFilter("");
+      return this.select(all);
+    }
+    this.#hasFound ||= passing.length > 0;
     const keyed = passing.map((item) => ({ item, key: key(item) }));
     return keyed.sort((a, b) => Number(a.key > b.key) - Number(a.key < b.key)).map(({ item }) => item);
   }
@@ -106,16 +113,18 @@ export class LongList {
 /**
  * Each word must be found. An address or a prefix finds what lies inside it or around it.
  * @param {string} filter
+ * @param {() => (string | null)[]} listCustomers whose names may have spaces, so the longest that fits is meant
  * @returns {((described: ReturnType<Traits<unknown>["describe"]>) => boolean)[]}
  */
-function testsOf(filter) {
-  const typed = filter.trim().toLowerCase();
-  if (typed.startsWith(BY_CUSTOMER)) {
+function testsOf(filter, listCustomers) {
+  const [, before, rest] = /^(|.*?\s)customer:\s*(.*)$/i.exec(filter.trim()) ?? [];
+  if (rest !== undefined) {
     // Names that differ only in case are different customers.
-    const name = filter.trim().slice(BY_CUSTOMER.length).trim();
-    return [({ customers }) => customers.some((own) => (own ?? "") === name)];
+    const fitting = [...new Set(listCustomers())].flatMap((own) => (own && `${rest} `.startsWith(`${own} `) ? own : []));
+    const [name = rest] = fitting.sort((a, b) => b.length - a.length);
+    return [({ customers }) => customers.some((own) => (own ?? "") === name), ...testsOf(before + rest.slice(name.length), listCustomers)];
   }
-  return (typed.match(/\S+/g) ?? []).map((word) => {
+  return (filter.toLowerCase().match(/\S+/g) ?? []).map((word) => {
     if (!ADDRESS.test(word)) return ({ prefix, customers, text }) => [prefix, ...customers, ...text()].join(" ").toLowerCase().includes(word);
     const sought = bits(word.includes("/") ? word : `${word}/${word.includes(":") ? 128 : 32}`);
     return ({ prefix }) => {

@@ -7,7 +7,7 @@ import { Board } from "./board.js";
 import { now, sleep } from "./clock.js";
 import { Cluster } from "./cluster.js";
 import { showCustomerList } from "./customer-list.js";
-import { byId, show } from "./dom.js";
+import { byId, goTo, show } from "./dom.js";
 import { ExplainView } from "./explain-view.js";
 import { ExpectedView } from "./expected-view.js";
 import { showAlerts, showCluster, showSummary } from "./header.js";
@@ -54,7 +54,7 @@ function chosenView() {
   if (name === "explain") return new ExplainView(query.get("address") ?? "");
   if (name === "unconfirmed") return new UnconfirmedList(floor, query);
   if (name === "traffic") return new TrafficView(floor, query);
-  if (name === "expected") return new ExpectedView();
+  if (name === "expected") return new ExpectedView(floor);
   if (name === "routers") return new RoutersView(floor, query.get("region"));
   return name === "mitigation" ? new MitigationView(floor) : undefined;
 }
@@ -70,7 +70,10 @@ async function turn(movesFocus) {
   byId("view-body").replaceChildren();
   draw();
   drawLists();
-  if (movesFocus && !(view instanceof SearchView && byId("search").contains(document.activeElement))) (view ? byId("view-title") : panel ? byId("region") : place)?.focus();
+  if (movesFocus && !(view instanceof SearchView && byId("search").contains(document.activeElement))) {
+    if (panel) goTo(byId("region"));
+    else (view ? byId("view-title") : place)?.focus();
+  }
   while (view?.poll && floor.view === view) await Promise.all([view.poll(cluster).catch(reportError), sleep(100)]);
 }
 
@@ -82,7 +85,7 @@ function draw() {
   // Read a draw ahead, so that the draw that shows a lease's end is not late.
   const { mono, wall } = now();
   const readings = board.read({ mono: mono + DRAW_MS, wall: wall + DRAW_MS });
-  const selected = readings.find(({ region }) => `#${region}` === location.hash);
+  const selected = readings.find(({ region }) => `#${region}` === location.hash) ?? readings.find(({ region }) => `#${region}` === location.hash.toLowerCase());
   hasUnconfirmed = readings.some(({ unconfirmed }) => unconfirmed.length);
   const isRestored = restores !== board.restores;
   if (panel?.region !== selected?.region || isRestored) panel = selected && new RegionPanel(selected.region);
@@ -121,12 +124,11 @@ async function every(ms, job) {
 
 byId("older").addEventListener("click", () => panel?.turn(-1, newestSeq));
 byId("newer").addEventListener("click", () => panel?.turn(1, newestSeq));
-byId("to-attacks").addEventListener("click", () => byId("attacks").focus());
+byId("to-attacks").addEventListener("click", () => goTo(byId("attacks")));
 document.addEventListener("click", ({ target }) => {
   if (!(target instanceof HTMLElement)) return;
-  if (floor.view instanceof AttackView || floor.view instanceof ExpectedView) floor.view.onClick(cluster, target);
+  if (byId("view").contains(target)) floor.view?.onClick?.(cluster, target);
   if (panel) panel.cell = target.dataset["cell"] ?? panel.cell;
-  if (floor.view instanceof SearchView && byId("view").contains(target)) floor.view.pager.turn(target);
 });
 document.addEventListener("keydown", ({ key, target }) => {
   if (document.querySelector("dialog[open]") || target instanceof HTMLInputElement) return;

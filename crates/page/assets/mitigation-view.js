@@ -58,7 +58,7 @@ export class MitigationView {
     const routes = (title, name, isSure) => {
       const { items, place, controls, buttons } = lists[name].page(lists[name].select(page[name]), page[name].length);
       const rows = el("div", {}, items.length > 0 && diversionTable(this.#floor, items));
-      return el("section", { id: name }, heading(title, page[name].length, isSure), el("p", { class: "actions" }, controls, place), rows, buttons);
+      return el("section", { id: name, tabindex: -1 }, heading(title, page[name].length, isSure), el("p", { class: "actions" }, controls, place), rows, buttons);
     };
     const lack = page.missed ? `${words.outOfReach(page.missed)}, so some routes may be missing.` : "No controller has reported. One that is down withdraws nothing.";
     const doubt = isFresh ? lack : "No server answers. This is what was last heard.";

@@ -1,6 +1,6 @@
 // Shows a long list a page at a time. Drawing a thousand rows would take so long that the wall's leases ran out.
 
-import { el } from "./dom.js";
+import { el, goTo } from "./dom.js";
 
 export const ROWS = 100;
 
@@ -22,13 +22,15 @@ export class Pager {
   }
 
   /**
+   * Goes to the top of the list that holds the button.
    * @param {EventTarget | null} clicked
    * @returns whether that is one of its buttons
    */
   turn(clicked) {
-    const pages = clicked instanceof HTMLElement ? Number(clicked.dataset["turn"] ?? 0) : 0;
-    this.first = Math.max(0, this.first + this.#rows * pages);
-    return pages !== 0;
+    if (!(clicked instanceof HTMLElement && clicked.dataset["turn"])) return false;
+    this.first = Math.max(0, this.first + this.#rows * Number(clicked.dataset["turn"]));
+    goTo(clicked.closest("[tabindex]"));
+    return true;
   }
 
   /**

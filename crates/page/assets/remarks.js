@@ -16,8 +16,19 @@ const MEASURED_AFTER_MS = 3000;
 const TIMES_THE_PEAK = 3;
 
 export class RemarksSection {
-  /** @type {Evidence<{notes: {by: string, at_ms: number, text: string}[]}>} */
-  evidence = new Evidence("notes", () => true);
+  /** @type {Map<string, Evidence<{notes: {by: string, at_ms: number, text: string}[]}>>} by attack */
+  #notes = new Map();
+
+  /**
+   * @param {import("./cluster.js").Cluster} cluster
+   * @param {Attack[]} parts of one flood
+   */
+  poll(cluster, parts) {
+    for (const attack of parts) {
+      if (!this.#notes.has(attack.id)) this.#notes.set(attack.id, new Evidence("notes", () => true));
+      this.#notes.get(attack.id)?.poll(cluster, attack);
+    }
+  }
 
   /** @param {Attack} attack */
   buttons(attack) {
@@ -33,7 +44,8 @@ export class RemarksSection {
   }
 
   draw() {
-    const rows = (this.evidence.answer?.notes ?? []).map(({ at_ms, by, text }) => [el("time", {}, words.date(at_ms)), by, text]);
+    const notes = [...this.#notes.values()].flatMap(({ answer }) => answer?.notes ?? []);
+    const rows = notes.sort((a, b) => a.at_ms - b.at_ms).map(({ at_ms, by, text }) => [el("time", {}, words.date(at_ms)), by, text]);
     return el("section", { id: "notes" }, rows.length > 0 && el("h3", {}, "Notes"), rows.length > 0 && table(["time (UTC)", "by", "note"], rows));
   }
 }

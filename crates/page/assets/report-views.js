@@ -1,7 +1,7 @@
 // What a customer sees: its report for a period, and each of its attacks.
 
 import { now } from "./clock.js";
-import { byId, el, table } from "./dom.js";
+import { byId, el, facts, table } from "./dom.js";
 import { EffectSection } from "./effect.js";
 import { ProfileSection } from "./profile.js";
 import { chartWidth, sizeChart } from "./size-chart.js";
@@ -17,8 +17,6 @@ const MOST_ROWS = 500;
 const MOST_ROUTES = 4;
 const HEADINGS = ["victim", "vectors", "began (UTC)", "lasted", "peak", "dropped", "what was done"];
 
-/** @param {[string, import("./dom.js").Child][]} all */
-const facts = (all) => el("dl", {}, ...all.map(([name, fact]) => fact && el("div", { "data-key": name }, el("dt", {}, name), el("dd", {}, fact))));
 /** @param {Record<string, string>} query @param {string} text */
 const link = (query, text) => el("a", { href: `#${new URLSearchParams(query)}` }, text);
 /** @param {OwnMitigation} done */
@@ -76,8 +74,8 @@ export class PeriodView {
         ["Mitigated", count > 0 && `${words.number(report.mitigated_count)} of ${words.count(count, "attack")}${partly ? `, ${words.number(partly)} of them in part` : ""}`],
         ["Dropped by routers", count > 0 && (dropped === null ? "Not known" : `${words.rate(dropped, "B")}, known for ${words.number(report.measured_count)} of ${words.count(count, "attack")}`)],
       ]),
-      el("section", { id: "traffic" }, ...this.#trafficParts(report)),
-      el("section", { id: "report" }, count > 0 && this.#table?.cloneNode(true)),
+      el("section", { id: "all-traffic" }, ...this.#trafficParts(report)),
+      el("section", { id: "report" }, count > 0 && el("h3", {}, "Attacks"), count > 0 && this.#table?.cloneNode(true)),
       count > report.attacks.length && el("p", { class: "quiet" }, `These are the newest ${MOST_ROWS}. Choose a shorter period for the others.`),
     ];
   }
@@ -170,8 +168,8 @@ export class OwnAttackView {
       facts([
         ["Began", `${words.date(began_ms)} UTC`],
         ["Lasted", lasted(attack)],
-        ["Now", ended_ms === null && (isLive ? words.size(attack.reported_bps ?? attack.bps, attack.reported_pps ?? attack.pps) : "?")],
-        ["Peak", words.size(attack.peak_reported_bps || attack.peak_bps, attack.peak_reported_pps || attack.peak_pps)],
+        [`Now in ${attack.region}`, ended_ms === null && (isLive ? words.size(attack.reported_bps ?? attack.bps, attack.reported_pps ?? attack.pps) : "?")],
+        [`Peak in ${attack.region}`, words.size(attack.peak_reported_bps || attack.peak_bps, attack.peak_reported_pps || attack.peak_pps)],
         ["False alarm", attack.dismissed && "An operator has found that this was no attack"],
         ["Region", attack.region],
         ["Id", attack.id],

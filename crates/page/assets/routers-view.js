@@ -1,15 +1,18 @@
 // Every router that is not heard or keeps contradicting its cell, by name.
 
+import { attackLink } from "./attack-list.js";
 import { Refusal } from "./cluster.js";
 import { el, table } from "./dom.js";
 import { Poll } from "./poll.js";
 import { unheard } from "./routers.js";
 import * as words from "./words.js";
 
+/** Of two equal routers, each shows a flood's sure size. */
+const TIMES_SURE = 2;
 const TROUBLES = /** @type {const} */ ([
   ["silent", "Silent", "No report comes."],
   ["late", "Late", "Their reports come too late to count."],
-  ["abstaining", "Abstaining", "They cannot tell, as while they learn or have no samples."],
+  ["abstaining", "Abstaining, or sending no samples", "Their exports cannot show that there is no flood."],
   ["suspect", "Suspect", "They keep showing a flood that their cell does not. Their word still counts."],
   ["maintenance", "In maintenance", "An operator has taken them out of service."],
 ]);
@@ -54,7 +57,8 @@ export class RoutersView {
 
   draw() {
     const regions = Object.entries(this.#floor.routers.coverage).filter(([name]) => !this.#region || name === this.#region);
-    const state = JSON.stringify([regions, this.#poll.isFresh, this.#isAbsent]) + this.#answer;
+    const loud = loudest(this.#floor, this.#region);
+    const state = JSON.stringify([regions, loud, this.#poll.isFresh, this.#isAbsent]) + this.#answer;
     if (state === this.#drawn) return undefined;
     this.#drawn = state;
     if (this.#isAbsent) return [el("p", { class: "advisory", role: "alert" }, `There is no region ${this.#region}.`)];
@@ -73,6 +77,7 @@ export class RoutersView {
       el("p", {}, roster > 0 && `${words.number(heard)} of ${words.count(roster, "router")} are heard.`),
       el("div", { class: "narrow" }, rows.length > 0 && table(["region", "routers", ...TROUBLES.map(([trouble]) => trouble)], rows)),
       ...TROUBLES.map((trouble) => names(trouble, this.#vantages ?? [])),
+      loud.length > 0 && loudSection(loud),
       claimants(this.#vantages ?? []),
     ];
   }
@@ -93,6 +98,27 @@ function names([trouble, title, meaning], all) {
   const lists = cells.flatMap(([cell, own]) => [el("h4", {}, cell), el("ul", { class: "names" }, ...own.map(item))]);
   const heading = el("h3", {}, `${title} (${words.number(vantages.length)}) `, el("span", { class: "quiet" }, meaning));
   return vantages.length > 0 && el("section", { id: `routers-${trouble}`, "data-key": trouble }, heading, ...lists);
+}
+
+/**
+ * Each router that shows more of an open flood than is sure, with the largest such attack.
+ * @param {Floor} floor
+ * @param {string | null} only a region
+ * @returns {{name: string, id: string, victim: string | null}[]}
+ */
+function loudest({ attacks, routers }, only) {
+  const open = attacks.list().filter(({ region }) => !only || region === only);
+  const claims = open.flatMap(({ id, region, victim, bps, entrance_rates }) =>
+    entrance_rates.filter((own) => own.bps > TIMES_SURE * bps).map(({ vantage }) => ({ name: routers.name(region, vantage), id, victim })),
+  );
+  return [...Map.groupBy(claims, ({ name }) => name).values()].flatMap((own) => own.slice(0, 1));
+}
+
+/** @param {ReturnType<typeof loudest>} claims */
+function loudSection(claims) {
+  const meaning = el("span", { class: "quiet" }, "Each alone shows far more of a flood than the others confirm. It is the main entrance, or faulty.");
+  const items = claims.map((claim) => el("li", {}, `${claim.name} `, attackLink(claim)));
+  return el("section", { id: "routers-loud", "data-key": "loud" }, el("h3", {}, `Loudest (${words.number(claims.length)}) `, meaning), el("ul", { class: "names" }, ...items));
 }
 
 /** @param {Vantage[]} all */

@@ -23,8 +23,9 @@ byId("search").addEventListener("submit", (event) => {
   event.preventDefault();
   const given = FIELDS.map((name) => [name, field(name).value.trim()]).filter(([, value]) => value);
   const hash = `#/search?${new URLSearchParams(given)}`;
-  if (location.hash === hash) dispatchEvent(new Event("hashchange"));
-  location.hash = hash;
+  if (location.hash !== hash) return void (location.hash = hash);
+  history.replaceState(null, "");
+  dispatchEvent(new Event("hashchange"));
 });
 
 /**
@@ -95,7 +96,7 @@ class Findings {
 export class SearchView {
   title = "Search";
   #found = new Findings();
-  pager = new Pager();
+  #pager = new Pager();
   #error = "";
   #isRefused = false;
   /** @type {string[] | undefined} the listed customers whose names contain the one that found nothing */
@@ -119,10 +120,21 @@ export class SearchView {
       if (value) this.#query.set(name, time === undefined ? value : String(time + slack));
     }
     this.#unconfirmed = new UnconfirmedList(floor, this.#query);
+    this.#pager.first = history.state?.first ?? 0;
+  }
+
+  /**
+   * @param {import("./cluster.js").Cluster} cluster
+   * @param {HTMLElement} target
+   */
+  onClick(cluster, target) {
+    if (target.closest("#unconfirmed")) this.#unconfirmed.onClick(cluster, target);
+    // So that Back returns to this page.
+    else if (this.#pager.turn(target)) history.replaceState({ first: this.#pager.first }, "");
   }
 
   get #wanted() {
-    return this.pager.first + ROWS;
+    return this.#pager.first + ROWS;
   }
 
   get #isSearching() {
@@ -135,7 +147,7 @@ export class SearchView {
    */
   async poll(cluster) {
     // Older pages stand still, so that no row moves to another page while a person reads through them.
-    const found = !this.pager.first && now().mono >= this.#found.standsUntil ? new Findings() : this.#found;
+    const found = !this.#pager.first && now().mono >= this.#found.standsUntil ? new Findings() : this.#found;
     while (!this.#isRefused && found.isShortOf(this.#wanted) && this.#floor.view === this) {
       try {
         await found.addPage(cluster, this.#query, this.#wanted);
@@ -150,7 +162,7 @@ export class SearchView {
     await this.#unconfirmed.poll(cluster);
     if (!this.#found.attacks.length) this.#namesakes ??= await namesakes(cluster, this.#query.get("customer")?.toLowerCase());
     // What was open when it was found has grown since, and only the ledger knows how it ended.
-    for (const attack of this.pager.rows(this.#found.attacks).filter(({ ended_ms }) => ended_ms === null)) {
+    for (const attack of this.#pager.rows(this.#found.attacks).filter(({ ended_ms }) => ended_ms === null)) {
       const latest = this.#floor.attacks.get(attack.id) ?? (await cluster.get(`/v1/attacks/${attack.id}`));
       Object.assign(attack, latest);
       if (!latest) return sleep(1000);
@@ -159,19 +171,19 @@ export class SearchView {
 
   draw() {
     const { attacks, next, lack } = this.#found;
-    const older = this.pager.first ? ` These are from number ${words.number(rowsOf(attacks.slice(0, this.pager.first)).length + 1)} on. Only the first page takes in what is recorded meanwhile.` : "";
+    const older = this.#pager.first ? ` These are from number ${words.number(rowsOf(attacks.slice(0, this.#pager.first)).length + 1)} on. Only the first page takes in what is recorded meanwhile.` : "";
     const found = `${next === null ? "" : "The newest "}${words.count(rowsOf(attacks).length, "attack")}.${older}`;
     const none = this.#found.unwatched.length ? "No recorded attack matches." : "No attack matches.";
     const status = this.#error || (this.#isSearching ? "Searching…" : attacks.length ? found : none);
     const caveat = lack && ` ${lack}, so some attacks may be missing.`;
-    const rows = rowsOf(this.pager.rows(attacks).sort((a, b) => b.began_ms - a.began_ms)).map((parts) => this.#row(parts));
+    const rows = rowsOf(this.#pager.rows(attacks).sort((a, b) => b.began_ms - a.began_ms)).map((parts) => this.#row(parts));
     return [
       el("p", { role: "status", class: this.#error || caveat ? "advisory" : "quiet" }, status + caveat),
       el("div", { id: "namesakes" }, ...otherSearches(this.#namesakes ?? [])),
       el("div", { id: "unwatched" }, ...this.#gaps()),
       el("div", {}, rows.length > 0 && table(HEADINGS, rows)),
-      this.pager.buttons("Newer", rows.length > 0 && (Boolean(next) || attacks.length > this.#wanted) && "Older"),
-      el("section", { id: "unconfirmed" }, el("h3", {}, "Unconfirmed floods"), ...this.#unconfirmed.draw()),
+      this.#pager.buttons("Newer", rows.length > 0 && (Boolean(next) || attacks.length > this.#wanted) && "Older"),
+      el("section", { id: "unconfirmed", tabindex: -1 }, el("h3", {}, "Unconfirmed floods"), ...this.#unconfirmed.draw()),
     ];
   }
 

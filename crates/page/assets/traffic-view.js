@@ -101,13 +101,22 @@ export class TrafficView {
     const series = (this.#series = await ask(cluster, "/v1/traffic", { customer, ...period }));
     if (customer) {
       const name = (typeof series === "object" && series.customer) || customer;
-      const unconfirmed = new UnconfirmedList(this.#floor, given({ customer: name, ...period }));
+      const unconfirmed = this.#unconfirmed?.isPagedBack ? this.#unconfirmed : new UnconfirmedList(this.#floor, given({ customer: name, ...period }));
       const [report] = await Promise.all([ask(cluster, "/v1/report", { customer: name, ...period, limit: String(MOST_ATTACKS) }), unconfirmed.poll(cluster)]);
       // A misspelt name must not read as a customer with no attacks.
       if (typeof series === "object" || series === SILENT || report.attack_count) [this.#report, this.#unconfirmed] = [report, unconfirmed];
     } else if (!at) this.#top = await ask(cluster, "/v1/top", { by });
     const pause = Math.max(POLL_MS, series === SILENT ? 0 : RESTS * (now().mono - began));
     for (const end = now().mono + pause; now().mono < end && this.#floor.view === this; ) await sleep(250);
+  }
+
+  /**
+   * @param {import("./cluster.js").Cluster} cluster
+   * @param {HTMLElement} target
+   */
+  async onClick(cluster, target) {
+    await this.#unconfirmed?.onClick(cluster, target);
+    this.#drawn = [];
   }
 
   draw() {
@@ -118,9 +127,10 @@ export class TrafficView {
     const attacks = typeof this.#report === "object" ? this.#report.attacks : [];
     return [
       this.#choose("minutes", PERIODS),
+      el("div", {}, Date.parse(`${this.#query.at}Z`) > this.#floor.time() && el("p", { class: "advisory" }, "That time is still to come, so this is the present.")),
       section("graph", this.#series, (series) => [trafficCharts(series, attacks, width)]),
       section("report", this.#report, (report) => this.#attacks(report)),
-      this.#unconfirmed && el("section", { id: "unconfirmed" }, el("h3", {}, "Unconfirmed floods"), ...this.#unconfirmed.draw()),
+      this.#unconfirmed && el("section", { id: "unconfirmed", tabindex: -1 }, el("h3", {}, "Unconfirmed floods"), ...this.#unconfirmed.draw()),
       section("top", this.#top, (top) => this.#busiest(top)),
     ];
   }

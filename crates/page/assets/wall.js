@@ -6,8 +6,12 @@ import { totalNow } from "./totals.js";
 import * as words from "./words.js";
 
 const TILE_ASPECT = 1.5;
+/** A narrower tile cannot show the count and size of its attacks. */
+const LEAST_TILE_PX = 160;
 /** A large region always lacks a few routers, so a smaller share is shown quietly. */
 const NOTABLE_LOSS = 0.1;
+/** Of a region's unconfirmed floods. */
+const MOST_IN_A_STATUS = 16;
 
 /**
  * @param {Reading[]} readings
@@ -18,6 +22,7 @@ export function showWall(readings, floor, selected) {
   const wall = byId("wall");
   const open = Map.groupBy(floor.attacks.list(), ({ region }) => region);
   show(wall, ...readings.map((reading) => tile(reading, open.get(reading.region) ?? [], floor, reading.region === selected)));
+  wall.style.setProperty("--least-rows", String(Math.ceil(readings.length / Math.max(1, Math.floor(wall.clientWidth / LEAST_TILE_PX)))));
   wall.style.setProperty("--columns", String(columns(readings.length, wall.clientWidth, wall.clientHeight)));
 }
 
@@ -30,9 +35,9 @@ export function showWall(readings, floor, selected) {
 function tile(reading, open, { attacks, mitigation, routers }, selected) {
   const { region, status, reason, calmAsOf, alarmOpen, unconfirmed } = reading;
   const largest = status === "attack" && open[0];
-  const { bps } = totalNow(open);
-  const size = attacks.isFresh && bps ? ` · ${words.rate(bps, "bit/s")}` : "";
-  const doubts = words.someOf(unconfirmed.map(words.victim), 1);
+  const total = totalNow(open);
+  const size = attacks.isFresh && total.bps ? ` · ${words.bits(total)}` : "";
+  const doubts = unconfirmed.length < MOST_IN_A_STATUS ? words.someOf(unconfirmed.map(words.victim), 1) : `${MOST_IN_A_STATUS} or more`;
   const coverage = Object.hasOwn(routers.coverage, region) ? routers.coverage[region] : undefined;
   const lost = coverage ? unheard(coverage) : 0;
   const look = words.look(reading);

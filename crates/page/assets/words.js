@@ -61,10 +61,13 @@ export function someOf(items, most, total = items.length) {
 export const size = (bps, pps) => `${rate(bps, "bit/s")}, ${rate(pps, "pps")}`;
 
 /** @param {import("./totals.js").Total} total whose sure size is told if it is a quarter lower or more */
-export const sure = ({ bps, sureBps }) => (bps > 0 && sureBps <= 0.75 * bps ? ` (${rate(sureBps, "bit/s")} sure)` : "");
+const sure = ({ bps, sureBps }) => (bps > 0 && sureBps <= 0.75 * bps ? ` (${rate(sureBps, "bit/s")} sure)` : "");
 
 /** @param {import("./totals.js").Total} total */
-export const bothSizes = (total) => `${rate(total.bps, "bit/s")}${sure(total)}, ${rate(total.pps, "pps")}`;
+export const bits = (total) => rate(total.bps, "bit/s") + sure(total);
+
+/** @param {import("./totals.js").Total} total */
+export const bothSizes = (total) => `${bits(total)}, ${rate(total.pps, "pps")}`;
 
 /** @param {string[]} zones */
 export const outOfReach = (zones) => `Zone ${zones.join(", ")} is out of reach`;

@@ -47,7 +47,7 @@ test("a customer signs in at the usual address, and sees its attack, what was do
   assert.equal(await customer.locator("#view-title").innerText(), `Attacks on ${CUSTOMER}`);
   await shows(customer, "Mitigated", "1 of 1 attack");
   await customer.getByRole("link", { name: "Last hour" }).click();
-  await customer.locator("#traffic rect title", { hasText: /[MG]bit\/s/ }).first().waitFor({ state: "attached" });
+  await customer.locator("#all-traffic rect title", { hasText: /[MG]bit\/s/ }).first().waitFor({ state: "attached" });
   assert.ok(await customer.locator("#whose").isHidden());
   await customer.setViewportSize({ width: 360, height: 700 });
   await customer.waitForFunction(() => [...document.querySelectorAll("#view figure svg")].every((chart) => chart.viewBox.baseVal.width < 360));
