@@ -75,7 +75,9 @@ pub(crate) enum LaneEvent {
     Update {
         verdicts: Vec<Verdict>,
         statuses: Option<Statuses>,
-        /// All that stand, whenever the statuses vouch for them.
+        /// Late statuses vouch for nothing. Their orders still come before the verdicts that followed those.
+        is_prompt: bool,
+        /// All that stand, whenever the statuses confirm any region.
         orders: Option<StandingOrders>,
     },
     Lost(Error),
@@ -122,7 +124,7 @@ impl Lane {
             let leaves = match event {
                 LaneEvent::Lost(_) => true,
                 // A request that came before this server's first word was not about its worth.
-                LaneEvent::Update { statuses: Some(_), .. } => {
+                LaneEvent::Update { is_prompt: true, .. } => {
                     is_asked.swap(false, Relaxed) & mem::replace(&mut self.has_spoken, true)
                 }
                 _ => false,
@@ -162,11 +164,12 @@ impl Lane {
         }
         self.verdict_at = if verdicts.is_empty() { self.verdict_at } else { Some(arrived) };
         // The cursor has passed these verdicts, so they are handed on even if the lane then leaves.
-        let statuses = statuses.filter(|statuses| {
+        let is_prompt = statuses.as_ref().is_some_and(|statuses| {
             self.is_prompt(arrived, statuses).map_err(|why| self.reason_to_leave = Some(why)) == Ok(true)
         });
-        let is_vouched = statuses.iter().flat_map(|statuses| &statuses.regions).any(is_confirmed);
-        Ok(LaneEvent::Update { verdicts, statuses, orders: self.orders.clone().filter(|_| is_vouched) })
+        let is_confirming = statuses.iter().flat_map(|statuses| &statuses.regions).any(is_confirmed);
+        let orders = self.orders.clone().filter(|_| is_confirming);
+        Ok(LaneEvent::Update { verdicts, statuses, is_prompt, orders })
     }
 
     /// An error is a reason to leave the server.
@@ -195,8 +198,8 @@ mod tests {
     use super::*;
     use crate::Client;
 
-    /// Each update has the time of its writing and of its arrival. Gives `S` where its statuses are handed on, `-` where
-    /// they are not, and `L` where the lane leaves.
+    /// Each update has the time of its writing and of its arrival. Gives `S` where its statuses count, `-` where
+    /// they do not, and `L` where the lane leaves.
     fn follow(has_verdicts: bool, updates: &[(u64, u64)]) -> String {
         let client = Client::new(&["http://127.0.0.1:1".into()], None, None).unwrap();
         let mut lane = Lane::new(0, Follower::new(client, 0), Seats::new(1, [0, 1]).into());
@@ -209,9 +212,9 @@ mod tests {
                 "statuses": {"regions": [status], "now_ms": written}});
             let event =
                 lane.parse(Mono(Duration::from_millis(arrived)), RawEvent::Update(update.to_string()));
-            let Ok(LaneEvent::Update { verdicts, statuses, .. }) = event else { panic!("it is an update") };
+            let Ok(LaneEvent::Update { verdicts, is_prompt, .. }) = event else { panic!("it is an update") };
             assert_eq!(verdicts.len(), usize::from(has_verdicts));
-            lane.reason_to_leave.take().map_or(if statuses.is_some() { 'S' } else { '-' }, |_| 'L')
+            lane.reason_to_leave.take().map_or(if is_prompt { 'S' } else { '-' }, |_| 'L')
         };
         updates.iter().map(take).collect()
     }

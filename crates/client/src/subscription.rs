@@ -159,7 +159,7 @@ impl Subscription {
 
     fn on_delivery(&mut self, Delivery { server, lane, at, event }: Delivery) {
         let arrival = |event| Arrival { server, lane, at, event };
-        let (verdicts, statuses, orders) = match event {
+        let (verdicts, statuses, is_prompt, orders) = match event {
             LaneEvent::Connected(asked) => {
                 self.board.on_connected(server, asked);
                 match self.ledger_check.is_empty() {
@@ -169,10 +169,12 @@ impl Subscription {
                 return self.ready.push_back(arrival(Event::Connected(asked)));
             }
             LaneEvent::Lost(error) => return self.ready.push_back(arrival(Event::Lost(error))),
-            LaneEvent::Update { verdicts, statuses, orders } => (verdicts, statuses, orders),
+            LaneEvent::Update { verdicts, statuses, is_prompt, orders } => {
+                (verdicts, statuses, is_prompt, orders)
+            }
         };
         // The statuses go to the board first, since they say whose ledger the rest is of.
-        if let Some(statuses) = &statuses {
+        if let Some(statuses) = statuses.as_ref().filter(|_| is_prompt) {
             let followed = self.board.ledger().cloned();
             if let Some(gone) = self.board.on_statuses(at, server, statuses) {
                 return self.start_over(gone);
@@ -192,10 +194,12 @@ impl Subscription {
                     || it.ledger.is_none() && told.is_of_zones() && self.orders.is_of_zones()
             })
         });
+        let statuses = statuses.filter(|_| is_prompt);
         if let (Some(statuses), Some(_)) = (&statuses, &orders) {
             self.orders_stamp = (statuses.now_ms, at.mono);
         }
-        if let Some(changed) = orders.and_then(|orders| self.take_orders(orders, at.mono)) {
+        let vouched_at = if is_prompt { Some(at.mono) } else { self.orders_vouched_at };
+        if let Some(changed) = orders.zip(vouched_at).and_then(|(orders, at)| self.take_orders(orders, at)) {
             self.ready.push_back(arrival(Event::Orders(changed)));
         }
         for verdict in verdicts {
@@ -206,12 +210,12 @@ impl Subscription {
     }
 
     /// Returns them if they are news. A server that is behind the other one vouches for nothing.
-    fn take_orders(&mut self, told: StandingOrders, now: Mono) -> Option<Arc<[Order]>> {
+    fn take_orders(&mut self, told: StandingOrders, vouched_at: Mono) -> Option<Arc<[Order]>> {
         let before = self.orders_vouched_at.map(|_| self.orders.orders.clone());
         if !self.orders.join(&told) {
             return None;
         }
-        self.orders_vouched_at = self.orders_vouched_at.max(Some(now));
+        self.orders_vouched_at = self.orders_vouched_at.max(Some(vouched_at));
         let after = &self.orders.orders;
         before.is_none_or(|before| !Arc::ptr_eq(&before, after) && before != *after).then(|| after.clone())
     }
@@ -263,5 +267,42 @@ impl Told {
         let Entry::Vacant(untold) = self.0.entry(error.to_string()) else { return None };
         untold.insert(Instant::now());
         Some(error)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{from_value, json};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_lagging_stream_gives_an_order_before_the_verdicts_that_followed_it_but_vouches_for_nothing() {
+        let client = Client::new(&["http://127.0.0.1:1".into()], None, None).unwrap().following_orders();
+        let (mut subscription, began) = (Subscription::new(&client), clock::now());
+        let mut deliver = |slot: u64, is_prompt, standing| {
+            let status = json!({"region": "r0", "status": "clear", "seq": slot, "valid_until_ms": 1000});
+            let verdict = json!({"region": "r0", "seq": slot, "epoch": slot, "status": "clear", "evidence":
+                {"kind": null, "targets": [], "pps": 0, "bps": 0, "witnesses": 0, "heard": 0, "roster": 0, "distance": 0.0}});
+            let mut orders = StandingOrders::default();
+            orders.apply(
+                from_value(json!({"slot": slot, "whole": true, "standing": standing, "ended": []})).unwrap(),
+            );
+            let statuses = from_value(json!({"regions": [status], "now_ms": 0})).ok();
+            let verdicts = vec![from_value(verdict).unwrap()];
+            let event = LaneEvent::Update { verdicts, statuses, is_prompt, orders: Some(orders) };
+            let at = Now { mono: began.mono + Duration::from_secs(slot), ..began };
+            subscription.on_delivery(Delivery { server: 0, lane: 0, at, event });
+            let events = Vec::from_iter(subscription.ready.drain(..).map(|arrival| arrival.event));
+            (events, subscription.orders(at).is_some())
+        };
+        assert!(deliver(1, true, json!([])).1);
+        let (events, is_vouched) =
+            deliver(2, false, json!([{"id": 1, "kind": "pause", "by": "noc", "given_ms": 0, "up_to": {}}]));
+        assert!(
+            matches!(&events[..], [Event::Orders(orders), Event::Verdict(_)] if orders.len() == 1),
+            "{events:?}"
+        );
+        assert!(!is_vouched);
     }
 }
