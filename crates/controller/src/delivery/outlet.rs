@@ -55,9 +55,12 @@ const TURNS: [&[Turn]; 5] = [
     &[Turn::Route(Urgency::New)],
     &[Turn::Route(Urgency::Restore)],
     &[Turn::Route(Urgency::Withdraw)],
+    &[STRAY],
     &[Turn::Verdict, Turn::Bulletin, Turn::Route(Urgency::Retry), Turn::Route(Urgency::Remind)],
-    &[Turn::Route(Urgency::Stray)],
 ];
+/// A stray may be a blackhole that was sent just before a crash, or one of thousands that never were. So strays get every
+/// second turn that no withdrawal or new route needs.
+const STRAY: Turn = Turn::Route(Urgency::Stray);
 /// An output that is sent tables has no other jobs.
 const BATCHED: [Urgency; 3] = [Urgency::New, Urgency::Restore, Urgency::Withdraw];
 
@@ -99,6 +102,7 @@ pub struct Outlet {
 struct Pauses {
     /// Whether the last delivery was a verdict. The next then goes last, since they may come faster than they are taken.
     was_verdict: bool,
+    was_stray: bool,
     /// But verdicts do not go last before they have had as much time as the last route took.
     verdicts_first_until: Mono,
     retries_until: Mono,
@@ -157,13 +161,14 @@ impl Outlet {
         let ready = |turn| Some((turn, self.due(turn).filter(|due| due.at <= now)?));
         let goes_last = |turn| {
             turn == Turn::Verdict && self.pauses.was_verdict && self.pauses.verdicts_first_until <= now
+                || turn == STRAY && self.pauses.was_stray
         };
         let first = TURNS.into_iter().find_map(|rank| {
             let turns = rank.iter().filter(|&&turn| !goes_last(turn));
             turns.filter_map(|&turn| ready(turn)).min_by_key(|(_, due)| due.since)
         });
-        let (turn, Due { is_retry, .. }) = first.or_else(|| ready(Turn::Verdict))?;
-        self.pauses.was_verdict = turn == Turn::Verdict;
+        let (turn, Due { is_retry, .. }) = first.or_else(|| ready(STRAY)).or_else(|| ready(Turn::Verdict))?;
+        (self.pauses.was_verdict, self.pauses.was_stray) = (turn == Turn::Verdict, turn == STRAY);
         let event = match turn {
             Turn::Verdict => self.reports.as_mut()?.start(self.repeat)?,
             Turn::Bulletin => {

@@ -121,6 +121,33 @@ fn alertmanager_gets_only_how_things_stand_and_a_clear_again_only_while_it_is_kn
 }
 
 #[test]
+fn routes_that_a_crash_left_unsaved_are_withdrawn_although_a_reminder_is_always_due() {
+    let mut rig = Rig::new("repeat_s = 10");
+    (0..80).for_each(|k| _ = rig.begin(&format!("10.8.{k}.7")));
+    rig.wait(1);
+    rig.is_disk_full = true;
+    let last_report = rig.report.clone();
+    let unsaved = Vec::from_iter((0..10).map(|k| rig.begin(&format!("10.9.{k}.7"))));
+    assert_eq!(rig.in_force.len(), 90);
+    (rig.is_up, rig.report) = (false, last_report);
+    unsaved.iter().for_each(|attack| rig.end(attack));
+    // Each event takes 0.2 s, so a round of reminders takes longer than `repeat_s`.
+    rig.hangs = vec![""];
+    rig.restart();
+    let mut reminders = 0;
+    for _ in 0..300 {
+        rig.wait_ms(200);
+        for delivery in std::mem::take(&mut rig.hung) {
+            reminders += usize::from(delivery.event.repeat);
+            rig.obey(&delivery);
+            rig.plan.on_outcome(&delivery, Ok(()));
+        }
+    }
+    assert_eq!(rig.in_force.len(), 80);
+    assert!(reminders > 80, "{reminders}");
+}
+
+#[test]
 fn any_number_of_failing_routes_starve_no_verdict_and_no_reminder() {
     let mut rig = Rig::new("");
     rig.fails = vec![" 10.8."];
