@@ -129,6 +129,9 @@ fn first_few(all: impl Iterator<Item = Measure>) -> Vec<Measure> {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Told {
     points: BTreeSet<Point>,
+    /// Its flood was told by a release that did not record this.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_unrecorded: bool,
     #[serde(skip)]
     differs_since: Option<Mono>,
     #[serde(skip)]
@@ -136,6 +139,10 @@ pub struct Told {
 }
 
 impl Told {
+    pub fn unrecorded() -> Self {
+        Self { is_unrecorded: true, ..Self::default() }
+    }
+
     pub fn of(flood: &Flood) -> Self {
         Self {
             points: flood.mitigation.as_ref().map(Mitigation::points).unwrap_or_default(),
@@ -145,12 +152,16 @@ impl Told {
 
     /// Returns whether a message is due, and then takes it as sent.
     pub fn review(&mut self, flood: &Flood, now: Mono) -> bool {
+        // Nothing says that it has changed. But a flood that stays unprotected is news in any case.
+        if self.is_unrecorded && flood.mitigation.as_ref().is_some_and(|own| own.protected) {
+            *self = Self::of(flood);
+        }
         let points = flood.mitigation.as_ref().map(Mitigation::points).filter(|own| *own != self.points);
         self.differs_since = points.is_some().then(|| self.differs_since.unwrap_or(now));
         let has_lasted = self.differs_since.is_some_and(|since| now.since(since) >= LASTING);
         let Some(points) = points.filter(|_| has_lasted && self.quiet_until <= now) else { return false };
         let is_news = !points.is_subset(&self.points);
-        *self = Self { points, differs_since: None, quiet_until: if is_news { now + PAUSE } else { now } };
+        *self = Self { points, quiet_until: if is_news { now + PAUSE } else { now }, ..Self::default() };
         is_news
     }
 }

@@ -21,7 +21,7 @@ pub struct Single {
     pub elsewhere: BTreeMap<SmolStr, Flood>,
     pub told_bps: u64,
     pub severity: Severity,
-    #[serde(default)]
+    #[serde(default = "Told::unrecorded")]
     pub told_mitigation: Told,
 }
 

@@ -649,6 +649,20 @@ fn with_rows(flood: &Flood, rows: &[(&str, &str)]) -> Flood {
 }
 
 #[test]
+fn a_state_that_lacks_what_was_told_of_mitigation_tells_only_of_a_flood_that_is_unprotected() {
+    for (state, messages) in [("announced", 0), ("queued", 1)] {
+        let mut rig = Rig::new("");
+        let flood = rig.begin(1, GIGA);
+        rig.set(&with_rows(&flood, &[("divert", state)]));
+        rig.wait(10);
+        let saved = serde_json::to_string(&rig.notifier).unwrap();
+        rig.notifier = serde_json::from_str(&saved.replace("told_mitigation", "unread")).unwrap();
+        rig.restart();
+        assert_eq!(rig.wait(10).len(), messages, "{state}");
+    }
+}
+
+#[test]
 fn a_message_says_what_was_done_and_another_follows_each_lasting_turn_for_the_worse() {
     let mut rig = Rig::new("");
     let lines = |rig: &Rig| Message::new(rig.told.last().unwrap().clone(), "").lines.split_off(1);
