@@ -9,6 +9,12 @@ use crate::timing::Micros;
 
 pub const MAX_PORTS: usize = 4096;
 
+/// Whether a sample's input is one that never samples: unknown, the device itself as sFlow writes it, or no ifIndex at all.
+#[inline(always)]
+pub fn is_no_port(input: u32) -> bool {
+    matches!(input, 0 | 0xffff | 0x3fff_ffff | 0x8000_0000..)
+}
+
 /// When each port's incoming packets were last sampled, and by whom. It is kept only for a router that
 /// samples on the way out too.
 #[derive(Default)]

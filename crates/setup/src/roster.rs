@@ -152,6 +152,18 @@ fn direction(field: &str) -> Result<Direction> {
 
 /// IOS XR prints a VRF's number in hexadecimal.
 fn vrfs(field: &str) -> Result<Vrfs> {
+    let has_separators = |word: &str| {
+        let (groups, mut lengths) = (word.split(',').count(), word.split(',').map(str::len));
+        groups > 1
+            && lengths.next() <= Some(3)
+            && lengths.all(|length| length == 3)
+            && !word.contains(['x', 'X'])
+    };
+    ensure!(
+        !field.split([' ', ';']).any(has_separators),
+        "vrfs is {field:?}, which may be one number with thousands separators or several: write one without commas, \
+         and put spaces between several"
+    );
     let number = |item: &str| match item.to_lowercase().strip_prefix("0x") {
         Some(digits) => u32::from_str_radix(digits, 16).ok(),
         None => whole(item).parse().ok(),
@@ -479,6 +491,8 @@ mod tests {
         for (typed, cause) in [
             (",,internet", "not names"),
             (",,1 2 3 4 5 6 7 8 9", "8 at most"),
+            (",,\"1,610,612,738\"", "thousands separators"),
+            (",,\"7; 100,200\"", "thousands separators"),
             (",yes,", "overrule needs"),
             ("2000,rate,", "write yes or no"),
         ] {

@@ -58,6 +58,7 @@ pub struct Decoded {
 }
 
 /// What the sets of one datagram share.
+#[derive(Clone, Copy)]
 struct Reading<'a> {
     now: Micros,
     message: &'a Message<'a>,
@@ -110,7 +111,10 @@ impl Decoder {
                 (Format::Netflow9, 0 | 1) | (Format::Ipfix, 2 | 3) => {
                     self.learn(now, place, id % 2 == 1, set)
                 }
-                (_, FIRST_ID..) => self.read_set(&mut reading, id, set, &mut each),
+                (_, FIRST_ID..) => match self.read_set::<false>(&mut reading, id, set, &mut each) {
+                    Ok(true) => self.read_reverse_halves(reading, id, set, &mut each),
+                    read => read.map(drop),
+                },
                 _ => Ok(()),
             };
             if read == Err(Refused::NoTemplate) {
@@ -128,14 +132,27 @@ impl Decoder {
         Decoded { records, step }
     }
 
+    /// The exporter has numbered each record once, so these are not counted in the caller's `reading`.
+    #[cold]
+    fn read_reverse_halves<'a>(
+        &mut self,
+        reading: Reading,
+        id: u16,
+        set: &[u8],
+        each: &mut impl FnMut(Part<'a>),
+    ) -> Result<(), Refused> {
+        self.read_set::<true>(&mut Reading { records: 0, ..reading }, id, set, each).map(drop)
+    }
+
+    /// Gives whether its records have a reverse half that is still to be read.
     #[inline(always)]
-    fn read_set<'a>(
+    fn read_set<'a, const IS_REVERSE: bool>(
         &mut self,
         reading: &mut Reading,
         id: u16,
         mut set: &[u8],
         each: &mut impl FnMut(Part<'a>),
-    ) -> Result<(), Refused> {
+    ) -> Result<bool, Refused> {
         let Reading { now, message, place, export, tunnels, .. } = *reading;
         let Self { templates, sessions: Sessions { all: sessions, .. }, revision, roster, transit, .. } =
             self;
@@ -144,7 +161,7 @@ impl Decoder {
         } else {
             let known = templates.for_use(now, (sessions[place].id, id)).ok_or(Refused::NoTemplate)?;
             (
-                &known.template,
+                known.template.reverse.as_deref().filter(|_| IS_REVERSE).unwrap_or(&known.template),
                 &mut known.rate,
                 now >= known.unsampled_from && !sessions[place].rates.is_promised,
             )
@@ -247,7 +264,7 @@ impl Decoder {
                 .map(|it| it.sampler_counts.coarsest_rate(self.samplers_in_use))
                 .fold(0.0, f32::max);
         }
-        Ok(())
+        Ok(template.reverse.is_some())
     }
 
     #[inline(never)]

@@ -17,7 +17,7 @@ use super::message::Message;
 use super::spread::spread;
 use super::stream::Stream;
 use crate::batch::Batch;
-use crate::entrances::Entrances;
+use crate::entrances::{Entrances, is_no_port};
 use crate::habits::{SenderName, Timing};
 use crate::health::{Counters, Description, Format, Refused};
 use crate::quality::COUNTER_SHORTFALL;
@@ -129,7 +129,9 @@ impl Feed {
                 // With no rate a record stands for its own packets at least, which can show a flood but no calm.
                 let mut weight = flow.rate.unwrap_or(1);
                 self.seen.coarsest_rate = self.seen.coarsest_rate.max(weight);
-                if !flow.has_direction && roster.direction == Some(Direction::Both) {
+                // A packet that is dropped never leaves.
+                let is_dropped = flow.sample.flags & Sample::DISCARDED != 0;
+                if !flow.has_direction && roster.direction == Some(Direction::Both) && !is_dropped {
                     halve(&mut flow, &mut weight, &mut self.has_odd_packet);
                 }
                 let memory = if is_cached { 2 * MAX_TIMEOUT } else { MAX_GAP };
@@ -137,7 +139,7 @@ impl Feed {
                 if !roster.vrfs.is_empty() && !is_chosen(&roster.vrfs, flow.vrfs, &mut self.seen) {
                     counters.other_vrf += 1;
                 } else if flow.packets == 0
-                    || flow.is_egress && input == 0 && roster.direction == Some(Direction::Both)
+                    || flow.is_egress && is_no_port(input) && roster.direction == Some(Direction::Both)
                     || !self.entrances.counts(now, flow.is_egress.into(), input, flow.is_egress, memory)
                 {
                     counters.seen_twice += 1;

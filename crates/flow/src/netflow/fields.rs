@@ -181,6 +181,22 @@ impl Field {
         }
     }
 
+    /// What an element is to the reverse half of a bidirectional record (RFC 5103). 0 if it tells only of the forward half.
+    pub fn element_in_reverse(element: u16) -> u16 {
+        const ENDS: [[u16; 2]; 8] =
+            [[8, 12], [27, 28], [7, 11], [180, 181], [182, 183], [10, 14], [234, 235], [16, 17]];
+        if let Some(&[one, other]) = ENDS.iter().find(|ends| ends.contains(&element)) {
+            return one + other - element;
+        }
+        use Field::*;
+        match Self::of(element, Some(1)) {
+            Packets | Octets | OtherPackets | OtherOctets | TotalPackets | TotalOctets | FrameLength
+            | IpLength | FrameSection | IpSection | TcpFlags | FragmentOffset | FragmentFlags
+            | Forwarding | Direction => 0,
+            _ => element,
+        }
+    }
+
     /// What the element means if a template has it for a second time. A packet's headers come in the order in which
     /// they are met, so a tunnel's outer one is first (RFC 7011, section 8).
     pub fn repeated(self) -> Self {

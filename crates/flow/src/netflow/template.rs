@@ -7,6 +7,7 @@ use foldhash::quality::FixedState;
 use smallvec::SmallVec;
 
 use super::fields::{Field, Fields, TimeUnit, Values};
+use super::flow::TRAFFIC_FIELDS;
 use super::message::take_u16;
 use crate::health::Format;
 
@@ -15,6 +16,8 @@ const MAX_FIELDS: u16 = 256;
 const MAX_RUNS: usize = 32;
 const VARIES: u16 = u16::MAX;
 const ENTERPRISE: u16 = 0x8000;
+/// Its elements are the standard ones of those numbers, for the other direction (RFC 5103).
+const REVERSE_ENTERPRISE: u32 = 29_305;
 pub const FIRST_ID: u16 = 256;
 
 /// NetFlow 5's fixed record, as version 9 would describe it.
@@ -37,6 +40,8 @@ pub struct Template {
     pub is_ipv6_first: bool,
     /// Of a record whose varying fields are all empty. Never zero.
     pub min_length: usize,
+    /// Reads the same records as flows in the other direction, if they count that too.
+    pub reverse: Option<Box<Self>>,
     runs: SmallVec<[Run; 1]>,
 }
 
@@ -71,17 +76,26 @@ impl Template {
         if count > MAX_FIELDS {
             return None;
         }
-        let mut builder = Builder::default();
+        let (mut builder, mut reverse) = (Builder::default(), Builder::default());
         for place in 0..count {
             let (mut element, length) = (take_u16(rest)?, take_u16(rest)?);
+            let mut in_reverse = Field::element_in_reverse(element);
             if is_ipfix && element & ENTERPRISE != 0 {
-                rest.split_off(..4)?;
+                if rest.split_off(..4)? == REVERSE_ENTERPRISE.to_be_bytes() {
+                    in_reverse = element & !ENTERPRISE;
+                }
             } else if place < scopes {
                 element = Field::element_of_scope(element);
             }
-            builder.add(element, Some(length).filter(|_| length != VARIES));
+            let length = Some(length).filter(|_| length != VARIES);
+            builder.add(element, length);
+            reverse.add(in_reverse, length);
         }
-        builder.finish(is_options)
+        let reverse = (!is_options && reverse.fields.has_any(TRAFFIC_FIELDS)).then_some(reverse);
+        Some(Self {
+            reverse: reverse.and_then(|it| it.finish(false)).map(Box::new),
+            ..builder.finish(is_options)?
+        })
     }
 
     pub fn is_fixed(&self) -> bool {
@@ -228,6 +242,7 @@ impl Builder {
             time_unit,
             is_ipv6_first,
             min_length,
+            reverse: None,
             // A conversion would keep the vector's memory, and each datagram would miss the cache for it.
             runs: runs.into_iter().collect(),
         })

@@ -10,7 +10,7 @@ use super::stream::Streams;
 use super::ways::Way;
 use super::wire::{Datagram, Origin, PortCount, Record};
 use crate::batch::Batch;
-use crate::entrances::Entrances;
+use crate::entrances::{Entrances, is_no_port};
 use crate::habits::{SenderName, Timing};
 use crate::health::{Counters, Format, Refused};
 use crate::interfaces::InterfaceNames;
@@ -113,7 +113,7 @@ impl Feed {
             let lag = || self.ports.as_ref()?.lag_of(sampler);
             run.is_repeat = match self.samplers.way(now, run, are_both_listed, lag) {
                 _ if is_one_way => false,
-                Way::Out | Way::CountedOut if are_both_listed && input == 0 => true,
+                Way::Out | Way::CountedOut if are_both_listed && is_no_port(input) => true,
                 Way::Either { is_repeat } => is_repeat,
                 Way::CountedOut => !self.sure_entrances.counts(now, sampler, input, true, MAX_GAP),
                 way => {

@@ -55,15 +55,17 @@ pub struct Exporter {
     pub format: Format,
     pub domain: u32,
     pub sequence: u32,
+    /// Of each element from 0x8000 on.
+    pub enterprise: u32,
 }
 
 impl Exporter {
     pub fn new(format: Format) -> Self {
-        Self { format, domain: 1, sequence: 0 }
+        Self { format, domain: 1, sequence: 0, enterprise: 32_473 }
     }
 
-    fn fields(record: &[Element]) -> Vec<u8> {
-        let enterprise = |element: u16| if element >= 0x8000 { words(&[32_473]) } else { vec![] };
+    fn fields(&self, record: &[Element]) -> Vec<u8> {
+        let enterprise = |element: u16| if element >= 0x8000 { words(&[self.enterprise]) } else { vec![] };
         record
             .iter()
             .flat_map(|&(element, length, _)| [shorts(&[element, length]), enterprise(element)].concat())
@@ -72,7 +74,7 @@ impl Exporter {
 
     pub fn template(&self, id: u16, record: &[Element]) -> Vec<u8> {
         let kind = if self.format == Format::Ipfix { 2 } else { 0 };
-        set(kind, &[shorts(&[id, record.len() as u16]), Self::fields(record)].concat())
+        set(kind, &[shorts(&[id, record.len() as u16]), self.fields(record)].concat())
     }
 
     /// The first element is the scope.
@@ -80,7 +82,7 @@ impl Exporter {
         let count = record.len() as u16;
         let (kind, counts) =
             if self.format == Format::Ipfix { (3, [count, 1]) } else { (1, [4, 4 * (count - 1)]) };
-        set(kind, &[shorts(&[id, counts[0], counts[1]]), Self::fields(record)].concat())
+        set(kind, &[shorts(&[id, counts[0], counts[1]]), self.fields(record)].concat())
     }
 
     pub fn options(&self, id: u16, records: &[Vec<Element>]) -> Vec<u8> {

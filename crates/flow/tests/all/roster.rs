@@ -89,6 +89,30 @@ fn flows_of_both_directions_count_once() {
 }
 
 #[test]
+fn of_both_directions_a_dropped_flow_counts_whole_and_one_that_leaves_from_no_port_not_again() {
+    let both = || listed(direction(Direction::Both));
+    for one_in in [1, 100] {
+        let dropped = |_| flow(9, 1, &[number(34, 4, one_in), number(89, 1, 129)]);
+        play_on(both(), each_10_ms(&[], 9000, dropped)).assert_steady(2000..8000, 100.0 * one_in as f64);
+    }
+    for (input, pps) in [(0, 5e3), (0xffff, 5e3), (0x3fff_ffff, 5e3), (0xffff_ffff, 5e3), (4, 1e4)] {
+        let record = |ms: u64| {
+            let is_egress = ms / 10 % 2;
+            flow(
+                9,
+                1,
+                &[
+                    number(34, 4, 100),
+                    number(10, 4, [3, input][is_egress as usize]),
+                    number(61, 1, is_egress),
+                ],
+            )
+        };
+        play_on(both(), each_10_ms(&[], 9000, record)).assert_steady(2000..8000, pps);
+    }
+}
+
+#[test]
 fn a_flow_at_egress_has_the_rate_of_the_interface_that_it_leaves_by() {
     let rates =
         [(3, 10), (4, 500)].map(|(interface, rate)| vec![number(2, 4, interface), number(34, 4, rate)]);
@@ -99,7 +123,8 @@ fn a_flow_at_egress_has_the_rate_of_the_interface_that_it_leaves_by() {
 
 #[test]
 fn sflow_of_both_directions_counts_once_between_two_lags_and_on_a_hairpin() {
-    let tellings: [Telling; 3] = [
+    let tellings: [Telling; 4] = [
+        |_, head| vec![head, Head { sampler: head.output, input: 0x3fff_ffff, ..head }],
         |_, head| {
             let head = Head { input: 1_000_001, output: 1_000_002, ..head };
             vec![head, Head { sampler: 20, ..head }]

@@ -267,3 +267,28 @@ fn only_flows_of_the_listed_vrfs_count() {
     trace.assert_steady(2000..8000, 1e4);
     trace.assert_status(2000..8000, Ok(()));
 }
+
+#[test]
+fn both_halves_of_a_bidirectional_record_count() {
+    let reverse = [number(0x8002, 4, 7), number(0x8001, 8, 7 * 1400), number(34, 4, 1)];
+    for (enterprise, expected) in [
+        (29_305, vec![(0xc000_0201, 53, 1418, 7.0), (0xcb00_7109, 40_000, 518, 2.0)]),
+        (9, vec![(0xcb00_7109, 40_000, 518, 2.0)]),
+    ] {
+        let (mut exporter, record) =
+            (Exporter { enterprise, ..Exporter::new(floodwatch_flow::Format::Ipfix) }, flow(9, 2, &reverse));
+        let message = exporter.message(0, 1, &[&exporter.template(300, &record), &data(300, &[record])]);
+        let mut totals = std::collections::BTreeMap::<_, f64>::new();
+        for sample in crate::trace::play(vec![(0, message)]).given.iter().flat_map(|given| &given.samples) {
+            *totals
+                .entry((sample.destination as u32, sample.destination_port, sample.length))
+                .or_default() += f64::from(sample.weight);
+        }
+        assert_eq!(
+            Vec::from_iter(
+                totals.into_iter().map(|((to, port, length), packets)| (to, port, length, packets))
+            ),
+            expected
+        );
+    }
+}

@@ -31,6 +31,11 @@ struct Record {
     asn: Option<String>,
 }
 
+/// What routers write for an AS that they do not know (RFC 7300 and 7607), or that does not fit two bytes (RFC 6793).
+pub(super) fn is_placeholder(asn: u32) -> bool {
+    matches!(asn, 0 | 23_456 | 65_535 | u32::MAX)
+}
+
 impl Asns {
     fn load(path: &Path) -> Result<Self> {
         if path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("mmdb")) {

@@ -254,7 +254,7 @@ impl Profiles {
 
     fn add_asns(&self, profile: &mut Profile) {
         let asns = self.asns.lock().clone();
-        let unknown = profile.headers_mut().filter(|header| header.asn == 0);
+        let unknown = profile.headers_mut().filter(|header| asns::is_placeholder(header.asn));
         unknown.for_each(|header| header.asn = asns.of(header.source).unwrap_or(0));
     }
 }
