@@ -336,6 +336,22 @@ fn a_recovery_lets_no_old_export_undo_what_the_api_has_taken_back() {
 }
 
 #[test]
+fn a_recovery_by_a_revision_that_was_missed_keeps_a_later_removal() {
+    let mut site = with_a_prefix();
+    site.apply(0);
+    site.run("token add . alice --role read", 0);
+    edit_text(&site, |text| text.replace("10.0.0.0/24", "10.9.0.0/24"));
+    admin(&site, "prefixes remove 10.9.0.0/24", 0);
+    add(&site, 0, "10.1.0.0/24", "acme");
+    admin(&site, "backup whole.backup", 0);
+    site.wipe(&TRIO);
+    site.ledger(0, "restore whole.backup", 0);
+    site.start(&TRIO);
+    site.wait_until_reading(Status::Clear);
+    assert_eq!(listed(&site, 1), ["10.1.0.0/24"]);
+}
+
+#[test]
 fn an_export_lets_the_folder_change_the_rows_of_the_api() {
     let site = with_a_prefix();
     add(&site, 0, "10.1.0.0/24", "acme");

@@ -79,6 +79,8 @@ impl Known {
         let mut kept = differing_among(&last.taken_back().rows(), last.in_force(), file);
         // Nor does it say whether its folder lacked a change by the API, or has undone that since.
         kept.extend(sides.only_in_force());
+        // A write may have left a row as it was, as the removal of one that only the missed file has.
+        kept.extend(last.writes().after_the_last_file(&differing(last.in_force(), file)));
         if let Some(rows) = name_all(&kept) {
             println!(
                 "What the API had set stays, though cluster.toml differs, for {rows}. If the file is right, run `floodwatch apply --replace`."

@@ -198,6 +198,11 @@ impl Writes {
         self.among(rows, |last| last.version > version)
     }
 
+    /// Those of the rows that the API has written since the last `cluster.toml`.
+    pub fn after_the_last_file(&self, rows: &Rows) -> Rows {
+        self.among(rows, |last| last.version > self.marks.file.max(self.marks.forgotten.version))
+    }
+
     /// Those of the rows whose last write passes the test.
     pub fn among(&self, rows: &Rows, test: impl Fn(Write) -> bool) -> Rows {
         Rows {

@@ -189,6 +189,12 @@ fn no_flipped_bit_changes_a_rate_and_the_scrub_has_each_mended() {
         copy_all(&peer, &store, 60_000);
         assert!(fs::read(&path).unwrap() == whole, "byte {at}");
     }
+
+    let mut flipped = whole.clone();
+    flipped[whole.len() / 2] ^= 1;
+    fs::write(&path, flipped).unwrap();
+    Store::open(dirs[0].path()).take_file(&format!("10s/{}", MIDNIGHT / STEP_MS), &whole).unwrap();
+    assert!(fs::read(&path).unwrap() == whole, "a backup's copy replaces a damaged file");
 }
 
 #[test]

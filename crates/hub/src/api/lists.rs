@@ -68,6 +68,19 @@ impl Hub {
         Ok(Gathered { missed: missed.map(|&(zone, _)| self.zones[zone].name.clone()).collect(), answers })
     }
 
+    /// The zones that gave no answer, or one by a roster that may be old, as a server with no quorum does.
+    fn with_old_rosters<T>(
+        &self,
+        answers: &[(usize, Option<T>)],
+        is_incomplete: fn(&T) -> bool,
+    ) -> Vec<ZoneName> {
+        let view = self.view();
+        let doubted = answers.iter().filter(|(zone, page)| {
+            page.as_ref().is_none_or(is_incomplete) || view.zones[*zone].trouble.is_some()
+        });
+        doubted.map(|&(zone, _)| view.zones[zone].name.clone()).collect()
+    }
+
     /// As a server lists the routers whose judges it cannot reach.
     fn unheard_vantages(&self, zone: usize) -> Vec<VantageStatus> {
         let (view, Some(known)) = (self.view(), self.known(zone)) else { return Vec::new() };
@@ -94,12 +107,8 @@ pub async fn vantages(
     let gathered =
         hub.gather(hub.zones_of(region.as_ref()).await?, &Request::of_caller(&parts, Bytes::new())).await;
     Ok(gathered.map(|Gathered { answers, .. }| {
-        // A server with no quorum answers too, by a roster that may be old.
-        let view = hub.view();
-        let missed = answers.iter().filter(|(zone, page): &&(usize, Option<VantagePage>)| {
-            page.as_ref().is_none_or(|page| page.incomplete) || view.zones[*zone].trouble.is_some()
-        });
-        let missed = Vec::from_iter(missed.map(|&(zone, _)| view.zones[zone].name.clone()));
+        let (view, missed) =
+            (hub.view(), hub.with_old_rosters(&answers, |page: &VantagePage| page.incomplete));
         let is_asked = |it: &VantageStatus| {
             (trouble || !unconfirmed) && region.as_ref().is_none_or(|own| *own == it.region)
         };
@@ -118,9 +127,12 @@ pub async fn coverage(State(hub): State<Arc<Hub>>, parts: Parts) -> Result<Respo
     #[derive(Deserialize)]
     struct Page {
         coverage: BTreeMap<RegionName, Value>,
+        #[serde(default)]
+        incomplete: bool,
     }
-    let Gathered { answers, missed } =
+    let Gathered { answers, .. } =
         hub.gather(hub.all_zones(), &Request::of_caller(&parts, Bytes::new())).await?;
+    let missed = hub.with_old_rosters(&answers, |page: &Page| page.incomplete);
     let mut coverage = BTreeMap::new();
     for (zone, page) in answers {
         let unheard = || {

@@ -66,6 +66,8 @@ pub fn file(data_dir: &std::path::Path) -> LineFile<Saved> {
 }
 
 struct Series {
+    /// Ids count within a ledger.
+    ledger: Option<Arc<str>>,
     from: UnixMs,
     step_ms: u64,
     /// The sure packets and bits a second, and then the reported ones. Not a number where nothing was noted, which `f32::max` passes over.
@@ -91,6 +93,7 @@ fn larger(a: Point, b: Point) -> Point {
 impl Series {
     fn new(from: UnixMs) -> Self {
         Self {
+            ledger: None,
             from,
             step_ms: FIRST_STEP_MS,
             points: Vec::new(),
@@ -146,8 +149,7 @@ impl Series {
 
 #[derive(Default)]
 pub struct Charts {
-    /// Ids count within a ledger.
-    ledger: Option<String>,
+    ledger: Option<Arc<str>>,
     series: HashMap<AttackId, Series>,
     noted: UnixMs,
     /// Whether a sample has been noted since the last saving.
@@ -175,8 +177,11 @@ impl Charts {
     pub fn restored(saved: impl Iterator<Item = Saved>) -> Self {
         let mut charts = Self::default();
         for Saved { ledger, id, sizes, reported_peak } in saved {
-            charts.follow(ledger);
-            charts.series.insert(id, Series { reported_peak, ..sizes.into() });
+            charts.follow(ledger.clone());
+            charts.series.insert(
+                id,
+                Series { ledger: ledger.and(charts.ledger.clone()), reported_peak, ..sizes.into() },
+            );
             charts.make_room(0);
         }
         charts
@@ -206,8 +211,8 @@ impl Charts {
     }
 
     fn follow(&mut self, ledger: Option<String>) {
-        if ledger.is_some() && self.ledger != ledger {
-            *self = Self { ledger, ..Self::default() };
+        if ledger.is_some() && self.ledger.as_deref() != ledger.as_deref() {
+            self.ledger = ledger.map(Arc::from);
         }
     }
 
@@ -230,7 +235,7 @@ impl Charts {
         }));
         ids.into_iter()
             .map(|id| Saved {
-                ledger: self.ledger.clone(),
+                ledger: self.series[&id].ledger.as_deref().map(String::from),
                 sizes: self.sizes(&id),
                 reported_peak: self.series[&id].reported_peak,
                 id,
@@ -268,7 +273,13 @@ impl Charts {
         if series.from != attack.began_ms {
             *series = Series::new(attack.began_ms);
         }
+        series.ledger.clone_from(&self.ledger);
         series.note(now, attack, is_known);
+    }
+
+    /// A recovery keeps the ids of the attacks that it keeps, and gives those of the others again.
+    fn may_be_anothers(&self, id: &AttackId) -> bool {
+        self.series.get(id).is_some_and(|series| series.ledger != self.ledger)
     }
 
     fn make_room(&mut self, new: usize) {
@@ -327,7 +338,24 @@ pub async fn sizes(
     State(api): State<Arc<Api>>,
     id: Result<Path<AttackId>, PathRejection>,
 ) -> Answer<Json<Sizes>> {
-    Ok(Json(api.charts.lock().sizes(&id?.0)))
+    let Path(id) = id?;
+    let (sizes, may_be_anothers) = {
+        let charts = api.charts.lock();
+        (charts.sizes(&id), charts.may_be_anothers(&id))
+    };
+    if may_be_anothers {
+        let recorded = async { api.attack(&*api.open_attacks(Some(id.region.clone())).await?, &id).await };
+        if !recorded.await.is_ok_and(|attack| sizes.begin_in(&attack)) {
+            return Ok(Json(Sizes::default()));
+        }
+    }
+    Ok(Json(sizes))
+}
+
+impl Sizes {
+    fn begin_in(&self, attack: &Attack) -> bool {
+        attack.began_ms <= self.from_ms && attack.ended_ms.is_none_or(|ended| self.from_ms <= ended)
+    }
 }
 
 #[cfg(test)]
@@ -436,7 +464,7 @@ mod tests {
     }
 
     #[test]
-    fn those_that_ended_longest_ago_are_forgotten_and_all_with_their_ledger() {
+    fn those_that_ended_longest_ago_are_forgotten_and_another_ledger_puts_the_rest_in_doubt() {
         let mut charts = Charts::default();
         for seq in 2..2 * MAX_ATTACKS {
             let ended = Vec::from_iter((seq > 2).then(|| attack(seq - 1, 0).id));
@@ -446,6 +474,12 @@ mod tests {
         let holds = |charts: &Charts, seq| !charts.sizes(&attack(seq, 0).id).pps.is_empty();
         assert_eq!([1, 2, MAX_ATTACKS * 3 / 2].map(|seq| holds(&charts, seq)), [true, false, true]);
         charts.start_again(Some("another".into()));
-        assert!(!holds(&charts, 1));
+        charts.note(UnixMs(1 << 20), &[attack(2, 5)], &[], |_| true);
+        let mut charts = Charts::restored(charts.take_for_saving(true).into_iter());
+        charts.start_again(Some("another".into()));
+        assert!(holds(&charts, 1));
+        let later = Attack { began_ms: UnixMs(1 << 20), ..attack(1, 0) };
+        assert!(charts.may_be_anothers(&later.id) && !charts.may_be_anothers(&attack(2, 0).id));
+        assert_eq!([&attack(1, 0), &later].map(|it| charts.sizes(&it.id).begin_in(it)), [true, false]);
     }
 }

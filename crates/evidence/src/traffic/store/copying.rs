@@ -108,10 +108,12 @@ impl Store {
         Name::parse(name).map(|name| self.lost.lock().remove(&name));
     }
 
-    /// It keeps its own file if that has missed no more, and syncs nothing.
+    /// It keeps its own file if that is whole and has missed no more, and syncs nothing.
     pub fn take_file(&self, name: &str, bytes: &[u8]) -> Result<()> {
         let checked = Name::parse(name).zip(file::checked(bytes));
         let (name, (head, bytes)) = checked.context("it is no step of traffic")?;
+        // The index has only the head of its own file, whose body may be damaged.
+        self.read(name);
         self.put(name, head, &bytes)
     }
 
