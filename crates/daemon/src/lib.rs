@@ -6,6 +6,7 @@ pub mod dns;
 pub mod health;
 pub mod hops;
 pub mod log;
+pub mod memory;
 pub mod parts;
 pub mod probes;
 pub mod sealed;

@@ -161,6 +161,7 @@ pub fn run_with_routes(config: ServerConfig, host: impl Host, routes: axum::Rout
     )?;
     api.spawn(ingest::keep_borrowing(ingest.clone(), rota::Rota::new(handle.clone(), peers.clone())));
     let (name, listen) = (config.name.clone(), &config.listen);
+    floodwatch_tracker::TRACKERS_MEMORY.limit_to(floodwatch_daemon::memory::for_trackers());
     info!(reports = %listen.reports, peers = %listen.peer, api = %listen.api, "server {name} is listening");
 
     let follower = Follower {

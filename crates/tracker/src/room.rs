@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use crate::chance::{Dice, Digest, mix};
 use crate::intake::Entry;
 use crate::key::ring::SpareChunks;
+use crate::memory::{Memory, Part, TRACKERS_MEMORY};
 use crate::prefetch::Wanted;
 use crate::prefix::Prefix;
 use crate::routers::{MEMORY_MS, RouterIndex};
@@ -16,6 +17,8 @@ const KEY_BYTES: usize = 2048;
 const SHORTEST_KEY_MS: Ms = 13_000;
 /// A host with this many times the count that picks a key gets a router's first key out of turn.
 const FIRST_OUT_OF_TURN: f32 = 4.0;
+/// A logged sample takes about half of an entry, but a weighing copies each twice.
+const ENTRY_BYTES: usize = 2 * size_of::<Entry>();
 const MOST_REFUSED_BLOCKS: usize = 1 << 16;
 /// A router's samples of one key and class are counted afresh in each stretch of this length.
 const EPOCH_MS: Ms = 128;
@@ -37,6 +40,12 @@ pub struct Usage {
 }
 
 impl Usage {
+    /// A quarter of the memory is for keys, and the rest for their logs.
+    fn half_of(bytes: usize) -> Self {
+        let half = |bytes: usize, each: usize| u32::try_from(bytes / 2 / each).unwrap_or(u32::MAX / 2);
+        Self { keys: half(bytes / 4, KEY_BYTES), entries: half(bytes / 4 * 3, ENTRY_BYTES) }
+    }
+
     fn sum(each: impl Iterator<Item = Self>) -> Self {
         each.fold(Self::default(), |sum, it| Self {
             keys: sum.keys + it.keys,
@@ -109,14 +118,39 @@ impl RefusedBlocks {
     }
 }
 
-/// What a cell's shards have last said that they hold: of the common room, and of each router's quota.
+/// What one shard holds, or all of a cell's: of the common room, of each router's quota, and in all.
 #[derive(Default)]
-pub struct SharedRoom {
+struct Holdings {
     total: Usage,
     usage: Vec<Usage>,
+    bytes: usize,
+}
+
+/// What a cell's shards have last said that they hold, and their part of the process's memory.
+pub struct SharedRoom {
+    held: Holdings,
+    part: Part,
+}
+
+impl SharedRoom {
+    fn within(memory: &'static Memory) -> Self {
+        Self { held: Holdings::default(), part: memory.join() }
+    }
+}
+
+impl Default for SharedRoom {
+    fn default() -> Self {
+        Self::within(&TRACKERS_MEMORY)
+    }
 }
 
 pub struct MemoryQuota {
+    /// What it has while the process is not short of memory, and what it has now.
+    most_bytes: usize,
+    bytes: usize,
+    routers: usize,
+    /// In any room.
+    keys: usize,
     usage: Vec<Usage>,
     refused_at: Vec<Ms>,
     refused_blocks: RefusedBlocks,
@@ -133,7 +167,7 @@ pub struct MemoryQuota {
     others_total: Usage,
     others_usage: Vec<Usage>,
     /// Its own part of the [`SharedRoom`].
-    told: SharedRoom,
+    told: Holdings,
     shards: usize,
     has_lent: bool,
     counts: Vec<EpochCount>,
@@ -144,16 +178,14 @@ pub struct MemoryQuota {
 }
 
 impl MemoryQuota {
-    /// A quarter of the memory is for keys, and the rest for their logs.
     pub fn new(memory_bytes: usize, shards: usize, seed: u64) -> Self {
-        let half = |bytes: usize, each: usize| u32::try_from(bytes / 2 / each).unwrap_or(u32::MAX / 2);
-        // A logged sample takes about half of an entry, but a weighing copies each twice.
-        let common = Usage {
-            keys: half(memory_bytes / 4, KEY_BYTES),
-            entries: half(memory_bytes / 4 * 3, 2 * size_of::<Entry>()),
-        };
+        let common = Usage::half_of(memory_bytes);
         let counts = vec![EpochCount::default(); EPOCH_COUNTERS];
         Self {
+            most_bytes: memory_bytes,
+            bytes: memory_bytes,
+            routers: 1,
+            keys: 0,
             usage: Vec::new(),
             refused_at: Vec::new(),
             refused_blocks: RefusedBlocks::default(),
@@ -164,7 +196,7 @@ impl MemoryQuota {
             total: Usage::default(),
             others_total: Usage::default(),
             others_usage: Vec::new(),
-            told: SharedRoom::default(),
+            told: Holdings::default(),
             shards,
             has_lent: false,
             counts,
@@ -181,7 +213,13 @@ impl MemoryQuota {
         self.refused_at.resize(indices, LONG_AGO);
         self.turns_at.resize(indices, f64::MIN);
         self.out_of_turn.resize(indices, 0);
-        let share = |all: u32| (all / present.max(1) as u32).max(1);
+        self.routers = present.max(1);
+        self.divide(self.bytes);
+    }
+
+    fn divide(&mut self, bytes: usize) {
+        (self.bytes, self.common) = (bytes, Usage::half_of(bytes));
+        let share = |all: u32| (all / self.routers as u32).max(1);
         self.quota = Usage { keys: share(self.common.keys), entries: share(self.common.entries) };
     }
 
@@ -190,7 +228,13 @@ impl MemoryQuota {
     }
 
     /// A cell's shards have one room between them, however unevenly they fill it.
-    pub fn compare_notes(&mut self, shared: &mut SharedRoom) {
+    pub fn compare_notes(&mut self, SharedRoom { held: shared, part }: &mut SharedRoom) {
+        let own = self.keys * KEY_BYTES + self.total.entries as usize * ENTRY_BYTES;
+        shared.bytes = shared.bytes + own - std::mem::replace(&mut self.told.bytes, own);
+        let bytes = part.hold(shared.bytes).min(self.most_bytes);
+        if bytes != self.bytes {
+            self.divide(bytes);
+        }
         let exchange = |all: &mut Usage, told: &mut Usage, own: Usage| {
             let others = all.without(std::mem::replace(told, own));
             *all = Usage::sum([others, own].into_iter());
@@ -301,12 +345,16 @@ impl MemoryQuota {
 
     fn hold_key(&mut self, payer: Payer) -> Payer {
         *self.keys_of(payer) += 1;
+        self.keys += 1;
         self.has_lent |= payer.is_loan();
         payer
     }
 
     pub fn release_key(&mut self, payer: Option<Payer>) {
-        payer.into_iter().for_each(|payer| *self.keys_of(payer) -= 1);
+        if let Some(payer) = payer {
+            *self.keys_of(payer) -= 1;
+            self.keys -= 1;
+        }
     }
 
     fn keys_of(&mut self, payer: Payer) -> &mut u32 {
@@ -396,4 +444,41 @@ impl MemoryQuota {
 fn epoch_counter(key: Digest, entry: &Entry) -> usize {
     mix(key ^ u64::from(entry.router) << 8 ^ entry.class as u64, 0x9e37_79b9_7f4a_7c15) as usize
         % EPOCH_COUNTERS
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LIMIT: usize = 64 << 20;
+
+    /// Takes all the keys that it can get, and gives how many bytes it then holds.
+    fn fill((quota, room): &mut (MemoryQuota, SharedRoom)) -> usize {
+        quota.compare_notes(room);
+        while quota.ask_for_key(0, 0, Prefix::host(1), Urgency::SuddenBlock).is_some() {}
+        while quota.overflow(0) == 0.0 {
+            quota.hold_entry(0);
+        }
+        quota.compare_notes(room);
+        room.held.bytes
+    }
+
+    fn tracker(memory: &'static Memory) -> (MemoryQuota, SharedRoom) {
+        let mut quota = MemoryQuota::new(LIMIT, 1, 0);
+        quota.set_routers(1, 1);
+        (quota, SharedRoom::within(memory))
+    }
+
+    #[test]
+    fn any_number_of_full_trackers_keep_within_one_limit_and_each_has_its_share() {
+        static MEMORY: Memory = Memory::new(LIMIT);
+        let alone = fill(&mut tracker(&TRACKERS_MEMORY));
+        for count in [1, 2, 10, 64, 1] {
+            let mut trackers = Vec::from_iter((0..count).map(|_| tracker(&MEMORY)));
+            let held = Vec::from_iter(trackers.iter_mut().map(fill));
+            assert!(held.iter().sum::<usize>() <= LIMIT, "{held:?}");
+            assert!(held.iter().all(|&own| own >= alone / 2 / count * 9 / 10), "{held:?}");
+            assert!(count > 1 || held[0] == alone);
+        }
+    }
 }

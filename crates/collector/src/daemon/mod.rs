@@ -83,6 +83,7 @@ pub(crate) fn run(config: &Path, local: Local, tap: Option<Arc<dyn Tap>>) -> Res
     let kept = Kept::new(&local.state, &issued);
     let (own_source, own_metrics) = (issued.source.clone(), issued.metrics);
     let (plan, part) = kept.load(&local, &issued);
+    floodwatch_tracker::TRACKERS_MEMORY.limit_to(floodwatch_daemon::memory::for_trackers());
     plan.awaited().inspect(|awaited| info!("reports begin once a server has sent {awaited}"));
     // A collector may be given more routers later. A thread that is not needed sleeps. There is a lane for each
     // that there could be, since a collector on one core needs the most room for a backlog.
