@@ -132,6 +132,11 @@ impl Roster {
         self.former.iter().find(was_in_force).map_or(self, |it| &it.roster)
     }
 
+    /// That version, or the next one that this server has had.
+    pub(crate) fn of_version(&self, version: u64) -> &Self {
+        self.former.iter().find(|it| version <= it.roster.version).map_or(self, |it| &it.roster)
+    }
+
     pub(crate) fn in_force_at(&self, at: UnixMs) -> &Self {
         self.former.iter().find(|it| at < it.replaced_at).map_or(self, |it| &it.roster)
     }
@@ -148,8 +153,7 @@ impl Roster {
     /// Whether that version says anything else of the victim than the one in force at that time. A row beside a victim
     /// counts too, since it may have parted a carpet.
     pub(crate) fn has_other_terms(&self, victim: IpNet, version: u64, at: UnixMs) -> bool {
-        let own = self.former.iter().find(|it| version <= it.roster.version).map_or(self, |it| &it.roster);
-        let [one, other] = [own, self.in_force_at(at)].map(|it| &*it.topology);
+        let [one, other] = [self.of_version(version), self.in_force_at(at)].map(|it| &*it.topology);
         if std::ptr::eq(one, other) {
             return false;
         }

@@ -207,8 +207,15 @@ fn a_flood_that_a_lowered_floor_names_waits_for_no_twin_that_lacks_that_floor() 
 
 /// The current owner leaves two routers out throughout. Gives the stale one's attack, and until when the cell was watched.
 fn beside_maintenance(out: &[u32], until_ms: u64) -> (Vec<(i64, Option<i64>)>, Option<UnixMs>) {
+    beside_maintenance_on(Bench::new(), out, until_ms)
+}
+
+fn beside_maintenance_on(
+    mut bench: Bench,
+    out: &[u32],
+    until_ms: u64,
+) -> (Vec<(i64, Option<i64>)>, Option<UnixMs>) {
     let GroupId::Cell(cell) = GROUPS[0] else { unreachable!() };
-    let mut bench = Bench::new();
     let vantages = out.iter().copied().map(VantageId).collect();
     let window = Window { vantages, until: date(until_ms), by: "a".into(), note: None };
     bench.ledger.apply(&Entry::Format3);
@@ -231,4 +238,11 @@ fn an_owner_that_leaves_out_routers_is_current_only_while_those_are_in_maintenan
     assert_eq!(beside_maintenance(&[4, 5], 99_000), (vec![], Some(date(16_000))));
     assert_eq!(beside_maintenance(&[4, 5], 5000), (vec![(10_000, Some(16_000))], Some(date(5000))));
     assert_eq!(beside_maintenance(&[3, 5], 99_000), (vec![(10_000, Some(16_000))], None));
+}
+
+#[test]
+fn the_time_of_a_routers_maintenance_stays_watched_when_that_router_is_removed() {
+    let mut bench = Bench::new();
+    bench.revise(date(15_000), topology(|parts| _ = parts.cells[0].roster.remove(4)), 2);
+    assert_eq!(beside_maintenance_on(bench, &[4, 5], 99_000).1, Some(date(16_000)));
 }
