@@ -20,7 +20,7 @@ def may_hit(flood: Span, victim: str | None) -> bool:
 
 
 def dates(record: Record, attack: Attack) -> tuple[float, float]:
-    return record.since_t0(attack.began["began_ms"]), record.since_t0(attack.ended["ended_ms"]) if attack.ended else inf
+    return record.since_t0(attack.began_ms), record.since_t0(attack.ended["ended_ms"]) if attack.ended else inf
 
 
 def floods_behind(record: Record, attack: Attack) -> list[Span]:
@@ -191,7 +191,7 @@ def every_server_lists_every_attack(facts: Facts) -> Breaches:
     record = facts.record
     stock = {entry.client: entry.body["attacks"] for entry in record.of("attacks")}
     told = sorted(
-        (name, a.victim, a.began["began_ms"], a.ended and a.ended["ended_ms"]) for name, a in facts.attacks.items()
+        (name, a.victim, a.began_ms, a.ended and a.ended["ended_ms"]) for name, a in facts.attacks.items()
     )
     for client in (f"stock/{server}" for server in record.present()):
         listed = sorted((a["id"], a["victim"], a["began_ms"], a["ended_ms"]) for a in stock.get(client, []))

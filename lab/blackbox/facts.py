@@ -62,6 +62,11 @@ class Attack:
     def victim(self) -> str | None:
         return cast(str | None, self.began["victim"])
 
+    @property
+    def began_ms(self) -> int:
+        """Its end may have restated it."""
+        return cast(int, {**self.began, **(self.ended or {})}["began_ms"])
+
     def is_open_at(self, seq: int) -> bool:
         return self.first_seq <= seq < self.last_seq
 

@@ -5,6 +5,7 @@
 //! sweep pairs EVERY_MS
 //! sweep random FIRST_SEED COUNT MOST_FAULTS
 //! sweep thinned FIRST_SEED COUNT MOST_FAULTS
+//! sweep replays FIRST_SEED COUNT
 //! sweep mistakes EVERY_MS
 //! sweep interleavings RECOVERIES RESTARTS POLLS MOST_EVENTS
 //! ```
@@ -22,7 +23,9 @@ use std::sync::Mutex;
 
 use rayon::prelude::*;
 
-use crate::histories::{MISTAKES, Script, check, pairs_of_faults, single_faults, with_thinned_owners};
+use crate::histories::{
+    MISTAKES, Script, check, check_replay, pairs_of_faults, single_faults, with_thinned_owners,
+};
 use crate::interleavings::{Bounds, explore};
 
 #[derive(Default)]
@@ -33,17 +36,21 @@ struct Broken {
 
 /// Says whether every promise held.
 fn sweep(scripts: impl ParallelIterator<Item = Script>) -> bool {
+    tally(scripts.map(|script| (script.seed, check(&script))))
+}
+
+fn tally(results: impl ParallelIterator<Item = (u64, Result<(), String>)>) -> bool {
     let broken = Mutex::new(BTreeMap::<String, Broken>::new());
-    let tally = |script: &Script| {
-        let Err(history) = check(script) else { return };
+    let count = |(seed, result): (u64, Result<(), String>)| {
+        let Err(history) = result else { return };
         let mut broken = broken.lock().unwrap();
         let promise = broken.entry(history.split(':').next().unwrap().into()).or_default();
-        promise.seeds.push(script.seed);
+        promise.seeds.push(seed);
         if promise.seeds.len() == 1 || history.len() < promise.shortest.len() {
             promise.shortest = history;
         }
     };
-    println!("{} histories", scripts.inspect(tally).count());
+    println!("{} histories", results.map(count).count());
     let broken = broken.into_inner().unwrap();
     for Broken { seeds, shortest } in broken.values() {
         println!("{} times, as in {:?}: {shortest}\n", seeds.len(), &seeds[..seeds.len().min(20)]);
@@ -64,6 +71,10 @@ fn main() -> ExitCode {
             let random =
                 (first..first + count).into_par_iter().map(|seed| Script::random(seed as u64, most_faults));
             sweep(random.map(with_thinned_owners))
+        }
+        (Some("replays"), &[first, count]) => {
+            let seeds = (first as u64..(first + count) as u64).into_par_iter();
+            tally(seeds.map(|seed| (seed, check_replay(seed).map(drop))))
         }
         (Some("mistakes"), &[every_ms]) => MISTAKES.into_iter().all(|mistake| {
             println!("{mistake:?}");

@@ -81,7 +81,9 @@ impl Story<'_> {
             breach(format!("puts {} within an attack that is not around it", begin.id));
         }
         let changes = changed.iter().map(|it| (&it.id, it.peak_pps, it.peak_bps, &it.vectors[..], None));
-        let ends = ended.iter().map(|it| (&it.id, it.peak_pps, it.peak_bps, &[][..], Some(it.ended_ms)));
+        let ends = ended
+            .iter()
+            .map(|it| (&it.id, it.peak_pps, it.peak_bps, &[][..], Some((it.began_ms, it.ended_ms))));
         for (id, pps, bps, vectors, ended_ms) in changes.chain(ends) {
             let Some(attack) = self.open.get(id).map(|&k| &mut self.attacks[k].1) else {
                 if self.is_whole {
@@ -89,12 +91,17 @@ impl Story<'_> {
                 }
                 continue;
             };
-            if pps < attack.peak.pps || bps < attack.peak.bps {
+            // Only an end may restate it.
+            if ended_ms.is_none() && (pps < attack.peak.pps || bps < attack.peak.bps) {
                 breach(format!("lowers the peak of {id}"));
             }
             attack.peak = Rate { pps, bps };
             attack.vectors.extend(vectors);
-            if let Some(ended_ms) = ended_ms {
+            if let Some((began_ms, ended_ms)) = ended_ms {
+                if began_ms.is_some_and(|date| attack.began <= date.into()) {
+                    breach(format!("restates the start of {id}, and no earlier"));
+                }
+                attack.began = began_ms.map_or(attack.began, Into::into);
                 if attack.began > ended_ms.into() {
                     breach(format!("ends {id} before it began"));
                 }

@@ -343,7 +343,7 @@ fn another_faults_lag_excuses_no_clear_in_a_blind_region() {
 #[test]
 fn verdicts_must_tell_one_story_of_each_attack() {
     breaks(&[Records], |run| run.rewrite(3, |clear| clear.ended.push(end(2, 2, 7_000))));
-    breaks(&[Records], |run| run.rewrite(3, |clear| clear.ended[0].peak_pps = 499));
+    breaks(&[Records], |run| run.rewrite(3, |clear| clear.ended[0].began_ms = Some(clear.ended[0].ended_ms)));
     breaks(&[Records], |run| run.rewrite(3, |clear| clear.ended[0].ended_ms = UnixMs(T0)));
     breaks(&[Records, Progress], |run| run.rewrite(3, |clear| clear.ended.clear()));
     breaks(&[Records], |run| {

@@ -29,12 +29,6 @@ fn a_seed_replays_exactly() {
 }
 
 #[test]
-#[should_panic(expected = "unknown with no cause")]
-fn known_bug_a_twin_that_died_in_an_outage_is_waited_for_after_it() {
-    assert_eq!(run(93035530).breaches, []);
-}
-
-#[test]
 #[should_panic(expected = "never recorded")]
 fn known_bug_a_woken_judge_drops_the_only_sight_of_a_flood() {
     assert_eq!(run(93009280).breaches, []);

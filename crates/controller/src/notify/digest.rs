@@ -200,9 +200,11 @@ impl Digest {
                     && new.ended_ms.is_none_or(|ended| ended >= old.began_ms)
                     && !self.singles.contains_key(*key)
             });
-            match heirs.min_by_key(|(_, new)| (new.began_ms.0.abs_diff(old.began_ms.0), new.id != old.id)) {
+            match heirs
+                .min_by_key(|(_, new)| (new.first_began().0.abs_diff(old.began_ms.0), new.id != old.id))
+            {
                 Some((key, new)) => {
-                    if (&new.id, new.began_ms) != (&old.id, old.began_ms) {
+                    if (&new.id, new.first_began()) != (&old.id, old.began_ms) {
                         single.incident = Some(single.incident());
                     }
                     self.singles.insert(key.clone(), single);
@@ -309,8 +311,9 @@ impl Digest {
         {
             self.recent.extend(floods.iter().map(|_| now));
             floods.into_iter().for_each(|(key, flood)| self.begin_single(key, flood, scale));
-        } else if let Some((key, first)) = floods.iter().min_by_key(|(key, flood)| (flood.began_ms, key)) {
-            let mut campaign = Campaign::new(format_smolstr!("campaign-{key}-{}", first.began_ms.0));
+        } else if let Some((key, first)) = floods.iter().min_by_key(|(key, flood)| (flood.first_began(), key))
+        {
+            let mut campaign = Campaign::new(format_smolstr!("campaign-{key}-{}", first.first_began().0));
             floods.into_iter().for_each(|(key, flood)| campaign.join(key, &flood, &self.allowances, now));
             self.notices.push(campaign.tell(Step::Began, scale, &mut self.allowances, now));
             self.campaigns.push(campaign);

@@ -25,6 +25,9 @@ pub struct Flood {
     pub customer: Option<SmolStr>,
     pub vectors: Vec<Vector>,
     pub began_ms: UnixMs,
+    /// Present if its end has moved `began_ms` back: the date that it had while it was open.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_began_ms: Option<UnixMs>,
     pub ended_ms: Option<UnixMs>,
     /// The other regions through which its victim has been flooded meanwhile.
     #[serde(default)]
@@ -50,6 +53,11 @@ impl Flood {
             Some(id) => format_smolstr!("{id}"),
             None => format_smolstr!("unconfirmed-{}-{}", self.region, words::victim(self.victim)),
         }
+    }
+
+    /// Incidents are named by this, since it never changes.
+    pub fn first_began(&self) -> UnixMs {
+        self.first_began_ms.unwrap_or(self.began_ms)
     }
 
     /// Whether both are attacks on one victim, at one time, in two regions.
@@ -244,6 +252,7 @@ impl Message {
             vectors: vec![Vector::Ntp],
             also_in: BTreeSet::new(),
             began_ms: now,
+            first_began_ms: None,
             ended_ms: (event == Step::Ended).then_some(now),
             peak_pps: 2_500_000,
             peak_bps: 10_000_000_000,

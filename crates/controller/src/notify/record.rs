@@ -66,9 +66,10 @@ impl Record {
             );
         }
         for ended in ended {
-            floods.extend(
-                self.edit(&ended.id, ended.peak().reported, |own| own.ended_ms = Some(ended.ended_ms)),
-            );
+            floods.extend(self.edit(&ended.id, ended.peak().reported, |own| {
+                own.ended_ms = Some(ended.ended_ms);
+                own.first_began_ms = ended.began_ms.map(|date| std::mem::replace(&mut own.began_ms, date));
+            }));
         }
         floods
     }
@@ -177,6 +178,7 @@ fn flood_of(attack: &Attack) -> (SmolStr, Flood) {
         customer: attack.customer.clone(),
         vectors: attack.vectors.clone(),
         began_ms: attack.began_ms,
+        first_began_ms: attack.first_began_ms,
         ended_ms: None,
         also_in: BTreeSet::new(),
         peak_pps: pps,

@@ -46,7 +46,7 @@ impl Single {
     pub fn incident(&self) -> SmolStr {
         match (&self.incident, &self.flood.id) {
             (Some(incident), _) => incident.clone(),
-            (None, Some(id)) => format_smolstr!("{id}-{}", self.flood.began_ms.0),
+            (None, Some(id)) => format_smolstr!("{id}-{}", self.flood.first_began().0),
             // Servers date an unconfirmed flood differently.
             (None, None) => self.flood.key(),
         }

@@ -49,6 +49,7 @@ impl Rig {
             victim: Some(std::net::IpAddr::from(std::net::Ipv4Addr::from_bits((10 << 24) + host)).into()),
             customer: Some(format!("c{}", host % 10).into()),
             began_ms: UnixMs(self.now.0.as_millis() as u64),
+            first_began_ms: None,
             peak_bps,
             ..Message::sample(Step::Began, UnixMs(0), "").notice.floods.remove(0)
         }
@@ -110,6 +111,19 @@ impl Rig {
         let titles = self.told[before..].iter().map(|notice| Message::new(notice.clone(), "").title);
         titles.map(|title| title.split(':').next().unwrap().into()).collect()
     }
+}
+
+#[test]
+fn an_end_that_restates_the_start_tells_of_that_and_closes_the_same_incident() {
+    let mut rig = Rig::new("");
+    rig.wait(60);
+    let flood = rig.begin(1, GIGA);
+    rig.wait(5);
+    let (began_ms, first_began_ms) = (UnixMs(20_000), Some(flood.began_ms));
+    rig.set(&Flood { began_ms, first_began_ms, ended_ms: Some(UnixMs(62_000)), ..flood });
+    rig.wait(120);
+    let [began, ended] = &rig.told[..] else { panic!("{:?}", rig.told) };
+    assert_eq!((&ended.incident, ended.floods[0].began_ms), (&began.incident, began_ms));
 }
 
 #[test]

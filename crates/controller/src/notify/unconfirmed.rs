@@ -69,6 +69,7 @@ fn flood_of(flood: UnconfirmedFlood) -> Flood {
         customer: flood.customer,
         vectors: flood.vectors,
         began_ms: flood.began_ms,
+        first_began_ms: None,
         ended_ms: flood.ended_ms,
         peak_pps: flood.peak_reported_pps,
         peak_bps: flood.peak_reported_bps,

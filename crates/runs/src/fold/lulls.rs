@@ -9,20 +9,12 @@ use floodwatch_model::time::UnixMs;
 use floodwatch_record::folded::{Admission, EndedAttack, HeldRun, Listener};
 
 use super::leg::{CALM_MARGIN, JOIN_WITHIN, LONGEST_CALM};
-use crate::DATING_ERROR;
 
 /// No run spans a longer lull.
 pub(super) const LONGEST_LULL: Duration = LONGEST_CALM.saturating_add(JOIN_WITHIN);
 
 pub(super) fn longest_lull(run: &Run) -> Duration {
     (run.end_delay() + JOIN_WITHIN).min(LONGEST_LULL)
-}
-
-/// Whether the flood was there as soon as its owner listened, and no cache or backlog told of the time before.
-pub(super) fn has_missed_its_onset(run: &Run) -> bool {
-    let listened = Duration::from_millis(run.hearing.listened_ms.into());
-    let is_dated_back = run.first_seen_at + DATING_ERROR < run.confirmed_at;
-    !run.hearing.weights.is_empty() && !is_dated_back && listened < CALM_MARGIN
 }
 
 /// What a run says of the time before an attack that began then. A cold owner would not have told a flood from calm.

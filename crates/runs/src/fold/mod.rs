@@ -7,9 +7,11 @@
 //!    or prefix is removed. A judge that has heard the whole group calm also speaks for the judges that are silent for a lease.
 //! 3. A victim's legs within 2 s are one attack. It ends when all have finished, at the last of their dates.
 //! 4. A victim inside a wider attack is an attack of its own, and adds nothing to that one.
-//! 5. Late evidence inside an ended attack changes nothing. What reaches beyond it is another attack.
+//! 5. Late evidence that reaches an open attack is part of it, and its end restates its start and sizes. Inside an ended
+//!    attack it changes nothing, and what reaches beyond that is another attack.
 //! 6. The calm and the sizes of a far better informed owner stand in place of a poorer one's.
 //! 7. A stale owner's run does not count where a current owner watched and saw no flood.
+//! 8. No attack is recorded as over while a live owner owes time that touches it. No victim's attack waits to begin.
 //!
 //! Work follows changes: a fold looks only at the victims that its batches name, and at those that asked to be looked at
 //! by now. Folding a run twice changes nothing.
@@ -17,9 +19,12 @@
 mod admission;
 mod context;
 mod continuation;
+mod debts;
+mod description;
 mod haste;
 mod informed;
 mod intake;
+mod layout;
 mod leg;
 mod lulls;
 mod nesting;

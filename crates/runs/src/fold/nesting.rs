@@ -11,8 +11,8 @@ use std::time::Duration;
 use floodwatch_model::ids::GroupId;
 use floodwatch_model::run::{Period, Run};
 use floodwatch_model::time::UnixMs;
-use floodwatch_record::Key;
 use floodwatch_record::folded::{Admission, HeldRun, Victim, VictimEdit};
+use floodwatch_record::{Begin, Key};
 use ipnet::IpNet;
 
 use super::context::Context;
@@ -38,7 +38,7 @@ pub(super) fn coinciding_with(onset: UnixMs) -> Period {
 pub(super) struct Recorded<'a> {
     pub context: &'a Context<'a>,
     pub draft: &'a Draft<'a>,
-    /// Of the victims that this fold has looked at.
+    /// Of the victims that this fold has looked at, in order. Whole links are looked at last.
     pub edits: &'a [(Victim, VictimEdit)],
 }
 
@@ -59,11 +59,21 @@ impl Recorded<'_> {
 
     /// Of an attack that was open before this verdict, or begins in it.
     fn cover(self, key: Key) -> Cover {
-        let open = || Cover {
-            period: Period { from: self.draft.attack(key).began, until: FOR_EVER },
-            calm: Duration::ZERO,
-        };
+        let open =
+            || Cover { period: Period { from: self.began(key), until: FOR_EVER }, calm: Duration::ZERO };
         self.draft.ended().get(&key).map_or_else(open, Cover::from)
+    }
+
+    /// When its flood is known to have begun. That may be earlier than any verdict says yet.
+    fn began(self, key: Key) -> UnixMs {
+        let Begin { victim, began, .. } = *self.draft.attack(key);
+        let place = self.edits.binary_search_by_key(&victim, |(victim, _)| *victim);
+        let progress = match place.map(|place| &self.edits[place]) {
+            Ok((_, VictimEdit::Changed { progress, .. })) => Some(progress),
+            _ => self.context.folds().victims().get(&victim).map(|state| &state.progress),
+        };
+        let is_old = self.context.state.open().contains_key(&key);
+        progress.and_then(|it| it.attack).filter(|_| is_old).map_or(began, |it| it.from.min(began))
     }
 
     /// The attacks on wider prefixes, open and ended.

@@ -19,6 +19,8 @@ use super::leg::{Extent, Standing};
 const SKEW: Duration = Duration::from_millis(100);
 /// A peak gets a verdict when it has risen by more than this. The outbox limits how often that can be.
 const RECORDED_GROWTH_PERCENT: u64 = 5;
+/// A run's outline ignores smaller changes of its size.
+const OUTLINE_ERROR_PERCENT: u64 = 25;
 
 /// The owner of the floods that releases up to 0.5.0, or another zone, left. Its
 /// figures are totals over all cells, so nothing adds to them.
@@ -52,19 +54,23 @@ impl<'a> Parts<'a> {
         self.runs.chunk_by(|(one, _), (other, _)| one.group == other.group)
     }
 
-    /// What silence had joined to the attack may turn out to be another flood. If one of these `others` has brought a
-    /// vector that no run of the attack has, it takes back its vectors, ports and entrances. A peak never falls.
-    pub(super) fn disown<'b>(&self, recorded: &Profile, others: impl Iterator<Item = &'b Run>) -> Profile {
-        let own = self.runs().fold(VectorSet::default(), |all, run| all | run.vectors);
-        let foreign = VectorSet::from_iter(recorded.vectors.iter().copied()) - own;
-        let mut kept = recorded.clone();
-        for other in others.filter(|other| !(other.vectors & foreign).is_empty()) {
-            kept.vectors.retain(|&vector| (other.vectors & vector.into()).is_empty());
-            kept.source_ports.retain(|port| !other.source_ports.contains(port));
-            kept.entrances.retain(|&vantage| other.entrances().iter().all(|it| it.vantage != vantage));
-            kept.routers = kept.entrances.len() as u32;
+    /// The figures of these runs alone, for an attack that has `recorded` those of `others` too.
+    pub(super) fn restate<'b>(&self, recorded: &Profile, others: impl Iterator<Item = &'b Run>) -> Profile {
+        // A run lists only its present entrances, so the record is all that knows of its earlier ones.
+        let mut entrances = recorded.entrances.clone();
+        for other in others {
+            entrances.retain(|&vantage| other.entrances().iter().all(|it| it.vantage != vantage));
         }
-        kept
+        let routers = if entrances == recorded.entrances { recorded.routers } else { entrances.len() as u32 };
+        let own = self.profile(&Profile { entrances, routers, ..Profile::default() });
+        // Likewise an outline is rough, and may have lost the moment at which the runs' sum was at its peak.
+        let most = match self.runs().any(|run| run.sizes.is_coarse()) {
+            true => add_up(&self.runs, |(run, _)| run.sizes.peak()).max(own.peaks()),
+            false => own.peaks(),
+        };
+        let is_borne_out = !recorded.peaks().exceeds(most, OUTLINE_ERROR_PERCENT);
+        let peak = own.peaks().max(if is_borne_out { recorded.peaks() } else { Size::default() });
+        Profile { peak: peak.sure, reported_peak: Some(peak.reported), ..own }
     }
 
     /// It has all that is in `recorded`.
@@ -176,8 +182,8 @@ impl<'a> Parts<'a> {
     }
 }
 
-/// Adds their vectors and source ports, which is all that a rule needs.
-pub(super) fn with_vectors_of<'a>(mut profile: Profile, runs: impl Iterator<Item = &'a Run>) -> Profile {
+/// Adds their vectors and source ports.
+fn with_vectors_of<'a>(mut profile: Profile, runs: impl Iterator<Item = &'a Run>) -> Profile {
     let known = VectorSet::from_iter(profile.vectors.iter().copied());
     let mut vectors = known;
     for run in runs {

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use floodwatch_model::run::{Incarnation, Marks, Owner, Run};
+use floodwatch_model::run::{Debts, Incarnation, Marks, Owner, Run};
 use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_record::folded::{DebtLog, FoldState, HeldDebts, HeldRun, Position, SenderState, Uptime};
 
@@ -103,10 +103,16 @@ impl<'a> Senders<'a> {
         }
     }
 
-    /// Whether every owner that the ledger knows has told it all that happened before that time.
-    pub(super) fn are_all_current_at(&self, at: UnixMs) -> bool {
-        let all = self.state.senders().keys().chain(self.edits.keys());
-        all.filter_map(|&sender| self.get(sender)).all(|state| !state.is_live || state.current_at >= at)
+    /// Each sender's debts, unless it has none.
+    pub(super) fn debts(&self) -> impl Iterator<Item = (Incarnation, &Debts)> {
+        let unchanged = self.state.debts().iter().filter(|(sender, _)| !self.debts.contains_key(sender));
+        let all = unchanged.chain(&self.debts).map(|(&sender, held)| (sender, &held.owed.debts));
+        all.filter(|(_, debts)| !debts.is_empty())
+    }
+
+    /// Whether it has spoken lately. One with no active run stays live however long it is silent.
+    pub(super) fn is_heard(&self, sender: Incarnation) -> bool {
+        self.get(sender).is_some_and(|state| state.is_live && self.now < state.heard_at + LIVE_FOR)
     }
 
     /// Whether the run is active, and its owner would tell of its end.

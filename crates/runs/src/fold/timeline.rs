@@ -53,10 +53,12 @@ pub(super) struct Stretch {
     pub runs: Vec<usize>,
     /// Whether it is the victim's open attack.
     pub is_open: bool,
+    /// As [`Extent::joins_until`], but for the silence after a flood whose end nobody heard.
+    reaches_until: UnixMs,
 }
 
 pub(super) struct Timeline {
-    /// The date of the open attack.
+    /// When the open attack is known to have begun.
     open_from: Option<UnixMs>,
     /// The victim's own ended attacks.
     ended: Vec<Cover>,
@@ -69,6 +71,7 @@ impl Timeline {
             extent: Extent::over(open, open.until, UnixMs(0)),
             runs: Vec::new(),
             is_open: true,
+            reaches_until: open.until,
         };
         Self { open_from: open.map(|open| open.from), ended, parts: open.map(part).into_iter().collect() }
     }
@@ -87,7 +90,7 @@ impl Timeline {
         let Some(open_from) = self.open_from else {
             return self.add_uncovered(place, run, extent, &covers, lulls);
         };
-        // A verdict is never changed, so what lies before the open attack's date is another attack.
+        // What lies before the open attack is laid out apart, since a scrap there must not move its start.
         let reaches_open =
             extent.flooded.until >= open_from || extent.flooded.from + DATING_ERROR >= open_from;
         let (earlier, later) =
@@ -128,11 +131,15 @@ impl Timeline {
             } else if until + reach < period.from && from + DATING_ERROR < period.from {
                 break;
             } else {
-                let is_pause = run.sizes.has_pause_at(from + period.from.since(from) / 2);
+                // It would have begun the open attack if it had come in time, so its date is no error.
+                let was_first = Some(period.from) == self.open_from
+                    && from == run.first_seen_at
+                    && run.confirmed_at + TICK < period.from;
+                let is_pause = !was_first && run.sizes.has_pause_at(from + period.from.since(from) / 2);
                 let before = Period { from, until: period.from };
                 let before = if is_pause { pulses_in(run, before) } else { Some(before) };
-                if let Some(before) = before.filter(|_| from + start_error < period.from) {
-                    self.push(place, Extent::over(before, before.until, UnixMs(0)));
+                if let Some(before) = before.filter(|_| was_first || from + start_error < period.from) {
+                    self.push(place, run, Extent::over(before, before.until, UnixMs(0)));
                 }
                 if extent.sure_until <= period.until + end_error(run) {
                     return false;
@@ -147,24 +154,29 @@ impl Timeline {
                 }
             }
         }
-        self.push(place, extent);
+        self.push(place, run, extent);
         true
     }
 
-    fn push(&mut self, place: usize, extent: Extent) {
-        self.parts.push(Stretch { extent, runs: vec![place], is_open: false });
+    fn push(&mut self, place: usize, run: &Run, extent: Extent) {
+        let reaches_until = extent.joins_until.min(extent.flooded.until + run.end_delay().max(JOIN_WITHIN));
+        self.parts.push(Stretch { extent, runs: vec![place], is_open: false, reaches_until });
     }
 
-    /// In order. No stretch reaches across the beginning of a recorded attack.
-    pub(super) fn into_stretches(mut self) -> Vec<Stretch> {
+    /// In order. No stretch reaches across the beginning of an ended attack. One that lasts until the open attack is part
+    /// of that, if it `may_extend` it. Silence is not enough: no tracker was asked to listen for calm there.
+    pub(super) fn into_stretches(mut self, may_extend: impl Fn(&Stretch) -> bool) -> Vec<Stretch> {
         self.parts.sort_by_key(|part| part.extent.flooded.from);
-        let beginnings = self.ended.iter().map(|cover| cover.period.from).chain(self.open_from);
+        let beginnings = self.ended.iter().map(|cover| cover.period.from);
         let mut stretches: Vec<Stretch> = Vec::new();
         for part in self.parts {
             let from = part.extent.flooded.from;
             let joins = |last: &&mut Stretch| {
-                from <= last.extent.joins_until
-                    && !beginnings.clone().any(|began| last.extent.flooded.from < began && began <= from)
+                let is_near = match part.is_open {
+                    true => from <= last.reaches_until && may_extend(last),
+                    false => from <= last.extent.joins_until,
+                };
+                is_near && !beginnings.clone().any(|began| last.extent.flooded.from < began && began <= from)
             };
             match stretches.last_mut().filter(joins) {
                 Some(last) => last.join(part),
@@ -175,13 +187,17 @@ impl Timeline {
     }
 }
 
-/// From the first to the last pulse that the run's own onset or pauses set apart from whatever lies outside the period.
+/// From the first to the last pulse that the run's own onset or pauses set apart from whatever lies outside the period,
+/// or to its end if the flood was back well before that.
 fn pulses_in(run: &Run, period: Period) -> Option<Period> {
     let edges = || run.sizes.changes().filter(|at| (period.from..period.until).contains(at));
     let is_stop = |&at: &UnixMs| run.sizes.has_pause_at(at);
-    let returns = edges().filter(|at| !is_stop(at) && is_stop(&(*at - Duration::from_millis(1))));
-    let from = Some(run.first_seen_at).filter(|&at| at == period.from).into_iter().chain(returns).next()?;
-    edges().rfind(is_stop).filter(|&until| from < until).map(|until| Period { from, until })
+    let returns = || edges().filter(|at| !is_stop(at) && is_stop(&(*at - Duration::from_millis(1))));
+    let (last_return, last_stop) = (returns().next_back(), edges().rfind(is_stop));
+    let from = Some(run.first_seen_at).filter(|&at| at == period.from).into_iter().chain(returns()).next()?;
+    let lasts = last_return > last_stop && last_return.is_some_and(|at| at + DATING_ERROR < period.until);
+    let until = if lasts { period.until } else { last_stop? };
+    (from < until).then_some(Period { from, until })
 }
 
 /// An owner that was only slow to confirm a flood dates it earlier than the one that began the attack.
@@ -191,7 +207,7 @@ fn onset_error(run: &Run, from: UnixMs) -> Duration {
 
 impl Stretch {
     /// After an outage all runs come at once. It gets the date that it would have had from the first to be confirmed.
-    pub(super) fn dated_as_if_prompt(mut self, all: &[Arc<HeldRun>]) -> Self {
+    pub(super) fn dated_as_if_prompt(mut self, all: &[Arc<HeldRun>], open: Option<Period>) -> Self {
         let runs = self.runs.iter().map(|&place| &all[place].run);
         let Some(first) = runs.clone().min_by_key(|run| (run.confirmed_at, run.first_seen_at)) else {
             return self;
@@ -202,9 +218,10 @@ impl Stretch {
                 && first.first_seen_at
                     <= run.last_seen_at.min(run.first_seen_at + onset_error(run, run.first_seen_at))
         };
-        if !self.is_open && runs.filter(|run| run.first_seen_at < first.first_seen_at).all(is_only_slow) {
+        if runs.filter(|run| run.first_seen_at < first.first_seen_at).all(is_only_slow) {
             let flooded = &mut self.extent.flooded;
-            flooded.from = first.first_seen_at.clamp(flooded.from, flooded.until);
+            let latest = open.filter(|_| self.is_open).map_or(flooded.until, |open| open.from);
+            flooded.from = first.first_seen_at.clamp(flooded.from, latest);
         }
         self
     }
@@ -215,6 +232,7 @@ impl Stretch {
         extent.joins_until = extent.joins_until.max(other.extent.joins_until);
         extent.calm_until = extent.calm_until.max(other.extent.calm_until);
         extent.standing = extent.standing.max(other.extent.standing);
+        self.reaches_until = self.reaches_until.max(other.reaches_until);
         self.runs.extend(other.runs);
         self.is_open |= other.is_open;
     }

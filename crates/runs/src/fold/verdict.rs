@@ -48,15 +48,10 @@ impl<'a> Draft<'a> {
     }
 
     pub(super) fn end(&mut self, attack: EndedAttack, profile: Profile) {
-        // After the clocks were set back, the flood's end may lie before the date that readers were given.
-        let ended = attack.flooded.until.max(self.attack(attack.key).began);
+        let (ended, began) = (attack.flooded.until, Some(attack.flooded.from));
+        let began = began.filter(|&date| date < self.attack(attack.key).began);
         let last = Change { key: attack.key, victim: attack.victim, profile };
-        self.ends.push(End {
-            last,
-            began: None,
-            ended,
-            calm_until: UnixMs(ended.0 + u64::from(attack.calm_ms)),
-        });
+        self.ends.push(End { last, began, ended, calm_until: UnixMs(ended.0 + u64::from(attack.calm_ms)) });
         self.ended.insert(attack.key, attack);
     }
 

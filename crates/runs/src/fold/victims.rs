@@ -13,15 +13,17 @@ use ipnet::IpNet;
 use super::admission::{Groups, admits};
 use super::context::Context;
 use super::continuation::admission_on_links;
+use super::description::Ending;
 use super::intake::VICTIM_BYTES;
+use super::layout::Case;
 use super::leg::{merge, sure_last_sight};
 use super::nesting::{Recorded, is_alias, is_latecomers};
-use super::review::{Ending, Event, Outcome, Review};
+use super::review::{Event, Outcome, Review};
 use super::senders::Senders;
 use super::verdict::Draft;
 
 /// The most that an event's stored form adds to it: keys, victims and dates, in the verdict and beside it.
-const EVENT_BYTES: usize = 80;
+const EVENT_BYTES: usize = 90;
 
 pub(super) struct Victims<'a> {
     context: &'a Context<'a>,
@@ -102,7 +104,8 @@ impl<'a> Victims<'a> {
         self.room_bytes += holding_bytes;
         let runs = self.merged(&before.runs, news);
         let recorded = Recorded { context: self.context, draft: &self.draft, edits: &self.edits };
-        let mut outcome = Review::decide(recorded, &self.senders, self.now, victim, &runs, &before.progress);
+        let case = Case { recorded, senders: &self.senders, now: self.now, victim, runs: &runs };
+        let mut outcome = Review::decide(case, &before.progress);
         let mut edit = edit_of(before, &runs, &outcome);
         let mut bytes = stored_bytes(victim, &edit, &outcome.events);
         if bytes > self.room_bytes && !self.edits.is_empty() {

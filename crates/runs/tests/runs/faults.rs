@@ -2,7 +2,9 @@
 
 use rayon::prelude::*;
 
-use crate::histories::{MISTAKES, Script, check, pairs_of_faults, single_faults, with_thinned_owners};
+use crate::histories::{
+    MISTAKES, Script, check, check_replay, pairs_of_faults, single_faults, with_thinned_owners,
+};
 use crate::interleavings::{Bounds, explore};
 
 fn assert_all_hold(scripts: impl ParallelIterator<Item = Script>) {
@@ -37,6 +39,14 @@ fn nor_do_the_histories_that_once_did() {
     let seeds = [100710, 101217, 101300, 101782, 104924, 106410, 109081, 115309, 117308, 118949];
     assert_all_hold(seeds.into_par_iter().map(|seed| with_thinned_owners(Script::random(seed, 3))));
     check(&Script::random(306451, 6)).unwrap();
+}
+
+#[test]
+fn a_late_replay_delays_no_alarm_and_gives_the_record_of_a_prompt_one() {
+    let checked =
+        (0..2000).into_par_iter().map(|seed| check_replay(seed).unwrap_or_else(|it| panic!("{it}")));
+    let equal = checked.filter(|&had_to_be_equal| had_to_be_equal).count();
+    assert!(equal > 1000, "in all but {equal}, a victim's next flood forced an end");
 }
 
 #[test]

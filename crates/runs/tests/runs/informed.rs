@@ -183,17 +183,20 @@ fn the_sizes_of_the_better_informed_owner_win_for_as_long_as_it_hears() {
 }
 
 #[test]
-fn an_owner_that_wakes_as_the_servers_return_waits_for_its_twins_date() {
+fn an_owner_that_wakes_as_the_servers_return_raises_the_alarm_and_its_twin_gives_the_date() {
     let mut bench = Bench::new();
     bench.tick();
     bench.cut_all(true);
-    begin_well(&mut bench);
+    let twin = begin_well(&mut bench);
     bench.until(8000);
     bench.senders[1].is_cut_off = false;
     let woken = bench.draft(1, 0, HOST, 1000);
-    bench.put(heard(woken, &[Some(WELL); 3]));
+    let woken = bench.put(heard(woken, &[Some(WELL); 3]));
     bench.until(8100);
+    assert_eq!(bench.dates(HOST), [(8000, None)]);
     bench.cut_all(false);
     bench.until(14_000);
-    assert_eq!(bench.dates(HOST), [(50, None)]);
+    [twin, woken].iter().for_each(|run| bench.close(run));
+    bench.tick();
+    assert_eq!(bench.dates(HOST), [(50, Some(12_000))]);
 }

@@ -51,15 +51,30 @@ fn restart_before_the_time_is_told(machine: MachineBoot, slow_ms: u64) {
 }
 
 #[test]
-#[should_panic = "left: [(0, Some(5000)), (5000, None)]"]
-fn known_bug_late_word_of_an_earlier_onset_makes_a_second_attack() {
+#[should_panic = "left: [(0, Some(5000)), (5000, Some(8000))]"]
+fn known_bug_word_that_comes_after_an_attacks_end_makes_a_second_attack() {
     let mut bench = Bench::new();
     bench.senders[1].is_cut_off = true;
-    bench.begin(1, 1, HOST, 1000);
+    let early = bench.begin(1, 1, HOST, 1000);
     bench.until(5000);
-    bench.begin(0, 0, HOST, 1000);
+    let late = bench.begin(0, 0, HOST, 1000);
     bench.until(10_000);
-    bench.cut_all(false);
+    [early, late].iter().for_each(|run| bench.close(run));
     bench.until(12_000);
-    assert_eq!(bench.dates(HOST), [(0, None)]);
+    bench.cut_all(false);
+    bench.until(16_000);
+    assert_eq!(bench.dates(HOST), [(0, Some(8000))]);
+}
+
+#[test]
+#[should_panic = "left: [(0, None)]"]
+fn known_bug_a_twin_that_died_in_an_outage_is_waited_for_after_it() {
+    let mut bench = Bench::new();
+    let [survivors, _] = [0, 1].map(|twin| bench.begin(twin, 0, HOST, 1000));
+    bench.until(2500);
+    bench.now_ms = 30_000;
+    bench.senders[1].is_cut_off = true;
+    bench.close(&survivors);
+    bench.until(33_000);
+    assert_eq!(bench.dates(HOST), [(0, Some(28_000))]);
 }

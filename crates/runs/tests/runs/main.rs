@@ -1,5 +1,6 @@
 mod bench;
 mod cached;
+mod debts;
 mod faults;
 mod files;
 mod histories;

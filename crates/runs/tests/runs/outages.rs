@@ -77,32 +77,26 @@ fn a_server_that_has_missed_the_folds_opens_no_ended_attack_from_its_inbox() {
 }
 
 #[test]
-fn a_flood_whose_vector_an_attack_has_gained_stays_a_part_of_it() {
-    let mut bench = Bench::new();
-    let first = Run { end_delay_ms: 2500, ..bench.draft(0, 0, HOST, 1000) };
-    bench.put(first.clone());
-    bench.until(5100);
-    let second = Run { vectors: Vector::Dns.into(), ..bench.draft(0, 0, HOST, 1000) };
-    bench.put(second);
-    bench.until(5300);
-    let calm = Period { from: date(3000), until: date(5000) };
-    bench.put(Run { last_seen_at: calm.from, state: RunState::Closed { calm }, ..first });
-    bench.until(8000);
-    assert_eq!(bench.dates(HOST), [(0, None)]);
+fn an_attack_gives_back_the_vector_and_size_of_a_flood_that_began_just_after_its_calm() {
+    for (sender, group, end_delay_ms) in [(0, 0, 2500), (2, 1, 2000)] {
+        let mut bench = Bench::new();
+        let first = Run { end_delay_ms, ..bench.draft(0, 0, HOST, 1000) };
+        bench.put(first.clone());
+        bench.until(5100);
+        let second = Run { vectors: Vector::Dns.into(), ..bench.draft(sender, group, HOST, 4000) };
+        bench.put(second);
+        bench.until(5300);
+        assert!(bench.attacks_on(HOST)[0].vectors.contains(&Vector::Dns));
+        let calm = Period { from: date(3000), until: date(5000) };
+        bench.put(Run { last_seen_at: calm.from, state: RunState::Closed { calm }, ..first });
+        bench.until(8000);
+        assert_eq!(bench.dates(HOST), [(0, Some(3000)), (5100, None)]);
+        assert_eq!(figures(&bench), [(vec![Vector::Syn], 1000), (vec![Vector::Dns], 4000)]);
+    }
 }
 
-#[test]
-fn so_does_one_in_another_cell_that_begins_between_two_heartbeats() {
-    let mut bench = Bench::new();
-    let first = bench.begin(0, 0, HOST, 1000);
-    bench.until(5100);
-    let second = Run { vectors: Vector::Dns.into(), ..bench.draft(2, 1, HOST, 1000) };
-    bench.put(second);
-    bench.until(5300);
-    let calm = Period { from: date(3000), until: date(5000) };
-    bench.put(Run { last_seen_at: calm.from, state: RunState::Closed { calm }, ..first });
-    bench.until(8000);
-    assert_eq!(bench.dates(HOST), [(0, None)]);
+fn figures(bench: &Bench) -> Vec<(Vec<Vector>, u64)> {
+    bench.attacks_on(HOST).iter().map(|it| (it.vectors.clone(), it.peak_pps)).collect()
 }
 
 #[test]
@@ -234,11 +228,13 @@ fn late_word_of_a_floods_start_leaves_no_hole_before_its_attack() {
     let mut bench = Bench::new();
     let start = bench.draft(1, 0, HOST, 1000);
     bench.until(5000);
-    bench.begin(0, 0, HOST, 1000);
+    let rest = bench.begin(0, 0, HOST, 1000);
     bench.until(6000);
     bench.put(Run { last_seen_at: date(3300), state: RunState::Unheard, ..start });
-    bench.until(8000);
-    assert_eq!(bench.dates(HOST), [(0, Some(5000)), (5000, None)]);
+    bench.until(10_000);
+    bench.close(&rest);
+    bench.tick();
+    assert_eq!(bench.dates(HOST), [(0, Some(8000))]);
 }
 
 #[test]
@@ -473,19 +469,17 @@ fn a_flood_after_a_gap_gets_its_rule_at_once_and_leaves_nothing_in_the_attack_be
     replay(&mut bench, first);
     bench.until(26_000);
     assert_eq!(bench.dates(HOST), [(0, Some(5000)), (12_000, None)]);
-    let figures = Vec::from_iter(bench.attacks_on(HOST).iter().map(|it| (it.vectors.clone(), it.peak_pps)));
-    assert_eq!(figures, [(vec![Vector::Syn], 1000), (vec![Vector::Dns], 4000)]);
+    assert_eq!(figures(&bench), [(vec![Vector::Syn], 1000), (vec![Vector::Dns], 4000)]);
 }
 
 #[test]
-fn a_replay_that_never_comes_holds_up_a_size_for_fifteen_seconds() {
-    let (mut bench, _) = another_flood_follows_a_judges_gap();
-    bench.until(27_200);
+fn a_replay_that_has_yet_to_come_holds_up_no_size() {
+    let (bench, _) = another_flood_follows_a_judges_gap();
     assert_eq!((bench.dates(HOST), bench.attacks_on(HOST)[0].peak_pps), (vec![(0, None)], 4000));
 }
 
 #[test]
-fn a_pulse_that_is_over_gives_no_vector_to_an_attack_whose_owner_has_yet_to_speak() {
+fn a_pulse_leaves_nothing_in_an_attack_whose_owner_had_yet_to_speak() {
     let mut bench = Bench::new();
     let first = bench.begin(0, 0, HOST, 1000);
     bench.until(2500);
@@ -498,11 +492,10 @@ fn a_pulse_that_is_over_gives_no_vector_to_an_attack_whose_owner_has_yet_to_spea
     bench.close(&pulse);
     bench.senders[2].is_cut_off = false;
     bench.until(18_000);
-    assert_eq!(bench.attacks_on(HOST)[0].vectors, [Vector::Syn]);
     bench.cut_all(false);
     bench.until(21_000);
     assert_eq!(bench.dates(HOST), [(0, Some(3000)), (8000, Some(10_000))]);
-    assert_eq!(Vec::from_iter(bench.attacks_on(HOST).iter().map(|it| it.peak_pps)), [1000, 4000]);
+    assert_eq!(figures(&bench), [(vec![Vector::Syn], 1000), (vec![Vector::Dns], 4000)]);
 }
 
 #[test]

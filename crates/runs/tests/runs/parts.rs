@@ -172,24 +172,28 @@ impl Ledger {
             peak_reported_pps: began.reported_pps,
         }));
         for changed in &verdict.changed {
-            self.grow(&changed.id, changed.peak_pps, changed.peak_reported_pps).vectors =
-                changed.vectors.clone();
+            let attack = self.open(&changed.id);
+            assert!(
+                attack.peak_pps <= changed.peak_pps && attack.peak_reported_pps <= changed.peak_reported_pps
+            );
+            (attack.peak_pps, attack.peak_reported_pps) = (changed.peak_pps, changed.peak_reported_pps);
+            attack.vectors.clone_from(&changed.vectors);
         }
         for ended in &verdict.ended {
-            let attack = self.grow(&ended.id, ended.peak_pps, ended.peak_reported_pps);
+            let attack = self.open(&ended.id);
+            (attack.peak_pps, attack.peak_reported_pps) = (ended.peak_pps, ended.peak_reported_pps);
+            if let Some(began_ms) = ended.began_ms.map(since_start) {
+                assert!(began_ms < std::mem::replace(&mut attack.began_ms, began_ms));
+            }
             attack.ended_ms = Some(since_start(ended.ended_ms));
             attack.was_open = attack.id.seq < verdict.seq;
             assert!(Some(attack.began_ms) <= attack.ended_ms);
         }
     }
 
-    fn grow(&mut self, id: &AttackId, pps: u64, reported_pps: Option<u64>) -> &mut Attack {
+    fn open(&mut self, id: &AttackId) -> &mut Attack {
         let place = self.attacks.binary_search_by(|attack| attack.id.cmp(id)).unwrap();
-        let attack = &mut self.attacks[place];
-        assert!(
-            attack.ended_ms.is_none() && attack.peak_pps <= pps && attack.peak_reported_pps <= reported_pps
-        );
-        (attack.peak_pps, attack.peak_reported_pps) = (pps, reported_pps);
-        attack
+        assert_eq!(self.attacks[place].ended_ms, None);
+        &mut self.attacks[place]
     }
 }

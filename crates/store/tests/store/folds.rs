@@ -1,12 +1,14 @@
 //! A history of folds is stored, listed, backed up and recovered as one of plain verdicts is.
 
 use std::net::{IpAddr, Ipv4Addr};
+use std::time::Duration;
 
 use floodwatch_model::attack::Rate;
 use floodwatch_model::run::Period;
 use floodwatch_record::folded::{Fold, Position, Progress, VictimEdit};
 use floodwatch_record::{Begin, Change, End, Entry, Key, Record};
 use floodwatch_store::Backup;
+use floodwatch_store::Search;
 use tempfile::{NamedTempFile, tempdir};
 
 use crate::holes::{lose, recover, stop};
@@ -83,4 +85,19 @@ fn after_a_recovery_past_a_lost_fold_each_victim_is_reviewed() {
         [(1, 2), (1, 3), (3, 1)]
     );
     assert_eq!(region.folds().reviews().count(), 3);
+}
+
+#[test]
+fn a_search_finds_an_attack_by_the_start_that_its_end_restates() {
+    let dir = tempdir().unwrap();
+    let (mut server, mut ending) = (Server::with(dir.path(), 0), fold(2, 3));
+    let first = fold(1, 3).verdict().unwrap().began[0].began;
+    let began = first - Duration::from_millis(20);
+    ending.verdict_mut().unwrap().ended[1].began = Some(began);
+    [fold(1, 3), ending].into_iter().for_each(|entry| commit(&mut server, entry));
+    keep_up(&server.store).unwrap();
+    let search = Search { until: Some(began), ..Search::default() };
+    let found = server.store.search(&search, None, 10).unwrap().attacks;
+    let dates = Vec::from_iter(found.iter().map(|it| (it.id.place, it.began_ms, it.first_began_ms)));
+    assert_eq!(dates, [(2, began, Some(first))]);
 }

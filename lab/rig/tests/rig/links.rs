@@ -375,19 +375,9 @@ fn an_alarm_whose_flood_ends_in_an_outage_of_its_judges_or_after_it_gets_its_tru
 fn a_flood_keeps_the_part_before_its_judges_returned() {
     for (layout, fault) in outages() {
         let outcome = straddling(layout, 28.0..40.0, fault);
-        let seconds: f64 = outcome.history.attacks.iter().map(|it| it.dated.end - it.dated.start).sum();
-        let dates = || outcome.history.attacks.iter().flat_map(|it| [it.dated.start, it.dated.end]);
-        let (first, last) = (dates().fold(f64::MAX, f64::min), dates().fold(0.0, f64::max));
-        assert!((first - WARM).abs() < 0.7 && (last - 45.0).abs() < 0.7, "{outcome}");
-        assert!(outcome.assert_victims([]).history.attacks.len() <= 2, "{outcome}");
-        assert!((14.3..15.7).contains(&seconds) && outcome.clear_s(WARM..45.0) == 0.0, "{outcome}");
+        assert_floods(&outcome, &[[WARM, 45.0]]);
+        assert_eq!(outcome.clear_s(WARM..45.0), 0.0, "{outcome}");
     }
-}
-
-#[test]
-#[should_panic(expected = "2 attacks")]
-fn known_bug_that_part_is_an_attack_of_its_own() {
-    assert_floods(&straddling(Layout::Twins, 28.0..40.0, Fault::Isolate(ALL_SENDERS)), &[[WARM, 45.0]]);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod owner;
 mod promises;
+mod replays;
 mod script;
 mod world;
 
@@ -9,6 +10,7 @@ use rayon::prelude::*;
 
 pub use self::owner::Tracker;
 pub use self::promises::check;
+pub use self::replays::check_replay;
 use self::script::{Fault, Kind, faults, traffics};
 pub use self::script::{Mistake, Script};
 

@@ -1,0 +1,182 @@
+//! Which debts an end waits for, and what an end restates.
+
+use std::ops::Range;
+
+use floodwatch_model::groups::{Listing, PrefixList};
+use floodwatch_model::ids::{CellId, GroupId};
+use floodwatch_model::names::VantageId;
+use floodwatch_model::run::{Debt, Debts, Period, Run, RunState, Watch};
+
+use crate::bench::{Bench, JUDGE};
+use crate::parts::{GROUPS, date, mono, size, topology};
+
+const HOST: &str = "10.0.0.7/32";
+
+fn cell(group: usize) -> CellId {
+    let GroupId::Cell(cell) = GROUPS[group] else { panic!("it is a guard") };
+    cell
+}
+
+fn period(during_ms: Range<u64>) -> Period {
+    Period { from: date(during_ms.start), until: date(during_ms.end) }
+}
+
+/// Routers below 40 are in the first cell.
+fn debt(routers: Range<u32>, during_ms: Range<u64>, is_away: bool) -> Debts {
+    let cell = cell(routers.start as usize / 40);
+    Debts::from_iter([Debt::new(cell, period(during_ms), is_away, routers.map(VantageId))])
+}
+
+/// The judge has these debts, and sees a flood from 10 s to 13 s through so many of the first cell's first routers.
+fn flood_beside(debts: Debts, routers: u32) -> Bench {
+    let mut bench = Bench::new();
+    bench.until(10_000);
+    bench.senders[JUDGE].outbox.owe(debts);
+    let mut run = Run { routers, ..bench.draft(JUDGE, 0, HOST, 1000) };
+    run.witnesses.truncate(routers as usize);
+    bench.put(run.clone());
+    bench.tick();
+    assert_eq!(bench.dates(HOST), [(10_000, None)]);
+    bench.until(15_000);
+    bench.close(&run);
+    bench.tick();
+    bench
+}
+
+fn is_open(bench: &Bench) -> bool {
+    bench.ledger.region().is_alarm_open()
+}
+
+#[test]
+fn an_end_waits_only_for_time_that_touches_it_and_for_routers_that_liars_cannot_be() {
+    let cases = [
+        ("two of its cell", debt(10..12, 5000..9000, false), 3, true),
+        ("two of its cell, still away", debt(10..12, 5000..9000, true), 3, true),
+        ("time long before it", debt(10..12, 1000..7000, false), 3, false),
+        ("two of another cell", debt(50..52, 5000..9000, false), 3, true),
+        ("two of another cell, still away", debt(50..52, 5000..9000, true), 3, false),
+        ("a liar", debt(10..11, 5000..9000, false), 3, false),
+        ("a witness that it can do without", debt(0..1, 5000..9000, false), 3, false),
+        ("a witness that it needs", debt(0..1, 5000..9000, false), 2, true),
+    ];
+    for (name, debts, routers, waits) in cases {
+        let mut bench = flood_beside(debts, routers);
+        assert_eq!(is_open(&bench), waits, "{name}");
+        bench.until(60_000);
+        assert_eq!(is_open(&bench), waits, "{name}");
+        bench.senders[JUDGE].outbox.owe(Debts::default());
+        bench.until(60_400);
+        assert_eq!(bench.dates(HOST), [(10_000, Some(13_000))], "{name}");
+    }
+}
+
+#[test]
+fn a_guards_routers_count_though_they_are_few_for_their_cell() {
+    for (routers, waits) in [(2..4, true), (3..5, false)] {
+        let mut bench = Bench::new();
+        bench.roster = floodwatch_runs::Roster::new(topology(|parts| parts.tolerance.most = None), 1);
+        bench.senders[JUDGE].outbox.owe(debt(routers, 0..1000, true));
+        let mut run = Run { routers: 40, ..bench.draft(JUDGE, 0, HOST, 1000) };
+        run.witnesses.clear();
+        bench.put(run.clone());
+        bench.until(5000);
+        bench.close(&run);
+        bench.until(9000);
+        assert_eq!(is_open(&bench), waits);
+    }
+}
+
+#[test]
+fn an_end_waits_for_no_dead_debtor_and_ten_minutes_at_most() {
+    let mut bench = flood_beside(debt(10..12, 5000..9000, false), 3);
+    bench.senders[JUDGE].is_cut_off = true;
+    bench.until(26_000);
+    assert!(!is_open(&bench));
+    for (is_away, given_up_ms) in [(true, 605_000), (false, 613_000)] {
+        let mut bench = flood_beside(debt(10..12, 5000..9000, is_away), 3);
+        bench.until(given_up_ms - 1000);
+        assert!(is_open(&bench));
+        bench.until(given_up_ms + 11_000);
+        assert_eq!(bench.dates(HOST), [(10_000, Some(13_000))]);
+    }
+}
+
+#[test]
+fn an_end_waits_for_no_time_that_another_owner_has_watched_unless_that_owes_it_too() {
+    for (watched_ms, owes_too, waits) in
+        [(0..15_000, false, false), (0..15_000, true, true), (12_000..15_000, false, true)]
+    {
+        let mut bench = flood_beside(debt(10..12, 5000..9000, true), 3);
+        bench.senders[0].outbox.watch(Watch::new(cell(0), period(watched_ms), 1));
+        bench.senders[0].outbox.owe(if owes_too { debt(10..12, 5000..9000, true) } else { Debts::default() });
+        bench.until(20_000);
+        assert_eq!(is_open(&bench), waits);
+    }
+}
+
+/// The flood began at 6 s, and was four times as large until 9 s.
+fn replay(bench: &mut Bench) {
+    let id = bench.senders[JUDGE].ids.another_series().next_id();
+    let run =
+        Run { id, last_seen_at: date(11_000), state: RunState::Unheard, ..bench.draft(JUDGE, 0, HOST, 4000) };
+    let mut run = Run { first_seen_at: date(6000), confirmed_at: date(6000), ..run };
+    run.sizes.record(date(9000), size(1000));
+    bench.put(run);
+    bench.senders[JUDGE].outbox.owe(Debts::default());
+}
+
+#[test]
+fn a_debt_is_listed_until_the_ledger_has_the_runs_of_its_replay() {
+    let mut bench = flood_beside(debt(10..12, 5000..10_000, false), 3);
+    bench.until(20_000);
+    replay(&mut bench);
+    let lost = bench.senders[JUDGE].outbox.poll(mono(20_000));
+    assert!(lost.iter().any(|batch| !batch.runs.is_empty()));
+    assert!(lost.iter().all(|batch| !batch.heartbeat.owed.debts.is_empty()));
+    bench.until(22_000);
+    assert_eq!((bench.dates(HOST), bench.ledger.attacks[0].peak_pps), (vec![(6000, Some(13_000))], 4000));
+    let [first, .., last] = &bench.verdicts[..] else { panic!("{:?}", bench.verdicts) };
+    let attack = floodwatch_record::attack(&bench.ledger.attacks[0].id, first, Some(last)).unwrap();
+    assert_eq!((attack.began_ms, attack.first_began()), (date(6000), date(10_000)));
+}
+
+#[test]
+fn an_attack_never_reaches_back_into_the_time_of_another_customer() {
+    let mut bench = Bench::new();
+    bench.until(9500);
+    let row =
+        Listing { net: "10.0.0.0/8".parse().unwrap(), customer: Some("next".into()), ..Listing::default() };
+    bench.revise(
+        date(9500),
+        topology(|parts| parts.prefixes = PrefixList::new(vec![row]).unwrap().into()),
+        2,
+    );
+    bench.until(10_000);
+    let live = bench.begin(JUDGE, 0, HOST, 1000);
+    bench.until(12_000);
+    replay(&mut bench);
+    bench.until(20_000);
+    bench.close(&live);
+    bench.until(22_000);
+    assert_eq!(bench.dates(HOST), [(6000, Some(10_000)), (10_000, Some(18_000))]);
+    let begins = bench.verdicts.iter().flat_map(|verdict| &verdict.began);
+    assert_eq!(Vec::from_iter(begins.map(|it| it.customer.as_deref().unwrap())), ["next", "acme"]);
+}
+
+#[test]
+fn a_long_attack_keeps_a_peak_that_its_runs_outlines_have_lost() {
+    let mut bench = Bench::new();
+    let mut runs = [0, 1].map(|cell| bench.begin(2 * cell, cell, HOST, 8000));
+    for step in 1..40 {
+        bench.until(3000 + 2000 * step);
+        for run in &mut runs {
+            run.last_seen_at = date(bench.now_ms);
+            run.sizes.record(run.last_seen_at, size(if step % 2 == 0 { 3000 } else { 500 }));
+            bench.put(run.clone());
+        }
+    }
+    bench.until(90_000);
+    runs.iter().for_each(|run| bench.close(run));
+    bench.until(92_000);
+    assert_eq!((bench.dates(HOST), bench.ledger.attacks[0].peak_pps), (vec![(0, Some(88_000))], 16_000));
+}
