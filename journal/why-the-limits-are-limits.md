@@ -40,7 +40,7 @@ One argument covers the middle two rows, and shows why liars can always decide a
 | limit | A | B | the same in both, and what each needs |
 |---|---|---|---|
 | A flood under its floor without the loudest router | 88,000 pps of SYNs: 72,000 through one large router, and 16,000 through nine small ones | The nine carry those 16,000, and the large router lies | Every datagram. A is a flood. B is under the floor, and a liar must not get it diverted |
-| A liar and a service raise an alarm | In a cell of seven, short UDP to scattered addresses floods links 1, 2 and 3. The liar, 7, claims calm | A service sends the same on links 2 and 3, and router 1 lies | Every report. Promise 3 owes A an alarm. Asking for a fourth witness cures B by breaking that promise |
+| A liar and a service raise an alarm | In a cell of seven, short UDP to scattered addresses floods links 1 to 4. The liar, 7, claims calm | A service sends the same on links 2 to 4, and router 1 lies | Every report. Promise 3 owes A an alarm. Asking for one more witness only moves the pair to one more link |
 | Liars tip a failover | Links 1 and 2 lose their traffic, and links 3 to 5 take it | Link 1 loses a customer's traffic just as a flood of the usual mix comes on 3 to 5. Router 2 lies | Every report. A needs a clear, and B must not have one. Ignoring all falls would keep liars out of it, and leave [every large failover unknown](doubt-on-few-links.md) for hours |
 | A liar delays a name | 512 samples of an ACK flood come by honest routers, and router 1 forges one of a request | A download server gets one request in 200 packets, and router 1 happens to sample the only one | 27% of B have at most one request in 512 samples, and 8% have none. To name A as soon as with no liar, we would name over three times as many B |
 
