@@ -34,4 +34,3 @@ Controllers still go by dates for a region that an order does not list, which on
 - A release through a hub reads one verdict for each region, and about log2 of a region's verdicts if it is late.
 - `dismiss` always waits until a new attack is 3 s old. Before, only `--expect` did.
 - A dismissed attack that stays open is unmitigated with no end, where it was for an hour. A flood of its own vector is hidden until the sum is three times the dismissed peak.
-- A controller never forgets a vector, while the ledger can give one back to a nested attack. A later dismissal then counts as outgrown at that controller, and the route stays until a `release`. This was read in the code, and not run.

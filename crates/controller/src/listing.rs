@@ -85,12 +85,17 @@ pub struct Senior {
     pub routes: Option<Vec<ReportedRoute>>,
 }
 
-/// Any other controller that the servers list.
-#[derive(Clone, Debug)]
+/// Any other controller that the servers list, or that a hub has told them of.
+#[derive(Clone, Debug, Default)]
 pub struct Twin {
+    pub name: String,
     pub is_up: bool,
     pub is_older: bool,
+    /// Whether it follows a region that this controller does not.
+    pub sees_more: bool,
     pub incidents: Incidents,
+    /// What it has at the receivers that the two share. None unless the plan has asked for that.
+    pub routes: Option<Vec<ReportedRoute>>,
 }
 
 impl ReportedRoute {

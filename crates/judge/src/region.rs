@@ -182,6 +182,7 @@ impl RegionJudge {
                 links.on_vouched_report(now, span.copy.into(), seat, end, report, looked_until);
                 if let Some(lag) = lag_ms.map(Duration::from_millis) {
                     links.on_cache((span.copy.into(), seat), stamp, stamp - lag, looked_until);
+                    self.unconfirmed.on_cache(vantage, lag);
                 }
             }
         };

@@ -8,9 +8,10 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use utoipa::ToSchema;
 
-use crate::mitigation::{Diversion, Order, OutputStatus};
+use crate::mitigation::{Action, Diversion, Order, OutputStatus};
 use crate::names::RegionName;
 use crate::order_rule::add_released;
+use crate::route::{ExactRoute, ListedRoute};
 use crate::time::{Epoch, UnixMs};
 use crate::update::LastOrders;
 
@@ -26,6 +27,12 @@ pub struct ControllerReport {
     #[serde(default)]
     #[schema(value_type = BTreeMap<String, String>)]
     pub receivers: BTreeMap<SmolStr, SmolStr>,
+    /// What one more order would cost at each output whose budget is full.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub next_displaced: Vec<Displacement>,
+    /// The regions of the zone or the hubs that it follows, heard or not.
+    #[serde(default)]
+    pub regions: BTreeSet<RegionName>,
     /// By its own clock.
     #[serde(default)]
     pub started_ms: UnixMs,
@@ -71,6 +78,16 @@ pub struct ControllerReport {
 }
 
 pub type Incidents = BTreeMap<SmolStr, Arc<str>>;
+
+/// The route that an output would lose to an order with the action `by`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Displacement {
+    #[schema(value_type = String)]
+    pub output: SmolStr,
+    pub by: Action,
+    #[schema(value_type = ListedRoute)]
+    pub route: ExactRoute,
+}
 
 /// The parts of a standing order that the controller's rules refused when it arrived.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -179,6 +196,9 @@ pub struct LastReport {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ControllerPage {
     pub controllers: BTreeMap<String, LastReport>,
+    /// In a zone: the other zones' controllers that share a receiver with one of these, as a hub has just seen them.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub other_zones: BTreeMap<String, ControllerRoutes>,
 }
 
 /// The answer to `GET /v1/controllers/NAME`.

@@ -459,27 +459,3 @@ impl DiversionPage {
         self.orders = vec![order];
     }
 }
-
-/// The answer to `GET /v1/release-preview`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct ReleasePreview {
-    #[schema(value_type = Vec<Diversion>)]
-    pub withdrawn: Vec<Arc<Diversion>>,
-    /// The open attacks that those routes and rules protect, the newest first.
-    pub unprotected: Vec<Unprotected>,
-    /// The victims of the unconfirmed floods that they protect.
-    #[schema(value_type = Vec<String>)]
-    pub unconfirmed: BTreeSet<IpNet>,
-    /// Each region's newest verdict. Null if a hub has missed a zone.
-    #[schema(value_type = Option<BTreeMap<String, u64>>)]
-    pub up_to: Option<BTreeMap<RegionName, u64>>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Unprotected {
-    pub id: AttackId,
-    #[schema(value_type = String)]
-    pub victim: IpNet,
-    #[schema(value_type = Option<String>)]
-    pub customer: Option<SmolStr>,
-}

@@ -122,11 +122,13 @@ impl Order {
         (self.kind, self.prefix, self.named_route()) == (other.kind, other.prefix, other.named_route())
     }
 
+    pub fn terms(&self) -> OrderTerms {
+        OrderTerms::new(self.kind, self.prefix, self.named_route(), self.expires_ms)
+    }
+
     /// What `later` does to it.
     pub fn effect_of(&self, later: &Self) -> Option<Effect> {
-        let terms =
-            |order: &Self| OrderTerms::new(order.kind, order.prefix, order.named_route(), order.expires_ms);
-        terms(later).effect_on(terms(self))
+        later.terms().effect_on(self.terms())
     }
 
     /// Notes that effect.

@@ -160,6 +160,13 @@ impl From<ExactRoute> for ListedRoute {
     }
 }
 
+impl ExactRoute {
+    /// Whether it is wider than a /24 or /48, and so is likely to cover several customers.
+    pub fn is_wide(self) -> bool {
+        self.prefix.prefix_len() < if self.prefix.addr().is_ipv4() { 24 } else { 48 }
+    }
+}
+
 impl fmt::Display for ExactRoute {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.treatment.listed_rule() {

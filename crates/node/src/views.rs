@@ -1,7 +1,7 @@
 //! The judges' gauges. They inform operators and word a reason, and decide nothing.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::{Reverse, max_by_key};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -168,14 +168,18 @@ impl Views {
         states
     }
 
-    /// Of all judges, the best-supported first, and each victim once.
+    /// Each victim once. Judges take turns, as routers do in each one's list, so a liar crowds out no other cell's flood.
     pub(crate) fn unconfirmed(&self, now: Mono, region: &RegionName) -> Vec<&Unconfirmed> {
         let lists = self.unconfirmed.get(region).into_iter().flat_map(|lists| lists.held.values());
-        let mut all: Vec<_> = lists.filter(|held| now < held.expires).flat_map(|held| &held.gauge).collect();
-        all.sort_by_key(|flood| Reverse((flood.vantages, flood.bps)));
-        let mut victims = BTreeSet::new();
-        all.retain(|flood| victims.insert(flood.victim));
-        all
+        let all = lists.filter(|held| now < held.expires).flat_map(|held| held.gauge.iter().enumerate());
+        let mut all = Vec::from_iter(all);
+        all.sort_by_key(|&(turn, flood)| (turn, Reverse((flood.vantages, flood.bps))));
+        let mut best = BTreeMap::<_, &Unconfirmed>::new();
+        for &(_, flood) in &all {
+            let known = best.entry(flood.victim).or_insert(flood);
+            *known = max_by_key(*known, flood, |own| (own.vantages, own.bps));
+        }
+        all.into_iter().filter_map(|(_, flood)| best.remove(&flood.victim)).collect()
     }
 
     /// Why `cell` has no finding.

@@ -236,6 +236,7 @@ interface Order {
   given_ms: number;
   expires_ms: number | null;
   ended_by?: number | null;
+  approves?: { proposals: Proposal[] };
   /** At a hub: the zones in which it does not stand. */
   missed?: string[];
 }
@@ -285,13 +286,15 @@ interface Listed {
   missed?: string[] | undefined;
 }
 
-interface ReleasePreview extends Listed {
-  withdrawn: Diversion[];
+interface ReleasePreview {
+  summary: string;
+  /** A manual route is lost `for_good`. */
+  losses: { text: string; for_good: boolean }[];
   up_to: Record<string, number> | null;
-  unprotected: { id: string; victim: string; customer: string | null }[];
-  /** Their victims. */
-  unconfirmed: string[];
 }
+
+/** A route or rule, as a confirmation names it. */
+type Proposal = Pick<Diversion, "prefix" | "action" | "rule">;
 
 interface DiversionPage extends Listed {
   diversions: Diversion[];

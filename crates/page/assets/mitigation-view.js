@@ -4,13 +4,15 @@ import { chip } from "./chips.js";
 import { el, table } from "./dom.js";
 import { LongList } from "./long-list.js";
 import { isInDoubt } from "./mitigation.js";
-import { orderButton } from "./order.js";
+import { orderButton, undoButton } from "./order.js";
 import { bits } from "./prefixes.js";
 import * as words from "./words.js";
 
 const ROWS = 500;
 /** Of one route's attacks, and of its other customers. */
 const NAMED = 3;
+/** A row lists no more of its attacks. */
+const MOST_LISTED = 32;
 
 /** @type {import("./long-list.js").Traits<Diversion>} */
 const ROUTES = {
@@ -47,7 +49,7 @@ export class MitigationView {
     if (state.every((part, k) => part === this.#drawn[k])) return undefined;
     this.#drawn = state;
     const orders = all?.filter(({ attack }) => !attack).toReversed() ?? [];
-    const orderRows = orders.map((order) => [words.date(order.given_ms), `${words.order(order)}${order.missed ? `, but not in zone ${order.missed.join(", ")}` : ""}`, order.by, order.expires_ms ? words.date(order.expires_ms) : "released"]);
+    const orderRows = orders.map((order) => [words.date(order.given_ms), `${words.order(order)}${order.missed ? `, but not in zone ${order.missed.join(", ")}` : ""}`, order.by, order.expires_ms ? words.date(order.expires_ms) : "it is released"]);
     /** @param {string} title @param {number} count @param {boolean} isSure */
     const heading = (title, count, isSure) => el("h3", {}, `${title} (${isSure ? words.number(count) : "not known"})`);
     /** @param {string} title @param {number} count @param {boolean} isSure @param {() => Node} body */
@@ -109,7 +111,6 @@ export function diversionTable(floor, all, flood, customer) {
   const shown = all.slice(0, ROWS);
   const rows = shown.map((done) => {
     const attack = done.attacks.at(-1);
-    const order = done.state === "proposed" && attack ? orderButton("confirm", { id: attack, victim: done.prefix }) : orderButton("release", { victim: done.prefix, only: done.rule ?? done.action });
     const [first, ...others] = new Set([customer, done.customer, done.other_customers].flatMap((names) => names ?? []));
     const links = done.attacks.slice(-NAMED).toReversed().flatMap((id) => [el("a", { href: `#/attack/${id}` }, id), " "]);
     return [
@@ -120,12 +121,25 @@ export function diversionTable(floor, all, flood, customer) {
       [done.controller, done.output].filter(Boolean).join(" → "),
       done.by ?? "policy",
       done.since_ms !== null && el("time", {}, words.date(done.since_ms)),
-      attack && el("span", {}, ...links, done.attacks.length > NAMED && `+${words.number(done.attacks.length - NAMED)}`),
-      // A person's order stands until it is released, even if the rules refuse it.
-      (done.state !== "refused" || (done.by && !attack)) && order,
+      attack && el("span", {}, ...links, moreAttacks(done)),
+      button(done),
     ];
   });
   const keys = shown.map(({ controller, output, prefix, action, rule }) => JSON.stringify([controller, output, prefix, action, rule]));
   const more = all.length > ROWS && el("p", { class: "quiet" }, `These are the first ${ROWS}. The Mitigation view lists all.`);
   return el("div", {}, table(["prefix", "customer", "action", "detail", "at", "by", "since (UTC)", "attack", ""], rows, keys), more);
+}
+
+/** @param {Diversion} done */
+function moreAttacks({ attacks: { length } }) {
+  return length >= MOST_LISTED ? `+${words.number(length - NAMED)} or more` : length > NAMED && `+${words.number(length - NAMED)}`;
+}
+
+/** @param {Diversion} done */
+function button(done) {
+  const [id, route] = [done.attacks.at(-1), { victim: done.prefix, only: done.rule ?? done.action }];
+  if (id && done.state === "proposed") return orderButton("confirm", { id, ...route });
+  if (id && ["released", "dismissed"].includes(words.overruled(done) || "")) return undoButton({ id, victim: done.prefix });
+  // A person's order stands until it is released, even if the rules refuse it.
+  return (done.state !== "refused" || (done.by && !id)) && orderButton("release", route);
 }

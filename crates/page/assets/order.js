@@ -2,8 +2,9 @@
 
 import { Refusal, ZonesMissed } from "./cluster.js";
 import { byId, el, show } from "./dom.js";
-import { losses } from "./losses.js";
+import { preview } from "./losses.js";
 import { follow, warn } from "./notices.js";
+import { bits } from "./prefixes.js";
 import * as words from "./words.js";
 
 /** @type {Record<OrderKind, {verb: string, effect: string, needs?: "prefix" | "attack", lasts?: string, timeLabel?: string}>} */
@@ -27,17 +28,29 @@ const KINDS = {
   },
   resume: { verb: "Resume", effect: "The policies act again. The manual diversions, blackholes and filters that were withdrawn do not return: order them anew." },
 };
-const RELEASE_OF_ONE = "Withdraws just this route or rule, also for attacks that go on. The prefix keeps its others. A manual route does not return.";
+const RELEASE_OF_ONE = "Withdraws just this route or rule, also for attacks that go on. A merged rule goes for every victim under it. The prefix keeps its others. A manual route does not return.";
+const UNDO = "Takes back the release or dismissal of this attack, for the same flood in other regions too. While it is open, its policy acts again. It approves no proposal, and no manual route returns.";
+const PREVIEWED = ["release", "pause", "divert", "blackhole"];
 const SPANS_S = [900, 3600, 4 * 3600, 24 * 3600];
 
 /**
  * @param {OrderKind} kind
- * @param {{id?: string, victim: string | null, meant?: string | null, only?: string}} [about] an attack, or just a prefix. A release may be `meant` for a narrower victim, or be of `only` one route.
+ * @param {{id?: string, victim: string | null, meant?: string | null, only?: string}} [about] an attack, or just a prefix. A release may be `meant` for a narrower victim. It, or a confirmation, may be of `only` one route.
  * @param {string} [verb] the button's own words
  */
 export function orderButton(kind, about, verb = KINDS[kind].verb) {
   const name = [verb, about?.victim && words.victim(about), about?.only && `(${about.only})`].filter(Boolean).join(" ");
   return el("button", { type: "button", "aria-label": name, "data-order": kind, "data-attack": about?.id ?? "", "data-prefix": about?.victim ?? "", "data-meant": about?.meant ?? "", "data-only": about?.only ?? "" }, verb);
+}
+
+/**
+ * A confirmation that approves nothing.
+ * @param {{id: string, victim: string | null}} attack one that is released or dismissed
+ */
+export function undoButton(attack) {
+  const button = orderButton("confirm", attack, "Take that back");
+  button.setAttribute("data-undo", "");
+  return button;
 }
 
 /**
@@ -78,7 +91,7 @@ function offer(name, isAsked) {
   field(name).parentElement?.toggleAttribute("hidden", !isAsked);
 }
 
-/** @param {Diversion[]} proposals */
+/** @param {Proposal[]} proposals */
 function proposed(proposals) {
   const steps = new Set(proposals.map(({ action, prefix, rule }) => (rule ? `filter ${prefix} (${rule})` : `${action} ${prefix}`)));
   const warning = proposals.some(({ action }) => action === "blackhole") ? ` ${KINDS.blackhole.effect}` : "";
@@ -109,24 +122,27 @@ export function takeOrders(cluster, floor) {
   /**
    * Its `doubts` are the orders that it has sent with no answer. What is known of each is told if the dialog closes.
    * The ledger takes only one try at each, so `spans` has the times that they asked for. `warned` has the losses that it has shown.
-   * @type {{kind: OrderKind, attack: string | undefined, proposals: object[] | undefined, only: string | undefined, meant: string, warned: Set<string>, key: string, closed: AbortController, doubts: Map<string, string>, spans: Map<string, Set<number | undefined>>, issuedKeys: Map<string, string>} | undefined}
+   * @type {{kind: OrderKind, attack: string | undefined, proposals: Proposal[] | undefined, only: string | undefined, meant: string, warned: Set<string>, key: string, closed: AbortController, doubts: Map<string, string>, spans: Map<string, Set<number | undefined>>, issuedKeys: Map<string, string>} | undefined}
    */
   let draft;
 
   document.addEventListener("click", ({ target }) => {
     if (!(target instanceof HTMLElement) || !target.dataset["order"]) return;
     const kind = /** @type {OrderKind} */ (target.dataset["order"]);
-    const { attack = "", prefix = "", meant = "", only } = target.dataset;
-    const { verb, effect, needs, lasts, timeLabel = "For" } = KINDS[kind];
+    const { attack = "", prefix = "", meant = "", only: route, undo } = target.dataset;
+    const [isUndo, only] = [undo !== undefined, kind === "release" ? route : undefined];
+    const { verb, effect, needs, lasts, timeLabel = "For" } = { ...KINDS[kind], ...(isUndo && { verb: "Take back", effect: UNDO }) };
     // The key makes an order count once, to however many servers it must be sent.
     const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
     draft?.closed.abort();
-    const proposals = kind === "confirm" ? mitigation.proposals(attack).map(({ prefix, action, rule }) => ({ prefix, action, rule })) : undefined;
+    /** A row's button approves that row, and a wide diversion's the blocks inside it too. @param {Diversion} own */
+    const isMeant = (own) => !isUndo && (!route || ((own.rule ?? own.action) === route && bits(own.prefix).startsWith(bits(prefix))));
+    const proposals = kind === "confirm" ? mitigation.proposals(attack).filter(isMeant).map(({ prefix, action, rule }) => ({ prefix, action, rule })) : undefined;
     draft = { kind, key, proposals, only: only || undefined, meant, warned: new Set(), attack: needs === "attack" ? attack : undefined, closed: new AbortController(), doubts: new Map(), spans: new Map(), issuedKeys: new Map() };
     const { closed, doubts } = draft;
     closed.signal.onabort = () => doubts.forEach((known, id) => warn(id, known));
-    show(byId("order-title"), needs === "attack" ? `${verb} ${attack} on ${words.victim({ victim: prefix || null })}` : only ? `${verb} only “${only}”` : verb);
-    show(byId("order-effect"), only ? RELEASE_OF_ONE : effect, kind === "confirm" && proposed(mitigation.proposals(attack)));
+    show(byId("order-title"), needs === "attack" ? `${verb}${isUndo ? " the release or dismissal of" : ""} ${attack} on ${words.victim({ victim: prefix || null })}` : only ? `${verb} only “${only}”` : verb);
+    show(byId("order-effect"), only ? RELEASE_OF_ONE : effect, proposals && proposed(proposals));
     show(byId("order-give"), verb);
     show(byId("order-lasts"), only ? "Withhold it from open attacks for" : timeLabel);
     show(byId("order-error"));
@@ -162,25 +178,28 @@ export function takeOrders(cluster, floor) {
     const given = (name) => (!field(name).disabled && field(name).value.trim()) || undefined;
     const { kind, attack, proposals, only, meant, warned, key, closed, doubts, spans, issuedKeys } = draft;
     const prefix = given("prefix");
+    const what = [field("give").textContent, attack ?? prefix, only && `(${only})`].filter(Boolean).join(" ");
     let up_to;
-    if ((kind === "release" && prefix) || kind === "pause") {
+    if (PREVIEWED.includes(kind) && (prefix || kind === "pause")) {
       field("give").ariaDisabled = "true";
-      const lost = await losses(cluster, prefix, only);
+      const lost = await preview(cluster, { kind, prefix, only });
       if (closed.signal.aborted) return;
       field("give").ariaDisabled = null;
+      // The field may have been edited meanwhile, and only what it shows may be sent.
+      if (given("prefix") !== prefix) return;
       if (lost instanceof Refusal) return show(byId("order-error"), lost.message);
-      up_to = prefix && lost.up_to;
-      // A pause is meant for later attacks too, and in a campaign those never stop coming.
-      const unseen = (!prefix && warned.size ? lost.lasting : lost.lines).filter((line) => !warned.has(line));
+      if (kind === "release") up_to = lost.up_to;
+      // Only a release is about certain attacks. For the other orders, a campaign would never stop bringing news.
+      const unseen = lost.losses.filter(({ text, for_good }) => !warned.has(text) && (kind === "release" || for_good || !warned.size));
       if (unseen.length) {
-        lost.lines.forEach((line) => warned.add(line));
+        const lines = new Set([...unseen, ...lost.losses].map(({ text }) => text));
+        lines.forEach((line) => warned.add(line));
         show(byId("order-error"));
-        return showLosses([...new Set([...unseen, ...lost.lines])], lost.summary, meant === prefix ? "" : meant);
+        return showLosses([...lines], lost.summary, meant === prefix ? "" : meant);
       }
     }
     const id = `${key} ${prefix}`;
     const order = { kind, attack, key, prefix, only, up_to, proposals, for_s: Number(given("for")) || undefined, by: given("by"), note: given("note") };
-    const what = [KINDS[kind].verb, attack ?? prefix, only && `(${only})`].filter(Boolean).join(" ");
     // The tab keeps the token that it reads with, so anybody who sits down at it could order with that.
     const post = { token: given("token") ?? "", body: JSON.stringify(order), cancelled: closed.signal };
     const wasInDoubt = doubts.has(id);

@@ -4,6 +4,9 @@ import { isInForce, isPartial } from "./mitigation.js";
 import { bits, isCovered } from "./prefixes.js";
 import * as words from "./words.js";
 
+/** Of the routes that are in force. */
+const NAMED = 3;
+
 /** @typedef {{look: "done" | "plain" | "waits", text: string}} Outcome */
 
 /**
@@ -33,7 +36,7 @@ export function outcomeOf(given, page) {
  * @param {DiversionPage} page
  * @returns {Outcome}
  */
-function effectOf({ kind, prefix, only, attack, by }, page) {
+function effectOf({ kind, prefix, only, attack, by, approves }, page) {
   const net = prefix ? bits(prefix) : "";
   /** @param {Diversion} done */
   const isInside = (done) => bits(done.prefix).startsWith(net);
@@ -47,10 +50,7 @@ function effectOf({ kind, prefix, only, attack, by }, page) {
     if (wider.size) return { look: "waits", text: `It is still under ${[...wider].join(" and ")}, which must be released whole.` };
     return { look: "plain", text: prefix ? "Nothing inside it is in force." : "Nothing is in force." };
   }
-  if (kind === "confirm") {
-    const why = reasons(page.waiting.filter((done) => done.attacks.includes(attack ?? "") && done.state !== "refused"));
-    return why.length ? { look: "waits", text: `It is ${why.join("; ")}.` } : { look: "plain", text: "" };
-  }
+  if (kind === "confirm") return confirmed(attack ?? "", approves?.proposals ?? [], page);
   if (kind === "dismiss") {
     const own = page.diversions.filter((done) => done.attacks.includes(attack ?? ""));
     if (own.some(({ state }) => state === "withdrawing")) return { look: "waits", text: "Not all is withdrawn yet." };
@@ -66,6 +66,26 @@ function effectOf({ kind, prefix, only, attack, by }, page) {
   const isWhole = isCovered(net, routes.map((done) => bits(done.prefix)));
   const text = `It is ${[isWhole ? "in force" : routes.length > 0 && "in force in part", ...why].filter(Boolean).join("; ") || "not in force yet"}.`;
   return { look: isWhole && !why.length ? "done" : "waits", text };
+}
+
+/**
+ * It tells of what was approved, and of no other proposal.
+ * @param {string} attack
+ * @param {Proposal[]} approved none if the order only takes back a release or a dismissal
+ * @param {DiversionPage} page
+ * @returns {Outcome}
+ */
+function confirmed(attack, approved, page) {
+  /** @param {Proposal} own @param {Diversion} done */
+  const isThat = (own, done) => done.prefix === own.prefix && done.action === own.action && (own.rule?.includes("adaptive") || (done.rule ?? null) === (own.rule ?? null));
+  const stays = page.diversions.filter(({ state }) => state !== "withdrawing");
+  const waiting = page.waiting.filter((done) => done.attacks.includes(attack));
+  const why = reasons(waiting.filter((done) => (approved.length ? approved.some((own) => isThat(own, done)) : done.state !== "proposed") || words.overruled(done)));
+  /** A blackhole takes the place of a diversion. @param {Proposal} own */
+  const isOut = (own) => stays.some((done) => isThat(own, done) || (own.action === "divert" && done.action === "blackhole" && done.prefix === own.prefix));
+  if (why.length || !approved.every(isOut)) return { look: "waits", text: `It is ${why.join("; ") || "not in force"}.` };
+  const routes = new Set((approved.length ? stays.filter((done) => approved.some((own) => isThat(own, done))) : stays).map((done) => `${done.action} ${done.prefix}`));
+  return routes.size ? { look: "done", text: `In force: ${words.someOf([...routes], NAMED)}.` } : { look: "plain", text: "Nothing is in force there." };
 }
 
 /** @param {Diversion[]} waiting */

@@ -6,8 +6,9 @@ import { el, table } from "./dom.js";
 import { Evidence } from "./evidence.js";
 import { expect, expectationFields } from "./expected-view.js";
 import { checkbox, input, openForm } from "./form-dialog.js";
+import { preview } from "./losses.js";
 import { follow, warn } from "./notices.js";
-import { floodOf, orderButton } from "./order.js";
+import { floodOf, undoButton } from "./order.js";
 import * as words from "./words.js";
 
 /** An attack's first sizes are too low to dismiss it at, or to set a ceiling by. */
@@ -39,7 +40,7 @@ export class RemarksSection {
       (!dismissed || ended_ms === null) && button("dismiss", "Not an attack"),
       button("note", "Add a note"),
       dismissed && el("span", { "data-key": "dismissed" }, `A false alarm, said ${dismissed.by} at ${words.date(dismissed.at_ms)} UTC`),
-      dismissed && el("span", { "data-key": "undo" }, orderButton("confirm", attack, "Take that back")),
+      dismissed && el("span", { "data-key": "undo" }, undoButton(attack)),
     ];
   }
 
@@ -87,21 +88,28 @@ export async function dismiss(cluster, floor, { id, began_ms }) {
   if (!flood) return warn(`dismiss ${id}`, `${id} cannot be dismissed just now, since no server lists its attacks in all regions.`);
   const { attacks, missed } = flood;
   const [attack] = attacks;
+  const [lost, expected] = await Promise.all([preview(cluster, { kind: "dismiss", attacks: attacks.map(({ id }) => id).join() }), cluster.get("/v1/expectations")]);
+  const losses = lost instanceof Refusal ? [] : lost.losses;
+  const isOpen = attacks.some(({ ended_ms }) => ended_ms === null);
   /** @type {import("./expected-view.js").Terms | undefined} */
   const row = offer?.expectation;
+  /** @type {import("./expected-view.js").Expectation | undefined} the row that this one would replace */
+  const standing = expected?.expectations?.find((/** @type {import("./expected-view.js").Terms} */ own) => own.prefix === row?.prefix && own.traffic === row?.traffic);
+  const leftS = standing && Math.ceil((standing.expires_ms - floor.time()) / 1000);
   if (row) {
-    row.ceiling_pps = Math.max(row.ceiling_pps, ...attacks.map(({ peak_pps }) => TIMES_THE_PEAK * peak_pps));
-    row.ceiling_bps = Math.max(row.ceiling_bps, ...attacks.map(({ peak_bps }) => TIMES_THE_PEAK * peak_bps));
+    row.ceiling_pps = Math.max(row.ceiling_pps, standing?.ceiling_pps ?? 0, ...attacks.map(({ peak_pps }) => TIMES_THE_PEAK * peak_pps));
+    row.ceiling_bps = Math.max(row.ceiling_bps, standing?.ceiling_bps ?? 0, ...attacks.map(({ peak_bps }) => TIMES_THE_PEAK * peak_bps));
   }
   const effect = [
     "It stays on record as a false alarm, and is left out of its customer's reports.",
     attack.victim && "Its routes and rules are withdrawn. Other attacks and manual orders keep theirs.",
-    attacks.some(({ ended_ms }) => ended_ms === null) && "It is an attack again if another vector joins, or its peak triples.",
+    isOpen ? "It is an attack again if another vector joins, or its peak triples." : attack.victim && "It has ended, so those do not return if you take this back.",
   ];
   const fields = [
     el("ul", { id: "dismissed-attacks" }, ...attacks.map((it) => el("li", {}, `${it.id}: ${words.vectors(it)}, with a sure peak of ${words.size(it.peak_bps, it.peak_pps)}`))),
+    losses.length > 0 && el("div", { class: "stale", role: "alert" }, "It takes away:", el("ul", {}, ...losses.map(({ text }) => el("li", {}, text)))),
     missed && el("p", { class: "stale", role: "alert" }, `${words.outOfReach(missed)}, and may have further attacks of this flood.`),
-    ...(row ? [checkbox("Expect this traffic. Other floods here stay attacks", "expects", { checked: "" }), ...expectationFields(row)] : []),
+    ...(row ? [checkbox("Expect this traffic. Other floods here stay attacks", "expects", isOpen ? { checked: "" } : {}), ...expectationFields(row, leftS)] : []),
     !row && attack.victim && el("p", { class: "quiet" }, "Its samples show no single kind of traffic. You can name that under ", el("a", { href: "#/expected" }, "Expected"), "."),
     input("Note", "note", { maxlength: 200 }),
   ];

@@ -97,9 +97,11 @@ export const length = (prefix) => Number(prefix.split("/")[1]);
 
 /** @param {Diversion} diversion which the API also calls refused if a person's order holds it back */
 export function mitigation({ action, state, reason }) {
-  const overruled = state === "refused" && reason?.match(/^(released|paused|dismissed) by /)?.[1];
-  return state === "announced" ? DONE[action] : `${action} ${overruled || state}`;
+  return state === "announced" ? DONE[action] : `${action} ${overruled({ state, reason }) || state}`;
 }
+
+/** What a person's order has done to a route that a policy asks for. @param {Pick<Diversion, "state" | "reason">} diversion */
+export const overruled = ({ state, reason }) => state === "refused" && reason?.match(/^(released|paused|dismissed) by /)?.[1];
 
 /** @param {Order} order */
 export function order({ kind, prefix, only, rule, attack, note }) {

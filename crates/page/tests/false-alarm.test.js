@@ -109,7 +109,7 @@ test("a dismissal is taken back on the page", limit, async () => {
   assert.match(floodwatch(`dismiss ${id}`), /It stays open/);
   await until(() => !isDiverted(id));
   await go(`#/attack/${id}`);
-  await page.getByRole("button", { name: "Take that back" }).click();
+  await page.getByRole("button", { name: "Take that back" }).first().click();
   await page.locator("#order-token").fill(site.noorsToken);
   await page.keyboard.press("Enter");
   await until(() => isDiverted(id));

@@ -82,7 +82,7 @@ test("the page says what the router has", { timeout: 900_000 }, async (t) => {
 
   await step("a mistyped prefix is named", async () => {
     await give(/^Divert/, { prefix: "10.0.300.0/24" });
-    await shows("#order-error", /^"10.0.300.0\/24" is not a prefix, such as 203.0.113.0\/24$/);
+    await shows("#order-error", /^"10.0.300.0\/24" is not a prefix or an address, such as 203.0.113.0\/24$/);
   });
 
   await step("an order is sent while a cancelled one waits, and each is told of by its prefix", async () => {
@@ -152,7 +152,7 @@ test("the page says what the router has", { timeout: 900_000 }, async (t) => {
     await go("#/mitigation");
     await routerHas("fragment");
     await give(/^Release 10.0.2.7 .*port 123/);
-    await shows("#order-losses", "weakens or ends the protection of 1 attack");
+    await shows("#order-losses", /leaves 1 attack with less protection/);
     await page.check("#order-anyway").then(() => page.click("#order-give"));
     await shows("#notice .plain", /port 123.*It is withdrawn/);
     await routerHas("sport 123", false);
@@ -176,6 +176,7 @@ test("the page says what the router has", { timeout: 900_000 }, async (t) => {
     await go("#/mitigation");
     site.controller.kill("SIGKILL");
     await give(/^Release$/, { prefix: "10.0.10.0/24" });
+    await page.check("#order-anyway").then(() => page.click("#order-give"));
     await shows("#notice .waits", /is recorded.*No controller has confirmed.*ams-1 is down/);
     await site.restartServer(0);
     while (!(await page.reload().then((answer) => answer.ok(), () => false))) await sleep(200);

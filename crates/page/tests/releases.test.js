@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { ATTACK, CONTROLLER, ROUTE, limit, start } from "./stage.js";
 
-const neighbour = (host) => ({ id: `eu-${host}-1`, victim: `203.0.113.${host}/32`, customer: null });
+const neighbour = (host) => ({ text: `the protection of eu-${host}-1 on 203.0.113.${host}` });
 
 /** At the view Mitigation. `sent` has the `Authorization` of each order. */
 async function startAtRoutes(t, more) {
@@ -23,57 +23,43 @@ async function startAtRoutes(t, more) {
 }
 
 test("an attack that begins while a release's warning is open is asked about too", limit, async (t) => {
-  const { page, world, shows, sent, give, insist } = await startAtRoutes(t, { unprotected: [2, 3].map(neighbour), up_to: { eu: 4 } });
+  const { page, world, shows, sent, give, insist } = await startAtRoutes(t, { losses: [2, 3].map(neighbour), up_to: { eu: 4 } });
   await give("release", ROUTE.prefix);
   await shows("#order-losses", "eu-3-1");
-  world.unprotected.push(neighbour(4));
+  world.losses.push(neighbour(4));
   await insist();
   await shows("#order-losses li:first-child", "eu-4-1");
   assert.equal(sent.length, 0);
-  world.unprotected.shift();
+  world.losses.shift();
   const [order] = await Promise.all([page.waitForRequest("**/v1/admin/orders"), insist()]);
   assert.deepEqual(order.postDataJSON().up_to, { eu: 4 });
 });
 
-test("the release of a prefix that is flooded in two regions names both attacks", limit, async (t) => {
-  const unprotected = ["eu-1-1", "us-1-1"].map((id) => ({ id, victim: ROUTE.prefix }));
-  const { page, shows } = await startAtRoutes(t, { unprotected, diversions: [{ ...ROUTE, attacks: ["eu-1-1", "us-1-1"] }] });
-  await page.click("td [data-order=release]");
-  await page.click("#order-give");
-  await shows("#order-losses", /eu-1-1.*us-1-1/);
-});
-
-test("the release of a flooded prefix names its attack, and that of a host the policy's route around it", limit, async (t) => {
-  const { page, world, shows, sent, give } = await startAtRoutes(t, { unprotected: [{ id: "eu-1-1", victim: ROUTE.prefix }], withdrawn: [{ ...ROUTE, by: "noor" }] });
+test("a warning is for one prefix, and another gets its own", limit, async (t) => {
+  const { page, world, shows, sent, give } = await startAtRoutes(t, { losses: [neighbour(1)] });
   await give("release", ROUTE.prefix);
-  await shows("#order-losses", /leaves 1 attack unprotected.*eu-1-1 on 203.0.113.0\/24/);
-  Object.assign(world, { unprotected: [ATTACK], withdrawn: [{ ...ROUTE, attacks: [ATTACK.id] }] });
+  await shows("#order-losses", "eu-1-1");
+  world.losses.push({ text: "divert 203.0.113.0/24" });
   await page.fill("#order-prefix", "203.0.113.7");
   await page.click("#order-give");
-  await shows("#order-losses", /eu-1-1 on 203.0.113.7.*divert 203.0.113.0\/24/);
-  assert.equal(sent.length, 0);
-});
-
-test("a release names the unconfirmed flood under its route", limit, async (t) => {
-  const { shows, sent, give } = await startAtRoutes(t, { unconfirmed: ["203.0.113.9/32"] });
-  await give("release", ROUTE.prefix);
-  await shows("#order-losses", "unconfirmed flood on 203.0.113.9");
+  await shows("#order-losses", /eu-1-1.*divert 203.0.113.0\/24/);
   assert.equal(sent.length, 0);
 });
 
 test("a pause counts and names what it takes, and asks again for a new manual route but not for a new attack", limit, async (t) => {
-  const manual = (net) => ({ ...ROUTE, prefix: `203.0.${net}.0/24`, by: "noor" });
-  const { page, world, shows, until, sent, insist } = await startAtRoutes(t, { unprotected: [2, 3].map(neighbour), withdrawn: [manual(113)] });
+  const manual = (net) => ({ text: `divert 203.0.${net}.0/24, from noor, for good`, for_good: true });
+  const summary = "This leaves 2 attacks unprotected. It withdraws 1 manual route.";
+  const { page, world, shows, until, sent, insist } = await startAtRoutes(t, { summary, losses: [manual(113), ...[2, 3].map(neighbour)] });
   await page.click("[data-order=pause]");
   const warning = /Manual diversions, blackholes and filters end for good.*Let no policy act for/s;
   assert.match(await page.innerText("#order"), warning);
   await page.click("#order-give");
   await shows("#order-losses", /leaves 2 attacks unprotected. It withdraws 1 manual route.*113.0\/24, from noor, for good.*eu-2-1/);
-  world.withdrawn.push(manual(114));
+  world.losses.push(manual(114));
   await insist();
   await shows("#order-losses li:first-child", "203.0.114.0/24");
   assert.equal(sent.length, 0);
-  world.unprotected.push(neighbour(4));
+  world.losses.push(neighbour(4));
   await insist();
   await until(() => sent.length);
 });
@@ -102,19 +88,11 @@ test("a diversion is amber until every controller and every zone has carried it 
   await shows("#notice .done", "It is in force.");
 });
 
-test("the release of a wide prefix lists the routes inside it", limit, async (t) => {
-  const withdrawn = [112, 113, 114].map((net) => ({ ...ROUTE, prefix: `203.0.${net}.0/24`, by: "noor" }));
-  const { shows, sent, give } = await startAtRoutes(t, { withdrawn });
-  await give("release", "203.0.112.0/22");
-  await shows("#order-losses", /divert 203.0.112.0\/24.*noor.*113.0\/24.*114.0\/24/);
-  assert.equal(sent.length, 0);
-});
-
-test("a release warns of a zone that its preview lacks", limit, async (t) => {
-  const answer = ({ pathname }) => (pathname === "/v1/release-preview" ? { incomplete: true, missed: ["us"] } : undefined);
-  const { shows, give } = await startAtRoutes(t, { answer });
+test("an order of which no server gives a preview is asked about", limit, async (t) => {
+  const { shows, sent, give } = await startAtRoutes(t, { answer: ({ pathname }) => (pathname === "/v1/release-preview" ? 404 : undefined) });
   await give("release", ROUTE.prefix);
-  await shows("#order-losses", "zone us");
+  await shows("#order-losses", "no server says");
+  assert.equal(sent.length, 0);
 });
 
 test("the release of a mistyped prefix is refused, and warns of nothing", limit, async (t) => {
@@ -166,7 +144,7 @@ test("signing out of one tab signs out of the others", limit, async (t) => {
 });
 
 test("on a phone a release's warning and its buttons are in view, and no time is offered twice", limit, async (t) => {
-  const { page, shows, give } = await startAtRoutes(t, { unprotected: [ATTACK, ...[2, 3, 4, 5, 6].map(neighbour)] });
+  const { page, shows, give } = await startAtRoutes(t, { losses: [1, 2, 3, 4, 5, 6].map(neighbour) });
   await page.setViewportSize({ width: 375, height: 667 });
   await give("release", ROUTE.prefix);
   await shows("#order-losses", "eu-6-1");

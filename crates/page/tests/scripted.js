@@ -16,7 +16,7 @@ after(() => browser.close());
 export async function open(t, { token, host = "127.0.0.1", browserTime = SERVER_TIME } = {}) {
   const streams = [];
   let serverTime = SERVER_TIME;
-  const world = { attacks: [], unconfirmed: [], vantages: [], coverage: {}, diversions: [], waiting: [], past: [], orders: [], controllers: [], unprotected: [], withdrawn: [], prefixes: [], offered_bps: [], discarded_bps: [], leaking: [], historyFails: false };
+  const world = { attacks: [], unconfirmed: [], vantages: [], coverage: {}, diversions: [], waiting: [], past: [], orders: [], controllers: [], summary: "", losses: [], prefixes: [], offered_bps: [], discarded_bps: [], leaking: [], historyFails: false };
   const servers = [0, 1].map((index) =>
     createServer(async (request, response) => {
       response.setHeader("Access-Control-Allow-Origin", "*").setHeader("Access-Control-Allow-Headers", "Authorization");

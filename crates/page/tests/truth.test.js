@@ -282,8 +282,8 @@ test("an attack's Release reaches every piece of its route", limit, async (t) =>
 });
 
 test("a release that would bare another customer's attack names it, and waits for a second word", limit, async (t) => {
-  const unprotected = [ATTACK, { id: "eu-2-1", victim: "203.0.113.200/32", customer: "<b>bank" }];
-  const { page, world, shows, until } = await startAtAttack(t, ATTACK, { diversions: [{ ...ROUTE, attacks: [ATTACK.id] }], unprotected });
+  const losses = ["eu-1-1 on 203.0.113.7", "eu-2-1 on 203.0.113.200 (<b>bank)"].map((attack) => ({ text: `the protection of ${attack}` }));
+  const { page, world, shows, until } = await startAtAttack(t, ATTACK, { diversions: [{ ...ROUTE, attacks: [ATTACK.id] }], losses });
   let orders = 0;
   world.answer = ({ pathname }) => void (orders += Number(pathname === "/v1/admin/orders"));
   await page.click(".actions [data-order=release]");
@@ -298,7 +298,7 @@ test("a release that would bare another customer's attack names it, and waits fo
 });
 
 test("a release from an ended attack names the same victim's next attack", limit, async (t) => {
-  const world = { diversions: [{ ...ROUTE, attacks: [ATTACK.id] }], unprotected: [{ ...ATTACK, id: "eu-3-1" }] };
+  const world = { diversions: [{ ...ROUTE, attacks: [ATTACK.id] }], losses: [{ text: "the protection of eu-3-1" }] };
   const { page, shows } = await startAtAttack(t, { ...ATTACK, ended_ms: ATTACK.began_ms + 1000 }, world);
   await page.click(".actions [data-order=release]");
   await page.click("#order-give");

@@ -24,8 +24,10 @@ pub use crate::api::maintenance::{
 };
 pub use crate::api::order_key::{FirstTry, order_nonce};
 pub use crate::api::orders::{ORDER_EXPIRES, ORDER_STAMP, order_lasts, read_order};
+pub use crate::api::other_zones;
 pub use crate::api::portal::{needs_a_token, with_portal};
 pub use crate::api::prefixes::Selection as PrefixSelection;
+pub use crate::api::preview::{Preview, Question as PreviewQuestion, Selection as PreviewSelection};
 pub use crate::api::provision::{
     EditOptions, MAX_BODY_BYTES as MAX_EDIT_BYTES, ROUTERS_MOVED, ROW_STAMP, read_body as read_edit,
     request as edit_request,

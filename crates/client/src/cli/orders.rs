@@ -9,7 +9,7 @@ use floodwatch_model::attack::AttackId;
 use floodwatch_model::flowspec::Match;
 use floodwatch_model::groups::prefix_or_address;
 use floodwatch_model::mitigation::{NewOrder, Order, OrderKind};
-use floodwatch_model::route::Treatment;
+use floodwatch_model::route::{ExactRoute, Treatment};
 use ipnet::IpNet;
 
 use super::admin::in_turn;
@@ -33,8 +33,8 @@ Examples:
         /// Discard its traffic instead
         #[arg(long)]
         blackhole: bool,
-        /// Do not ask before a blackhole that is wider than a /24 or /48
-        #[arg(long, requires = "blackhole")]
+        /// Do not ask before it displaces a route, or blackholes several customers or more than a /24 or /48
+        #[arg(long)]
         yes: bool,
         /// Such as 90s, 30m, 2h or 7d [default: until it is released]
         #[arg(long = "for", value_name = "TIME", value_parser = seconds)]
@@ -71,8 +71,8 @@ Examples:
     /// Order every controller to withdraw a prefix's routes and rules (needs an operator's token)
     #[command(after_help = "\
 A later attack on the prefix is mitigated as usual. So is one that is still open when the order expires.
-It first names the attacks and unconfirmed floods that would lose their protection, and the other routes that would
-go. At a terminal it then asks.
+It first names the attacks and unconfirmed floods that would lose their protection, the manual orders that would end,
+and the other routes that would go. At a terminal it then asks. `confirm` takes it back for an open attack.
 
 Examples:
   floodwatch release --config admin.toml 203.0.113.0/24
@@ -168,49 +168,40 @@ impl Giver {
 }
 
 pub async fn run(command: Command) -> Result<ExitCode> {
-    let (mut up_to, mut only, mut rule) = (None, None, None);
-    let (kind, prefix, attack, for_s, giver) = match command {
+    let (order, yes, giver) = match command {
         Command::Diversions(args) => return diversions::run(args).await.map(|()| ExitCode::SUCCESS),
         Command::Divert { prefix, blackhole, yes, for_s, giver } => {
-            if blackhole && !yes {
-                confirm_width(prefix, giver.is_a_person())?;
-            }
-            (
-                if blackhole { OrderKind::Blackhole } else { OrderKind::Divert },
-                Some(prefix),
-                None,
-                for_s,
-                giver,
-            )
+            let kind = if blackhole { OrderKind::Blackhole } else { OrderKind::Divert };
+            (NewOrder { prefix: Some(prefix), for_s, ..giver.order(kind) }, yes, giver)
         }
-        Command::Filter { prefix, rule: args, dry_run, yes, for_s, giver } => {
-            let (client, own) = (giver.cluster.client()?, *rule.insert(args.rule(prefix)?));
+        Command::Filter { prefix, rule, dry_run, yes, for_s, giver } => {
+            let (client, rule) = (giver.cluster.client()?, rule.rule(prefix)?);
             if dry_run {
-                return filter::print_preview(&client, prefix, own, giver.json)
+                return filter::print_preview(&client, prefix, rule, giver.json)
                     .await
                     .map(|()| ExitCode::SUCCESS);
             }
-            let asks = !yes && giver.is_a_person();
             if !giver.json {
-                write!(io::stderr(), "{}", filter::warning(&client, prefix, own).await)?;
+                write!(io::stderr(), "{}", filter::warning(&client, prefix, rule).await)?;
             }
-            if own.filter == Match::default() && !yes && !asks {
-                confirm_width(prefix, false)?;
-            }
-            ensure!(!asks || agrees("Announce it?")?, "nothing was ordered");
-            (OrderKind::Filter, Some(prefix), None, for_s, giver)
+            (
+                NewOrder { prefix: Some(prefix), rule: Some(rule), for_s, ..giver.order(OrderKind::Filter) },
+                yes,
+                giver,
+            )
         }
-        Command::Release { prefix, all, only: route, yes, for_s, giver } => {
-            only = route;
-            up_to = losses::warn(&giver.cluster.client()?, prefix, only, !yes && giver.is_a_person()).await?;
-            (if all { OrderKind::Pause } else { OrderKind::Release }, prefix, None, for_s, giver)
+        Command::Release { prefix, all, only, yes, for_s, giver } => {
+            let kind = if all { OrderKind::Pause } else { OrderKind::Release };
+            (NewOrder { prefix, only, for_s, ..giver.order(kind) }, yes, giver)
         }
-        Command::Resume(giver) => (OrderKind::Resume, None, None, None, giver),
+        Command::Resume(giver) => (giver.order(OrderKind::Resume), false, giver),
         Command::Confirm { attack, yes, giver } => return confirm::run(&attack, yes, &giver).await,
-        Command::Acknowledge { attack, giver } => (OrderKind::Acknowledge, None, Some(attack), None, giver),
+        Command::Acknowledge { attack, giver } => {
+            (NewOrder { attack: Some(attack), ..giver.order(OrderKind::Acknowledge) }, false, giver)
+        }
     };
-    let client = giver.cluster.client()?;
-    let order = NewOrder { prefix, attack, for_s, up_to, only, rule, ..giver.order(kind) };
+    let (client, kind) = (giver.cluster.client()?, order.kind);
+    let order = agreed(&client, order, yes, &giver).await?;
     let order = give(&client, order).await?;
     if giver.json {
         write_json_line(&mut io::stdout(), &order)?;
@@ -242,13 +233,26 @@ pub(super) async fn give(client: &Client, mut order: NewOrder) -> Result<Order> 
     }
 }
 
-fn confirm_width(prefix: IpNet, asks: bool) -> Result<()> {
-    let widest = if prefix.addr().is_ipv4() { 24 } else { 48 };
-    ensure!(
-        prefix.prefix_len() >= widest || (asks && agrees(&format!("Discard all traffic to {prefix}?"))?),
-        "nothing was ordered: a blackhole that is wider than a /{widest} needs --yes"
-    );
-    Ok(())
+/// Shows what the order takes away, and asks a person. A script is refused a wide blackhole unless it says `yes`.
+async fn agreed(client: &Client, mut order: NewOrder, yes: bool, giver: &Giver) -> Result<NewOrder> {
+    let (kind, asks) = (order.kind, !yes && giver.is_a_person());
+    let matches_all =
+        kind == OrderKind::Blackhole || order.rule.is_some_and(|rule| rule.filter == Match::default());
+    if let Some(prefix) = order.prefix.filter(|_| matches_all && !yes && !asks) {
+        let widest = if prefix.addr().is_ipv4() { 24 } else { 48 };
+        ensure!(
+            !ExactRoute { prefix, treatment: Treatment::Blackhole }.is_wide(),
+            "nothing was ordered: a blackhole that is wider than a /{widest} needs --yes"
+        );
+    }
+    if kind.announces() || matches!(kind, OrderKind::Release | OrderKind::Pause) {
+        let has_agreed = losses::warn(client, &mut order, asks).await?;
+        ensure!(
+            kind != OrderKind::Filter || !asks || has_agreed || agrees("Announce it?")?,
+            "nothing was ordered"
+        );
+    }
+    Ok(order)
 }
 
 pub(super) fn agrees(question: &str) -> Result<bool> {

@@ -1,6 +1,8 @@
 //! What has come of an order, and so the exit code of the command that gave it.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
+use std::iter::successors;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,6 +11,8 @@ use anyhow::{Result, ensure};
 use floodwatch_model::mitigation::{
     ControllerStatus, Diversion, DiversionPage, DiversionState, Order, OutputStatus,
 };
+use floodwatch_model::route::{ExactRoute, Treatment};
+use ipnet::IpNet;
 use tokio::time::sleep;
 
 use super::diversions;
@@ -84,24 +88,45 @@ fn is_taken(order: &Order, page: &DiversionPage) -> bool {
         takes_routes(output) && output.session.map_or(output.error.is_none(), |own| own.established)
     };
     let needs_output = page.controllers.iter().flat_map(|own| &own.outputs).any(takes_routes);
-    let is_ordered = |row: &&Diversion| {
-        let routes = order.route().zip(row.route().filter(|_| row.output.is_some()));
-        routes.is_some_and(|(ordered, own)| {
-            own.treatment == ordered.treatment && ordered.prefix.contains(&own.prefix)
-        })
-    };
     let has_sent = |controller: &ControllerStatus| {
-        let mut rows =
-            page.rows().filter(|row| row.controller == controller.name).filter(is_ordered).peekable();
-        match rows.peek() {
-            Some(_) => rows.any(Diversion::is_at_output),
-            None => !is_refused_by(controller, order, page),
+        let rows = Vec::from_iter(page.rows().filter(|row| row.controller == controller.name));
+        match (order.route(), order.approves.as_ref().filter(|own| !own.proposals.is_empty())) {
+            (Some(route), _) => {
+                is_at_an_output(route, &rows).unwrap_or(!is_refused_by(controller, order, page))
+            }
+            // A blackhole takes the place of a diversion that was approved with it.
+            (None, Some(approval)) => {
+                approval.proposals.iter().any(|&own| is_at_an_output(own, &rows) == Some(true))
+            }
+            (None, None) => true,
         }
     };
     let can_act = |own: &ControllerStatus| {
         has_order(own) && (!needs_output || own.outputs.iter().any(works)) && has_sent(own)
     };
     page.controllers.is_empty() || page.controllers.iter().any(can_act)
+}
+
+/// Whether one output has the route, or every piece into which the rules have cut it. None if no output has a row for it.
+fn is_at_an_output(route: ExactRoute, rows: &[&Diversion]) -> Option<bool> {
+    let carries_it_out = |own: ExactRoute| match route.treatment {
+        Treatment::Adaptive { .. } => own.treatment.filter().is_some(),
+        treatment => own.treatment == treatment,
+    };
+    let mut by_output = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for row in rows.iter().filter(|row| row.output.is_some() && route.prefix.contains(&row.prefix)) {
+        if row.route().is_some_and(carries_it_out) {
+            *by_output.entry(&row.output).or_default().entry(row.prefix).or_default() |= row.is_at_output();
+        }
+    }
+    // A policy's route inside a piece says nothing of that piece.
+    let has_all = |pieces: &BTreeMap<IpNet, bool>| {
+        let is_inside_another = |prefix: &IpNet| {
+            successors(prefix.supernet(), IpNet::supernet).any(|wide| pieces.contains_key(&wide))
+        };
+        pieces.iter().all(|(prefix, &is_taken)| is_taken || is_inside_another(prefix))
+    };
+    by_output.values().map(has_all).max()
 }
 
 fn is_settled(page: &DiversionPage) -> bool {
@@ -167,6 +192,40 @@ mod tests {
         {
             assert!(!is_taken_with(state, taken_ms), "{state}");
         }
+    }
+
+    /// Each row is a prefix, an action and a state.
+    fn is_taken_among(order: serde_json::Value, rows: &[(&str, &str, &str)]) -> bool {
+        let row = |&(prefix, action, state): &(&str, &str, &str)| {
+            json!({"prefix": prefix, "action": action, "state": state, "controller": "ams", "attacks": [],
+                "output": (state != "refused").then_some("edge")})
+        };
+        let page = json!({
+            "controllers": [{"name": "ams", "up": true, "has_order": true, "heard_ms": 1, "outputs": []}],
+            "diversions": Vec::from_iter(rows.iter().map(row)), "waiting": [], "past": [], "orders": []});
+        is_taken(&from_value(order).unwrap(), &from_value(page).unwrap())
+    }
+
+    #[test]
+    fn a_diversion_is_not_taken_while_its_own_route_or_a_piece_of_it_is_queued() {
+        let order = json!({"id": 1, "kind": "divert", "prefix": "10.0.0.0/23", "by": "noc", "given_ms": 1, "up_to": {}});
+        for (first, second, expected) in [
+            (("10.0.0.0/23", "queued"), ("10.0.1.0/24", "announced"), false),
+            (("10.0.0.0/25", "queued"), ("10.0.1.0/24", "announced"), false),
+            (("10.0.0.0/25", "announced"), ("10.0.1.0/24", "announced"), true),
+            (("10.0.0.0/23", "announced"), ("10.0.1.0/24", "queued"), true),
+        ] {
+            let rows = [first, second].map(|(prefix, state)| (prefix, "divert", state));
+            assert_eq!(is_taken_among(order.clone(), &rows), expected, "{rows:?}");
+        }
+    }
+
+    #[test]
+    fn a_confirmation_is_taken_only_once_an_output_has_what_it_approves() {
+        let order = json!({"id": 1, "kind": "confirm", "prefix": "10.0.0.7/32", "attack": "r0-1-1", "by": "noc",
+            "given_ms": 1, "up_to": {}, "approves": {"proposals": [{"prefix": "10.0.0.0/24", "action": "divert"}]}});
+        assert!(!is_taken_among(order.clone(), &[("10.0.0.7/32", "divert", "refused")]));
+        assert!(is_taken_among(order, &[("10.0.0.0/24", "divert", "announced")]));
     }
 
     #[test]

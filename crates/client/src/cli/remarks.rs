@@ -13,7 +13,7 @@ use serde_json::json;
 
 use super::flood::{self, Given};
 use super::orders::{Giver, agrees, give, seconds};
-use super::{expect, write_json_line};
+use super::{expect, losses, write_json_line};
 use crate::{Client, table, words};
 
 #[derive(clap::Subcommand)]
@@ -90,6 +90,7 @@ async fn dismiss(id: &AttackId, expect_s: Option<u32>, yes: bool, giver: &Giver)
         }
         None => None,
     };
+    losses::warn_of_dismissal(&client, attacks.iter().map(|attack| &attack.id)).await?;
     let lines = String::from_iter(attacks.iter().map(|attack| format!("  {}\n", as_seen(attack))));
     ensure!(!asks || agrees(&format!("{lines}Dismiss it as a false alarm?"))?, "nothing was dismissed");
     let dismissal = |attack: &Attack| NewOrder {

@@ -240,9 +240,10 @@ impl Intake {
                     return Ok(Some(Renewal::Reports));
                 }
             }
-            Input::Seniors(seniors, _) => {
+            Input::Seniors(seniors, twins) => {
                 (self.is_reading_seniors, self.has_seniors) = (false, true);
                 plan.on_seniors(&seniors);
+                plan.on_twins(&twins.unwrap_or_default());
             }
             Input::Proof(clocks, statuses) => {
                 self.is_proving = false;
@@ -485,7 +486,7 @@ impl Intake {
             });
         }
         if !std::mem::replace(&mut self.is_reading_seniors, true) {
-            let (client, me) = (self.client.clone(), self.me.clone());
+            let (client, me, wanted) = (self.client.clone(), self.me.clone(), plan.wanted_twins());
             let contested =
                 plan.receivers().into_values().filter(|_| !self.has_seniors || plan.has_queue()).collect();
             let (pause, patience) = if self.has_seniors {
@@ -495,7 +496,7 @@ impl Intake {
             };
             self.tasks.spawn(async move {
                 sleep(pause).await;
-                let seniors = timeout(patience, read_seniors(&client, &me, contested)).await;
+                let seniors = timeout(patience, read_seniors(&client, &me, contested, wanted)).await;
                 let (seniors, twins) = seniors.ok().and_then(Result::ok).unzip();
                 Input::Seniors(seniors.unwrap_or_default(), twins)
             });

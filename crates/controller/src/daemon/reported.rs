@@ -8,6 +8,7 @@ use floodwatch_model::time::UnixMs;
 use smol_str::SmolStr;
 
 use crate::listing::{ReportedRoute, Senior, Seniors, Twin};
+use crate::plan::WantedTwins;
 
 #[derive(Clone)]
 pub struct Identity {
@@ -38,13 +39,15 @@ pub async fn last_run(client: &Client, name: &str) -> Result<LastRun, Error> {
     Ok(LastRun { routes: routes_of(&own).collect(), heard_at: own.last.heard_ms, report: own.last.report })
 }
 
-/// It reads their routes only at the `contested` receivers.
+/// It reads the seniors' routes only at the `contested` receivers, and the twins' only as far as they are `wanted`.
 pub async fn read_seniors(
     client: &Client,
     me: &Identity,
     contested: BTreeSet<SmolStr>,
+    wanted: WantedTwins,
 ) -> Result<(Seniors, Vec<Twin>), Error> {
-    let (page, mut all): (ControllerPage, _) = (client.fetch("/v1/controllers").await?, Seniors::new());
+    let (mut page, mut all): (ControllerPage, _) = (client.fetch("/v1/controllers").await?, Seniors::new());
+    let other_zones = std::mem::take(&mut page.other_zones);
     for (name, receivers) in seniors(page.clone(), me) {
         let LastReport { heard_ms, report, .. } = &page.controllers[&name];
         let list = if !receivers.is_disjoint(&contested) {
@@ -65,12 +68,24 @@ pub async fn read_seniors(
             all.insert(receiver, senior);
         }
     }
-    let twin = |(name, last): (String, LastReport)| Twin {
-        is_up: last.up,
-        is_older: me.is_younger_than(&name, &last),
-        incidents: last.report.incidents,
-    };
-    Ok((all, page.controllers.into_iter().filter(|(name, _)| *name != me.name).map(twin).collect()))
+    let mut twins = Vec::new();
+    for (name, last) in page.controllers.into_iter().filter(|(name, _)| *name != me.name) {
+        let (is_older, sees_more) = (me.is_younger_than(&name, &last), wanted.sees_more(&last.report));
+        let list: Option<ControllerRoutes> = match wanted.needs_routes(&name, &last) {
+            true => client.fetch(&format!("/v1/controllers/{name}")).await.ok(),
+            false => None,
+        };
+        let (routes, incidents) = (list.map(|list| routes_of(&list).collect()), last.report.incidents);
+        twins.push(Twin { name, is_up: last.up, is_older, sees_more, incidents, routes });
+    }
+    twins.extend(other_zones.into_iter().map(|(name, list)| Twin {
+        name,
+        is_up: list.last.up,
+        sees_more: true,
+        routes: Some(routes_of(&list).collect()),
+        ..Twin::default()
+    }));
+    Ok((all, twins))
 }
 
 /// The receivers at which each other controller leads, by its name.

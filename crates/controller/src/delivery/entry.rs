@@ -38,6 +38,8 @@ pub struct Entry {
     pub waits_for_facts: Option<u64>,
     /// It is not announced until a senior controller is known to have it too, or to have left room for it.
     pub waits_for_senior: bool,
+    /// Whether only a controller that follows other regions still wants it. Its withdrawal waits for that.
+    pub is_needed_by_twin: bool,
     /// Whether it has changed since its row was made.
     pub is_unlisted: bool,
 }
@@ -168,7 +170,7 @@ impl Entry {
 
     /// What must be sent for it next, and from when. With no `repeat`, the output needs no reminders.
     pub fn job(&self, stage: Stage, repeat: Option<Duration>) -> Option<(Urgency, Mono)> {
-        if self.flight != Flight::None {
+        if self.flight != Flight::None || self.is_needed_by_twin {
             return None;
         }
         let at_once = Mono::default();
@@ -225,6 +227,7 @@ impl Entry {
         if self.is_leaving(stage) {
             let why = match self.tenure {
                 Tenure::Evicted => Some("its place in the budget was needed"),
+                _ if self.is_needed_by_twin => Some("another controller still needs it at this receiver"),
                 _ if wanted.is_some() => Some("another action replaces it"),
                 _ => self.reason.as_ref().map(|reason| reason.words.as_str()),
             };

@@ -51,6 +51,8 @@ pub struct Register {
     /// What an older controller was last known to have at the same receiver, if one is up.
     senior: Option<BTreeSet<Target>>,
     deferring: BTreeSet<Target>,
+    /// What controllers that follow other regions want at the same receiver.
+    needed_by_twins: BTreeSet<(Target, Action)>,
     uncarried: usize,
     /// The entries whose rows are out of date. A new route changes four times on its way, and needs only one row.
     unlisted: VecDeque<Target>,
@@ -152,19 +154,24 @@ impl Register {
 
     /// A hold that has stood still here may be over at another controller, which has then withdrawn the route under the
     /// key that both share. So once a hold is overdue, its route is said again only while the region is unknown and it is no
-    /// blackhole, and then it gets a key of its own. Returns whether nothing of the event is left to send.
+    /// blackhole, and then it gets a key of its own. A controller that no longer `hears_orders` repeats no blackhole
+    /// either, since a twin may have withdrawn it for a person. Returns whether nothing of the event is left to send.
     pub fn spare_overdue(
         &mut self,
         event: &mut Event,
         now: UnixMs,
+        hears_orders: bool,
         is_running: impl Fn(&RegionName) -> bool,
     ) -> bool {
         let mut is_spared = |route: &Route, is_repeat: bool| {
             let Some(entry) = self.entries.get_mut(&route.target) else { return false };
             let held = entry.desired.wanted.as_ref().filter(|wanted| wanted.is_held);
             let is_overdue = held.and_then(|wanted| wanted.held_until).is_some_and(|until| until <= now);
-            let may_lapse = route.measure.action == Action::Blackhole || is_running(&route.cause.region);
-            let is_spared = is_overdue && is_repeat && may_lapse;
+            let is_spared = is_repeat
+                && match route.measure.action {
+                    Action::Blackhole => is_overdue || !hears_orders,
+                    Action::Divert | Action::Flowspec => is_overdue && is_running(&route.cause.region),
+                };
             if !is_spared {
                 entry.may_be_revived = is_overdue;
             }
@@ -282,6 +289,15 @@ impl Register {
         }
     }
 
+    /// None of these is withdrawn for now, unless another route needs its place.
+    pub fn set_needed_by_twins(&mut self, needed: BTreeSet<(Target, Action)>, effects: &mut Effects) {
+        let old = std::mem::replace(&mut self.needed_by_twins, needed);
+        let changed = old.symmetric_difference(&self.needed_by_twins).map(|&(target, _)| target);
+        for target in Vec::from_iter(changed.filter(|target| self.entries.contains_key(target))) {
+            self.change(target, effects, |_| {});
+        }
+    }
+
     /// Gives each free place to the highest rank that waits for one. Call it before looking for jobs.
     pub fn fill_places(&mut self, effects: &mut Effects) {
         while let Some((target, step)) =
@@ -299,6 +315,9 @@ impl Register {
                 Step::Evict => entry.tenure = Tenure::Evicted,
                 Step::Spare => entry.tenure = Tenure::AsDesired,
             });
+        }
+        if self.places.iter().any(|places| !places.waiting.is_empty()) {
+            self.set_needed_by_twins(BTreeSet::new(), effects);
         }
     }
 
@@ -482,6 +501,9 @@ impl Register {
             (entry.sent.clone(), entry.strays.clone(), entry.is_leaving(self.stage));
         let outcome = change(&mut entry);
         self.tidy(&mut entry, effects);
+        let is_needed = |sent: &Sent| self.needed_by_twins.contains(&(target, sent.route.measure.action));
+        entry.is_needed_by_twin =
+            entry.desired.wanted.is_none() && entry.sent.iter().chain(&entry.strays).any(is_needed);
         if entry.is_leaving(self.stage) != was_leaving {
             entry.retry = None;
         }

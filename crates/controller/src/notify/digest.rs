@@ -130,6 +130,11 @@ impl Digest {
         singles.chain(self.campaigns.iter().map(of_campaign))
     }
 
+    pub fn rename(&mut self, incident: &str, name: &SmolStr) {
+        let its_own = self.singles.values_mut().filter(|own| own.incident() == incident);
+        its_own.for_each(|own| own.incident = Some(name.clone()));
+    }
+
     /// Drops, with no notice, each incident that has had a flood of any other customer.
     pub fn keep_customers(&mut self, is_theirs: impl Fn(Option<&str>) -> bool) {
         let has = |flood: &Flood| is_theirs(flood.customer.as_deref());

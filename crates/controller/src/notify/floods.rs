@@ -9,6 +9,7 @@ use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{RegionStatus, VerdictPage};
 use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_model::unconfirmed::UnconfirmedPage;
+use serde::Deserialize;
 use smol_str::SmolStr;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -43,7 +44,16 @@ pub struct Change {
 
 enum Read {
     Sizes(Option<GrowthPage>),
-    Unconfirmed(Option<UnconfirmedPage>),
+    Unconfirmed(Option<UnconfirmedList>),
+}
+
+#[derive(Default, Deserialize)]
+struct UnconfirmedList {
+    #[serde(flatten)]
+    page: UnconfirmedPage,
+    /// Whether a hub has missed a zone.
+    #[serde(default)]
+    incomplete: bool,
 }
 
 enum History {
@@ -105,7 +115,7 @@ impl Floods {
         floods.read_unconfirmed();
         if !with_unconfirmed {
             // Former rules may have had some told of, which must end.
-            floods.reads.spawn(async { Read::Unconfirmed(Some(UnconfirmedPage::default())) });
+            floods.reads.spawn(async { Read::Unconfirmed(Some(UnconfirmedList::default())) });
         }
         floods
     }
@@ -312,12 +322,12 @@ impl Floods {
         Change { lane: Lane::Attacks, floods, is_replaced: false }
     }
 
-    fn on_unconfirmed(&mut self, page: UnconfirmedPage) -> Change {
+    fn on_unconfirmed(&mut self, UnconfirmedList { page, incomplete }: UnconfirmedList) -> Change {
         let statuses = self.subscription.board().statuses(clock::now());
         let unheard = statuses.into_iter().filter(|status| !is_heard(status)).map(|status| status.region);
-        let now = self.cluster_time.unwrap_or_default();
+        let (now, unheard) = (self.cluster_time.unwrap_or_default(), unheard.collect());
         let ended =
-            unconfirmed::update(&mut self.unconfirmed, page, &self.record.open, &unheard.collect(), now);
+            unconfirmed::update(&mut self.unconfirmed, page, incomplete, &self.record.open, &unheard, now);
         self.is_read[Lane::Unconfirmed as usize] = true;
         Change { lane: Lane::Unconfirmed, floods: ended, is_replaced: true }
     }

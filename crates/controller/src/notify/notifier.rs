@@ -9,6 +9,7 @@ use floodwatch_model::time::{Mono, UnixMs};
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+use super::customers::Spellings;
 use super::digest::{Digest, Scale};
 use super::floods::{Change, Lane, Open};
 use super::incidents::{OpenIncident, OpenIncidents, TwinIncidents};
@@ -40,9 +41,15 @@ pub struct Notifier {
     /// Those of other notifiers, which it ends too.
     #[serde(default)]
     adopted: OpenIncidents,
-    /// Those that a twin which is up still has open.
+    /// Those that a twin which is up has opened itself, and still has open.
     #[serde(skip)]
     open_at_twin: BTreeSet<SmolStr>,
+    /// Those that a twin has open in a region which this controller does not follow.
+    #[serde(skip)]
+    open_beyond: BTreeSet<SmolStr>,
+    /// Those that it has opened, and that no twin has been seen to have. Their ends are left to no senior.
+    #[serde(default)]
+    told_alone: BTreeSet<SmolStr>,
     /// Those that a twin's report lists, and that this one has had too. The report of one that is down never changes.
     #[serde(default)]
     known_of_twins: BTreeSet<SmolStr>,
@@ -60,6 +67,9 @@ pub struct Notifier {
     pub audience: SmolStr,
     #[serde(default)]
     pub customers: Option<Vec<String>>,
+    /// Names in its table that meant a customer with another case before 0.9.0, and still do.
+    #[serde(default)]
+    pub spellings: Spellings,
     /// The cluster's time since when it has followed the floods, and no message has been rejected.
     since_ms: Option<UnixMs>,
     #[serde(skip)]
@@ -132,9 +142,26 @@ impl Notifier {
     ) -> bool {
         let digest = &mut self.digests[lane as usize];
         let mut notices = digest.poll(unread, Scale { critical_bps: keys.critical_bps() }, now);
-        notices.retain(|notice| {
-            notice.event != Step::Ended
-                || !self.adopted.get(&notice.incident).is_some_and(|theirs| theirs.may_lie_in(unread))
+        // A twin may have named it after an attack that had ended before this notifier began.
+        for place in 0..notices.len() {
+            let Notice { event: Step::Began, campaign: false, incident, floods, .. } = &notices[place] else {
+                continue;
+            };
+            let theirs =
+                self.adopted.iter().find(|(_, theirs)| floods.iter().any(|own| theirs.is_about(own)));
+            if let Some((name, _)) = theirs.filter(|_| !self.adopted.contains_key(incident)) {
+                let own = incident.clone();
+                digest.rename(&own, name);
+                notices.iter_mut().filter(|it| it.incident == own).for_each(|it| it.incident = name.clone());
+            }
+        }
+        notices.retain(|Notice { event, incident, .. }| {
+            let is_left_to_twin = *event == Step::Ended && self.open_beyond.contains(incident);
+            if is_left_to_twin {
+                _ = (self.told_alone.remove(incident), self.told_late.remove(incident));
+            }
+            let may_go_on = self.adopted.get(incident).is_some_and(|theirs| theirs.may_lie_in(unread));
+            !(is_left_to_twin || *event == Step::Ended && may_go_on)
         });
         for end in notices.iter_mut().filter(|notice| notice.event == Step::Ended) {
             if let Some(theirs) = self.adopted.remove(&end.incident) {
@@ -177,7 +204,16 @@ impl Notifier {
     pub fn incidents(&self) -> OpenIncidents {
         let ends = self.unsent.iter().filter(|own| own.notice.event == Step::Ended);
         let ending = ends.map(|own| OpenIncident::named(own.notice.clone(), UnixMs(0)));
-        ending.chain(self.adopted.clone()).chain(self.digests.iter().flat_map(Digest::incidents)).collect()
+        let adopted = self
+            .adopted
+            .clone()
+            .into_iter()
+            .map(|(name, own)| (name, OpenIncident { is_adopted: true, ..own }));
+        let all = ending.chain(adopted).chain(self.digests.iter().flat_map(Digest::incidents));
+        all.map(|(name, own)| {
+            (name.clone(), OpenIncident { is_told_alone: self.told_alone.contains(&name), ..own })
+        })
+        .collect()
     }
 
     pub fn adopt(&mut self, theirs: OpenIncidents) {
@@ -198,6 +234,7 @@ impl Notifier {
         incidents.retain(|name, _| names.contains(name));
         self.adopt(incidents);
         self.told_late.extend(removed.told_late.intersection(&names).cloned());
+        self.told_alone.extend(removed.told_alone.intersection(&names).cloned());
         for (own, theirs) in
             [(&mut self.unsent, &mut removed.unsent), (&mut self.refused, &mut removed.refused)]
         {
@@ -214,8 +251,13 @@ impl Notifier {
     /// Takes on each incident of this lane that twins report, once. A twin that is `up` ends those that are over by itself.
     /// Returns whether there is anything new to save.
     pub fn on_twins(&mut self, twins: &TwinIncidents, lane: Lane, open: &Open, keys: &Common) -> bool {
-        let TwinIncidents { up, down } = twins;
-        self.open_at_twin = up.keys().cloned().collect();
+        let TwinIncidents { up, down, beyond, known_to_twins } = twins;
+        // Two that have adopted one incident must not wait for each other.
+        self.open_at_twin =
+            up.iter().filter(|(_, own)| !own.is_adopted).map(|(name, _)| name.clone()).collect();
+        self.open_beyond.clone_from(beyond);
+        self.adopted.retain(|name, _| !beyond.contains(name));
+        self.told_alone.retain(|name| !known_to_twins.contains(name));
         self.known_of_twins.retain(|name| up.contains_key(name) || down.contains_key(name));
         let mut new = OpenIncidents::new();
         for (name, theirs) in up
@@ -267,7 +309,8 @@ impl Notifier {
                 false => own.notice.floods.iter().all(|flood| its_regions.contains(&flood.region)),
             };
             // The senior knows nothing of a second try, whose end must follow its beginning.
-            let is_own = own.refusal.is_some() || self.told_late.contains(&own.notice.incident);
+            let is_own = own.refusal.is_some()
+                || [&self.told_late, &self.told_alone].iter().any(|told| told.contains(&own.notice.incident));
             own.senior_reports = (hears_of_it && !is_own && notifying.since_ms <= own.as_of_ms)
                 .then(|| own.senior_reports.unwrap_or(0) + usize::from(is_new_report));
         }
@@ -342,6 +385,9 @@ impl Notifier {
             if std::mem::replace(&mut self.is_refusing, refusal.is_some()) {
                 self.since_ms = self.since_ms.max(Some(self.polled_ms));
             }
+            if own.notice.event == Step::Began && refusal.is_none() {
+                self.told_alone.insert(own.notice.incident.clone());
+            }
             self.settle(own, refusal);
         }
         self.pause = (2 * self.pause).clamp(PAUSE, LONGEST_PAUSE);
@@ -351,6 +397,7 @@ impl Notifier {
     fn settle(&mut self, own: Waiting, refusal: Option<String>) {
         if own.notice.event == Step::Ended {
             self.told_late.remove(&own.notice.incident);
+            self.told_alone.remove(&own.notice.incident);
         }
         if refusal.is_some() && own.refusal.is_none() {
             self.refused.push_back(Waiting { refusal, ..own });

@@ -19,7 +19,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
-use super::customers::{self, Customers};
+use super::customers::{self, Customers, Spellings};
 use super::digest::GATHER_FOR;
 use super::floods::{Change, Floods, Lane};
 use super::incidents::{TwinIncidents, decode};
@@ -29,11 +29,14 @@ use super::record::Record;
 use super::services::Failure;
 use super::{Channel, Channels, table_of};
 use crate::listing::{Seniors, Twin};
+use crate::rules::notify::Common;
 use crate::shared_list::SharedList;
 
 const FILE: &str = "notifications";
 /// Each version only adds to the last, and what an older file lacks has a default.
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
+/// From this version on, a customer's name is matched exactly.
+const EXACT_NAMES: u32 = 4;
 const TICK: Duration = Duration::from_millis(100);
 /// After a save, or a review of the floods' routes, the next waits this many times as long as that took, so that a campaign
 /// costs little.
@@ -130,6 +133,8 @@ struct Saved<N = Notifiers, R = Record> {
 struct Task {
     notifiers: Notifiers,
     channels: Channels,
+    /// Each channel's, with the customers that its names mean.
+    keys: BTreeMap<SmolStr, Common>,
     /// None while there is nobody to tell.
     floods: Option<Floods>,
     /// Each with its channel's name and destination.
@@ -168,6 +173,8 @@ async fn run(
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     settings.mark_changed();
     loop {
+        // Floods that were read now could not be given to a table whose customer is not known yet.
+        let needs_list = task.notifiers.values().any(|own| own.spellings.needs_list());
         tokio::select! {
             changed = settings.changed() => match changed {
                 Ok(()) => {
@@ -181,7 +188,7 @@ async fn run(
                 let (last, heard_at) = last_run.borrow().clone();
                 task.on_last_run(&last, heard_at, is_blank.then(|| settings.borrow().clone()));
             }
-            Some(change) = async { Some(task.floods.as_mut()?.next().await) } => task.on_change(&change),
+            Some(change) = async { Some(task.floods.as_mut()?.next().await) }, if !needs_list => task.on_change(&change),
             Some(sent) = task.sending.join_next() => task.on_sent(sent.expect("a delivery does not panic")),
             Some(Ok(saved)) = saving.join_next() => task.on_saved(saved),
             _ = ticks.tick() => {
@@ -208,11 +215,14 @@ async fn run(
 }
 
 fn load(file: &Path) -> Result<Saved> {
-    let saved: Saved = match std::fs::read(file) {
+    let mut saved: Saved = match std::fs::read(file) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Saved::default()),
         json => serde_json::from_slice(&json?)?,
     };
     ensure!((1..=VERSION).contains(&saved.version), "it has version {}", saved.version);
+    for notifier in saved.notifiers.values_mut().filter(|_| saved.version < EXACT_NAMES) {
+        notifier.spellings = Spellings::of_earlier_release(notifier.customers.clone().unwrap_or_default());
+    }
     Ok(saved)
 }
 
@@ -285,6 +295,7 @@ impl Task {
         let renamed =
             former_names(&removed, channels.iter().filter(|(name, _)| !notifiers.contains_key(*name)));
         self.misnamed.clear();
+        self.keys.clear();
         for (name, channel) in &channels {
             // A renamed table keeps its messages, and a mended address is owed what the wrong one was.
             let former = renamed
@@ -293,7 +304,8 @@ impl Task {
                 .or_else(|| removed.keys().find(|own| table_of(own) == table_of(name)));
             let inherit = || former.map(|own| removed[own].saved_copy()).unwrap_or_default();
             let notifier = notifiers.entry(name.clone()).or_insert_with(inherit);
-            notifier.set_destination(&channel.destination, &channel.keys);
+            self.keys.insert(name.clone(), notifier.spellings.applied_to(&channel.keys));
+            notifier.set_destination(&channel.destination, &self.keys[name]);
             (notifier.audience, notifier.customers) =
                 (channel.audience.clone(), channel.keys.customers.clone());
             notifier.retry_now();
@@ -301,7 +313,7 @@ impl Task {
         for (_, own) in removed.iter().filter(|(name, _)| !renamed.values().any(|former| former == name)) {
             let mut joined = own.saved_copy();
             for (name, heir) in notifiers.iter_mut().filter(|(_, heir)| heir.destination == own.destination) {
-                heir.take_over(&mut joined, &channels[name].keys);
+                heir.take_over(&mut joined, &self.keys[name]);
             }
         }
         let with_unconfirmed = channels.values().any(|channel| channel.keys.unconfirmed_from_bps().is_some());
@@ -315,12 +327,15 @@ impl Task {
     /// The prefix list can be long, so it is read only to check tables' customers, or to tell of routes.
     fn needs_customers(&self, has_routes: bool) -> bool {
         self.channels.values().any(|channel| has_routes || channel.keys.customers.is_some())
+            || self.notifiers.values().any(|own| own.spellings.needs_list())
     }
 
     fn on_customers(&mut self, customers: Option<Arc<Customers>>) {
         let former = std::mem::take(&mut self.misnamed);
-        for (name, channel) in &self.channels {
-            let names = channel.keys.customers.as_deref();
+        for (name, notifier) in &mut self.notifiers {
+            self.is_unsaved |= customers.as_ref().is_some_and(|all| notifier.spellings.on_list(all));
+            self.keys.insert(name.clone(), notifier.spellings.applied_to(&self.channels[name].keys));
+            let names = self.keys[name].customers.as_deref();
             if let Some(words) = customers.as_ref().zip(names).and_then(|(all, names)| all.misnamed(names)) {
                 if former.get(name) != Some(&words) {
                     tracing::warn!("in notify.{name}: {words}");
@@ -336,7 +351,7 @@ impl Task {
         let (open, unread) = (floods.open(change.lane), floods.unread_regions());
         self.is_unsaved |= !change.floods.is_empty() || change.is_replaced && change.lane == Lane::Attacks;
         for (name, notifier) in &mut self.notifiers {
-            notifier.on_change(change, open, &unread, &self.channels[name].keys, clock::now().mono);
+            notifier.on_change(change, open, &unread, &self.keys[name], clock::now().mono);
         }
     }
 
@@ -356,19 +371,23 @@ impl Task {
             self.read_until = caught_up_at.or(self.read_until).or(floods.record.since_ms);
         }
         let (now, regions) = (clock::now().mono, BTreeSet::from_iter(floods.record.places.keys().cloned()));
+        let followed = &regions | &unread;
         for (name, notifier) in &mut self.notifiers {
-            let channel = self.channels[name].clone();
+            let (channel, keys) = (self.channels[name].clone(), &self.keys[name]);
             // An attack that it has not read of yet would pass for one that is over.
             let twins = twins
                 .as_ref()
-                .map(|all| TwinIncidents::of(all.iter().filter(|own| own.is_up || has_read_all), &channel));
+                .map(|all| {
+                    TwinIncidents::of(all.iter(), &channel.audience, channel.receiver.is_some(), &followed)
+                })
+                .map(
+                    |own| if has_read_all { own } else { TwinIncidents { down: Default::default(), ..own } },
+                );
             for lane in [Lane::Attacks, Lane::Unconfirmed] {
                 if let Some(time) = floods.cluster_time.filter(|_| floods.is_read(lane)) {
-                    self.is_unsaved |= twins
-                        .iter()
-                        .any(|own| notifier.on_twins(own, lane, floods.open(lane), &channel.keys));
                     self.is_unsaved |=
-                        notifier.poll(lane, floods.open(lane), &unread, &channel.keys, now, time);
+                        twins.iter().any(|own| notifier.on_twins(own, lane, floods.open(lane), keys));
+                    self.is_unsaved |= notifier.poll(lane, floods.open(lane), &unread, keys, now, time);
                 }
             }
             self.is_unsaved |=

@@ -275,6 +275,7 @@ fn a_liars_floods_are_never_critical_and_hide_no_attack() {
 }
 
 mod customers;
+mod twins;
 mod unconfirmed;
 
 #[test]
@@ -620,24 +621,6 @@ fn an_incident_passes_from_region_to_region_and_ends_with_all_its_floods() {
         assert_eq!((notice.incident.as_str(), notice.floods.len()), ("ams-1-1-0", 4));
         assert!(title.contains(" in ams and fra and lon, "), "{title}");
     }
-}
-
-#[test]
-#[should_panic = "two ends"]
-fn known_bug_a_late_twin_ends_an_incident_of_several_regions_under_two_names() {
-    let mut rig = Rig::new("");
-    let first = Flood { id: "ams-1-1".parse().ok(), region: "ams".parse().unwrap(), ..rig.flood(1, GIGA) };
-    rig.set(&first);
-    let last = rig.begin(1, GIGA);
-    rig.wait(9);
-    rig.end(&first);
-    rig.wait(9);
-    let twins = TwinIncidents { down: std::mem::take(&mut rig.notifier).incidents(), ..Default::default() };
-    rig.restart();
-    rig.notifier.on_twins(&twins, Lane::Attacks, &rig.open[0], &rig.keys);
-    rig.wait(9);
-    rig.end(&last);
-    assert!(rig.wait(9).len() < 2, "two ends");
 }
 
 #[test]

@@ -20,10 +20,11 @@ const INCIDENTS_PER_ROUTER: usize = 2;
 const ALLOWANCE_LASTS: Duration = Duration::from_hours(1);
 
 /// Brings the `open` unconfirmed floods up to date, and returns those that have ended or become `attacks`. Those of the
-/// `unheard` regions do not end, since nobody can tell.
+/// `unheard` regions do not end, since nobody can tell. Nor does one that a page leaves out if that `is_incomplete`.
 pub fn update(
     open: &mut Open,
     page: UnconfirmedPage,
+    is_incomplete: bool,
     attacks: &Open,
     unheard: &BTreeSet<RegionName>,
     now: UnixMs,
@@ -47,7 +48,7 @@ pub fn update(
     for (key, flood) in gone {
         if let confirmed_as @ Some(_) = attack_of(&flood) {
             over.push((key, Flood { ended_ms: Some(now), confirmed_as, ..flood }));
-        } else if unheard.contains(&flood.region) {
+        } else if unheard.contains(&flood.region) || is_incomplete && !ended.contains_key(&key) {
             open.insert(key, flood);
         } else {
             over.extend(ended.remove_entry(&key));

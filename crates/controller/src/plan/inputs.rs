@@ -233,14 +233,19 @@ impl Plan {
 
     fn set_cluster_time(&mut self, time: UnixMs) {
         let now = self.effects.now;
-        let last = self.cluster_time.replace((time, now.mono));
-        self.recovery.has_gap |= last.is_some_and(|(_, at)| now.mono.since(at) > 2 * LEASE);
+        self.recovery.has_gap |= self.cluster_time.is_some() && !self.hears_orders();
+        self.cluster_time = Some((time, now.mono));
         self.planner.cluster_time = time;
         let skew_ms = time.0.cast_signed() - now.wall.0.cast_signed();
         if self.skew_ms.is_none_or(|saved| saved.abs_diff(skew_ms) >= SKEW_WORTH_SAVING_MS) {
             self.skew_ms = Some(skew_ms);
             self.effects.facts.push(Fact::Skew(skew_ms));
         }
+    }
+
+    /// Whether the cluster has just vouched for its list of orders.
+    pub(super) fn hears_orders(&self) -> bool {
+        self.cluster_time.is_some_and(|(_, at)| self.effects.now.mono.since(at) <= 2 * LEASE)
     }
 
     pub fn cluster_now(&self) -> Option<UnixMs> {
@@ -410,6 +415,9 @@ impl Plan {
 
     fn note_removed(&mut self, statuses: &[RegionStatus]) {
         let listed = BTreeSet::from_iter(statuses.iter().map(|status| &status.region));
+        if !self.regions.iter().eq(listed.iter().copied()) {
+            self.regions = listed.iter().copied().cloned().collect();
+        }
         self.removed.retain(|region, _| !listed.contains(region));
         for (region, _) in self.history.marks().filter(|(region, _)| !listed.contains(region)) {
             self.removed.entry(region.clone()).or_insert(Told::again(None, self.effects.now.mono));
@@ -478,7 +486,7 @@ impl Plan {
         let rate = |pps: Option<u64>, bps: Option<u64>| Rate { pps: pps.unwrap_or(0), bps: bps.unwrap_or(0) };
         for changed in changed {
             self.edit_attack(&changed.id, changed.victim, |attack| {
-                attack.add_vectors(&changed.vectors, &changed.source_ports);
+                attack.set_recorded_vectors(&changed.vectors, &changed.source_ports);
                 attack.routers = attack.routers.max(changed.routers);
                 let peak = Rate { pps: changed.peak_pps, bps: changed.peak_bps };
                 attack.raise_peaks(peak, rate(changed.peak_reported_pps, changed.peak_reported_bps));

@@ -11,8 +11,9 @@ mod outlets;
 mod recovery;
 mod reported;
 mod trials;
+mod twins;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodwatch_client::Seen;
 use floodwatch_model::controller_report::ListRow;
@@ -30,6 +31,8 @@ use self::escalation::Escalation;
 use self::recovery::Recovery;
 pub use self::trials::Trial;
 use self::trials::Trials;
+use self::twins::Obeyed;
+pub use self::twins::WantedTwins;
 use crate::delivery::{Delivery, Link, Outlet, Stage, Told, Trail};
 use crate::effects::Effects;
 use crate::event::{Ending, MAX_VICTIMS_NAMED, News};
@@ -63,6 +66,9 @@ pub struct Plan {
     skew_ms: Option<i64>,
     /// When each region was last known, by the cluster's clock.
     watched: BTreeMap<RegionName, UnixMs>,
+    /// Those that the cluster last listed.
+    regions: BTreeSet<RegionName>,
+    obeyed_for_twins: Obeyed,
     /// The regions that are no longer listed, and when their last verdicts were looked for.
     removed: BTreeMap<RegionName, Told>,
     /// The plan's own way through the verdicts that came while it was not listening.
@@ -206,6 +212,7 @@ impl Plan {
         self.settle();
         self.stage = self.stage.max(self.recovery.stage_without_cluster(self.effects.now.mono, self.rules()));
         let (mut outgoing, cluster_time) = (Outgoing::default(), self.cluster_now());
+        let hears_orders = self.hears_orders();
         for outlet in self.outlets.values_mut() {
             if let Some(reports) = &mut outlet.reports {
                 reports.skip_idle_clears(cluster_time, &mut self.effects);
@@ -228,6 +235,7 @@ impl Plan {
                 if outlet.register.spare_overdue(
                     &mut delivery.event,
                     cluster_time.unwrap_or_default(),
+                    hears_orders,
                     is_running,
                 ) {
                     outlet.on_outcome(&delivery, &Ok(()), &mut self.effects);

@@ -143,6 +143,8 @@ impl Plan {
                 .map(|skew_ms| (UnixMs(now.wall.0.saturating_add_signed(skew_ms)), now.mono)),
             skew_ms: state.skew_ms,
             watched: BTreeMap::new(),
+            regions: Default::default(),
+            obeyed_for_twins: BTreeMap::new(),
             removed: BTreeMap::new(),
             history: Trail::new(None, if state.is_incomplete { Start::Recent } else { Start::Next }),
             catches_up_until: None,

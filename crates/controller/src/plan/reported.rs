@@ -26,7 +26,8 @@ impl Plan {
     /// Fills in what a later run needs to know.
     pub fn add_to(&self, report: &mut ControllerReport) {
         (report.receivers, report.delivered) = (self.receivers(), self.delivered());
-        report.refusals = self.refusals();
+        report.regions.clone_from(&self.regions);
+        (report.refusals, report.next_displaced) = (self.refusals(), self.planner.next_displaced().collect());
         report.ended_orders = match self.recovery.has_orders {
             true => EndedOrder::all_of(self.orders()).collect(),
             false => self.recovery.ended_orders.clone(),

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
+use floodwatch_model::controller_report::Displacement;
 use floodwatch_model::mitigation::Action;
 use foldhash::HashMap;
 use ipnet::IpNet;
@@ -235,6 +236,13 @@ impl Tables {
     }
 
     /// Gathers one kind of regrants from all tables.
+    pub fn next_displaced(&self) -> impl Iterator<Item = Displacement> {
+        self.outputs.iter().flat_map(|(name, Output { profile, table })| {
+            let of = |&by| Some(Displacement { output: name.clone(), by, route: table.next_displaced(by)? });
+            profile.actions.keys().filter_map(of)
+        })
+    }
+
     pub fn regrants(&self, of: fn(&Table) -> Vec<Regrant>) -> Vec<Regrant> {
         self.outputs.values().flat_map(|output| of(&output.table)).collect()
     }

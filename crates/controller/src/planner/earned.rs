@@ -182,15 +182,11 @@ impl StepRoutes<'_> {
     /// A merged rule covers addresses that have no flood, so it must be one that spares their traffic. They would also
     /// share a rate limit with the flood.
     fn role_of_rule(&self, prefix: IpNet) -> Role {
-        let Self { case, step, releases, .. } = *self;
+        let Self { case, step, .. } = *self;
         let route = step.on(prefix);
-        let releases_merged = |order: &&Order| {
-            order.only.is_some_and(|only| only.is_like(route.treatment))
-                && order.prefix.is_some_and(|released| released.contains(&prefix))
-        };
         match step.need {
             Need::Spare { .. } => Role::Spare,
-            Need::Plain if step.measure.rate_bps.is_none() && !releases.iter().any(releases_merged) => {
+            Need::Plain if step.measure.rate_bps.is_none() => {
                 let rule = Target { prefix, filter: route.treatment.filter() };
                 case.rules.merge_limit(rule).map_or(Role::Plain, Role::Mergeable)
             }

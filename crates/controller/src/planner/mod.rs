@@ -24,6 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use floodwatch_model::attack::AttackId;
+use floodwatch_model::controller_report::Displacement;
 use floodwatch_model::mitigation::{Diversion, DiversionState, Order, OrderKind};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::UnixMs;
@@ -34,7 +35,7 @@ pub use self::desired::Change;
 use self::desired::{Tables, desired};
 pub use self::grants::possible_routes;
 pub use self::holds::{Clocks, Holds, is_fully_watched, is_watched};
-pub use self::orders::{Orders, ordered_route, routes_of};
+pub use self::orders::{Orders, ordered_route, routes_of, takes};
 pub use self::request::{Class, Desired, Ground, Rank, Reason, Source, Wanted};
 pub use self::steps::Case;
 use self::steps::Note;
@@ -113,6 +114,10 @@ impl Planner {
 
     pub fn merged_rules(&self) -> impl Iterator<Item = Target> {
         self.tables.merged_rules()
+    }
+
+    pub fn next_displaced(&self) -> impl Iterator<Item = Displacement> {
+        self.tables.next_displaced()
     }
 
     pub fn victims(&self) -> &Victims {

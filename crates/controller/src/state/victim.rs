@@ -49,6 +49,9 @@ pub struct AttackState {
     pub id: Option<AttackId>,
     pub customer: Option<SmolStr>,
     pub vectors: Vec<Vector>,
+    /// Those of the `vectors` that the ledger no longer lists, since they have turned out to be a nested attack's.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub given_back: Vec<Vector>,
     pub source_ports: Vec<u16>,
     pub routers: u32,
     /// The peak of the sure size, in this region.
@@ -174,6 +177,7 @@ impl AttackState {
             id: None,
             customer: None,
             vectors: Vec::new(),
+            given_back: Vec::new(),
             source_ports: Vec::new(),
             routers: 0,
             peak: Rate::default(),
@@ -210,6 +214,10 @@ impl AttackState {
         if order.kind == OrderKind::Confirm {
             self.confirmation.get_or_insert_default().add(order);
         } else if self.dismissal.as_ref().is_none_or(|known| known.id <= order.id) {
+            // Its giver cannot have seen those.
+            if self.dismissal.as_ref().is_none_or(|known| known.id < order.id) {
+                self.vectors.retain(|vector| !self.given_back.contains(vector));
+            }
             self.dismissal = Some(order.clone().into());
         }
     }
@@ -233,12 +241,19 @@ impl AttackState {
 
     /// No vector is ever taken away, since a rule that is in force may be hiding it.
     pub fn add_vectors(&mut self, vectors: &[Vector], source_ports: &[u16]) {
+        self.given_back.retain(|own| !vectors.contains(own));
         self.vectors.extend(vectors);
         self.vectors.sort_unstable();
         self.vectors.dedup();
         self.source_ports.extend(source_ports);
         self.source_ports.sort_unstable();
         self.source_ports.dedup();
+    }
+
+    /// Takes the vectors that the ledger lists now.
+    pub fn set_recorded_vectors(&mut self, vectors: &[Vector], source_ports: &[u16]) {
+        self.add_vectors(vectors, source_ports);
+        self.given_back = self.vectors.iter().copied().filter(|own| !vectors.contains(own)).collect();
     }
 
     /// Adds what `other` shows of the same attack.

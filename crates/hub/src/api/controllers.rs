@@ -64,7 +64,7 @@ pub async fn list(State(hub): State<Arc<Hub>>, parts: Parts) -> Result<Response,
     reports.sort_by_key(|(_, last)| last.heard_ms);
     let mut controllers = BTreeMap::new();
     controllers.extend(reports);
-    Ok(listed(ControllerPage { controllers }, &missed))
+    Ok(listed(ControllerPage { controllers, ..ControllerPage::default() }, &missed))
 }
 
 /// The answer of the zone that has heard that controller last.

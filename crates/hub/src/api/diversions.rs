@@ -1,6 +1,6 @@
 //! What the controllers of all zones have done.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,9 +12,11 @@ use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use floodwatch_client::{clock, take_newer};
 use floodwatch_model::attack::AttackId;
-use floodwatch_model::mitigation::{Diversion, DiversionPage, ReleasePreview};
+use floodwatch_model::mitigation::DiversionPage;
 use floodwatch_model::names::ZoneName;
-use floodwatch_server::shared::{Answer, Refusal, check_protection};
+use floodwatch_server::shared::{
+    Answer, Preview, PreviewQuestion, PreviewSelection, Refusal, check_protection,
+};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -188,28 +190,17 @@ async fn of_order(hub: &Hub, id: u64, has_rows: bool, parts: &Parts) -> Answer<R
     Ok(listed(page, &missed))
 }
 
-/// A route of a controller that reports to every zone is listed once. It may protect attacks in several.
-pub async fn release_preview(State(hub): State<Arc<Hub>>, parts: Parts) -> Result<Response, Response> {
+pub async fn preview(
+    State(hub): State<Arc<Hub>>,
+    query: Result<Query<PreviewSelection>, QueryRejection>,
+    parts: Parts,
+) -> Answer<Response> {
+    let question = PreviewQuestion::of(query?.0)?;
     let Gathered { answers, missed } =
-        hub.gather(hub.all_zones(), &Request::of_caller(&parts, Bytes::new())).await?;
-    let (mut withdrawn, mut unprotected, mut seen) = (Vec::new(), BTreeMap::new(), HashSet::new());
-    let (mut up_to, mut unconfirmed) = (BTreeMap::new(), BTreeSet::new());
-    for preview in answers.into_iter().filter_map(|(_, preview): (_, Option<ReleasePreview>)| preview) {
-        let key = |it: &Arc<Diversion>| {
-            (it.controller.clone(), it.output.clone(), it.prefix, it.action, it.rule.clone())
+        match hub.gather(hub.all_zones(), &Request::of_caller(&parts, Bytes::new())).await {
+            Ok(gathered) => gathered,
+            Err(refusal) => return Ok(refusal),
         };
-        withdrawn.extend(preview.withdrawn.into_iter().filter(|route| seen.insert(key(route))));
-        unconfirmed.extend(preview.unconfirmed);
-        up_to.extend(preview.up_to.into_iter().flatten());
-        unprotected.extend(preview.unprotected.into_iter().map(|attack| (attack.id.clone(), attack)));
-    }
-    Ok(listed(
-        ReleasePreview {
-            withdrawn,
-            unprotected: unprotected.into_values().rev().collect(),
-            unconfirmed,
-            up_to: missed.is_empty().then_some(up_to),
-        },
-        &missed,
-    ))
+    let zones = answers.into_iter().filter_map(|(_, preview)| preview);
+    hub.compute(move || listed(Preview::joined(zones).in_words(&question, &missed), &missed)).await
 }

@@ -17,6 +17,7 @@ mod maintenance;
 mod one_zone;
 mod orders;
 mod other_hubs;
+mod other_zones;
 mod prefixes;
 mod regions;
 mod search;
@@ -95,6 +96,8 @@ impl Hub {
             zones,
             views,
         });
+        tokio::spawn(other_zones::keep_telling_sums(hub.clone()));
+        tokio::spawn(other_zones::keep_telling_controllers(hub.clone()));
         for zone in hub.all_zones() {
             tokio::spawn(diversions::keep_saving(hub.clone(), zone));
             for matter in [Matter::Orders, Matter::Rows, Matter::Maintenance] {
@@ -143,7 +146,7 @@ impl Hub {
             .route("/v1/vantages", get(lists::vantages))
             .route("/v1/diversions", get(diversions::list))
             .route("/v1/prefixes", get(prefixes::list))
-            .route("/v1/release-preview", get(diversions::release_preview))
+            .route("/v1/release-preview", get(diversions::preview))
             .route("/v1/orders", get(orders::list))
             .route("/metrics", get(state::metrics))
             .route_layer(from_fn_with_state(Sharing::new(self.computing.clone()), share))

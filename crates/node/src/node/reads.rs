@@ -241,6 +241,8 @@ impl Node {
         };
         let is_news = |flood: &&Unconfirmed| state.covering(flood.victim).next().is_none();
         let unconfirmed = self.views.unconfirmed(time.mono, name).into_iter().filter(is_news);
-        RegionStatus { unconfirmed: unconfirmed.take(MAX_UNCONFIRMED).cloned().collect(), ..status }
+        let mut unconfirmed = Vec::from_iter(unconfirmed.take(MAX_UNCONFIRMED).cloned());
+        unconfirmed.sort_by_key(|flood| std::cmp::Reverse((flood.vantages, flood.bps)));
+        RegionStatus { unconfirmed, ..status }
     }
 }

@@ -88,11 +88,21 @@ fn a_server_that_missed_an_end_hands_the_next_attack_nothing_of_the_last() {
 fn a_status_lists_the_best_supported_unconfirmed_floods_of_all_judges() {
     let mut cluster = Cluster::calm();
     let unconfirmed = |k: u32| Unconfirmed { victim: net(&format!("10.0.0.{k}/32")), vantages: k, bps: 1 };
-    list_unconfirmed(&mut cluster, 0, (1..=16).map(unconfirmed).collect());
-    list_unconfirmed(&mut cluster, 3, (16..=17).map(unconfirmed).collect());
+    list_unconfirmed(&mut cluster, 0, (1..=16).rev().map(unconfirmed).collect());
+    list_unconfirmed(&mut cluster, 3, (16..=17).rev().map(unconfirmed).collect());
     cluster.run(300);
     let expected: Vec<_> = (2..=17).rev().map(unconfirmed).collect();
     assert!((0..4).all(|host| cluster.east_on(host).unconfirmed == expected));
+}
+
+#[test]
+fn a_liar_that_fills_one_judges_list_pushes_no_other_judges_flood_out_of_the_status() {
+    let mut cluster = Cluster::calm();
+    let flood = |k: u32, bps| Unconfirmed { victim: net(&format!("10.0.0.{k}/32")), vantages: 1, bps };
+    list_unconfirmed(&mut cluster, 0, (1..=16).map(|k| flood(k, 1 << 40)).collect());
+    list_unconfirmed(&mut cluster, 3, vec![flood(99, 1)]);
+    cluster.run(300);
+    assert_eq!(cluster.east_on(1).unconfirmed[15..], [flood(99, 1)]);
 }
 
 #[test]

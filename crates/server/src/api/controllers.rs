@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use floodwatch_config::Role;
-use floodwatch_model::controller_report::{ControllerReport, LastReport};
+use floodwatch_model::controller_report::{ControllerReport, Displacement, LastReport};
 use floodwatch_model::mitigation::{ControllerStatus, DOWN_AFTER, Order};
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::update::LastOrders;
@@ -88,6 +88,11 @@ impl Heard {
 
     pub fn last_report(&self) -> LastReport {
         LastReport { up: self.is_up(), heard_ms: self.at_ms, report: self.report.clone() }
+    }
+
+    /// A controller that is down carries out no order.
+    pub fn next_displaced(&self) -> &[Displacement] {
+        if self.is_up() { &self.report.next_displaced } else { &[] }
     }
 
     pub fn status(&self, name: String) -> ControllerStatus {

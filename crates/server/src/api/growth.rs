@@ -14,6 +14,7 @@ use utoipa::IntoParams;
 
 use super::Api;
 use super::error::{Answer, Refusal};
+use super::other_zones::Sum;
 
 const MAX_PAGE: usize = 2_000;
 
@@ -65,8 +66,7 @@ impl GrowthLog {
     }
 
     fn note_one(&mut self, victim: IpNet, attack: &Attack, sum: Rate) {
-        let known = self.numbers.get(&attack.id).copied();
-        let old = known.map(|number| &self.rows[&number]);
+        let old = self.numbers.get(&attack.id).map(|number| &self.rows[number]);
         let peak = attack.peak().sure.at_least(attack.size().sure);
         let reported_peak = attack.peak().reported.at_least(sum);
         let new = Growth {
@@ -77,11 +77,24 @@ impl GrowthLog {
             trimmed_peak: old.map_or(attack.trimmed, |old| old.trimmed_peak.at_least(attack.trimmed)),
             reported_peak: old.map_or(reported_peak, |old| old.reported_peak.at_least(reported_peak)),
         };
-        if old != Some(&new) {
+        self.set(new);
+    }
+
+    /// Takes a hub's sum over all zones. One for an attack that is not open here changes nothing.
+    pub fn raise(&mut self, Sum { id, victim, reported }: &Sum) {
+        let known = self.numbers.get(id).map(|number| &self.rows[number]).filter(|old| old.victim == *victim);
+        if let Some(old) = known {
+            self.set(Growth { reported_peak: old.reported_peak.at_least(*reported), ..old.clone() });
+        }
+    }
+
+    fn set(&mut self, new: Growth) {
+        let known = self.numbers.get(&new.id).copied();
+        if known.map(|number| &self.rows[&number]) != Some(&new) {
             known.map(|number| self.rows.remove(&number));
             self.last_number += 1;
+            self.numbers.insert(new.id.clone(), self.last_number);
             self.rows.insert(self.last_number, new);
-            self.numbers.insert(attack.id.clone(), self.last_number);
         }
     }
 
@@ -135,6 +148,20 @@ mod tests {
             "source_ports": [], "basis": "cell", "slow": false, "began_ms": 1, "pps": 1, "bps": bps, "peak_pps": 1,
             "peak_bps": bps, "routers": 2, "entrances": [], "entrance_rates": []});
         from_value(attack).unwrap()
+    }
+
+    #[test]
+    fn a_hubs_sum_raises_only_the_reported_peak_of_an_open_attack_on_that_victim() {
+        let (mut log, open) = (GrowthLog::new(None), [attack("eu", 1, 3), attack("eu", 2, 3)]);
+        log.note(&None, &open);
+        let (mark, victim) = (log.page("").mark, open[0].victim.unwrap());
+        for id in ["eu-1-1", "eu-2-1", "eu-3-1"] {
+            log.raise(&Sum { id: id.parse().unwrap(), victim, reported: Rate { pps: 2, bps: 6 } });
+        }
+        log.note(&None, &open);
+        let grown =
+            log.page(&mark).attacks.into_iter().map(|it| (it.id.seq, it.peak.bps, it.reported_peak.bps));
+        assert_eq!(Vec::from_iter(grown), [(1, 3, 6)]);
     }
 
     #[test]

@@ -30,16 +30,17 @@ mod metered;
 mod openapi;
 pub mod order_key;
 pub mod orders;
+pub mod other_zones;
 mod page;
 mod parameters;
 mod past;
 pub mod portal;
 pub mod prefixes;
+pub mod preview;
 mod profile;
 pub mod provision;
 mod recorded;
 pub mod regions;
-mod release;
 mod remarks;
 pub mod replica;
 mod reports;
@@ -114,6 +115,7 @@ pub(crate) struct Api {
     changes: configure::Queue,
     peers: Peers,
     controllers: Arc<Controllers>,
+    other_zones: other_zones::OtherZones,
     noted: tokio::sync::Mutex<Option<sampler::Noted>>,
     charts: Mutex<Charts>,
     growth: tokio::sync::Mutex<growth::GrowthLog>,
@@ -148,6 +150,7 @@ pub fn start(
         changes: Default::default(),
         peers,
         controllers,
+        other_zones: Default::default(),
         noted: None.into(),
         charts: Mutex::new(Charts::restored(chart_file.read())),
         growth: growth::GrowthLog::new(None).into(),
@@ -214,7 +217,7 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route("/v1/vantages", get(vantages::list))
         .route("/v1/diversions", get(diversions::list))
         .route(prefixes::PATH, get(prefixes::list))
-        .route("/v1/release-preview", get(release::preview))
+        .route("/v1/release-preview", get(preview::preview))
         .route("/v1/orders", get(orders::list))
         .route("/metrics", get(state::metrics))
         .route_layer(shared.clone())
@@ -255,6 +258,9 @@ fn router(api: Arc<Api>, more_routes: Router) -> Router {
         .route(replica::UNWATCHED, get(replica::unwatched))
         .route(replica::SIZES, get(replica::sizes))
         .route(customer_report::FOR_HUBS, get(customer_report::for_hub))
+        .route(other_zones::SUMS, put(other_zones::take_sums))
+        .route(other_zones::CONTROLLERS, get(reports::list).put(other_zones::take_controllers))
+        .route(&format!("{}/{{name}}", other_zones::CONTROLLERS), get(reports::routes))
         .route(forwarding::ENDORSE, post(forwarding::endorse))
         .route(forwarding::FORWARD, post(forwarding::take))
         .route_layer(shared)

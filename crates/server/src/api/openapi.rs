@@ -7,7 +7,7 @@ use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
 use super::{
     admin, apply, attacks, base, changes, customer_report, customers, diversions, effect, expectations,
-    explain, flood, growth, headers, maintenance, orders, prefixes, profile, provision, regions, release,
+    explain, flood, growth, headers, maintenance, orders, prefixes, preview, profile, provision, regions,
     remarks, reports, sizes, state, stream, traffic, unconfirmed, vantages,
 };
 
@@ -51,7 +51,7 @@ use super::{
         expectations::change,
         maintenance::list,
         maintenance::change,
-        release::preview,
+        preview::preview,
         orders::list,
         orders::give,
         orders::issue_key,

@@ -29,9 +29,9 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(20);
     (status = 200, description = "As this server has heard them", body = ControllerPage),
 ))]
 pub async fn list(State(api): State<Arc<Api>>) -> Json<ControllerPage> {
-    let heard = api.controllers.heard.lock();
+    let (other_zones, heard) = (api.other_zones.controllers(), api.controllers.heard.lock());
     let controllers = heard.iter().map(|(name, heard)| (name.clone(), heard.last_report())).collect();
-    Json(ControllerPage { controllers })
+    Json(ControllerPage { controllers, other_zones })
 }
 
 /// The routes that a controller may have in force

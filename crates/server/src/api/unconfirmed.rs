@@ -108,8 +108,8 @@ pub async fn list(
             && if row.victim == NO_VICTIM { links && prefix.is_none() } else { prefix.is_none_or(overlaps) }
             && customer.as_deref().is_none_or(is_named)
             && vantage.is_none_or(|vantage| row.entrances.contains(&vantage))
-            && (!open || now.since(row.last_seen_at) < OVER_AFTER)
-            && since.is_none_or(|since| row.last_seen_at >= since)
+            && (!open || !is_over(row, now))
+            && since.is_none_or(|since| row.current_at() >= since)
             && until.is_none_or(|until| row.first_seen_at <= until)
     };
     let history = api.unconfirmed.clone();
@@ -132,7 +132,7 @@ pub async fn list(
 /// The victims of the floods that are not over. The statuses have the newest, which another server's history gets later.
 pub(super) async fn open_victims(api: &Api) -> Answer<BTreeSet<IpNet>> {
     let (now, history) = (api.call(|node, now| node.time(now).best).await?, api.unconfirmed.clone());
-    let is_open = move |row: &Row| row.victim != NO_VICTIM && now.since(row.last_seen_at) < OVER_AFTER;
+    let is_open = move |row: &Row| row.victim != NO_VICTIM && !is_over(row, now);
     let rows = api.compute(move || history.lock().search(None, usize::MAX, is_open)).await?;
     Ok(victims_in_statuses(api).into_iter().chain(rows.iter().map(|row| row.victim)).collect())
 }
@@ -198,7 +198,12 @@ fn parse_rank(text: &str) -> Answer<Rank> {
     parse().ok_or_else(|| parameters::refusal(text, "the next of a page"))
 }
 
+fn is_over(row: &Row, now: UnixMs) -> bool {
+    now.since(row.current_at()) >= OVER_AFTER
+}
+
 fn shown(mut row: Row, now: UnixMs, topology: &Topology) -> UnconfirmedFlood {
+    let ended_ms = is_over(&row, now).then_some(row.last_seen_at);
     row.main_entrances.sort_by_key(|own| Reverse(own.bps));
     let shown_by = |Entrance { vantage, pps, bps }| {
         let name = topology.seat(vantage).and_then(|(_, seat)| seat.name.clone());
@@ -211,7 +216,7 @@ fn shown(mut row: Row, now: UnixMs, topology: &Topology) -> UnconfirmedFlood {
         vectors: row.vectors.iter().collect(),
         shown_by: row.main_entrances.into_iter().map(shown_by).collect(),
         began_ms: row.first_seen_at,
-        ended_ms: Some(row.last_seen_at).filter(|&last| now.since(last) >= OVER_AFTER),
+        ended_ms,
         entrances: row.entrances,
         peak_reported_pps: row.peak.pps,
         peak_reported_bps: row.peak.bps,

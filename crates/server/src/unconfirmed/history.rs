@@ -123,6 +123,7 @@ impl History {
                 vectors: sighting.vectors,
                 peak: reported,
                 confirmed_until: None,
+                awaited_at: (now.since(last_seen_at) > GAP).then_some(now),
             };
             self.on_own(now, row);
         }

@@ -38,11 +38,19 @@ pub struct Row {
     /// Up to this sight it was the beginning of an attack. The row stays, or a copy would bring it back.
     #[serde(default)]
     pub confirmed_until: Option<UnixMs>,
+    /// A judge still waited for its next sight at this time, as it does behind a flow cache.
+    #[serde(default)]
+    pub awaited_at: Option<UnixMs>,
 }
 
 impl Row {
     pub fn is_confirmed(&self) -> bool {
         self.confirmed_until >= Some(self.last_seen_at)
+    }
+
+    /// When it was last seen, or last taken to go on.
+    pub fn current_at(&self) -> UnixMs {
+        self.last_seen_at.max(self.awaited_at.unwrap_or_default())
     }
 
     /// For two rows on one victim.
@@ -54,6 +62,7 @@ impl Row {
         self.first_seen_at = self.first_seen_at.min(other.first_seen_at);
         self.last_seen_at = self.last_seen_at.max(other.last_seen_at);
         self.confirmed_until = self.confirmed_until.max(other.confirmed_until);
+        self.awaited_at = self.awaited_at.max(other.awaited_at);
         self.peak = self.peak.at_least(other.peak);
         self.customer = self.customer.take().max(other.customer.clone());
         let entrances: BTreeSet<_> = self.entrances.iter().chain(&other.entrances).copied().collect();

@@ -25,6 +25,7 @@ fn row(host: u32, routers: &[u32], from_s: u64, until_s: u64) -> Row {
         vectors: Default::default(),
         peak: Rate { pps: 1000, bps: 512_000 },
         confirmed_until: None,
+        awaited_at: None,
     }
 }
 
@@ -51,6 +52,36 @@ fn listed(history: &History) -> Vec<Row> {
 
 fn open_attack(history: &mut History, victim: &str, region: &str, began_s: u64) {
     history.on_attacks([(&region.parse().unwrap(), victim.parse().unwrap(), at(began_s))].into_iter());
+}
+
+#[test]
+fn a_flood_that_a_judge_awaits_between_exports_is_current_but_dated_by_its_sights() {
+    let mut history = History::new(1);
+    for s in 100..150 {
+        let Row {
+            region,
+            victim,
+            first_seen_at,
+            last_seen_at,
+            entrances,
+            main_entrances,
+            vectors,
+            peak: reported,
+            ..
+        } = row(1, &[3], 100, s / 20 * 20);
+        let sighting = UnconfirmedSighting {
+            victim,
+            entrances,
+            main_entrances,
+            vectors,
+            reported,
+            first_seen_at,
+            last_seen_at,
+        };
+        history.on_sightings(at(s), &region, &PrefixList::default(), vec![sighting]);
+        history.end_trials(at(s));
+    }
+    assert_eq!(listed(&history), [Row { awaited_at: Some(at(149)), ..row(1, &[3], 100, 140) }]);
 }
 
 #[test]

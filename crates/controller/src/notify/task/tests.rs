@@ -1,3 +1,5 @@
+use floodwatch_model::listed::Listed;
+
 use super::*;
 
 #[test]
@@ -94,8 +96,42 @@ async fn a_younger_twins_incidents_count_where_each_controller_sends_its_own() {
     let Saved { notifiers, .. } = load("tests/fixtures/notifications-v1.json".as_ref()).unwrap();
     let mut task = Task { notifiers, ..Task::default() };
     task.configure(settings_of("noc"), None);
-    let twin = Twin { is_up: false, is_older: false, incidents: task.report().incidents };
-    assert_eq!(TwinIncidents::of([twin].iter(), &task.channels["noc"]).down.len(), 1);
+    let (twin, channel) =
+        (Twin { incidents: task.report().incidents, ..Twin::default() }, &task.channels["noc"]);
+    let theirs =
+        TwinIncidents::of([twin].iter(), &channel.audience, channel.receiver.is_some(), &BTreeSet::new());
+    assert_eq!(theirs.down.len(), 1);
+}
+
+#[tokio::test]
+async fn a_table_of_0_8_0_keeps_the_one_customer_that_its_name_fitted_in_another_case() {
+    let listed = |names: &[&str]| {
+        let row = |(name, net): (&&str, u8)| Listed {
+            prefix: format!("10.0.{net}.0/24").parse().unwrap(),
+            customer: Some((*name).into()),
+        };
+        Some(Arc::new(Customers::of(names.iter().zip(0..).map(row).collect())))
+    };
+    let restarted = |file: &Path| {
+        let mut task = Task { notifiers: load(file).unwrap().notifiers, ..Task::default() };
+        task.configure(settings_with(&[("noc", "customers = ['Acme']")]), None);
+        task
+    };
+    for (at_upgrade, later, meant) in [
+        (&["acme"][..], &["acme", "ACME"][..], "acme"),
+        (&["acme", "ACME"], &["acme"], "Acme"),
+        (&["Acme"], &["acme"], "Acme"),
+        (&["acme"], &["acme", "Acme"], "Acme"),
+    ] {
+        let mut task = restarted("tests/fixtures/notifications-v3.json".as_ref());
+        task.on_customers(listed(at_upgrade));
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, task.encode()).unwrap();
+        let mut task = restarted(file.path());
+        task.on_customers(listed(later));
+        assert_eq!(task.keys["noc"].customers.as_ref().unwrap(), &[meant], "{at_upgrade:?}, then {later:?}");
+        assert_eq!(task.misnamed.is_empty(), later.contains(&meant));
+    }
 }
 
 #[tokio::test]

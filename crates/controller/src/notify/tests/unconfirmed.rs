@@ -75,7 +75,7 @@ fn one_that_becomes_an_attack_is_not_said_to_have_ended() {
     let read = |rig: &mut Rig, page: &UnconfirmedPage, unheard: &[&str]| {
         let ([attacks, open], now) = (&mut rig.open, UnixMs(rig.now.0.as_millis() as u64));
         let unheard = unheard.iter().map(|name| name.parse().unwrap()).collect();
-        let floods = update(open, page.clone(), attacks, &unheard, now);
+        let floods = update(open, page.clone(), false, attacks, &unheard, now);
         let change = Change { lane: Lane::Unconfirmed, floods, is_replaced: true };
         rig.notifier.on_change(&change, open, &rig.unread, &rig.keys, rig.now);
         rig.wait(5)
@@ -86,4 +86,18 @@ fn one_that_becomes_an_attack_is_not_said_to_have_ended() {
     rig.begin(1, GIGA);
     assert_eq!(read(&mut rig, &listed, &[]), ["Unconfirmed flood is now an attack", "Attack"]);
     assert!(read(&mut rig, &listed, &[]).is_empty());
+}
+
+#[test]
+fn a_list_that_lacks_a_zone_ends_only_the_floods_that_it_lists_as_ended() {
+    let page = |ended_ms: Option<u64>| {
+        let listed = json!({"unconfirmed": [{"victim": "10.0.0.1/32", "region": "test", "began_ms": 0, "ended_ms": ended_ms,
+            "entrances": [1], "peak_reported_pps": 1, "peak_reported_bps": GIGA}]});
+        serde_json::from_value::<UnconfirmedPage>(listed).unwrap()
+    };
+    let mut open = Open::new();
+    for (page, expected) in [(page(None), 1), (UnconfirmedPage::default(), 1), (page(Some(9)), 0)] {
+        update(&mut open, page, true, &Open::new(), &BTreeSet::new(), UnixMs(60_000));
+        assert_eq!(open.len(), expected);
+    }
 }

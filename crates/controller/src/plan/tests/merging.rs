@@ -188,14 +188,19 @@ fn the_last_victim_of_a_campaign_gets_its_own_rule_back() {
 }
 
 #[test]
-fn a_released_merged_rule_is_not_made_again_for_the_same_attacks() {
+fn a_released_merged_rule_returns_for_its_attacks_neither_merged_nor_as_their_own() {
     let mut rig = with_budget(2, "", "");
     flood(&mut rig, Ntp, &["10.0.1.1", "10.0.1.2", "10.0.1.3", "10.0.1.4"]);
     flood(&mut rig, Ntp, &["10.0.1.5"]);
     rig.order(Release, "10.0.1.1");
     assert_eq!(prefixes(&rig), ["10.0.1.0/29"]);
     rig.release_only("10.0.1.0/29", NTP);
-    assert!(rig.in_force.len() == 2 && rig.in_force.keys().all(|own| own.prefix.prefix_len() == 32));
+    for step in [Rig::settle, Rig::restart, Rig::restart_empty] {
+        step(&mut rig);
+        assert_eq!(prefixes(&rig), [""; 0]);
+    }
+    flood(&mut rig, Ntp, &["10.0.1.6"]);
+    assert_eq!(prefixes(&rig), ["10.0.1.6/32"]);
 }
 
 #[test]

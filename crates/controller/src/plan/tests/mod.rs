@@ -25,6 +25,7 @@ mod sizes;
 mod speaker;
 mod speakers;
 mod starts;
+mod twins;
 mod withdrawals;
 
 const A: &str = "10.0.1.0/24";

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodwatch_model::attack::{Attack, AttackId, Unconfirmed, Vector};
+use floodwatch_model::mitigation::Action;
 use floodwatch_model::mitigation::OrderKind::{Confirm, Dismiss, Divert, Release};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::remarks::Seen;
@@ -167,6 +168,42 @@ fn a_released_unconfirmed_flood_is_a_new_one_only_after_an_absence_that_no_resta
         rig.unconfirmed = vec![flood];
         rig.wait(1);
         rig.has(routes);
+    }
+}
+
+/// The ledger takes a vector back that turns out to be a nested attack's.
+#[test]
+fn a_dismissal_is_not_outgrown_by_a_vector_that_the_ledger_has_taken_back_until_that_returns() {
+    let mut rig = Rig::new("");
+    let attack = rig.flood("r0", HOST, Vector::Udp);
+    rig.grow(&attack.id, Some(Vector::Ntp), 100);
+    rig.open.insert(attack.id.clone(), attack.clone());
+    rig.grow(&attack.id, None, 100);
+    rig.restart();
+    rig.dismiss(&attack);
+    rig.has(&[]);
+    rig.grow(&attack.id, Some(Vector::Ntp), 100);
+    rig.has(&[A]);
+}
+
+#[test]
+fn a_report_names_just_the_route_that_the_next_order_takes() {
+    for seed in 0..200 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut rig = Rig::new("hold_s = 600\nmax_routes = 3");
+        for block in 0..random.random_range(0..6) {
+            let bps = 1 << random.random_range(20..40);
+            let id = rig.begin_with("r0", &format!("10.0.{block}.7"), |began| began.bps = bps);
+            if random.random_bool(0.3) {
+                rig.end(&id);
+            }
+        }
+        for block in 10..15 {
+            let named = rig.report.1.next_displaced.iter().filter(|own| own.by == Action::Divert);
+            let (named, before) = (BTreeSet::from_iter(named.map(|own| own.route.prefix)), rig.routes());
+            rig.order(Divert, &format!("10.0.{block}.0/24"));
+            assert_eq!(&before - &rig.routes(), named, "seed {seed}");
+        }
     }
 }
 

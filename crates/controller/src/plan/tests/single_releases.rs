@@ -2,7 +2,7 @@
 
 use floodwatch_model::attack::Vector;
 use floodwatch_model::mitigation::DiversionState::Refused;
-use floodwatch_model::mitigation::OrderKind::{Blackhole, Confirm, Divert};
+use floodwatch_model::mitigation::OrderKind::{Blackhole, Confirm, Divert, Release};
 
 use super::A;
 use super::rig::Rig;
@@ -53,4 +53,15 @@ fn of_the_manual_routes_only_the_named_one_goes() {
     rig.has(&[A, "10.0.1.7/32"]);
     rig.release_only(A, "divert");
     rig.has(&["10.0.1.7/32"]);
+}
+
+#[test]
+fn the_release_of_a_persons_rule_that_is_about_no_attack_leaves_the_like_rules_of_policies_inside() {
+    let (mut rig, rule) = (filtered_and_diverted(), "discard udp from port 123 over 300 bytes");
+    rig.filter("10.0.0.0/16", rule);
+    rig.give_edited(Release, "10.0.0.0/16", |order| {
+        order.only = rule.parse().ok();
+        order.up_to.values_mut().for_each(|seq| *seq = 0);
+    });
+    rig.has(&[A, NTP, FRAGMENTS]);
 }

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use floodwatch_model::mitigation::Action;
+use floodwatch_model::route::ExactRoute;
 use foldhash::HashMap;
 use ipnet::IpNet;
 
@@ -14,7 +15,7 @@ use self::merging::MergedRules;
 use super::blocks::{Blocks, Membership};
 use super::request::{Class, Desired, Rank, Reason, Request, Source, Wanted};
 use super::slot::Slot;
-use crate::event::Target;
+use crate::event::{Target, exact};
 use crate::rules::{Budgets, Profile};
 use crate::state::{Grant, Victim};
 
@@ -237,6 +238,23 @@ impl Table {
     /// `test` must not look at a request's weight or age.
     pub fn has_request(&self, target: Target, test: impl Fn(&Request) -> bool) -> bool {
         self.slots.get(&target).is_some_and(|slot| slot.select(&test).next().is_some())
+    }
+
+    /// The route or rule that one more order with this action would take from an attack.
+    pub fn next_displaced(&self, action: Action) -> Option<ExactRoute> {
+        let is_rule = action == Action::Flowspec;
+        let budget = if is_rule { &self.budgets.rules } else { &self.budgets.routes };
+        let Priority { rank, target, .. } =
+            budget.placed.first().filter(|_| budget.placed.len() >= budget.places)?;
+        let is_lost = match rank.class {
+            Class::Ordered => false,
+            Class::Spare => !is_rule,
+            // Merging makes room again.
+            Class::Open => budget.blocks.best_first().next().is_none(),
+            Class::Unconfirmed | Class::Extension | Class::Held => true,
+        };
+        let wanted = self.slots[&target.0].leaders().wanted().filter(|_| is_lost)?;
+        Some(exact(target.0, wanted.route.measure))
     }
 
     pub fn is_placed(&self, target: Target) -> bool {
