@@ -10,7 +10,7 @@ A controller now reports the regions that it follows, so each knows whether a tw
 
 - It ends no incident that such a twin has open beyond its own regions.
 - It withdraws no route that such a twin wants at the same receiver.
-- It repeats no blackhole while it cannot hear orders.
+- It repeats no blackhole while it cannot hear orders, and beside a twin no rule.
 - It carries out a release for a twin that is down, if that twin saw no more.
 - It ends each incident that it has opened itself, unless a twin lists it.
 
@@ -28,7 +28,7 @@ Two zones' controllers report to different servers. So the hubs pass on the repo
 
 A twin that is not heard is not waited for. Its last list may be long out of date, and a blackhole must not stay on that.
 
-Only blackholes stop being repeated in a cut. If the whole cluster is down, both twins are cut off, and a receiver that restarts would get no diversion back from either.
+Diversions, which drop nothing, go on being repeated in a cut. If the whole cluster is down, both twins are cut off, and a receiver that restarts would get no diversion back from either.
 
 ## Options for the sum
 

@@ -6,6 +6,6 @@
 
 **Cause** A controller repeated its routes however long it had heard no order. Its twin withdrew only what it had sent itself.
 
-**Fix** No blackhole is repeated without fresh orders, and each release also withdraws what a twin that is down has left. See [the twins' rule](../controllers-that-know-less-than-their-twins.md).
+**Fix** Without fresh orders no blackhole is repeated, and beside a twin no rule, and each release also withdraws what a twin that is down has left. See [the twins' rule](../controllers-that-know-less-than-their-twins.md).
 
-**Test** The first and the last test of `plan/tests/twins.rs`.
+**Test** `a_controller_that_is_cut_off_repeats_no_blackhole_and_beside_a_twin_no_rule_until_it_is_back`, and `each_release_withdraws_what_a_twin_that_is_down_has_left_inside_its_prefix`.

@@ -94,6 +94,7 @@ pub struct Twin {
     /// Whether it follows a region that this controller does not.
     pub sees_more: bool,
     pub incidents: Incidents,
+    pub receivers: BTreeSet<SmolStr>,
     /// What it has at the receivers that the two share. None unless the plan has asked for that.
     pub routes: Option<Vec<ReportedRoute>>,
 }

@@ -40,6 +40,8 @@ after(() => assert.deepEqual(errors, []));
 const floodwatch = (line) => site.floodwatch(`${line} --config site/tokens/noor.toml`);
 const listed = () => JSON.parse(floodwatch("diversions --json"));
 const inForce = () => listed().diversions.map(({ action, prefix }) => `${action} ${prefix}`);
+/** A spare rule for fragments takes any place that is free. */
+const ntpRules = () => listed().diversions.filter(({ rule }) => rule === "discard udp from port 123 over 300 bytes").map(({ prefix }) => prefix);
 const shows = (selector, text) => page.locator(selector, { hasText: text }).first().waitFor();
 const flood = (victim, vector = "syn") => site.floods.add({ vector, victim, routers: site.routers, samples: vector === "syn" ? 300 : 40 });
 const insist = () => page.check("#order-anyway").then(() => page.click("#order-give"));
@@ -132,5 +134,14 @@ test("the release of a merged rule stops that filtering, and leaves another cust
   await shows("#order-losses", "leaves 3 attacks unprotected");
   await insist();
   await shows("#notice .plain", "It is withdrawn");
-  assert.deepEqual(new Set(inForce()), new Set(["flowspec 10.0.3.1/32"]));
+  assert.deepEqual(ntpRules(), ["10.0.3.1/32"]);
+});
+
+test("the release of a manual rule leaves the like rule of a policy inside it", limit, async (t) => {
+  floodwatch("filter 10.0.3.0/24 --protocol udp --source-port 123 --length 301-65535");
+  await until(t, () => ntpRules().length === 2);
+  await give(/^Release 10.0.3.0\/24/);
+  await insist();
+  await shows("#notice .plain", /10.0.3.0\/24.*It is withdrawn/);
+  assert.deepEqual(ntpRules(), ["10.0.3.1/32"]);
 });

@@ -243,7 +243,7 @@ impl Intake {
             Input::Seniors(seniors, twins) => {
                 (self.is_reading_seniors, self.has_seniors) = (false, true);
                 plan.on_seniors(&seniors);
-                plan.on_twins(&twins.unwrap_or_default());
+                plan.on_twins(twins.as_deref());
             }
             Input::Proof(clocks, statuses) => {
                 self.is_proving = false;

@@ -401,8 +401,9 @@ impl Controller {
         let unsaved = if let Memory::Disk { journal, .. } = &self.memory { journal.error() } else { None };
         let counts = self.list.lock().counts.clone();
         if let Some(notifications) = &self.notifications {
-            notifications
-                .set_routes((self.plan.is_current() && self.plan.may_mitigate()).then(|| self.list.clone()));
+            notifications.set_routes(
+                (self.plan.lists_open_attacks() && self.plan.may_mitigate()).then(|| self.list.clone()),
+            );
         }
         self.status.send_modify(|Status { at, report, counts: published, deliveries }| {
             let misconfigured = || self.bad_rules.clone().or_else(|| self.intake.misnamed.clone());

@@ -76,7 +76,8 @@ pub async fn read_seniors(
             false => None,
         };
         let (routes, incidents) = (list.map(|list| routes_of(&list).collect()), last.report.incidents);
-        twins.push(Twin { name, is_up: last.up, is_older, sees_more, incidents, routes });
+        let receivers = last.report.receivers.into_values().collect();
+        twins.push(Twin { name, is_up: last.up, is_older, sees_more, incidents, receivers, routes });
     }
     twins.extend(other_zones.into_iter().map(|(name, list)| Twin {
         name,

@@ -53,6 +53,8 @@ pub struct Register {
     deferring: BTreeSet<Target>,
     /// What controllers that follow other regions want at the same receiver.
     needed_by_twins: BTreeSet<(Target, Action)>,
+    /// Whether another controller was up at the same receiver, when that was last known.
+    pub has_twin: bool,
     uncarried: usize,
     /// The entries whose rows are out of date. A new route changes four times on its way, and needs only one row.
     unlisted: VecDeque<Target>,
@@ -155,7 +157,9 @@ impl Register {
     /// A hold that has stood still here may be over at another controller, which has then withdrawn the route under the
     /// key that both share. So once a hold is overdue, its route is said again only while the region is unknown and it is no
     /// blackhole, and then it gets a key of its own. A controller that no longer `hears_orders` repeats no blackhole
-    /// either, since a twin may have withdrawn it for a person. Returns whether nothing of the event is left to send.
+    /// either, nor a rule beside a twin, which may have withdrawn those for a person.
+    ///
+    /// Returns whether nothing of the event is left to send.
     pub fn spare_overdue(
         &mut self,
         event: &mut Event,
@@ -170,6 +174,7 @@ impl Register {
             let is_spared = is_repeat
                 && match route.measure.action {
                     Action::Blackhole => is_overdue || !hears_orders,
+                    Action::Flowspec if self.has_twin && !hears_orders => true,
                     Action::Divert | Action::Flowspec => is_overdue && is_running(&route.cause.region),
                 };
             if !is_spared {

@@ -315,6 +315,12 @@ impl Plan {
         self.stage == Stage::Current
     }
 
+    /// Whether its list says what the open attacks get. The history of a zone that is down does not hold that up.
+    pub fn lists_open_attacks(&self) -> bool {
+        self.is_current()
+            || self.stage == Stage::Reading && self.recovery.has_waited_for_history(self.effects.now.mono)
+    }
+
     #[cfg(test)]
     pub fn diversions(&self) -> Vec<std::sync::Arc<floodwatch_model::mitigation::Diversion>> {
         self.effects

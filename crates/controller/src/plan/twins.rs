@@ -57,11 +57,16 @@ impl Plan {
         }
     }
 
-    /// Call it with none if they cannot be read, so that no withdrawal waits for a twin of which nothing is known.
-    pub fn on_twins(&mut self, twins: &[Twin]) {
+    /// None if they cannot be read. No withdrawal waits for a twin of which nothing is known.
+    pub fn on_twins(&mut self, read: Option<&[Twin]>) {
         self.settle();
+        let twins = read.unwrap_or_default();
         let seeing_more = twins.iter().filter(|twin| twin.is_up && twin.sees_more);
         for outlet in self.outlets.values_mut().filter(|outlet| outlet.profile.peering.is_none()) {
+            if read.is_some() {
+                let shares = |twin: &Twin| twin.is_up && twin.receivers.contains(&outlet.profile.receiver);
+                outlet.register.has_twin = twins.iter().any(shares);
+            }
             // A twin that waits to withdraw a route no longer wants it, so no two wait for each other.
             let needed =
                 seeing_more.clone().flat_map(|twin| routes_at(twin, outlet)).filter(|own| own.is_wanted);

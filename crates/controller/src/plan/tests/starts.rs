@@ -243,3 +243,16 @@ fn a_start_with_an_empty_folder_on_a_full_disk_mitigates_and_leaves_nothing_behi
     rig.restart_with("allow = ['10.9.0.0/16']");
     rig.has(&[]);
 }
+
+#[test]
+fn messages_may_tell_of_routes_soon_after_a_start_though_some_history_cannot_be_read() {
+    let mut rig = Rig::new("");
+    rig.begin("10.0.1.7");
+    rig.restart_without_cluster();
+    rig.read_orders();
+    rig.list_open_attacks();
+    rig.is_up = false;
+    assert!(!rig.plan.lists_open_attacks());
+    rig.wait(3);
+    assert!(rig.plan.lists_open_attacks() && !rig.plan.is_current());
+}

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use floodwatch_model::attack::Unconfirmed;
 use floodwatch_model::mitigation::DiversionState::Withdrawing;
-use floodwatch_model::mitigation::OrderKind::{Blackhole, Divert, Pause, Release};
+use floodwatch_model::mitigation::OrderKind::{Blackhole, Divert, Filter, Pause, Release};
 use rand::prelude::*;
 
-use super::rig::Rig;
+use super::rig::{Rig, net};
 use super::{A, B};
 use crate::listing::Twin;
 
@@ -15,16 +16,24 @@ const HOST: &str = "10.0.1.7";
 impl Rig {
     fn hear_of(&mut self, twin: &Self, is_up: bool, sees_more: bool) {
         let routes = Some(twin.reported_routes());
-        self.plan.on_twins(&[Twin { name: "twin".into(), is_up, sees_more, routes, ..Twin::default() }]);
+        let receivers = twin.plan.receivers().into_values().collect();
+        let twin = Twin { name: "twin".into(), is_up, sees_more, receivers, routes, ..Twin::default() };
+        self.plan.on_twins(Some(&[twin]));
         self.settle();
     }
 }
 
 #[test]
-fn a_controller_that_is_cut_off_repeats_its_diversions_but_no_blackhole_until_it_is_back() {
-    for (kind, is_repeated) in [(Divert, true), (Blackhole, false)] {
-        let mut rig = Rig::new("");
-        rig.order(kind, HOST);
+fn a_controller_that_is_cut_off_repeats_no_blackhole_and_beside_a_twin_no_rule_until_it_is_back() {
+    for (kind, has_twin, is_repeated) in
+        [(Divert, true, true), (Blackhole, false, false), (Filter, true, false), (Filter, false, true)]
+    {
+        let [mut rig, twin] = [(); 2].map(|()| Rig::new(""));
+        rig.give_edited(kind, HOST, |order| {
+            order.rule = "discard gre".parse().ok().filter(|_| kind == Filter)
+        });
+        rig.hear_of(&twin, has_twin, false);
+        rig.plan.on_twins(None);
         rig.wait(100);
         rig.is_up = false;
         rig.in_force.clear();
@@ -102,4 +111,32 @@ fn each_release_withdraws_what_a_twin_that_is_down_has_left_inside_its_prefix() 
         assert_eq!([A, B].map(|route| rig.count(&format!("release {route}"))), withdrawn);
         assert_eq!(rig.keys.len() > keys, order.is_some(), "a receiver may skip a key that it knows");
     }
+}
+
+#[test]
+#[should_panic = "two keys"]
+fn known_bug_a_twin_that_starts_during_an_unconfirmed_flood_gives_its_diversion_another_key() {
+    let [first, second] = [0, 5].map(|starts_after_s| {
+        let mut rig = Rig::new("[[policy]]\nunconfirmed = true");
+        rig.wait(starts_after_s);
+        rig.unconfirmed = vec![Unconfirmed { victim: net(HOST), vantages: 1, bps: 1_000_000_000 }];
+        rig.wait(1);
+        rig.has(&[A]);
+        rig.keys
+    });
+    assert!(first == second, "two keys");
+}
+
+#[test]
+#[should_panic = "it is back"]
+fn known_bug_a_twin_that_is_cut_off_brings_a_released_diversion_back() {
+    let [mut cut_off, mut other] = [(); 2].map(|()| Rig::new(""));
+    _ = [&mut cut_off, &mut other].map(|rig| rig.begin(HOST));
+    cut_off.hear_of(&other, true, false);
+    cut_off.is_up = false;
+    other.order(Release, A);
+    cut_off.in_force.clone_from(&other.in_force);
+    cut_off.leap(Duration::from_secs(60));
+    cut_off.flush();
+    assert!(cut_off.in_force.is_empty(), "it is back");
 }
