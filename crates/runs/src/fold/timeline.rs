@@ -11,7 +11,7 @@ use floodwatch_model::time::{TICK, UnixMs};
 use floodwatch_record::Span;
 use floodwatch_record::folded::{EndedAttack, HeldRun};
 
-use super::leg::{Extent, JOIN_WITHIN, Standing, end_error};
+use super::leg::{Extent, JOIN_WITHIN, Standing, end_error, is_replayed};
 use super::lulls::Lulls;
 use crate::DATING_ERROR;
 
@@ -146,7 +146,11 @@ impl Timeline {
                 }
                 extent.flooded.from = period.until;
                 start_error = error_at(period.until).max(JOIN_WITHIN);
-                if let Some(back_at) = lulls.back_after(cover.calm()).filter(|_| !calm.is_zero()) {
+                // The calm after an attack may have followed a silence. No run spans so long a lull, and a replay is the
+                // very word of that silence.
+                let may_span_it =
+                    !calm.is_zero() && calm <= run.end_delay() + DATING_ERROR && !is_replayed(run);
+                if let Some(back_at) = lulls.back_after(cover.calm()).filter(|_| may_span_it) {
                     if extent.sure_until < back_at {
                         return false;
                     }
@@ -188,13 +192,14 @@ impl Timeline {
 }
 
 /// From the first to the last pulse that the run's own onset or pauses set apart from whatever lies outside the period,
-/// or to its end if the flood was back well before that.
+/// or to either edge of it that the flood clearly reaches.
 fn pulses_in(run: &Run, period: Period) -> Option<Period> {
     let edges = || run.sizes.changes().filter(|at| (period.from..period.until).contains(at));
     let is_stop = |&at: &UnixMs| run.sizes.has_pause_at(at);
     let returns = || edges().filter(|at| !is_stop(at) && is_stop(&(*at - Duration::from_millis(1))));
     let (last_return, last_stop) = (returns().next_back(), edges().rfind(is_stop));
-    let from = Some(run.first_seen_at).filter(|&at| at == period.from).into_iter().chain(returns()).next()?;
+    let goes_on = !is_stop(&period.from) && edges().find(is_stop) > Some(period.from + end_error(run));
+    let from = if goes_on || run.first_seen_at == period.from { period.from } else { returns().next()? };
     let lasts = last_return > last_stop && last_return.is_some_and(|at| at + DATING_ERROR < period.until);
     let until = if lasts { period.until } else { last_stop? };
     (from < until).then_some(Period { from, until })

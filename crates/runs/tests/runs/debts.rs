@@ -180,3 +180,28 @@ fn a_long_attack_keeps_a_peak_that_its_runs_outlines_have_lost() {
     bench.until(92_000);
     assert_eq!((bench.dates(HOST), bench.ledger.attacks[0].peak_pps), (vec![(0, Some(88_000))], 16_000));
 }
+
+#[test]
+fn a_replay_that_comes_after_a_forced_end_loses_no_part_of_its_flood() {
+    for (is_replayed, end_delay_ms) in [(true, 2000), (true, 15_000), (false, 2000)] {
+        let mut bench = Bench::new();
+        let first = bench.begin(0, 0, HOST, 1000);
+        bench.until(14_000);
+        bench.put(Run {
+            last_seen_at: date(1000),
+            state: RunState::Closed { calm: bench.calm() },
+            ..first.clone()
+        });
+        bench.until(15_000);
+        let mut next = bench.draft(0, 0, HOST, 1000);
+        next.hearing.listened_ms = 3000;
+        bench.put(next);
+        bench.until(20_000);
+        let ids = &mut bench.senders[JUDGE].ids;
+        let id = if is_replayed { ids.another_series().next_id() } else { ids.next_id() };
+        let state = RunState::Closed { calm: period(9000..11_000) };
+        bench.put(Run { id, last_seen_at: date(9000), state, end_delay_ms, ..first });
+        bench.until(22_000);
+        assert_eq!(bench.dates(HOST), [(0, Some(1000)), (1000, Some(9000)), (15_000, None)]);
+    }
+}

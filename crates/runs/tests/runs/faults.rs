@@ -46,6 +46,8 @@ fn a_late_replay_delays_no_alarm_and_gives_the_record_of_a_prompt_one() {
     let checked =
         (0..2000).into_par_iter().map(|seed| check_replay(seed).unwrap_or_else(|it| panic!("{it}")));
     let equal = checked.filter(|&had_to_be_equal| had_to_be_equal).count();
+    // Each lost the part of a run between its lull and an attack.
+    [3056, 6229, 19338].into_iter().for_each(|seed| _ = check_replay(seed).unwrap());
     assert!(equal > 1000, "in all but {equal}, a victim's next flood forced an end");
 }
 
