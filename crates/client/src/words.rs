@@ -38,8 +38,12 @@ pub fn both_sizes(Size { sure, reported }: Size) -> String {
 pub fn unwatched(Unwatched { region, cells, from_ms, until_ms }: &Unwatched) -> String {
     let names = some_of(cells.iter().map(ToString::to_string), cells.len(), 3);
     let until = until_ms.map_or("now".into(), |until| format!("{:.0}", timestamp(until)));
-    let noun = if cells.len() == 1 { "cell" } else { "cells" };
-    format!("nobody watched {noun} {names} of {region} from {:.0} until {until}", timestamp(*from_ms))
+    let noun = match cells.len() {
+        0 => "a former cell",
+        1 => "cell ",
+        _ => "cells ",
+    };
+    format!("nobody watched {noun}{names} of {region} from {:.0} until {until}", timestamp(*from_ms))
 }
 
 /// Such as "dns+ntp on 203.0.113.7/32 (acme)".

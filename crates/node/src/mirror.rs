@@ -89,7 +89,8 @@ impl Mirror {
 
     pub fn unwatched(&self, topology: &Topology, now: UnixMs) -> Vec<Unwatched> {
         let gaps = |name| unwatched::gaps(topology, name, self.state.region(name).folds(), now, |_| false);
-        topology.regions().iter().flat_map(gaps).collect()
+        let former = unwatched::gaps_of_former_cells(topology, &self.state);
+        topology.regions().iter().flat_map(gaps).chain(former).collect()
     }
 }
 

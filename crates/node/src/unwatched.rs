@@ -1,11 +1,15 @@
 //! The times in which nobody watched some of a region's routers. The lack of an attack means nothing there.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use floodwatch_model::attack::Unwatched;
+use floodwatch_model::ids::CellId;
 use floodwatch_model::names::{CellName, RegionName};
-use floodwatch_model::time::UnixMs;
+use floodwatch_model::run::Period;
+use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_model::topology::{Cell, Topology};
+use floodwatch_record::State;
 use floodwatch_record::folded::{FoldState, WatchLog};
 use floodwatch_runs::{IDLE_HEARTBEAT, LIVE_FOR};
 
@@ -54,4 +58,34 @@ pub(crate) fn gaps(
         }
     }
     gaps
+}
+
+/// The gaps of the cells that have since left their regions, until the next region began to watch them. The ledger has no
+/// name for a cell that was removed, so such a gap lists none.
+pub(crate) fn gaps_of_former_cells(topology: &Topology, state: &State) -> Vec<Unwatched> {
+    let listed =
+        BTreeMap::from_iter(topology.cells().iter().map(|cell| (topology.cell_id(&cell.name), cell)));
+    let mut gaps = BTreeMap::<_, BTreeSet<CellName>>::new();
+    for (region, own) in state.regions() {
+        let log = own.folds().watched();
+        for id in log.cells().filter(|&id| id != CellId::default()) {
+            let cell = listed.get(&id);
+            let Some(extent) = log.extent(id).filter(|_| cell.is_none_or(|it| it.region != *region)) else {
+                continue;
+            };
+            let elsewhere = state.regions().filter_map(|(_, other)| other.folds().watched().extent(id));
+            let next = elsewhere.filter(|it| it.until > extent.until).map(|it| it.from).min();
+            let between = next.map(|until| Period { from: extent.until, until });
+            for gap in log.gaps(id).chain(between.filter(|it| it.length() > LEASE)) {
+                gaps.entry((region, gap)).or_default().extend(cell.map(|it| it.name.clone()));
+            }
+        }
+    }
+    let unwatched = |((region, gap), cells): ((&RegionName, Period), _)| Unwatched {
+        region: region.clone(),
+        cells,
+        from_ms: gap.from,
+        until_ms: Some(gap.until),
+    };
+    gaps.into_iter().map(unwatched).collect()
 }

@@ -75,7 +75,8 @@ export const outOfReach = (zones) => `Zone ${zones.join(", ")} is out of reach`;
 /** @param {Unwatched} gap */
 export function unwatched({ region, cells, from_ms, until_ms }) {
   const until = until_ms === null ? "now" : date(until_ms);
-  return `${cells.length === 1 ? "Cell" : "Cells"} ${someOf(cells, 3)} of ${region}, from ${date(from_ms)} until ${until}`;
+  const names = cells.length ? `${cells.length === 1 ? "Cell" : "Cells"} ${someOf(cells, 3)}` : "A former cell";
+  return `${names} of ${region}, from ${date(from_ms)} until ${until}`;
 }
 
 /** @param {number} ms */

@@ -1,6 +1,6 @@
 //! What the whole log adds up to, and its checkpoint.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::LazyLock;
 
 use floodwatch_model::attack::AttackId;
@@ -23,6 +23,9 @@ use crate::version::{ConfigVersion, Touched};
 /// The date of a version that a recovery records. It is old, so that its routers are not new.
 pub const RECOVERED_AT: UnixMs = UnixMs(0);
 
+/// How many earlier versions' dates are remembered.
+const MOST_EARLIER_REVISED: usize = 256;
+
 /// Equal logs give equal checkpoints, byte for byte.
 #[derive(Clone, Debug, Default)]
 pub struct State {
@@ -30,6 +33,8 @@ pub struct State {
     /// The number of the version in force, or 0.
     version: u64,
     revised: Option<Revised>,
+    /// Those before it, oldest first, for a server that has missed some versions.
+    earlier_revised: VecDeque<Revised>,
     /// None if the version in force has touched every region.
     touched: Option<Touched>,
     is_revision_recovered: bool,
@@ -92,6 +97,7 @@ enum Part<C, F> {
     Owners(RegionName, OwnerLog),
     /// So does this.
     Debts(RegionName, DebtLog),
+    EarlierRevised(VecDeque<Revised>),
 }
 
 impl State {
@@ -164,6 +170,11 @@ impl State {
             self.touched = Touched::after(self.touched.take(), self.version, next);
             let is_same = self.revision.as_ref().is_some_and(|last| last.number == next.revision.number);
             self.is_revision_recovered = at == Some(RECOVERED_AT) || is_same && self.is_revision_recovered;
+            // Only format 8 has owners' watches. Earlier logs must keep the checkpoints that their releases made.
+            if self.regions.values().any(|region| !region.folds.owners.is_empty()) {
+                self.earlier_revised.extend(self.revised);
+                self.earlier_revised.drain(..self.earlier_revised.len().saturating_sub(MOST_EARLIER_REVISED));
+            }
             self.revised = at.map(|at| Revised { at, from: self.version() });
             (self.version, self.revision) = (next.number, Some(next.revision.clone()));
         }
@@ -187,6 +198,12 @@ impl State {
     /// None for a revision with no date.
     pub fn revised(&self) -> Option<Revised> {
         self.revised
+    }
+
+    /// When the next version took the place of that one, unless that is forgotten.
+    pub fn replaced_at(&self, version: u64) -> Option<UnixMs> {
+        let mut all = self.earlier_revised.iter().chain(&self.revised);
+        all.rfind(|it| it.from == Some(version)).map(|it| it.at)
     }
 
     /// The configuration in force. None until one has been recorded.
@@ -264,6 +281,7 @@ impl State {
     pub fn snapshot(&self) -> Snapshot {
         Snapshot(Self {
             revision: self.revision.clone(),
+            earlier_revised: self.earlier_revised.clone(),
             touched: self.touched.clone(),
             regions: self.regions.iter().map(|(name, it)| (name.clone(), it.without_indexes())).collect(),
             orders: self.orders.clone(),
@@ -311,6 +329,9 @@ impl State {
                 .chain(folds)
                 .chain(owners)
                 .chain(debts)
+                .chain(
+                    Some(self.earlier_revised.clone()).filter(|it| !it.is_empty()).map(Part::EarlierRevised),
+                )
                 .chain(self.touched.clone().map(Part::Touched))
                 .chain(self.orders.to_stamps().map(Part::Stamps))
                 .chain(self.is_revision_recovered.then_some(Part::RevisionIsRecovered))
@@ -350,6 +371,7 @@ impl State {
                     (state.version, state.revision) = (revision.number, Some(revision))
                 }
                 Part::Version(number) => state.version = number,
+                Part::EarlierRevised(all) => state.earlier_revised = all,
                 Part::Revised(revised) => state.revised = Some(revised),
                 Part::Format3 { ends, orders, absences } => {
                     for (name, ends) in ends {

@@ -12,7 +12,7 @@ use floodwatch_model::run::{JudgeId, Owner, Run, RunState};
 use floodwatch_model::time::{REVISION_TAKES, UnixMs};
 use floodwatch_model::topology::{Cell, Collector, Topology};
 use floodwatch_model::widenings::Widenings;
-use floodwatch_record::Revised;
+use floodwatch_record::State;
 use floodwatch_record::folded::Victim;
 use ipnet::IpNet;
 use rustc_hash::FxHashMap;
@@ -141,12 +141,11 @@ impl Roster {
         self.former.iter().find(|it| at < it.replaced_at).map_or(self, |it| &it.roster)
     }
 
-    /// The version in force at that time, or None if it may be one that this server missed. The ledger's `last`
-    /// revision dates the end of the version before it, even after a restart.
-    pub(crate) fn surely_in_force_at(&self, at: UnixMs, last: Option<Revised>) -> Option<&Self> {
+    /// The version in force at that time, or None if it may be one that this server missed. The ledger
+    /// dates the ends of the last versions, even after a restart.
+    pub(crate) fn surely_in_force_at(&self, at: UnixMs, ledger: &State) -> Option<&Self> {
         let Some(former) = self.former.iter().find(|it| at < it.replaced_at) else { return Some(self) };
-        let last = last.filter(|it| it.from == Some(former.roster.version));
-        let ended_at = former.ended_at.or(last.map(|it| it.at))?;
+        let ended_at = former.ended_at.or_else(|| ledger.replaced_at(former.roster.version))?;
         (at < ended_at).then_some(&former.roster)
     }
 
@@ -270,8 +269,12 @@ impl Roster {
 
     /// Whether the run's group is in the region, and speaks for a victim that is protected.
     pub(crate) fn lists(&self, region: &RegionName, run: &Run) -> bool {
-        let cell = self.cell_of(run).and_then(|id| self.cell(id));
-        self.protects(run.victim) && cell.is_some_and(|cell| cell.region == *region)
+        self.region_of(run) == Some(region)
+    }
+
+    /// The region of the run's group, if it speaks for a victim that is protected.
+    pub(crate) fn region_of(&self, run: &Run) -> Option<&RegionName> {
+        Some(&self.cell(self.cell_of(run)?)?.region).filter(|_| self.protects(run.victim))
     }
 
     pub(crate) fn protects(&self, victim: Victim) -> bool {

@@ -80,7 +80,8 @@ impl Node {
         };
         let gaps =
             |name| unwatched::gaps(&self.topology, name, self.state.region(name).folds(), time, is_unheard);
-        self.topology.regions().iter().flat_map(gaps).collect()
+        let former = unwatched::gaps_of_former_cells(&self.topology, &self.state);
+        self.topology.regions().iter().flat_map(gaps).chain(former).collect()
     }
 
     /// None for a region that is not configured. A cell whose judges are all silent is left out.

@@ -165,6 +165,23 @@ fn so_is_one_in_a_cell_whose_links_give_no_finding() {
     let now = cluster.now(1);
     let gaps = cluster.hosts[1].node.unwatched(now).into_iter().map(|gap| (gap.from_ms, gap.until_ms));
     assert_eq!(Vec::from_iter(gaps), [(start + ms(5000), Some(start + ms(15_000)))]);
+
+    // The gap stays in its region when the cell is moved, or removed.
+    for (number, is_removed) in [(2, false), (3, true)] {
+        let next = revised_with(number, |parts| {
+            let place = parts.cells.iter().position(|cell| cell.name.as_str() == "e2").unwrap();
+            parts.cells[place].region = "elsewhere".parse().unwrap();
+            parts.cells.retain(|cell| !is_removed || cell.name.as_str() != "e2");
+        });
+        let now = cluster.now(1);
+        cluster.hosts[1].node.set_topology(now, next);
+        let gaps = cluster.hosts[1]
+            .node
+            .unwatched(now)
+            .into_iter()
+            .map(|it| (it.region, it.cells.len(), it.from_ms));
+        assert_eq!(Vec::from_iter(gaps), [(east(), usize::from(!is_removed), start + ms(5000))]);
+    }
 }
 
 #[test]

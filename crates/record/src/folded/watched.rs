@@ -34,6 +34,10 @@ impl WatchLog {
             .flat_map(|(&cell, stretches)| stretches.iter().map(move |&period| Watched { cell, period }))
     }
 
+    pub fn cells(&self) -> impl Iterator<Item = CellId> {
+        self.0.keys().copied()
+    }
+
     /// From when anybody first watched the cell, until the last word of it. An owner with no open run sends that only
     /// once a minute, so a shorter time since then is no gap.
     pub fn extent(&self, cell: CellId) -> Option<Period> {

@@ -108,6 +108,17 @@ impl<'a> Context<'a> {
         if was_unlisted_since { then } else { known }
     }
 
+    /// The other region that the cell of a finished run was in for some of its flood. If the run's owner did not know of
+    /// the move, that region's fold will never get the run.
+    pub(super) fn other_region_of(&self, run: &Run) -> Option<&'a RegionName> {
+        let is_old = !run.is_active() && run.judged_under.config < self.roster.routers_version();
+        let first = is_old.then(|| self.roster_of(run))?.region_of(run)?;
+        let last = self.roster.in_force_at(run.last_seen_at).region_of(run);
+        let other = [Some(first), last].into_iter().flatten().find(|&it| it != self.region)?;
+        let versions = [self.roster.of_version(run.judged_under.config), self.roster];
+        (first == self.region || versions.iter().any(|it| it.lists(self.region, run))).then_some(other)
+    }
+
     /// The version that says whose the victim was. A flow cache tells of a flood up to a timeout after its onset.
     pub(super) fn roster_at_onset(&self, run: &Run) -> &'a Roster {
         let known = self.roster_of(run);
@@ -125,7 +136,7 @@ impl<'a> Context<'a> {
 
     /// Only such a version may overrule the later one that a run's owner went by.
     fn surely_in_force_at(&self, at: UnixMs) -> Option<&'a Roster> {
-        self.roster.surely_in_force_at(at, self.ledger.revised())
+        self.roster.surely_in_force_at(at, self.ledger)
     }
 
     /// Whether only its owner knows what was listed in this past flood's time. A collector is trusted to have gone by that.

@@ -136,7 +136,8 @@ impl<'a> Layout<'a> {
             }
             // The removal of a prefix or group ends its attack at once, but the owner follows the flood until it hears of that.
             let outlasts_removal = last_end.is_some_and(|end| run.first_seen_at <= end)
-                && !context.may_be_listed(&case.in_present_cell(held).run);
+                && !context.may_be_listed(&case.in_present_cell(held).run)
+                && context.other_region_of(run).is_none();
             let is_void = outlasts_removal
                 || matches!(run.state, RunState::Absent { .. })
                 || (run.is_cold() && overruled.contains(&run.id));
@@ -203,7 +204,7 @@ impl<'a> Layout<'a> {
     fn lay_out_run(&mut self, timeline: &mut Timeline, place: usize, mut extent: Extent, lulls: &Lulls) {
         let Case { recorded, senders, now, victim, runs } = self.case;
         let held = &runs[place];
-        let covers = match (victim, held.admission) {
+        let mut covers = match (victim, held.admission) {
             (None, _) => {
                 // It need not wait for a heartbeat, so no clear comes between it and a victim's attack that it outlasts.
                 let goes_on = recorded.context.are_links_flooded
@@ -219,6 +220,7 @@ impl<'a> Layout<'a> {
             (Some(_), _) => Vec::new(),
         };
         let is_under_open_attack = covers.iter().any(|cover| cover.period.until == FOR_EVER);
+        covers.extend(recorded.covers_in_other_region(&held.run));
         let is_followed = matches!(extent.standing, Standing::Followed { .. });
         if is_under_open_attack && is_followed {
             // It gives way at once, without waiting for a heartbeat to show that it lasted until that attack.

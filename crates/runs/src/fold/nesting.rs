@@ -15,6 +15,7 @@ use floodwatch_record::folded::{Admission, HeldRun, Victim, VictimEdit};
 use floodwatch_record::{Begin, Key};
 use ipnet::IpNet;
 
+use super::MIN_REMEMBERED;
 use super::context::Context;
 use super::continuation::flood_onset;
 use super::leg::{JOIN_WITHIN, LONGEST_CALM, sure_last_sight};
@@ -112,6 +113,15 @@ impl Recorded<'_> {
         self.around(alias).filter(|&(wider, ..)| wider == Some(carpet)).map(|(.., cover)| cover).collect()
     }
 
+    /// The times for which the region that the run's cell has moved to, or from, has its victim's floods already.
+    pub(super) fn covers_in_other_region(self, run: &Run) -> Vec<Cover> {
+        let Some(region) = self.context.other_region_of(run) else { return Vec::new() };
+        let folds = self.context.ledger.region(region).folds();
+        let open = folds.victims().get(&run.victim).and_then(|state| state.progress.attack);
+        let open = open.map(|it| Cover { period: Period { until: FOR_EVER, ..it }, calm: Duration::ZERO });
+        folds.ended().on(run.victim, run.first_seen_at).map(Cover::from).chain(open).collect()
+    }
+
     /// The times in which victims' attacks explain this run on whole links. One that began at another time must come
     /// through a good share of the links' witnesses: a quarter for their attack not to begin, and half for it to end.
     pub(super) fn covers_of_links(
@@ -139,12 +149,17 @@ impl Recorded<'_> {
         let older = older.chain(index.through(enough).take(MAX_ASKED));
         let recent = older.chain(self.draft.begun()).filter(|&key| self.draft.attack(key).victim.is_some());
         let recent = recent.map(|key| (self.heard_cover(key), self.draft.profile(key).routers));
-        // A run that has outlasted all but the last ended attacks was held against the others in their own time.
+        // A run that has outlasted all but the last ended attacks was held against the others in their own time. One that
+        // has only just come, or still waits, is held against as many as are sure to be remembered.
+        let links =
+            self.context.folds().victims().get(&None).filter(|it| it.progress.waiting_since.is_none());
+        let was_held = links.is_some_and(|it| it.runs.iter().any(|other| other.run.id == run.id));
+        let most_asked = if was_held { MAX_ASKED } else { MIN_REMEMBERED - MAX_ASKED };
         let ended = self.context.folds().ended().iter().rev();
-        let settled_until = ended.clone().skip(MAX_ASKED).take(MAX_ASKED).map(|it| it.flooded.until).max();
+        let settled_until = ended.clone().skip(most_asked).take(MAX_ASKED).map(|it| it.flooded.until).max();
         let settled_until = settled_until.filter(|&until| until < stopped_by.unwrap_or(FOR_EVER));
         let ended =
-            ended.take(if settled_until.is_some() { MAX_ASKED } else { usize::MAX }).filter(|attack| {
+            ended.take(if settled_until.is_some() { most_asked } else { usize::MAX }).filter(|attack| {
                 attack.victim.is_some()
                     && attack.flooded.from <= stopped_by.map_or(FOR_EVER, |at| at + LONGEST_CALM)
             });

@@ -159,9 +159,10 @@ impl<'a> Victims<'a> {
 
     fn admission_of(&mut self, held: &HeldRun, namesakes: &[Arc<HeldRun>]) -> Admission {
         let (context, run) = (self.context, &held.run);
-        if !(context.roster_of(run).lists(context.region, run) || context.predates_known_versions(run))
-            || !admits(context, &mut self.groups, run, sure_last_sight(held, &self.senders))
-        {
+        let is_listed = context.roster_of(run).lists(context.region, run)
+            || context.predates_known_versions(run)
+            || context.other_region_of(run).is_some();
+        if !is_listed || !admits(context, &mut self.groups, run, sure_last_sight(held, &self.senders)) {
             return Admission::Refused;
         }
         if run.victim.is_none() {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use floodwatch_model::groups::{Limits, Listing, PrefixList};
-use floodwatch_model::run::Run;
+use floodwatch_model::run::{Period, Run, Watch};
 use floodwatch_model::topology::Topology;
 use floodwatch_record::{Entry, Revision};
 use floodwatch_runs::Roster;
@@ -39,6 +39,11 @@ fn handed_on(server: Server, was_exempt: bool) -> Bench {
     use Server::*;
     let (mut bench, first) = (Bench::new(), listed(1, "former", was_exempt));
     bench.roster = Roster::new(first.clone(), 1);
+    bench.senders[0].outbox.watch(Watch::new(
+        Default::default(),
+        Period { from: date(0), until: date(0) },
+        1,
+    ));
     bench.until(EXPORTED_MS);
     let last = if matches!(server, TakesEach | Restarts) { 2 } else { 3 };
     let dates = [0, CHANGED_MS, 20_000].map(date);
@@ -86,17 +91,12 @@ fn a_flood_after_a_change_is_the_next_customers_whichever_versions_the_server_mi
 }
 
 #[test]
-fn a_flood_before_a_change_goes_by_the_old_row_if_the_server_knows_when_that_ended() {
-    for server in [Server::TakesEach, Server::Restarts, Server::Skips] {
+fn a_flood_before_a_change_goes_by_the_old_row_whichever_versions_the_server_missed() {
+    use Server::*;
+    for server in [TakesEach, Restarts, Skips, Misses, MissesAndRestarts] {
         assert_eq!(customers(server, false, 3000), ["former"], "{server:?}");
         assert!(customers(server, true, 3000).is_empty(), "{server:?}");
     }
-}
-
-#[test]
-#[should_panic = r#"left: ["next"]"#]
-fn known_bug_a_server_that_missed_a_change_books_an_earlier_cached_flood_to_the_next_customer() {
-    assert_eq!(customers(Server::Misses, false, 3000), ["former"]);
 }
 
 #[test]

@@ -2,10 +2,10 @@
 
 use floodwatch_model::attack::Vector;
 use floodwatch_model::groups::{Listing, PrefixList};
-use floodwatch_model::names::VantageId;
+use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::{Batch, Incarnation, Lane, OwnerClock, Period, Run, RunState, Size};
 use floodwatch_model::time::{Now, UnixMs};
-use floodwatch_record::folded::Fold;
+use floodwatch_record::folded::{EndedAttack, Fold};
 use floodwatch_record::{Entry, Revision};
 use floodwatch_runs::{Outbox, Roster, fold, former_release};
 
@@ -306,6 +306,47 @@ fn a_kept_flood_is_recorded_as_things_stood_when_it_happened() {
         begins.sort_by_key(|begin| begin.began);
         let customers = Vec::from_iter(begins.iter().filter_map(|begin| begin.customer.as_deref()));
         assert_eq!(customers, Vec::from_iter(["acme"].into_iter().chain(later_customer)));
+    }
+}
+
+#[test]
+fn a_kept_flood_is_recorded_though_its_cell_has_changed_region_unless_that_region_has_it() {
+    let other: RegionName = "other".parse().unwrap();
+    for (moved_ms, was_open, is_recorded_there, dates) in [
+        (500, false, false, vec![(1000, Some(10_000))]),
+        (500, false, true, vec![]),
+        (4000, true, false, vec![(1000, Some(1000)), (1000, Some(10_000))]),
+    ] {
+        let mut bench = Bench::new();
+        bench.until(1000);
+        bench.cut_all(!was_open);
+        let run = bench.begin(0, 0, HOST, 1000);
+        bench.tick();
+        bench.cut_all(true);
+        bench.until(4000);
+        bench.revise(date(moved_ms), topology(|parts| parts.cells[0].region = other.clone()), 2);
+        bench.until(12_000);
+        bench.close(&run);
+        if is_recorded_there {
+            let (flooded, (key, overruled, listeners)) =
+                (Period { from: date(1000), until: date(10_000) }, Default::default());
+            let attack = EndedAttack {
+                key,
+                victim: run.victim,
+                flooded,
+                calm_ms: 2000,
+                routers: 3,
+                overruled,
+                listeners,
+            };
+            let fold =
+                Fold { ended: vec![attack], ..Fold::empty(other.clone(), bench.ledger.folds().position()) };
+            bench.ledger.apply(&Entry::Folded(fold.into()));
+        }
+        bench.until(20_000);
+        bench.cut_all(false);
+        bench.until(25_000);
+        assert_eq!(bench.dates(HOST), dates);
     }
 }
 

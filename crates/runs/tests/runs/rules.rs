@@ -493,3 +493,23 @@ fn late_word_of_whole_links_is_held_against_the_attacks_of_its_own_time() {
     bench.until(75_000);
     assert_eq!(bench.dates(LINKS), [(30_000, Some(40_000))]);
 }
+
+#[test]
+fn late_word_of_whole_links_keeps_its_part_from_before_a_long_campaign() {
+    let mut bench = Bench::new();
+    bench.tick();
+    bench.senders[JUDGE].is_cut_off = true;
+    let links = Run { routers: 8, ..flood_links(&mut bench) };
+    bench.until(30_000);
+    let victims = (0..9000).map(|number| format!("10.1.{}.{}/32", number / 256, number % 256));
+    let campaign = Vec::from_iter(victims.map(|victim| bench.begin(0, 0, &victim, 1000)));
+    let last = bench.begin(2, 1, HOST, 1000);
+    bench.until(40_000);
+    campaign.iter().for_each(|run| bench.close(run));
+    bench.until(50_000);
+    [links, last].iter().for_each(|run| bench.close(run));
+    bench.until(60_000);
+    bench.senders[JUDGE].is_cut_off = false;
+    bench.until(65_000);
+    assert_eq!(bench.dates(LINKS), [(50, Some(30_000))]);
+}
