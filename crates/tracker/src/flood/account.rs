@@ -86,7 +86,9 @@ impl Account {
 
     /// The flood has been seen up to `until`, which the group's watermark has passed.
     pub fn measure(&mut self, scope: &TrackScope, tallies: &Tallies, until: Ms) {
-        match self.drift.is_slight() && until < self.sizer.from + LONGEST_SIZED_MS {
+        // A stretch that was too young to show that its samples came evenly counted only in part.
+        let was_whole = self.unclosed.is_none_or(|it| it.steady_share >= 1.0);
+        match was_whole && self.drift.is_slight() && until < self.sizer.from + LONGEST_SIZED_MS {
             true => self.measured_until = until,
             false => self.measure_anew(scope, tallies, until),
         }

@@ -102,6 +102,8 @@ pub struct Cell {
     pub tracker: Tracker,
     /// Each run's victim, and from when until when the run was active.
     runs: BTreeMap<u64, (Prefix, Range<f64>)>,
+    /// The highest that any run has been sent with.
+    pub trimmed_peak_pps: u64,
     streams: Vec<Stream>,
     /// Up to when each router has sent its samples.
     sent_until: Vec<Mono>,
@@ -132,6 +134,7 @@ impl Cell {
             loss: None,
             intake: Intake::new(Default::default(), 1),
             runs: BTreeMap::new(),
+            trimmed_peak_pps: 0,
             streams: streams.into_iter().collect(),
             ids: RunIds::new(Incarnation { owner: Owner::Judge(JudgeId(0)), boot: Boot(0) }),
             now: Mono::default(),
@@ -185,6 +188,9 @@ impl Cell {
         let step = now.0.as_millis() / STEP.as_millis();
         for _ in 0..overload.map_or(usize::MAX, |it| step.is_multiple_of(it.steps_per_poll).into()) {
             self.tracker.poll(now, &mut self.ids, |report| {
+                if let Report::Size(now) = &report {
+                    self.trimmed_peak_pps = self.trimmed_peak_pps.max(now.trimmed.of(now.size.sure).pps);
+                }
                 let Report::Run(run) = report else { return };
                 let begun = (run.victim.unwrap().into(), at_s..f64::INFINITY);
                 let (_, active) = self.runs.entry(run.id.number).or_insert(begun);

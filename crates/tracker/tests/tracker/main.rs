@@ -7,6 +7,7 @@ mod explain;
 mod handovers;
 mod missing_samples;
 mod overload;
+mod pulses;
 mod shards;
 mod snapshots;
 mod stalls;
