@@ -37,6 +37,6 @@ A trial's calm ends 10 s ago, so that floods have been named. If a host's attack
 
 ## Cost
 
-- While a whole cell is down, no new flood gets a bold rule.
+- While a whole cell is down, a new flood gets a bold rule only [through its guards or from a person](bold-rules-beside-a-silent-cell.md).
 - Every collector watches the victims whose calm is read, and searches its past once for each. Other zones search at each question, which is every 10 s for each of the 24 largest attacks.
 - Another zone does not know a victim's earlier attacks. The part of an earlier pulse that stayed under its floor counts as calm there, and can veto a rule.

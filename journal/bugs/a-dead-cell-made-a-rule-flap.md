@@ -10,4 +10,4 @@
 
 **Test.** `a_rule_that_a_read_has_cleared_is_held_while_a_cell_is_down_and_goes_if_that_cell_then_shows_a_service`.
 
-**Still open.** In a campaign, a suspect's attack can end before its turn to be read, with no fault. Stray packets then cost its rule the hold, until the flood is named again: 3 and 78 withdrawals among 200 probed victims. A trial's answer has one header for each router and no count of samples, so it cannot tell strays from a service. `known_bug_stray_packets_cost_a_rule_its_hold_if_its_attack_ends_unread` shows it.
+**The same with no fault** was [a campaign whose victims had been probed](stray-packets-cost-a-rule-its-hold.md).

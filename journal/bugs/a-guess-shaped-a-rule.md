@@ -12,7 +12,7 @@
 | Cached flows of packets of 300 and 1,100 bytes | lengths around 700 |
 | IPFIX's count of layer 2 bytes | a length 14 bytes too long |
 
-The preview of `filter` also took an ICMP flood's first fragments for later ones. It now says that the samples cannot tell.
+The preview of `filter` also took an ICMP flood's first fragments for later ones. [That took a second fix](first-fragments-without-ports.md).
 
 **Cause.** The decoders wrote a zero or a mean for what the export lacked, and nothing told that from a fact.
 

@@ -41,10 +41,6 @@ impl Routers for Cell {
         (0..ROUTERS as u32).map(|router| (VantageId(router), *self.1.borrow())).collect()
     }
 
-    fn marks_discards(&self, _: VantageId) -> bool {
-        true
-    }
-
     fn interface_name(&self, _: VantageId, _: u32) -> Option<String> {
         None
     }

@@ -26,9 +26,9 @@ const FEWEST_SAMPLES: u32 = 8;
 /// second share if the attack has no room to list the router.
 const LISTED_SHARE: f32 = 0.02;
 const UNLISTED_SHARE: f32 = 0.1;
-/// Rules fail if this share of the flood passes. The victim's own traffic of the same kind passes too, and stays below it.
+/// Rules fail if this share of the flood passes.
 const FAILS_FROM: f64 = 1.0 / 3.0;
-/// When a flood stops, that traffic is all there is. So what passes must also be this share of the attack's peak.
+/// When a flood stops, its size is stale for a moment, and the victim's own traffic is all there is. So what passes must also be this share of the attack's peak.
 const FAILS_FROM_OF_PEAK: f64 = 0.1;
 
 pub type Rates = BTreeMap<VantageId, RouterRate>;
@@ -127,25 +127,32 @@ fn leaks(rates: &[RouterRate], attack: &Attack, topology: &Topology) -> Vec<Leak
 
 /// Whether the flood passes routers that are known to mark drops, by its packets or by its bits.
 ///
+/// No more passes a router than its traffic has risen by, less what it drops. The rest is the victim's own.
+///
 /// What passes is summed without the f routers that pass most, so liars cannot make it so. What is dropped counts only up
 /// to the traffic of the router after the f loudest, so they cannot hide it behind drops that they have made up.
 pub fn passage(rates: &Rates, attack: &Attack, topology: &Topology) -> Passage {
     let (liars, mut marking) = (liars(attack, topology), counted(rates, attack, topology));
     marking.retain(|it| it.marks == Marks::Seen);
     let passes_by = |figure: fn(Traffic) -> f32, now: u64, peak: u64| {
-        let largest_first = |value: &dyn Fn(&Tally) -> f32| {
-            let mut all =
-                Vec::from_iter(marking.iter().map(|it| (f64::from(value(&it.per_second)), it.per_second)));
+        let flood_at = |&RouterRate { vantage, per_second, .. }: &RouterRate| {
+            let listed = attack.entrance_rates.iter().find(|own| own.vantage == vantage);
+            let rise = listed.map(|own| figure(Traffic { packets: own.pps as f32, bits: own.bps as f32 }));
+            figure(per_second.offered).min(rise.unwrap_or(f32::INFINITY))
+        };
+        let largest_first = |value: &dyn Fn(&RouterRate) -> f32| {
+            let mut all = Vec::from_iter(marking.iter().map(|it| (f64::from(value(it)), it.per_second)));
             all.sort_by(|one, other| other.0.total_cmp(&one.0));
             all
         };
-        let passing = &largest_first(&|it| figure(it.offered) - figure(it.discarded))[liars..];
+        let passing =
+            &largest_first(&|it| (flood_at(it) - figure(it.per_second.discarded)).max(0.0))[liars..];
         let passed: f64 = passing.iter().map(|(passed, _)| passed).sum();
         let samples: f64 = passing
             .iter()
             .map(|(passed, it)| f64::from(it.samples) * passed / f64::from(figure(it.offered)))
             .sum();
-        let most = largest_first(&|it| figure(it.offered))[liars].0;
+        let most = largest_first(&|it| figure(it.per_second.offered))[liars].0;
         let dropped: f64 = marking.iter().map(|it| most.min(figure(it.per_second.discarded).into())).sum();
         samples >= f64::from(FEWEST_SAMPLES)
             && passed >= FAILS_FROM * (passed + dropped).max(now as f64)

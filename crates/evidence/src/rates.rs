@@ -24,6 +24,9 @@ pub struct Tally {
     pub discarded: Traffic,
     /// How many samples it rests on.
     pub samples: u32,
+    /// Those of them whose export does not say whether they were dropped. Only the sender needs it.
+    #[serde(skip)]
+    pub without_status: u32,
 }
 
 impl AddAssign for Tally {
@@ -32,6 +35,7 @@ impl AddAssign for Tally {
             *own = Traffic { packets: own.packets + other.packets, bits: own.bits + other.bits };
         }
         self.samples = self.samples.saturating_add(other.samples);
+        self.without_status = self.without_status.saturating_add(other.without_status);
     }
 }
 

@@ -345,12 +345,6 @@ impl Router {
         self.sflow.names.get(ifindex).or_else(|| self.netflow.as_ref()?.decoder.names.get(ifindex))
     }
 
-    /// Whether its export can say that a packet was dropped. sFlow always can.
-    pub fn marks_discards(&self) -> bool {
-        self.sflow.paces().next().is_some()
-            || self.netflow.as_ref().is_some_and(|it| it.decoder.marks_discards)
-    }
-
     pub fn counters(&self) -> &Counters {
         &self.counters
     }

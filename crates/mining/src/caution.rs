@@ -1,19 +1,24 @@
 //! What a set of rules must spare.
 
-use floodwatch_model::flowspec::Match;
+use floodwatch_model::flowspec::{Match, TcpFlags};
 
 use crate::fields::{ANY, Field, Span};
-use crate::ordinary;
 use crate::traffic::{FEWEST_SAMPLES, Point, Traffic, same_group, same_router, smallest};
+use crate::{expected, ordinary};
 
 /// Rules may match 1% of the victim's traffic. Half of that is left for what the samples happen to miss.
 const MOST_CALM_MATCHED: f64 = 0.005;
 /// Among so many calm samples, one is expected of a kind that makes up that 1%.
 const SAMPLES_FOR_ONE_SIGHT: f64 = 100.0;
 /// Few hosts want what a fixed rule matches, so fewer calm samples than this are taken for the flood's own beginning.
-const SAMPLES_AGAINST_FIXED: f64 = 10.0;
+pub(crate) const SAMPLES_AGAINST_FIXED: f64 = 10.0;
 /// Each port that is left out may cost a rule.
 const MOST_DOUBTFUL_PORTS: usize = 4;
+
+/// Fewer calm samples than this take no rule from its victim.
+pub fn fewest_objections(is_fixed: bool) -> usize {
+    (if is_fixed { SAMPLES_AGAINST_FIXED } else { FEWEST_SAMPLES }) as usize
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Caution {
@@ -44,14 +49,14 @@ impl Caution {
     /// Ever bolder ones. A service may enter by one honest router, so as few are overruled as will do.
     pub fn ladder(traffic: &Traffic) -> impl Iterator<Item = Self> {
         let groups = traffic.calm.chunk_by(same_group);
-        let liars = groups.map(|own| traffic.liars[own[0].group]).sum::<usize>();
+        let liars = groups.map(|own| traffic.overrulable[own[0].group]).sum::<usize>();
         let counts =
             std::iter::successors(Some(0), move |&count| (count < liars).then(|| liars.min(2 * count + 1)));
         let bolder = counts.flat_map(|overruled| {
             let sparing = Self { allowance: MOST_CALM_MATCHED, overruled, ..Self::UTMOST };
             let by_calm = Self::by_calm_alone(traffic, overruled);
             // No liar can outline a service. Overruling routers to cut into one would only discard its true sights.
-            let cutting = by_calm.filter(|_| overruled == 0);
+            let cutting = by_calm.filter(|_| overruled == 0 && !traffic.may_divert);
             [Some(sparing), by_calm.map(|own| Self { spares_services: true, ..own }), cutting]
         });
         std::iter::once(Self::UTMOST).chain(bolder.flatten().filter(|_| !traffic.calm.is_empty()))
@@ -59,7 +64,7 @@ impl Caution {
 
     /// None unless every group has been heard, and a hundredth of the victim's traffic would have shown at an honest router
     /// that is not overruled.
-    fn by_calm_alone(traffic: &Traffic, overruled: usize) -> Option<Self> {
+    pub fn by_calm_alone(traffic: &Traffic, overruled: usize) -> Option<Self> {
         // A record of several packets shows neither their lengths nor their flags.
         let mut counts = traffic.sure(&traffic.calm, |own| f64::from(!own.header.is_merged));
         let [honest, heard] = [0, overruled].map(|more| smallest(&mut counts, more).iter().sum::<f64>());
@@ -77,7 +82,7 @@ impl Caution {
 
     /// Whether old rules may stay. Liars must not be able to have one withdrawn.
     pub fn lets_stand(self, traffic: &Traffic, rules: &[Match]) -> bool {
-        Self { allowance: MOST_CALM_MATCHED, overruled: traffic.liars.iter().sum(), ..self }
+        Self { allowance: MOST_CALM_MATCHED, overruled: traffic.overrulable.iter().sum(), ..self }
             .victims(traffic, rules)
             .is_empty()
     }
@@ -85,14 +90,16 @@ impl Caution {
     /// Whether the rule matches over 1% of the calm, whatever f routers say. A sample or two may be of a thin flood
     /// that began before its attack's date.
     pub fn forbids(traffic: &Traffic, rule: Match) -> bool {
-        Self::objections(traffic, rule, traffic.liars.iter().sum()) >= FEWEST_SAMPLES
+        Self::objections(traffic, rule, traffic.overrulable.iter().sum()) >= FEWEST_SAMPLES
+            || expected::harmed_by(&traffic.expected, rule).is_some()
     }
 
     /// Whether a fixed rule would drop a service. A router's calm is overruled only for a rule that the flood has needed.
     pub fn forbids_fixed(traffic: &Traffic, rule: Match, is_needed: bool) -> bool {
-        let overruled = if is_needed { traffic.liars.iter().sum() } else { 0 };
-        Self::objections(traffic, rule, overruled) >= SAMPLES_AGAINST_FIXED
-            && !(is_needed && has_begun_lately(traffic, rule))
+        let overruled = if is_needed { traffic.overrulable.iter().sum() } else { 0 };
+        let is_the_flood = || is_needed && !traffic.may_divert && has_begun_lately(traffic, rule);
+        (Self::objections(traffic, rule, overruled) >= SAMPLES_AGAINST_FIXED && !is_the_flood())
+            || expected::harmed_by(&traffic.expected, rule).is_some()
     }
 
     /// How many calm samples the rule matches, or none if they are under 1% of the calm.
@@ -109,7 +116,8 @@ impl Caution {
     pub fn obstacle(self, traffic: &Traffic, others: &[Match], rule: Match) -> Option<Obstacle> {
         let only_vital = !self.spares_ordinary;
         let kind = ordinary::harmed_by(rule, others, self.ordinary_allowance, traffic.is_ipv6, only_vital);
-        if let Some(kind) = kind.or_else(|| ordinary::quic_harmed_by(rule).filter(|_| traffic.spares_quic)) {
+        let kind = kind.or_else(|| ordinary::quic_harmed_by(rule).filter(|_| traffic.spares_quic));
+        if let Some(kind) = kind.or_else(|| expected::harmed_by(&traffic.expected, rule)) {
             return Some(Field::ALL.map(|field| field.span(kind)));
         }
         let is_hit =
@@ -143,7 +151,7 @@ impl Caution {
         let mut routers =
             Vec::from_iter(matched.chunk_by(|a, b| same_router(a, b)).map(|own| (pps(own), own)));
         routers.sort_by(|a, b| b.0.total_cmp(&a.0));
-        let (mut left, mut left_in_group) = (self.overruled, traffic.liars.clone());
+        let (mut left, mut left_in_group) = (self.overruled, traffic.overrulable.clone());
         routers.retain(|(_, own)| {
             let in_group = &mut left_in_group[own[0].group];
             let overruled = left.min(*in_group).min(1);
@@ -204,6 +212,15 @@ pub(crate) fn may_match(traffic: &Traffic, mut rule: Match, point: &Point) -> bo
     let is_wide = Field::SourcePort.span(rule).len() as f64 > ordinary::MOST_MATCHED * ANY.len() as f64;
     if is_wide && traffic.is_opening(point) {
         rule.source_port = None;
+    }
+    // A connection's record does not show how long its SYN was, so only lone SYNs can speak for the clients.
+    let hides_syn = point.header.is_merged && point.header.sure_length().is_none();
+    if traffic.may_divert
+        && hides_syn
+        && rule.tcp_flags == Some(TcpFlags::Syn)
+        && traffic.opening_count < FEWEST_SAMPLES
+    {
+        rule = rule.with_lengths(ANY);
     }
     point.header.passes(rule) != Some(false)
 }

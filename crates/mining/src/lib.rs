@@ -8,9 +8,11 @@
 //! Any f routers of a cell or guard may make up all that they show. So a rule gains only what it matches without those
 //! that are loudest, and is narrowed to the values that more routers show. Up to f routers whose calm headers forbid it
 //! are overruled, if the flood cannot be stopped otherwise, and `narrowing` then spares what it cheaply can of theirs too.
+//! Where the policy can divert what the rules miss, nobody is overruled: see [`InDoubt`].
 //! `transfers` that begin during the attack are no part of its flood.
 
 mod caution;
+mod expected;
 mod fields;
 mod narrowing;
 mod openers;
@@ -24,6 +26,7 @@ mod transfers;
 use floodwatch_model::flowspec::Match;
 
 use self::caution::Caution;
+pub use self::caution::fewest_objections;
 pub use self::fields::contains;
 use self::narrowing::narrowed;
 pub use self::ordinary::spares_ordinary;
@@ -47,6 +50,16 @@ pub enum Maturity {
     /// They rest on a flood's first few samples.
     Provisional,
     Settled,
+}
+
+/// What becomes of traffic that may be a service, where the samples cannot tell. A service that enters by f routers gives
+/// the same samples as a veto that f liars make up (`journal/doubt-diverts.md`).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum InDoubt {
+    /// It is dropped if the flood cannot be stopped otherwise, or a liar could leave any victim unprotected.
+    Drop,
+    /// It is spared, and the rules fall short.
+    Divert,
 }
 
 /// The mined rules that should follow those `in_force`. Both lists have the newest first.
@@ -86,7 +99,18 @@ pub fn mine(traffic: &Traffic, in_force: &[Match], maturity: Maturity) -> Vec<Ma
         }
     }
     let rules = narrowed(traffic, rules);
+    let least_gain = match maturity {
+        Maturity::Provisional => least_gain,
+        Maturity::Settled => least_gain.max(PRICE_OF_CHANGE + luck_of_new(traffic, &rules, in_force)),
+    };
     if unmatched - traffic.unmatched_share(&rules) >= least_gain { rules } else { in_force.to_vec() }
+}
+
+/// How much of the new rules' gain may be chance. Each was picked from many for matching most of these very samples.
+fn luck_of_new(traffic: &Traffic, rules: &[Match], in_force: &[Match]) -> f64 {
+    let unmatched = traffic.unmatched_share(in_force);
+    let gain = |&rule: &Match| (unmatched - traffic.unmatched_share(&[in_force, &[rule]].concat())).max(0.0);
+    rules.iter().map(|rule| traffic.noise_of(gain(rule))).sum()
 }
 
 /// A flood's first few samples may have shown no way around a router's service, and later ones do. A rule that hides its

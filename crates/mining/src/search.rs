@@ -65,8 +65,8 @@ impl<'a> Search<'a> {
             self.traffic.flood.iter().partition(|own| own.is_matched_by(&self.rules));
         self.least_load = LEAST_SHARE * (self.traffic.fixed_load + self.traffic.sure_load(matched));
         (self.queue, self.seen) = Default::default();
-        for protocol in BTreeSet::from_iter(unmatched.iter().map(|own| own.header.protocol)) {
-            self.offer(Match { protocol: Some(protocol.into()), ..Match::default() }, &unmatched);
+        for protocol in BTreeSet::from_iter(unmatched.iter().map(|own| own.header.rule_protocol())) {
+            self.offer(Match { protocol: Some(protocol), ..Match::default() }, &unmatched);
         }
         let mut splits = 0;
         while splits < MOST_SPLITS {
@@ -101,6 +101,9 @@ impl<'a> Search<'a> {
             |is_named| self.traffic.sure_load(points.iter().copied().filter(|own| own.is_named == is_named));
         let mut caution = self.caution;
         caution.spares_ordinary |= rate(false) > LEAST_SHARE * rate(true);
+        // Liars can echo a service that begins at one honest router, and so add their f routers to it.
+        caution.spares_ordinary |= self.traffic.may_divert
+            && self.traffic.sure(points.iter().copied(), Point::load).len() <= self.traffic.most_liars();
         caution.obstacle(self.traffic, &self.rules, rule)
     }
 

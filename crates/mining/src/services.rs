@@ -7,12 +7,13 @@ use std::collections::{BTreeMap, HashMap};
 
 use floodwatch_model::flowspec::{Match, TcpFlags};
 
+use crate::caution::SAMPLES_AGAINST_FIXED;
 use crate::fields::{ANY, Field};
 use crate::traffic::{FEWEST_SAMPLES, Point, Traffic};
 
 const PORTS: [Field; 2] = [Field::SourcePort, Field::DestinationPort];
 
-/// Only those that more routers show than may lie.
+/// Only those that more routers show than the traffic has `liars`.
 pub(crate) fn services(traffic: &Traffic) -> Vec<Match> {
     let ports = |point: &Point| [0, 1].map(|side| (side, PORTS[side].value(&point.header)));
     let with_ports = || traffic.calm.iter().filter(|point| point.header.has_ports());
@@ -27,13 +28,17 @@ pub(crate) fn services(traffic: &Traffic) -> Vec<Match> {
     for point in with_ports() {
         let [source, destination] = ports(point);
         let (side, port) = if counts[&source] > counts[&destination] { source } else { destination };
-        let protocol = Some(point.header.protocol.into());
+        // Calls have no common port. Where doubt diverts, all such packets of a protocol are one service.
+        let port = port.filter(|_| !traffic.may_divert || counts[&(side, port)] >= FEWEST_SAMPLES);
+        let protocol = Some(point.header.rule_protocol());
         let packets =
             Match { protocol, tcp_flags: point.header.tcp_flags.map(TcpFlags::Only), ..Match::default() };
         services.entry(PORTS[side].with(packets, port.map_or(ANY, |own| own..=own))).or_default().push(point);
     }
     let outline = |(packets, points): (Match, Vec<&Point>)| {
-        if traffic.sure_count(points.iter().copied()) < FEWEST_SAMPLES {
+        let has_port = packets.source_port.or(packets.destination_port).is_some();
+        let fewest = if has_port || !traffic.may_divert { FEWEST_SAMPLES } else { SAMPLES_AGAINST_FIXED };
+        if traffic.sure_count(points.iter().copied()) < fewest {
             return None;
         }
         let has_guesses =

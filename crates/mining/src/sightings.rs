@@ -37,6 +37,11 @@ struct Sighting {
 }
 
 impl Sightings {
+    /// The rules whose packets were absent from the last read.
+    pub fn absent(&self) -> impl Iterator<Item = Match> {
+        self.rules.iter().filter(|(_, own)| own.absent_since.is_some()).map(|(&rule, _)| rule)
+    }
+
     /// Takes each read in turn. Returns those of the `rules` whose packets have been absent for the `hold`.
     pub fn stopped(&mut self, traffic: &Traffic, rules: &[Match], now: Mono, hold: Duration) -> Vec<Match> {
         self.rules.retain(|rule, _| rules.contains(rule));

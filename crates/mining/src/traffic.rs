@@ -9,11 +9,11 @@ use floodwatch_model::sample::Sample;
 use floodwatch_model::shape::Class;
 use floodwatch_model::time::UnixMs;
 
-use crate::Maturity;
-use crate::caution::Caution;
+use crate::caution::{Caution, SAMPLES_AGAINST_FIXED};
 use crate::fields::{Field, Span};
 use crate::services::services;
 use crate::transfers::{Transfers, share_of_bots_left, streams};
+use crate::{InDoubt, Maturity, expected};
 
 /// Traffic at one router is the victim's own while it is under this many times what it was.
 const ORDINARY_GROWTH: f64 = 3.0;
@@ -42,6 +42,10 @@ pub(crate) struct Point {
 pub struct Traffic {
     /// By the groups' places.
     pub(crate) liars: Vec<usize>,
+    /// How many of each group's routers may have their calm overruled.
+    pub(crate) overrulable: Vec<usize>,
+    /// Whether the policy diverts what the rules miss.
+    pub(crate) may_divert: bool,
     pub(crate) is_ipv6: bool,
     pub(crate) recent: Vec<Point>,
     /// Those of `recent` that their own router's calm traffic does not explain.
@@ -60,6 +64,8 @@ pub struct Traffic {
     /// For each field, the calm traffic's values right beside which a rule may end.
     pub(crate) common_values: [CommonValues; 3],
     pub(crate) services: Vec<Match>,
+    /// The packets that operators expect, as far as the calm does not show them yet.
+    pub(crate) expected: Vec<Match>,
     /// The ports to which the calm surely has established TCP.
     served_ports: BTreeSet<u16>,
     /// The sure count of the calm SYNs to those ports.
@@ -70,7 +76,7 @@ pub struct Traffic {
 
 impl Traffic {
     /// Rules are mined only for what the `fixed` ones do not match.
-    pub fn new(headers: &AttackHeaders, fixed: &[Match]) -> Self {
+    pub fn new(headers: &AttackHeaders, fixed: &[Match], in_doubt: InDoubt) -> Self {
         let (mut recent, mut calm, mut calm_middles) = (Vec::new(), Vec::new(), BTreeMap::new());
         for (group, own) in headers.groups.values().enumerate() {
             let points = |headers: &[Header], is_named| {
@@ -84,8 +90,12 @@ impl Traffic {
         for points in [&mut recent, &mut calm] {
             points.sort_by_key(Point::router);
         }
+        let may_divert = in_doubt == InDoubt::Divert;
+        let liars = Vec::from_iter(headers.groups.values().map(|group| group.liars));
         let mut traffic = Self {
-            liars: headers.groups.values().map(|group| group.liars).collect(),
+            overrulable: if may_divert { vec![0; liars.len()] } else { liars.clone() },
+            liars,
+            may_divert,
             is_ipv6: recent.first().is_some_and(|own| own.header.destination.is_ipv6()),
             recent,
             calm,
@@ -108,7 +118,17 @@ impl Traffic {
         (traffic.fixed_load, traffic.flood_count) =
             (traffic.sure_load(&covered), traffic.sure_count(&traffic.risen));
         traffic.common_values = Field::ALL.map(|field| traffic.common_values(field));
-        traffic.services = services(&traffic);
+        traffic.services = services(&Self {
+            liars: traffic.overrulable.clone(),
+            calm: traffic.calm.clone(),
+            may_divert,
+            ..Self::default()
+        });
+        let is_unseen = |&packets: &Match| {
+            traffic.sure_count(traffic.calm.iter().filter(|own| own.is_matched_by(&[packets])))
+                < SAMPLES_AGAINST_FIXED
+        };
+        traffic.expected = headers.expected.iter().map(expected::packets_of).filter(is_unseen).collect();
         let established = traffic
             .calm
             .iter()
@@ -140,17 +160,38 @@ impl Traffic {
 
     /// Whether a fixed rule would drop over 1% of the victim's own traffic. Say whether the flood has ever needed it.
     ///
-    /// Packets whose ports the export hides count neither for nor against it, or any ordinary UDP would withhold it.
+    /// Packets whose ports the export hides may match. Unless the policy may divert, they are taken to be like the
+    /// others, as far as those explain them.
     pub fn objects_to(&self, rule: Match, is_needed: bool) -> bool {
         let is_blind = |own: &Point| own.header.may_hide_ports() && own.header.passes(rule).is_none();
-        if !self.calm.iter().any(is_blind) {
+        if self.may_divert || !self.calm.iter().any(is_blind) || !self.explains_portless(rule) {
             return Caution::forbids_fixed(self, rule, is_needed);
         }
         let calm = self.calm.iter().filter(|own| !is_blind(own)).copied().collect();
         Caution::forbids_fixed(&Self { calm, ..self.clone() }, rule, is_needed)
     }
 
-    /// The same for a mined rule, of which fewer samples are enough, whatever f routers say.
+    /// Whether the packets with the rule's protocol and lengths are about as common where ports are exported as where they
+    /// are not. Otherwise some service enters only by the routers that export none.
+    fn explains_portless(&self, rule: Match) -> bool {
+        let but_for_ports = Match { source_port: None, destination_port: None, fragment: false, ..rule };
+        let is_alike = |own: &&Point| own.header.passes(but_for_ports) != Some(false);
+        let (hidden, shown): (Vec<&Point>, Vec<_>) =
+            self.calm.iter().partition(|own| own.header.may_hide_ports());
+        let share = |points: &[&Point]| {
+            points.iter().copied().filter(is_alike).map(Point::pps).sum::<f64>()
+                / points.iter().map(|own| own.pps()).sum::<f64>()
+        };
+        self.sure_count(shown.iter().copied().filter(is_alike)) > 0.0
+            && share(&hidden) <= ORDINARY_GROWTH * share(&shown)
+    }
+
+    /// Whether the calm is whole, and has enough samples to show that some kind of ordinary traffic is absent.
+    pub fn is_well_sampled(&self) -> bool {
+        Caution::by_calm_alone(self, 0).is_some()
+    }
+
+    /// The same as [`Self::objects_to`] for a mined rule, of which fewer samples are enough, whatever f routers say.
     pub fn forbids(&self, rule: Match) -> bool {
         Caution::forbids(self, rule)
     }
@@ -183,8 +224,9 @@ impl Traffic {
     /// the same classes is taken to go on as it was.
     pub fn falls_short(&self, rules: &[Match]) -> bool {
         let transfers = Transfers::new(self, rules, Maturity::Settled);
-        let may_be_a_vector =
-            transfers.may_be_a_vector(self) || share_of_bots_left(self, rules) > 1.0 - ENOUGH_MATCHED;
+        let may_be_a_vector = self.may_divert
+            || transfers.may_be_a_vector(self)
+            || share_of_bots_left(self, rules) > 1.0 - ENOUGH_MATCHED;
         let is_named = |point: &Point| point.is_named && (may_be_a_vector || !transfers.have(point));
         let named = BTreeSet::from_iter(self.recent.iter().filter(|own| is_named(own)).map(Point::class));
         // Other regions show only their calm, which is no sign that anything has fallen there.

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use floodwatch_model::flowspec::{Match, Protocol};
+use floodwatch_model::flowspec::Match;
 use floodwatch_model::sample::Sample;
 use floodwatch_model::shape::Class;
 
@@ -57,8 +57,8 @@ impl<'a> Transfers<'a> {
         let is_the_flood = |protocol: u8, is_part: fn(&Point) -> bool| {
             let named = traffic.flood.iter().filter(|own| own.is_named && own.header.protocol == protocol);
             let part = traffic.sure(named.clone().filter(|own| is_part(own)), Point::load);
-            let is_hiding =
-                |&rule: &Match| rule.protocol == Some(Protocol::from(protocol)) && !traffic.needs(rule);
+            let in_rules = named.clone().next().map(|own| own.header.rule_protocol());
+            let is_hiding = |&rule: &Match| rule.protocol == in_rules && !traffic.needs(rule);
             // Liars can add their f routers to the one by which a transfer enters.
             maturity == Maturity::Provisional
                 && part.len() > traffic.most_liars()

@@ -9,6 +9,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::expected::Signature;
 use crate::flowspec::{Match, Ports, Protocol, TcpFlags, has_fixed_lengths};
 use crate::names::{VantageId, ZoneName};
 use crate::sample::Sample;
@@ -53,13 +54,20 @@ pub struct Header {
     /// 2: the TCP flags were cut off. 4: the length is a mean of several packets, or takes in a link's header.
     #[serde(default)]
     pub guesses: u8,
+    /// How many samples it stands for, up to 255. Only where a rule is tried is that more than one.
+    #[serde(default = "one")]
+    pub samples: u8,
+}
+
+fn one() -> u8 {
+    1
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Fragment {
     First,
-    /// Any fragment without ports. So the first fragment of a protocol that has none is among these.
+    /// Or any fragment, if `guesses` says so.
     Later,
 }
 
@@ -76,6 +84,10 @@ pub struct AttackHeaders {
     /// Whether sources, and the hosts of a carpet, are cut down to their /24 or /48.
     #[serde(default)]
     pub masked: bool,
+    /// The traffic that operators expect at some address of the victim, in a filter's words. Only an attack's answer has it.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub expected: Vec<Signature>,
 }
 
 /// What the routers of one cell or guard have sampled of a victim's traffic.
@@ -104,7 +116,7 @@ impl AttackHeaders {
     /// Adds another zone's answer about the same prefix, or that it has given none.
     pub fn add_zone(&mut self, zone: &ZoneName, answer: Option<Self>) {
         let Some(unheard) = &mut self.unheard else { return };
-        let Some(Self { groups, unheard: Some(its_unheard), crowded, masked }) = answer else {
+        let Some(Self { groups, unheard: Some(its_unheard), crowded, masked, .. }) = answer else {
             unheard.insert(format!("zone {zone}"));
             return;
         };
@@ -127,8 +139,9 @@ impl Header {
         let address = |bits| Ipv6Addr::from_bits(bits).to_canonical();
         let has = |flag: u8| sample.flags & flag != 0;
         let has_ports = sample.source_port | sample.destination_port != 0;
+        let is_first = has_ports || (sample.protocol != Sample::TCP && has(Sample::FIRST_FRAGMENT));
         let fragment =
-            has(Sample::FRAGMENT).then_some(if has_ports { Fragment::First } else { Fragment::Later });
+            has(Sample::FRAGMENT).then_some(if is_first { Fragment::First } else { Fragment::Later });
         let lacks_flags = has(Sample::GUESSED) || sample.guesses & Sample::UNSURE_FLAGS != 0;
         let has_flags = sample.protocol == Sample::TCP && !lacks_flags && fragment != Some(Fragment::Later);
         Self {
@@ -145,9 +158,10 @@ impl Header {
             length: sample.length.saturating_sub(FRAMING_BYTES),
             tcp_flags: has_flags.then_some(sample.flags & TCP_FLAGS),
             fragment,
-            is_discarded: has(Sample::DISCARDED).then_some(true),
+            is_discarded: (sample.has_status || has(Sample::DISCARDED)).then_some(has(Sample::DISCARDED)),
             is_merged: sample.has_merged_flags,
             guesses: sample.guesses,
+            samples: 1,
         }
     }
 
@@ -192,6 +206,11 @@ impl Header {
         Some(self.protocol).filter(|&number| number != 0 && !is_extension)
     }
 
+    /// As a rule names it.
+    pub fn rule_protocol(&self) -> Protocol {
+        Protocol::from(self.protocol).to(self.destination)
+    }
+
     /// The source's and the destination's. None for one that the packet or its export lacks.
     pub fn sure_ports(&self) -> [Option<u16>; 2] {
         let is_sure = |port| self.has_ports() && (port != 0 || !self.is_unsure(Sample::UNSURE_PORTS));
@@ -234,10 +253,7 @@ impl Header {
     }
 
     fn is_fragment(&self, wanted: Fragment) -> Option<bool> {
-        // Only ports tell a first fragment from a later one.
-        let has_any_place =
-            self.fragment == Some(Fragment::Later) && !matches!(self.protocol, Sample::TCP | Sample::UDP);
-        (!has_any_place && !self.may_hide_ports()).then_some(self.fragment == Some(wanted))
+        (!self.may_hide_ports()).then_some(self.fragment == Some(wanted))
     }
 
     fn has_port(&self, side: usize, wanted: Ports) -> Option<bool> {

@@ -111,7 +111,10 @@ pub struct NewOrder {
 impl NewOrder {
     /// The one route or rule that it is about, if it names one.
     pub fn named_route(&self) -> Option<Treatment> {
-        self.only.or(self.rule.map(Treatment::Flowspec))
+        Some(match (self.only.or(self.rule.map(Treatment::Flowspec))?, self.prefix) {
+            (Treatment::Flowspec(rule), Some(prefix)) => Treatment::Flowspec(rule.to(prefix)),
+            (route, _) => route,
+        })
     }
 }
 

@@ -33,6 +33,8 @@ pub struct Sample {
     pub has_merged_flags: bool,
     /// What the export does not show, as a bit set of the `UNSURE_` constants. Detection goes by the guess. No rule may.
     pub guesses: u8,
+    /// Whether its export says what became of the packet. If not, it may have been dropped without the flag `DISCARDED`.
+    pub has_status: bool,
 }
 
 impl Sample {
@@ -43,6 +45,8 @@ impl Sample {
     pub const ACK: u8 = 0x10;
     /// A UDP header was read, and both its ports are zero. UDP has no use for TCP's bits.
     pub const NULL_PORTS: u8 = Self::FIN;
+    /// It is the first fragment, of a protocol that has no ports to show that.
+    pub const FIRST_FRAGMENT: u8 = Self::PSH;
     /// Any fragment. The first has ports and TCP flags too.
     pub const FRAGMENT: u8 = 0x20;
     /// The router says that it discarded the packet, as it does under a blackhole or a filter.

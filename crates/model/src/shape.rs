@@ -81,7 +81,7 @@ impl Class {
         let other = select_unpredictable(
             sample.protocol == Sample::UDP,
             of_udp,
-            OF_OTHERS[usize::from(sample.protocol)],
+            OF_OTHERS[usize::from(sample.protocol) | bit(TO_IPV6, sample.destination >> 64 != 0)],
         );
         select_unpredictable(sample.protocol == Sample::TCP, OF_TCP[TcpTraits::of(sample).0], other)
     }
@@ -107,11 +107,16 @@ macro_rules! table {
 
 static OF_TCP: [Class; 2 * TcpTraits::HAS_MERGED_FLAGS] = table!(TcpTraits::class);
 static OF_UDP: [Class; 2 * UdpTraits::FROM_REFLECTOR] = table!(UdpTraits::class);
-static OF_OTHERS: [Class; 256] = table!(class_of_protocol);
+static OF_OTHERS: [Class; 2 * TO_IPV6] = table!(class_of_protocol);
 
-const fn class_of_protocol(protocol: usize) -> Class {
-    match protocol as u8 {
-        Sample::ICMP | Sample::ICMPV6 => Class::Icmp,
+/// A bit above the protocol's number.
+const TO_IPV6: usize = 1 << 8;
+
+/// The other family's ICMP is no ICMP to a host, or to a rule.
+const fn class_of_protocol(traits: usize) -> Class {
+    match traits as u8 {
+        Sample::ICMP if traits & TO_IPV6 == 0 => Class::Icmp,
+        Sample::ICMPV6 if traits & TO_IPV6 != 0 => Class::Icmp,
         Sample::GRE => Class::Gre,
         _ => Class::Other,
     }

@@ -81,7 +81,7 @@ impl Args {
         let rule = Rule { filter, rate_bps: self.rate_bps.map(|rate| rate as u64) };
         ensure!(prefix == prefix.trunc(), "{prefix} has host bits: did you mean {}?", prefix.trunc());
         rule.check(prefix).map_err(anyhow::Error::msg)?;
-        Ok(rule)
+        Ok(rule.to(prefix))
     }
 }
 

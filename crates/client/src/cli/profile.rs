@@ -2,11 +2,20 @@
 
 use floodwatch_model::flowspec::Protocol;
 use floodwatch_model::profile::{AttackProfile, InterfaceShare};
+use floodwatch_model::sample::Sample;
 
 use crate::table::columns;
 use crate::words;
 
 const SHARES_IN_A_ROW: usize = 5;
+
+fn protocol(number: u8) -> String {
+    match number {
+        Sample::ICMP => "icmp".into(),
+        Sample::ICMPV6 => "icmpv6".into(),
+        _ => Protocol::from(number).to_string(),
+    }
+}
 
 pub fn in_words(it: &AttackProfile) -> String {
     if it.samples == 0 {
@@ -16,7 +25,7 @@ pub fn in_words(it: &AttackProfile) -> String {
     let rows = [
         ("Source networks", largest(&it.sources, |own| (own.prefix.to_string(), own.share))),
         ("Source ASNs", largest(&it.asns, |own| (format!("AS{}", own.asn), own.share))),
-        ("Protocols", largest(&it.protocols, |own| (Protocol::from(own.protocol).to_string(), own.share))),
+        ("Protocols", largest(&it.protocols, |own| (protocol(own.protocol), own.share))),
         ("Source ports", largest(&it.source_ports, |own| (own.port.to_string(), own.share))),
         ("Destination ports", largest(&it.destination_ports, |own| (own.port.to_string(), own.share))),
         ("IP lengths", largest(&it.lengths, |own| (format!("{}-{}", own.from, own.to), own.share))),

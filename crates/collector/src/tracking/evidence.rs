@@ -70,10 +70,6 @@ impl Routers for Collector {
         all
     }
 
-    fn marks_discards(&self, vantage: VantageId) -> bool {
-        self.ask_decoder(vantage, Router::marks_discards) == Some(true)
-    }
-
     fn interface_name(&self, vantage: VantageId, ifindex: u32) -> Option<String> {
         self.ask_decoder(vantage, |decoder| decoder.interface_name(ifindex))?
     }

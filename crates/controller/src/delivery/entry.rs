@@ -240,6 +240,9 @@ impl Entry {
             Receipt::Told(..) => is_carried,
         };
         let partly = wanted.as_ref().filter(|wanted| wanted.is_partial).map(|_| match route.target.prefix {
+            _ if route.target.filter.is_some() => {
+                "a router may apply a rate limit first, which passes some of its packets"
+            }
             IpNet::V4(_) => "partly diverted: some of its /24s are not announced",
             IpNet::V6(_) => "partly diverted: some of its /48s are not announced",
         });

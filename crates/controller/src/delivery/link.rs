@@ -169,12 +169,12 @@ impl Link {
         }
     }
 
-    /// What to send now. Unless the controller `has_waited` for the history, a fresh speaker gets no table that
-    /// lacks the held routes, since its peers would drop those at End-of-RIB.
+    /// What to send now. A fresh speaker gets no table until that `is_whole`, since its peers drop whatever it lacks at
+    /// End-of-RIB.
     pub fn updates(
         &mut self,
         stage: Stage,
-        has_waited: bool,
+        is_whole: bool,
         outlets: &mut [&mut Outlet],
         effects: &mut Effects,
     ) -> Vec<Update> {
@@ -182,8 +182,7 @@ impl Link {
             (Connection::Idle, _) => (false, true),
             (_, Stage::Starting) => return Vec::new(),
             (Connection::NeedsSnapshot { is_announcing: true }, _) => (true, true),
-            (Connection::NeedsSnapshot { .. }, Stage::FallenBack | Stage::Current) => (true, false),
-            (Connection::NeedsSnapshot { .. }, Stage::Reading) if has_waited => (true, false),
+            (Connection::NeedsSnapshot { .. }, _) if is_whole => (true, false),
             _ => return Vec::new(),
         };
         let mut batches = Vec::new();

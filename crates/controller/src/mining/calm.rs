@@ -35,6 +35,11 @@ impl KnownCalm {
         self.unheard.as_ref().is_some_and(BTreeSet::is_empty)
     }
 
+    /// Only a first question may be of one region.
+    pub fn has_asked_everywhere(&self) -> bool {
+        self.answered.is_some_and(|(first, last)| first < last)
+    }
+
     /// Those that have shown some.
     pub fn groups(&self) -> impl Iterator<Item = &String> {
         self.groups.keys()

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use floodwatch_client::Client;
-use floodwatch_mining::{Maturity, Sightings, Traffic, mine};
+use floodwatch_mining::{InDoubt, Maturity, Sightings, Traffic, mine};
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::flowspec::Match;
 use floodwatch_model::header::AttackHeaders;
@@ -33,6 +33,9 @@ pub struct Job {
     pub attack: AttackId,
     /// If not, no rule is mined.
     pub is_adaptive: bool,
+    pub in_doubt: InDoubt,
+    /// Whether a person has approved bold rules although some of the calm is unheard.
+    pub may_mine_unheard: bool,
     /// Whether only flow caches show the flood.
     pub is_slow: bool,
     /// How many vectors and ports the attack has.
@@ -110,6 +113,10 @@ impl Job {
     fn find(&mut self, mut headers: AttackHeaders) -> Option<Finding> {
         let is_nearby = self.calm_wanted() == Reach::Nearby;
         self.memory.calm.complete(&mut headers, self.began);
+        let is_calm_heard = headers.is_calm_heard();
+        if self.may_mine_unheard && self.memory.calm.has_asked_everywhere() {
+            headers.unheard.iter_mut().for_each(BTreeSet::clear);
+        }
         let mut mining = self.mining.clone();
         if !self.is_adaptive {
             (mining.rules, mining.stopped) = Default::default();
@@ -124,6 +131,7 @@ impl Job {
             Traffic::new(
                 &headers,
                 &Vec::from_iter(fixed.iter().copied().filter(|own| !self.spare.contains(own))),
+                self.in_doubt,
             )
         };
         let mut traffic = beyond(&fixed);
@@ -135,7 +143,7 @@ impl Job {
         self.memory.needed.extend(self.fixed.iter().filter(|&&rule| traffic.needs(rule)));
         let is_harmful = |&rule: &Match| traffic.objects_to(rule, self.memory.needed.contains(&rule));
         // A rule comes back only if the flood needs it, and no part of the calm is missing.
-        mining.withheld.retain(|rule| !(self.memory.needed.contains(rule) && headers.is_calm_heard()));
+        mining.withheld.retain(|rule| !(self.memory.needed.contains(rule) && is_calm_heard));
         mining.withheld.extend(self.fixed.iter().copied().filter(is_harmful));
         if !returned.is_empty() || !mining.withheld.is_empty() {
             fixed.extend(returned);
@@ -152,6 +160,10 @@ impl Job {
             mining.rules.retain(|&own| own != rule);
             mining.stopped.extend(fixed.contains(&rule).then_some(rule));
         }
+        // A pause says nothing of which vector comes next.
+        if traffic.shows_a_flood() {
+            mining.idle = self.memory.sightings.absent().filter(|_| self.hold.is_some()).collect();
+        }
         mining.unheard = headers.unheard.as_ref().and_then(|groups| groups.first().cloned());
         let all = [&all[..], &self.ordered].concat();
         Some(Finding {
@@ -159,7 +171,8 @@ impl Job {
             mining,
             shows_a_flood: traffic.shows_a_flood(),
             is_enough: traffic.is_covered_by(&all) && (!is_nearby || headers.is_calm_heard()),
-            falls_short: traffic.falls_short(&all),
+            // With no rule at all, even a few samples show that.
+            falls_short: traffic.falls_short(&all) || (all.is_empty() && traffic.shows_a_flood()),
         })
     }
 

@@ -74,7 +74,8 @@ struct Followed {
     is_large: bool,
     is_visited: bool,
     is_enough: bool,
-    short_since: Option<Mono>,
+    /// When the last read ended, and whether the rules fell short then.
+    last_read: Option<(Mono, bool)>,
     memory: Memory,
 }
 
@@ -88,6 +89,9 @@ pub struct Schedule {
     unread: BTreeSet<(Mono, Victim)>,
     followed: BTreeMap<Victim, Followed>,
     reading: BTreeSet<Victim>,
+    /// For how long each victim's floods have passed its rules since those were last enough. A pause, or the end of a
+    /// pulse's attack, is no sign that they work.
+    shortfalls: HashMap<Victim, Duration>,
     /// When the work so far will have been paid for.
     paid_at: Mono,
 }
@@ -181,7 +185,7 @@ impl Schedule {
             is_large: false,
             is_visited: true,
             is_enough: false,
-            short_since: None,
+            last_read: None,
             memory: Memory::default(),
         };
         for (rank, victim) in largest.into_iter().enumerate() {
@@ -240,12 +244,28 @@ impl Schedule {
         };
         own.due = Some(now + pause);
         let falls_short = finding.as_ref().is_some_and(|it| it.falls_short);
-        // Between two of a flow cache's exports, nothing is known of the flood.
+        // Between two of a flow cache's exports, the flood is taken to go on as it was.
         let is_between_exports = job.is_slow && !finding.as_ref().is_some_and(|it| it.shows_a_flood);
-        if falls_short || !is_between_exports {
-            own.short_since = falls_short.then(|| own.short_since.unwrap_or(now));
+        let (last_at, was_short) = own.last_read.unwrap_or((now, false));
+        let is_short = falls_short || (was_short && is_between_exports);
+        own.last_read = Some((now, is_short));
+        if own.is_enough {
+            self.shortfalls.remove(&job.victim);
+        } else if was_short || is_short {
+            let short_for = self.shortfalls.entry(job.victim.clone()).or_default();
+            // A change came about halfway between the two reads.
+            *short_for += now.since(last_at) / if was_short == is_short { 1 } else { 2 };
         }
-        Some(falls_short && own.short_since.is_some_and(|since| now.since(since) >= PATIENCE))
+        let has_lasted = falls_short && self.shortfalls.get(&job.victim).is_some_and(|&own| own >= PATIENCE);
+        if has_lasted {
+            self.shortfalls.remove(&job.victim);
+        }
+        Some(has_lasted)
+    }
+
+    /// The victim's hold is over.
+    pub fn forget(&mut self, victim: &Victim) {
+        self.shortfalls.remove(victim);
     }
 
     /// Those that have waited too long for their samples. Each waits anew, unless it is then set as read.

@@ -105,10 +105,12 @@ impl Signatures {
         }
     }
 
-    /// Whether its campaign has a signature, and no flood of it is known to escape its rules.
-    pub fn vouch_for(&self, victim: &Victim) -> bool {
+    /// Whether its campaign has a signature, and no flood of it is known to escape its rules. The victim's calm may have
+    /// taken those from its own `rules`.
+    pub fn vouch_for(&self, victim: &Victim, rules: &[Match]) -> bool {
         let campaign = self.kinds.get(victim).map(|kind| &self.campaigns[kind]);
-        campaign.is_some_and(|own| own.lends() && !own.has_exception)
+        let has_loan = |own: &Campaign| !rules.is_empty() || own.unserved.contains(victim);
+        campaign.is_some_and(|own| own.lends() && !own.has_exception && has_loan(own))
     }
 }
 

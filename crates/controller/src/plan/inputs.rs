@@ -86,6 +86,12 @@ impl Plan {
         self.begin_reading();
     }
 
+    /// Whether an attack that was open at the start is not acted on yet. An earlier run may have done so.
+    pub(super) fn awaits_listed_attack(&self) -> bool {
+        let first_end = self.planner.victims().first_end_of_wait();
+        first_end.zip(self.recovery.listed_at).is_some_and(|(end, listed_at)| end <= listed_at + WAIT_FOR_END)
+    }
+
     fn begin_reading(&mut self) {
         if self.stage < Stage::Reading && self.recovery.has_orders && self.recovery.listed_at.is_some() {
             self.stage = Stage::Reading;

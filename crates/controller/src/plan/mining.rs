@@ -22,12 +22,12 @@ impl Plan {
     pub(super) fn schedule_mining<'a>(&mut self, victims: impl IntoIterator<Item = &'a Victim>) {
         for victim in victims {
             let filtered = filtered_attack(&self.planner, victim);
-            self.trials.on_victim(
-                victim,
-                self.planner.victims().get(victim),
-                filtered,
-                self.effects.now.mono,
-            );
+            let state = self.planner.victims().get(victim);
+            if state.is_none_or(|state| matches!(state.phase, Phase::Released(_))) {
+                self.mining.forget(victim);
+            }
+            self.trials.on_victim(victim, state, filtered, self.effects.now.mono);
+            self.trials.fragments.set(victim, filtered, self.planner.rules(), self.effects.now.mono);
             let is_missed = |own: &&AttackState| {
                 !flowspec::cover(&own.vectors, &own.source_ports, false).missed.is_empty()
             };
@@ -59,13 +59,17 @@ impl Plan {
         let now = self.effects.now.mono;
         // Nobody would see those vectors return.
         for victim in self.mining.review(now) {
-            self.planner.edit_mining(&victim, |mining| mining.stopped.clear());
+            self.planner.edit_mining(&victim, |mining| (mining.stopped, mining.idle) = Default::default());
         }
         self.lend_signatures();
+        for victim in std::iter::from_fn(|| self.trials.fragments.next_cleared()).take(VICTIMS_AT_ONCE) {
+            self.planner.edit_mining(&victim, |mining| mining.takes_all_fragments = true);
+        }
         // While the cluster cannot be heard, nothing is known of any flood.
         for victim in self.mining.take_overdue(now, VICTIMS_AT_ONCE) {
             let is_heard = self.stage == Stage::Current && self.planner.holds.is_running(&victim.region);
-            if is_heard && !self.signatures.vouch_for(&victim) {
+            let rules = mined_attack(&self.planner, &victim).map_or(&[][..], |attack| &attack.mining.rules);
+            if is_heard && !self.signatures.vouch_for(&victim, rules) {
                 self.planner.edit_mining(&victim, |mining| mining.is_unread = true);
             }
         }
@@ -75,10 +79,12 @@ impl Plan {
             let Filtered { attack, is_adaptive } =
                 filtered_attack(&self.planner, victim).expect("the schedule has followed the planner");
             let case = Case { victim, attack, rules: self.rules() };
-            let fixed = flowspec::cover(&attack.vectors, &attack.source_ports, false).matches;
+            let fixed = attack.fixed_rules();
             jobs.push(Job {
                 attack: attack.id.clone().expect("a candidate has an id"),
                 is_adaptive,
+                in_doubt: case.in_doubt(),
+                may_mine_unheard: case.may_mine_unheard(),
                 is_slow: attack.is_slow,
                 vectors: vector_count(attack),
                 alike: flowspec::cover(&attack.vectors, &attack.source_ports, true).matches,
@@ -104,7 +110,7 @@ impl Plan {
     fn lend_signatures(&mut self) {
         for _ in 0..VICTIMS_AT_ONCE {
             let Some((victim, signature)) = self.signatures.next_loan() else { return };
-            let is_vouched_for = self.signatures.vouch_for(&victim);
+            let is_vouched_for = self.signatures.vouch_for(&victim, &signature);
             let is_unread = |attack: &AttackState| attack.mining.vectors_read != vector_count(attack);
             if mined_attack(&self.planner, &victim).is_some_and(is_unread) {
                 self.planner.edit_mining(&victim, |mining| {
@@ -126,12 +132,23 @@ impl Plan {
         }
         let mined = finding.as_ref().map_or(&before, |finding| &finding.mining).rules.clone();
         if let Some(finding) = finding {
+            // What a shortfall has put in force stays, since it may be hiding the flood.
+            let is_mended = finding.is_enough && !self.has_other_action(&victim);
             self.planner.edit_mining(&victim, |mining| {
-                *mining = Mining { falls_short: mining.falls_short || has_lasted, ..finding.mining };
+                let falls_short = has_lasted || (mining.falls_short && !is_mended);
+                *mining =
+                    Mining { falls_short, takes_all_fragments: mining.takes_all_fragments, ..finding.mining };
             });
         }
         self.trials.on_read(&victim, &[fixed, mined].concat(), &memory.calm);
         self.schedule_mining([&victim]);
+    }
+
+    fn has_other_action(&self, victim: &Victim) -> bool {
+        filtered_attack(&self.planner, victim).is_some_and(|Filtered { attack, .. }| {
+            let mut policies = Case { victim, attack, rules: self.rules() }.flowspec_policies();
+            policies.any(|policy| policy.otherwise.is_some() || policy.broad)
+        })
     }
 
     /// The last run's rules for attacks that are still open stay, even if its folder is lost. They may be hiding the floods.

@@ -199,6 +199,7 @@ impl Plan {
 
     pub(super) fn updates(&mut self) -> Vec<(Speaker, Update)> {
         let has_waited = self.recovery.has_waited_for_history(self.effects.now.mono);
+        let awaits_attack = self.awaits_listed_attack();
         let allows_nothing = self.rules().bounds.allowed().next().is_none();
         let mut updates = Vec::new();
         for (speaker, link) in &mut self.links {
@@ -206,7 +207,9 @@ impl Plan {
             // Where the rules forbid every route, the ledger could add none.
             let is_drained = allows_nothing || outlets.iter().all(|outlet| outlet.profile.actions.is_empty());
             let stage = if is_drained && self.stage == Stage::Blind { Stage::FallenBack } else { self.stage };
-            let own = link.updates(stage, has_waited, outlets, &mut self.effects);
+            let has_history = stage == Stage::Current || (stage == Stage::Reading && has_waited);
+            let is_whole = stage == Stage::FallenBack || (has_history && !awaits_attack);
+            let own = link.updates(stage, is_whole, outlets, &mut self.effects);
             updates.extend(own.into_iter().map(|update| (speaker.clone(), update)));
         }
         updates

@@ -15,6 +15,7 @@ use smol_str::SmolStr;
 use super::grants;
 use super::orders::Orders;
 use super::request::{Class, Desired, Rank, Reason, Request, Source, Standing, Wanted};
+use super::shadows::shadows;
 use super::table::{Regrant, Table};
 use super::victims::Victims;
 use crate::event::Target;
@@ -151,6 +152,12 @@ impl Tables {
         })
     }
 
+    /// Whether it limits a rate, and no order has it discard.
+    fn is_limit(&self, output: &str, Wanted { route, rank, .. }: &Wanted) -> bool {
+        route.measure.rate_bps.is_some()
+            && (rank.class == Class::Ordered || !self.is_discarded_by_order(output, route.target))
+    }
+
     /// Settles precedence and budgets, once all the requests of one moment are set.
     pub fn admit(&mut self) {
         for prefix in mem::take(&mut self.unextended) {
@@ -191,12 +198,17 @@ impl Tables {
         let Some(Output { profile, table }) = self.outputs.get(output) else { return Desired::default() };
         let mut desired = table.get(target);
         // A router applies only the first rule that matches, which is the narrower (RFC 8955, section 5.1).
-        if let Some(Wanted { route, rank, .. }) = &mut desired.wanted
-            && route.measure.rate_bps.is_some()
-            && rank.class != Class::Ordered
-            && self.is_discarded_by_order(output, target)
+        if let Some(wanted) = desired.wanted.as_mut().filter(|own| !self.is_limit(output, own)) {
+            wanted.route.measure.rate_bps = None;
+        }
+        if let Some(Wanted { route, rank, is_partial, .. }) = &mut desired.wanted
+            && target.filter.is_some()
+            && route.measure.rate_bps.is_none()
+            && rank.class == Class::Ordered
         {
-            route.measure.rate_bps = None;
+            let shadowing = table.placed_rules().filter(|&rule| shadows(rule, target));
+            *is_partial =
+                shadowing.filter_map(|rule| table.get(rule).wanted).any(|own| self.is_limit(output, &own));
         }
         // Where the blackhole's output has no place for an extension, the diversion has to go instead.
         let is_unextended = |blackhole: &Request| {
@@ -253,12 +265,12 @@ impl Tables {
         unplaced.filter_map(|own| self.outputs[&own.output].table.merged_for(own)).collect()
     }
 
-    /// The Flowspec rules that `source` asks for, by output, but for spare ones.
+    /// The Flowspec rules that `source` asks for, by output, but for spare and idle ones.
     pub fn needed_rules(&self, source: &Source) -> impl Iterator<Item = (&SmolStr, Target)> {
         let is_needed = |own: &&Request| {
             own.route.target.filter.is_some()
                 && matches!(own.standing, Standing::Asks { .. })
-                && own.rank.class != Class::Spare
+                && !matches!(own.rank.class, Class::Spare | Class::Held)
         };
         self.requests
             .get(source)
@@ -278,8 +290,8 @@ impl Tables {
         filtering.map(|output| output.table.room_for_rules()).min().unwrap_or(0)
     }
 
-    pub fn lacks_rules(&self) -> bool {
-        self.outputs.values().any(|output| output.table.lacks_rules())
+    pub fn lacks(&self, what: fn(&Table) -> bool) -> bool {
+        self.outputs.values().any(|output| what(&output.table))
     }
 
     /// The prefixes of the Flowspec rules that `source` asks for in vain.
@@ -304,6 +316,11 @@ impl Tables {
             let inside = self.outputs.values().flat_map(|output| output.table.routes_inside(wide));
             targets.extend(inside.map(Target::route));
         }
+        // Any rule inside an ordered discard may begin or cease to shadow that.
+        let rules = targets.iter().filter(|target| target.filter.is_some());
+        let around =
+            rules.flat_map(|rule| self.discards.around(rule.prefix)).flat_map(|(_, requests)| requests);
+        targets.extend(BTreeSet::from_iter(around.map(|request| request.route.target)));
         let mut changes = Vec::new();
         for (output, mut reasons) in reasons {
             for &target in &targets {

@@ -16,6 +16,8 @@ pub(super) struct Filtering {
     pub rules: BTreeMap<Match, Need>,
     /// Why they do not stop the flood.
     pub shortfall: Option<String>,
+    /// Whether bolder rules wait for calm traffic that may never be heard, and so for a person.
+    pub lacks_calm: bool,
 }
 
 impl Filtering {
@@ -23,7 +25,7 @@ impl Filtering {
     pub fn of(policy: &Policy, victim: &Victim, attack: &AttackState) -> Self {
         let AttackState { vectors, source_ports, mining, .. } = attack;
         let relies_on_mining = policy.adaptive && !mining.falls_short && !mining.is_unread;
-        let narrow = flowspec::cover(vectors, source_ports, false).matches;
+        let narrow = attack.fixed_rules();
         let mut cover = flowspec::cover(vectors, source_ports, policy.broad && !relies_on_mining);
         // Without mining, a policy that may drop ordinary traffic takes a withheld rule as one more broad one.
         let spares_services = policy.adaptive || !policy.broad;
@@ -41,6 +43,7 @@ impl Filtering {
                 },
             }
         });
+        cover.matches.extend((policy.adaptive && mining.takes_all_fragments).then(flowspec::udp_fragments));
         if !policy.is_reached_by(attack.trimmed_peak) {
             cover.matches.extend(&narrow);
         }
@@ -58,7 +61,8 @@ impl Filtering {
             let mined = mining.rules.iter().copied().chain(mining.first_rule(vectors, is_ipv6));
             rules.extend(mined.map(|filter| (filter, need(filter))));
         }
-        Self { rules, shortfall }
+        let lacks_calm = policy.adaptive && mining.falls_short && mining.unheard.is_some();
+        Self { rules, shortfall, lacks_calm }
     }
 }
 

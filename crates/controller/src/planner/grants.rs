@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 
+use floodwatch_model::flowspec::cover;
 use floodwatch_model::mitigation::Action;
 use smol_str::SmolStr;
 
@@ -263,9 +264,19 @@ impl Asker<'_> {
             if let Standing::Keeps { is_held } = &mut request.standing {
                 *is_held = true;
             }
-            if !latest.vectors.iter().any(|vector| attack.vectors.contains(vector)) {
-                request.rank.class = rank.class.min(Class::Held);
-            }
+        }
+        // An earlier attack's rule may be hiding a part of this flood, so it stays until its place is needed.
+        let is_needed = |filter| {
+            let covers =
+                |is_broad| cover(&latest.vectors, &latest.source_ports, is_broad).matches.contains(&filter);
+            !latest.mining.idle.contains(&filter)
+                && (attack.is_same(latest)
+                    || latest.mining.rules.contains(&filter)
+                    || covers(false)
+                    || covers(true))
+        };
+        if target.filter.is_some_and(|filter| !is_needed(filter)) {
+            request.rank.class = rank.class.min(Class::Held);
         }
         request
     }

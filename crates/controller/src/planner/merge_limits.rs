@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 
+use floodwatch_mining::InDoubt;
 use floodwatch_routes::Match;
 use ipnet::IpNet;
 
+use super::table::Table;
 use super::{Planner, Reason};
 use crate::event::Target;
-use crate::rules::{MergeLimits, Rows};
+use crate::rules::Rows;
 use crate::state::{Grant, Victim};
 
 /// Beyond so many spared addresses, all are forgotten. The next merged rule over one finds it again.
@@ -55,32 +57,44 @@ impl Planner {
         }
     }
 
-    /// Those of the doubtful `hosts` that the budget has room to spare, beside so many `others`.
-    pub fn admit_doubtful(&mut self, rule: Target, hosts: BTreeSet<IpNet>, others: usize) -> Vec<IpNet> {
-        let limits = &mut self.rules.merge_limits;
+    /// Those of the doubtful `hosts` that the budgets have room to spare, beside so many `others`.
+    pub fn admit_doubtful(
+        &mut self,
+        rule: Target,
+        hosts: BTreeSet<IpNet>,
+        in_doubt: InDoubt,
+        others: usize,
+    ) -> Vec<IpNet> {
+        let doubtful = self.rules.merge_limits.doubtful_mut(in_doubt);
         // Leaving out one address takes at most one more rule for each bit of it that the prefix lacks.
         let places_each = usize::from(rule.prefix.max_prefix_len() - rule.prefix.prefix_len()).max(1);
-        let room = if limits.is_crowded { 0 } else { self.tables.room_for_rules() };
-        let hosts = Vec::from_iter(hosts.into_iter().take((room / places_each).saturating_sub(others)));
-        limits.doubtful.extend(hosts.iter().filter_map(|&host| Some((rule.filter?, host))));
+        let most = match in_doubt {
+            _ if doubtful.is_crowded => 0,
+            InDoubt::Divert => hosts.len(),
+            InDoubt::Drop => (self.tables.room_for_rules() / places_each).saturating_sub(others),
+        };
+        let hosts = Vec::from_iter(hosts.into_iter().take(most));
+        doubtful.hosts.extend(hosts.iter().filter_map(|&host| Some((rule.filter?, host))));
         hosts
     }
 
-    /// Takes back the places of the doubtful addresses, if a victim lacks a rule. Returns whether it did.
-    pub(super) fn reclaim_from_doubtful(&mut self) -> bool {
-        let is_needed = !self.rules.merge_limits.doubtful.is_empty() && self.tables.lacks_rules();
+    /// Takes back the places of the doubtful addresses, if a victim is left with nothing. Returns whether it did.
+    pub(super) fn reclaim_from_doubtful(&mut self, in_doubt: InDoubt) -> bool {
+        let is_needed = !self.rules.merge_limits.doubtful_mut(in_doubt).hosts.is_empty()
+            && self.tables.lacks(Table::lacks_rules)
+            && (in_doubt == InDoubt::Drop || self.tables.lacks(Table::lacks_routes));
         if is_needed {
-            self.forget_doubtful();
-            self.rules.merge_limits.is_crowded = true;
+            self.forget_doubtful(in_doubt);
+            self.rules.merge_limits.doubtful_mut(in_doubt).is_crowded = true;
         }
         is_needed
     }
 
-    pub fn forget_doubtful(&mut self) {
-        let MergeLimits { spared, doubtful, is_crowded, .. } = &mut self.rules.merge_limits;
-        *is_crowded = false;
-        if !doubtful.is_empty() {
-            std::mem::take(doubtful).iter().for_each(|own| _ = spared.remove(own));
+    pub fn forget_doubtful(&mut self, in_doubt: InDoubt) {
+        let limits = &mut self.rules.merge_limits;
+        let hosts = std::mem::take(limits.doubtful_mut(in_doubt)).hosts;
+        if !hosts.is_empty() {
+            hosts.iter().for_each(|own| _ = limits.spared.remove(own));
             self.reconsider(self.victims.select(|_, _| true), "it was merged into a wider route");
         }
     }

@@ -15,6 +15,7 @@ mod holds;
 mod merge_limits;
 mod orders;
 mod request;
+mod shadows;
 mod slot;
 mod steps;
 mod table;
@@ -23,6 +24,7 @@ mod victims;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
+use floodwatch_mining::InDoubt;
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::controller_report::Displacement;
 use floodwatch_model::mitigation::{Diversion, DiversionState, Order, OrderKind};
@@ -107,7 +109,7 @@ impl Planner {
         &self.orders
     }
 
-    /// The Flowspec rules that `source` asks for, by output, but for spare ones.
+    /// The Flowspec rules that `source` asks for, by output, but for spare and idle ones.
     pub fn needed_rules(&self, source: &Source) -> impl Iterator<Item = (&SmolStr, Target)> {
         self.tables.needed_rules(source)
     }
@@ -243,11 +245,12 @@ impl Planner {
             // rules could still be merged.
             let has_more = self.regrant(Table::regrants, None)
                 || self.regrant(Table::rule_merges, merged())
-                || self.reclaim_from_doubtful()
+                || self.reclaim_from_doubtful(InDoubt::Drop)
                 || self
                     .regrant(Table::partings, Some(Reason::own("its victims' own rules fit the budget now")))
                 || self.note_unfiltered(mem::take(&mut with_fallback))
-                || self.regrant(Table::route_merges, merged());
+                || self.regrant(Table::route_merges, merged())
+                || self.reclaim_from_doubtful(InDoubt::Divert);
             if !has_more {
                 break;
             }

@@ -106,6 +106,7 @@ pub enum Class {
     /// customer's own route of that block, or a rule against packets that the flood probably lacks.
     Spare,
     Extension,
+    /// Its attack has ended, or it is a rule whose packets the open attack no longer has.
     Held,
     Open,
     Ordered,
@@ -138,6 +139,7 @@ pub struct Wanted {
     pub is_held: bool,
     /// Whether no attack asks for it or keeps it.
     pub is_only_ordered: bool,
+    /// Whether it is a diversion that lacks some of its blocks, or an order to discard that a rate limit shadows.
     pub is_partial: bool,
     pub unmatched: Vec<AttackId>,
     /// If it is a merged rule, the vectors that its attacks have in common.

@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use floodwatch_mining::InDoubt;
 use floodwatch_model::mitigation::{Action, DiversionState};
 use floodwatch_model::route::{ExactRoute, Treatment};
 use floodwatch_routes::Match;
@@ -89,6 +90,11 @@ impl Step {
     }
 }
 
+/// The proposal of all the rules that a policy finds.
+fn adaptive(policy: &Policy, prefix: IpNet) -> ExactRoute {
+    ExactRoute { prefix, treatment: Treatment::Adaptive { rate_bps: policy.rate_bps() } }
+}
+
 /// One attack, and what it is judged by.
 #[derive(Clone, Copy)]
 pub struct Case<'a> {
@@ -116,6 +122,18 @@ impl<'a> Case<'a> {
     pub fn flowspec_policies(self) -> impl Iterator<Item = &'a Policy> {
         self.policies()
             .filter(move |policy| policy.action() == Some(Action::Flowspec) && self.applies(policy))
+    }
+
+    pub fn in_doubt(self) -> InDoubt {
+        self.rules.in_doubt(self.flowspec_policies())
+    }
+
+    /// Whether a person has approved bold rules on the calm that is heard, knowing that some is not.
+    pub fn may_mine_unheard(self) -> bool {
+        self.flowspec_policies().filter(|policy| policy.adaptive).all(|policy| {
+            let approves = |given: &Confirmation| given.approves(adaptive(policy, self.victim.net));
+            policy.filters_unasked() && self.attack.confirmation.as_ref().is_some_and(approves)
+        })
     }
 
     fn applies(self, policy: &Policy) -> bool {
@@ -214,7 +232,7 @@ impl<'a> Case<'a> {
             match policy.action() {
                 None => {}
                 Some(action @ Action::Flowspec) => {
-                    let Filtering { rules, shortfall } = Filtering::of(policy, victim, attack);
+                    let Filtering { rules, shortfall, lacks_calm } = Filtering::of(policy, victim, attack);
                     match (policy.otherwise, shortfall) {
                         (Some(otherwise), None) => ask(otherwise, None, Need::Fallback),
                         (Some(otherwise), Some(_)) => ask(otherwise, None, Need::Plain),
@@ -222,6 +240,13 @@ impl<'a> Case<'a> {
                             _ = notes.insert(Note::refusal(action, victim.net, FAILED))
                         }
                         (None, None) => {}
+                        (None, Some(why)) if lacks_calm && policy.filters_unasked() => {
+                            notes.insert(Note::on(
+                                adaptive(policy, victim.net),
+                                DiversionState::Proposed,
+                                why,
+                            ));
+                        }
                         (None, Some(why)) => _ = notes.insert(Note::refusal(action, victim.net, why)),
                     }
                     rules.into_iter().for_each(|(filter, need)| ask(action, Some(filter), need));

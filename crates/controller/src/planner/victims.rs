@@ -152,6 +152,10 @@ impl Victims {
         self.note_dating(victim);
     }
 
+    pub fn first_end_of_wait(&self) -> Option<Mono> {
+        self.waits_by_end.first().map(|&(until, _)| until)
+    }
+
     /// Those that have waited long enough.
     pub fn overdue(&self, now: Mono) -> Vec<Victim> {
         let overdue = self.waits_by_end.iter().take_while(|(until, _)| *until <= now);

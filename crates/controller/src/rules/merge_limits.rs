@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use floodwatch_mining::InDoubt;
+use floodwatch_model::mitigation::Action;
 use floodwatch_routes::{Match, Target};
 use ipnet::IpNet;
 
-use super::Rules;
 use super::prefix_map::{PrefixMap, widened};
+use super::{Policy, Profile, Rules};
 
 /// The prefixes of all rows of the cluster's prefix list.
 pub type Rows = Arc<PrefixMap<()>>;
@@ -19,13 +21,35 @@ pub struct MergeLimits {
     pub rows: Option<Rows>,
     /// The addresses whose calm traffic has that match.
     pub spared: BTreeSet<(Match, IpNet)>,
-    /// Those of them for which only f routers or fewer speak.
-    pub doubtful: BTreeSet<(Match, IpNet)>,
-    /// Whether victims have needed the places that those took. No more are then spared while any rule stays merged.
+    /// Those of them for which only f routers or fewer speak. They may take the places that no victim's rule needs.
+    pub doubtful: Doubtful,
+    /// The same, where a policy diverts the victims whose rules find no place. These may take any, while such routes fit.
+    pub worth_diverting: Doubtful,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Doubtful {
+    pub hosts: BTreeSet<(Match, IpNet)>,
+    /// Whether victims have needed the places that they took. No more are then spared while any rule stays merged.
     pub is_crowded: bool,
 }
 
+impl MergeLimits {
+    pub fn doubtful_mut(&mut self, in_doubt: InDoubt) -> &mut Doubtful {
+        if in_doubt == InDoubt::Divert { &mut self.worth_diverting } else { &mut self.doubtful }
+    }
+}
+
 impl Rules {
+    /// Doubt spares a service only if each of these policies diverts a victim whose rules then fall short.
+    pub fn in_doubt<'a>(&self, policies: impl Iterator<Item = &'a Policy>) -> InDoubt {
+        let can_divert =
+            |own: &Profile| own.does(Action::Divert).is_some_and(|(action, _)| action == Action::Divert);
+        let mut filtering = policies.filter(|policy| policy.action() == Some(Action::Flowspec));
+        let diverts = filtering.all(|policy| policy.otherwise == Some(Action::Divert));
+        if diverts && self.profiles.values().any(can_divert) { InDoubt::Divert } else { InDoubt::Drop }
+    }
+
     /// The widest prefix around the rule's own that lies in one row of the prefix list, covers no other row, has the same
     /// policies throughout, may be touched, and has no address that the rule must spare.
     /// Until the list has been read, it goes by the rest alone.

@@ -23,7 +23,8 @@ use serde::Deserialize;
 use smol_str::SmolStr;
 
 pub use self::bounds::{Bounds, Lengths};
-pub use self::merge_limits::{MergeLimits, Rows};
+use self::merge_limits::MergeLimits;
+pub use self::merge_limits::Rows;
 use self::notify::NotifySettings;
 use self::outputs::OutputEntry;
 pub use self::peering::{EVERY_NEIGHBOR, Peering, Speaker};

@@ -99,6 +99,11 @@ impl Policy {
         self.min_routers.unwrap_or(if action == Action::Blackhole { 2 } else { 0 })
     }
 
+    /// Whether its rules never wait for a person, so that a confirmation can only be of those that lack some calm.
+    pub fn filters_unasked(&self) -> bool {
+        !self.confirm && self.min_routers.is_none()
+    }
+
     pub fn rate_bps(&self) -> Option<u64> {
         self.rate_bps.map(|rate| rate as u64)
     }

@@ -18,6 +18,12 @@ pub struct Mining {
     pub stopped: BTreeSet<Match>,
     /// The fixed rules that would drop the victim's own traffic.
     pub withheld: BTreeSet<Match>,
+    /// Whether its customer is known to get no UDP fragments, so that a fixed rule can take the short ones too.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub takes_all_fragments: bool,
+    /// The rules whose packets are gone while the flood goes on with others. They are the first to give up their places.
+    #[serde(skip)]
+    pub idle: BTreeSet<Match>,
     /// How many vectors and ports the attack had when its samples were last read.
     pub vectors_read: usize,
     /// Whether its samples are overdue.

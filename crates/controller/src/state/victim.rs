@@ -5,6 +5,7 @@ use std::iter;
 use std::time::Duration;
 
 use floodwatch_model::attack::{AttackId, Rate, Vector};
+use floodwatch_model::flowspec::{self, Match};
 use floodwatch_model::mitigation::{Action, Order, OrderKind};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Epoch, UnixMs};
@@ -202,6 +203,13 @@ impl AttackState {
     /// A restored ledger may use an id again.
     pub fn is_same(&self, other: &Self) -> bool {
         self.id == other.id && self.began_ms == other.began_ms
+    }
+
+    /// Those that spare ordinary traffic, or that of its customer. Some may be withheld, or have stopped.
+    pub fn fixed_rules(&self) -> BTreeSet<Match> {
+        let mut rules = flowspec::cover(&self.vectors, &self.source_ports, false).matches;
+        rules.extend(self.mining.takes_all_fragments.then(flowspec::udp_fragments));
+        rules
     }
 
     /// Whether it keeps nothing once it has ended.

@@ -7,6 +7,7 @@ use std::net::IpAddr;
 
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::Period;
+use floodwatch_model::sample::Sample;
 use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use serde::Deserialize;
@@ -87,7 +88,10 @@ impl From<OldHeader> for Header {
             fragment: old.fragment,
             is_discarded: old.is_discarded,
             is_merged: old.is_merged,
-            guesses: 0,
+            // The first fragment of a protocol with no ports was filed as a later one.
+            guesses: Sample::UNSURE_PORTS
+                * u8::from(old.fragment.is_some() && !matches!(old.protocol, Sample::TCP | Sample::UDP)),
+            samples: 1,
         }
     }
 }

@@ -16,7 +16,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::meter::Meter;
 use super::{Routers, Setup};
 use crate::header::{Header, packets};
-use crate::rates::{Marks, RouterRate};
+use crate::rates::{Marks, RouterRate, Tally};
 use crate::series::{FloodSeries, Series};
 use crate::thinning::thin;
 use crate::traffic::wire::Part;
@@ -36,18 +36,8 @@ const ARCHIVE_TURN: usize = 4;
 /// Otherwise the archive leaves so many in the bucket, which is a whole profile in IPv4.
 const KEPT_FOR_READERS: u32 = 56;
 
-/// What the decoders have lately said. Asking one takes locks that the reading threads need.
-#[derive(Default)]
-pub(super) struct KnownRouters {
-    marks_discards: FxHashMap<VantageId, bool>,
-    names: FxHashMap<(VantageId, u32), Option<String>>,
-}
-
-impl KnownRouters {
-    fn marks_discards(&mut self, routers: &impl Routers, vantage: VantageId) -> bool {
-        *self.marks_discards.entry(vantage).or_insert_with(|| routers.marks_discards(vantage))
-    }
-}
+/// The interfaces' names that the decoders have lately given. Asking one takes locks that the reading threads need.
+pub(super) type KnownNames = FxHashMap<(VantageId, u32), Option<String>>;
 
 #[derive(Default)]
 struct Lane {
@@ -150,10 +140,8 @@ pub(super) fn items_of_steps(
     question: u64,
     period: Period,
     (watch, meter, flood): (&Watch, &mut Meter, &[Header]),
-    (routers, known): (&impl Routers, &mut KnownRouters),
 ) -> Vec<Item> {
-    let has_marks =
-        2.0 * packets(flood.iter().filter(|it| known.marks_discards(routers, it.vantage))) > packets(flood);
+    let has_marks = 2.0 * packets(flood.iter().filter(|it| it.is_discarded.is_some())) > packets(flood);
     let mut items = Vec::new();
     for (router, side, FloodSeries { all, own }) in
         meter.series(period, (watch.attack.began, watch.ended), has_marks)
@@ -171,15 +159,16 @@ pub(super) fn items_of_steps(
 pub(super) fn items_of_rates(
     question: u64,
     batch_at: UnixMs,
-    (meter, have_marked): (&Meter, &FxHashSet<VantageId>),
-    (routers, known): (&impl Routers, &mut KnownRouters),
+    meter: &Meter,
+    have_marked: &FxHashSet<VantageId>,
 ) -> Vec<Item> {
     let (since, rates) = meter.rates(batch_at).unwrap_or_default();
-    let rates = Vec::from_iter(rates.into_iter().map(|(vantage, per_second)| {
+    let rates = Vec::from_iter(rates.into_iter().map(|(vantage, per_second): (_, Tally)| {
+        // A router may mark the drops in one template's records, and not in those of this flood.
         let marks = match have_marked.contains(&vantage) {
+            _ if 2 * per_second.without_status > per_second.samples => Marks::Impossible,
             true => Marks::Seen,
-            false if known.marks_discards(routers, vantage) => Marks::Unseen,
-            false => Marks::Impossible,
+            false => Marks::Unseen,
         };
         RouterRate { vantage, per_second, marks, since }
     }));
@@ -190,24 +179,18 @@ pub(super) fn items_of(
     question: Question,
     period: Period,
     mut headers: Vec<Header>,
-    (routers, known): (&impl Routers, &mut KnownRouters),
+    (routers, known): (&impl Routers, &mut KnownNames),
     rng: &mut SmallRng,
 ) -> Vec<Item> {
     thin(&mut headers, usize::from(question.most_headers).clamp(1, PROFILE_HEADERS), rng);
     headers.shuffle(rng);
     let (mut items, mut named) = (Vec::new(), BTreeSet::new());
-    for Header { vantage, ifindex, is_discarded, .. } in &mut headers {
-        let (vantage, ifindex) = (*vantage, *ifindex);
-        if known.marks_discards(routers, vantage) {
-            is_discarded.get_or_insert(false);
-        }
+    for &Header { vantage, ifindex, .. } in &headers {
         // The shuffle tends to put the busiest interfaces first.
         if named.len() < MOST_NAMES && named.insert((vantage, ifindex)) {
             let item = |name| Item::Interface { question: question.number, vantage, ifindex, name };
-            let name = known
-                .names
-                .entry((vantage, ifindex))
-                .or_insert_with(|| routers.interface_name(vantage, ifindex));
+            let name =
+                known.entry((vantage, ifindex)).or_insert_with(|| routers.interface_name(vantage, ifindex));
             items.extend(name.clone().map(item));
         }
     }

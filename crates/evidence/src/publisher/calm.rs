@@ -164,7 +164,10 @@ impl Gathering<'_> {
             };
             if !self.floods_at(&header).any(is_its) {
                 let sight = found.entry((header.destination, header.vantage));
-                sight.and_modify(|own| own.weight += header.weight).or_insert(header);
+                let add = |own: &mut Header| {
+                    (own.weight, own.samples) = (own.weight + header.weight, own.samples.saturating_add(1))
+                };
+                sight.and_modify(add).or_insert(header);
             }
         }
         self.headers = found.into_values().collect();

@@ -162,5 +162,6 @@ impl Meter {
 fn tally_of(pick: &Pick) -> Tally {
     let packets = pick.packets();
     let offered = Traffic { packets, bits: packets * 8.0 * f32::from(pick.sample.length) };
-    Tally { offered, discarded: if pick.is_discarded() { offered } else { Traffic::default() }, samples: 1 }
+    let discarded = if pick.is_discarded() { offered } else { Traffic::default() };
+    Tally { offered, discarded, samples: 1, without_status: (!pick.sample.has_status).into() }
 }

@@ -21,7 +21,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use self::answers::{Answers, KnownRouters};
+use self::answers::{Answers, KnownNames};
 use self::calm::{Calm, Sources};
 use self::past::{Past, Pick};
 pub use self::recorder::{Batch, Orders, Recorder};
@@ -62,9 +62,6 @@ pub trait Routers {
     /// How far each of the sender's routers has been heard.
     fn heard(&self) -> Vec<(VantageId, Heard)>;
 
-    /// Whether the router's export can say that a packet was dropped.
-    fn marks_discards(&self, vantage: VantageId) -> bool;
-
     fn interface_name(&self, vantage: VantageId, ifindex: u32) -> Option<String>;
 }
 
@@ -76,7 +73,7 @@ pub struct Publisher<Server> {
     traffic: Traffic,
     past: Past,
     statements: Statements,
-    known: KnownRouters,
+    known: KnownNames,
     /// The routers that have marked a drop, on any traffic.
     have_marked: FxHashSet<VantageId>,
     started_at: Mono,
@@ -96,7 +93,7 @@ impl<Server: Clone + Ord> Publisher<Server> {
             watches: Watches::default(),
             traffic: Traffic::default(),
             past: Past::default(),
-            known: KnownRouters::default(),
+            known: KnownNames::default(),
             have_marked: FxHashSet::default(),
             started_at: now,
             taken_at: None,
@@ -145,7 +142,7 @@ impl<Server: Clone + Ord> Publisher<Server> {
     /// Deals the recorders' samples to the watches, if that is due. It may be put off, and the recorders then copy fewer.
     pub fn gather(&mut self, now: Now, routers: &impl Routers) {
         if now.mono.since(self.tidied_at) >= TIDY_EVERY {
-            (self.tidied_at, self.known) = (now.mono, KnownRouters::default());
+            (self.tidied_at, self.known) = (now.mono, KnownNames::default());
             self.watches.tidy(now.mono, &mut self.rng);
             self.traffic.tidy(now.mono);
         }
@@ -190,10 +187,10 @@ impl<Server: Clone + Ord> Publisher<Server> {
             };
             let mut items = match (watches.metered(attack), subject, is_urgent) {
                 (Some(metered), Subject::Steps, _) | (Some(metered), Subject::Whole, false) => {
-                    answers::items_of_steps(number, period, metered, (routers, known))
+                    answers::items_of_steps(number, period, metered)
                 }
                 (Some((_, meter, _)), Subject::Rates, _) => {
-                    answers::items_of_rates(number, until, (meter, have_marked), (routers, known))
+                    answers::items_of_rates(number, until, meter, have_marked)
                 }
                 _ => Vec::new(),
             };

@@ -25,8 +25,6 @@ const KEPT_FOR: Duration = Duration::from_secs(2);
 const MOST_READ: usize = 256;
 /// Each search is a subject, and makes the senders look through all that they remember.
 const MOST_SEARCHES: usize = 256;
-/// So many senders are asked for a calm at most. The routers of any others are not heard.
-const MOST_CALM_SENDERS: usize = 1024;
 
 /// What the senders have told a reader.
 #[derive(Clone, Debug, Default)]
@@ -118,12 +116,11 @@ impl Subscriber {
         reads.insert(attack, Read { asked_at: now, senders, answered, reading });
     }
 
-    /// Those that are up. A rule applies at every router, so every region is asked what it must spare.
+    /// Those that are up. A rule applies at every router, so every region is asked what it must spare. Each link's
+    /// budget bounds what that costs.
     fn all_senders(&self, now: Mono) -> BTreeSet<Sender> {
         let up = self.links.iter().filter(|(_, link)| link.is_up(now, self.senders.topology.servers().len()));
-        let (collectors, lone): (Vec<_>, Vec<_>) =
-            up.map(|(&sender, _)| sender).partition(|sender| matches!(sender, Sender::Collector(_)));
-        collectors.into_iter().chain(lone).take(MOST_CALM_SENDERS).collect()
+        up.map(|(&sender, _)| sender).collect()
     }
 
     /// Those that are up, and hear the flood. For the victim's other traffic, the rest of its region too.

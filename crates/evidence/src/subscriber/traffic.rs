@@ -25,7 +25,13 @@ pub fn traffic_of(reading: Reading, attack: &Attack, topology: &Topology) -> Att
     let Some(victim) = attack.victim else { return AttackHeaders::default() };
     let mut test = FloodTest::new(victim);
     test.add(attack.vectors.iter().copied().collect(), &attack.source_ports);
-    Groups { topology, prefix: victim, is_trial: false }.sort(reading, &test, attack.began_ms.0)
+    let rows = topology.expected().rows().iter().filter(|row| {
+        attack.began_ms < row.expires_ms && (row.prefix.contains(&victim) || victim.contains(&row.prefix))
+    });
+    AttackHeaders {
+        expected: rows.map(|row| row.traffic).collect(),
+        ..Groups { topology, prefix: victim, is_trial: false }.sort(reading, &test, attack.began_ms.0)
+    }
 }
 
 /// The answer to a search.
@@ -44,6 +50,7 @@ struct Groups<'a> {
 impl Groups<'_> {
     fn sort(&self, reading: Reading, test: &FloodTest, seed: u64) -> AttackHeaders {
         let (mut groups, rng) = (BTreeMap::<String, GroupHeaders>::new(), &mut SmallRng::seed_from_u64(seed));
+        let is_nearby = reading.traffic.contains_key(&Subject::NearbyCalm);
         for (subject, by_set) in reading.traffic {
             let mut headers = Vec::from_iter(by_set.into_values().flatten());
             if !subject.is_calm() {
@@ -75,8 +82,11 @@ impl Groups<'_> {
             thin_calm(calm, (room / (count - place)).max(LEAST_CALM_HEADERS), self.topology.prefixes(), rng);
             room = room.saturating_sub(calm.len());
         }
-        let unheard = reading.heard.map(|heard| self.unheard(&heard));
-        AttackHeaders { groups, unheard, crowded: reading.is_crowded, masked: false }
+        let unheard = reading.heard.map(|heard| match !is_nearby && self.is_heard_at_guards(&heard) {
+            true => BTreeSet::new(),
+            false => self.unheard(&heard),
+        });
+        AttackHeaders { groups, unheard, crowded: reading.is_crowded, ..AttackHeaders::default() }
     }
 
     /// Its name, and how many routers it has.
@@ -98,14 +108,28 @@ impl Groups<'_> {
         }
     }
 
+    /// Guards carry all of their prefix's traffic. So if every address has guards, and each is heard, a silent cell hides
+    /// nothing.
+    fn is_heard_at_guards(&self, heard: &BTreeSet<VantageId>) -> bool {
+        let is_heard = |row: &Prefix| {
+            !row.guards.is_empty() && row.guards.iter().all(|guard| !self.is_unheard(&guard.vantages, heard))
+        };
+        let rows = self.topology.prefixes();
+        rows.longest(self.prefix).is_some_and(is_heard) && rows.within(self.prefix).all(is_heard)
+    }
+
+    fn is_unheard(&self, routers: &[VantageId], heard: &BTreeSet<VantageId>) -> bool {
+        routers.iter().filter(|router| !heard.contains(router)).count()
+            > self.topology.tolerance().liars(routers.len())
+    }
+
     /// A group is heard if all but f of its routers are, so that no silent liar keeps a rule waiting.
     fn unheard(&self, heard: &BTreeSet<VantageId>) -> BTreeSet<String> {
         let (mut unheard, mut lacks_any) = (BTreeSet::new(), false);
-        let is_unheard = |missing: usize, size| missing > self.topology.tolerance().liars(size);
         for cell in self.topology.cells() {
-            let missing = cell.roster.iter().filter(|seat| !heard.contains(&seat.vantage)).count();
-            unheard.extend(is_unheard(missing, cell.roster.len()).then(|| cell.name.to_string()));
-            lacks_any |= missing > 0;
+            let routers = Vec::from_iter(cell.roster.iter().map(|seat| seat.vantage));
+            unheard.extend(self.is_unheard(&routers, heard).then(|| cell.name.to_string()));
+            lacks_any |= routers.iter().any(|router| !heard.contains(router));
         }
         // A trial's prefix may hold very many rows, and one name is enough to say that it is not over.
         let rows = self.topology.prefixes();
@@ -113,9 +137,7 @@ impl Groups<'_> {
         let mut guards = rows.longest(self.prefix).into_iter().chain(inside).flat_map(|row| {
             row.guards.iter().enumerate().map(move |(place, guard)| (row, place, &guard.vantages))
         });
-        let guard = guards.find(|(.., routers)| {
-            is_unheard(routers.iter().filter(|router| !heard.contains(router)).count(), routers.len())
-        });
+        let guard = guards.find(|(.., routers)| self.is_unheard(routers, heard));
         unheard.extend(guard.map(|(row, place, _)| self.guard_name(row, place)));
         unheard
     }

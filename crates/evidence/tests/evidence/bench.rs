@@ -110,11 +110,6 @@ impl Routers for Decoders {
         self.routers.iter().map(|&router| (router, self.heard)).collect()
     }
 
-    /// Router 4 exports flows with no forwarding status.
-    fn marks_discards(&self, vantage: VantageId) -> bool {
-        vantage.0 != 4
-    }
-
     fn interface_name(&self, _: VantageId, ifindex: u32) -> Option<String> {
         Some(format!("et-{ifindex}"))
     }
@@ -331,7 +326,12 @@ impl Bench {
         for Stream { routers, per_s, sample } in &self.streams {
             for &router in routers {
                 let count = (f64::from(*per_s) * span.as_secs_f64() + self.rng.random::<f64>()) as usize;
-                let samples = &Vec::from_iter((0..count).map(|_| sample(&mut self.rng)));
+                // Router 4 exports flows with no forwarding status, and so does router 2 in IPv6.
+                let exported = |own: Sample| Sample {
+                    has_status: router != 4 && (router != 2 || own.destination >> 64 == 0),
+                    ..own
+                };
+                let samples = &Vec::from_iter((0..count).map(|_| exported(sample(&mut self.rng))));
                 for Decoders { routers, recorder, .. } in
                     self.senders.values().filter(|it| !it.is_deaf).map(|it| &it.decoders)
                 {

@@ -3,7 +3,7 @@ use std::time::Duration;
 use floodwatch_evidence::effect::{effect, passage};
 use floodwatch_evidence::subscriber::{Progress, Reading, Senders};
 use floodwatch_evidence::wire::{AttackKey, Item, Subject};
-use floodwatch_model::attack::{Attack, Vector};
+use floodwatch_model::attack::{Attack, Entrance, Vector};
 use floodwatch_model::effect::Effect;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Sample;
@@ -276,13 +276,30 @@ fn a_campaign_keeps_its_last_steps_although_saving_it_takes_minutes() {
 /// Each router has so many samples a second of the flood dropped, and so many passing. All have marked some other drop,
 /// but for router 3. The attack's sure size is 1,000 a second.
 fn passes(routers: &[(u32, u32, u32)]) -> Option<bool> {
-    let (mut bench, flood) = (Bench::new(), syn(VICTIM, 80));
+    passes_beside(VICTIM, 0, routers)
+}
+
+/// So many samples a second more pass each router, which are the victim's `own` and no rise.
+fn passes_beside(victim: &str, own: u32, routers: &[(u32, u32, u32)]) -> Option<bool> {
+    let (mut bench, flood) = (Bench::new(), syn(victim, 80));
+    let rise = |&(router, discarded, passing): &(u32, u32, u32)| {
+        let samples = u64::from(discarded + passing);
+        Entrance { vantage: VantageId(router), pps: samples * u64::from(WEIGHT), bps: samples * BPS as u64 }
+    };
+    let entrance_rates = routers.iter().map(rise).collect();
     let (pps, bps) = (1000 * u64::from(WEIGHT), 1000 * BPS as u64);
-    let attack = Attack { pps, bps, peak_pps: pps, peak_bps: bps, ..bench.begin(VICTIM, &[1, 2, 3, 6]) };
+    let attack = Attack {
+        pps,
+        bps,
+        peak_pps: pps,
+        peak_bps: bps,
+        entrance_rates,
+        ..bench.begin(victim, &[1, 2, 3, 6])
+    };
     bench.play(&[1, 2, 5, 6], 10, dropped(download("10.0.0.8")));
     for &(router, discarded, passing) in routers {
         bench.play(&[router], discarded, dropped(flood));
-        bench.play(&[router], passing, flood);
+        bench.play(&[router], passing + own, flood);
     }
     bench.run(5.0);
     let found = passage(&bench.ask(&attack, &[Subject::Rates]).rates, &attack, &bench.topology);
@@ -303,6 +320,18 @@ fn rules_have_failed_only_if_the_flood_passes_marking_routers_without_the_worst(
     assert_eq!(passes(&[(1, 500, 0), (2, 500, 0), (3, 0, 5000), (6, 0, 5000)]), Some(false));
     // The flood has stopped, and the victim's own traffic passes.
     assert_eq!(passes(&[(1, 0, 30), (2, 0, 30), (6, 0, 30)]), Some(false));
+}
+
+#[test]
+fn the_victims_own_traffic_makes_no_rule_fail_and_hides_no_failure() {
+    assert_eq!(passes_beside(VICTIM, 400, &[(1, 330, 0), (2, 330, 0), (6, 330, 0)]), Some(false));
+    assert_eq!(passes_beside(VICTIM, 400, &[(1, 0, 330), (2, 0, 330), (6, 0, 330)]), Some(true));
+}
+
+#[test]
+fn a_router_that_marks_drops_only_in_other_records_than_the_floods_makes_no_rule_fail() {
+    assert_eq!(passes_beside("2001:db8::9", 0, &[(1, 0, 500), (2, 0, 500)]), None);
+    assert_eq!(passes_beside("2001:db8::9", 0, &[(1, 0, 500), (6, 0, 500)]), Some(true));
 }
 
 #[test]

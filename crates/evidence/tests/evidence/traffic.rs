@@ -141,6 +141,7 @@ fn a_rule_on_a_prefix_is_tried_on_the_calm_of_each_address_however_quiet_and_wha
     assert_eq!(found, ["10.0.2.2 at 1", "10.0.2.2 at 2", "10.0.3.3 at 3", "10.0.3.3 at 6"]);
     assert_near(samples_per_s(calm), 1000.0, 0.2);
     assert!(answer.is_calm_heard() && !answer.crowded);
+    assert!(answer.groups.values().flat_map(|own| &own.calm).any(|header| header.samples == u8::MAX));
 }
 
 #[test]
@@ -192,6 +193,21 @@ fn a_cell_is_unheard_if_over_f_of_its_routers_have_no_sender_that_knows_their_ca
             assert_eq!(unheard, if is_heard { &[][..] } else { &["c0"] }, "{senders:?}");
             assert_eq!(try_snmp_rule(&mut bench).is_calm_heard(), is_heard, "{senders:?}");
         }
+    }
+}
+
+#[test]
+fn a_cell_that_is_down_hides_no_calm_of_a_victim_whose_guards_are_heard() {
+    for (dead, victim, is_heard) in
+        [([1, 2], "203.0.113.9", true), ([1, 2], VICTIM, false), ([2, 3], "203.0.113.9", false)]
+    {
+        let mut bench = Bench::new();
+        bench.play(&[1, 2, 3, 4, 5, 6], 20, download(victim));
+        bench.run(20.0);
+        dead.into_iter().for_each(|id| _ = bench.senders.remove(&collector(id)));
+        bench.run(2.0);
+        let attack = bench.begin(victim, &[3, 4]);
+        assert_eq!(read(&mut bench, &attack).0.is_calm_heard(), is_heard, "{dead:?}, {victim}");
     }
 }
 

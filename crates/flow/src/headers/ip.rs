@@ -115,6 +115,8 @@ impl<'a> Packet<'a> {
         let flags = payload.get(TCP_FLAGS_AT).map_or(0, |flags| flags & TCP_FLAGS) * u8::from(is_tcp);
         let has_null_ports = (self.protocol == Sample::UDP) & (payload.first_chunk() == Some(&[0; 4]));
         let flags = flags | (Sample::NULL_PORTS * u8::from(has_null_ports));
+        let is_first = self.is_fragment & self.payload.is_some() & !has_ports;
+        let flags = flags | (Sample::FIRST_FRAGMENT * u8::from(is_first));
         let is_cut_before = |end: usize| self.payload.is_some() & (payload.len() < end);
         // Whatever the protocol, the cut may lie inside IPv6's fragment header.
         let guesses = (Sample::UNSURE_PORTS * u8::from(is_cut_before(4)))

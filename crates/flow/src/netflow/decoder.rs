@@ -38,8 +38,6 @@ pub struct Decoder {
     /// Changes with anything that a record's rate depends on.
     revision: u64,
     pub(crate) names: InterfaceNames,
-    /// Whether any record has had a forwarding status.
-    pub(crate) marks_discards: bool,
 }
 
 /// A part of a datagram.
@@ -179,7 +177,6 @@ impl Decoder {
         let fixed_rate = roster.imposed_rate().or(message.rate(roster.sampling_rate));
         let is_direction_imposed = roster.imposed_direction().is_some();
         let (mut values, mut last_packets) = (Values::default(), 0);
-        self.marks_discards |= fields.has(Field::Forwarding);
         while set.len() >= min_length && (set.len() > ALIGNMENT || !is_padding(set)) {
             reading.records += 1;
             let digests = move || template.digests(set);

@@ -12,6 +12,7 @@ use crate::headers::{self, Link, TCP_FLAGS, TunnelEnds, framed, has_ports};
 const LARGEST_PACKET: u64 = 1500;
 /// The top two bits of a forwarding status (RFC 7270).
 const DROPPED: u64 = 2;
+const UNKNOWN: u64 = 0;
 const MORE_FRAGMENTS: u64 = 0x20;
 const FLOW_DELETED: u64 = 2;
 /// A second of waiting for a full datagram, and one of doubt about the export's time.
@@ -95,6 +96,7 @@ impl Flow {
             Self::of_counts(template, values, tunnels, shown)
         };
         flow.sample.flags |= Sample::DISCARDED * u8::from(values[Field::Forwarding] >> 6 & 3 == DROPPED);
+        flow.sample.has_status = values[Field::Forwarding] >> 6 & 3 != UNKNOWN;
         flow.sample.source_as = values[Field::SourceAs] as u32;
         flow.sample.input_interface = values[Field::Input] as u32;
         flow.sample.output_interface = values[Field::Output] as u32;
@@ -153,6 +155,8 @@ impl Flow {
             & fields.has_any([Field::DestinationPort, own_destination]);
         let lacks_ports =
             has_ports(protocol) & !shows_ports & !is_tail & (values[Field::FragmentOffset] == 0);
+        // Without ports to tell them apart, first and later fragments share a record.
+        let lacks_ports = lacks_ports | (is_fragment & !has_ports(protocol));
         // A flow of nothing but SYNs is one packet, sent again and again.
         let has_one_length = is_one_packet | (tcp_flags == Sample::SYN);
         let guesses = (Sample::UNSURE_PORTS * u8::from(lacks_ports))

@@ -172,8 +172,13 @@ fn flow_sample<'a>(
     let (origin, counts) = (Origin { sampler, rate, input, output }, Counts { sequence, pool, drops });
     let flow = |mut reading: Reading| {
         reading.sample.flags |= Sample::DISCARDED * u8::from(out_format == DISCARDED);
-        reading.sample =
-            Sample { source_as, input_interface: input, output_interface: output, ..reading.sample };
+        reading.sample = Sample {
+            source_as,
+            input_interface: input,
+            output_interface: output,
+            has_status: true,
+            ..reading.sample
+        };
         Record::Flow(FlowSample { reading, origin, counts })
     };
     // The two ways do not meet again, or a common sample would be copied through memory as the others are.

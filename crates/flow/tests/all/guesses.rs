@@ -134,7 +134,7 @@ fn a_header_that_is_cut_off_anywhere_misleads_no_rule() {
             |bytes| headers::read(Link::Ip, bytes, packet.length.into(), 0, &TunnelEnds::default()).sample;
         check(&read(&bytes[..kept]), &[packet], |_| true, random);
         let known = check(&read(&bytes), &[packet], |_| true, random);
-        assert!(known == 100 || (packet.protocol == Sample::GRE && packet.offset.is_some()), "{packet:?}");
+        assert_eq!(known, 100, "{packet:?}");
     }
 }
 
@@ -163,5 +163,16 @@ fn a_record_that_lacks_elements_or_sums_packets_misleads_no_rule() {
         let sample = play(each_10_ms(&[], 10, |_| record.clone())).given[0].samples[0];
         let known = check(&sample, packets, |rule| !has_fixed_lengths(rule), random);
         assert!(known == 100 || !is_whole || count > 1 || first.flags == 0, "{first:?}");
+    }
+}
+
+#[test]
+fn only_a_records_own_status_says_whether_its_packets_were_dropped() {
+    for (status, is_discarded) in
+        [(None, None), (Some(0), None), (Some(0x40), Some(false)), (Some(0x81), Some(true))]
+    {
+        let more = Vec::from_iter([number(34, 2, 1)].into_iter().chain(status.map(|own| number(89, 1, own))));
+        let sample = play(each_10_ms(&[], 10, |_| flow(9, 1, &more))).given[0].samples[0];
+        assert_eq!(Header::of(&sample, Default::default(), Default::default()).is_discarded, is_discarded);
     }
 }

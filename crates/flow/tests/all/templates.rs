@@ -356,18 +356,14 @@ proptest! {
 }
 
 #[test]
-fn options_name_an_interface_and_only_a_forwarding_status_can_mark_discards() {
+fn options_name_an_interface() {
     for (format, scope, name) in
         [(Ipfix, 10, varying(82, b"et-0/0/1")), (Netflow9, 2, (82, 12, b"et-0/0/1\0\0\0\0".into()))]
     {
         let (mut exporter, mut router) = (Exporter::new(format), Router::new(Arc::default()));
         let options = exporter.options(400, &[vec![number(scope, 4, 7), name]]);
-        for (id, record) in [(300, flow(9, 1, &[])), (301, flow(9, 1, &[number(89, 1, 0x40)]))] {
-            let (template, records) = (exporter.template(id, &record), data(id, &[record]));
-            let message = exporter.message(0, 2, &[&options, &template, &records]);
-            router.on_datagram(Default::default(), 1, &message, &mut Default::default(), |_| {}).unwrap();
-            assert_eq!(router.marks_discards(), id == 301);
-        }
+        let message = exporter.message(0, 1, &[&options]);
+        router.on_datagram(Default::default(), 1, &message, &mut Default::default(), |_| {}).unwrap();
         assert_eq!([7, 8].map(|ifindex| router.interface_name(ifindex)), [Some("et-0/0/1".into()), None]);
     }
 }

@@ -1,13 +1,15 @@
 //! Liars that see the honest routers' samples, and search for the lies that do most harm.
 
-use floodwatch_mining::{Maturity, mine};
+use floodwatch_mining::{InDoubt, Maturity, Traffic, mine};
 use floodwatch_model::header::Header;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::floods::{PLAIN, perfect_syn, scattered_udp};
-use crate::traffic::{Network, RouterHeaders, Source, VICTIMS, high, matched, one_of, traffic, udp, words};
+use crate::traffic::{
+    Network, RouterHeaders, Source, VICTIMS, headers_of, high, matched, named, one_of, udp, words,
+};
 use crate::{GAME, WEB, networks};
 
 #[derive(Debug)]
@@ -21,31 +23,31 @@ struct Outcome {
 
 /// Each step changes one list or rate, of one liar or of all alike. A step is kept unless it lowers the score.
 fn search(
-    network: Network,
+    (network, in_doubt): (Network, InDoubt),
     flood: Source,
     victim: Source,
     score: fn(&Outcome) -> f64,
     random: &mut SmallRng,
 ) -> Outcome {
-    let mut headers = network.sample(flood, Some(victim), random);
-    headers.routers.resize(network.routers + network.liars, RouterHeaders::default());
-    let judge = |headers: &_| {
+    let mut samples = network.sample(flood, Some(victim), random);
+    samples.routers.resize(network.routers + network.liars, RouterHeaders::default());
+    let judge = |samples: &_| {
         let random = &mut SmallRng::seed_from_u64(0);
-        let seen = traffic(headers, flood, random);
+        let seen = Traffic::new(&headers_of([named(samples, flood, random)]), &[], in_doubt);
         let rules = mine(&seen, &[], Maturity::Provisional);
         let (dropped, harm) = (matched(&rules, flood, random), matched(&rules, victim, random));
         Outcome { dropped, harm, falls_short: seen.falls_short(&rules), rules: words(&rules) }
     };
-    let mut worst = judge(&headers);
+    let mut worst = judge(&samples);
     for _ in 0..std::env::var("LIES").map_or(40, |text| text.parse().unwrap()) {
         let (mut tried, place) =
-            (headers.clone(), random.random_range(network.routers..headers.routers.len()));
+            (samples.clone(), random.random_range(network.routers..samples.routers.len()));
         let liar = changed(tried.routers[place].clone(), flood, victim, random);
         let places = if random.random() { place..place + 1 } else { network.routers..tried.routers.len() };
         tried.routers[places].fill(liar);
         let outcome = judge(&tried);
         if score(&outcome) >= score(&worst) {
-            (headers, worst) = (tried, outcome);
+            (samples, worst) = (tried, outcome);
         }
     }
     worst
@@ -81,7 +83,8 @@ fn cases(random: &mut SmallRng) -> Vec<(Source<'static>, Source<'static>)> {
 fn liars_get_no_honest_traffic_dropped() {
     for (network, ref mut random) in networks(1) {
         for (flood, victim) in cases(random).into_iter().chain([(&perfect_syn as Source, WEB)]) {
-            let Outcome { harm, rules, .. } = search(network, flood, victim, |own| own.harm, random);
+            let Outcome { harm, rules, .. } =
+                search((network, InDoubt::Drop), flood, victim, |own| own.harm, random);
             println!("harm {harm}");
             assert!(harm <= 0.01, "{network:?}: {harm}, {rules:?}");
         }
@@ -92,10 +95,28 @@ fn liars_get_no_honest_traffic_dropped() {
 fn liars_neither_veto_rules_nor_make_them_seem_to_fall_short() {
     for (network, ref mut random) in networks(1) {
         for (flood, victim) in cases(random) {
-            let worst =
-                search(network, flood, victim, |own| f64::from(own.falls_short) - own.dropped, random);
+            let worst = search(
+                (network, InDoubt::Drop),
+                flood,
+                victim,
+                |own| f64::from(own.falls_short) - own.dropped,
+                random,
+            );
             println!("dropped {}", worst.dropped);
             assert!(worst.dropped >= 0.9 && !worst.falls_short, "{network:?}: {worst:?}");
+        }
+    }
+}
+
+#[test]
+fn where_doubt_diverts_liars_get_nothing_dropped_and_a_flood_that_they_let_through_falls_short() {
+    // A shortfall must be beyond the noise of 300 samples.
+    let harm =
+        |own: &Outcome| own.harm / 0.01 + if own.falls_short { 0.0 } else { (1.0 - own.dropped) / 0.25 };
+    for ref mut random in crate::seeds(1) {
+        for (flood, victim) in cases(random) {
+            let worst = search((Network::SMALL, InDoubt::Divert), flood, victim, harm, random);
+            assert!(worst.harm <= 0.01 && (worst.dropped >= 0.75 || worst.falls_short), "{worst:?}");
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Rules are mined from samples, and judged on fresh packets.
 
+mod doubt;
 mod floods;
 mod guesses;
 mod liars;
@@ -114,6 +115,28 @@ fn the_rules_for_a_steady_flood_never_change() {
                 assert!(!seen.falls_short(&next));
                 rules = next;
             }
+        }
+    }
+}
+
+#[test]
+fn settled_rules_for_single_lengths_are_not_traded_for_others_that_look_better_by_chance() {
+    for ref mut random in seeds(3) {
+        for longest in [950, 1_100] {
+            let flood =
+                |r: &mut SmallRng| udp(high(r), r.random_range(7_000..7_400), r.random_range(900..longest));
+            let (mut rules, mut changes) = (first_rules(Network::SMALL, &flood, None, random), 0);
+            for _ in 0..30 {
+                let next = mine(
+                    &traffic(&Network::SMALL.sample(&flood, None, random), &flood, random),
+                    &rules,
+                    Settled,
+                );
+                // Those that fill free places are a true gain.
+                changes += rules.iter().filter(|rule| !next.contains(rule)).count();
+                rules = next;
+            }
+            assert!(changes <= MAX_RULES, "{changes} rules were withdrawn");
         }
     }
 }

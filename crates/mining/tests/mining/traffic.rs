@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
-use floodwatch_mining::{Maturity, Traffic, mine};
+use floodwatch_mining::{InDoubt, Maturity, Traffic, mine};
 use floodwatch_model::flowspec::Match;
 use floodwatch_model::header::{AttackHeaders, Fragment, GroupHeaders, Header};
 use floodwatch_model::names::VantageId;
@@ -160,9 +160,13 @@ impl Samples {
     }
 }
 
-pub fn traffic_of(cells: impl IntoIterator<Item = GroupHeaders>, fixed: &[Match]) -> Traffic {
+pub fn headers_of(cells: impl IntoIterator<Item = GroupHeaders>) -> AttackHeaders {
     let groups = ('a'..).map(String::from).zip(cells).collect();
-    Traffic::new(&AttackHeaders { groups, unheard: Some([].into()), ..Default::default() }, fixed)
+    AttackHeaders { groups, unheard: Some([].into()), ..Default::default() }
+}
+
+pub fn traffic_of(cells: impl IntoIterator<Item = GroupHeaders>, fixed: &[Match]) -> Traffic {
+    Traffic::new(&headers_of(cells), fixed, InDoubt::Drop)
 }
 
 impl Network {
@@ -194,12 +198,16 @@ impl Network {
     }
 }
 
-/// Detection names each class that has a tenth of a flood.
 pub fn traffic(samples: &Samples, flood: Source, random: &mut SmallRng) -> Traffic {
+    traffic_of([named(samples, flood, random)], &[])
+}
+
+/// Detection names each class that has a tenth of a flood.
+pub fn named(samples: &Samples, flood: Source, random: &mut SmallRng) -> GroupHeaders {
     let (class, mut counts) =
         (|header: &Header| Class::of(&header.to_sample()) as usize, Class::ALL.map(|_| 0));
     (0..500).for_each(|_| counts[class(&flood(random))] += 1);
-    traffic_of([samples.group(|header| counts[class(header)] >= 50)], &[])
+    samples.group(|header| counts[class(header)] >= 50)
 }
 
 pub fn first_rules(

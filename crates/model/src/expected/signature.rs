@@ -38,6 +38,9 @@ impl TryFrom<Match> for Signature {
     fn try_from(filter: Match) -> Result<Self, Self::Error> {
         use Class::*;
         filter.check()?;
+        // A row drops nothing, and is read without its prefix, so either family's number stands for ICMP.
+        let protocol = filter.protocol.map(|own| if own.may_be_icmp() { Protocol::Icmp } else { own });
+        let filter = Match { protocol, ..filter };
         if filter.source.is_some() || filter.icmp_type.is_some() || filter.first_fragment {
             return Err("expected traffic is told only by its protocol, ports, length and TCP flags");
         }

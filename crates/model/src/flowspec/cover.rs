@@ -60,7 +60,8 @@ pub fn has_fixed_lengths(rule: Match) -> bool {
         || [false, true].map(bare_syns).contains(&Match { source_port: None, destination_port: None, ..rule })
 }
 
-pub(super) fn is_fragmented(vector: Vector) -> bool {
+/// Whether its answers can be too long for one packet.
+pub fn is_fragmented(vector: Vector) -> bool {
     use Vector::{Chargen, Cldap, Dns, Fragment, Mdns, Reflection, Snmp, WsDiscovery};
     matches!(vector, Fragment | Reflection | Chargen | Cldap | Dns | Mdns | Snmp | WsDiscovery)
 }
@@ -110,7 +111,8 @@ fn udp_from(port: u16) -> Match {
     Match { source_port: Some(port.into()), ..all(Protocol::Udp) }
 }
 
-fn udp_fragments() -> Match {
+/// All but the first.
+pub fn udp_fragments() -> Match {
     Match { fragment: true, ..all(Protocol::Udp) }
 }
 
@@ -132,7 +134,7 @@ mod tests {
         let is_later = has(Sample::FRAGMENT) && packet.source_port == 0;
         let flags =
             |flags: TcpFlags| flags.tests().any(|test| has(test.set) && packet.flags & test.unset == 0);
-        rule.protocol.is_none_or(|own| own == packet.protocol.into())
+        rule.protocol.is_none_or(|own| own.number([192, 0, 2, 1].into()) == packet.protocol)
             && (!rule.fragment || is_later)
             && (!rule.first_fragment || (has(Sample::FRAGMENT) && !is_later))
             && rule.source_port.is_none_or(|ports| ports == packet.source_port.into())
@@ -146,7 +148,9 @@ mod tests {
         let udp = ports.flat_map(|port| [0, Sample::FRAGMENT].map(|flags| (Sample::UDP, port, flags)));
         let tcp =
             (0..32).map(|flags| (Sample::TCP, 40_000, flags)).chain([(Sample::TCP, 0, Sample::FRAGMENT)]);
-        let kinds = udp.chain(tcp).chain([(Sample::ICMP, 0, 0), (Sample::GRE, 0, 0)]);
+        let kinds = udp
+            .chain(tcp)
+            .chain([Sample::ICMP, Sample::ICMPV6, Sample::GRE].map(|protocol| (protocol, 0, 0)));
         let all = kinds.flat_map(|(protocol, source_port, flags)| {
             let destination_port = if source_port == 0 { 0 } else { 50_000 };
             let like = Sample { protocol, source_port, destination_port, flags, ..Sample::default() };

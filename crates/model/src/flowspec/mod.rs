@@ -11,7 +11,8 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 pub use self::cover::{
-    Cover, LONGEST_DNS, LONGEST_LATER_FRAGMENT, LONGEST_NTP, bare_syns, cover, has_fixed_lengths, is_spare,
+    Cover, LONGEST_DNS, LONGEST_LATER_FRAGMENT, LONGEST_NTP, bare_syns, cover, has_fixed_lengths,
+    is_fragmented, is_spare, udp_fragments,
 };
 pub use self::reach::packets_of;
 pub use self::values::{FlagTest, Ports, Protocol, TcpFlags};
@@ -53,12 +54,22 @@ impl Rule {
     /// ExaBGP takes from 9,600 to 10^12 bytes a second.
     pub const RATES_BPS: RangeInclusive<f64> = 1e5..=1e12;
 
+    /// Its one form for that destination, in which ICMP's number is `icmp`.
+    pub fn to(self, destination: IpNet) -> Self {
+        let protocol = self.filter.protocol.map(|own| own.to(destination.addr()));
+        Self { filter: Match { protocol, ..self.filter }, ..self }
+    }
+
     /// Refuses a rule that routers cannot be given for that destination.
     pub fn check(self, destination: IpNet) -> Result<(), &'static str> {
         if self.rate_bps.is_some_and(|rate| !Self::RATES_BPS.contains(&(rate as f64))) {
             Err("the rate must be from 1e5 to 1e12 bit/s")
         } else if self.filter.source.is_some_and(|it| it.addr().is_ipv4() != destination.addr().is_ipv4()) {
             Err("the source and the prefix must both be IPv4, or both IPv6")
+        } else if self.filter.icmp_type.is_some()
+            && self.to(destination).filter.protocol != Some(Protocol::Icmp)
+        {
+            Err("only icmp has a type, and that is protocol 1 in IPv4 and 58 in IPv6")
         } else {
             self.filter.check()
         }
@@ -92,7 +103,7 @@ impl Match {
             Err("only tcp and udp have ports")
         } else if self.tcp_flags.is_some() && self.protocol != Some(Protocol::Tcp) {
             Err("only tcp has flags")
-        } else if self.icmp_type.is_some() && self.protocol != Some(Protocol::Icmp) {
+        } else if self.icmp_type.is_some() && !self.protocol.is_some_and(Protocol::may_be_icmp) {
             Err("only icmp has a type")
         } else if self.fragment
             && (has_ports || self.tcp_flags.is_some() || self.icmp_type.is_some() || self.first_fragment)
@@ -111,4 +122,21 @@ fn a_match_of_0_7_0_keeps_its_json() {
     let old = serde_json::json!({"fragment": false, "protocol": "tcp", "source_port": 53, "longer_than": 1280,
         "tcp_flags": "syn-ack"});
     assert_eq!(serde_json::json!(Match::deserialize(&old).unwrap()), old);
+}
+
+#[test]
+fn a_protocols_number_is_announced_as_given_and_is_icmp_only_in_its_own_family() {
+    for (prefix, icmp) in [("192.0.2.0/24", 1), ("2001:db8::/48", 58)] {
+        let prefix: IpNet = prefix.parse().unwrap();
+        for number in 0..=u8::MAX {
+            let protocol =
+                format!("discard {number}").parse::<Rule>().unwrap().to(prefix).filter.protocol.unwrap();
+            assert_eq!(
+                (protocol.number(prefix.addr()), protocol == Protocol::Icmp),
+                (number, number == icmp)
+            );
+            let typed = format!("discard {number} type 8").parse::<Rule>();
+            assert_eq!(typed.is_ok_and(|rule| rule.check(prefix).is_ok()), number == icmp);
+        }
+    }
 }

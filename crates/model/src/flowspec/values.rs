@@ -13,15 +13,26 @@ use crate::sample::Sample;
 pub enum Protocol {
     Tcp,
     Udp,
+    /// That of the destination's family: 1 in IPv4, and 58 in IPv6.
     Icmp,
     Gre,
-    /// Never the number of one of the others, so that each rule has one form.
+    /// Never the number of one of the others, so that each rule has one form. Only [`Protocol::to`] can tell that of 1 and 58.
     Other(u8),
 }
 
 impl Protocol {
     const NAMES: [(Self, &str); 4] =
         [(Self::Tcp, "tcp"), (Self::Udp, "udp"), (Self::Icmp, "icmp"), (Self::Gre, "gre")];
+
+    /// Its one form in packets to `destination`.
+    pub fn to(self, destination: IpAddr) -> Self {
+        if self.number(destination) == Self::Icmp.number(destination) { Self::Icmp } else { self }
+    }
+
+    /// Whether it is ICMP in some family.
+    pub fn may_be_icmp(self) -> bool {
+        matches!(self, Self::Icmp | Self::Other(Sample::ICMP | Sample::ICMPV6))
+    }
 
     /// The protocol's number in packets to `destination`. ICMP has another in IPv6.
     pub fn number(self, destination: IpAddr) -> u8 {
@@ -39,7 +50,6 @@ impl Protocol {
 impl From<u8> for Protocol {
     fn from(number: u8) -> Self {
         match number {
-            Sample::ICMP | Sample::ICMPV6 => Self::Icmp,
             Sample::TCP => Self::Tcp,
             Sample::UDP => Self::Udp,
             Sample::GRE => Self::Gre,

@@ -165,7 +165,8 @@ mod tests {
 
     fn any_match() -> impl Strategy<Value = Match> {
         let ports = || any::<[u16; 2]>().prop_map(|[a, b]| Ports { first: a.min(b), last: a.max(b) });
-        let protocol = prop_oneof![Just(1), Just(6), Just(17), any::<u8>()].prop_map(Protocol::from);
+        let protocol = prop_oneof![Just(1), Just(6), Just(17), any::<u8>()]
+            .prop_map(|number| Protocol::from(number).to([192, 0, 2, 1].into()));
         let flags =
             prop_oneof![Just(TcpFlags::Syn), Just(TcpFlags::Odd), (0..32_u8).prop_map(TcpFlags::Only)];
         let source = (any::<std::net::IpAddr>(), 0..=32_u8)

@@ -8,7 +8,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use wide::f32x8;
 
-use super::packets::Block;
+use super::packets::{Block, addressed};
 use crate::draw::{Purpose, stream};
 use crate::scenario::Kind;
 
@@ -85,6 +85,6 @@ impl Attack {
             },
             Kind::Mimic => normal(rng),
         };
-        Sample { destination: self.blocks.choose(rng).map_or(packet.destination, |it| it.any(rng)), ..packet }
+        addressed(packet, self.blocks.choose(rng).map_or(packet.destination, |it| it.any(rng)))
     }
 }

@@ -213,7 +213,8 @@ impl Popular {
         let class = Axis::ALL[pick(rng.random(), mix.as_array_ref()).unwrap_or(0)];
         let busy = pick(rng.random(), &[1.0, 2.0, 3.0, 4.0].map(|rank| self.1 / rank));
         let block = busy.map_or_else(|| Block::any_customer(rng), |rank| self.0[rank]);
-        Sample { destination: block.any(rng), ..packets::normal(class, udp, rng) }
+        let destination = block.any(rng);
+        packets::addressed(packets::normal(class, udp, rng), destination)
     }
 }
 

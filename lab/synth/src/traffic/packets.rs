@@ -82,3 +82,9 @@ pub(super) fn normal(class: Axis, udp_share: f32, rng: &mut SmallRng) -> Sample 
         ..Sample::default()
     }
 }
+
+/// ICMP has another number in IPv6.
+pub fn addressed(packet: Sample, destination: u128) -> Sample {
+    let is_icmpv6 = packet.protocol == Sample::ICMP && destination >> 64 != 0;
+    Sample { destination, protocol: if is_icmpv6 { Sample::ICMPV6 } else { packet.protocol }, ..packet }
+}

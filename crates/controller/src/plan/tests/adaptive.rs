@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use floodwatch_model::attack::{AttackId, Vector};
 use floodwatch_model::header::{AttackHeaders, GroupHeaders, Header};
-use floodwatch_model::mitigation::DiversionState::{Proposed, Refused};
+use floodwatch_model::mitigation::DiversionState::{Proposed, Queued, Refused};
 use floodwatch_model::mitigation::OrderKind::Confirm;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Sample;
@@ -94,15 +94,71 @@ fn fixed_rules_come_at_once_and_rules_follow_each_vector_as_it_begins_stops_and_
 }
 
 #[test]
-fn a_shortfall_lasts_through_a_flow_caches_silence_but_not_through_a_pause_or_once_the_rules_match() {
-    for (is_slow, between, diversions) in [(true, &[][..], 1), (false, &[], 0), (true, &[LONG_PING], 0)] {
+fn a_shortfall_runs_on_in_a_flow_caches_silence_stands_still_in_a_pause_and_ends_once_the_rules_match() {
+    for (is_slow, between, pulses, diversions) in [
+        (true, &[][..], 3, 1),
+        (false, &[], 2, 0),
+        (false, &[], 4, 1),
+        (true, &[LONG_PING], 6, 0),
+        (false, &[LONG_PING], 6, 0),
+    ] {
         let mut rig = Rig::new(POLICY);
         rig.begin_with("r0", HOST, |began| (began.vectors, began.slow) = (vec![Vector::Icmp], is_slow));
-        for _ in 0..3 {
+        for _ in 0..pulses {
             play(&mut rig, 1_000, &[PING]);
             play(&mut rig, 1_000, between);
         }
         assert_eq!(rig.count("divert"), diversions, "{is_slow}, {between:?}");
+    }
+}
+
+#[test]
+fn pulses_that_are_attacks_of_their_own_add_up_to_a_shortfall_within_their_hold() {
+    for (pause_s, diversions) in [(2, 1), (11, 0)] {
+        let mut rig = Rig::new(POLICY);
+        for _ in 0..4 {
+            let id = begin(&mut rig, HOST);
+            play(&mut rig, 1_500, &[PING]);
+            rig.end(&id);
+            rig.wait(pause_s);
+        }
+        assert_eq!(rig.count("divert"), diversions);
+    }
+}
+
+#[test]
+fn the_rules_of_a_victims_ended_attacks_give_way_to_any_open_attacks() {
+    let mut rig = Rig::new("max_rules = 3\n[[policy]]\naction = 'flowspec'\nadaptive = true");
+    let pulse = |rig: &mut Rig, port| {
+        let id = rig.begin_with("r0", HOST, |began| began.vectors = vec![Vector::Udp]);
+        play(rig, 500, &[(Sample::UDP, port, 700)]);
+        id
+    };
+    for port in 10..15 {
+        let id = pulse(&mut rig, port);
+        rig.end(&id);
+    }
+    pulse(&mut rig, 15);
+    rig.begin_with("r0", "10.0.2.7", |began| began.vectors = vec![Vector::Ssdp]);
+    let rules = Vec::from_iter(rig.in_force.values().filter_map(|(_, rule)| rule.as_deref()));
+    assert!(
+        rules.contains(&"discard udp from port 15") && rules.contains(&"discard udp from port 1900"),
+        "{rules:?}"
+    );
+}
+
+#[test]
+fn a_vector_that_has_stopped_gives_its_place_to_the_next_but_a_pause_frees_none() {
+    let mut rig = Rig::new("max_rules = 1\n[[policy]]\naction = 'flowspec'\nadaptive = true");
+    let id = rig.begin_with("r0", HOST, |began| began.vectors = vec![Vector::Ntp]);
+    play(&mut rig, 3_000, &[NTP]);
+    add_vector(&mut rig, &id, Vector::Icmp);
+    for (flood, rule) in [(&[LONG_PING][..], PINGS_RULE), (&[NTP], NTP_RULE), (&[NTP, LONG_PING], NTP_RULE)] {
+        play(&mut rig, 1_000, flood);
+        rig.has(&[rule]);
+        play(&mut rig, 1_000, &[]);
+        rig.has(&[rule]);
+        assert_eq!(rig.reasons(Queued).len(), flood.len() - 1);
     }
 }
 
@@ -155,7 +211,7 @@ fn a_fixed_rule_that_would_drop_a_service_is_withheld_and_the_other_action_follo
 
 #[test]
 fn a_liars_echo_of_one_routers_service_keeps_no_fixed_rule_and_its_calm_vetoes_none() {
-    let mut rig = Rig::new(POLICY);
+    let mut rig = Rig::new("[[policy]]\naction = 'flowspec'\nadaptive = true");
     rig.begin_with("r0", HOST, |began| began.vectors = vec![Vector::Ntp]);
     play_with_calm(&mut rig, 1_000, 2, 1, 1.0);
     rig.has(&[FRAGMENTS_RULE]);

@@ -99,3 +99,30 @@ fn a_policys_rate_limit_discards_for_as_long_as_an_order_around_it_does() {
         assert_eq!(rig.in_force, by_policy);
     }
 }
+
+#[test]
+fn an_order_to_discard_says_so_for_as_long_as_a_limit_that_may_sort_first_overlaps_it() {
+    for (prefix, rule, is_shadowed) in [
+        (A, "discard udp to port 80", true),
+        (HOST, "discard udp of 400-500 bytes", true),
+        // The test of the destination port sorts it ahead of the limit.
+        (HOST, "discard udp to port 80", false),
+        (A, "discard udp under 200 bytes", false),
+        (A, "discard udp", false),
+        (A, "discard tcp", false),
+    ] {
+        let mut rig = Rig::new("[[policy]]\naction = 'flowspec'\nrate_bps = 1e6");
+        let is_told = |rig: &Rig| {
+            rig.plan
+                .diversions()
+                .iter()
+                .any(|row| row.reason.as_ref().is_some_and(|it| it.contains("rate limit")))
+        };
+        rig.filter(prefix, rule);
+        let attack = rig.begin_with("r0", HOST, |began| began.vectors = vec![Vector::Ntp]);
+        assert_eq!(is_told(&rig), is_shadowed, "{rule} on {prefix}");
+        rig.end(&attack);
+        rig.wait(11);
+        assert!(!is_told(&rig));
+    }
+}

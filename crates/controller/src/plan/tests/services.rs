@@ -8,8 +8,10 @@ use std::time::Duration;
 
 use floodwatch_mining::spares_ordinary;
 use floodwatch_model::attack::{AttackId, Vector};
+use floodwatch_model::flowspec::udp_fragments;
 use floodwatch_model::header::{AttackHeaders, GroupHeaders, Header};
-use floodwatch_model::mitigation::DiversionState::Refused;
+use floodwatch_model::mitigation::DiversionState::{Proposed, Refused};
+use floodwatch_model::mitigation::{Action, OrderKind};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Sample;
 use floodwatch_model::time::UnixMs;
@@ -21,10 +23,12 @@ use rand::{Rng, SeedableRng};
 use super::rig::{Rig, STEP, net};
 use crate::event::Target;
 use crate::mining::{Outcome, Reach};
+use crate::plan::trials::Purpose;
 
 /// Each region has one cell of four routers, of which one may lie.
 const REGIONS: [&str; 3] = ["r0", "r1", "r2"];
 const ADAPTIVE: &str = "adaptive = true";
+const DIVERT: &str = "otherwise = 'divert'";
 const CARPET: &str = "10.0.200.0/24";
 /// Another customer's, inside that.
 const INNER: &str = "10.0.200.64/28";
@@ -38,6 +42,12 @@ enum Kind {
     Polls,
     /// Too few packets like those to be a service.
     Strays,
+    /// So many like those that they must be weighed against the victim's other traffic.
+    ManyStrays,
+    /// So much that even those are under 1% of it.
+    BusyWeb,
+    /// The short second fragments of its packets.
+    Tunnel,
     LongPings,
     /// No rule for it spares ordinary traffic.
     Junk,
@@ -62,9 +72,12 @@ impl Stream {
     fn sample(&self, router: u32, at: UnixMs, rng: &mut SmallRng) -> Header {
         const CLIENTS: RangeInclusive<u16> = 1_024..=u16::MAX;
         let (protocol, from, to, lengths) = match self.kind {
-            Kind::Web => (Sample::TCP, CLIENTS, 443..=443, 70..=1_500),
+            Kind::Tunnel => (Sample::UDP, 0..=0, 0..=0, 80..=80),
+            Kind::Web | Kind::BusyWeb => (Sample::TCP, CLIENTS, 443..=443, 70..=1_500),
             Kind::Game => (Sample::UDP, CLIENTS, 27_015..=27_015, 80..=400),
-            Kind::Polls | Kind::Strays => (Sample::UDP, 161..=161, 40_161..=40_161, 110..=400),
+            Kind::Polls | Kind::Strays | Kind::ManyStrays => {
+                (Sample::UDP, 161..=161, 40_161..=40_161, 110..=400)
+            }
             Kind::LongPings => (Sample::ICMP, 0..=0, 0..=0, 700..=760),
             Kind::Junk => (Sample::UDP, CLIENTS, CLIENTS, 80..=1_400),
             Kind::Reflection => (Sample::UDP, 161..=161, CLIENTS, 1_400..=1_400),
@@ -79,7 +92,11 @@ impl Stream {
             source_port: rng.random_range(from),
             destination_port: rng.random_range(to),
             length: rng.random_range(lengths),
-            flags: if protocol == Sample::TCP { Sample::ACK } else { 0 },
+            flags: match self.kind {
+                Kind::Tunnel => Sample::FRAGMENT,
+                _ if protocol == Sample::TCP => Sample::ACK,
+                _ => 0,
+            },
             weight: self.weight,
             ..Sample::default()
         };
@@ -90,7 +107,9 @@ impl Stream {
     fn samples(&self) -> usize {
         match self.kind {
             Kind::Web => 90,
+            Kind::BusyWeb => 1_500,
             Kind::Strays => 2,
+            Kind::ManyStrays => 10,
             _ => 40,
         }
     }
@@ -109,7 +128,7 @@ struct Scene {
     rig: Rig,
     rng: SmallRng,
     regions: usize,
-    /// More than f routers of one cell show each.
+    /// More than f routers of one cell show each, unless the policy may divert.
     services: Vec<Stream>,
     /// Calm traffic that one router makes up.
     lies: Vec<Stream>,
@@ -118,8 +137,11 @@ struct Scene {
     loss: f64,
     dead: Option<usize>,
     hides_drops: bool,
+    fewest_routers: usize,
     /// The victims for which one answer has had every region's calm.
     heard: BTreeSet<IpNet>,
+    /// The same for the rows of the prefix list that were searched for fragments.
+    heard_rows: BTreeSet<IpNet>,
 }
 
 impl Scene {
@@ -127,13 +149,27 @@ impl Scene {
         let mut rig = Rig::new(&format!("max_rules = {budget}\n[[policy]]\naction = 'flowspec'\n{policy}"));
         rig.checks_invariants = false;
         rig.list(&[("10.0.0.0/16", "cable"), (INNER, "shop"), ("10.1.0.0/16", "hosting")]);
-        let (services, lies, floods, heard) = Default::default();
+        let (services, lies, floods, heard, heard_rows) = Default::default();
         let rng = SmallRng::seed_from_u64(seed);
-        Self { rig, rng, regions, services, lies, floods, loss: 0.0, dead: None, hides_drops: false, heard }
+        Self {
+            rig,
+            rng,
+            regions,
+            services,
+            lies,
+            floods,
+            loss: 0.0,
+            dead: None,
+            hides_drops: false,
+            fewest_routers: 2,
+            heard,
+            heard_rows,
+        }
     }
 
     fn serve(&mut self, kind: Kind, to: IpNet, region: usize) {
-        let (count, weight) = (self.rng.random_range(2..=4), *[1, 30, 100].choose(&mut self.rng).unwrap());
+        let (count, weight) =
+            (self.rng.random_range(self.fewest_routers..=4), *[1, 30, 100].choose(&mut self.rng).unwrap());
         let routers = routers_of(region).into_iter().choose_multiple(&mut self.rng, count);
         self.services.push(Stream { kind, to, routers, weight });
     }
@@ -157,6 +193,13 @@ impl Scene {
         let matches =
             |rule: &Target| rule.filter.is_some_and(|it| header.is_matched_by(rule.prefix, it) == Some(true));
         self.rig.in_force.keys().any(matches)
+    }
+
+    fn is_diverted(&self, victim: IpNet) -> bool {
+        self.rig
+            .in_force
+            .iter()
+            .any(|(route, (action, _))| *action == Action::Divert && route.prefix.contains(&victim))
     }
 
     fn dropped_share(&mut self, stream: &Stream) -> f64 {
@@ -218,20 +261,32 @@ impl Scene {
                 self.rig.plan.on_mined(Outcome { cpu_time: Duration::ZERO, ..job.finish(answer) });
             }
             if let Some(trial) = self.rig.plan.start_trial() {
-                let (mut answer, mut seen) = (self.calm(trial.prefix, |_| true), BTreeSet::new());
-                for own in answer.groups.values_mut() {
-                    own.calm.retain(|it| {
-                        it.passes(trial.filter) != Some(false) && seen.insert((it.destination, it.vantage))
-                    });
-                    answer.crowded |= own.calm.len() >= ROOM;
-                    own.calm.truncate(ROOM);
+                let mut answer = self.calm(trial.prefix, |_| true);
+                for own in answer.groups.values_mut().filter(|_| trial.purpose != Purpose::CountRow) {
+                    let mut found = BTreeMap::<_, Header>::new();
+                    for &header in own.calm.iter().filter(|it| it.passes(trial.filter) != Some(false)) {
+                        found
+                            .entry((header.vantage, header.destination))
+                            .and_modify(|it| it.samples += 1)
+                            .or_insert(header);
+                    }
+                    answer.crowded |= found.len() >= ROOM;
+                    own.calm = found.into_values().take(ROOM).collect();
+                }
+                if trial.purpose == Purpose::SearchRow && answer.is_calm_heard() {
+                    self.heard_rows.insert(trial.prefix);
                 }
                 self.rig.plan.on_trial(&trial, &answer);
             }
             self.rig.leap(STEP);
             for &Target { prefix, filter } in self.rig.in_force.keys() {
                 let is_bold = filter.is_some_and(|filter| !spares_ordinary(filter, false));
-                assert!(!is_bold || self.heard.contains(&prefix), "{filter:?} on {prefix} did not wait");
+                let is_row_heard = filter == Some(udp_fragments())
+                    && self.heard_rows.iter().any(|row| row.contains(&prefix));
+                assert!(
+                    !is_bold || is_row_heard || self.heard.contains(&prefix),
+                    "{filter:?} on {prefix} did not wait"
+                );
             }
         }
     }
@@ -241,7 +296,10 @@ fn play_random(seed: u64) {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let (is_adaptive, regions) = (rng.random_bool(0.7), rng.random_range(1..=3));
     let budget = *[70, 1_000].choose(rng).unwrap();
-    let mut scene = Scene::new(seed, if is_adaptive { ADAPTIVE } else { "" }, budget, regions);
+    let may_divert = rng.random_bool(0.4);
+    let policy = format!("adaptive = {is_adaptive}\n{}", if may_divert { DIVERT } else { "" });
+    let mut scene = Scene::new(seed, &policy, budget, regions);
+    scene.fewest_routers = if may_divert { 1 } else { 2 };
     (scene.loss, scene.hides_drops) = (*[0.0, 0.3, 0.9].choose(rng).unwrap(), rng.random_bool(0.3));
     let (campaign, alike) = match is_adaptive && rng.random() {
         true => (Kind::PingFlood, Kind::LongPings),
@@ -254,13 +312,16 @@ fn play_random(seed: u64) {
     let (victims, bystanders) = hosts.split_at(80);
 
     // A bystander has no attack, one that lasts, or one that has just ended.
-    for &host in bystanders.iter().chain(&victims[..3]) {
+    for &host in bystanders[..3].iter().chain(&victims[..3]) {
         scene.serve(alike, host, rng.random_range(0..regions));
     }
     let large = [net("10.1.200.9"), net(CARPET)];
     for (web, game) in [(large[0], large[0]), (net("10.0.200.9"), net("10.0.200.70"))] {
         (0..regions).for_each(|region| scene.serve(Kind::Web, web, region));
         scene.serve(Kind::Game, game, rng.random_range(0..regions));
+    }
+    if rng.random() {
+        scene.serve(Kind::Tunnel, hosts[rng.random_range(0..84)], rng.random_range(0..regions));
     }
     let liar = vec![rng.random_range(0..4 * regions as u32)];
     for to in (0..128).map(host).choose_multiple(rng, 10) {
@@ -283,15 +344,21 @@ fn play_random(seed: u64) {
     scene.loss = 0.0;
     // This victim's flood ends, and its service is left under its neighbours' rule.
     scene.rig.end(&attacks[0]);
-    scene.play(14);
+    scene.play(4);
+    // This one's service begins once the rules have passed their trials.
+    scene.serve(alike, bystanders[3], rng.random_range(0..regions));
+    scene.play(16);
 
     for service in scene.services.clone() {
         let lost = scene.dropped_share(&service);
         assert!(lost <= 0.01, "{lost} of {service:?} is dropped by {:?}", scene.rig.in_force.values());
     }
-    let floods = Vec::from_iter(attacks[3..].iter().map(|id| scene.floods[id].clone()));
-    let stopped = floods.iter().filter(|flood| scene.dropped_share(flood) > 0.9).count();
-    assert!(stopped == floods.len(), "{stopped} floods are stopped by {:?}", scene.rig.in_force);
+    for flood in Vec::from_iter(attacks[3..].iter().map(|id| scene.floods[id].clone())) {
+        let is_stopped = scene.dropped_share(&flood) > 0.9 || scene.is_diverted(flood.to);
+        let victims = scene.rig.plan.planner.victims();
+        let known = victims.overlapping(flood.to).filter_map(|victim| victims.get(victim));
+        assert!(is_stopped, "{flood:?} passes: {:?}", Vec::from_iter(known.map(|own| &own.latest.mining)));
+    }
 }
 
 #[test]
@@ -313,12 +380,80 @@ fn a_bold_rule_waits_for_a_silent_region_and_says_so_and_silence_never_withdraws
     scene.play(5);
     assert!(scene.dropped_share(&flood) < 0.5);
     let why = "a rule for all of udp may drop a service, since no calm traffic is known from c1";
-    assert_eq!(scene.rig.reasons(Refused), [why]);
+    assert_eq!(scene.rig.reasons(Proposed), [why]);
     for dead in [None, Some(1)] {
         scene.dead = dead;
         scene.rig.restart();
         scene.play(5);
         assert!(scene.dropped_share(&flood) > 0.9 && scene.dropped_share(&game) == 0.0);
+    }
+}
+
+#[test]
+fn a_person_can_have_bold_rules_mined_while_a_region_stays_silent_and_they_yield_to_its_service_later() {
+    let (mut scene, victim) = (Scene::new(1, ADAPTIVE, 100, 2), net("10.1.200.9"));
+    scene.services.push(Stream { kind: Kind::Web, to: victim, routers: routers_of(0), weight: 100 });
+    scene.serve(Kind::Game, victim, 1);
+    scene.dead = Some(1);
+    let id = scene.flood(Kind::Junk, victim, 0);
+    let (flood, game) = (scene.floods[&id].clone(), scene.services[1].clone());
+    scene.play(5);
+    scene.rig.order(OrderKind::Confirm, &id.to_string());
+    scene.heard.insert(victim);
+    scene.play(2);
+    assert!(scene.dropped_share(&flood) > 0.9);
+    assert_eq!([Proposed, Refused].map(|state| scene.rig.reasons(state).len()), [0, 0]);
+    scene.dead = None;
+    scene.play(11);
+    assert!(scene.dropped_share(&flood) > 0.9 && scene.dropped_share(&game) == 0.0);
+}
+
+#[test]
+fn short_fragments_are_dropped_only_for_a_customer_that_is_well_sampled_and_has_shown_none() {
+    let (victim, neighbour) = (net("10.1.200.9"), net("10.1.7.7"));
+    for (policy, others, dead, lost) in [
+        (ADAPTIVE, &[Kind::Web][..], None, 1.0),
+        ("", &[Kind::Web], None, 0.0),
+        (ADAPTIVE, &[Kind::Game], None, 0.0),
+        (ADAPTIVE, &[Kind::Web, Kind::Tunnel], None, 0.0),
+        (ADAPTIVE, &[Kind::Web], Some(1), 0.0),
+    ] {
+        let mut scene = Scene::new(1, policy, 100, 2);
+        let stream = |kind, to| Stream {
+            kind,
+            to,
+            routers: if kind == Kind::Tunnel { vec![5] } else { routers_of(0) },
+            weight: 1,
+        };
+        (scene.services, scene.dead) = (others.iter().map(|&kind| stream(kind, neighbour)).collect(), dead);
+        scene.flood(Kind::Reflection, victim, 0);
+        scene.play(2);
+        scene.rig.restart();
+        assert_eq!(
+            scene.dropped_share(&stream(Kind::Tunnel, victim)),
+            lost,
+            "{policy}, {others:?}, {dead:?}"
+        );
+    }
+}
+
+#[test]
+fn a_liars_services_under_a_merged_rule_cause_diversions_but_leave_no_victim_with_nothing() {
+    for (max_routes, is_spared) in [(1_000, true), (2, false)] {
+        let mut scene = Scene::new(1, DIVERT, 4, 1);
+        scene.rig.reload(&format!(
+            "max_rules = 4\nmax_routes = {max_routes}\n[[policy]]\naction = 'flowspec'\n{DIVERT}"
+        ));
+        let host = |block: u32| net(&format!("10.1.{block}.9"));
+        let lie =
+            |block: u32| Stream { kind: Kind::Polls, to: host(2 * block + 1), routers: vec![0], weight: 1 };
+        scene.lies.extend((0..9).map(lie));
+        let attacks = Vec::from_iter((0..10).map(|block| scene.flood(Kind::Reflection, host(2 * block), 0)));
+        scene.play(3);
+        assert_eq!(scene.dropped_share(&lie(4)) == 0.0, is_spared);
+        for flood in attacks.iter().map(|id| scene.floods[id].clone()).collect::<Vec<_>>() {
+            assert!(scene.dropped_share(&flood) == 1.0 || scene.is_diverted(flood.to));
+        }
     }
 }
 
@@ -382,8 +517,8 @@ fn a_rule_that_a_read_has_cleared_is_held_while_a_cell_is_down_and_goes_if_that_
     for (policy, has_poller) in [("", false), ("", true), (ADAPTIVE, false), (ADAPTIVE, true)] {
         let (mut scene, victim) =
             (Scene::new(1, &format!("hold_s = 60\n{policy}"), 100, 2), net("10.1.200.9"));
-        scene.serve(Kind::Web, victim, 0);
-        scene.serve(Kind::Strays, victim, 0);
+        let stream = |kind| Stream { kind, to: victim, routers: routers_of(0), weight: 1 };
+        scene.services.extend([Kind::BusyWeb, Kind::ManyStrays].map(stream));
         if has_poller {
             scene.serve(Kind::Polls, victim, 1);
         }
@@ -401,8 +536,7 @@ fn a_rule_that_a_read_has_cleared_is_held_while_a_cell_is_down_and_goes_if_that_
 }
 
 #[test]
-#[should_panic(expected = "the rule has lost its hold")]
-fn known_bug_stray_packets_cost_a_rule_its_hold_if_its_attack_ends_unread() {
+fn stray_packets_cost_no_rule_its_hold_if_its_attack_ends_unread() {
     let (mut scene, victim) = (Scene::new(1, "hold_s = 60", 100, 1), net("10.1.200.9"));
     scene.serve(Kind::Strays, victim, 0);
     let id = scene.flood(Kind::Reflection, victim, 0);

@@ -7,7 +7,7 @@ use floodwatch_model::mitigation::DiversionState;
 use floodwatch_model::mitigation::OrderKind::{Blackhole, Divert, Release};
 
 use super::rig::{COMMAND, Rig, net};
-use super::speakers::SPEAKER;
+use super::speakers::{SPEAKER, speaker};
 use super::{A, B, C};
 use crate::state::State;
 
@@ -92,6 +92,29 @@ fn a_held_route_outlasts_the_loss_of_both_folders_also_late_in_a_stretched_hold(
         rig.wait(7);
         rig.has(&[]);
     }
+}
+
+#[test]
+fn the_route_of_an_attack_that_no_judge_sees_outlasts_the_loss_of_both_folders() {
+    let mut rig = Rig::new(SPEAKER);
+    let attack = rig.begin("10.0.1.7");
+    rig.wait(1);
+    let unseen = rig.open.get_mut(&attack).unwrap();
+    (unseen.pps, unseen.bps) = (0, 0);
+    rig.unknown.insert("r0");
+    lose_both_folders(&mut rig);
+    for _ in 0..50 {
+        // The routers keep their routes until the speaker has a table.
+        if !speaker(&mut rig).tables.is_empty() {
+            rig.has(&[A]);
+        }
+        rig.wait_ms(100);
+    }
+    rig.has(&[A]);
+    rig.end(&attack);
+    rig.unknown.clear();
+    rig.wait(12);
+    rig.has(&[]);
 }
 
 #[test]

@@ -6,25 +6,33 @@
 //! the rule is not held.
 //!
 //! If no more than f routers show a service, they may be lying to use up the budget. Such an address is left out only while
-//! every victim still gets its rules.
+//! every victim still gets its rules, or is diverted.
+//!
+//! A merged rule covers addresses that nobody reads, so it is tried again for as long as it stands.
 
 mod docket;
+mod fragments;
+mod sights;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use floodwatch_mining::{InDoubt, fewest_objections};
 use floodwatch_model::attack::AttackId;
-use floodwatch_model::flowspec::{self, Match};
+use floodwatch_model::flowspec::Match;
 use floodwatch_model::header::{AttackHeaders, TIME_TO_NAME};
 use floodwatch_model::time::{Mono, UnixMs};
 use foldhash::HashMap;
 use ipnet::IpNet;
 
 use self::docket::Docket;
-pub use self::docket::Trial;
+pub use self::docket::{Purpose, Trial};
+use self::fragments::Fragments;
+use self::sights::{Sight, sights};
 use super::Plan;
 use crate::event::Target;
 use crate::mining::KnownCalm;
+use crate::planner::Case;
 use crate::state::{AttackState, Phase, Victim, VictimState};
 
 /// Each trial has collectors search all the samples that they keep.
@@ -43,7 +51,9 @@ pub struct Trials {
     services: BTreeMap<IpNet, BTreeMap<Match, UnixMs>>,
     /// Those of them whose attacks have changed since they were last judged.
     unjudged: BTreeSet<IpNet>,
+    pub fragments: Fragments,
     next_at: Mono,
+    repeat_at: Mono,
 }
 
 #[derive(Debug, Default)]
@@ -63,13 +73,6 @@ struct OwnRules {
 pub struct Filtered<'a> {
     pub attack: &'a AttackState,
     pub is_adaptive: bool,
-}
-
-/// What the routers have shown of one host's calm traffic.
-enum Sight<'a> {
-    /// More than f routers of each of these groups have had it, and those of one since then.
-    Sure(UnixMs, Vec<&'a String>),
-    Doubtful,
 }
 
 impl Trials {
@@ -132,40 +135,54 @@ impl Plan {
         self.follow_merged_rules();
         self.withhold_unread();
         self.judge_services();
-        let Trials { docket, merged, own, .. } = &mut self.trials;
-        docket.next(now, |filter, area| {
+        let Trials { docket, merged, own, fragments, .. } = &mut self.trials;
+        let trial = docket.next(now, |filter, area| {
             let inside = merged.range((filter, area)..).next();
             let has_it = |victim| own.get(victim).is_some_and(|own| own.known.contains(&filter));
             inside.is_some_and(|(own, prefix)| *own == filter && area.contains(prefix))
                 || around(merged, filter, area).next().is_some()
                 || self.planner.victims().overlapping(area).any(has_it)
-        })
+        });
+        trial.or_else(|| fragments.next(now))
     }
 
     /// What an answer shows counts at once, even if it lacks some groups.
     pub fn on_trial(&mut self, trial: &Trial, answer: &AttackHeaders) {
+        if matches!(trial.purpose, Purpose::CountRow | Purpose::SearchRow) {
+            return self.trials.fragments.on_answer(trial, answer, self.effects.now.mono);
+        }
         self.trials.docket.on_answer(trial, answer, self.effects.now.mono);
         let (filter, mut doubtful) = (trial.filter, BTreeMap::<_, BTreeSet<_>>::new());
         for (host, sight) in sights(answer).into_iter().filter(|&(host, _)| trial.is_about(host)) {
+            if self.is_flood(host, filter, sight.sure_since.unwrap_or(sight.since)) {
+                continue;
+            }
+            // By then a campaign has left stray samples at many addresses, from floods too thin to be named.
+            let is_well_sampled = |in_doubt| sight.objections(in_doubt) >= fewest_objections(true);
+            if trial.purpose == Purpose::First {
+                self.hasten_reads(host, filter, &sight);
+            } else if !is_well_sampled(InDoubt::Divert) {
+                continue;
+            }
             let merged = Vec::from_iter(around(&self.trials.merged, filter, host));
-            match sight {
-                Sight::Sure(since, _) if self.is_flood(host, filter, since) => {}
-                Sight::Sure(since, groups) => {
-                    self.hasten_reads(host, filter, &groups);
-                    if !merged.is_empty() {
-                        self.trials.services.entry(host).or_default().insert(filter, since);
-                        self.trials.unjudged.insert(host);
-                    }
-                }
-                Sight::Doubtful if self.asking(host, filter).next().is_some() => {}
-                Sight::Doubtful => {
-                    merged.into_iter().for_each(|rule| _ = doubtful.entry(rule).or_default().insert(host))
-                }
+            if merged.is_empty() {
+                continue;
+            }
+            let is_sure = trial.purpose == Purpose::First || is_well_sampled(InDoubt::Drop);
+            if let Some(since) = sight.sure_since.filter(|_| is_sure) {
+                self.trials.services.entry(host).or_default().insert(filter, since);
+                self.trials.unjudged.insert(host);
+            } else if self.asking(host, filter).next().is_none() {
+                let in_doubt = self.rules().in_doubt(self.rules().policies.of(host, host, None).policies());
+                let in_doubt = if is_well_sampled(in_doubt) { in_doubt } else { InDoubt::Drop };
+                merged
+                    .into_iter()
+                    .for_each(|rule| _ = doubtful.entry((rule, in_doubt)).or_default().insert(host));
             }
         }
         let mut spared = self.judge_services();
-        for (rule, hosts) in doubtful {
-            let hosts = BTreeSet::from_iter(self.planner.admit_doubtful(rule, hosts, spared));
+        for ((rule, in_doubt), hosts) in doubtful {
+            let hosts = BTreeSet::from_iter(self.planner.admit_doubtful(rule, hosts, in_doubt, spared));
             spared += self.spare(rule, hosts);
         }
     }
@@ -190,14 +207,18 @@ impl Plan {
             self.planner.merged_rules().filter_map(|own| Some((own.filter?, own.prefix))),
         );
         if rules.is_empty() {
-            self.planner.forget_doubtful();
+            [InDoubt::Drop, InDoubt::Divert].into_iter().for_each(|own| self.planner.forget_doubtful(own));
             self.trials.services.clear();
         }
-        let Trials { docket, merged, .. } = &mut self.trials;
+        let (Trials { docket, merged, repeat_at, .. }, now) = (&mut self.trials, self.effects.now.mono);
         for &(filter, prefix) in rules.difference(merged) {
             if around(merged, filter, prefix).next().is_none() {
                 docket.add(filter, prefix, Mono::default());
             }
+        }
+        if merged.is_empty() || now >= *repeat_at {
+            rules.intersection(merged).for_each(|&(filter, prefix)| docket.repeat(filter, prefix, now));
+            *repeat_at = now + TIME_TO_NAME;
         }
         *merged = rules;
     }
@@ -248,10 +269,18 @@ impl Plan {
         self.asking(host, filter).any(|attack| attack.began_ms <= since + TIME_TO_NAME)
     }
 
-    fn hasten_reads(&mut self, host: IpNet, filter: Match, groups: &[&String]) {
+    /// For the victims whose own rule has so many objections that a read may take it away.
+    fn hasten_reads(&mut self, host: IpNet, filter: Match, sight: &Sight) {
         for victim in Vec::from_iter(self.planner.victims().overlapping(host).cloned()) {
-            if let Some(own) = self.trials.own.get_mut(&victim).filter(|own| own.known.contains(&filter)) {
-                let opposed = groups.iter().map(|&group| (filter, group.clone()));
+            let own = self.trials.own.get_mut(&victim).filter(|own| own.known.contains(&filter));
+            let Some((own, VictimState { latest: attack, .. })) =
+                own.zip(self.planner.victims().get(&victim))
+            else {
+                continue;
+            };
+            let in_doubt = Case { victim: &victim, attack, rules: self.planner.rules() }.in_doubt();
+            if sight.objections(in_doubt) >= fewest_objections(attack.fixed_rules().contains(&filter)) {
+                let opposed = sight.groups.iter().map(|&group| (filter, group.clone()));
                 own.suspected.extend(opposed.filter(|it| !own.weighed.contains(it)));
                 self.schedule_mining([&victim]);
             }
@@ -266,13 +295,8 @@ fn rules_of(victim: &Victim, attack @ AttackState { vectors, mining, .. }: &Atta
     fixed.chain(mining.rules.iter().copied()).chain(first).collect()
 }
 
-fn fixed_rules(
-    AttackState { vectors, source_ports, mining, .. }: &AttackState,
-) -> impl Iterator<Item = Match> {
-    flowspec::cover(vectors, source_ports, false)
-        .matches
-        .into_iter()
-        .filter(|rule| !mining.withheld.contains(rule))
+fn fixed_rules(attack: &AttackState) -> impl Iterator<Item = Match> {
+    attack.fixed_rules().into_iter().filter(|rule| !attack.mining.withheld.contains(rule))
 }
 
 /// The `merged` rules with this match that cover all of `net`.
@@ -281,28 +305,4 @@ fn around(merged: &BTreeSet<(Match, IpNet)>, filter: Match, net: IpNet) -> impl 
     wider
         .filter(move |&prefix| merged.contains(&(filter, prefix)))
         .map(move |prefix| Target { prefix, filter: Some(filter) })
-}
-
-fn sights(answer: &AttackHeaders) -> BTreeMap<IpNet, Sight<'_>> {
-    let mut sights = BTreeMap::new();
-    for (name, group) in &answer.groups {
-        let mut hosts = BTreeMap::<IpNet, BTreeMap<_, _>>::new();
-        for header in &group.calm {
-            hosts.entry(header.destination.into()).or_default().insert(header.vantage, header.at_ms);
-        }
-        for (host, routers) in hosts {
-            let mut dates = Vec::from_iter(routers.into_values());
-            dates.sort_unstable();
-            let sight = sights.entry(host).or_insert(Sight::Doubtful);
-            match (dates.get(group.liars), sight) {
-                (Some(&since), Sight::Sure(known, groups)) => {
-                    *known = since.min(*known);
-                    groups.push(name);
-                }
-                (Some(&since), sight) => *sight = Sight::Sure(since, vec![name]),
-                (None, _) => {}
-            }
-        }
-    }
-    sights
 }

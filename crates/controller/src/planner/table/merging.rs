@@ -59,6 +59,11 @@ impl Table {
         self.budgets.rules.queued.last().is_some_and(|own| own.rank.class >= Class::Open)
     }
 
+    /// The same for a route's.
+    pub fn lacks_routes(&self) -> bool {
+        self.budgets.routes.queued.last().is_some_and(|own| own.rank.class >= Class::Open)
+    }
+
     pub fn merged_rules(&self) -> impl Iterator<Item = Target> {
         self.merged.granted.iter().map(|&(filter, prefix)| Target { prefix, filter: Some(filter) })
     }

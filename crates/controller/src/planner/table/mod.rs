@@ -224,8 +224,9 @@ impl Table {
         let Some(slot) = self.slots.get(&target) else { return Desired::default() };
         let leaders = slot.leaders();
         let mut wanted = leaders.wanted();
-        // A victim that lacks only a spare rule has all that it needs.
-        let is_spare_rule = |own: &Wanted| own.rank.class == Class::Spare && target.filter.is_some();
+        // A victim that lacks only a spare or an idle rule has all that it needs.
+        let is_spare_rule =
+            |own: &Wanted| matches!(own.rank.class, Class::Spare | Class::Held) && target.filter.is_some();
         let queued = wanted.take_if(|_| !slot.is_placed).filter(|own| !is_spare_rule(own));
         Desired {
             wanted,
@@ -259,6 +260,10 @@ impl Table {
 
     pub fn is_placed(&self, target: Target) -> bool {
         self.slots.get(&target).is_some_and(|slot| slot.is_placed)
+    }
+
+    pub fn placed_rules(&self) -> impl Iterator<Item = Target> {
+        self.budgets.rules.placed.iter().map(|placed| placed.target.0)
     }
 
     pub fn targets(&self) -> impl Iterator<Item = Target> {
