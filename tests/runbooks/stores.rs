@@ -221,7 +221,9 @@ fn a_recovery_keeps_what_only_another_survivor_holds() {
     let kept = fill(&site, &[1]);
     site.wipe(&[2]);
     site.ledger(0, "recover --accept-risk", 0);
-    fs::remove_dir_all(site.data(1).join("log")).unwrap();
+    let logs = fs::read_dir(site.data(1).join("log")).unwrap().flatten();
+    let ledgers = logs.filter(|file| !file.file_name().to_string_lossy().starts_with("kept"));
+    ledgers.for_each(|file| fs::remove_file(file.path()).unwrap());
     fs::remove_file(site.data(1).join("ledger.redb")).unwrap();
     site.start(&TRIO);
     site.alarm_after(&past);

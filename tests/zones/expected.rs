@@ -96,6 +96,15 @@ fn rows_need_a_base_once_written_and_reach_a_zone_that_missed_them() {
     assert_eq!([EU, US].map(|api| expected(&fleet, api)), ["gre", "udp to port 53"]);
     fleet.cut_us(false);
     wait_for("the forwarded rows", || expected(&fleet, US) == "gre");
+
+    fleet.insist(
+        "expect 203.0.113.0/24 --protocol icmp --ceiling-pps 1e5 --ceiling-bps 1e9 --config eu/admin.toml",
+    );
+    fleet.insist("export . --config admin.toml");
+    let has_it = |zone| {
+        std::fs::read_to_string(fleet.path(&format!("{zone}/expected.json"))).unwrap().contains("icmp")
+    };
+    assert_eq!(["eu", "us"].map(has_it), [true, false]);
 }
 
 #[test]

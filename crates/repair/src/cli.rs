@@ -65,8 +65,8 @@ pub enum Ledger {
     },
     /// Found a new ledger on what is left, after most members have lost their disks
     ///
-    /// Stop every server. Run this on the one member with the longest history, delete `log` and any
-    /// `ledger.redb` in the data directory of every other server, and start them all.
+    /// Stop every server. Run this on the one member with the longest history. In the data directory of every other
+    /// server, delete any `ledger.redb` and all in `log` but `kept` and `kept-sequel`. Then start them all.
     #[command(after_help = "Example:\n  floodwatch ledger recover --config server-s0.toml")]
     Recover {
         /// Go on although this disk holds no history, so that every region starts again at seq 1

@@ -21,8 +21,9 @@ use crate::history::{
     open_backup, print_heads, print_holes, print_lacks, print_old_heads, print_skipped, print_what_is_left,
 };
 
-const NEXT: &str = "Stop the controllers, delete `log` and any `ledger.redb` in the data folder of every other \
-                    server, and then start all the members. If the deployment's folder has a later revision, apply it at once. Later changes by the API \
+const NEXT: &str = "Stop the controllers. In the data folder of every other server, delete any `ledger.redb` and all \
+                    in `log` but `kept` and `kept-sequel`, which hold the outage's floods. Then start all the members. \
+                    If the deployment's folder has a later revision, apply it at once. Later changes by the API \
                     are lost: make them again. Later orders are lost: give them again, releases too, \
                     before you start the controllers.";
 

@@ -41,10 +41,9 @@ pub struct ChangesArgs {
 }
 
 pub async fn export(ExportArgs { dir, force, cluster }: ExportArgs) -> Result<()> {
-    let to_one = async |dir: &Path, client| {
-        export_one(dir, client, force).await?;
-        // A hub lists them only for all zones at once.
-        let ExpectationPage { expectations, .. } = cluster.cluster.client()?.fetch(LIST_PATH).await?;
+    let to_one = async |dir: &Path, client: Client| {
+        export_one(dir, client.clone(), force).await?;
+        let ExpectationPage { expectations, .. } = client.fetch(LIST_PATH).await?;
         expected::write(dir, &expectations)
     };
     cluster.in_folders(&dir, to_one).await?;

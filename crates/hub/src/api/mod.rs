@@ -125,6 +125,7 @@ impl Hub {
             .route("/v1/coverage", get(lists::coverage))
             .route("/v1/cluster", get(state::cluster))
             .route("/v1/expectations", get(expectations::list))
+            .route("/zones/{zone}/v1/expectations", get(expectations::of_zone))
             .route("/v1/maintenance", get(lists::maintenance))
             .route("/v1/base", get(base::present))
             .route("/zones/{zone}/v1/base", get(one_zone::pass_on))
@@ -263,7 +264,9 @@ impl Hub {
 
     /// For an answer that may be long. It waits for as long as the zone answers the hub's other requests.
     async fn ask_patiently(&self, zone: usize, request: &Request) -> Option<Reply> {
-        let zone = &self.zones[zone];
+        // Each server of a zone with no quorum takes a second to refuse, and a request holds its turn meanwhile.
+        let (is_in_trouble, zone) = (self.view().zones[zone].trouble.is_some(), &self.zones[zone]);
+        let _turn = if is_in_trouble { Some(zone.turns_in_trouble.try_acquire().ok()?) } else { None };
         let silence = async {
             while zone.is_answering() {
                 sleep(TICK).await;

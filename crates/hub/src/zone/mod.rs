@@ -25,7 +25,7 @@ use floodwatch_server::shared::{Archive, Disk, DiskMetrics, Saver, keep_measurin
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{Notify, Semaphore, mpsc, watch};
 
 pub use self::configuration::Known;
 use self::driver::{Driver, Input};
@@ -35,6 +35,9 @@ pub use self::sizes::Sizes;
 use crate::merge::{Replica, View};
 
 const QUEUE: usize = 64;
+
+/// An eighth of a hub's turns for lists.
+const TURNS_IN_TROUBLE: usize = 4;
 
 pub struct Zone {
     /// Its place among a view's zones.
@@ -55,6 +58,8 @@ pub struct Zone {
     route: watch::Sender<Arc<Route>>,
     inputs: mpsc::Sender<Input>,
     saver: Saver,
+    /// While the zone is in trouble, only so many long requests wait for it. The others get what was last known.
+    pub turns_in_trouble: Semaphore,
     is_read_wanted: Notify,
     are_sizes_wanted: Notify,
     sizes: watch::Sender<Option<Arc<Sizes>>>,
@@ -90,6 +95,7 @@ impl Zone {
             route: watch::Sender::new(route.into()),
             inputs,
             saver,
+            turns_in_trouble: Semaphore::new(TURNS_IN_TROUBLE),
             is_read_wanted: Notify::new(),
             are_sizes_wanted: Notify::new(),
             sizes: watch::Sender::new(None),
