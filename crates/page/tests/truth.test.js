@@ -93,7 +93,7 @@ test("the dialog says that a proposal blackholes, and the notice why it then wai
   await page.getByRole("button", { name: "Confirm" }).click();
   assert.match(await page.innerText("#order-effect"), /blackhole 203\.0\.113\.7\/32\. All traffic to this prefix is dropped/);
   await page.click("#order-cancel");
-  await order("[data-order=confirm]", { kind: "confirm", attack: "eu-1-1", prefix: ATTACK.victim });
+  await order("[data-order=confirm]", { kind: "confirm", attack: "eu-1-1", prefix: ATTACK.victim, approves: { proposals: [proposal] } });
   await shows("#notice .waits", "proposed at ams");
   world.waiting = [{ ...waiting[0], state: "queued", reason: "the budget is full" }];
   await shows("#notice", "the budget is full");
