@@ -111,7 +111,6 @@ These were rows of the limits, or were thought to be incurable. They are open bu
 |---|---|
 | An attack's first peak is a third of its flood | The other scene is a smaller flood whose exports were held up at every entrance at once. On routers with other traffic, that pause would show. The pair exists only for idle routers, and we discount every flood |
 | A cell of 12 takes 300 ms, and small cells miss weak floods | Each link is tested by itself. A fivefold flood on links of 50,000 pps, at 1 in 1,000, gives six of them 225 samples in 150 ms. A crowd of 2.4 times gives 108, and reaches 190 less than once in a trillion times |
-| A standing queue is forgiven after three hours for each second | The pair with a slow clock exists. But we choose the false clear over the unknown, although `relearn --force` would end that unknown |
 | A cell of new routers reads unknown for 5 s | Unknown is right until they are heard. Nothing shows that the rest of those 5 s tells any two scenes apart |
 | A long prefix list takes 8 s at 2 Mbit/s | 200,000 random IPv4 hosts need 0.4 MB, and we send 2 MB |
 | FRR 8.4 drops Flowspec rules while the speaker restarts | No inputs are confused. A speaker that handed its TCP connection to its successor would lose no session in a planned restart |

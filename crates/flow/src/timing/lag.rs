@@ -17,6 +17,8 @@ pub const SPARE: Micros = 250 * MILLISECOND;
 const FADING: f64 = 2.0 * PROVEN;
 /// A longer one fades only by the clock's measured drift, and by what a crystal can wander.
 const WANDER: f64 = 1e-4;
+/// From this lag on no wander is allowed for, or a standing queue would in time pass for none, and support clear.
+const STANDING: Micros = SECOND;
 /// A wall clock that never goes back can be slewed by up to a tenth, and lose a second at once, as at a leap second.
 const SLEW: f64 = 1.0 / 8.0;
 const LEAP: Micros = 1100 * MILLISECOND;
@@ -216,7 +218,10 @@ impl Lag {
         let fading = match self.is_believed {
             false => 0.0,
             true if self.lag < SPARE => FADING,
-            true => ((self.slip - (IN_STEP + self.doubt) as f64) / self.kept).max(0.0) + WANDER,
+            true => {
+                let drift = ((self.slip - (IN_STEP + self.doubt) as f64) / self.kept).max(0.0);
+                if self.lag < STANDING { drift + WANDER } else { drift }
+            }
         };
         let own_gain = std::mem::take(&mut self.own_gain);
         self.behind = (self.behind + elapsed - own_gain - step * (1.0 + fading)).max(0.0);
@@ -248,4 +253,21 @@ impl Lag {
             }
         }
     }
+}
+
+#[test]
+fn a_standing_queue_stays_late_for_a_day_and_no_longer_than_it_stands() {
+    // The clock loses 50 parts in a million, so over 4 s in that day.
+    let mut lag = Lag::new(0, 0);
+    let mut lag_after = |seconds: std::ops::Range<u64>, queue_ms: u64| {
+        for tenth in 10 * seconds.start..10 * seconds.end {
+            let uptime_ms = 100 * tenth + tenth % 2;
+            let arrived = (uptime_ms + queue_ms) * MILLISECOND + 5 * tenth;
+            lag.read(arrived.max(lag.arrived), uptime_ms as u32);
+        }
+        lag.latest()
+    };
+    assert_eq!(lag_after(1..3600, 0), 0);
+    assert!(lag_after(3600..90_000, 2000) > 1900 * MILLISECOND);
+    assert!(lag_after(90_000..90_010, 0) < 500 * MILLISECOND);
 }

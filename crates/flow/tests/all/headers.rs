@@ -202,7 +202,10 @@ proptest! {
     fn damaged_frames_give_consistent_samples((link, frame) in any_frame(), length: u32, stripped: u32) {
         let Reading { sample, is_readable, .. } = headers::read(link, &frame, length, stripped, &own_ends());
         let has_no_port = sample.protocol == Sample::UDP && sample.source_port | sample.destination_port == 0;
-        let allowed = Sample::FRAGMENT | (Sample::NULL_PORTS * u8::from(has_no_port));
+        let is_portless_fragment = sample.flags & Sample::FRAGMENT != 0 && sample.protocol != Sample::UDP;
+        let allowed = Sample::FRAGMENT
+            | (Sample::NULL_PORTS * u8::from(has_no_port))
+            | (Sample::FIRST_FRAGMENT * u8::from(is_portless_fragment));
         prop_assert!(sample.flags & !allowed == 0 || sample.protocol == Sample::TCP);
         prop_assert!(sample.destination == 0 || is_readable);
     }

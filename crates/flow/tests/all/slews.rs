@@ -40,12 +40,11 @@ fn limit_an_uptime_that_was_slewed_back_is_taken_for_a_queue() {
 }
 
 #[test]
-fn an_uptime_that_was_slewed_back_is_late_until_two_crystals_could_have_drifted_that_far_apart() {
+fn limit_an_uptime_that_was_slewed_back_by_over_a_second_stays_late_as_behind_a_queue() {
     for uptime_grain_ms in [1, 10] {
         let agent = Agent { calm_pps: 100_000.0, uptime_grain_ms, ..Agent::default() };
         let trace = play(slewed(&agent, 6_000_000, ramp(12, 1300)));
-        trace.assert_status(50_000..2_000_000, Err(NoSamples));
-        trace.assert_status(5_980_000..6_000_000, Ok(()));
+        trace.assert_status(50_000..6_000_000, Err(NoSamples));
     }
 }
 
