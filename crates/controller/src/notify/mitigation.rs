@@ -66,14 +66,13 @@ impl Mitigation {
         Some(Self { protected: protection.is_some(), protection: Some(protection), measures })
     }
 
-    /// For the victim's customer. A route that also covers others may be for their attacks, so it has no reason, and is no
-    /// wider than the victim.
+    /// For the victim's customer, who gets no reason, since that may name an operator or another's attack. A route that also
+    /// covers others is no wider than the victim.
     pub fn narrow(&mut self, sight: Sight, victim: IpNet) {
         let own = self.measures.drain(..).filter(|own| sight.is_concerned_by(own.prefix, victim));
-        let cut = |own: Measure| match own.prefix == victim || sight.has_all_of(own.prefix) {
-            true => own,
-            false if own.prefix.contains(&victim) => Measure { prefix: victim, reason: None, ..own },
-            false => Measure { reason: None, ..own },
+        let cut = |own: Measure| {
+            let is_cut = own.prefix.contains(&victim) && !sight.has_all_of(own.prefix);
+            Measure { prefix: if is_cut { victim } else { own.prefix }, reason: None, ..own }
         };
         self.measures = first_few(own.map(cut));
     }

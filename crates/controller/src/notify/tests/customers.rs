@@ -71,10 +71,10 @@ fn nothing_that_is_done_to_one_customers_addresses_changes_what_another_is_told(
 }
 
 #[test]
-fn a_route_that_covers_others_too_is_told_with_the_victims_prefix() {
+fn a_customer_is_told_no_reason_and_a_route_that_covers_others_too_with_the_victims_prefix() {
     let customers = listed(&[("10.0.0.0/24", "c1"), ("10.0.1.0/24", "bank")]);
     for (prefix, line) in
-        [("10.0.0.0/24", "Done: divert 10.0.0.0/24 (why)."), ("10.0.0.0/23", "Done: divert 10.0.0.1/32.")]
+        [("10.0.0.0/24", "Done: divert 10.0.0.0/24."), ("10.0.0.0/23", "Done: divert 10.0.0.1/32.")]
     {
         let messages = told(&customers, "10.0.0.1/32", None, &[vec![route(prefix, "divert", "announced")]]);
         assert_eq!(messages[0].last().unwrap(), line);
