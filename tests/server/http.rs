@@ -81,7 +81,7 @@ fn bad_requests_get_a_reason() {
         (get("/v1/stream?region="), 400, "bad-parameter", "not a valid name"),
         (get("/v1/vantages?cell=c0"), 400, "bad-parameter", "cell"),
         (resumed("nonsense".into()), 400, "bad-cursor", "cursor"),
-        (resumed("v1~r0:1~".into()), 409, "other-ledger", "upgrade"),
+        (resumed("v1~r0:1~".into()), 400, "bad-cursor", "cursor"),
         (resumed(format!("v2~{PRELOADED}~1~0~")), 409, "other-ledger", "another ledger"),
         (resumed(format!("v2~{ledger}~99~0~")), 409, "cursor-ahead", "ahead"),
         (get("/v1/regions").header("host", "rebound.example"), 403, "forbidden", "localhost"),

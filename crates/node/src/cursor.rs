@@ -67,8 +67,8 @@ pub enum CursorError {
     #[error("the cursor is not the id of an event of this stream: resend one exactly, or send none")]
     Malformed,
     #[error(
-        "the cursor belongs to another ledger: that of another cluster, or from before a recovery or the \
-         upgrade to 0.4. Forget every seq, and start again without it"
+        "the cursor belongs to another ledger: that of another cluster, or from before a recovery. \
+         Forget every seq, and start again without it"
     )]
     OtherLedger,
     #[error(
@@ -94,9 +94,6 @@ impl FromStr for Cursor {
     type Err = CursorError;
 
     fn from_str(text: &str) -> Result<Self, CursorError> {
-        if text.starts_with("v1~") {
-            return Err(CursorError::OtherLedger);
-        }
         let parse = || {
             let mut parts = text.strip_prefix("v2~")?.split('~');
             let ledger = parts.next()?.parse().ok()?;

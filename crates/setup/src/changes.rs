@@ -52,7 +52,11 @@ pub fn changes(old: &Topology, new: &Topology) -> Vec<String> {
             both.map(|it| it.net.to_string()).collect()
         };
         say("a guard of", differ(&|a, b| a.guards.iter().any(|guard| !b.guards.contains(guard))));
-        say("the customer of", differ(&|a, b| a.customer.is_some() && a.customer != b.customer));
+        let left = differences.iter().filter_map(|it| {
+            let (name, other) = (it.old?.customer.as_ref()?, it.new?.customer.as_ref());
+            (Some(name) != other).then(|| format!("{} ({name})", it.net))
+        });
+        say("the customer of", left.collect());
         let rates = |l: Limits| [l.floor_pps, l.floor_bps, l.ceiling_pps, l.ceiling_bps];
         let lost = |(a, b): (Option<u64>, Option<u64>)| a.is_some() && a != b;
         say(

@@ -166,7 +166,6 @@ fn a_cursor_of_another_ledger_is_refused_whenever_that_shows() {
     let ahead: Cursor = format!("v2~{ledger}~999~0~").parse().unwrap();
     assert_eq!(Subscriber::new(Some(foreign), cluster.read(0)).unwrap_err(), CursorError::OtherLedger);
     assert_eq!(Subscriber::new(Some(ahead), cluster.read(0)).unwrap_err(), CursorError::Ahead);
-    assert_eq!("v1~r0:5~".parse::<Cursor>(), Err(CursorError::OtherLedger));
     assert!((0..own.len()).all(|end| own[..end].parse::<Cursor>() == Err(CursorError::Malformed)));
 
     cluster.cut_off(&[2]);

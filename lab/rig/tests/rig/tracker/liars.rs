@@ -275,7 +275,7 @@ fn liars_that_are_most_of_a_floods_witnesses_do_not_choose_the_rate_that_measure
 
 #[test]
 #[should_panic = "it is inflated"]
-fn limit_a_liar_adds_one_routers_worth_to_the_size_that_blackholes_go_by() {
+fn limit_a_liar_adds_one_routers_worth_to_the_sure_size() {
     let traffic = [syn(1e6, WARM..34.0).through(1..3), forged(Vector::Syn, HOST, 1e6, WARM..34.0)];
     assert!(run(scene(38.0).with_all(traffic)).attacks()[0].peak.pps < 1_150_000, "it is inflated");
 }
