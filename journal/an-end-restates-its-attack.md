@@ -25,6 +25,7 @@ A verdict never changes, and until 0.8.0 neither did an attack's start, while it
 
 - **Sizes cannot come from the runs alone.** A run keeps its exact peak, but only eight steps of its outline, and merges them downwards. So the moment at which two cells peaked together is soon lost, and only the record knows it. The recorded peak stands if the runs bear it out to within a quarter, or if their outlines are full and their own peaks add up to it. A run also lists only its present entrances.
 - **Silence must not join backwards.** An unheard run joins the next flood for ten minutes, because a tracker was asked to listen for calm and could not. For a run that comes late, nobody was asked.
+- **A replay is no slow twin.** An owner that confirms a flood later than another does not date it. But the rig lost 3 s of a cached flood by that rule, since the live owner had lacked its first samples.
 - **The start moves only back.** A slow twin's earlier date may be the true one, so it is never taken away.
 - **An attack must not reach back into another customer's time,** since its customer may read all of it.
 - **The start is a name.** Profiles are filed under it, and incidents are called by it, because a restore can reuse an id. They keep the first date, which an ended attack has as `first_began_ms`.

@@ -44,7 +44,9 @@ def attacks_keep_their_order(facts: Facts) -> Breaches:
         if new != [f"{region}-{seq}-{n + 1}" for n in range(len(new))]:
             yield f"{name}: begins {new}"
         for news in verdict["changed"] + verdict["ended"]:
-            if news["id"] not in before | set(new) or news["peak_pps"] < peaks.get(news["id"], 0):
+            # Only an end may restate a peak.
+            has_fallen = "ended_ms" not in news and news["peak_pps"] < peaks.get(news["id"], 0)
+            if news["id"] not in before | set(new) or has_fallen:
                 yield f"{name}: {news}"
             peaks[news["id"]] = news["peak_pps"]
         victims = {key: victim for key in after if (victim := facts.attacks[key].victim)}

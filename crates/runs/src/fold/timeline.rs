@@ -134,7 +134,7 @@ impl Timeline {
                 // It would have begun the open attack if it had come in time, so its date is no error.
                 let was_first = Some(period.from) == self.open_from
                     && from == run.first_seen_at
-                    && run.confirmed_at + TICK < period.from;
+                    && (run.confirmed_at + TICK < period.from || has_earlier_samples(run, period.from));
                 let is_pause = !was_first && run.sizes.has_pause_at(from + period.from.since(from) / 2);
                 let before = Period { from, until: period.from };
                 let before = if is_pause { pulses_in(run, before) } else { Some(before) };
@@ -210,6 +210,12 @@ fn onset_error(run: &Run, from: UnixMs) -> Duration {
     DATING_ERROR + run.confirmed_at.since(from).min(LONGEST_WINDOW)
 }
 
+/// Whether a replay dates the flood clearly before that time. However late it confirmed the flood, it had the samples that
+/// the live owner lacked.
+fn has_earlier_samples(run: &Run, than: UnixMs) -> bool {
+    is_replayed(run) && run.first_seen_at + DATING_ERROR < than
+}
+
 impl Stretch {
     /// After an outage all runs come at once. It gets the date that it would have had from the first to be confirmed.
     pub(super) fn dated_as_if_prompt(mut self, all: &[Arc<HeldRun>], open: Option<Period>) -> Self {
@@ -219,6 +225,7 @@ impl Stretch {
         };
         let is_only_slow = |run: &Run| {
             !run.is_slow
+                && !has_earlier_samples(run, first.first_seen_at)
                 && first.confirmed_at + TICK < run.confirmed_at
                 && first.first_seen_at
                     <= run.last_seen_at.min(run.first_seen_at + onset_error(run, run.first_seen_at))

@@ -205,3 +205,19 @@ fn a_replay_that_comes_after_a_forced_end_loses_no_part_of_its_flood() {
         assert_eq!(bench.dates(HOST), [(0, Some(1000)), (1000, Some(9000)), (15_000, None)]);
     }
 }
+
+#[test]
+fn a_replay_dates_a_flood_however_late_it_confirmed_it() {
+    let mut bench = flood_beside(debt(10..12, 5000..10_000, false), 3);
+    let id = bench.senders[JUDGE].ids.another_series().next_id();
+    let run = Run {
+        id,
+        first_seen_at: date(6000),
+        confirmed_at: date(11_000),
+        ..bench.draft(JUDGE, 0, HOST, 1000)
+    };
+    bench.put(Run { last_seen_at: date(12_000), state: RunState::Unheard, ..run });
+    bench.senders[JUDGE].outbox.owe(Debts::default());
+    bench.until(17_000);
+    assert_eq!(bench.dates(HOST), [(6000, Some(13_000))]);
+}
