@@ -8,4 +8,4 @@
 
 **Fix** The withdrawal waits while a controller of other regions wants the route. See [the twins' rule](../controllers-that-know-less-than-their-twins.md).
 
-**Test** `two_zones_controllers_withdraw_a_route_only_once_neither_needs_it`.
+**Test** `tests/zones/other_zones.rs`, and `two_zones_controllers_withdraw_a_route_only_once_neither_needs_it`.

@@ -12,6 +12,7 @@ mod folders;
 mod following;
 mod forwarding;
 mod likeness;
+mod other_zones;
 mod outcomes;
 mod profiles;
 mod reading;

@@ -24,7 +24,7 @@ pub struct Args {
     /// Also what has been withdrawn, and the orders that no longer stand
     #[arg(long)]
     past: bool,
-    /// First have the servers forget this retired controller (needs the admin token)
+    /// First have the servers forget this retired controller (needs an operator's token)
     #[arg(long, value_name = "NAME")]
     forget: Option<String>,
     /// Print the API's answer
@@ -47,7 +47,7 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let print = |answer: DiversionPage| match args.json {
         true => Ok(write_json_line(&mut io::stdout(), &answer)?),
-        false => Ok(write!(io::stdout(), "{}", render(&answer))?),
+        false => Ok(write!(io::stdout(), "{}", render(&answer, args.attack.is_some()))?),
     };
     match client.diversions(&query, true).await {
         Ok(answer) => print(answer),
@@ -62,19 +62,21 @@ pub async fn run(args: Args) -> Result<()> {
     }
 }
 
-pub(super) fn render(page: &DiversionPage) -> String {
+/// A page that is about an order or an attack has only the rows that overlap its prefix, so it `is_narrowed`.
+pub(super) fn render(page: &DiversionPage, is_narrowed: bool) -> String {
+    let there = if is_narrowed { " there" } else { "" };
     let mut rows = page.diversions.iter().chain(&page.waiting).chain(&page.past).peekable();
     let heading = ["PREFIX", "ACTION", "STATE", "SINCE", "CUSTOMER", "ATTACKS", "BY", "WHERE", "NOTE"];
     let mut parts = vec![match rows.peek() {
         Some(_) => columns(heading, rows.map(|diversion| row(diversion))),
         None if page.controllers.is_empty() => "It is not known what is diverted.\n".into(),
         None if page.controllers.iter().any(|controller| controller.out_of_reach) => {
-            "Nothing was diverted at the last reports, but a controller is out of reach.\n".into()
+            format!("Nothing was diverted{there} at the last reports, but a controller is out of reach.\n")
         }
         None if page.controllers.iter().any(|controller| !controller.up) => {
-            "Nothing was diverted at the last reports, but a controller is down.\n".into()
+            format!("Nothing was diverted{there} at the last reports, but a controller is down.\n")
         }
-        None => "Nothing is diverted.\n".into(),
+        None => format!("Nothing is diverted{there}.\n"),
     }];
     parts.extend((!page.orders.is_empty()).then(|| orders(&page.orders)));
     parts.push(match page.controllers.is_empty() {

@@ -35,7 +35,7 @@ pub(super) async fn report(client: &Client, order: &Order) -> Result<ExitCode> {
     let short = if order.prefix.is_none() { awaited(client, order, began, false).await } else { None };
     let listed = awaited(client, order, began, true).await;
     match &listed {
-        Some(page) => write!(io::stdout(), "\n{}", diversions::render(page))?,
+        Some(page) => write!(io::stdout(), "\n{}", diversions::render(page, order.prefix.is_some()))?,
         None if short.is_some() => {
             writeln!(io::stderr(), "No server lists the routes in time: see `diversions`.")?
         }
