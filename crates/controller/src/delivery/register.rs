@@ -72,6 +72,8 @@ struct Places {
     /// Those that are only held or, with no rank, only tolerated.
     evictable: BTreeSet<(Option<Rank>, Target)>,
     evicted: BTreeSet<Target>,
+    /// Those whose withdrawal waits for a twin.
+    kept_for_twins: BTreeSet<Target>,
 }
 
 impl Register {
@@ -312,6 +314,9 @@ impl Register {
             let (now, facts) = (effects.now.wall, (!self.takes_tables()).then(|| effects.fact_count() + 1));
             let is_contested = self.senior.as_ref().is_some_and(|theirs| !theirs.contains(&target))
                 && self.places.of_mut(target).queued > 0;
+            if let (Step::StopWaiting, Some(sent)) = (&step, self.sent(target)) {
+                self.needed_by_twins.remove(&(target, sent.route.measure.action));
+            }
             self.change(target, effects, |entry| match step {
                 Step::Place => {
                     entry.place(now);
@@ -319,10 +324,8 @@ impl Register {
                 }
                 Step::Evict => entry.tenure = Tenure::Evicted,
                 Step::Spare => entry.tenure = Tenure::AsDesired,
+                Step::StopWaiting => {}
             });
-        }
-        if self.places.iter().any(|places| !places.waiting.is_empty()) {
-            self.set_needed_by_twins(BTreeSet::new(), effects);
         }
     }
 
@@ -507,8 +510,8 @@ impl Register {
         let outcome = change(&mut entry);
         self.tidy(&mut entry, effects);
         let is_needed = |sent: &Sent| self.needed_by_twins.contains(&(target, sent.route.measure.action));
-        entry.is_needed_by_twin =
-            entry.desired.wanted.is_none() && entry.sent.iter().chain(&entry.strays).any(is_needed);
+        entry.is_needed_by_twin = entry.desired.wanted.is_none()
+            && entry.sent.as_ref().map_or_else(|| entry.strays.iter().any(is_needed), is_needed);
         if entry.is_leaving(self.stage) != was_leaving {
             entry.retry = None;
         }
@@ -614,7 +617,9 @@ impl Register {
         count(&mut self.uncarried, !is_carried);
         set(&mut self.deferring, entry.waits_for_senior.then_some(target), is_in);
         set(&mut places.evicted, (entry.tenure == Tenure::Evicted).then_some(target), is_in);
-        if entry.is_leaving(self.stage) {
+        if entry.is_leaving(self.stage) && entry.is_needed_by_twin {
+            set(&mut places.kept_for_twins, Some(target), is_in);
+        } else if entry.is_leaving(self.stage) {
             count(&mut places.freeing, entry.retry.is_none() && !has_left);
         } else if rank.is_none_or(|rank| rank.class <= Class::Held) {
             set(&mut places.evictable, Some((rank, target)).filter(|_| self.stage != Stage::Starting), is_in);
@@ -646,6 +651,8 @@ enum Step {
     Place,
     Evict,
     Spare,
+    /// For a withdrawal that waits for a twin.
+    StopWaiting,
 }
 
 impl Places {
@@ -659,6 +666,9 @@ impl Places {
         let lacking = (self.used + self.waiting.len()).saturating_sub(self.count);
         if lacking == 0 {
             return self.evicted.first().map(|&target| (target, Step::Spare));
+        }
+        if let Some(&target) = self.kept_for_twins.first().filter(|_| lacking > self.freeing) {
+            return Some((target, Step::StopWaiting));
         }
         let &(rank, target) = self.evictable.first()?;
         let is_outranked = rank.is_none() || first.is_some_and(|(first, _)| first.class > Class::Held);

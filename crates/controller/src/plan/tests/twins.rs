@@ -8,7 +8,7 @@ use floodwatch_model::mitigation::OrderKind::{Blackhole, Divert, Filter, Pause, 
 use rand::prelude::*;
 
 use super::rig::{Rig, net};
-use super::{A, B};
+use super::{A, B, C};
 use crate::listing::Twin;
 
 const HOST: &str = "10.0.1.7";
@@ -93,6 +93,18 @@ fn no_withdrawal_waits_for_a_twin_that_is_down_or_sees_the_same_or_while_a_flood
         let waits = rig.reasons(Withdrawing) == ["another controller still needs it at this receiver"];
         assert_eq!(waits, expected == [A]);
     }
+}
+
+#[test]
+fn a_new_flood_takes_the_place_of_just_one_route_that_a_twin_needs() {
+    let [mut rig, mut twin] = [(); 2].map(|()| Rig::new("max_routes = 2"));
+    let attacks = [HOST, "10.0.2.7"].map(|victim| (rig.begin(victim), twin.begin(victim)).0);
+    rig.hear_of(&twin, true, true);
+    attacks.iter().for_each(|id| rig.end(id));
+    rig.wait(11);
+    rig.begin("10.0.3.7");
+    rig.hear_of(&twin, true, true);
+    rig.has(&[B, C]);
 }
 
 #[test]
