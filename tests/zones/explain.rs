@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use crate::fleet::{Fleet, HUBS, column};
-use crate::support::eventually;
+use crate::support::{eventually, wait_for};
 
 fn explained(fleet: &Fleet, address: &str, finding: &str) -> Value {
     let ask = || fleet.get(HUBS[0], &format!("/v1/explain?address={address}")).1;
@@ -52,6 +52,15 @@ fn a_hub_lists_each_routers_floods_and_explains_an_address_from_every_zone() {
         text.contains("Expected traffic does not count") && text.matches("Expected by").count() == 1,
         "{text}"
     );
+    // Two of a cell's four routers, and one of a guard's two, are each more than may lie.
+    ["1", "2", "9"].into_iter().for_each(|router| fleet.silence(router));
+    wait_for("the silent routers", || {
+        let unanswered = explained(&fleet, "198.51.100.7", "unknown")["unanswered"].to_string();
+        unanswered.contains("2 of the 4 routers of cell ams")
+            && unanswered.contains("1 of the 2 routers of the guard")
+    });
+    fleet.calm();
+    explained(&fleet, "203.0.113.77", "no-attack");
     fleet.cut_us(true);
     assert_eq!(explained(&fleet, "203.0.113.77", "unknown")["unanswered"], json!(["zone us"]));
 }

@@ -173,6 +173,11 @@ impl Fleet {
         self.floods.lock().unwrap().insert((region, victim.parse().unwrap()));
     }
 
+    /// The router with that number exports nothing, until the next calm.
+    pub fn silence(&self, router: &'static str) {
+        self.flood(router, "0.0.0.0");
+    }
+
     pub fn calm(&self) {
         self.floods.lock().unwrap().clear();
     }
@@ -271,7 +276,9 @@ fn export(floods: Weak<Floods>) {
     let (socket, began, mut counts) = (UdpSocket::bind("127.0.0.1:0").unwrap(), Instant::now(), [0_u32; 13]);
     for round in 1.. {
         let Some(floods) = floods.upgrade().map(|floods| floods.lock().unwrap().clone()) else { return };
-        for router in 1..=12_u32 {
+        let is_silent =
+            |router: &u32| floods.iter().any(|it| it.1.is_unspecified() && it.0.parse() == Ok(*router));
+        for router in (1..=12_u32).filter(|router| !is_silent(router)) {
             let (region, _, port) = REGIONS[(router as usize - 1) / 4];
             let calm = (0..10).map(|k| (0xc612_0000 | ((round * 10 + k) * 977 % 65_536), 1000, 0x10));
             let own = floods.iter().filter(|flood| flood.0 == region || flood.0.parse() == Ok(router));

@@ -362,6 +362,7 @@ pub fn begun(began: Began) -> Attack {
         entrances,
         entrance_rates: Vec::new(),
         trimmed: Default::default(),
+        measured_bps: 0,
         first_began_ms: None,
         explained_by: None,
         dismissed: None,

@@ -7,7 +7,6 @@ use std::fmt::Write;
 use floodwatch_model::attack::Attack;
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::run::Size;
 use floodwatch_model::status::{RegionStatus, Status};
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::totals;
@@ -58,7 +57,10 @@ fn attack_row(mut parts: Vec<&Attack>, names: &Names, now: UnixMs) -> [String; 9
     parts.sort_by_key(|attack| Reverse(attack.peak().reported.bps));
     let (largest, all) = (parts[0], || parts.iter().copied());
     let vectors: BTreeSet<_> = all().flat_map(|attack| attack.vectors.iter().copied()).collect();
-    let listed: Vec<_> = all().flat_map(|attack| attack.entrances.iter().copied()).collect();
+    // A flood may have entered by one region several times.
+    let mut regions = BTreeSet::new();
+    let by_region = Vec::from_iter(all().filter(|attack| regions.insert(&attack.region)));
+    let listed: Vec<_> = by_region.iter().flat_map(|attack| attack.entrances.iter().copied()).collect();
     let began = all().map(|attack| attack.began_ms).fold(largest.began_ms, UnixMs::min);
     let until = all().map(|attack| attack.ended_ms.unwrap_or(now)).fold(began, UnixMs::max);
     let explanation = largest.explained_by.as_ref().map(|id| format!(", see {id}"));
@@ -69,16 +71,16 @@ fn attack_row(mut parts: Vec<&Attack>, names: &Names, now: UnixMs) -> [String; 9
         largest.customer.as_deref().unwrap_or("-").into(),
         words::mix(&Vec::from_iter(vectors)),
         size_now(&parts),
-        both_sizes(all().map(Attack::peak).sum()),
+        both_sizes(totals::peak(&parts)),
         format!("{:.0}", timestamp(began)),
         words::age(until.since(began)),
-        entrances(names, &listed, all().map(|attack| attack.routers as usize).sum()),
+        entrances(names, &listed, by_region.iter().map(|attack| attack.routers as usize).sum()),
     ]
 }
 
 /// The total of one victim's attacks.
 fn size_now(parts: &[&Attack]) -> String {
-    let total: Size = parts.iter().copied().map(Attack::size).sum();
+    let total = totals::sum(parts, Attack::size);
     if parts.iter().all(|attack| attack.ended_ms.is_some()) {
         "ended".into()
     } else if parts[0].victim.is_some() && total.reported.pps == 0 {

@@ -109,6 +109,10 @@ pub struct Attack {
     /// `/v1/growth`.
     #[serde(skip)]
     pub trimmed: Rate,
+    /// `reported_bps` before it was cut down to the recorded peak, or zero if that is not known. A thin flood's peak is a
+    /// lower bound for its first 20 s, so only this figure adds up to a campaign's size.
+    #[serde(skip)]
+    pub measured_bps: u64,
     pub routers: u32,
     /// The loudest first, and 32 at most.
     pub entrances: Vec<VantageId>,
@@ -138,6 +142,11 @@ impl Attack {
     /// Both of its sizes now.
     pub fn size(&self) -> Size {
         Size::of_figures((self.pps, self.bps), (Some(self.reported_pps), Some(self.reported_bps)))
+    }
+
+    /// Its reported size now, for sums over many attacks.
+    pub fn measured(&self) -> Rate {
+        self.size().reported.at_least(Rate { pps: 0, bps: self.measured_bps })
     }
 
     pub fn peak(&self) -> Size {

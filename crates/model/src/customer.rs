@@ -8,6 +8,8 @@ use utoipa::ToSchema;
 
 use crate::attack::Attack;
 use crate::effect::RouteChange;
+use crate::flowspec::Rule;
+use crate::groups::PrefixList;
 use crate::mitigation::{Action, Diversion, DiversionState};
 use crate::protection::{Presence, Protection, Threat};
 use crate::time::UnixMs;
@@ -35,12 +37,57 @@ impl Mitigation {
     /// `routes` must have met the attack, name the customers that they touch, and be the concern of the customer's
     /// [`Sight`](crate::sight::Sight).
     pub fn of<'a>(attack: &Attack, routes: impl IntoIterator<Item = &'a Diversion>) -> Vec<Self> {
-        Self::merged(routes.into_iter().filter_map(|route| Self::one(attack, route)))
+        let sure = routes.into_iter().filter(|route| !is_in_doubt(attack, route));
+        Self::merged(sure.filter_map(|route| Self::one(attack, route)))
+    }
+
+    /// A route on the customer's addresses, whatever it was for. It must name the customers that it touches. One that
+    /// others share would tell of their attacks, so it is shown only if a person ordered it, and then for the customer's
+    /// own prefixes.
+    pub fn apart(customer: &str, list: &PrefixList, route: &Diversion) -> Vec<Self> {
+        let mut names = route.customer.iter().chain(&route.other_customers);
+        let was_in_force = route.state == DiversionState::Withdrawn || route.state.is_in_force();
+        let Some(whole) = Self::whole(route).filter(|_| was_in_force && names.any(|name| name == customer))
+        else {
+            return Vec::new();
+        };
+        let is_own = |name: Option<&str>| name == Some(customer);
+        if is_own(route.customer.as_deref()) && route.other_customers.is_empty() {
+            vec![whole]
+        } else if !route.is_a_persons() {
+            Vec::new()
+        } else if list.longest(route.prefix).is_some_and(|row| is_own(row.customer.as_deref())) {
+            vec![whole]
+        } else {
+            let own = list.within(route.prefix).filter(|row| is_own(row.customer.as_deref()));
+            own.map(|row| Self { prefix: row.net, ..whole.clone() }).collect()
+        }
+    }
+
+    /// None if no output has taken it.
+    fn whole(route: &Diversion) -> Option<Self> {
+        let since_ms = route.taken_at()?;
+        Some(Self {
+            action: route.action,
+            prefix: route.prefix,
+            rule: route.rule.clone(),
+            since_ms,
+            withdrawn_ms: (route.state == DiversionState::Withdrawn)
+                .then(|| route.withdrawn_ms.unwrap_or(since_ms)),
+            by_operator: route.by.is_some(),
+        })
+    }
+
+    /// None for a route.
+    pub(crate) fn parsed_rule(&self) -> Option<Rule> {
+        self.rule.as_ref()?.parse().ok()
     }
 
     /// How much of the attack those routes have covered, at one time or another.
     pub fn protection<'a>(attack: &Attack, routes: impl IntoIterator<Item = &'a Diversion>) -> Protection {
         let presence = |route: &'a Diversion| match Self::one(attack, route) {
+            Some(_) if is_late(attack, route) => None,
+            Some(_) if is_in_doubt(attack, route) => Some((route, Presence::InDoubt)),
             Some(_) => Some((route, Presence::Present)),
             None if attack.ended_ms.is_some() || route.state == DiversionState::Withdrawn => None,
             None if route.is_at_output() || !route.serves(&attack.id, &attack.vectors) => None,
@@ -53,16 +100,7 @@ impl Mitigation {
     /// The prefix and the times of a route that other customers share would tell of their attacks. So it is cut down to the
     /// victim, and to the attack's time.
     fn one(attack: &Attack, route: &Diversion) -> Option<Self> {
-        let (victim, since_ms) = (attack.victim?, route.taken_at()?);
-        let is_withdrawn = route.state == DiversionState::Withdrawn;
-        let mut own = Self {
-            action: route.action,
-            prefix: route.prefix,
-            rule: route.rule.clone(),
-            since_ms,
-            withdrawn_ms: is_withdrawn.then(|| route.withdrawn_ms.unwrap_or(since_ms)),
-            by_operator: route.by.is_some(),
-        };
+        let (victim, mut own) = (attack.victim?, Self::whole(route)?);
         let names = || route.customer.iter().chain(&route.other_customers);
         let is_own = |name| Some(name) == attack.customer.as_ref();
         let is_shared = route.customer.is_none() || !names().all(is_own);
@@ -71,18 +109,18 @@ impl Mitigation {
         let is_old = route.taken_ms.is_unrecorded();
         let serves =
             route.serves(&attack.id, &attack.vectors) || is_old && route.prefix == victim && !is_shared;
-        let is_in_time = match attack.ended_ms {
-            Some(ended) => is_old || since_ms <= ended + END_IS_EXACT_TO,
-            None => is_withdrawn || route.state.is_in_force(),
+        let is_listed = match attack.ended_ms {
+            Some(_) => !is_late(attack, route) || route.attacks.contains(&attack.id),
+            None => own.withdrawn_ms.is_some() || route.state.is_in_force(),
         };
         let touches = is_around || victim.contains(&route.prefix) && names().any(is_own);
         if is_shared {
             own.prefix = if is_around { victim } else { route.prefix };
-            own.since_ms = since_ms.max(attack.began_ms);
+            own.since_ms = own.since_ms.max(attack.began_ms);
             let end = own.withdrawn_ms.into_iter().chain(attack.ended_ms).min();
             own.withdrawn_ms = end.map(|end| end.max(own.since_ms));
         }
-        (is_in_time && serves && touches).then_some(own)
+        (is_listed && serves && touches).then_some(own)
     }
 
     /// Twin controllers and several outputs send the same route, so those that overlap in time are one. The oldest is first.
@@ -121,6 +159,19 @@ impl Mitigation {
             })
         })
     }
+}
+
+/// Whether its output took it only after the attack. It is then listed, but has protected nothing.
+fn is_late(attack: &Attack, route: &Diversion) -> bool {
+    !route.taken_ms.is_unrecorded()
+        && attack.ended_ms.is_some_and(|ended| route.taken_at() > Some(ended + END_IS_EXACT_TO))
+}
+
+/// Whether it is an earlier attack's route that this one found on its way out, so that the output may have had it or not.
+fn is_in_doubt(attack: &Attack, route: &Diversion) -> bool {
+    route.reason.as_deref() == Some(Diversion::UNACKNOWLEDGED)
+        && !route.attacks.contains(&attack.id)
+        && attack.ended_ms.is_none_or(|ended| route.withdrawn_ms <= Some(ended + END_IS_EXACT_TO))
 }
 
 #[cfg(test)]
@@ -174,6 +225,30 @@ pub(crate) mod tests {
             |taken_ms: Option<u64>| shown("10.0.0.1/32", &[("10.0.0.1/32", json!({"taken_ms": taken_ms}))]);
         assert_eq!(taken(Some(150)), ["10.0.0.1/32 150..900"]);
         assert_eq!([taken(None), taken(Some(5_000))], [[""; 0]; 2]);
+    }
+
+    #[test]
+    fn a_route_that_came_too_late_is_listed_for_its_own_attack_and_protects_nothing() {
+        let route = json!({"prefix": "10.0.0.1/32", "action": "blackhole", "state": "held", "controller": "one",
+            "attacks": ["r0-1-1"], "customer": "acme", "since_ms": 5_000, "taken_ms": 5_000});
+        let (attack, route) = (attack("r0-1-1", "10.0.0.1/32", 100, Some(200)), from_value(route).unwrap());
+        assert_eq!(Mitigation::of(&attack, [&route]).len(), 1);
+        assert_eq!(Mitigation::protection(&attack, [&route]), Protection::None);
+    }
+
+    #[test]
+    fn a_route_for_no_attack_is_shown_if_it_is_the_customers_alone_or_a_persons() {
+        let list = crate::sight::list_of(&[("10.0.0.0/24", "acme"), ("10.0.1.0/24", "bank")]);
+        let shown = |prefix: &str, customer: &str, others: &[&str], by: Option<&str>| {
+            let route = json!({"prefix": prefix, "action": "blackhole", "state": "announced", "controller": "one",
+                "attacks": [], "customer": customer, "other_customers": others, "by": by, "since_ms": 1, "taken_ms": 2});
+            let all = Mitigation::apart("acme", &list, &from_value(route).unwrap());
+            Vec::from_iter(all.iter().map(|it| it.prefix.to_string()))
+        };
+        assert_eq!(shown("10.0.0.7/32", "acme", &[], None), ["10.0.0.7/32"]);
+        assert_eq!(shown("10.0.0.0/23", "bank", &["acme"], Some("noc")), ["10.0.0.0/24"]);
+        assert_eq!(shown("10.0.0.0/23", "acme", &["bank"], None), [""; 0]);
+        assert_eq!(shown("10.0.1.7/32", "bank", &[], Some("noc")), [""; 0]);
     }
 
     #[test]

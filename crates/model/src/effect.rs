@@ -1,5 +1,7 @@
 //! What mitigation has done to a flood.
 
+use std::time::Duration;
+
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -8,7 +10,11 @@ use utoipa::ToSchema;
 use crate::attack::AttackId;
 use crate::mitigation::{Action, Diversion, DiversionState};
 use crate::names::VantageId;
+use crate::run::Period;
 use crate::time::UnixMs;
+
+/// A sum of steps stands for a whole period if they cover so much of it.
+const ENOUGH_COVERED: f64 = 0.9;
 
 /// The answer to `GET /v1/attacks/ID/effect`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -25,6 +31,39 @@ pub struct Effect {
     pub leaking: Vec<Leak>,
     /// Each change of its routes and rules, the oldest first.
     pub actions: Vec<RouteChange>,
+}
+
+impl Effect {
+    /// When the last step ends.
+    pub fn until(&self) -> UnixMs {
+        self.start_of(self.offered_bps.len())
+    }
+
+    /// Offered and discarded. Each is None if too much of the attack's `period` has no step, since a part would pass for all.
+    pub fn bytes(&self, period: Period) -> [Option<u64>; 2] {
+        [&self.offered_bps, &self.discarded_bps].map(|steps| {
+            let known = steps.iter().enumerate().filter_map(|(place, bps)| Some((place, (*bps)?)));
+            let inside = |(place, _)| {
+                self.start_of(place + 1).min(period.until).since(self.start_of(place).max(period.from))
+            };
+            let covered: Duration = known.clone().map(inside).sum();
+            let bps = known.map(|(_, bps)| bps).reduce(u64::saturating_add)?;
+            (covered >= period.length().mul_f64(ENOUGH_COVERED))
+                .then(|| (bps / 8).saturating_mul(self.step_ms / 1000))
+        })
+    }
+
+    /// The offered and discarded bits a second of each step that lies inside the period, if both are known.
+    pub fn marked_steps(&self, period: Period) -> impl Iterator<Item = (u64, u64)> {
+        let is_inside =
+            move |place| period.from <= self.start_of(place) && self.start_of(place + 1) <= period.until;
+        let steps = self.offered_bps.iter().zip(&self.discarded_bps).enumerate();
+        steps.filter(move |&(place, _)| is_inside(place)).filter_map(|(_, (all, dropped))| all.zip(*dropped))
+    }
+
+    fn start_of(&self, step: usize) -> UnixMs {
+        self.from_ms + Duration::from_millis(self.step_ms.saturating_mul(step as u64))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -100,4 +139,22 @@ pub struct Passage {
     pub passes: Option<bool>,
     /// It rests on traffic from then until now. So it says nothing of a rule that was announced later.
     pub since_ms: UnixMs,
+}
+
+#[test]
+fn a_sum_of_bytes_without_any_run_of_its_steps_is_nearly_unchanged_or_unknown() {
+    let period = Period { from: UnixMs(1_000), until: UnixMs(31_000) };
+    for (first, end) in (0..30).flat_map(|first| (first..=30).map(move |end| (first, end))) {
+        let mut steps = Vec::from_iter((0..30).map(|step| (step < first || step >= end).then_some(800)));
+        steps.truncate(if end == 30 { first } else { 30 });
+        let (offered_bps, discarded_bps) = (steps.clone(), steps);
+        let effect =
+            Effect { from_ms: period.from, step_ms: 1000, offered_bps, discarded_bps, ..Effect::default() };
+        let lacking = (end - first) as u64;
+        assert_eq!(
+            effect.bytes(period),
+            [(lacking <= 3).then_some(3000 - 100 * lacking); 2],
+            "{first}..{end}"
+        );
+    }
 }

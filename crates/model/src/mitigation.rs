@@ -346,6 +346,8 @@ impl From<Taken> for Option<UnixMs> {
 impl Diversion {
     /// Begins the `reason` of a wide diversion that lacks some routes inside it, so that a customer's own may beat it.
     pub const PARTLY: &str = "partly diverted";
+    /// The `reason` of a withdrawn route that was wanted again while its output may have had it or not.
+    pub const UNACKNOWLEDGED: &str = "it was wanted again before its withdrawal was acknowledged";
 
     /// Whether its output has ever had it.
     pub fn was_taken(&self) -> bool {

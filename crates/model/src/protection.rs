@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::attack::{Attack, AttackId, Vector};
-use crate::flowspec::{cover, packets_of};
+use crate::flowspec::{Match, bare_syns, cover, packets_of};
 use crate::groups::PrefixList;
 use crate::mitigation::{ControllerStatus, Diversion, DiversionPage, DiversionState};
 use crate::sight::Sight;
@@ -67,15 +67,18 @@ impl Protection {
 
     /// `rows` are those that overlap the victim and serve the flood.
     pub fn of(threat: Threat, rows: &[(&Diversion, Presence)]) -> Self {
-        let present = || rows.iter().filter(|(_, it)| *it == Presence::Present).map(|(row, _)| *row);
-        let routes = present().filter(|row| row.stops_everything()).map(|row| row.prefix);
-        if is_covered(threat.victim, routes.clone()) {
-            return Self::Whole;
-        }
         // A policy's rules are enough only if their controller has nothing more to ask for.
         let wanting = rows.iter().filter(|(row, _)| row.is_lacking_for(threat));
         let wanting = BTreeSet::from_iter(wanting.map(|(row, _)| &row.controller));
         let is_enough = |row: &Diversion| row.is_a_persons() || !wanting.contains(&row.controller);
+        let present = || {
+            let present = rows.iter().filter(|(_, it)| *it == Presence::Present).map(|(row, _)| *row);
+            present.filter(|row| is_enough(row) || !row.is_a_guess())
+        };
+        let routes = present().filter(|row| row.stops_everything()).map(|row| row.prefix);
+        if is_covered(threat.victim, routes.clone()) {
+            return Self::Whole;
+        }
         let rules = Vec::from_iter(present().filter_map(|row| Some((row, row.route()?.treatment.filter()?))));
         let vectors = if rules.is_empty() { &[] } else { threat.vectors };
         let fixed = cover(vectors, &[], false).matches;
@@ -91,9 +94,16 @@ impl Protection {
                 is_whole = is_whole && is_covered(threat.victim, routes.clone().chain(enough));
             }
         }
+        // A controller that starts later gives an old order a new date.
+        let is_older = |row: &Diversion| {
+            let is_same = |own: &Diversion| (own.prefix, &own.rule) == (row.prefix, &row.rule);
+            rows.iter().any(|(own, _)| is_same(own) && own.since_ms.is_some_and(|at| at < threat.began_ms))
+        };
         if is_whole {
             Self::Whole
-        } else if is_part || present().any(|row| row.is_answer_to(threat)) {
+        } else if is_part
+            || present().any(|row| row.is_answer_to(threat) || row.is_a_persons() && !is_older(row))
+        {
             Self::Part
         } else if rows.iter().any(|(_, it)| *it != Presence::Absent) {
             Self::Unknown
@@ -208,7 +218,7 @@ impl Diversion {
         self.matches.iter().any(|vector| vectors.contains(vector))
     }
 
-    fn is_a_persons(&self) -> bool {
+    pub(crate) fn is_a_persons(&self) -> bool {
         self.by.is_some() && self.attacks.is_empty()
     }
 
@@ -222,12 +232,18 @@ impl Diversion {
         self.can_match(vectors) && self.is_made_for(id, vectors)
     }
 
-    /// Whether it is a route, a policy's rule against the flood, or a filter that a person has ordered during it.
+    /// Whether it is a route, or a policy's rule against the flood.
     fn is_answer_to(&self, threat: Threat) -> bool {
-        self.rule.is_none()
-            || self.stops_everything()
-            || self.is_against(threat.id, threat.vectors)
-            || self.is_a_persons() && self.since_ms >= Some(threat.began_ms)
+        self.rule.is_none() || self.stops_everything() || self.is_against(threat.id, threat.vectors)
+    }
+
+    /// Whether it is the rule for bare SYNs. That goes out before any sample is read, and may match none of the flood.
+    fn is_a_guess(&self) -> bool {
+        let is_bare = |rule| {
+            Match { source_port: None, destination_port: None, ..rule }
+                == bare_syns(self.prefix.addr().is_ipv6())
+        };
+        self.route().and_then(|route| route.treatment.filter()).is_some_and(is_bare)
     }
 
     /// Whether the flood needs it, and it waits or is refused. A spare rule is not needed.
@@ -260,6 +276,7 @@ fn a_flood_is_protected_only_as_far_as_rules_that_were_taken_are_known_to_match_
     let half = |prefix: &str| ("divert", json!({"prefix": prefix}));
     let refusal =
         ("divert", json!({"state": "refused", "attacks": ["r0-1-1"], "since_ms": null, "taken_ms": null}));
+    let bare = format!("discard {}", bare_syns(false));
     let (syn, ntp) = (&[Vector::Syn][..], &[Vector::Ntp][..]);
     for (vectors, rows, expected) in [
         (syn, vec![("divert", plain())], Whole),
@@ -276,6 +293,13 @@ fn a_flood_is_protected_only_as_far_as_rules_that_were_taken_are_known_to_match_
         (syn, vec![("discard tcp to port 80", json!({"since_ms": 60}))], Part),
         (syn, vec![("discard tcp to port 80", own())], Whole),
         (syn, vec![("discard tcp to port 80", own()), refusal.clone()], Part),
+        (
+            syn,
+            vec![("discard tcp to port 80", json!({"since_ms": 60})), ("discard tcp to port 80", plain())],
+            Unknown,
+        ),
+        (syn, vec![(bare.as_str(), own())], Whole),
+        (syn, vec![(bare.as_str(), own()), refusal.clone()], Unknown),
         (ntp, vec![("discard udp", plain())], Whole),
         (ntp, vec![("discard udp fragments over 900 bytes", own())], Unknown),
         (&[Vector::Syn, Vector::Ntp], vec![("discard udp from port 123", plain())], Part),

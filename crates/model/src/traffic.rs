@@ -20,6 +20,12 @@ pub struct TrafficSeries {
     /// The mean of each step, or null if it is not known. The first and the last are never null.
     pub pps: Vec<Option<u64>>,
     pub bps: Vec<Option<u64>>,
+    /// Present, and true, if some steps lack a zone's traffic, since it is out of reach or has no record of that time.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub incomplete: bool,
+    /// Present if only the steps before this time lack it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub complete_from_ms: Option<UnixMs>,
 }
 
 /// What a list is sorted by.

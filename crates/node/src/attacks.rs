@@ -128,6 +128,7 @@ impl OpenAttacks {
             reported_pps: reported.pps,
             reported_bps: reported.bps,
             trimmed,
+            measured_bps: size.reported.bps,
             entrance_rates,
             ..attack
         }

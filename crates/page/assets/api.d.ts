@@ -70,6 +70,7 @@ interface Effect {
   offered_bps: (number | null)[];
   discarded_bps: (number | null)[];
   leaking: { vantage: number; router: string | null; bps: number; note: string | null }[];
+  actions?: { action: string; state: string }[];
 }
 
 interface TrafficSeries {
@@ -78,6 +79,8 @@ interface TrafficSeries {
   step_ms: number;
   pps: (number | null)[];
   bps: (number | null)[];
+  incomplete?: boolean;
+  complete_from_ms?: number;
 }
 
 interface TopRow {
@@ -143,10 +146,11 @@ interface Explanation {
   address: string;
   prefix: string | null;
   customer: string | null;
+  finding: string;
   reason: string;
   floor: {pps: number, bps: number};
   ceiling: {pps: number, bps: number};
-  groups: {region: string, name: string, routers: number, liars: number, has_baselines: boolean, traffic: ExplainedTraffic[]}[];
+  groups: {region: string, name: string, routers: number, silent: number, liars: number, has_baselines: boolean, traffic: ExplainedTraffic[]}[];
   expected: {prefix: string, traffic: string, ceiling_pps: number, ceiling_bps: number, expires_ms: number, by: string}[];
   unanswered: string[];
   attacks: Pick<Attack, "id" | "victim" | "began_ms" | "ended_ms" | "vectors" | "basis" | "routers" | "pps" | "bps" | "peak_pps" | "peak_bps">[];
@@ -422,5 +426,8 @@ interface CustomerReport {
   peak_reported_bps: number;
   discarded_bytes: number | null;
   attacks: ReportedAttack[];
+  dismissed_count: number;
+  other_mitigation: OwnMitigation[];
+  other_mitigation_count: number;
   incomplete?: boolean;
 }

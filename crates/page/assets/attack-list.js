@@ -64,7 +64,7 @@ export function showAttackList(floor, selected) {
 export const attackLink = (attack) => el("a", { class: "victim", href: `#/attack/${attack.id}` }, words.victim(attack));
 
 /** @param {Attack[]} parts each is linked under its region's name */
-export const regionLinks = (parts) => el("span", {}, ...parts.flatMap(({ id, region }) => [el("a", { href: `#/attack/${id}` }, region), " "]));
+export const regionLinks = (parts) => el("span", {}, ...[...Map.groupBy(parts, ({ region }) => region)].flatMap(([region, [first]]) => [el("a", { href: `#/attack/${first?.id}` }, region), " "]));
 
 /** @param {Row} parts whose peaks are added up, though they may have come at different times */
 export const upTo = (parts) => (parts.length > 1 ? "up to " : "");

@@ -13,7 +13,7 @@ import { Poll, pauseAfter } from "./poll.js";
 import { ProfileSection } from "./profile.js";
 import { RemarksSection, addNote, dismiss } from "./remarks.js";
 import { chartWidth, sizeChart } from "./size-chart.js";
-import { beganOf, rowsOf, totalPeak, vectorsOf } from "./totals.js";
+import { beganOf, periodOf, rowsOf, totalPeak, vectorsOf } from "./totals.js";
 import { customerLink } from "./traffic-view.js";
 import * as words from "./words.js";
 
@@ -89,8 +89,8 @@ export class AttackView {
    * @param {Attack} attack
    */
   async #searchElsewhere(cluster, attack) {
-    const { id, victim, began_ms, ended_ms } = attack;
-    const query = new URLSearchParams({ prefix: victim ?? "", since: String(began_ms), limit: "1000", ...(ended_ms !== null && { until: String(ended_ms) }) });
+    const { id, victim } = attack;
+    const query = new URLSearchParams({ prefix: victim ?? "", limit: "1000", ...periodOf([attack, ...(this.#elsewhere ?? [])]) });
     const found = [];
     for (let hasMore = victim !== null; hasMore; ) {
       /** @type {{attacks: Attack[], next: string | null} | undefined} */
@@ -101,7 +101,9 @@ export class AttackView {
       hasMore = Boolean(page.next);
     }
     this.#elsewhere = rowsOf([attack, ...found.filter((other) => other.victim === victim && other.id !== id)])[0]?.slice(1);
-    this.#searchAt = now().mono + pauseAfter(found.length);
+    // The parts that it has found may overlap further ones.
+    const { since, until = null } = periodOf([attack, ...(this.#elsewhere ?? [])]);
+    this.#searchAt = now().mono + (since === query.get("since") && until === query.get("until") ? pauseAfter(found.length) : 0);
   }
 
   /**
@@ -187,8 +189,8 @@ export class AttackView {
     /** @param {Record<string, string>} query @param {string} text */
     const search = (query, text) => el("a", { href: `#/search?${new URLSearchParams(query)}`, title: "Search for its other attacks" }, text);
     const others = this.#elsewhere ?? [];
-    const [peak, theirs] = [this.#peak(attack), totalPeak(others)];
-    const total = { bps: peak.bps + theirs.bps, pps: peak.pps + theirs.pps, sureBps: peak.sureBps + theirs.sureBps };
+    const peak = this.#peak(attack);
+    const total = totalPeak([{ ...attack, peak_reported_bps: peak.bps, peak_reported_pps: peak.pps }, ...others]);
     /** @type {import("./totals.js").Row} */
     const parts = [attack, ...others];
     const [first, ...rest] = parts.filter((part) => part.ended_ms === null);

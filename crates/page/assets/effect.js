@@ -62,6 +62,7 @@ export class EffectSection {
         fact("Offered", offered.length > 0 && words.rate(mean(offered), "bit/s")),
         fact("Dropped", dropped.length > 0 && `${words.rate(mean(dropped), "bit/s")} (${words.percent(mean(dropped) / (mean(known(marked)) || 1))})`),
       ),
+      answer.actions?.some(({ action, state }) => action === "divert" && state === "announced") && el("p", { class: "quiet" }, "It was diverted, and what a scrubbing centre drops is not counted here."),
       leaks.length > 0 && el("p", { class: "advisory" }, `${words.count(leaks.length, "router")} still ${leaks.length > 1 ? "deliver" : "delivers"} the flood, while the others drop it.`),
       leaks.length > 0 && table(["leaking router", "delivers", "note"], leaks),
     );

@@ -60,11 +60,12 @@ export class ExplainView {
 const either = ({ pps, bps }) => [pps < NO_LIMIT && words.rate(pps, "pps"), bps < NO_LIMIT && words.rate(bps, "bit/s")].filter(Boolean).join(" or ");
 
 /** @param {Explanation} answer */
-function explanation({ address, prefix, customer, reason, floor, ceiling, expected, groups, unanswered, attacks }) {
+function explanation({ address, prefix, customer, finding, reason, floor, ceiling, expected, groups, unanswered, attacks }) {
   const place = prefix ? `It lies in ${prefix}${customer ? ` (${customer})` : ""}. ` : "";
+  const limits = `A hostile shape is an attack from ${either(floor)}, and the shape of a service from ${either(ceiling)}.`;
   return [
     el("p", {}, el("strong", {}, reason)),
-    el("p", { class: "quiet" }, `${place}Its floor is ${either(floor)}, and its ceiling ${either(ceiling)}.`),
+    el("p", { class: "quiet" }, place, !["exempt", "unlisted"].includes(finding) && limits),
     ...expected.map((row) =>
       el("p", { class: "quiet" }, `Expected by ${row.by}: ${row.traffic} on ${row.prefix}, up to ${either({ pps: row.ceiling_pps, bps: row.ceiling_bps })}, until ${words.date(row.expires_ms)} UTC.`),
     ),
@@ -79,7 +80,7 @@ function explanation({ address, prefix, customer, reason, floor, ceiling, expect
  * @param {string} address
  * @param {Explanation["groups"][number]} group
  */
-function groupSection(address, { region, name, routers, liars, has_baselines, traffic }) {
+function groupSection(address, { region, name, routers, silent, liars, has_baselines, traffic }) {
   const rows = traffic.map((own) => [
     own.shape + (words.victim(own) === address ? "" : ` on ${own.victim}`) + (own.with_loudest ? ", at all routers" : ""),
     words.size(own.bps, own.pps),
@@ -88,7 +89,7 @@ function groupSection(address, { region, name, routers, liars, has_baselines, tr
     own.share_of_limit !== null && `${words.number(Math.floor(100 * own.share_of_limit))}%`,
     own.reason,
   ]);
-  const trust = `${liars ? `Without the loudest ${liars} of` : "With"} its ${words.count(routers, "router")}${has_baselines ? "" : ", and with no baselines yet"}.`;
+  const trust = `${liars ? `Without the loudest ${liars} of` : "With"} its ${words.count(routers, "router")}${silent ? ` (${silent} silent)` : ""}${has_baselines ? "" : ", and with no baselines yet"}.`;
   return el("section", { "data-key": name }, el("h3", {}, `In ${name} of ${region}`), el("p", { class: "quiet" }, trust), table(HEADINGS, rows));
 }
 

@@ -3,7 +3,7 @@
 import { now, sleep } from "./clock.js";
 import { Refusal } from "./cluster.js";
 import { byId, el, table } from "./dom.js";
-import { attackTable } from "./report-views.js";
+import { attackTable, otherRoutes } from "./report-views.js";
 import { chartWidth, chosenStep } from "./size-chart.js";
 import { trafficCharts } from "./traffic-chart.js";
 import { UnconfirmedList } from "./unconfirmed-list.js";
@@ -51,7 +51,7 @@ const ask = (cluster, path, query) => cluster.ask(`${path}?${given(query)}`).cat
  * @template T
  * @param {string} id
  * @param {(T & Listed) | string | undefined} answer
- * @param {(answer: T) => import("./dom.js").Child[]} draw
+ * @param {(answer: T & Listed) => import("./dom.js").Child[]} draw
  */
 function section(id, answer, draw) {
   if (!answer || typeof answer === "string") return el("section", { id }, answer && el("p", { class: "advisory", role: "alert" }, answer));
@@ -128,7 +128,7 @@ export class TrafficView {
     return [
       this.#choose("minutes", PERIODS),
       el("div", {}, Date.parse(`${this.#query.at}Z`) > this.#floor.time() && el("p", { class: "advisory" }, "That time is still to come, so this is the present.")),
-      section("graph", this.#series, (series) => [trafficCharts(series, attacks, width)]),
+      section("graph", this.#series, (series) => [trafficCharts({ ...series, incomplete: !series.missed && Boolean(series.incomplete) }, attacks, width)]),
       section("report", this.#report, (report) => this.#attacks(report)),
       this.#unconfirmed && el("section", { id: "unconfirmed", tabindex: -1 }, el("h3", {}, "Unconfirmed floods"), ...this.#unconfirmed.draw()),
       section("top", this.#top, (top) => this.#busiest(top)),
@@ -147,22 +147,25 @@ export class TrafficView {
   }
 
   /** @param {CustomerReport} report */
-  #attacks({ customer, since_ms, until_ms, attacks, attack_count: count, under_attack_ms, incomplete }) {
+  #attacks(report) {
+    const { customer, since_ms, until_ms, attacks, attack_count: count, dismissed_count: dismissed, under_attack_ms, incomplete } = report;
     const period = { customer, since: String(since_ms), until: String(until_ms) };
     const found = count ? `${words.count(count, "attack")}, for ${words.age(under_attack_ms, true)} in all.` : "No attack is on record.";
+    const besides = dismissed ? ` That leaves out ${words.count(dismissed, "false alarm")}.` : "";
     const some = count > attacks.length ? ` These are the newest ${attacks.length}.` : "";
     return [
       el("h3", {}, "Attacks, and what was done"),
       el(
         "p",
         { class: incomplete ? "advisory" : "quiet" },
-        `From ${words.date(since_ms)} to ${words.date(until_ms)} UTC. ${found}${some} ${incomplete ? "A part of the record cannot be read, so some may be missing. " : ""}`,
+        `From ${words.date(since_ms)} to ${words.date(until_ms)} UTC. ${found}${besides}${some} ${incomplete ? "A part of the record cannot be read, so some may be missing. " : ""}`,
         el("a", { href: `#/search?${given(period)}` }, "Search"),
         " lists the times in which nobody was watching, and the ",
         el("a", { href: `report#${given(period)}` }, "printable report"),
         " can go to the customer.",
       ),
       el("div", {}, count > 0 && attackTable(attacks, (id, text) => el("a", { href: `#/attack/${id}` }, text))),
+      otherRoutes(report),
     ];
   }
 

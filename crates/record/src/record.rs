@@ -231,6 +231,7 @@ impl Begin {
             entrances,
             entrance_rates: Vec::new(),
             trimmed: Default::default(),
+            measured_bps: 0,
             explained_by: None,
             dismissed: None,
         }

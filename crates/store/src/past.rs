@@ -87,15 +87,22 @@ impl Store {
         })
     }
 
-    /// In one pass, each past action that touched one of these attacks' victims from the first begin on, and a few others.
-    /// The last of the attacks must be the first that was recorded.
-    pub fn past_around(&self, attacks: &[Attack]) -> Result<Vec<PastAction>> {
-        let Some(first) = attacks.last() else { return Ok(Vec::new()) };
-        let began = attacks.iter().fold(first.began_ms, |least, it| least.min(it.began_ms));
-        let victims = IpNet::aggregate(&attacks.iter().filter_map(|it| it.victim).collect());
-        let mut victims = Vec::from_iter(victims.into_iter().map(leading_bits));
+    /// In one pass, each past action that touched one of the `victims` from `since` or the attacks' first begin on, and a
+    /// few others. No victim may lie inside another. The last of the attacks must be the first that was recorded.
+    pub fn past_around(
+        &self,
+        attacks: &[Attack],
+        victims: &[IpNet],
+        since: UnixMs,
+    ) -> Result<Vec<PastAction>> {
+        if victims.is_empty() {
+            return Ok(Vec::new());
+        }
+        let began = attacks.iter().fold(since, |least, it| least.min(it.began_ms));
+        let mut victims = Vec::from_iter(victims.iter().copied().map(leading_bits));
         victims.sort_unstable();
-        self.past(self.first_slot_of(first)?, began.0, |row| {
+        let first_slot = attacks.last().map_or(Ok(u64::MAX), |first| self.first_slot_of(first))?;
+        self.past(first_slot, began.0, |row| {
             // No victim lies inside another, so one around the row comes just before it, and one inside it just after.
             let place = victims.partition_point(|victim| victim.0 < row.prefix.0);
             victims[place.saturating_sub(1)..].iter().take(2).any(|&victim| overlap(victim, row.prefix))

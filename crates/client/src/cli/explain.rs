@@ -5,7 +5,9 @@ use std::io::{self, Write};
 use std::net::IpAddr;
 
 use floodwatch_model::attack::Rate;
-use floodwatch_model::explain::{self, ExplainedGroup, ExplainedTraffic, Explanation, NamedAttack};
+use floodwatch_model::explain::{
+    self, AddressFinding, ExplainedGroup, ExplainedTraffic, Explanation, NamedAttack,
+};
 
 use super::{ClusterArgs, write_json_line};
 use crate::{table, words};
@@ -44,7 +46,14 @@ fn in_words(all: &Explanation) -> Result<String, std::fmt::Error> {
     if prefix.is_some() {
         write!(text, "It lies in {}. ", words::target(*prefix, customer.as_deref()))?;
     }
-    writeln!(text, "Its floor is {}, and its ceiling {}.", either(*floor), either(*ceiling))?;
+    if all.finding < AddressFinding::Exempt {
+        let (floor, ceiling) = (either(*floor), either(*ceiling));
+        write!(
+            text,
+            "A hostile shape is an attack from {floor}, and the shape of a service from {ceiling}."
+        )?;
+    }
+    text = format!("{}\n", text.trim_end());
     for row in &all.expected {
         let ceiling = either(Rate { pps: row.ceiling_pps, bps: row.ceiling_bps });
         let (by, until) = (words::printable(&row.by), table::timestamp(row.expires_ms));
@@ -54,13 +63,14 @@ fn in_words(all: &Explanation) -> Result<String, std::fmt::Error> {
         let names = unanswered.iter().map(|name| words::printable(name));
         writeln!(text, "No answer from {}.", words::some_of(names, unanswered.len(), 8))?;
     }
-    for ExplainedGroup { region, name, routers, liars, has_baselines, traffic } in
+    for ExplainedGroup { region, name, routers, silent, liars, has_baselines, traffic } in
         groups.iter().take(GROUPS_SHOWN)
     {
         let (name, routers) = (words::printable(name), words::count(*routers as usize, "router"));
         let trimmed = if *liars > 0 { format!("without the loudest {liars} of") } else { "with".into() };
         let cold = if *has_baselines { "" } else { ", and with no baselines yet" };
-        writeln!(text, "\nIn {name} of {region}, {trimmed} its {routers}{cold}:")?;
+        let silent = if *silent > 0 { format!(" ({silent} silent)") } else { String::new() };
+        writeln!(text, "\nIn {name} of {region}, {trimmed} its {routers}{silent}{cold}:")?;
         let heading = ["TRAFFIC", "NOW", "BASELINE", "LIMIT", "OF LIMIT", "WHY"];
         text += &table::columns(heading, traffic.iter().map(|own| row(*address, own)));
     }

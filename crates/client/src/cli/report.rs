@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use floodwatch_model::customer::Mitigation;
 use floodwatch_model::customer_report::{CustomerReport, ReportedAttack};
+use floodwatch_model::mitigation::Action;
 use floodwatch_model::names::list;
 use floodwatch_model::protection::Protection;
 use floodwatch_model::time::UnixMs;
@@ -61,10 +62,21 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 fn in_words(report: &CustomerReport) -> String {
     let [since, until] = [report.since_ms, report.until_ms].map(timestamp);
     let (count, customer) = (words::count(report.attack_count, "attack"), words::printable(&report.customer));
-    let title = format!("{count} on {customer} from {since:.0} until {until:.0}\n");
-    if report.attack_count == 0 {
-        return title;
+    let mut text = format!("{count} on {customer} from {since:.0} until {until:.0}\n");
+    if report.dismissed_count > 0 {
+        text += &format!("That leaves out {}.\n", words::count(report.dismissed_count, "false alarm"));
     }
+    if report.attack_count > 0 {
+        text += &attacks(report, &count);
+    }
+    if !report.other_mitigation.is_empty() {
+        let headings = ["OTHER ROUTES AND RULES", "FROM", "UNTIL", "BY"];
+        text += &format!("\n{}", columns(headings, report.other_mitigation.iter().map(other_row)));
+    }
+    text
+}
+
+fn attacks(report: &CustomerReport, count: &str) -> String {
     let dropped = report.discarded_bytes.map_or("not known".into(), |bytes| {
         format!("{}, known for {} of {count}", volume(bytes), report.measured_count)
     });
@@ -73,7 +85,7 @@ fn in_words(report: &CustomerReport) -> String {
         partly => format!(", {partly} of them in part"),
     };
     format!(
-        "{title}\nUnder attack        {}\nLargest peak        {}\nMitigated           {} of {count}{partly}\nDropped by routers  {dropped}\n\n{}",
+        "\nUnder attack        {}\nLargest peak        {}\nMitigated           {} of {count}{partly}\nDropped by routers  {dropped}\n\n{}",
         words::age(Duration::from_millis(report.under_attack_ms)),
         words::size(report.peak_reported_pps, report.peak_reported_bps),
         report.mitigated_count,
@@ -82,17 +94,27 @@ fn in_words(report: &CustomerReport) -> String {
 }
 
 fn row(attack: &ReportedAttack) -> [String; 8] {
-    let step = |Mitigation { action, prefix, rule, since_ms, .. }: &Mitigation| {
-        let rule = rule.as_ref().map(|rule| format!(" ({rule})")).unwrap_or_default();
-        format!("{action} {prefix}{rule} after {:.1} s", since_ms.since(attack.began_ms).as_secs_f64())
+    let step = |done: &Mitigation| {
+        let lasted = done
+            .withdrawn_ms
+            .map_or("in force".into(), |end| format!("for {}", words::age(end.since(done.since_ms))));
+        format!("{} after {:.1} s ({lasted})", what(done), done.since_ms.since(attack.began_ms).as_secs_f64())
     };
+    // Whatever is left unsaid must matter least.
+    let mut done = Vec::from_iter(&attack.mitigation);
+    done.sort_by_key(|it| {
+        (it.action != Action::Blackhole, it.action != Action::Divert, it.withdrawn_ms.is_some())
+    });
+    let is_diverted = done.iter().any(|it| it.action == Action::Divert);
     let dropped = |(dropped, offered): (u64, u64)| {
-        format!("{} ({})", volume(dropped), percent((dropped as f64 / offered.max(1) as f64).min(1.0)))
+        let share = percent((dropped as f64 / offered.max(1) as f64).min(1.0));
+        format!("{} ({share}){}", volume(dropped), if is_diverted { ", not counting scrubbing" } else { "" })
     };
     let doubt = match attack.protection {
         Protection::Part => "in part: ",
         Protection::Unknown => "effect not known: ",
-        Protection::Whole | Protection::None => "",
+        Protection::None => "only after its end: ",
+        Protection::Whole => "",
     };
     [
         list(&attack.ids),
@@ -106,10 +128,23 @@ fn row(attack: &ReportedAttack) -> [String; 8] {
             0 if attack.protection == Protection::Unknown => "not known".into(),
             0 => "nothing".into(),
             count => {
-                format!("{doubt}{}", words::some_of(attack.mitigation.iter().map(step), count, MOST_ROUTES))
+                format!("{doubt}{}", words::some_of(done.into_iter().map(step), count, MOST_ROUTES))
             }
         },
     ]
+}
+
+fn other_row(done: &Mitigation) -> [String; 4] {
+    [
+        what(done),
+        format!("{:.0}", timestamp(done.since_ms)),
+        done.withdrawn_ms.map_or("in force".into(), |end| format!("{:.0}", timestamp(end))),
+        if done.by_operator { "operator" } else { "policy" }.into(),
+    ]
+}
+
+fn what(Mitigation { action, prefix, rule, .. }: &Mitigation) -> String {
+    format!("{action} {prefix}{}", rule.as_ref().map(|rule| format!(" ({rule})")).unwrap_or_default())
 }
 
 fn volume(bytes: u64) -> String {

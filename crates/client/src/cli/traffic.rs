@@ -1,10 +1,12 @@
 //! `floodwatch traffic` and `floodwatch top`.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::time::Duration;
 
 use floodwatch_model::attack::{Attack, AttackPage};
 use floodwatch_model::time::UnixMs;
+use floodwatch_model::totals;
 use floodwatch_model::traffic::{Top, TopCustomer, TopHost, TrafficSeries};
 
 use super::{ClusterArgs, times, write_json_line};
@@ -100,6 +102,14 @@ async fn traffic(
     }
     let page = attacks_during(&client, &series).await;
     write!(out, "{}", steps(&series, page.as_ref().map(|page| &page.attacks[..])))?;
+    if series.incomplete {
+        let before = series.complete_from_ms.map(|at| format!(" before {:.0}", timestamp(at)));
+        writeln!(
+            out,
+            "These steps lack the traffic of a part of the network{}.",
+            before.unwrap_or_default()
+        )?;
+    }
     match page {
         None => writeln!(out, "No server can vouch for the attacks just now.")?,
         Some(page) => {
@@ -144,8 +154,8 @@ fn steps(series: &TrafficSeries, attacks: Option<&[Attack]>) -> String {
         let named = attacks.map_or("?".into(), |all| {
             let own =
                 all.iter().filter(|it| it.began_ms < until && it.ended_ms.is_none_or(|end| end >= from));
-            let name = |it: &Attack| format!("{} {}", it.id, words::flood(&it.vectors, it.victim, None));
-            words::some_of(own.clone().map(name), own.count(), ATTACKS_IN_STEP)
+            let floods = totals::rows(own);
+            words::some_of(floods.iter().map(|parts| flood(parts)), floods.len(), ATTACKS_IN_STEP)
         });
         [
             format!("{:.0}", timestamp(from)),
@@ -155,6 +165,13 @@ fn steps(series: &TrafficSeries, attacks: Option<&[Attack]>) -> String {
         ]
     };
     columns(["FROM", "BITS", "PACKETS", "ATTACKS"], series.pps.iter().zip(&series.bps).enumerate().map(row))
+}
+
+fn flood(parts: &[&Attack]) -> String {
+    let ids = Vec::from_iter(parts.iter().map(|part| part.id.to_string())).join(",");
+    let vectors = BTreeSet::from_iter(parts.iter().flat_map(|part| part.vectors.iter().copied()));
+    let mark = if parts.iter().all(|part| part.dismissed.is_some()) { " (dismissed)" } else { "" };
+    format!("{ids} {}{mark}", words::flood(&Vec::from_iter(vectors), parts[0].victim, None))
 }
 
 fn top(Top { from_ms, step_ms, customers, hosts, missing_routers }: Top) -> String {

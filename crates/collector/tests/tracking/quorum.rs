@@ -36,6 +36,7 @@ fn attack_of(run: &Run) -> Attack {
         routers: run.routers,
         entrances: run.witnesses.iter().map(|it| it.vantage).collect(),
         trimmed: Default::default(),
+        measured_bps: 0,
         entrance_rates: run.witnesses.iter().map(entrance).collect(),
         first_began_ms: None,
         explained_by: None,

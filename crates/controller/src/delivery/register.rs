@@ -556,7 +556,7 @@ impl Register {
             // Its withdrawal was tried, and it is wanted again.
             if is_announceable && entry.is_withdrawal_begun() {
                 if let Some(row) = self.row(entry, effects).filter(Diversion::was_taken) {
-                    effects.remember(row);
+                    effects.remember(Diversion { reason: Some(Diversion::UNACKNOWLEDGED.into()), ..row });
                 }
                 entry.place(effects.now.wall);
             }

@@ -52,8 +52,9 @@ impl Meter {
         Self { origin: origin_of(began), step_s: 1, lanes, known_from, longest_span, routers, turns_began }
     }
 
-    /// A cached flow is spread over its span. `is_own` says whether it went to the attack's customer.
-    pub fn add_to_steps(&mut self, key: LaneKey, pick: &Pick, is_own: bool) {
+    /// A cached flow is spread over its span. `is_own` says whether it went to the attack's customer. A `sign` of -1 takes
+    /// it back.
+    pub fn add_to_steps(&mut self, key: LaneKey, pick: &Pick, is_own: bool, sign: f32) {
         let (Period { from, until }, tally) = (pick.span(), tally_of(pick));
         self.longest_span = self.longest_span.max(until.since(from));
         self.coarsen(until);
@@ -74,7 +75,7 @@ impl Meter {
             }
             for (sums, step) in bits[steps.clone()].iter_mut().zip(steps.start as u64..) {
                 let inside_ms = end_ms.min((step + 1) * step_ms) - first_ms.max(step * step_ms);
-                let share = inside_ms as f32 / (until.0 + 1 - from.0) as f32;
+                let share = sign * inside_ms as f32 / (until.0 + 1 - from.0) as f32;
                 *sums = [sums[0] + share * tally.offered.bits, sums[1] + share * tally.discarded.bits];
             }
         }
@@ -148,7 +149,7 @@ impl Meter {
         let count = (until_ms / step_ms) as usize + usize::from(ended.is_some());
         let series = move |bits: &Bits| {
             let step = |place: usize| {
-                let [offered, discarded] = bits.get(place).copied().unwrap_or_default();
+                let [offered, discarded] = bits.get(place).copied().unwrap_or_default().map(|it| it.max(0.0));
                 (place >= first).then(|| Step::new(offered / step_s as f32, discarded / step_s as f32))
             };
             Series { step_s, steps: (0..count).map(step).collect(), has_marks }

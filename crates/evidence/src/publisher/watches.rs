@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use floodwatch_model::groups::Terms;
 use floodwatch_model::names::VantageId;
+use floodwatch_model::run::Period;
 use floodwatch_model::sight::Sight;
 use floodwatch_model::time::{Mono, Now};
 use floodwatch_tracker::FloodTest;
+use ipnet::IpNet;
 use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
 
@@ -53,6 +55,18 @@ impl Picked {
 
     fn is_coarse(&self) -> bool {
         self.samples > FINE_PICKS * self.picks
+    }
+}
+
+/// A sample counts in the steps and rates of only the narrowest victim that selects it. Otherwise a host's flood would
+/// count again in the carpet around it.
+#[derive(Default)]
+struct Narrowest(Option<IpNet>);
+
+impl Narrowest {
+    /// It is asked about those victims, the narrowest first.
+    fn is(&mut self, victim: IpNet) -> bool {
+        *self.0.get_or_insert(victim) == victim
     }
 }
 
@@ -191,13 +205,16 @@ impl Watches {
     pub fn take(&mut self, now: Now, setup: &Setup, (past, hits): (&Past, &[Pick]), rng: &mut SmallRng) {
         let victims = self.victims();
         for hit in hits {
+            let mut narrowest = Narrowest::default();
             for place in victims.around(hit.sample.destination) {
                 let own = &mut self.list[place];
-                if own.test.selects(&hit.sample)
-                    && own.add(now.mono, (setup, &self.sets), hit, self.keep, rng)
-                {
-                    let most = ROUTERS_FOR_HEADER * own.keep(now.mono, self.keep);
-                    own.meter.add_to_rates(hit, most.min(MOST_RATES));
+                if own.test.selects(&hit.sample) && own.spans(setup, hit) {
+                    own.add_header(now.mono, setup, hit, self.keep, rng);
+                    if narrowest.is(own.watch.victim) {
+                        own.add_to_steps((setup, &self.sets), hit, 1.0);
+                        let most = ROUTERS_FOR_HEADER * own.keep(now.mono, self.keep);
+                        own.meter.add_to_rates(hit, most.min(MOST_RATES));
+                    }
                 }
             }
         }
@@ -216,6 +233,10 @@ impl Watches {
         let new = self.list.iter().enumerate().filter(|(_, own)| own.next_test.is_some());
         let first = new.clone().map(|(_, own)| own.watch.attack.began).min().unwrap_or(now.wall);
         let victims = Victims::from_iter(new.map(|(place, own)| (place, own.watch.victim)));
+        // Only if there is a carpet can an older watch have counted what a new one selects.
+        let nets = || self.list.iter().map(|own| own.watch.victim);
+        let has_carpet = nets().any(|net| net.prefix_len() < net.max_prefix_len());
+        let nested = has_carpet.then(|| Victims::from_iter(nets().enumerate()));
         let picks = past.picks_within(now.mono, now.wall.since(first) + DATE_MARGIN);
         let mut all = Picked::default();
         for pick in picks {
@@ -223,14 +244,23 @@ impl Watches {
             if victims.suspect(pick.sample.destination).is_none() {
                 continue;
             }
-            for place in victims.around(pick.sample.destination) {
+            let (mut before, mut after) = (Narrowest::default(), Narrowest::default());
+            for place in nested.as_ref().unwrap_or(&victims).around(pick.sample.destination) {
                 let own = &mut self.list[place];
-                let is_new = own.next_test.as_ref().is_some_and(|next| next.selects(&pick.sample));
-                if is_new
-                    && !own.test.selects(&pick.sample)
-                    && own.add(now.mono, (setup, &self.sets), pick, self.keep, rng)
+                if !own.next_test.as_ref().unwrap_or(&own.test).selects(&pick.sample)
+                    || !own.spans(setup, pick)
                 {
+                    continue;
+                }
+                let is_new = !own.test.selects(&pick.sample);
+                if is_new {
+                    own.add_header(now.mono, setup, pick, self.keep, rng);
                     own.found.add(pick);
+                }
+                match (!is_new && before.is(own.watch.victim), after.is(own.watch.victim)) {
+                    (false, true) => own.add_to_steps((setup, &self.sets), pick, 1.0),
+                    (true, false) => own.add_to_steps((setup, &self.sets), pick, -1.0),
+                    _ => {}
                 }
             }
         }
@@ -281,37 +311,43 @@ fn test_of(watch: &Watch) -> FloodTest {
 }
 
 impl Watching {
-    /// Takes a sample of one of its vectors, and returns whether it is of the attack's time and region.
-    fn add(
+    /// Whether the sample is of the attack's time and region.
+    fn spans(&self, setup: &Setup, pick: &Pick) -> bool {
+        self.meets(pick.span())
+            && setup.regions.get(&pick.vantage).is_none_or(|it| *it == self.watch.attack.id.region)
+    }
+
+    fn meets(&self, Period { from, until }: Period) -> bool {
+        until + DATE_MARGIN >= self.watch.attack.began
+            && self.watch.ended.is_none_or(|it| from <= it + DATE_MARGIN)
+    }
+
+    fn add_to_steps(
         &mut self,
-        now: Mono,
         (setup, sets): (&Setup, &FxHashMap<VantageId, RouterSet>),
         pick: &Pick,
-        keep: [usize; 2],
-        rng: &mut SmallRng,
-    ) -> bool {
-        let Watch { attack, ended, victim, customer, .. } = &self.watch;
-        let is_inside = |from, until| {
-            until + DATE_MARGIN >= attack.began && ended.is_none_or(|it| from <= it + DATE_MARGIN)
-        };
-        let (span, has_date_inside) = (pick.span(), is_inside(pick.at_ms, pick.at_ms));
-        if !is_inside(span.from, span.until)
-            || setup.regions.get(&pick.vantage).is_some_and(|it| *it != attack.id.region)
-        {
-            return false;
-        }
+        sign: f32,
+    ) {
         let side = Side::of(pick.vantage, self.terms.as_deref());
-        let header = pick.header();
-        let is_own = Sight::new(&setup.prefixes, customer.as_deref()).has(header.destination);
         // Only a customer is shown a part of the steps.
-        self.meter.add_to_steps((sets.get(&pick.vantage).copied(), side), pick, is_own || customer.is_none());
+        let customer = self.watch.customer.as_deref();
+        let is_own =
+            customer.is_none() || Sight::new(&setup.prefixes, customer).has(pick.header().destination);
+        self.meter.add_to_steps((sets.get(&pick.vantage).copied(), side), pick, is_own, sign);
+    }
+
+    fn add_header(&mut self, now: Mono, setup: &Setup, pick: &Pick, keep: [usize; 2], rng: &mut SmallRng) {
+        let (Watch { victim, customer, .. }, header) = (&self.watch, pick.header());
         // No profile has the headers of another customer inside a carpet, so they must not take the room of those that it has.
-        if has_date_inside && (is_own || Sight::of_victim(&setup.prefixes, *victim).has(header.destination)) {
+        let is_shown = || {
+            Sight::new(&setup.prefixes, customer.as_deref()).has(header.destination)
+                || Sight::of_victim(&setup.prefixes, *victim).has(header.destination)
+        };
+        if self.meets(Period { from: pick.at_ms, until: pick.at_ms }) && is_shown() {
             self.whole.push(header);
             self.latest.push_back(header);
             self.bound(now, keep, rng);
         }
-        true
     }
 
     fn keep(&self, now: Mono, keep: [usize; 2]) -> usize {

@@ -146,6 +146,10 @@ impl Accounts {
         self.leaves.accounts[leaf]
     }
 
+    pub fn is_guarded(&self, leaf: usize) -> bool {
+        self.leaves.guards[leaf] != 0
+    }
+
     pub fn guard_bits(&self, router: VantageId) -> GuardBits {
         self.guarding.get(&router).cloned().unwrap_or_default()
     }

@@ -155,6 +155,10 @@ impl Statements {
             complete_ms = complete_ms.min(until_ms);
             self.routers.insert(router, own);
         }
+        // The open steps hold the traffic of a router that has left, and its other collector may state that too.
+        if former.values().any(|own| own.usual.is_some_and(|(_, packets)| packets > 0.0)) {
+            self.begin_anew(now);
+        }
         self.counting.first_open = self.counting.first_open.max(complete_ms.max(oldest_ms) / STEP_MS);
     }
 

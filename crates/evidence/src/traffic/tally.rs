@@ -195,12 +195,19 @@ fn seats(
 }
 
 impl Counts {
-    /// An account may come several times.
+    /// An account may come several times. A prefix with no guard counts on both sides, so that it is in the larger one,
+    /// whichever that is for its customer's other prefixes.
     pub(super) fn loads(&self) -> impl Iterator<Item = (Account, Load)> {
         let sides = self.by_leaf.chunks(self.accounts.len()).zip([Side::Entering, Side::Guard]);
         sides.flat_map(move |(leaves, side)| {
             let used = leaves.iter().enumerate().filter(|&(leaf, own)| leaf != UNLISTED && own[0] > 0.0);
-            used.map(move |(leaf, &own)| (self.accounts.account(leaf), Load::in_step(side, own)))
+            used.map(move |(leaf, &own)| {
+                let mut load = Load::in_step(side, own);
+                if !self.accounts.is_guarded(leaf) {
+                    load += Load::in_step(Side::Guard, own);
+                }
+                (self.accounts.account(leaf), load)
+            })
         })
     }
 

@@ -96,6 +96,8 @@ pub struct Station {
 
 struct Decoders {
     routers: Vec<VantageId>,
+    /// One of them that has gone to another collector.
+    lost: Option<VantageId>,
     recorder: RefCell<Option<Recorder>>,
     heard: Heard,
 }
@@ -107,7 +109,7 @@ impl Routers for Decoders {
     }
 
     fn heard(&self) -> Vec<(VantageId, Heard)> {
-        self.routers.iter().map(|&router| (router, self.heard)).collect()
+        self.routers.iter().filter(|&&it| Some(it) != self.lost).map(|&router| (router, self.heard)).collect()
     }
 
     fn interface_name(&self, _: VantageId, ifindex: u32) -> Option<String> {
@@ -125,6 +127,7 @@ impl Station {
         publisher.set_servers([()]);
         let decoders = Decoders {
             routers: routers.map(VantageId).collect(),
+            lost: None,
             recorder: None.into(),
             heard: Heard::default(),
         };
@@ -235,6 +238,20 @@ impl Bench {
         self.server.reconfigure(Senders::of(self.topology.clone()).into(), true);
     }
 
+    /// Collectors 1 and 2 become twins for routers 1 and 2 alone. Later each keeps one of those.
+    pub fn set_twins(&mut self, are_divided: bool) {
+        let [first, second] = if are_divided { ["1", "2"] } else { ["1-2"; 2] };
+        let text = CLUSTER.replace("1-2", first).replace("1-5", second);
+        self.topology =
+            ClusterFile { prefixes: prefixes(), ..parse_toml(&text).unwrap() }.topology().unwrap().into();
+        self.server.reconfigure(Senders::of(self.topology.clone()).into(), true);
+        for (id, other) in [(1, 2), (2, 1)] {
+            let own = &mut self.senders.get_mut(&collector(id)).unwrap().decoders;
+            own.routers.truncate(2);
+            own.lost = are_divided.then_some(VantageId(other));
+        }
+    }
+
     /// The list becomes the /24s from 11.0.0.0 on, of the customers `c0`, `c1` and so on.
     pub fn list_customers(&mut self, count: u32) {
         let listing = |k: u32| Listing {
@@ -255,7 +272,7 @@ impl Bench {
         self.set_list(rows.iter().map(listing).collect());
     }
 
-    fn set_list(&mut self, listings: Vec<Listing>) {
+    pub fn set_list(&mut self, listings: Vec<Listing>) {
         let prefixes = Arc::new(PrefixList::new(listings).unwrap());
         self.senders.values_mut().for_each(|it| it.publisher.reconfigure(setup(prefixes.clone())));
         self.topology = ClusterFile { prefixes, ..parse_toml(CLUSTER).unwrap() }.topology().unwrap().into();
@@ -332,10 +349,10 @@ impl Bench {
                     ..own
                 };
                 let samples = &Vec::from_iter((0..count).map(|_| exported(sample(&mut self.rng))));
-                for Decoders { routers, recorder, .. } in
+                for Decoders { routers, lost, recorder, .. } in
                     self.senders.values().filter(|it| !it.is_deaf).map(|it| &it.decoders)
                 {
-                    let place = routers.iter().position(|it| it.0 == router);
+                    let place = routers.iter().position(|&it| it.0 == router && Some(it) != *lost);
                     if let Some((place, recorder)) = place.zip(recorder.borrow_mut().as_mut()) {
                         recorder.record(place, &Delivery { from, to: self.now.mono, samples, is_slow });
                     }

@@ -6,6 +6,8 @@ use floodwatch_evidence::profile::Side;
 use floodwatch_evidence::traffic::wire::{Content, Part};
 use floodwatch_evidence::traffic::{Account, Load, STEP_MS};
 use floodwatch_evidence::wire::Item;
+use floodwatch_model::groups::Listing;
+use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Sample;
 use floodwatch_model::traffic::Measure;
 
@@ -71,6 +73,23 @@ fn twins_and_guards_count_once_and_a_small_customer_stays_exact_beside_a_storm()
     ]));
     assert_near(by_packets.hosts[0].pps as f64, 60_000.0 * EACH, 0.05);
     assert_eq!((by_packets.hosts[2].customer.as_deref(), by_packets.missing_routers), (Some("shop"), 0));
+}
+
+#[test]
+fn a_customers_unguarded_prefix_adds_to_what_enters_at_the_guard_of_its_other_one() {
+    let mut bench = calm();
+    let listing = |net: &str, guards| Listing {
+        net: net.parse().unwrap(),
+        customer: Some("acme".into()),
+        guards,
+        ..Listing::default()
+    };
+    bench.set_list(vec![listing("10.0.0.0/8", vec![]), listing("203.0.113.0/24", vec![vec![VantageId(5)]])]);
+    let first = present(&bench) + 1;
+    bench.play(&[5], 400, download("203.0.113.9"));
+    bench.play(&[1], 100, download("203.0.113.9"));
+    bench.run(22.0);
+    assert_steady(&bench, "acme", (first, 1), 1000.0 * EACH);
 }
 
 #[test]
@@ -158,6 +177,37 @@ fn a_collectors_statements_of_its_former_routers_do_not_pass_for_its_new_ones() 
     bench.reassign_first_collector();
     bench.run(20.0);
     assert_steady(&bench, "acme", (first, 2), 600.0 * EACH);
+}
+
+#[test]
+fn no_step_counts_a_router_twice_when_twins_divide_their_routers() {
+    let mut bench = Bench::new();
+    bench.set_twins(false);
+    bench.server.keep_traffic(true);
+    bench.play(&[1, 2], 100, download("10.1.1.1"));
+    bench.run(9.0);
+    let first = present(&bench);
+    bench.run(21.0);
+    bench.set_twins(true);
+    bench.run(22.0);
+    let steps = pps(&bench, Account::of("acme"), first);
+    assert!(steps.iter().flatten().count() >= 3, "{steps:?}");
+    steps.into_iter().flatten().for_each(|step| assert_near(step, 200.0 * EACH, 0.003));
+}
+
+#[test]
+#[should_panic(expected = "a packet counts twice")]
+fn known_bug_the_total_of_two_zones_counts_a_packet_at_its_entrance_and_at_its_guard() {
+    let mut total = Load::default();
+    for router in [1, 5] {
+        let mut zone = calm();
+        let step = present(&zone) + 1;
+        zone.streams.clear();
+        zone.play(&[router], 100, download("203.0.113.9"));
+        zone.run(22.0);
+        total += zone.steps[&step].loads.iter().find(|(account, _)| *account == Account::ALL).unwrap().1;
+    }
+    assert!((total.rate().pps as f64) < 150.0 * EACH, "a packet counts twice");
 }
 
 #[test]

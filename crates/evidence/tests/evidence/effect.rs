@@ -73,6 +73,22 @@ fn each_bit_counts_once_through_twins_overlapping_collectors_and_a_lone_vantage_
 }
 
 #[test]
+fn a_host_inside_a_carpet_counts_once_from_its_onset_whichever_is_named_first() {
+    for is_host_first in [false, true] {
+        let mut bench = Bench::new();
+        let (carpet, host) = (bench.attack("10.0.0.0/24", &[1, 2]), bench.attack(VICTIM, &[1, 2]));
+        bench.play(&[1, 2], 300, syn("10.0.0.200", 80));
+        bench.play(&[1, 2], 600, syn(VICTIM, 80));
+        for attack in if is_host_first { [&host, &carpet] } else { [&carpet, &host] } {
+            bench.open.push(attack.clone());
+            bench.run(3.0);
+        }
+        assert_steps(&read(&mut bench, &carpet).offered_bps[..5], 600.0, 0.2);
+        assert_steps(&read(&mut bench, &host).offered_bps[..5], 1200.0, 0.2);
+    }
+}
+
+#[test]
 fn a_guard_that_sees_what_has_passed_is_neither_added_nor_blamed() {
     let (mut bench, flood) = (Bench::new(), syn("203.0.113.7", 80));
     let attack = bench.begin("203.0.113.7", &[1, 3, 5]);

@@ -158,6 +158,7 @@ fn zones_add_up_but_for_a_step_that_one_has_missed() {
         first,
         steps: steps.iter().map(|pps| pps.map(|pps| (Load::new(side, pps, 0.0), 1))).collect(),
         recorded_from: Some(UnixMs(first * STEP_MS)),
+        unrecorded: 0..0,
     };
     let mut sum = zone(11, Side::Entering, &[Some(5.0), None, Some(5.0), Some(5.0)]);
     sum.add(zone(10, Side::Entering, &[Some(1.0); 4]));
@@ -165,6 +166,47 @@ fn zones_add_up_but_for_a_step_that_one_has_missed() {
     assert_eq!(TrafficSeries::from(&sum).pps, [Some(1), Some(6), None, Some(6)]);
     sum.add(zone(13, Side::Guard, &[Some(7.0)]));
     assert_eq!(TrafficSeries::from(&sum).pps, [Some(1), Some(6), None, Some(7)]);
+}
+
+#[test]
+fn a_sum_says_up_to_when_it_lacks_a_rebuilt_zone_and_a_new_zone_leaves_no_mark() {
+    let dirs = [(); 2].map(|()| TempDir::new().unwrap());
+    let [old, rebuilt] = [0, 1].map(|zone| Store::open(dirs[zone].path()));
+    fill(&old, STEP_MS, 0..60_000, 5.0);
+    fill(&rebuilt, STEP_MS, 40_000..60_000, 5.0);
+    let sum = |running_since: u64, from: u64, until: u64| {
+        let (mut sum, mut other) =
+            (loads(&old, "acme", from, until, 0), loads(&rebuilt, "acme", from, until, 0));
+        other.set_running_since(UnixMs(MIDNIGHT + running_since));
+        sum.add(other);
+        let TrafficSeries { incomplete, complete_from_ms, .. } = (&sum).into();
+        (incomplete, complete_from_ms.map(|at| at.0 - MIDNIGHT))
+    };
+    assert_eq!(sum(0, 0, 60_000), (true, Some(40_000)));
+    assert_eq!(sum(0, 0, 30_000), (true, None));
+    assert_eq!([sum(0, 40_000, 60_000), sum(40_000, 0, 60_000)], [(false, None); 2]);
+}
+
+#[test]
+fn each_length_of_step_parts_the_traffic_at_a_days_a_months_and_a_years_end() {
+    // From 1 July 2027 to the next day, 1 August, 1 January, 29 February and 1 March.
+    for day in [1, 31, 184, 243, 244] {
+        let midnight = day * DAY_MS;
+        let dir = TempDir::new().unwrap();
+        let (store, from, until) = (Store::open(dir.path()), midnight - 600_000, midnight + 600_000);
+        fill(&store, STEP_MS, from..midnight, 100.0);
+        fill(&store, STEP_MS, midnight..until, 300.0);
+        // First from the shortest steps alone, and then from the longer steps' own files, after a restart.
+        for store in [store, Store::open(dir.path())] {
+            for (step_ms, _) in TIERS {
+                let (found, each) = (series(&store, from, until, step_ms), (600_000 / step_ms).max(1));
+                assert_eq!((found.step_ms, found.from_ms.0 - MIDNIGHT), (step_ms, midnight - each * step_ms));
+                assert_eq!(found.pps, [100, 300].map(|pps| vec![Some(pps); each as usize]).concat(), "{day}");
+            }
+            store.tidy(UnixMs(MIDNIGHT + midnight + 2 * DAY_MS)).unwrap();
+        }
+        assert_eq!(TIERS.map(|(step_ms, _)| files(&dir, step_ms)), [120, 4, 2, 2]);
+    }
 }
 
 #[test]

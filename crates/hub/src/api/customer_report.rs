@@ -29,6 +29,8 @@ pub async fn report(
             match (reply.as_ref().and_then(|reply| reply.json::<Findings>()), reply) {
                 (Some(own), _) => {
                     all.outcomes.extend(own.outcomes);
+                    all.dismissed.extend(own.dismissed);
+                    all.routes.extend(own.routes);
                     all.is_listed |= own.is_listed;
                     all.is_incomplete |= own.is_incomplete;
                 }

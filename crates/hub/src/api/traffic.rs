@@ -42,7 +42,9 @@ pub async fn graph(
         }
         let mut sum = zones.pop().unwrap_or_default();
         zones.into_iter().for_each(|zone| sum.add(zone));
-        return Ok(listed(TrafficSeries::from(&sum), &missed));
+        let mut series = TrafficSeries::from(&sum);
+        series.complete_from_ms.take_if(|_| !missed.is_empty());
+        return Ok(listed(series, &missed));
     }
 }
 

@@ -64,7 +64,7 @@ impl Sizes {
         let Size { sure, reported } = size.zip(attack.peak(), u64::min);
         (attack.pps, attack.bps, attack.entrance_rates) = (sure.pps, sure.bps, entrances);
         (attack.reported_pps, attack.reported_bps) = (reported.pps, reported.bps);
-        attack.trimmed = trimmed;
+        (attack.trimmed, attack.measured_bps) = (trimmed, size.reported.bps);
     }
 }
 

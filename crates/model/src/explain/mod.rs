@@ -41,8 +41,11 @@ pub struct Explanation {
     pub groups: Vec<ExplainedGroup>,
     /// How many others have answered that it has less.
     pub quiet_groups: usize,
-    /// What has not answered, such as `cell ams`.
+    /// What has not answered, such as `cell ams` or `3 of the 8 routers of cell ams`, and the regions that read unknown.
     pub unanswered: Vec<String>,
+    /// Whether some routers export cached flows, which show a flood late.
+    #[serde(default)]
+    pub cached: bool,
     /// The open ones first, and then the newest.
     pub attacks: Vec<NamedAttack>,
 }
@@ -67,6 +70,9 @@ pub struct ExplainedGroup {
     /// Such as `cell ams`, or `the guard of routers 4, 5`.
     pub name: String,
     pub routers: u32,
+    /// So many of them are not heard, so the figures lack their traffic.
+    #[serde(default)]
+    pub silent: u32,
     /// So many of the loudest routers are left out.
     pub liars: u32,
     pub has_baselines: bool,
@@ -119,18 +125,20 @@ pub struct NamedAttack {
 
 impl From<Trial> for ExplainedTraffic {
     fn from(trial: Trial) -> Self {
-        let Trial { victim, shape, window_ms, with_loudest, rate, baseline_pps, limit, reason } = trial;
+        let share_of_limit = trial.share_of_limit();
+        let Trial { victim, shape, reflectors, window_ms, with_loudest, rate, baseline_pps, limit, reason } =
+            trial;
         let (progress, outcome, reason) = reason.parts();
         Self {
             victim,
-            shape: trial::shape_in_words(shape),
+            shape: trial::shape_in_words(shape, &reflectors),
             window_ms,
             with_loudest,
             pps: rate.pps,
             bps: rate.bps,
             baseline_pps,
             limit,
-            share_of_limit: trial.share_of_limit(),
+            share_of_limit,
             outcome: outcome.into(),
             progress,
             reason,
@@ -147,6 +155,7 @@ impl Explanation {
         self.groups.extend(other.groups);
         self.quiet_groups += other.quiet_groups;
         self.unanswered.extend(other.unanswered);
+        self.cached |= other.cached;
         self.attacks.extend(other.attacks);
         self.expected.extend(other.expected);
         self
@@ -173,7 +182,10 @@ impl Explanation {
             AddressFinding::Attack => "is under attack.",
             AddressFinding::Unrecorded => "has a flood that is not on record yet.",
             AddressFinding::Unconfirmed => "has an unconfirmed flood.",
-            AddressFinding::Unknown => "has no known attack, but not all have answered.",
+            AddressFinding::Unknown => "has no known attack, but too little is heard to rule one out.",
+            AddressFinding::NoAttack if self.cached => {
+                "was not under attack when its routers last emptied their flow caches. A newer flood does not show yet."
+            }
             AddressFinding::NoAttack if nearest.is_none() && self.expected.is_empty() => {
                 "is not under attack. It has too little traffic for any tracker to follow it."
             }

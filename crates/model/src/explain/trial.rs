@@ -13,6 +13,8 @@ pub struct GroupTrials {
     pub group: GroupId,
     /// How many of the group's routers this tracker has.
     pub routers: u32,
+    /// How many of those it does not hear now.
+    pub silent: u32,
     pub liars: u32,
     pub has_baselines: bool,
     /// The nearest to an attack first. Empty if the address has too little traffic to be followed.
@@ -22,6 +24,11 @@ pub struct GroupTrials {
 impl GroupTrials {
     /// So many fit a datagram.
     pub const MOST_TRIALS: usize = 8;
+
+    /// Whether the routers that it hears are too few to rule a flood out.
+    pub fn is_deaf(&self) -> bool {
+        self.silent > self.liars
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,6 +36,8 @@ pub struct Trial {
     /// The address, or a carpet around it.
     pub victim: IpNet,
     pub shape: Shape,
+    /// The source ports of the reflectors that it comes from, up to [`Self::MOST_PORTS`].
+    pub reflectors: Vec<u16>,
     pub window_ms: u32,
     /// Whether the figures and the reason are with the loudest routers, since the others have next to nothing.
     pub with_loudest: bool,
@@ -77,7 +86,11 @@ impl Reason {
     /// How far it has come, its name in the API, and its words.
     pub(super) fn parts(self) -> (u8, &'static str, String) {
         match self {
-            Self::NeverAFlood => (0, "never", "Such traffic is no attack, unless you set a ceiling.".into()),
+            Self::NeverAFlood => (
+                0,
+                "never",
+                "Such traffic is no attack, unless the prefix list caps all traffic to the address.".into(),
+            ),
             Self::FewSamples { seen, needed } => (
                 1,
                 "few-samples",
@@ -138,6 +151,8 @@ impl Reason {
 }
 
 impl Trial {
+    pub const MOST_PORTS: usize = 4;
+
     /// Its rate as a multiple of its limit, in packets or in bits.
     pub fn share_of_limit(&self) -> Option<f32> {
         let share = |rate: u64, limit: u64| rate as f32 / limit.max(1) as f32;
@@ -148,8 +163,12 @@ impl Trial {
     }
 }
 
-pub(super) fn shape_in_words(shape: Shape) -> String {
+pub(super) fn shape_in_words(shape: Shape, reflectors: &[u16]) -> String {
     match shape {
+        _ if shape.is_amplified() && !reflectors.is_empty() => {
+            let noun = if reflectors.len() == 1 { "port" } else { "ports" };
+            format!("{} from {noun} {}", class_in_words(Class::Amplified), crate::names::list(reflectors))
+        }
         Shape::Only(class) => class_in_words(class).into(),
         Shape::Amplified => class_in_words(Class::Amplified).into(),
         Shape::Fragments => "fragments".into(),

@@ -15,9 +15,12 @@ use floodwatch_evidence::wire::{AttackKey, REACH, Subject};
 use floodwatch_model::attack::{Attack, AttackId};
 use floodwatch_model::customer::Mitigation;
 use floodwatch_model::customer_report::{AttackOutcome, CustomerReport};
+use floodwatch_model::effect::Effect;
 use floodwatch_model::mitigation::Diversion;
+use floodwatch_model::protection::Protection;
 use floodwatch_model::sight::Sight;
 use floodwatch_model::time::UnixMs;
+use floodwatch_model::totals;
 use floodwatch_store::Search;
 use futures_util::future::join_all;
 use ipnet::IpNet;
@@ -51,7 +54,7 @@ pub struct Selection {
     since: Option<String>,
     /// By default now.
     until: Option<String>,
-    /// List only so many of the newest attacks. The totals are still those of all.
+    /// List only so many of the newest attacks, and of the other routes. The totals are still those of all.
     limit: Option<usize>,
 }
 
@@ -67,6 +70,11 @@ pub struct Wanted {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Findings {
     pub outcomes: Vec<AttackOutcome>,
+    #[serde(default)]
+    pub dismissed: Vec<Attack>,
+    /// All on the customer's addresses in the period.
+    #[serde(default)]
+    pub routes: Vec<Mitigation>,
     /// Whether the prefix list names the customer.
     pub is_listed: bool,
     pub is_incomplete: bool,
@@ -93,7 +101,10 @@ impl Wanted {
     }
 
     /// A misspelt name must not read as a month without attacks.
-    pub fn answer(self, Findings { outcomes, is_listed, is_incomplete }: Findings) -> Answer<Response> {
+    pub fn answer(
+        self,
+        Findings { outcomes, dismissed, routes, is_listed, is_incomplete }: Findings,
+    ) -> Answer<Response> {
         if outcomes.is_empty() && !is_listed && !is_incomplete {
             let why = format!(
                 "the prefix list has no customer {:?}, in just that spelling and case",
@@ -101,9 +112,11 @@ impl Wanted {
             );
             return Err(Refusal::new(StatusCode::NOT_FOUND, why).with_code("no-customer"));
         }
-        let mut report = CustomerReport::new(self.customer, (self.since, self.until), outcomes);
+        let mut report = CustomerReport::new(self.customer, (self.since, self.until), outcomes, routes);
         report.attacks.truncate(self.limit);
-        Ok(Json(CustomerReport { incomplete: is_incomplete, ..report }).into_response())
+        report.other_mitigation.truncate(self.limit);
+        let dismissed_count = totals::rows(&dismissed).len();
+        Ok(Json(CustomerReport { dismissed_count, incomplete: is_incomplete, ..report }).into_response())
     }
 }
 
@@ -133,35 +146,50 @@ pub(super) async fn for_hub(
 
 async fn findings(api: &Arc<Api>, wanted: &Wanted) -> Answer<Findings> {
     let (attacks, is_incomplete) = attacks_of(api, wanted).await?;
-    let attacks = Arc::<[Attack]>::from(attacks);
-    let (routes, bytes) = tokio::try_join!(api.routes_around(attacks.clone()), bytes_of(api, &attacks))?;
-    let (config, customer) = (api.revisions.config(), wanted.customer.clone());
-    api.compute(move || {
-        let list = config.topology.prefixes();
-        let history = RouteHistory::new(&routes);
-        let routes_of = |attack: &Attack| {
+    let (dismissed, attacks): (Vec<_>, Vec<_>) = attacks.into_iter().partition(|it| it.dismissed.is_some());
+    let (attacks, Wanted { customer, since, until, .. }) = (Arc::<[Attack]>::from(attacks), wanted.clone());
+    let (config, name) = (api.revisions.config(), customer.clone());
+    let listed = api.compute(move || {
+        let rows = config.topology.prefixes().iter().filter(|row| row.customer.as_deref() == Some(&name));
+        Vec::from_iter(rows.map(|row| row.net))
+    });
+    let listed = listed.await?;
+    let is_listed = !listed.is_empty();
+    let routes = api.routes_around(attacks.clone(), listed, since).await?;
+    let (config, sought) = (api.revisions.config(), attacks.clone());
+    let done = api.compute(move || {
+        let (list, history) = (config.topology.prefixes(), RouteHistory::new(&routes));
+        let named = |route: &Diversion| {
+            let mut route = Arc::new(route.clone());
+            name_customers(&mut route, list);
+            route
+        };
+        let done_for = |attack: &Attack| {
             let own = history.of(attack).into_iter().filter(|route| concerns(route, attack));
-            let mut routes = Vec::from_iter(own.cloned().map(Arc::new));
-            routes.iter_mut().for_each(|route| name_customers(route, list));
-            routes
+            let own = Vec::from_iter(own.map(named));
+            let own = || own.iter().map(Arc::as_ref);
+            (Mitigation::of(attack, own()), Mitigation::protection(attack, own()))
         };
-        let outcome = |(attack, [offered_bytes, discarded_bytes]): (&Attack, Bytes)| {
-            let routes = routes_of(attack);
-            AttackOutcome {
-                mitigation: Mitigation::of(attack, routes.iter().map(Arc::as_ref)),
-                protection: Mitigation::protection(attack, routes.iter().map(Arc::as_ref)),
-                attack: Attack { entrances: Vec::new(), entrance_rates: Vec::new(), ..attack.clone() },
-                offered_bytes,
-                discarded_bytes,
-            }
+        // One from the ledger that has no stamp may be of a time when the addresses were another customer's.
+        let is_own = |route: &&Arc<Diversion>| {
+            route.customer.iter().chain(&route.other_customers).any(|it| *it == customer)
         };
-        let is_listed = list.values().any(|terms| terms.customer.as_deref() == Some(&customer));
-        Findings { outcomes: attacks.iter().zip(bytes).map(outcome).collect(), is_listed, is_incomplete }
+        let all =
+            routes.iter().filter(is_own).flat_map(|route| Mitigation::apart(&customer, list, &named(route)));
+        let all = all.filter(|it| it.since_ms <= until && it.withdrawn_ms.is_none_or(|end| since <= end));
+        (Vec::from_iter(sought.iter().map(done_for)), Mitigation::merged(all))
+    });
+    let (done, routes) = done.await?;
+    Ok(Findings {
+        outcomes: outcomes_of(api, &attacks, done).await?,
+        dismissed,
+        routes,
+        is_listed,
+        is_incomplete,
     })
-    .await
 }
 
-/// The last to be recorded first, without false alarms. Also says whether a lost slot may hide others.
+/// The last to be recorded first. Also says whether a lost slot may hide others.
 async fn attacks_of(
     api: &Api,
     Wanted { customer, since, until, .. }: &Wanted,
@@ -186,7 +214,7 @@ async fn attacks_of(
             if open.knows(&stored.id) {
                 match as_of(&open, stored) {
                     Err(_) if has_lost => is_incomplete = true,
-                    attack => attacks.extend(Some(attack?).filter(|it| it.dismissed.is_none())),
+                    attack => attacks.push(attack?),
                 }
             }
         }
@@ -202,10 +230,12 @@ async fn attacks_of(
     }
 }
 
-/// Offered and discarded.
-type Bytes = [Option<u64>; 2];
-
-async fn bytes_of(api: &Arc<Api>, attacks: &Arc<[Attack]>) -> Answer<Vec<Bytes>> {
+/// Adds what routers dropped to what was `done` about each attack.
+async fn outcomes_of(
+    api: &Arc<Api>,
+    attacks: &[Attack],
+    done: Vec<(Vec<Mitigation>, Protection)>,
+) -> Answer<Vec<AttackOutcome>> {
     let (now, keeps) = (UnixMs::from(SystemTime::now()), api.profiles.keeps());
     let may_lack = |attack: &Attack| !keeps || attack.ended_ms.is_none_or(|ended| now.since(ended) < REACH);
     let lacking = attacks.iter().filter(|attack| may_lack(attack)).take(MOST_FETCHED);
@@ -214,29 +244,27 @@ async fn bytes_of(api: &Arc<Api>, attacks: &Arc<[Attack]>) -> Answer<Vec<Bytes>>
     };
     let fetched: Arc<HashMap<AttackId, Profile>> =
         Arc::new(join_all(lacking.map(fetch)).await.into_iter().collect());
-    let mut all = Vec::new();
-    for first in (0..attacks.len()).step_by(AT_ONCE) {
-        let (profiles, attacks, fetched) = (api.profiles.clone(), attacks.clone(), fetched.clone());
-        let history = api.revisions.prefix_history();
+    let (mut all, mut done) = (Vec::new(), done.into_iter());
+    for some in attacks.chunks(AT_ONCE) {
+        let some = Vec::from_iter(some.iter().cloned().zip(done.by_ref()));
+        let (profiles, fetched, history) =
+            (api.profiles.clone(), fetched.clone(), api.revisions.prefix_history());
         let read = move || {
             let senders = profiles.senders();
-            let bytes = |attack: &Attack, mut profile: Profile| {
-                let sight = Sight::of_attack(history.present(), attack);
-                attack
-                    .victim
-                    .into_iter()
-                    .for_each(|victim| profile.narrow(sight, victim, history.had_whole_victim(attack)));
-                let effect = effect(&profile, &Default::default(), attack, &senders);
-                let sum = |steps: Vec<Option<u64>>| steps.into_iter().flatten().reduce(u64::saturating_add);
-                [effect.offered_bps, effect.discarded_bps]
-                    .map(|it| Some((sum(it)? / 8).saturating_mul(effect.step_ms / 1000)))
+            let effect_of = |attack: &Attack| -> Effect {
+                let saved = || profiles.archive.profile(&AttackKey::of(attack));
+                let mut profile = fetched.get(&attack.id).cloned().unwrap_or_else(saved);
+                if let Some(victim) = attack.victim {
+                    let sight = Sight::of_attack(history.present(), attack);
+                    profile.narrow(sight, victim, history.had_whole_victim(attack));
+                }
+                effect(&profile, &Default::default(), attack, &senders)
             };
-            Vec::from_iter(attacks[first..].iter().take(AT_ONCE).map(
-                |attack| match fetched.get(&attack.id) {
-                    Some(profile) => bytes(attack, profile.clone()),
-                    None => bytes(attack, profiles.archive.profile(&AttackKey::of(attack))),
-                },
-            ))
+            Vec::from_iter(some.into_iter().map(|(attack, (mitigation, protection))| {
+                let effect = effect_of(&attack);
+                let attack = Attack { entrances: Vec::new(), entrance_rates: Vec::new(), ..attack };
+                AttackOutcome::new(attack, mitigation, protection, &effect, now)
+            }))
         };
         all.extend(api.compute(read).await?);
     }

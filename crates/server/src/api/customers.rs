@@ -47,11 +47,11 @@ pub struct AttackedCustomer {
     /// Null stands for all the victims that have none.
     #[schema(value_type = Option<String>)]
     customer: Option<SmolStr>,
-    /// How many attacks on it are open.
+    /// How many of its victims are under attack. A flood that several regions record counts once.
     attacks: usize,
     /// The sum of their sizes now.
     reported_bps: u64,
-    /// How many of them have the protection `none` or `unknown`.
+    /// How many of them have the protection `none` or `unknown` in any region.
     unmitigated: usize,
 }
 
@@ -70,12 +70,12 @@ impl CustomerPage {
             if regions[0].victim.is_none() {
                 continue;
             }
-            let sizes = regions.iter().map(|own| (own.size().reported, own.basis == Basis::Guard));
-            let is_bare = |own: &&Attack| !taken.reported_protection(own, controllers).is_some();
+            let sizes = regions.iter().map(|own| (own.measured(), own.basis == Basis::Guard));
+            let is_bare = |own: &Attack| !taken.reported_protection(own, controllers).is_some();
             let total = by_name.entry(&regions[0].customer).or_default();
-            total.attacks += regions.len();
+            total.attacks += 1;
             total.reported_bps = total.reported_bps.saturating_add(Rate::reported(sizes).bps);
-            total.unmitigated += regions.iter().filter(is_bare).count();
+            total.unmitigated += usize::from(regions.iter().any(is_bare));
         }
         let named = |(name, total): (&Option<_>, _)| AttackedCustomer { customer: name.clone(), ..total };
         let mut customers = Vec::from_iter(by_name.into_iter().map(named));
@@ -134,15 +134,12 @@ fn adds_up_each_customers_attacks_and_counts_those_with_nothing_in_force() {
         json!({"prefix": prefix, "action": "divert", "state": state, "controller": "one", "attacks": [], "since_ms": 1})
     });
     let routes: Vec<Diversion> = from_value(json!(routes)).unwrap();
-    let page = CustomerPage::of(
-        from_value(json!(open.map(attack))).unwrap(),
-        routes.iter(),
-        &[],
-        &PrefixList::default(),
-    );
+    let mut open: Vec<Attack> = from_value(json!(open.map(attack))).unwrap();
+    open[5].measured_bps = 3;
+    let page = CustomerPage::of(open, routes.iter(), &[], &PrefixList::default());
     let rows = page
         .customers
         .iter()
         .map(|own| (own.customer.as_deref(), own.attacks, own.reported_bps, own.unmitigated));
-    assert!(rows.eq([(Some("bank"), 1, 40, 1), (Some("acme"), 4, 35, 1), (None, 1, 2, 1)]), "{page:?}");
+    assert!(rows.eq([(Some("bank"), 1, 40, 1), (Some("acme"), 2, 35, 1), (None, 1, 3, 1)]), "{page:?}");
 }

@@ -17,8 +17,9 @@ use floodwatch_model::explain::{
 use floodwatch_model::groups::Guard;
 use floodwatch_model::ids::{GroupId, GuardId};
 use floodwatch_model::shape::Size;
+use floodwatch_model::status::{RegionStatus, Status};
 use floodwatch_model::topology::{Cell, Topology};
-use floodwatch_node::Sort;
+use floodwatch_node::{Feed, Sort};
 use floodwatch_rule::tiers;
 use floodwatch_store::Search;
 use serde::Deserialize;
@@ -91,7 +92,13 @@ pub async fn explain(
         AddressFinding::NoAttack => groups_of(topology, row.map_or(&[], |row| &row.guards)),
         _ => BTreeMap::new(),
     };
-    let ((), attacks) = tokio::join!(ask_trackers(&api, address, &mut groups), named_attacks(&api, address));
+    let ask_ledger = async {
+        let feed = api.confirmed_read().await?;
+        Answer::Ok((named_attacks(&api, &feed, address).await?, feed.statuses().regions.clone()))
+    };
+    let ((), recorded) = tokio::join!(ask_trackers(&api, address, &mut groups), ask_ledger);
+    let unanswered = Vec::from_iter(recorded.is_err().then(|| "the ledger".into()));
+    let (attacks, statuses) = recorded.unwrap_or_default();
     if unconfirmed::victims_in_statuses(&api).iter().any(|victim| victim.contains(&address)) {
         finding = AddressFinding::Unconfirmed;
     }
@@ -109,27 +116,43 @@ pub async fn explain(
         expected: expected.standing(now).filter(|row| row.prefix.contains(&address)).cloned().collect(),
         groups: Vec::new(),
         quiet_groups: 0,
-        unanswered: Vec::from_iter(attacks.is_err().then(|| "the ledger".into())),
-        attacks: attacks.unwrap_or_default(),
+        unanswered,
+        cached: false,
+        attacks,
     };
+    let (is_watched, mut lacking) = (!groups.is_empty(), BTreeSet::new());
     for Group { name, cell, answer, .. } in groups.into_values() {
-        match answer {
-            None => explanation.unanswered.push(name),
-            Some(answer) if answer.trials.is_empty() => explanation.quiet_groups += 1,
-            Some(GroupTrials { routers, liars, has_baselines, trials, .. }) => {
-                let (region, traffic) = (cell.region.clone(), trials.into_iter().map(Into::into).collect());
-                explanation.groups.push(ExplainedGroup {
-                    region,
-                    name,
-                    routers,
-                    liars,
-                    has_baselines,
-                    traffic,
-                });
+        let lack = match &answer {
+            None => Some(name.clone()),
+            Some(own) => {
+                own.is_deaf().then(|| format!("{} of the {} routers of {name}", own.silent, own.routers))
             }
+        };
+        lacking.extend(lack.as_ref().map(|_| &cell.region));
+        match answer {
+            Some(GroupTrials { routers, silent, liars, has_baselines, trials, .. }) if !trials.is_empty() => {
+                let (region, traffic) = (cell.region.clone(), trials.into_iter().map(Into::into).collect());
+                let group = ExplainedGroup { region, name, routers, silent, liars, has_baselines, traffic };
+                explanation.groups.push(group);
+            }
+            _ => explanation.quiet_groups += usize::from(lack.is_none()),
         }
+        explanation.unanswered.extend(lack);
+    }
+    // The judges know more reasons for doubt than the trackers, such as routers that are late or sample too seldom.
+    for status in statuses.iter().filter(|status| is_watched && !lacking.contains(&status.region)) {
+        explanation.cached |= status.cached_only;
+        explanation.unanswered.extend(doubt(status).map(|why| format!("region {} ({why})", status.region)));
     }
     Ok(Json(explanation.conclude()))
+}
+
+/// Why a flood on the address could go unseen in that region.
+fn doubt(status: &RegionStatus) -> Option<&str> {
+    match status.status {
+        Status::Unknown if !status.cached_only => status.reason.as_deref(),
+        _ => status.partly_watched.then_some("it is only partly watched"),
+    }
 }
 
 fn groups_of<'a>(topology: &'a Topology, guards: &[Guard]) -> BTreeMap<GroupId, Group<'a>> {
@@ -185,18 +208,17 @@ async fn ask_trackers(api: &Arc<Api>, address: IpAddr, groups: &mut BTreeMap<Gro
     }
 }
 
-/// Of a group's owners, the first to answer counts, unless another has baselines or more of its routers.
+/// Of a group's owners, the first to answer counts, unless another has baselines or hears more of its routers.
 fn take(groups: &mut BTreeMap<GroupId, Group>, answer: GroupTrials, is_of_judge: bool) {
     let Some(group) = groups.get_mut(&answer.group) else { return };
-    group.is_settled |= is_of_judge || !group.spans_cells;
-    let worth = |own: &GroupTrials| (own.routers, own.has_baselines);
+    group.is_settled |= (is_of_judge || !group.spans_cells) && !answer.is_deaf();
+    let worth = |own: &GroupTrials| (own.routers.saturating_sub(own.silent), own.has_baselines);
     if group.answer.as_ref().map(worth) < Some(worth(&answer)) {
         group.answer = Some(answer);
     }
 }
 
-async fn named_attacks(api: &Api, address: IpAddr) -> Answer<Vec<NamedAttack>> {
-    let feed = api.confirmed_read().await?;
+async fn named_attacks(api: &Api, feed: &Feed, address: IpAddr) -> Answer<Vec<NamedAttack>> {
     let open = api.open_attacks_as_of(feed.last_slot()).await?;
     api.stored_up_to(open.last_slot()).await?;
     let search = move || Search { prefix: Some(address.into()), ..Search::default() };
@@ -212,7 +234,7 @@ async fn named_attacks(api: &Api, address: IpAddr) -> Answer<Vec<NamedAttack>> {
         open.attacks.into_iter().chain(ended)
     {
         let range = Range { after: Some(id.seq.saturating_sub(1)), limit: Some(NonZeroUsize::MIN) };
-        let page = page_of_verdicts(&feed, &api.archive, id.region.clone(), &range).await?;
+        let page = page_of_verdicts(feed, &api.archive, id.region.clone(), &range).await?;
         let first = page.verdicts.into_iter().flat_map(|verdict| verdict.began).find(|own| own.id == id);
         named.extend(first.zip(victim).map(|(first, victim)| NamedAttack {
             id,

@@ -91,14 +91,20 @@ impl Api {
         Ok(BTreeMap::from_iter(once).into_values().collect())
     }
 
-    /// Every route, withdrawn or not, that may have been sent for one of these attacks, and others. Some come twice.
-    /// The last of the attacks must be the first that was recorded. The routes are stamped.
-    pub(super) async fn routes_around(&self, attacks: Arc<[Attack]>) -> Answer<Vec<Arc<Diversion>>> {
+    /// Every route, withdrawn or not, that may have been sent for one of these attacks or has touched those prefixes `since`
+    /// then, and others. Some come twice. The last of the attacks must be the first that was recorded. The routes are stamped.
+    pub(super) async fn routes_around(
+        &self,
+        attacks: Arc<[Attack]>,
+        mut prefixes: Vec<IpNet>,
+        since: UnixMs,
+    ) -> Answer<Vec<Arc<Diversion>>> {
         let (heard, sought) = (self.controllers.heard.lock().clone(), attacks.clone());
         let history = self.revisions.prefix_history();
         // A route is taken from the unrecorded ones only once the store has it, so they must be read first.
         let present = self.compute(move || {
-            let victims = IpNet::aggregate(&sought.iter().filter_map(|it| it.victim).collect());
+            prefixes.extend(sought.iter().filter_map(|it| it.victim));
+            let victims = IpNet::aggregate(&prefixes);
             let touches = |route: &&Arc<Diversion>| {
                 let place = victims.partition_point(|victim| victim.network() < route.prefix.network());
                 let mut near = victims[place.saturating_sub(1)..].iter().take(2);
@@ -110,11 +116,11 @@ impl Api {
                 routes.extend(heard.list.rows().map(|row| &row.diversion).filter(touches).cloned());
             }
             routes.iter_mut().for_each(|route| history.stamp(route));
-            (routes, history)
+            (routes, history, victims)
         });
-        let (mut routes, history) = present.await?;
+        let (mut routes, history, victims) = present.await?;
         self.stored(move |store| {
-            for action in store.past_around(&attacks)? {
+            for action in store.past_around(&attacks, &victims, since)? {
                 if let PastAction::Route(mut route) = action {
                     history.stamp_if_known(&mut route);
                     routes.push(route);

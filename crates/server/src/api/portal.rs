@@ -43,7 +43,7 @@ const SIZES_FIELDS: &str = "from_ms step_ms pps bps reported_pps reported_bps";
 const PROFILE_FIELDS: &str = "samples sources asns protocols source_ports destination_ports lengths tcp_flags \
     fragment_share matched_share discarded_share";
 const EFFECT_FIELDS: &str = "from_ms step_ms offered_bps discarded_bps";
-const TRAFFIC_FIELDS: &str = "customer from_ms step_ms pps bps incomplete";
+const TRAFFIC_FIELDS: &str = "customer from_ms step_ms pps bps incomplete complete_from_ms";
 const TRAFFIC_PARAMETERS: &str = "since until step_ms";
 const LIST_PARAMETERS: &str = "open sort region prefix since until before limit";
 const REPORT_PARAMETERS: &str = "since until limit";

@@ -154,6 +154,7 @@ pub(super) async fn configuration(State(api): State<Arc<Api>>, body: Body) -> An
 #[derive(Serialize, Deserialize)]
 pub struct LiveSize {
     pub id: AttackId,
+    /// It may be above the recorded peak.
     pub size: Size,
     pub trimmed: Rate,
     pub entrances: Vec<Entrance>,
@@ -164,7 +165,7 @@ pub(super) async fn sizes(State(api): State<Arc<Api>>) -> Answer<Bytes> {
     let slot = api.node.feeds.borrow().as_ref().map_or(0, |feed| feed.last_slot());
     let open = api.open_attacks_as_of(slot).await?;
     let row = |attack: Attack| LiveSize {
-        size: attack.size(),
+        size: Size { reported: attack.measured(), ..attack.size() },
         trimmed: attack.trimmed,
         id: attack.id,
         entrances: attack.entrance_rates,

@@ -15,12 +15,14 @@ use floodwatch_evidence::traffic::busiest::{Busiest, MOST_ROWS};
 use floodwatch_evidence::traffic::series::LoadSeries;
 use floodwatch_evidence::traffic::{Account, store};
 use floodwatch_model::run::Period;
+use floodwatch_model::time::UnixMs;
 use floodwatch_model::traffic::{Measure, Top, TrafficSeries};
 use serde::Deserialize;
 use smol_str::SmolStr;
 use utoipa::IntoParams;
 
 use super::error::{Answer, Refusal};
+use super::regions::{Range, page_of_verdicts};
 use super::{Api, parameters};
 
 const DEFAULT_PERIOD: Duration = Duration::from_hours(1);
@@ -71,12 +73,27 @@ pub async fn graph(
         let why = format!("the prefix list has no customer named {name:?}");
         return Err(Refusal::new(StatusCode::NOT_FOUND, why).with_code("no-customer"));
     }
-    let series = LoadSeries { customer: name.cloned(), ..series };
+    let mut series = LoadSeries { customer: name.cloned(), ..series };
+    if addable && series.recorded_from.is_none_or(|from| period.from < from) {
+        series.set_running_since(first_verdict(&api).await.unwrap_or_default());
+    }
     Ok(if addable {
         Json(series).into_response()
     } else {
         Json(TrafficSeries::from(&series)).into_response()
     })
+}
+
+/// When this zone began to watch its routers. A rebuilt zone has its ledger back, but not its record of traffic.
+/// None if that cannot be read.
+async fn first_verdict(api: &Api) -> Option<UnixMs> {
+    let (feed, mut first) = (api.node.feeds.borrow().clone()?, api.profiles.now());
+    for (region, _) in feed.heads().regions.into_iter().filter(|&(_, head)| head > 0) {
+        let range = Range { after: None, limit: Some(NonZeroUsize::MIN) };
+        let page = page_of_verdicts(&feed, &api.archive, region, &range).await.ok()?;
+        first = first.min(page.verdicts.first().filter(|_| page.lost.is_none())?.epoch.start());
+    }
+    Some(first)
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -122,6 +122,11 @@ impl Profiles {
             .filter_map(|it| if let TrafficFound::Busiest(it) = it { Some(it) } else { None });
         let config = self.config();
         let mut newest = others.chain(is_member(&config).then_some(own)).max_by_key(|it| it.from_ms)?;
+        // A hub adds this to other zones' lists, which then lack all of these routers.
+        if newest.from_ms.is_none() {
+            newest.missing_routers =
+                config.topology.cells().iter().map(|cell| cell.roster.len() as u32).sum();
+        }
         // Whoever keeps no addresses, or only their networks, is shown no host.
         if config.cluster.profiles.days == 0 || config.cluster.profiles.mask_addresses {
             newest.hosts.clear();

@@ -20,6 +20,7 @@ impl Flood {
         Some(Trial {
             victim: self.victim().into(),
             shape: facts.shape,
+            reflectors: facts.kind.source_ports.iter().copied().take(Trial::MOST_PORTS).collect(),
             window_ms: STEADY_MS as u32,
             with_loudest: false,
             rate: account.last_size().size.sure,

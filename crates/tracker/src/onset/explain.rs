@@ -1,7 +1,8 @@
 //! Weighs a key for an operator's question. It runs the rule itself, and notes each ruling.
 
+use floodwatch_model::attack::REFLECTORS;
 use floodwatch_model::explain::{Reason, Trial};
-use floodwatch_model::shape::{Shape, Size};
+use floodwatch_model::shape::{Class, Shape, Size};
 use floodwatch_rule::tiers::{self, Demand};
 
 use super::by_products::NamedFloods;
@@ -11,6 +12,7 @@ use super::window::Window;
 use super::{Outcome, Weighing, weigh_window};
 use crate::classes::ClassSet;
 use crate::report::rate_of;
+use crate::thresholds::NAMED_AMPLIFIER_SHARE;
 use crate::time::{Ms, WINDOWS_MS};
 
 /// The tracker waits meanwhile, so no window is weighed that has more samples, unless it is the shortest. That is
@@ -94,12 +96,25 @@ impl Evidence<'_> {
         }
     }
 
+    /// The ports that have a good share of its samples.
+    fn reflectors(&self) -> Vec<u16> {
+        let mut counts = [0.0; REFLECTORS.len()];
+        let entries = self.routers.iter().flat_map(|router| self.shaped(router));
+        entries
+            .filter_map(|entry| Class::reflector(entry.source_port))
+            .for_each(|place| counts[place] += 1.0);
+        let least = NAMED_AMPLIFIER_SHARE * counts.iter().sum::<f32>();
+        let named = REFLECTORS.iter().zip(counts).filter(|&(_, count)| count > least);
+        named.map(|(&(port, _), _)| port).take(Trial::MOST_PORTS).collect()
+    }
+
     fn trial(&self, loudest: usize, reason: Reason) -> Trial {
         let (shape, victim, seconds) = (self.shape(), self.victim.into(), self.window.seconds());
         let [packets, bits] = [self.sum(loudest, |it| it.packets), self.sum(loudest, |it| it.bits)];
         Trial {
             victim,
             shape,
+            reflectors: if shape.is_amplified() { self.reflectors() } else { Vec::new() },
             window_ms: self.window.length_ms as u32,
             with_loudest: loudest < self.window.liars,
             rate: rate_of(Size { pps: packets / seconds, bps: bits / seconds }),

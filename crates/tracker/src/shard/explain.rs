@@ -14,6 +14,7 @@ use crate::group::Group;
 use crate::listings::Terms;
 use crate::onset::Weighing;
 use crate::prefix::Prefix;
+use crate::routers::Router;
 use crate::time::{Ms, WINDOWS_MS};
 
 /// Of the windows that get equally far, this one's rates are both steady and recent.
@@ -25,9 +26,13 @@ impl Shard {
         let (Some(terms), routers) = (context.listings.terms(host), context.routers) else {
             return Vec::new();
         };
+        let count = |group: &Group, is_wanted: fn(&Router) -> bool| {
+            routers.iter().filter(|(_, router)| group.counts(router) && is_wanted(router)).count() as u32
+        };
         let of_group = |group: &Group| GroupTrials {
             group: group.id(cell),
-            routers: routers.iter().filter(|(_, router)| group.counts(router)).count() as u32,
+            routers: count(group, |_| true),
+            silent: count(group, |router| !router.coverage.is_heard()),
             liars: group.liars(routers) as u32,
             has_baselines: routers.is_warm(),
             trials: most_telling(self.trials(context, &terms, group, host)),

@@ -56,6 +56,19 @@ fn it_gives_the_test_that_stops_a_rise_and_the_figures_without_the_loudest_route
     assert!(is_near(attack.baseline_pps, 30e3), "{attack:?}");
 }
 
+#[test]
+fn it_cannot_rule_a_flood_out_while_more_routers_are_silent_than_may_lie() {
+    let word = |heard_share: fn(usize, f64) -> f32| {
+        let mut cell = Cell::new([Stream { routers: 4..8, ..fine(30e3, 0.0) }]);
+        cell.heard_share = heard_share;
+        let group = cell.run(20.0).tracker.explain(HOST.into()).remove(0);
+        (group.silent, group.is_deaf())
+    };
+    assert_eq!(word(|router, at_s| f32::from(router >= 4 || at_s < 15.0)), (4, true));
+    assert_eq!(word(|router, at_s| f32::from(router >= 1 || at_s < 15.0)), (1, false));
+    assert_eq!(word(|router, at_s| f32::from(router >= 4 || !(10.0..15.0).contains(&at_s))), (0, false));
+}
+
 /// Around the floor, where a copy of the rule would differ first.
 #[test]
 fn it_says_that_traffic_passes_only_if_that_is_named_and_asking_changes_nothing() {

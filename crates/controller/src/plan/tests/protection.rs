@@ -221,6 +221,40 @@ fn a_route_is_on_record_as_mitigation_only_if_its_output_took_it_during_the_atta
 }
 
 #[test]
+fn an_attack_that_finds_its_route_half_withdrawn_is_not_known_to_be_protected() {
+    for is_carried_out in [false, true] {
+        let mut rig = Rig::new("hold_s = 2\nmax_hold_s = 2");
+        let mut attacks = Vec::new();
+        for breaks in [true, false] {
+            let id = rig.begin(HOST);
+            rig.wait(2);
+            if breaks {
+                (rig.hangs, rig.fails) = (vec!["release"], vec!["divert"]);
+            }
+            let attack = rig.open[&id].clone();
+            attacks.push(end(&mut rig, attack));
+            rig.wait(4);
+            play(&mut rig, Step::Answer(is_carried_out, false));
+            (rig.hangs, rig.fails) = (Vec::new(), vec!["release", "divert"]);
+        }
+        play(&mut rig, Step::Mend);
+        rig.wait(60);
+        rig.has(&[]);
+        // A server gives each attack only the routes of its time.
+        let rows = rig.plan.diversions();
+        let protection = |attack: &Attack| {
+            let met = rows.iter().filter(|row| row.withdrawn_ms >= Some(attack.began_ms));
+            Mitigation::protection(attack, met.map(|row| -> &Diversion { row }))
+        };
+        assert_eq!(
+            Vec::from_iter(attacks.iter().map(protection)),
+            [Protection::Whole, Protection::Unknown],
+            "{rows:#?}"
+        );
+    }
+}
+
+#[test]
 fn a_merged_rule_is_on_record_for_every_attack_under_it_after_its_hold_and_a_restart() {
     for vector in [Ntp, Dns] {
         let mut rig = with_budget(3, "", "");
@@ -232,6 +266,22 @@ fn a_merged_rule_is_on_record_for_every_attack_under_it_after_its_hold_and_a_res
         rig.has(&[]);
         assert!(attacks.iter().all(|attack| on_record(&rig, attack).is_some()), "{vector:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "no session carried its route")]
+fn known_bug_an_attack_under_an_older_route_is_on_record_as_mitigated_though_the_session_was_down() {
+    let mut rig = Rig::new(SPEAKER);
+    play(&mut rig, Step::Order(OrderKind::Divert, "10.0.1.0/24"));
+    rig.wait(1);
+    set_session(&mut rig, false);
+    let id = rig.begin(HOST);
+    rig.wait(3);
+    let attack = rig.open[&id].clone();
+    let attack = end(&mut rig, attack);
+    rig.wait(3);
+    set_session(&mut rig, true);
+    assert!(!on_record(&rig, &attack).is_some(), "no session carried its route");
 }
 
 #[test]

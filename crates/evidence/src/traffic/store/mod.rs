@@ -218,7 +218,7 @@ impl Store {
         let end = until.div_ceil(step_ms).max(if from <= until { from / step_ms + 1 } else { 0 });
         let first = (from / step_ms).max(end.saturating_sub(MOST_STEPS + 1));
         let steps = (first..end).map(|number| self.load(&index.sources(Name(tier, number)), account));
-        LoadSeries { customer: None, step_ms, first, steps: steps.collect(), recorded_from }
+        LoadSeries { step_ms, first, steps: steps.collect(), recorded_from, ..LoadSeries::default() }
     }
 
     fn load(&self, sources: &[(Name, Head)], account: Account) -> Option<(Load, u64)> {
