@@ -8,4 +8,6 @@
 
 **Fix** That row's reason says that its withdrawal was never acknowledged. The attack that found it so reads `unknown`, unless the output takes the route anew.
 
+**Still open** That holds for the report. While the attack is open, the other lists leave withdrawn rows out, and say `none`.
+
 **Test** `an_attack_that_finds_its_route_half_withdrawn_is_not_known_to_be_protected`.

@@ -62,8 +62,7 @@ impl CustomerPage {
         controllers: &[ControllerStatus],
         list: &'a PrefixList,
     ) -> Self {
-        // A row that no output has taken can only turn `whole` into `part`.
-        let taken = RouteIndex::new(routes.filter(|route| route.was_taken()), list);
+        let index = RouteIndex::new(routes, list);
         let mut by_name = BTreeMap::<_, AttackedCustomer>::new();
         open.sort_unstable_by(|a, b| (a.victim, &a.customer).cmp(&(b.victim, &b.customer)));
         for regions in open.chunk_by(|a, b| (a.victim, &a.customer) == (b.victim, &b.customer)) {
@@ -71,7 +70,7 @@ impl CustomerPage {
                 continue;
             }
             let sizes = regions.iter().map(|own| (own.measured(), own.basis == Basis::Guard));
-            let is_bare = |own: &Attack| !taken.reported_protection(own, controllers).is_some();
+            let is_bare = |own: &Attack| !index.reported_protection(own, controllers).is_some();
             let total = by_name.entry(&regions[0].customer).or_default();
             total.attacks += 1;
             total.reported_bps = total.reported_bps.saturating_add(Rate::reported(sizes).bps);
