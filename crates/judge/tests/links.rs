@@ -382,7 +382,7 @@ fn a_flood_of_one_class_is_never_called_volume() {
 #[test]
 fn in_a_small_cell_a_service_on_two_links_and_a_liar_raise_no_alarm() {
     for (links, pps, is_aimed, is_flood) in
-        [(2, 1e5, true, false), (2, 1e7, true, false), (2, 1e5, false, true), (3, 6e4, true, true)]
+        [(2, 1e5, true, false), (2, 1e7, true, false), (2, 1e5, false, false), (3, 6e4, true, true)]
     {
         let mut court = Court::of(7, QUARTER);
         court.hear(0..7, CALM).hear(0..1, risen(Axis::SmallUdp, Rise::GREATEST));
@@ -579,8 +579,7 @@ fn known_bug_a_small_flood_on_the_links_that_took_a_failover_reads_clear() {
 }
 
 #[test]
-#[should_panic(expected = "it reads clear")]
-fn known_bug_links_that_hover_at_half_of_their_normal_renew_an_old_fall() {
+fn links_that_hover_at_half_of_their_normal_renew_no_old_fall() {
     let (mut court, [flood, fall]) = (Court::with_one_liar(), failover());
     court.stand(1, &[]);
     court.stand(100, std::slice::from_ref(&fall));
@@ -589,8 +588,7 @@ fn known_bug_links_that_hover_at_half_of_their_normal_renew_an_old_fall() {
 }
 
 #[test]
-#[should_panic(expected = "it reads unknown")]
-fn known_bug_a_failover_whose_links_dip_under_their_limit_together_reads_unknown_from_then_on() {
+fn a_failover_whose_links_dip_under_their_limit_together_stays_clear() {
     let mut court = Court::with_one_liar();
     court.stand(1, &[]);
     court.stand(100, &failover());
@@ -623,4 +621,33 @@ fn liars_make_no_flood_of_a_crowd_on_a_few_links() {
 fn known_bug_an_aimed_flood_on_few_links_that_gets_no_name_misses_the_deadline() {
     let found = Court::with_one_liar().first([9, 9], risen(Axis::Fragment, Rise::new(1e6, true)));
     assert!(matches!(found, Some((..=2, Ruling::Attack))), "it is flagged late");
+}
+
+#[test]
+fn a_second_failover_between_the_same_links_or_others_is_clear_too() {
+    for takers in [0..9, 20..29] {
+        let (mut court, [(_, rise), fall]) = (Court::with_one_liar(), failover());
+        court.stand(1, &[]);
+        court.stand(100, &failover());
+        court.stand(250, &[]);
+        assert_eq!(court.stand(50, &[(takers, rise), fall]), Some(Ruling::Clear));
+    }
+}
+
+proptest! {
+    /// The routers in maintenance carried so many times the traffic of the others, which now have `times` their own.
+    #[test]
+    fn a_rise_beside_routers_in_maintenance_is_a_flood_only_if_it_is_more_than_they_carried(
+        (roster, out) in (9..60_u32).prop_flat_map(|roster| (Just(roster), roster / 2 + 1..=roster * 3 / 5 + 1)),
+        times in 3.5..20.0_f32,
+        handed_on in prop_oneof![0.05..0.4_f32, 1.0..3.0_f32],
+    ) {
+        let mut court = Court::of(roster, Tolerance { most: Some(1), ..QUARTER });
+        let rise_pps = (times - 1.0) * 1e5;
+        let each_pps = handed_on * rise_pps * (roster - out) as f32 / out as f32;
+        (0..roster).for_each(|it| court.judge.on_level(VantageId(it), Level::of(if it < out { each_pps } else { 1e5 })));
+        court.judge.set_maintenance(|vantage| vantage.0 < out);
+        court.hear(out as usize..roster as usize, risen(Axis::Packets, Rise::new(rise_pps, false)));
+        prop_assert_eq!(court.ruling(), (handed_on < 1.0).then_some(Ruling::Attack));
+    }
 }

@@ -95,6 +95,8 @@ pub(crate) struct Learner {
     /// The packets a second of a normal that it has lost, if its judges know.
     pub former_pps: f32,
     pub peaks: Peaks,
+    /// Its router is in maintenance until then, and what it carries meanwhile is no normal.
+    pub out_until: Mono,
 }
 
 impl Learner {
@@ -113,6 +115,11 @@ impl Learner {
 
     pub fn is_alarmed(&self) -> bool {
         self.word.is_some_and(|(_, alarm)| alarm != Alarm::Closed)
+    }
+
+    /// Whether the router was in maintenance at any time of a lesson that ends `now`.
+    fn was_out(&self, now: Mono) -> bool {
+        self.out_until > Mono::default() && now < self.out_until + WARM_UP
     }
 
     /// An order that comes while an alarm is open is dropped.
@@ -142,6 +149,11 @@ impl Learner {
         // An open alarm stands until the judges take it back.
         let alarm = std::mem::replace(&mut self.alarm, word.unwrap_or_default());
         let lesson = std::mem::take(&mut self.lesson);
+        // A link with no normal could not vote when it returns. It may be new, and is better off with any.
+        if limits.is_some() && self.was_out(now) {
+            self.last = None;
+            return None;
+        }
         if std::mem::take(&mut self.flooded) > MOST_FLOODED * all_of(lesson.packets) && limits.is_none() {
             self.last = None;
             return None;

@@ -286,15 +286,22 @@ impl Link {
         }
     }
 
+    /// Its normal stands still until then, whatever is ordered: a drained link must find it again when its traffic returns.
+    pub fn set_maintenance(&mut self, until: Mono) {
+        self.learner.out_until = until;
+    }
+
     /// Takes today's traffic as normal, within two lessons. Nothing happens if an alarm is open, or
     /// opens meanwhile.
     pub fn relearn(&mut self) {
-        self.learner.order();
+        if self.newest >= self.learner.out_until {
+            self.learner.order();
+        }
     }
 
     /// Takes the last lesson as normal at once, on an operator's word that the open alarm is false.
     pub fn force_relearn(&mut self) {
-        let normal = self.learner.latest();
+        let normal = (self.newest >= self.learner.out_until).then(|| self.learner.latest()).flatten();
         self.adopt(normal);
     }
 

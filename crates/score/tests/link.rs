@@ -330,6 +330,25 @@ fn an_order_to_relearn_works_in_calm_and_by_force() {
 }
 
 #[test]
+fn a_link_that_is_drained_in_maintenance_keeps_its_normal_however_long_and_whatever_is_ordered() {
+    const DRAINED: Load = (0.2, 0.0);
+    for (order, ms) in
+        [(Link::relearn as fn(&mut Link), 10_000), (Link::force_relearn, 0), (|_| {}, 12 * 3_600_000)]
+    {
+        let mut player = Player::warm(100.0, 100);
+        player.link.set_maintenance(at(player.ms + 10_000 + ms));
+        player.play(10_000 - 100, DRAINED);
+        order(&mut player.link);
+        player.play(ms, DRAINED);
+        assert!(!player.play(20_000, CALM).contains(&true), "after {ms} ms");
+        player.play(10_000, MIMIC);
+        player.link.relearn();
+        player.play(4000, MIMIC);
+        assert!(player.is_calm(), "it no longer learns");
+    }
+}
+
+#[test]
 fn a_restart_in_mid_flood_never_votes_calm() {
     let cases = [(SYN_FLOOD, Alarm::Class), (MIMIC, Alarm::Volume)];
     for ((flood, alarm), has_baseline) in cases.into_iter().flat_map(|it| [(it, true), (it, false)]) {

@@ -9,6 +9,7 @@ mod notes;
 mod spells;
 mod vantage;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -57,6 +58,8 @@ pub(crate) struct Links {
     /// How many of the next snapshots have been carried by relayed pages.
     carried: u8,
     notes: Notes,
+    /// The routers in maintenance, each with the end of its window.
+    out: BTreeMap<VantageId, Mono>,
     /// When repeated news next asks whether its alarm is open.
     next_question: Mono,
     /// How many links have passed a limit in this round of snapshots, and until when a wave of those may become witnesses.
@@ -112,6 +115,7 @@ impl Links {
             snapshots: 0,
             carried: 0,
             notes: Notes::default(),
+            out: BTreeMap::new(),
             next_question: Mono::default(),
             risen: 0,
             stirring_until: Mono::default(),
@@ -122,6 +126,7 @@ impl Links {
     pub fn succeed(&mut self, old: &mut Self) {
         std::mem::swap(&mut self.spells, &mut old.spells);
         (self.notes, self.next_snapshot) = (old.notes, old.next_snapshot);
+        self.out = std::mem::take(&mut old.out);
     }
 
     pub fn take_router(&mut self, place: usize, old: &mut Self, old_place: usize) {

@@ -1,11 +1,12 @@
 //! What the judges' notes mean for the links.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use floodwatch_model::link::Alarm;
 use floodwatch_model::time::{LEASE, Mono};
-use floodwatch_model::wire::note::{Note, Relearn};
+use floodwatch_model::wire::note::{Maintenance, Note, Relearn};
 use floodwatch_score::Link;
 
 use super::{Links, Vantage};
@@ -69,6 +70,9 @@ impl Links {
                 note.median.into_iter().for_each(|median| link.share_floor(self.roster, median));
             }
         }
+        if !note.is_cut_off {
+            self.follow_maintenance(now, &note.maintenance);
+        }
         if let Some(ordered) = note.relearn.filter(|order| self.notes.is_new(order)) {
             self.notes.relearned = Some(ordered);
             let relearn = if ordered.is_forced { Link::force_relearn } else { Link::relearn };
@@ -82,5 +86,14 @@ impl Links {
             *since = now;
         }
         !note.is_cut_off || now.since(*since) >= self.note_period() * NOTES_AWAITED
+    }
+
+    fn follow_maintenance(&mut self, now: Mono, told: &Maintenance) {
+        let mut ends = BTreeMap::from_iter(self.out.keys().map(|&vantage| (vantage, now)));
+        told.update(now, &mut self.out);
+        ends.extend(&self.out);
+        for (vantage, until) in ends {
+            self.link_of(vantage).into_iter().for_each(|link| link.set_maintenance(until));
+        }
     }
 }

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use floodwatch_model::link::{Abstention, Axis, Rise};
+use floodwatch_model::link::{Abstention, Axis, Level, Rise};
 use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_rule::trim::{honest_most, trimmed};
 
@@ -19,12 +19,22 @@ const EXPLAINED: f32 = 0.8;
 /// A fall and a rise that happen together can be heard this far apart: a lease to confirm the later, and one to report it.
 const TOGETHER: Duration = LEASE.saturating_mul(2);
 
+/// A link that is back to its usual load for less time than this has only wavered, and its fall or rise keeps its date.
+const SETTLED: Duration = Duration::from_secs(10);
+
 /// A link's packets against its normal, when it last said. Silence changes nothing.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) enum Load {
+pub(super) struct Load {
+    change: Change,
+    /// Since when it has been usual again.
+    usual_since: Option<UnixMs>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+enum Change {
     #[default]
     Unheard,
-    Usual,
+    None,
     /// None if this judge did not see it happen.
     Fallen(Option<UnixMs>),
     Risen(UnixMs),
@@ -33,14 +43,18 @@ pub(super) enum Load {
 impl Load {
     pub fn follow(&mut self, now: UnixMs, seat: &Seat, word: Option<&Word>) {
         let has_fallen = word.map_or_else(|| has_vanished(now, seat), |word| fall_in(word).is_some());
-        *self = match (*self, word) {
-            (Self::Unheard, _) if has_fallen => Self::Fallen(None),
-            (Self::Usual | Self::Risen(_), _) if has_fallen => Self::Fallen(Some(now)),
-            (Self::Fallen(_), _) if has_fallen => return,
-            (_, None) => return,
-            (_, Some(word)) if word.anomalous & Axis::Packets.bit() == 0 => Self::Usual,
-            (Self::Risen(_), _) => return,
-            _ => Self::Risen(now),
+        let has_risen = word.is_some_and(|word| word.anomalous & Axis::Packets.bit() != 0);
+        if word.is_none() && !has_fallen {
+            return;
+        }
+        self.usual_since = (!has_fallen && !has_risen).then(|| self.usual_since.unwrap_or(now));
+        self.change = match self.change {
+            Change::Unheard if has_fallen => Change::Fallen(None),
+            Change::None | Change::Risen(_) if has_fallen => Change::Fallen(Some(now)),
+            Change::Unheard | Change::None | Change::Fallen(_) if has_risen => Change::Risen(now),
+            Change::Unheard => Change::None,
+            _ if self.usual_since.is_some_and(|since| now.since(since) >= SETTLED) => Change::None,
+            change => change,
         };
     }
 }
@@ -60,7 +74,7 @@ impl Judge {
         let liars = self.bounds.liars;
         let falls = Vec::from_iter((0..self.seats.len()).filter_map(|place| self.fall_at(now, place)));
         let Some(fell_at) = honest_most(falls.iter().map(|&(at, _)| at), liars) else { return false };
-        let rose_at = |place: usize| if let Load::Risen(at) = self.loads[place] { at } else { now };
+        let rose_at = |place: usize| if let Change::Risen(at) = self.loads[place].change { at } else { now };
         let rises = Vec::from_iter(self.rises_on(now, Axis::Packets).map(|(place, it)| (rose_at(place), it)));
 
         let later = rises.iter().filter(|&&(at, _)| at > fell_at + TOGETHER).map(|&(_, rise)| rise);
@@ -72,9 +86,22 @@ impl Judge {
             && trimmed(lost, liars) > EXPLAINED * trimmed(rises.iter().map(|(_, rise)| rise.pps()), liars)
     }
 
+    /// How many links are in maintenance, if the traffic that they usually carry could explain the `rises` of all packets on
+    /// the others. Their own reports count for nothing. A normal that is not known could be any.
+    pub(super) fn drained_links(&self, rises: impl Iterator<Item = Rise>) -> usize {
+        let out = (0..self.seats.len()).filter(|&place| !self.is_serving[place]);
+        let normals =
+            Vec::from_iter(out.map(|place| self.normals.levels[place].map_or(f32::INFINITY, Level::pps)));
+        let could_explain =
+            || normals.iter().sum::<f32>() > EXPLAINED * trimmed(rises.map(Rise::pps), self.bounds.liars);
+        if !normals.is_empty() && could_explain() { normals.len() } else { 0 }
+    }
+
     /// When the link was seen to fall, and the packets a second that it still lacks.
     fn fall_at(&self, now: UnixMs, place: usize) -> Option<(UnixMs, f32)> {
-        let (seat, Load::Fallen(Some(at))) = (&self.seats[place], self.loads[place]) else { return None };
+        let (seat, Change::Fallen(Some(at))) = (&self.seats[place], self.loads[place].change) else {
+            return None;
+        };
         let pps = match seat.word(now) {
             Some(word) => fall_in(&word)?,
             None => self.normals.levels[place].filter(|_| has_vanished(now, seat))?.pps(),

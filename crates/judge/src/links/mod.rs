@@ -377,10 +377,12 @@ impl Judge {
 
     /// The length of the geometric median. Those not heard count as normal: when routers hand their
     /// traffic to others and fall silent, most of the rest can triple while the cell's sum stays the same.
+    /// So do those in maintenance, if they may have handed on that much.
     fn distance(&mut self, now: Now) -> f32 {
+        let drained = self.drained_links(self.rises_on(now.wall, Axis::Packets).map(|(_, rise)| rise));
         self.scratch.clear();
         self.scratch.extend(self.words.iter().map(|word| word.scores));
-        self.scratch.resize(self.count.serving, 0);
+        self.scratch.resize(self.count.serving + drained, 0);
         self.median = geometric_median(&mut self.scratch);
         let distance = length(self.median);
         self.gauges.on_distance(now.mono, distance);

@@ -31,7 +31,12 @@ impl Judge {
             }
         }
         edges.sort_unstable();
-        let most_links = self.bounds.witnesses_needed.max(self.count.serving / 2 + 1);
+        let are_most = |seats: &BTreeMap<usize, (u32, Rise)>| {
+            let half = |drained| (self.count.serving + drained) / 2;
+            seats.len() >= self.bounds.witnesses_needed
+                && seats.len() > half(0)
+                && seats.len() > half(self.drained_links(seats.values().map(|it| it.1)))
+        };
         // For each axis and seat, how many spells are going on, and the rise of the last to begin.
         let mut witnesses: [BTreeMap<usize, (u32, Rise)>; AXES] = Default::default();
         let (mut floods, mut axes) = (Vec::<PastFlood>::new(), 0);
@@ -42,7 +47,7 @@ impl Judge {
                 ((depth @ 2.., rise), true) => _ = seats.insert(seat, (depth - 1, rise)),
                 _ => {}
             }
-            let is_flooded = axis == Axis::Packets && seats.len() >= most_links
+            let is_flooded = axis == Axis::Packets && are_most(seats)
                 || self.showing(axis, seats.len(), seats.values().map(|it| it.1), 1.0) == Showing::Flood;
             let was_flooded = axes != 0;
             axes = axes & !axis.bit() | (axis.bit() * u8::from(is_flooded));

@@ -1,0 +1,13 @@
+# One liar made a service on two links an alarm
+
+**Found by.** A review of the limits.
+
+**How it showed.** In a cell of seven, short UDP to scattered addresses on two links raised an alarm if one liar claimed the same.
+
+**Cause.** Only short UDP that was aimed at one block needed f + 3 witnesses.
+
+**Fix.** All short UDP does. A false attack is worse than a region that reads unknown.
+
+**Cost.** Scattered short UDP on only f + 2 honest links of a small cell reads unknown, and raises no alarm. Aimed short UDP already did.
+
+**Test.** `in_a_small_cell_a_service_on_two_links_and_a_liar_raise_no_alarm`, in the judge.
