@@ -37,6 +37,8 @@ pub struct Stream {
     holes: Holes,
     singles: u32,
     cached_until: Micros,
+    /// When its latest record arrived, and how many milliseconds before its export that record ended.
+    latest_record: (Micros, u32),
     exact: u8,
     /// Whether two of its records have been a fraction of a second apart. Many exporters' times are whole seconds.
     has_fine_times: bool,
@@ -61,6 +63,7 @@ impl Stream {
             holes: Holes::new(now, stamp(message)),
             singles: 0,
             cached_until: 0,
+            latest_record: (0, u32::MAX),
             exact: 0,
             has_fine_times: false,
             held_back_until: 0,
@@ -115,8 +118,12 @@ impl Stream {
             self.has_sections = true;
             return false;
         }
-        let [start, _] = flow.ages_ms.unwrap_or_default();
-        if (flow.packets > 1) | (start > FRESH_MS) {
+        let [start, end] = flow.ages_ms.unwrap_or_default();
+        // A sweep sends a second's flows in any order. Dated as they come, those would all have passed in one moment.
+        let (arrived, before) = std::mem::replace(&mut self.latest_record, (now, end));
+        let older = Micros::from(end.saturating_sub(before)) * MILLISECOND;
+        let is_swept = (arrived == now) & (older > HELD_BACK) && !older.is_multiple_of(SECOND);
+        if (flow.packets > 1) | (start > FRESH_MS) | is_swept {
             (self.singles, self.cached_until) = (0, now + CACHE_MEMORY);
         }
         self.singles = self.singles.saturating_add(1);

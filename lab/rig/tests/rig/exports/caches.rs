@@ -152,3 +152,19 @@ fn limit_pulses_of_the_same_long_flows_become_one_attack() {
     let scene = scene(200.0).checked_every(1999).exporting(0..8, Format::Ipfix, 60.0);
     scene.with(pulses).run().assert_victims([HOST; 3]);
 }
+
+/// Each flow is a single packet, and is exported within two seconds, so no one record shows the cache.
+#[test]
+fn a_cache_of_one_second_does_not_put_new_servers_over_their_ceiling() {
+    let udp = Blend::new(1e5, vec![(1.0, udp(Port::Any, Port::Is(80), [300, 1300]))]);
+    let traffic = |to, pps| flood(Vector::Udp, to, pps).packets(udp.clone()).during(35.0..50.0);
+    for format in [Format::Ipfix, Format::Netflow9] {
+        let scene = Scene::new(50.0).layout(Layout::Single).servers(1).checked_every(999).exporting(
+            0..8,
+            format,
+            1.0,
+        );
+        let servers = traffic("10.2.0.0/16", 4.0 * 3.5e5).scattered(4, 32);
+        scene.with_all([servers, traffic("10.4.0.9", 6e5)]).run().assert_victims(["10.4.0.9"]);
+    }
+}
