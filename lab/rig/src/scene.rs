@@ -69,7 +69,7 @@ impl Scene {
     pub fn new(until_s: f64) -> Self {
         let scenario = Scenario { duration_s: until_s, ..Scenario::parse(PLAIN).expect("a valid scenario") };
         let scene = Self::of(scenario).expect("it has routers, and no fault");
-        Self { until_s, layout: Some(Layout::Twins), listings: Some(Vec::new()), ..scene }
+        Self { until_s, layout: Some(Layout::Twins), listings: Some(Vec::new()), ..scene }.seed(1)
     }
 
     /// A scenario's carrier and traffic, and then calm for as long as its last attacks take to end.
@@ -94,8 +94,10 @@ impl Scene {
         })
     }
 
+    /// `RIG_DRAW=N` gives every scene another seed for each N, to find the tests that pass by luck.
     pub fn seed(self, seed: u64) -> Self {
-        self.scenario(|scenario| scenario.seed = seed)
+        let draw = std::env::var("RIG_DRAW").map_or(0, |it| it.parse::<u64>().expect("RIG_DRAW is a number"));
+        self.scenario(|scenario| scenario.seed = seed.wrapping_add(draw << 32))
     }
 
     pub fn routers(self, count: usize) -> Self {
