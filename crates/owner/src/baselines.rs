@@ -23,11 +23,14 @@ struct Age {
     is_current: bool,
     /// How far its baselines reached before the last interruption.
     known_as_of: UnixMs,
+    /// Whether a guard has just gained it, so that no owner of guards knows all that it carries.
+    needs_its_cells: bool,
 }
 
 impl Ages {
     pub fn set_routers(&mut self, vantages: &[VantageId]) {
-        let unknown = |vantage| Age { vantage, is_current: false, known_as_of: UnixMs(0) };
+        let unknown =
+            |vantage| Age { vantage, is_current: false, known_as_of: UnixMs(0), needs_its_cells: false };
         let age = |&vantage| self.place_of(vantage).map_or(unknown(vantage), |place| self.routers[place]);
         self.routers = vantages.iter().map(age).collect();
     }
@@ -44,7 +47,24 @@ impl Ages {
     }
 
     pub fn set_current(&mut self, vantage: VantageId) {
-        self.place_of(vantage).into_iter().for_each(|place| self.routers[place].is_current = true);
+        if let Some(router) = self.place_of(vantage).map(|place| &mut self.routers[place]) {
+            (router.is_current, router.needs_its_cells) = (true, false);
+        }
+    }
+
+    pub fn ask_its_cell(&mut self, vantage: VantageId) {
+        if let Some(place) = self.place_of(vantage) {
+            self.routers[place] =
+                Age { vantage, is_current: false, known_as_of: UnixMs(0), needs_its_cells: true };
+        }
+    }
+
+    /// A cell's owner may have learned a flood that only a guard can confirm, so its baselines are the guards' last choice.
+    pub fn takes(&self, vantage: VantageId, are_cells: bool) -> bool {
+        self.place_of(vantage).map(|place| self.routers[place]).is_some_and(|it| match are_cells {
+            true => it.needs_its_cells || it.known_as_of == UnixMs(0),
+            false => !it.needs_its_cells,
+        })
     }
 
     pub fn dates(&self, learned_until: UnixMs) -> Vec<(VantageId, UnixMs)> {

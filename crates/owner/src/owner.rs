@@ -108,7 +108,7 @@ impl Owner {
                 shards,
             )
         });
-        tracker.set_groups(&roster, decided);
+        tracker.set_groups(self.playback.clock(), &roster, decided);
         tracker.set_spread(spread);
         self.watcher.cell = cell;
         self.watcher.set_routers(roster.routers.len());
@@ -133,6 +133,7 @@ impl Owner {
         self.watcher.set_config(self.playback.clock(), version);
         if let Some(tracker) = &mut self.tracker {
             tracker.set_prefixes(self.playback.clock(), prefixes);
+            tracker.take_gained_routers().into_iter().for_each(|vantage| self.ages.ask_its_cell(vantage));
             // Notes do not number the maintenance that they tell of, so the fold holds each run against all of it.
             tracker.set_versions(Versions { config: version, maintenance: 0 });
         }
@@ -146,6 +147,9 @@ impl Owner {
     /// The routers at these places are read from senders whose lists lack addresses.
     pub(crate) fn on_stale_senders(&mut self, now: Mono, routers: &[usize]) {
         self.watcher.on_stale_senders(now, routers);
+        if let Some(tracker) = &mut self.tracker {
+            routers.iter().for_each(|&router| tracker.on_stale_list(now, router));
+        }
     }
 
     /// It weighs the past, from baselines that were right at that time. It is never current.
@@ -333,6 +337,11 @@ impl Owner {
     /// It has been offered all that the servers hold of this router.
     pub fn on_asked_for(&mut self, vantage: VantageId) {
         self.ages.set_current(vantage);
+    }
+
+    /// For the guards' owner: whether the router takes its cell's baselines, or else another guards' owner's.
+    pub(crate) fn takes_baselines(&self, vantage: VantageId, are_cells: bool) -> bool {
+        self.ages.takes(vantage, are_cells)
     }
 
     /// Gives the routers that take these baselines. `snapshot` is read only if there are any.

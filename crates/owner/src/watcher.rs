@@ -12,7 +12,7 @@ use floodwatch_model::time::{Mono, TICK_MS};
 use floodwatch_rule::trim::honest_most;
 use floodwatch_stream::STALL;
 use floodwatch_stream::time::{Ms, millis, mono};
-use floodwatch_tracker::Tracker;
+use floodwatch_tracker::{Thinning, Tracker};
 
 /// Time is judged in slices of this length at most.
 const SLICE_MS: Ms = 2 * TICK_MS as Ms;
@@ -113,11 +113,13 @@ impl Watcher {
     /// How many routers were heard badly or not at all. None if a flood may have entered through unheard ones alone.
     fn missed_routers(&self, tracker: &Tracker, slice: &Range<Ms>) -> Option<u32> {
         let (mut heard, mut unheard, mut missed) = (0, 0, 0);
-        for (place, coverage, is_thinned) in tracker.coverage(mono(slice.start)) {
-            let is_heard = self.stale_until[place] <= slice.start && coverage.heard_ms(slice.clone()) > 0;
+        for (place, coverage, thinning) in tracker.coverage(mono(slice.start)) {
+            let is_heard = self.stale_until[place] <= slice.start
+                && coverage.heard_ms(slice.clone()) > 0
+                && thinning != Thinning::Blinding;
             let is_whole = 4 * coverage.vouched_ms(slice.clone()) >= 3 * (slice.end - slice.start);
             *if is_heard { &mut heard } else { &mut unheard } += 1;
-            missed += u32::from(!is_heard || !is_whole || is_thinned);
+            missed += u32::from(!is_heard || !is_whole || thinning != Thinning::None);
         }
         (unheard <= tracker.liars() && heard > tracker.liars()).then_some(missed)
     }

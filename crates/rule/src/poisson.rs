@@ -47,6 +47,15 @@ fn a_difference_says_less_the_shorter_the_baseline() {
     assert_eq!(nats, [5.0, 17.0, 24.0]);
 }
 
+/// The log-likelihood ratio that the `samples` have a lower rate than the `expected` ones. It is zero if they are no fewer.
+pub fn shortfall_nats(samples: f32, expected: f32) -> f32 {
+    match samples {
+        _ if samples >= expected => 0.0,
+        0.0 => expected,
+        _ => (expected - samples + samples * (samples / expected).ln()).max(0.0),
+    }
+}
+
 /// The log-likelihood ratio that two kinds of sample come in other proportions in `one` lot than in the `other`.
 pub fn change_of_mix_nats(one: [f32; 2], other: [f32; 2]) -> f32 {
     let nats = |lot: [f32; 2]| {

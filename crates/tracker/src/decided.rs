@@ -21,6 +21,12 @@ impl Decided {
         *self == Self::Cell
     }
 
+    /// None in a cell's own tracker.
+    pub fn cell_of(&self, router: VantageId) -> Option<CellId> {
+        let Self::SpanningGuards { cells } = self else { return None };
+        cells.get(&router).copied()
+    }
+
     pub fn has_guard(&self, guard: &Guard) -> bool {
         let Self::SpanningGuards { cells } = self else { return true };
         guard.vantages.windows(2).any(|pair| cells.get(&pair[0]) != cells.get(&pair[1]))

@@ -2,9 +2,11 @@
 //!
 //! Nothing else in the tracker is derived from the whole list, so a change costs only as much as what has changed.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use floodwatch_model::groups::{self, Limits, PrefixList};
+use floodwatch_model::names::VantageId;
 pub use floodwatch_stream::listing::Listed;
 use floodwatch_stream::listing::Lookup;
 use ipnet::IpNet;
@@ -26,6 +28,8 @@ pub struct Terms {
 pub struct Listings {
     pub list: Arc<PrefixList>,
     pub decided: Decided,
+    /// The prefixes that wait for [their cells' baselines](crate::inheritance). Sorted, and none lies in another.
+    pub awaited: Arc<[Prefix]>,
 }
 
 impl Listings {
@@ -45,6 +49,28 @@ impl Listings {
             limits,
             groups: guards.map(Group::of).chain(self.decided.has_cell().then_some(Group::Cell)).collect(),
         })
+    }
+
+    /// Whether any address of the key waits for its cell's baselines.
+    pub fn awaits_baselines(&self, key: Prefix) -> bool {
+        let first = self.awaited.partition_point(|it| it.last() < key.first());
+        self.awaited.get(first).is_some_and(|it| it.first() <= key.last())
+    }
+
+    /// The routers of a prefix's spanning guards whose cells did not relay it under the `former` list, which protected it.
+    pub fn routers_gained(&self, former: &Self, prefix: Prefix) -> Vec<VantageId> {
+        let (Some(before), Some(routers)) = (former.spanning_routers(prefix), self.spanning_routers(prefix))
+        else {
+            return Vec::new();
+        };
+        let cells = BTreeSet::from_iter(before.filter_map(|it| former.decided.cell_of(it)));
+        routers.filter(|&it| former.decided.cell_of(it).is_none_or(|cell| !cells.contains(&cell))).collect()
+    }
+
+    /// None if the prefix is not protected, or if this is a cell's tracker.
+    fn spanning_routers(&self, prefix: Prefix) -> Option<impl Iterator<Item = VantageId>> {
+        let (_, guards) = Listed::in_list(&self.list, prefix).filter(|_| !self.decided.has_cell())?;
+        Some(guards.iter().filter(|it| self.decided.has_guard(it)).flat_map(|it| it.vantages.iter().copied()))
     }
 
     /// None if all addresses of `block` have the same longest prefix.
@@ -78,6 +104,11 @@ impl Listings {
     /// The prefixes whose rows differ in `next`.
     pub fn changes(&self, next: &Self) -> Vec<Prefix> {
         floodwatch_stream::listing::changes(&self.list, &next.list)
+    }
+
+    /// Whether any tracker watches it, if not this one.
+    pub fn is_protected(&self, prefix: Prefix) -> bool {
+        Listed::in_list(&self.list, prefix).is_some()
     }
 
     /// An exempt prefix is not.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use branches::prefetch_read_data;
 use floodwatch_model::groups::Tolerance;
 use floodwatch_model::names::VantageId;
+use floodwatch_model::time::{LEASE, REVISION_TAKES};
 use floodwatch_rule::trim::honest_most;
 pub use floodwatch_stream::intake::RouterIndex;
 use rustc_hash::FxHashMap;
@@ -13,7 +14,7 @@ use rustc_hash::FxHashMap;
 use crate::coverage::{Caches, CoverageHistory};
 use crate::intake::Summary;
 use crate::sampling::FINEST_WEIGHT;
-use crate::thresholds::{LEAST_LEARNED_MS, REFINED_FACTOR};
+use crate::thresholds::{BLINDING_THINNING_FACTOR, LEAST_LEARNED_MS, REFINED_FACTOR};
 use crate::time::{LATEST_MS, LONG_AGO, LONGEST_WINDOW_MS, Ms, PROMPT_MS, seconds};
 
 /// A baseline's recent mean is that of about this long.
@@ -24,6 +25,8 @@ pub const MANY_LIARS: usize = 128;
 pub const WARM_MS: Ms = 6400;
 /// A key with enough traffic to pass for a flood is picked within this long.
 pub const PICKING_MS: Ms = 5000;
+/// A sender has [`REVISION_TAKES`] to follow a new prefix list, and its pages must then show that it has not.
+const STALE_UNNOTICED_MS: Ms = (REVISION_TAKES.as_millis() + LEASE.as_millis()) as Ms;
 /// For how many seconds back a key can ask how much of a router's time had been learned.
 const LEARNING_HISTORY: usize = 64;
 /// A prompt router's samples become learnable so many seconds after they passed.
@@ -38,6 +41,15 @@ pub enum Standing {
     Maintenance,
     /// It has left the cell. It gets its place back if it returns.
     Departed,
+}
+
+/// What its owner's overload has done to a router's samples.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Thinning {
+    None,
+    Slight,
+    /// A flood that would have had a name may have had none.
+    Blinding,
 }
 
 // What a delivery touches lies in the first cache line, and so does what learning asks of a sample's router.
@@ -74,6 +86,8 @@ pub struct Router {
     past_weights: [f32; UNLEARNED_S],
     /// The last time at which loss or thinning had left its longest window short of samples.
     pub lacked_samples_at: Ms,
+    /// When its sender's prefix list last lacked addresses. It dropped the samples of all that were listed in that time.
+    stale_list: Range<Ms>,
 }
 
 impl Router {
@@ -97,6 +111,7 @@ impl Router {
             learnable_weight: 0.0,
             past_weights: [0.0; _],
             lacked_samples_at: LONG_AGO,
+            stale_list: LONG_AGO..LONG_AGO,
         }
     }
 
@@ -122,10 +137,17 @@ impl Router {
         self.coverage.heard_ms(self.learnable_until..self.coverage.complete_until() - PICKING_MS)
     }
 
-    /// How much of its time after `from` has become learnable.
+    /// From when it has shown the addresses that have been watched `from` that time on.
+    #[inline]
+    pub fn shows_from(&self, from: Ms) -> Ms {
+        if self.stale_list.contains(&from) { self.stale_list.end } else { from }
+    }
+
+    /// How much of its time has become learnable, for addresses that have been watched `from` that time on.
     #[inline]
     pub fn exposure_since(&self, from: Option<Ms>) -> Ms {
-        from.map_or(Ms::MAX, |from| self.coverage.heard_ms(from..self.learnable_until)).min(self.exposure_ms)
+        let heard_ms = |from| self.coverage.heard_ms(self.shows_from(from)..self.learnable_until);
+        from.map_or(Ms::MAX, heard_ms).min(self.exposure_ms)
     }
 
     /// Takes a sampling weight as the one that its baselines were learned at.
@@ -191,6 +213,14 @@ impl Router {
         if self.thinned_at > time { self.thinned_weight } else { 0.0 }
     }
 
+    pub fn thinning_since(&self, time: Ms) -> Thinning {
+        match self.thinned_weight_since(time) {
+            0.0 => Thinning::None,
+            weight if weight > BLINDING_THINNING_FACTOR * self.learned_weight() => Thinning::Blinding,
+            _ => Thinning::Slight,
+        }
+    }
+
     /// Whether overload has thinned any of the samples that a baseline remembers.
     pub fn was_lately_thinned(&self, now: Ms) -> bool {
         self.thinned_at > now - MEMORY_MS
@@ -248,11 +278,15 @@ pub struct Routers {
     doubt_per_s: f32,
     /// The last [second](Self::second) in which more routers than can lie [lacked samples](Router::lacked_samples_at).
     pub lacked_samples_second: Option<u32>,
+    /// Whether overload has [blinded](Thinning::Blinding) more routers than can lie in the last second.
+    pub are_blinded: bool,
     /// The oldest watermark of any router in service.
     pub all_complete_until: Ms,
     pub caches: Caches,
     /// Whether the tracker has stalled, and no watermark has moved since.
     pub are_marks_stale: bool,
+    /// The time in which any sender's prefix list has lately lacked addresses.
+    stale_lists: Range<Ms>,
 }
 
 impl Routers {
@@ -263,6 +297,7 @@ impl Routers {
             tolerance,
             doubt_per_s: 1.0,
             lacked_samples_second: None,
+            are_blinded: false,
             roster: 0,
             liars: 0,
             second: 0,
@@ -279,6 +314,7 @@ impl Routers {
             all_complete_until: LONG_AGO,
             caches: Caches::default(),
             are_marks_stale: false,
+            stale_lists: LONG_AGO..LONG_AGO,
         }
     }
 
@@ -338,6 +374,20 @@ impl Routers {
     #[inline]
     pub fn liars(&self) -> usize {
         self.liars
+    }
+
+    /// The router is read from a sender whose prefix list lacks addresses.
+    pub fn on_stale_list(&mut self, now: Ms, router: RouterIndex) {
+        let extend = |stale: &mut Range<Ms>, within_ms: Ms| {
+            *stale = if now <= stale.end + within_ms { stale.start } else { now - STALE_UNNOTICED_MS }..now;
+        };
+        extend(&mut self[router].stale_list, STALE_UNNOTICED_MS);
+        extend(&mut self.stale_lists, MEMORY_MS);
+    }
+
+    /// Whether some router may have begun to show only lately the addresses that have been watched `from` that time on.
+    pub fn have_lately_lacked(&self, from: Ms) -> bool {
+        self.stale_lists.contains(&from) && self.learnable_until < self.stale_lists.end + MEMORY_MS
     }
 
     pub fn has_many_liars(&self) -> bool {
@@ -462,6 +512,9 @@ impl Routers {
         // Floats that are not negative sort as their bits do.
         let finer = honest_most(finer.into_iter().map(f32::to_bits), self.liars).map_or(1.0, f32::from_bits);
         self.learned_finer[next] = self.learned_finer[last] + f64::from(finer.ln());
+        let is_blinded =
+            |it: &&Router| it.is_in_service() && it.thinning_since(at - 1000) == Thinning::Blinding;
+        self.are_blinded = self.all.iter().filter(is_blinded).count() > self.liars;
         if lacking > self.liars {
             self.lacked_samples_second = Some(self.second);
         }

@@ -16,12 +16,13 @@ use floodwatch_stream::listing::ListingCache;
 use crate::cell::Cell;
 use crate::coverage::CoverageHistory;
 use crate::decided::Decided;
+use crate::inheritance::Inheritance;
 use crate::intake::{Intake, Summary, Survivor};
 use crate::listings::Listings;
 use crate::prefix::Prefix;
 use crate::removals::Removals;
 use crate::report::Report;
-use crate::routers::{RouterIndex, Routers, Standing};
+use crate::routers::{RouterIndex, Routers, Standing, Thinning};
 use crate::shard::Context;
 use crate::shard::haste::Haste;
 use crate::shards::{Shards, Spread};
@@ -71,6 +72,7 @@ pub struct Tracker {
     /// By the routers' places in the roster.
     indices: Vec<Option<RouterIndex>>,
     removals: Removals,
+    inheritance: Inheritance,
     /// For [`Self::on_delivery`].
     intake: Intake,
     listed: ListingCache,
@@ -96,7 +98,7 @@ impl Tracker {
         Settings { cell, roster, prefixes, memory_bytes, seed, clock }: Settings,
         shards: usize,
     ) -> Self {
-        let listings = Listings { list: prefixes, decided: Decided::Cell };
+        let listings = Listings { list: prefixes, decided: Decided::Cell, awaited: Arc::default() };
         let mut tracker = Self {
             intake: Intake::new(listings.list.clone(), seed),
             listed: ListingCache::default(),
@@ -110,6 +112,7 @@ impl Tracker {
                 has_old_baselines: false,
             },
             removals: Removals::default(),
+            inheritance: Inheritance::default(),
             indices: Vec::new(),
             shards: Shards::new(shards, memory_bytes, seed),
             polled_at: None,
@@ -127,14 +130,22 @@ impl Tracker {
     /// The routers that stay keep all that is known of them. A new one is cold until it has been learned, or
     /// [restored](Self::restore).
     pub fn set_roster(&mut self, roster: &Roster) {
-        self.set_groups(roster, self.cell.listings.decided.clone());
+        self.set_groups(mono(self.cell.now), roster, self.cell.listings.decided.clone());
     }
 
     /// The same, with other groups to decide.
-    pub fn set_groups(&mut self, roster: &Roster, decided: Decided) {
-        let routers = &mut self.cell.routers;
+    pub fn set_groups(&mut self, now: Mono, roster: &Roster, decided: Decided) {
+        self.cell.set_time(now);
+        let Cell { now, routers, listings, .. } = &mut self.cell;
         self.indices = routers.enrol(&roster.routers);
-        (routers.roster, self.cell.listings.decided) = (roster.routers.len(), decided);
+        let former = listings.clone();
+        (routers.roster, listings.decided) = (roster.routers.len(), decided);
+        if former.decided.has_cell() && !listings.decided.has_cell() {
+            self.inheritance.on_start(*now, listings, &roster.routers);
+        } else if former.decided != listings.decided {
+            let rows = Vec::from_iter(former.list.iter().map(|row| row.net.into()));
+            self.inheritance.on_edit(*now, &former, listings, &rows);
+        }
         self.listed.forget(Prefix::default());
         routers.tolerance = roster.tolerance;
         routers.summarize();
@@ -148,10 +159,24 @@ impl Tracker {
         let next = Listings { list: prefixes, ..self.cell.listings.clone() };
         let former = std::mem::replace(&mut self.cell.listings, next);
         self.intake.set_prefixes(self.cell.listings.list.clone());
-        let (context, changes) = (self.cell.context(), former.changes(&self.cell.listings));
+        let changes = former.changes(&self.cell.listings);
+        self.inheritance.on_edit(self.cell.now, &former, &mut self.cell.listings, &changes);
+        let context = self.cell.context();
         changes.iter().for_each(|&prefix| self.listed.forget(prefix));
         let former = self.removals.on_edit(context, &changes, former, &self.shards);
         self.shards.relist(context, &former);
+    }
+
+    /// The routers that its guards have gained since the last call. [Restore](Self::restore) their cells' baselines soon.
+    pub fn take_gained_routers(&mut self) -> Vec<VantageId> {
+        std::mem::take(&mut self.inheritance.unasked)
+    }
+
+    /// The router is read from a sender whose prefix list lacks addresses. It learns nothing of those meanwhile.
+    pub fn on_stale_list(&mut self, now: Mono, router: usize) {
+        self.indices[router]
+            .into_iter()
+            .for_each(|index| self.cell.routers.on_stale_list(millis(now), index));
     }
 
     /// These routers count for nothing, learn nothing and hold nothing open.
@@ -234,6 +259,10 @@ impl Tracker {
     pub fn poll(&mut self, now: Mono, ids: &mut RunIds, mut emit: impl FnMut(Report)) {
         self.cell.set_time(now);
         let now = self.cell.now;
+        let unknown = self.inheritance.give_up(now, &mut self.cell.listings);
+        if self.cell.routers.is_warm() {
+            unknown.into_iter().for_each(|prefix| self.shards.make_cold(self.cell.context(), prefix));
+        }
         let Some(polled_at) = self.polled_at.as_mut() else { return };
         let is_first = *polled_at == Ms::MIN;
         if std::mem::replace(polled_at, now) <= now - millis(Mono(LEASE)) {
@@ -290,9 +319,11 @@ impl Tracker {
     }
 
     /// Any flood in the samples that had arrived by then has been reported as a run, or is too thin to be named yet.
-    /// None while it cannot tell: just after a start or a stall, or if only the lack of a baseline excuses some traffic.
+    /// None while it cannot tell: just after a start or a stall, if only the lack of a baseline excuses some traffic, or if
+    /// overload leaves it too few samples.
     pub fn calm_until(&self) -> Option<Mono> {
-        self.shards.outlooks().map(|it| it.calm_until).min()?.map(mono)
+        let until = self.shards.outlooks().map(|it| it.calm_until).min()?;
+        until.filter(|_| !self.cell.routers.are_blinded).map(mono)
     }
 
     /// Since when samples have waited to be weighed. None if the last poll left none.
@@ -310,16 +341,16 @@ impl Tracker {
         self.cell.routers.liars()
     }
 
-    /// For each router in service: its place in the roster, what was heard of it, and whether its samples have been
+    /// For each router in service: its place in the roster, what was heard of it, and how far its samples have been
     /// thinned `since` that time.
-    pub fn coverage(&self, since: Mono) -> impl Iterator<Item = (usize, &CoverageHistory, bool)> + Clone {
+    pub fn coverage(&self, since: Mono) -> impl Iterator<Item = (usize, &CoverageHistory, Thinning)> + Clone {
         let routers = self
             .indices
             .iter()
             .enumerate()
             .filter_map(|(place, it)| Some((place, &self.cell.routers[(*it)?])));
         let serving = routers.filter(|(_, router)| router.is_in_service());
-        serving.map(move |(place, it)| (place, &it.coverage, it.thinned_weight_since(millis(since)) > 0.0))
+        serving.map(move |(place, it)| (place, &it.coverage, it.thinning_since(millis(since))))
     }
 
     /// Whether it has baselines.
@@ -396,6 +427,7 @@ impl Tracker {
         self.cell.set_time(now);
         let shares = snapshot.restore_routers(&mut self.cell.routers);
         snapshot.restore_keys(self.cell.context(), shares, &mut self.shards);
+        self.inheritance.on_restored(&mut self.cell.listings, snapshot.routers());
     }
 
     pub fn statistics(&self) -> Statistics {

@@ -165,11 +165,20 @@ impl Group {
     }
 
     /// The routers that it has not watched lately take the newest of these baselines. The guards' owner learns only
-    /// their prefixes, so it shares none with a cell's.
+    /// their prefixes, so it gives none to a cell's.
     pub fn offer<'a>(&mut self, now: Now, offered: impl Iterator<Item = &'a Saved>) {
         let own_now = self.owner.clock().date(now.mono);
-        for saved in offered.filter(|it| it.cell.is_some() == self.setup.cell().is_some()) {
-            let dates = saved.dates.iter().map(|&(vantage, date)| (vantage, redate(date, now.wall, own_now)));
+        let of_guards = self.setup.cell().is_none();
+        let mut offered = Vec::from_iter(offered.filter(|it| of_guards || it.cell.is_some()));
+        offered.sort_by_key(|it| it.cell.is_some());
+        for saved in offered {
+            let is_taken =
+                |&&(vantage, _): &&_| !of_guards || self.owner.takes_baselines(vantage, saved.cell.is_some());
+            let dates = saved
+                .dates
+                .iter()
+                .filter(is_taken)
+                .map(|&(vantage, date)| (vantage, redate(date, now.wall, own_now)));
             let taken = self.owner.offer(&Vec::from_iter(dates), || Some(Snapshot::clone(&saved.snapshot)));
             if !taken.is_empty() {
                 (self.saver.copy, self.saver.due, self.saver.is_superseded) = (None, now.mono, true);

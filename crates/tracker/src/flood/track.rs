@@ -587,9 +587,11 @@ impl Track {
         let lag_ms = (scope.now - self.tested_until).clamp(0, 2 * LATEST_MS);
         let (calm_ms, lull_ms) =
             (self.test.calm_needed_ms(self.thresholds(scope)), self.tested_until - self.last_seen);
+        // The fold takes a flood to have lasted until this delay ago. Thinning and loss keep a lull undecided for longer than
+        // its calm should take, and no part of that lull is a sight.
         Progress {
             last_seen: self.last_seen,
-            end_delay_ms: (calm_ms + lag_ms).max(self.earliest_end(scope) - self.last_seen),
+            end_delay_ms: (calm_ms.max(lull_ms) + lag_ms).max(self.earliest_end(scope) - self.last_seen),
             is_end_overdue: self.may_be_overdue_at(scope.now - (calm_ms - LEAST_CALM_MS))
                 && 2 * lull_ms > calm_ms
                 && lag_ms > 2 * KEEN_MS

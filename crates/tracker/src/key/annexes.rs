@@ -30,7 +30,8 @@ pub struct Annex {
 
 impl Annex {
     fn is_measured(&self, until: Ms, router: RouterIndex, routers: &Routers) -> bool {
-        routers[router].coverage.most_heard_ms(self.since..until) >= MEASURED_MS
+        let router = &routers[router];
+        router.coverage.most_heard_ms(router.shows_from(self.since)..until) >= MEASURED_MS
     }
 }
 

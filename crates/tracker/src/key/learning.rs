@@ -49,7 +49,9 @@ impl Key {
         self.baselines.learned_second = since.max(routers.second);
         self.baselines.exposure_ms += heard_ms;
         let exposure_ms = self.baselines.exposure_ms;
-        self.baselines.watched_from.take_if(|_| exposure_ms > 2 * MEMORY_MS);
+        self.baselines
+            .watched_from
+            .take_if(|from| exposure_ms > 2 * MEMORY_MS && !routers.have_lately_lacked(*from));
         self.baselines.relearning.take_if(|it| now > it.from + 2 * MEMORY_MS);
         let distrusted = self.distrusted.clone();
         // A flood that too few routers have shown waits for the slowest cache, which may confirm it.
@@ -154,7 +156,8 @@ impl Key {
             #[inline(always)]
             |entry| {
                 let &Entry { router, at, weight, class, length, destination, .. } = entry;
-                let was_watched = !is_newly_watched || Some(at) > watched_from(class);
+                let was_watched = !is_newly_watched
+                    || Some(at) > watched_from(class).map(|it| routers[router].shows_from(it));
                 if was_watched && routers[router].coverage.was_heard_at(at) {
                     let position = Position::of(cuts, destination);
                     by_router.add(router, Learnable { weight, class, length, position });

@@ -2,7 +2,8 @@
 //!
 //! A rise is weighed whenever its samples have grown by a fixed share. A liar can swell that count, so new samples
 //! also wait no longer than a part of each window. Either way a sample is weighed a bounded number of times.
-//! What is close to a name is weighed as soon as it can have one, so that the luck of a schedule does not date it.
+//! What is close to a name is weighed as soon as it can have one, so that the luck of a schedule does not date it. A rise that
+//! stops gets a last look in all windows, so that no schedule loses a short flood.
 
 use std::ops::{Deref, DerefMut};
 use std::sync::LazyLock;
@@ -31,6 +32,8 @@ const WAIT_MS_PER_SAMPLE: Ms = 2;
 /// How often a window is weighed in its own length, while the rise is younger than two of it, and afterwards.
 const KEEN_TIMES: Ms = 6;
 const STEADY_TIMES: Ms = 3;
+/// A rise gets its last look once it has had no sample for this long.
+const LAST_LOOK_MS: Ms = 2 * WINDOWS_MS[0];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Turn {
@@ -84,6 +87,8 @@ pub struct Rise {
     pub has_grown: bool,
     /// Whether a late sample has come since then. Any window may have been filled at once.
     pub has_late_news: bool,
+    /// Whether its latest samples have been weighed, but not in the longer windows.
+    pub awaits_last_look: bool,
     weighed_at: [Ms; WINDOWS_MS.len()],
     /// The time of the earliest sample that has found its gauge full since the last weighing.
     news_from: Ms,
@@ -121,6 +126,7 @@ impl Default for Rise {
             is_doubted: false,
             has_grown: false,
             has_late_news: false,
+            awaits_last_look: false,
             weighed_at: [LONG_AGO; _],
             news_from: Ms::MAX,
             was_suspect: false,
@@ -231,6 +237,7 @@ impl Rise {
     /// Whether it should be weighed out of turn, because a narrower key is about to name a part of it.
     pub fn is_worth_asking(&self, now: Ms) -> bool {
         self.turn != Turn::Idle
+            && !self.awaits_last_look
             && match self.is_ripening {
                 true => now >= self.rests_until,
                 false => self.has_news() || now >= self.rests_until && self.samples < MANY_SAMPLES,
@@ -262,7 +269,7 @@ impl Rise {
             (self.since, self.samples, self.weighed_samples) = (now, 0, 0);
         }
         (self.latest_at, self.news_from) = (now, self.news_from.min(entry.at));
-        self.samples = self.samples.saturating_add(1);
+        (self.samples, self.awaits_last_look) = (self.samples.saturating_add(1), false);
         self.router_bits |= 1 << (entry.router % 64);
         self.floor_s += floor_seconds(entry.weight, entry.length);
         self.has_outlasted |= self.is_ripening
@@ -300,6 +307,7 @@ impl Rise {
         let waited_ms = now - self.weighed_at[WINDOWS_MS.len() - 1];
         let is_cheap = logged.is_some_and(|logged| waited_ms >= logged as Ms * WAIT_MS_PER_SAMPLE);
         if is_cheap
+            || self.awaits_last_look
             || self.has_late_news
             || self.is_doubted
             || self.unconfirmed.is_some_and(|unconfirmed| now >= unconfirmed.report_at)
@@ -340,10 +348,17 @@ impl Rise {
         }
     }
 
+    /// Call it after a weighing that left windows out. It gives when they are weighed, unless another sample comes first.
+    pub fn await_last_look(&mut self) -> Ms {
+        let due = self.rests_until.max(self.latest_at + LAST_LOOK_MS);
+        (self.turn, self.awaits_last_look) = (Turn::Due(due), true);
+        due
+    }
+
     /// `unripe_ms` is how much longer a flood must last, if that is all that it lacks. It is negative once the flood
     /// lacks only the datagrams that show it.
     pub fn on_weighed(&mut self, now: Ms, windows: usize, rest_ms: Ms, unripe_ms: Option<Ms>) {
-        (self.turn, self.queued_at) = (Turn::Idle, None);
+        (self.turn, self.queued_at, self.awaits_last_look) = (Turn::Idle, None, false);
         self.weighed_samples = self.samples;
         self.floor_s = 0.0;
         (self.has_late_news, self.news_from) = (false, Ms::MAX);

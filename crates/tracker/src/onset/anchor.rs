@@ -90,9 +90,12 @@ impl Weighing<'_> {
     /// The windows of a thin or lasting rise end with its latest sample. If they ended now, a twin that looked 10 ms
     /// later would find another rate, and a slow ramp's next chance is seconds away.
     ///
-    /// So do those of a rise that has stopped while it waited for its turn. Overload then delays a flood, but loses none.
+    /// So do those of a rise that has stopped while it waited for its turn or its last look. Overload then delays a flood, but
+    /// loses none.
     fn present(&self) -> Ms {
-        let unseen_ms = self.key.rise.waited_ms(self.now).min(self.now - self.key.rise.latest_at);
+        let rise = &self.key.rise;
+        let waited_ms = if rise.awaits_last_look { Ms::MAX } else { rise.waited_ms(self.now) };
+        let unseen_ms = waited_ms.min(self.now - rise.latest_at);
         if unseen_ms > POLL_LAG_MS {
             return self.now - unseen_ms;
         }

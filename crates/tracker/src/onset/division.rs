@@ -37,6 +37,7 @@ pub fn find<'a>(block: &Evidence<'a>, demand: &Demand, outcome: &mut Outcome) ->
     let (window, key) = (block.window, block.window.of.key);
     let division = divide(block, demand);
     outcome.wants_finer_samples |= block.clone().unexcused().is_worth_finer_samples(demand);
+    outcome.wants_finer_samples |= is_trimmed_thin(block, demand);
     if division.is_close {
         outcome.wants_finer_samples |= division.is_thin && window.of.is_warm();
         outcome.fall_short(window, UNDECIDED_SHORTFALL_SHARE);
@@ -62,6 +63,18 @@ pub fn find<'a>(block: &Evidence<'a>, demand: &Demand, outcome: &mut Outcome) ->
         return division.carpets;
     }
     carpets
+}
+
+/// Whether the block has a rise of which the loudest routers have most samples. Where dozens are left out, what is left
+/// of a thinned carpet shows too few addresses, and liars' excuses weigh twice as much.
+fn is_trimmed_thin(block: &Evidence, demand: &Demand) -> bool {
+    let Window { of: weighing, liars, .. } = *block.window;
+    let [trimmed, all] = [liars, 0].map(|loudest| block.sum(loudest, |it| it.samples));
+    2.0 * trimmed < all
+        && trimmed < (THIN_SAMPLES + liars) as f32
+        && weighing.is_warm()
+        && !tiers::is_service(block.shape())
+        && block.clone().unexcused().stands(Trust { loudest: liars, liars }, demand)
 }
 
 /// A quiet part needs fewer samples than its block. If the block too has far more than tripled since the part began, it

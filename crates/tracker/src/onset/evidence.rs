@@ -2,7 +2,7 @@
 
 use floodwatch_model::explain::Reason;
 use floodwatch_model::shape::{Class, Shape, Size};
-use floodwatch_rule::poisson::{Count, by_chance, rise_nats};
+use floodwatch_rule::poisson::{Count, by_chance, rise_nats, shortfall_nats};
 use floodwatch_rule::sieve::{self, Sieve, Sorted};
 use floodwatch_rule::tiers::{self, Demand, FLOOR};
 use floodwatch_rule::trim::{excess, excess_of_each, trimmed};
@@ -16,8 +16,8 @@ use crate::prefix::Prefix;
 use crate::routers::Router;
 use crate::sampling::{Breadth, SamplingPolicy};
 use crate::thresholds::{
-    AMONG_OTHERS_SHARE, PROMISING_SAMPLES, RARE_ANSWERS_SHARE, REFINED_FACTOR, RISE, RISEN_SHARE,
-    YOUNG_BASELINE_MS,
+    AMONG_OTHERS_SHARE, DOWNLOADS_PER_HANDSHAKE, PROMISING_SAMPLES, PROXY_NATS, RARE_ANSWERS_SHARE,
+    REFINED_FACTOR, RISE, RISEN_SHARE, YOUNG_BASELINE_MS,
 };
 
 #[derive(Clone, Copy)]
@@ -563,6 +563,23 @@ impl<'a> Evidence<'a> {
         let explained =
             self.sum(self.window.liars, |router| pps_of(router.explained, router.own.router.weight));
         (explained - pps_of(self.shared_credit, self.window.of.routers.typical_weight)).max(0.0)
+    }
+
+    /// How many times its samples it takes to tell a host's SYN-ACKs from those of a proxy's short connections. Downloads
+    /// are thinned far more, so dozens of handshakes can come with none.
+    pub fn times_to_rule_out_a_proxy(&self, loudest: usize) -> f32 {
+        if self.shape() != Shape::Only(Class::SynAck) || !self.victim.is_host() {
+            return 0.0;
+        }
+        let weight_of = self.window.weights_of(Class::Download);
+        let as_downloads = |loudest, samples: fn(&RouterEvidence) -> f32| {
+            self.sum(loudest, |it| samples(it).max(0.0) * it.weight / weight_of(it.own.router.weight))
+        };
+        let [sure, all] = [loudest, 0]
+            .map(|it| as_downloads(it, |it| it.explained) / self.sieve.explained_by(Class::Download));
+        // A proxy's only sample of a download is always at its loudest router.
+        let seen = all.min(sure + 1.0);
+        PROXY_NATS / shortfall_nats(seen, DOWNLOADS_PER_HANDSHAKE * as_downloads(loudest, |it| it.excess()))
     }
 
     /// Whether a block has a rise in one of the shapes of TCP that take many samples, and little explains it so far.

@@ -39,14 +39,13 @@ use self::evidence::{Evidence, Trust};
 use self::finding::Finding;
 use self::parts::VictimFloods;
 use self::trial::Ruling;
-use self::unnamed::UnnamedBlock;
 use self::window::Window;
 use crate::baseline::doubt_per_s;
 use crate::claim::Role;
 use crate::classes::ClassSet;
 use crate::key::Key;
 use crate::key::edges::Side;
-use crate::key::naming::Undecided;
+use crate::key::naming::{Fringe, Undecided};
 use crate::listings::Terms;
 use crate::routers::{RouterIndex, Routers};
 use crate::thresholds::{LEAST_LEARNED_MS, POLL_LAG_MS, SUSPECT_WINDOW_MS};
@@ -77,7 +76,9 @@ pub struct Outcome {
     pub confirmed: Vec<Finding>,
     pub unconfirmed: Option<Finding>,
     /// A block that passes as a whole, while no prefix in it does. It is sought together with unconfirmed floods.
-    pub unnamed: Option<UnnamedBlock>,
+    pub unnamed: Option<Finding>,
+    /// As [`division::ranges_in`] gives them. They are sought then too.
+    pub ranges: Vec<Fringe>,
     /// The carpets that may go on beyond the edge of their /16 or /32. They are sought then too.
     pub sides: Vec<Side>,
     /// The routers whose samples are an unconfirmed flood all by themselves.
@@ -266,7 +267,7 @@ fn weigh_window(window: &Window, risen: ClassSet, outcome: &mut Outcome) {
         }
         let seeks_unnamed = window.of.seeks_unconfirmed && !evidence.victim.is_host();
         if seeks_unnamed && outcome.unnamed.is_none() {
-            outcome.unnamed = evidence.as_unnamed_block(&demand);
+            evidence.seek_unnamed(&demand, outcome);
             outcome.sides.extend(division::sides_at_edges(&evidence, &demand));
         }
     }

@@ -165,8 +165,9 @@ impl Window<'_> {
             let packets = own.entries.iter().map(|entry| faded(entry.weight, self.of.now - entry.at));
             let packets = packets.sum::<f32>();
             // The load reaches further back than a short window, so the host counts as if it had always had its rate.
-            let (steady, others) =
-                (packets / (1.0 - faded(1.0, self.length_ms)), own.router.load(self.of.now) - packets);
+            let steady = packets / (1.0 - faded(1.0, self.length_ms));
+            // The load is that of now, so the samples of a window that ended earlier have faded further in it.
+            let others = own.router.load(self.of.now) - faded(packets, self.of.now - self.ends_at);
             !own.router.is_slow && steady > FILLS_LINK_SHARE * (steady + others)
         };
         let most = (self.of.routers.roster / 2).max(self.liars);

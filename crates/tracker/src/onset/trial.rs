@@ -95,6 +95,7 @@ impl Evidence<'_> {
             None => multiple * timing.counted_share(),
         };
         let unexplained = self.unexplained(trust, demand);
+        let samples_needed = samples_needed.max(unexplained * self.times_to_rule_out_a_proxy(trust.loudest));
         let shortfall = f32::max(needed / counted, samples_needed / unexplained) - 1.0;
         if shortfall > 0.0 {
             let reason = match counted < needed {

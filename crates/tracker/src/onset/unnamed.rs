@@ -16,14 +16,12 @@ use floodwatch_rule::trim::{honest_most, trimmed};
 use rustc_hash::FxHashMap;
 
 use super::evidence::{Evidence, Trust};
-use super::finding::Finding;
 use super::timing::Timing;
 use super::trial::Ruling;
 use super::window::{RouterSamples, Window};
-use super::{Weighing, division};
+use super::{Outcome, Weighing, division};
 use crate::baseline::areas::AreaSet;
 use crate::intake::Entry;
-use crate::key::naming::Fringe;
 use crate::prefix::Prefix;
 use crate::thresholds::{BURST_MS, FEWEST_ADDRESSES, RISE};
 use crate::time::{Ms, seconds};
@@ -32,12 +30,6 @@ use crate::time::{Ms, seconds};
 const MOST_CEILINGS: f32 = 2.0;
 /// So many hosts that the traffic has left make a flood that hops. Together they must be as far beyond chance as a rise.
 const FEWEST_HOPS: usize = 2;
-
-pub struct UnnamedBlock {
-    pub flood: Finding,
-    /// As [`division::ranges_in`] gives them.
-    pub ranges: Vec<Fringe>,
-}
 
 /// One router's samples of a host.
 struct Visit {
@@ -92,18 +84,22 @@ struct Hosts {
 
 impl Evidence<'_> {
     /// A block can pass as a whole, or in all the areas together that lie beside its busy ones.
-    pub fn as_unnamed_block(&self, demand: &Demand) -> Option<UnnamedBlock> {
+    pub fn seek_unnamed(&self, demand: &Demand, outcome: &mut Outcome) {
         let Weighing { key, .. } = *self.window.of;
         let risen = self.window.risen_areas(sieve::classes(self.shape())[0]);
         let quiet = risen.filter(|areas| areas.grid.depth == 0);
-        let least = if tiers::is_service(self.shape()) { self.hosts_share() } else { 1.0 };
         // Most rises fail even with all their hosts, which is far cheaper to tell.
-        let whole = (self.could_stand(demand) && self.clone().passes(least, demand).is_some())
+        let whole = (self.could_stand(demand) && self.clone().passes(self.hosts_share(), demand).is_some())
             .then(|| vec![self.victim]);
         let parts = quiet
             .filter(|&it| self.may_pass_in(it, demand))
             .map(|it| AreaSet::prefixes(&[it], key.prefix, |_| true));
-        whole.into_iter().chain(parts).find_map(|parts| self.flood_beyond_its_hosts(&parts, demand))
+        for parts in whole.into_iter().chain(parts) {
+            self.weigh_beyond_its_hosts(&parts, demand, outcome);
+            if outcome.unnamed.is_some() {
+                break;
+            }
+        }
     }
 
     /// A host's limit, as a share of the block's. A flood that hops is on a host at each moment, so it needs no more.
@@ -126,9 +122,9 @@ impl Evidence<'_> {
         samples >= demand.samples && limit_s >= self.window.seconds() / 2.0
     }
 
-    /// The flood in the sorted `parts`, if it passes without the loudest routers and without its busiest hosts. Those
-    /// are too few for a carpet, and their own keys hold them against their own limits.
-    fn flood_beyond_its_hosts(&self, parts: &[Prefix], demand: &Demand) -> Option<UnnamedBlock> {
+    /// Weighs the sorted `parts` without the loudest routers and without their busiest hosts. Those are too few for a
+    /// carpet, and their own keys hold them against their own limits.
+    fn weigh_beyond_its_hosts(&self, parts: &[Prefix], demand: &Demand, outcome: &mut Outcome) {
         let (window, Hosts { excused, left, left_ceiling_s }) = (self.window, self.hosts(demand));
         let rest_of = |router| {
             // A host that enters through one router has no trimmed count.
@@ -151,13 +147,16 @@ impl Evidence<'_> {
             rest = Evidence { shared_credit: 0.0, ..rest.expecting_only(parts) };
             rest.routers.iter_mut().for_each(|it| it.explained += std::mem::take(&mut it.credit));
         }
-        let at_its_limit = rest.clone().passes(1.0, demand);
-        let ranges = at_its_limit.as_ref().map(|(rest, timing)| division::ranges_in(rest, parts, *timing));
+        let Some((rest, timing)) = rest.passes(self.hosts_share(), demand) else { return };
+        // A range is held against its own limit, which lies between a host's and the block's.
+        if let ranges @ [_, ..] = &division::ranges_in(&rest, parts, timing)[..] {
+            outcome.ranges = ranges.to_vec();
+        }
         // Among a carpet's many hosts, chance leaves a few that had next to nothing.
         let has_hops = left.len() >= FEWEST_HOPS && left_ceiling_s >= window.seconds() / 2.0;
-        let (rest, timing) =
-            at_its_limit.or_else(|| has_hops.then(|| rest.passes(self.hosts_share(), demand))?)?;
-        Some(UnnamedBlock { flood: rest.describe(window.liars, timing)?, ranges: ranges.unwrap_or_default() })
+        if has_hops || rest.judge(Trust { loudest: window.liars, liars: window.liars }, demand).is_flood() {
+            outcome.unnamed = rest.describe(window.liars, timing);
+        }
     }
 
     /// The busiest hosts are excused. In the shape of a service, so are any number of scattered ones that are under their

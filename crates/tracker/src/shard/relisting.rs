@@ -19,6 +19,8 @@ impl Shards {
         changes.sort_unstable();
         for &prefix in &changes {
             match (former.listed(prefix), context.listings.listed(prefix)) {
+                (None, Some(_))
+                    if context.listings.awaits_baselines(prefix) && former.is_protected(prefix) => {}
                 (None, Some(_)) => self.watch(context, prefix, former),
                 (Some(before), Some(listed)) => {
                     self.across(prefix).for_each(|mut shard| shard.regroup(context, prefix, before, listed))
@@ -31,12 +33,17 @@ impl Shards {
         }
     }
 
+    /// Every key in the prefix learns anew.
+    pub fn make_cold(&mut self, context: Context, prefix: Prefix) {
+        self.across(prefix).for_each(|mut shard| shard.make_cold(context, prefix, Extent::AllWithin));
+    }
+
     /// Only the addresses that were not watched are cold, and the blocks that have no others.
     fn watch(&mut self, context: Context, prefix: Prefix, former: &Listings) {
         let mut blocks = BTreeMap::<Prefix, Vec<Prefix>>::new();
         for part in former.parts_outside_rows(prefix) {
             let Some(listed) = context.listings.listed(part) else { continue };
-            self.across(part).for_each(|mut shard| shard.make_cold(context, part, Extent::AllWithin));
+            self.make_cold(context, part);
             part.blocks(listed.length).for_each(|block| blocks.entry(block).or_default().push(part));
         }
         for (block, parts) in blocks {

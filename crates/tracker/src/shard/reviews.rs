@@ -130,13 +130,21 @@ impl Shard {
         }
     }
 
-    /// The same for the ranges that the key has lately found, or the blocks around it.
-    pub(super) fn range_pieces_in(&self, now: Ms, id: KeyId) -> impl Iterator<Item = Fringe> {
+    /// Tells the key its fringes, and its pieces of the ranges that it or the blocks around it have lately found. A fringe
+    /// needs fewer samples than a piece around it, and would leave the rest of that piece with no name.
+    pub(super) fn note_fringes(&mut self, now: Ms, id: KeyId) {
         let Key { prefix: key, listed, .. } = self.keys[id];
         let blocks = (!key.is_host()).then(|| self.keys.around(key, listed.length).chain([id]));
         let ranges = blocks.into_iter().flatten().map(|block| &self.keys[block].rise.naming.ranges);
         let pieces = ranges.filter(move |(_, until)| now < *until).flat_map(|(pieces, _)| pieces);
-        pieces.filter(move |it| it.prefix.narrowest_key(listed.length) == Some(key)).copied()
+        let pieces = Vec::from_iter(pieces.copied());
+        let is_inside = |it: &Fringe, piece: &Fringe| {
+            piece.shape == it.shape && piece.prefix != it.prefix && piece.prefix.contains(it.prefix)
+        };
+        let mut fringes = self.fringes_in(now, id);
+        fringes.retain(|it| !pieces.iter().any(|piece| is_inside(it, piece)));
+        fringes.extend(pieces.into_iter().filter(|it| it.prefix.narrowest_key(listed.length) == Some(key)));
+        self.keys[id].rise.naming.fringes = fringes;
     }
 
     pub(super) fn fringe_limit_pps(&self, now: Ms, flood: &Flood) -> f32 {

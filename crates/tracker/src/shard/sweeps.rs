@@ -3,6 +3,8 @@
 //! Each stretch of such a carpet passes the rule by itself, takes its samples away, and ends before the carpet returns.
 //! So no block would ever see the whole.
 
+use std::cmp::Ordering;
+
 use super::table::KeyId;
 use super::{Context, Shard};
 use crate::claim::{Claim, Holder, Role, Selector};
@@ -51,10 +53,21 @@ impl Shard {
         let is_in_order = |ends: &[Ms; ORDERED_ENDS]| ends.is_sorted_by(|one, next| one < next);
         let recent = key.log.since(now - finding.age_ms - RECENT_MS);
         let samples = recent.filter(|it| own.selects(it) && finding.group.counts(&routers[it.router]));
+        let opened = |it: &&Claim| Some((self.floods.carpet(it.flood()?)?.opened_at, it.selector.victim));
+        let mut steps = Vec::from_iter(inside(swept).filter_map(opened));
+        steps.sort_unstable();
+        steps.push((now, victim));
+        let go_one_way = |steps: &[(Ms, Prefix); ORDERED_ENDS]| {
+            let go = |way| {
+                steps.is_sorted_by(|one, next| one.0 < next.0 && one.1.first().cmp(&next.1.first()) == way)
+            };
+            go(Ordering::Less) || go(Ordering::Greater)
+        };
         // A narrow stretch has too few addresses to show its motion, but then there are many stretches.
         let returns = around.iter().any(|it| it.selector.victim == victim && it.flood().is_none());
         let is_sweep = (usize::from(!returns)..inside(swept).count()).contains(&ends.len())
             && (ends.last_chunk().is_some_and(is_in_order)
+                || steps.last_chunk().is_some_and(go_one_way)
                 || TimedHits::from_iter(samples).moves(&[], finding.group.liars(routers)));
         Some((self.keys.find(swept.narrowest_key(key.listed.length)?)?, swept)).filter(|_| is_sweep)
     }

@@ -29,6 +29,13 @@ struct Start {
     learned_ms: Ms,
 }
 
+impl Start {
+    /// Whether every router has shown its samples for as long as a baseline remembers.
+    fn is_old(&self, routers: &Routers) -> bool {
+        routers.learned_ms() > self.learned_ms + MEMORY_MS && !routers.have_lately_lacked(self.at)
+    }
+}
+
 #[derive(Default)]
 pub struct Unwatched {
     starts: FxHashMap<(Prefix, Extent), Start>,
@@ -40,7 +47,7 @@ pub struct Unwatched {
 impl Unwatched {
     /// Its samples are counted from now on.
     pub fn add(&mut self, prefix: Prefix, extent: Extent, Context { now, routers, .. }: Context) {
-        self.forget_before(routers.learned_ms() - MEMORY_MS);
+        self.forget_the_old(routers);
         let start = Start { at: now, learned_ms: routers.learned_ms() + LONGEST_WINDOW_MS };
         self.starts.insert((prefix, extent), start);
         self.lengths.insert(prefix.length());
@@ -65,7 +72,7 @@ impl Unwatched {
             .range(..=key.length())
             .map(|&length| (Prefix::new(key.first(), length), Extent::AllWithin));
         let starts = around.chain([(key, Extent::OwnKey)]).filter_map(|mark| self.starts.get(&mark));
-        starts.copied().max().filter(|start| routers.learned_ms() <= start.learned_ms + MEMORY_MS)
+        starts.copied().max().filter(|start| !start.is_old(routers))
     }
 
     /// Those whose busy keys may not all have been picked yet.
@@ -77,10 +84,8 @@ impl Unwatched {
         self.oldest_first.iter().rev().take_while(move |(_, start)| is_cold(start)).map(|&(mark, _)| mark)
     }
 
-    fn forget_before(&mut self, learned_ms: Ms) {
-        while let Some((mark, start)) =
-            self.oldest_first.pop_front_if(|(_, start)| start.learned_ms < learned_ms)
-        {
+    fn forget_the_old(&mut self, routers: &Routers) {
+        while let Some((mark, start)) = self.oldest_first.pop_front_if(|(_, start)| start.is_old(routers)) {
             if self.starts.get(&mark) == Some(&start) {
                 self.starts.remove(&mark);
             }

@@ -96,6 +96,11 @@ impl Shard {
             self.keys[id].rise.on_weighed(now, windows, 0, None);
             return 1;
         };
+        if listings.awaits_baselines(self.keys[id].prefix) {
+            self.doubts.be_blind_until(now + UNHURRIED_REST_MS);
+            self.weigh_again_at(now, now + UNHURRIED_REST_MS / 2, id);
+            return 1;
+        }
         if let Some(due) = self.next_search_of_a_thin_rise(context, id, &terms) {
             self.weigh_again_at(now, due.min(now + UNHURRIED_REST_MS), id);
             return 1;
@@ -104,8 +109,7 @@ impl Shard {
         self.note_carpets_within(id);
         self.note_baseline_around(context, id);
         self.note_releases(now, id);
-        self.keys[id].rise.naming.fringes =
-            self.fringes_in(now, id).into_iter().chain(self.range_pieces_in(now, id)).collect();
+        self.note_fringes(now, id);
         loop {
             work += self.drop_claimed_samples(now, id) / DROPPED_PER_WORK;
             let key = &self.keys[id];
@@ -263,16 +267,14 @@ impl Shard {
             self.signs.on_ripening(context.now + wait_ms, self.keys.digester.of(self.keys[id].prefix));
         }
         let (now, prefix) = (context.now, self.keys[id].prefix);
-        let unnamed = outcome.unnamed.map(|unnamed| {
+        let unnamed = outcome.unnamed.inspect(|unnamed| {
             // The block is searched again by then, if the flood goes on.
-            let until =
-                now + (RECENT_MS - unnamed.flood.age_ms).max(UNCONFIRMED_EVERY_MS + 2 * UNHURRIED_REST_MS);
+            let until = now + (RECENT_MS - unnamed.age_ms).max(UNCONFIRMED_EVERY_MS + 2 * UNHURRIED_REST_MS);
             self.doubts.on_unnamed(now, prefix, until);
-            if !unnamed.ranges.is_empty() {
-                self.keys[id].rise.naming.ranges = (unnamed.ranges, now + LONGEST_WINDOW_MS);
-            }
-            unnamed.flood
         });
+        if !outcome.ranges.is_empty() {
+            self.keys[id].rise.naming.ranges = (outcome.ranges, now + LONGEST_WINDOW_MS);
+        }
         let unnamed = unnamed.filter(|_| !self.doubts.has_unnamed_inside(now, prefix));
         let is_crowded = self.is_crowded(now, id);
         let key = &mut self.keys[id];
@@ -305,6 +307,9 @@ impl Shard {
         }
         key.rise.on_weighed(now, windows, rest_ms, outcome.unripe_ms);
         key.rise.await_samples(&outcome.lacking[..windows]);
+        if windows < WINDOWS_MS.len() && key.claims.is_empty() {
+            self.to_weigh.add(key.rise.await_last_look(), key.digest);
+        }
         if let Some(undecided) = outcome.undecided {
             key.rise.naming.undecided.update(now, WINDOWS_MS[windows - 1], undecided);
         }

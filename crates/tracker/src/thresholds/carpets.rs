@@ -63,7 +63,7 @@ pub const FEWEST_MOTION_VOTES: f32 = 4.0;
 pub const BRIEF_NATS: f32 = 6.0;
 /// So many carpets of a second fit in the longest window, one after another.
 pub const FEW_IN_TURN: usize = LONGEST_WINDOW_MS as usize / 1000;
-/// So many stretches that end one after another are one carpet, whether that walks or hops.
+/// So many stretches that end one after another, or that begin in the order of their addresses, are one carpet.
 pub const ORDERED_ENDS: usize = 6;
 /// What is left of a carpet is only strays if it has fewer samples than this.
 pub const FEWEST_LEFTOVER_SAMPLES: f32 = 2.0;

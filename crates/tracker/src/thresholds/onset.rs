@@ -53,3 +53,5 @@ pub const NTP_RATIO_ERROR_SHARE: f32 = 0.15;
 /// A flood that draws its protocol at random gives each other protocol this share of its packets. One that draws its
 /// source ports gives each amplifier's port less, if it draws from 256 or more.
 pub const CHANCE_SHARE: f32 = 1.0 / 256.0;
+/// Overload that thins a router's usual samples by more than this factor can hide floods far above the least that it shows.
+pub const BLINDING_THINNING_FACTOR: f32 = 4.0;

@@ -33,3 +33,7 @@ pub const RESOLVERS_SHARE: f32 = 0.5;
 pub const GONE_SHARE: f32 = 0.25;
 /// No source is busy with fewer samples.
 pub const BUSY_SOURCE_SAMPLES: f32 = 4.0;
+/// The shortest connection brings its client so many packets after the SYN-ACK: an acknowledgement, the answer and a FIN.
+pub const DOWNLOADS_PER_HANDSHAKE: f32 = 3.0;
+/// Such connections seem to lack those packets in one of e^PROXY_NATS windows.
+pub const PROXY_NATS: f32 = 10.0;

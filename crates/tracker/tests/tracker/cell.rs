@@ -104,6 +104,10 @@ pub struct Cell {
     runs: BTreeMap<u64, (Prefix, Range<f64>)>,
     /// The highest that any run has been sent with.
     pub trimmed_peak_pps: u64,
+    /// The seconds up to which the tracker has vouched for calm, after each poll at which it did.
+    pub vouched: Vec<f64>,
+    /// The highest sure size of any run.
+    pub most_pps: u64,
     streams: Vec<Stream>,
     /// Up to when each router has sent its samples.
     sent_until: Vec<Mono>,
@@ -135,6 +139,8 @@ impl Cell {
             intake: Intake::new(Default::default(), 1),
             runs: BTreeMap::new(),
             trimmed_peak_pps: 0,
+            vouched: Vec::new(),
+            most_pps: 0,
             streams: streams.into_iter().collect(),
             ids: RunIds::new(Incarnation { owner: Owner::Judge(JudgeId(0)), boot: Boot(0) }),
             now: Mono::default(),
@@ -192,12 +198,14 @@ impl Cell {
                     self.trimmed_peak_pps = self.trimmed_peak_pps.max(now.trimmed.of(now.size.sure).pps);
                 }
                 let Report::Run(run) = report else { return };
+                self.most_pps = self.most_pps.max(run.sizes.peak().sure.pps);
                 let begun = (run.victim.unwrap().into(), at_s..f64::INFINITY);
                 let (_, active) = self.runs.entry(run.id.number).or_insert(begun);
                 if !run.is_active() {
                     active.end = at_s;
                 }
             });
+            self.vouched.extend(self.tracker.calm_until().map(|until| until.0.as_secs_f64()));
             if !self.tracker.has_backlog() {
                 break;
             }

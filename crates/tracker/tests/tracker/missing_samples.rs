@@ -6,11 +6,12 @@ use std::net::Ipv4Addr;
 use std::ops::Range;
 
 use floodwatch_model::sample::Sample;
-use floodwatch_tracker::Prefix;
+use floodwatch_model::time::Mono;
+use floodwatch_tracker::{Prefix, Thinning};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::cell::{ALWAYS, Cell, Loss, Overload, Stream, gre};
+use crate::cell::{ALWAYS, Cell, Loss, Overload, Stream, gre, host};
 
 const MEMORY_BYTES: usize = 256 << 20;
 
@@ -140,7 +141,7 @@ fn steady_traffic_gets_no_name_in_a_fault_or_after_it() {
 
         let runs = fault.cell(seed, routers, &[steady.clone(), flood]).run(flood_s + 3.0).runs();
         let is_right = matches!(&runs[..], [(victim, active)]
-            if *victim == crate::cell::host(steady.first) && active.start >= flood_s);
+            if *victim == host(steady.first) && active.start >= flood_s);
         (!is_right).then(|| format!("{} runs, such as {:?}: {steady:?} {fault:?}", runs.len(), runs.first()))
     });
 }
@@ -164,4 +165,37 @@ fn a_service_that_begins_while_two_routers_lose_exports_is_learned_and_may_grow(
     for seed in 0..4 {
         Fault { loss: Some(loss.clone()), ..Fault::NONE }.cell(seed, 5, &streams).run(125.0).assert_calm();
     }
+}
+
+/// Short floods on up to a thousand hosts, while the tracker has a part of the time that it wants. Lost exports are left
+/// out, since a router that is not heard denies the clear by itself.
+#[test]
+fn a_starved_tracker_names_no_other_host_and_misses_one_only_where_it_vouches_for_no_calm() {
+    for_each_seed(0..12, |seed, rng| {
+        let (hosts, spacing) = (between(rng, 10.0, 1000.0) as u32, [10, 60, 256][rng.random_range(0..3)]);
+        let flood = Stream {
+            hosts,
+            spacing,
+            weight: 1024,
+            routers: 0..8,
+            ..gre(Ipv4Addr::new(10, 1, 0, 5), between(rng, 6e4, 2e5), 25.0..rng.random_range(29.0..35.0))
+        };
+        let overload = Overload {
+            seconds: rng.random_range(21.0..25.0)..rng.random_range(35.0..60.0),
+            steps_per_poll: between(rng, 1.0, 300.0) as u128,
+            thinning: if rng.random() { 1.0 } else { between(rng, 1.5, 100.0) as f32 },
+        };
+        let fault = Fault { overload: Some(overload), loss: None };
+        let mut cell = fault.cell(seed, 8, &[flood.clone(), background(8)]);
+        let names = victims(cell.run(65.0), ALWAYS);
+        let flooded =
+            Vec::from_iter((0..hosts).map(|it| host((flood.first.to_bits() + it * spacing).into())));
+        let others = Vec::from_iter(names.iter().filter(|it| !flooded.contains(it)));
+        let missed = flooded.iter().filter(|it| !names.contains(it)).count();
+        let is_vouched_for = cell.vouched.iter().any(|it| (27.0..flood.seconds.end).contains(it));
+        let is_blinded = cell.tracker.coverage(Mono::default()).all(|(.., it)| it == Thinning::Blinding);
+        let times = cell.most_pps as f64 / flood.pps;
+        (!others.is_empty() || times > 2.5 || missed > 0 && (is_vouched_for || !is_blinded))
+            .then(|| format!("{:?} are named, {missed} missed, and a peak is {times:.1} times the truth: {flood:?} {fault:?}", &others[..others.len().min(4)]))
+    });
 }

@@ -1,4 +1,4 @@
-//! Carpets of random forms, each in a /16 of its own, and three promises about them.
+//! Carpets of random forms, each in a /16 of its own, and four promises about them.
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -128,6 +128,29 @@ fn what_is_flooded_has_a_name_that_is_not_too_wide_and_ends_with_it() {
                 wrong.push(format!("{}: {promise}\n  {patches:.1?}", outcome.title));
                 wrong.extend(attacks_in(&outcome, *block).iter().take(8).map(|it| format!("  {it}")));
             }
+        }
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+/// Each scene has one carpet, since any attack would keep its region from reading clear. Its links are too large for an
+/// alarm of their own.
+#[test]
+fn each_flooded_address_is_under_an_attack_or_its_region_is_not_clear() {
+    let kinds: [(Kind, f64); 4] = [(syn, 1.5e5), (ntp, 1e5), (spray, 1e5), (surge, 2.5e6)];
+    let mut wrong = Vec::new();
+    for seed in seeds(20) {
+        let (mut rng, (kind, least_pps)) = (SmallRng::seed_from_u64(seed), kinds[seed as usize % 4]);
+        let patches = draw(&mut rng, (seed % 5) as u8, least_pps);
+        let scene =
+            scene(50.0).seed(seed).layout(LAYOUTS[seed as usize % 3]).carrier(|it| it.median_gbps = 7.0);
+        let outcome = run(
+            &scene.sampling(0..8, 4096).checked_every(999),
+            patches.iter().flat_map(|it| it.traffic(1, kind)),
+        );
+        let from_s = patches.iter().map(|it| it.seconds.start).fold(f64::MAX, f64::min);
+        if let clear_s @ 0.001.. = outcome.clear_s(from_s + 3.0..50.0) {
+            wrong.push(format!("{clear_s:.1} s clear in {patches:.1?}\n{outcome}"));
         }
     }
     assert!(wrong.is_empty(), "{}", wrong.join("\n"));

@@ -53,6 +53,18 @@ fn a_proxys_short_connections_to_two_origins_are_no_attack() {
     scene(90.0).with_all(proxies).run().assert_victims([]);
 }
 
+/// Of each four packets, the three that explain the SYN-ACK are thinned sixteen times more.
+#[test]
+fn nor_are_those_of_many_new_proxies_to_any_number_of_origins() {
+    let packets = [(SYN | ACK, 60), (ACK, 52), (ACK | PSH, 1500), (ACK | FIN, 52)];
+    for (origins, pps) in [(2.0, 3e4), (2.0, 1e5), (FORGED, 3e4), (FORGED, 1e5)] {
+        let shapes = packets.map(|(flags, bytes)| (pps, tcp(flags, Is(443), Any, [bytes; 2])));
+        let proxies = (0..40).map(|case| traffic(&host(case), origins, &shapes).during(WARM..36.0));
+        let flood = traffic(&host(40), origins, &[(1e5, shapes[0].1)]).during(WARM..36.0);
+        scene(36.0).with_all(proxies).with(flood).run().assert_victims([&*host(40)]);
+    }
+}
+
 #[test]
 fn ten_video_feeds_that_keep_their_ports_are_no_attack() {
     let feed =

@@ -11,6 +11,7 @@ mod edits;
 mod ends;
 mod expected;
 mod failovers;
+mod guards;
 mod heavy_loss;
 mod liars;
 mod limits;

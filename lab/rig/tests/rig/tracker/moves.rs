@@ -69,8 +69,9 @@ fn nor_do_they_beside_more_decoys_than_there_is_room_for() {
         let scene = in_each_layout()[seed as usize](42.0).seed(seed).routers(16).tolerating(4);
         let moves = Vec::from_iter((27..42).flat_map(|from_s| draw_move(rng, victim, from_s.into())));
         let decoys = forgery(Vector::Ntp, "32.0.0.0/3", 1.2e4 * 131_072.0).coarser(128).through(LIARS);
+        // The hub finds no room. If it began after the first five seconds, it would be a rise like any flood of GRE.
         let honest =
-            [gre_hub("10.7.0.1", 4e5).during(5.0..42.0), flood(vector, victim, 1.6e7).during(WARM..35.0)];
+            [gre_hub("10.7.0.1", 4e5).during(4.0..42.0), flood(vector, victim, 1.6e7).during(WARM..35.0)];
         let scene = scene.with_all(moves).with(decoys).with_all(honest.map(|it| it.through(HONEST)));
         run(scene.checked_every(1999)).assert_one(victim, WARM..31.0, 37.0..41.0);
     }
