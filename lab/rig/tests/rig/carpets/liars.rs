@@ -40,6 +40,19 @@ fn liars_make_no_part_of_a_carpet_an_attack_of_its_own() {
 }
 
 #[test]
+#[should_panic = "the victims are not"]
+fn known_bug_with_some_seeds_they_have_that_part_named_before_the_whole() {
+    let (carpets, parts) = (prefixes(6, "0.0/26"), prefixes(6, "0.9"));
+    for seed in 1..=100 {
+        let real = carpets.iter().map(|carpet| ntp(carpet, 8.6e5).through(10..24));
+        let lies =
+            parts.iter().map(|part| forgery(Vector::Ntp, part, 1.2e6).through(0..10).during(WARM..40.0));
+        let scene = large_cells(40, 33.0).next().unwrap().seed(seed);
+        run(&scene, real.chain(lies)).assert_victims(carpets.iter().map(String::as_str));
+    }
+}
+
+#[test]
 fn nor_do_they_keep_a_part_that_stands_out_from_its_name() {
     for scene in large_cells(40, 42.0) {
         for part in ["10.1.1.0/24", "10.1.1.9"] {

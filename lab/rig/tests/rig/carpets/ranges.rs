@@ -147,7 +147,10 @@ fn walk(block: u8) -> impl Iterator<Item = Traffic> + Clone {
 #[test]
 #[should_panic = "has no name"]
 fn known_bug_a_walk_of_four_seconds_can_stay_named_as_halves_that_end_in_turn() {
-    assert_covered(&run(&scene(60.0).sampling(0..8, 1000), (1..=6).flat_map(walk)), "10.4.0.0/24", 42..60);
+    for seed in 1..=60 {
+        let outcome = run(&scene(60.0).seed(seed).sampling(0..8, 1000), (1..=6).flat_map(walk));
+        assert_covered(&outcome, "10.4.0.0/24", 42..60);
+    }
 }
 
 fn assert_many_short_carpets_name_no_block(layout: Layout) {

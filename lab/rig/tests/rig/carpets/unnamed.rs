@@ -177,3 +177,13 @@ fn servers_that_stop_together_or_in_turn_leave_their_region_clear() {
         }
     }
 }
+
+/// Each /24 has half of its floor, and together they have five times that of a /16.
+#[test]
+#[should_panic = "it reads clear"]
+fn known_bug_a_carpet_over_several_listed_prefixes_reads_clear_if_each_is_under_its_floor() {
+    let rows = (0..16).map(|part| listing(&format!("10.2.{part}.0/24"))).chain([listing("10.0.0.0/16")]);
+    let scene = wide_links(40.0).next().unwrap().listing(rows);
+    let outcome = run(&scene, [syn("10.2.0.0/20", 3e5).bytes(60..=60)]);
+    assert!(outcome.clear_s(35.0..40.0) == 0.0, "it reads clear");
+}

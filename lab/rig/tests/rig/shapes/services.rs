@@ -173,3 +173,9 @@ fn known_bug_quic_from_port_80_of_many_caches_is_named() {
     let quic = traffic(HOST, 32.0, &[(2e5, udp(Is(80), Any, [1378; 2]))]);
     scene(45.0).with(quic.during(WARM..45.0)).run().assert_victims([]);
 }
+
+#[test]
+#[should_panic = "the victims are not"]
+fn known_bug_a_first_start_names_steady_quic_uploads_of_one_size_over_the_ceiling() {
+    scene(5.0).with(traffic(HOST, 2000.0, &[(8e5, udp(Any, Is(443), [1278; 2]))])).run().assert_victims([]);
+}
