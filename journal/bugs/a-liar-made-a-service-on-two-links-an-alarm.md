@@ -8,6 +8,8 @@
 
 **Fix.** All short UDP does. A false attack is worse than a region that reads unknown.
 
+**Two scenes with the same reports.** In one, a harmless service raises short UDP on links 1 and 2, and the liar on link 3 claims a like rise. In the other, a flood raises links 1, 2 and 3 by that much, and nobody lies. The first is owed no alarm. The second is on over a third of the links, and was owed one. No judge can give both answers.
+
 **Cost.** Scattered short UDP on only f + 2 honest links of a small cell reads unknown, and raises no alarm. Aimed short UDP already did.
 
 **Test.** `in_a_small_cell_a_service_on_two_links_and_a_liar_raise_no_alarm`, in the judge.
