@@ -159,12 +159,17 @@ fn a_customer_reads_its_own_attacks_and_nothing_else_by_any_path() {
         fleet.run("report --customer Shop", 2).contains("no customer \"Shop\"")
     });
 
-    // The attack stays with the customer that it began for, and the packets of the new one are shown to neither.
+    // The new customer gets an attack of its own, and the packets of the first attack are shown to neither.
     fleet.insist("prefixes add 203.0.113.0/25 customer=shop");
     for base in [EU, HUBS[0]] {
         wait_for("the new owner", || !acme.has_samples(base, &own));
         assert_eq!(acme.json(&format!("{base}/v1/attacks/{own}/profile"))["samples"], 0);
         assert_eq!(shop.ask("get", &format!("{base}/v1/attacks/{own}")).0, 404);
+        wait_for("the first attack's end", || {
+            acme.json(&format!("{base}/v1/attacks/{own}"))["ended_ms"].is_u64()
+        });
+        assert!(shop.json(&format!("{base}/v1/attacks?open=true")).to_string().contains("203.0.113.9/32"));
+        assert_eq!(acme.json(&format!("{base}/v1/attacks/{own}/profile"))["samples"], 0);
     }
 
     fleet.cut_us(true);

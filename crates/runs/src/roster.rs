@@ -262,6 +262,12 @@ impl Roster {
         self.prefix(victim)?.customer.clone()
     }
 
+    /// When the victim came to its present customer, if this server has had a version from before that.
+    pub(crate) fn handed_over_at(&self, victim: Victim) -> Option<UnixMs> {
+        let present = self.customer(victim);
+        self.former.iter().rfind(|it| it.roster.customer(victim) != present).map(|it| it.replaced_at)
+    }
+
     /// An address belongs to its longest listed prefix, so an attack on a wider one holds none of its traffic.
     pub(crate) fn share_a_prefix(&self, wider: IpNet, inner: IpNet) -> bool {
         self.prefix(Some(inner)).is_none_or(|prefix| prefix.net.contains(&wider))

@@ -5,7 +5,7 @@ use floodwatch_model::run::{Owner, Period, Run};
 use floodwatch_model::time::{Mono, REVISION_TAKES, UnixMs};
 use floodwatch_model::verdict::Evidence;
 use floodwatch_record::folded::FoldState;
-use floodwatch_record::{Key, RegionState, Revised, State};
+use floodwatch_record::{Begin, Key, RegionState, Revised, State};
 use ipnet::IpNet;
 
 use super::haste::Haste;
@@ -149,6 +149,15 @@ impl<'a> Context<'a> {
 
     pub(super) fn roster_at(&self, run: &Run, at: UnixMs) -> &'a Roster {
         self.roster.earlier(run, at)
+    }
+
+    /// Whether the attack is a customer's, and its victim is still protected but no longer theirs.
+    pub(super) fn has_changed_hands(&self, attack: &Begin) -> bool {
+        let roster = self.roster;
+        attack.customer.is_some()
+            && roster.customer(attack.victim) != attack.customer
+            && roster.protects(attack.victim)
+            && !self.is_roster_behind()
     }
 
     /// The open attacks whose floods began in that time.

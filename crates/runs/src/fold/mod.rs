@@ -12,6 +12,7 @@
 //! 6. The calm and the sizes of a far better informed owner stand in place of a poorer one's.
 //! 7. A stale owner's run does not count where a current owner watched and saw no flood.
 //! 8. No attack is recorded as over while a live owner owes time that touches it. No victim's attack waits to begin.
+//! 9. When a flooded prefix changes hands, its attack ends, and the next customer's begins.
 //!
 //! Work follows changes: a fold looks only at the victims that its batches name, and at those that asked to be looked at
 //! by now. Folding a run twice changes nothing.
@@ -41,9 +42,9 @@ use std::time::Duration;
 
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::Lane;
-use floodwatch_model::time::UnixMs;
+use floodwatch_model::time::{REVISION_TAKES, UnixMs};
 use floodwatch_model::wire::runs::encoded_len;
-use floodwatch_record::folded::{EndedAttack, EndedAttacks, Fold, Position};
+use floodwatch_record::folded::{EndedAttack, EndedAttacks, Fold, Position, Victim};
 
 pub use self::context::{Context, FoldTime, VERDICT_BYTES};
 pub use self::haste::Haste;
@@ -52,7 +53,7 @@ pub(crate) use self::leg::likely_last_sight;
 pub use self::profile::{add_up, former_release};
 use self::senders::{Senders, lapses_at};
 use self::victims::Victims;
-use crate::Inbox;
+use crate::{Inbox, LIVE_FOR};
 
 /// While a region holds any run, it has a fold this often. Heartbeats come sooner, unless every owner is dead.
 const FOLD_EVERY: Duration = Duration::from_millis(2500);
@@ -121,6 +122,9 @@ pub fn fold(context: &Context, inbox: &Inbox) -> Option<Fold> {
     for (_, victim) in due(fold.position).take(1 + most_reviews) {
         news.runs.entry(victim).or_default();
     }
+    for victim in handed_over(context, fold.position).take(1 + most_reviews) {
+        news.runs.entry(victim).or_default();
+    }
     fold.watches = news.watches();
     fold.revoked = unlogged_revocations(context).take(room_bytes / REVIEW_BYTES + 1).collect();
     fold.forgotten = forgettable(folds.ended(), fold.position.at);
@@ -135,6 +139,16 @@ pub fn fold(context: &Context, inbox: &Inbox) -> Option<Fold> {
         (fold.verdict, fold.ended) = (Some(record), ended);
     }
     Some(fold)
+}
+
+/// No run tells of a new customer. So the open attacks are walked through once a second, until every server has had the
+/// time to take the last version and to fold by it.
+fn handed_over(context: &Context, now: Position) -> impl Iterator<Item = Victim> {
+    let last = context.folds().position().at;
+    let is_due = context.ledger.revised().is_some_and(|it| last < it.at + REVISION_TAKES + LIVE_FOR)
+        && last.0 / 1000 < now.at.0 / 1000;
+    let open = context.state.open().values().take_while(move |_| is_due);
+    open.filter(|attack| context.has_changed_hands(attack)).map(|attack| attack.victim)
 }
 
 fn position(context: &Context, at: UnixMs) -> Position {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use floodwatch_model::attack::SILENCE_HOLDS;
 use floodwatch_model::run::{Period, RunState};
-use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, TICK, UnixMs};
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, REVISION_TAKES, TICK, UnixMs};
 use floodwatch_record::folded::{HeldRun, Progress};
 use floodwatch_record::{Begin, Profile};
 
@@ -177,7 +177,11 @@ impl Review<'_> {
                 let ends = stretch.is_over()
                     && self.is_time_known()
                     && if has_successor { next.is_some() } else { self.has_heard_all(stretch) };
-                if ends { self.end(stretch) } else { self.go_on(stretch) }
+                match self.handed_over_at(stretch) {
+                    Some(at) => self.hand_over(stretch, at),
+                    None if ends => self.end(stretch),
+                    None => self.go_on(stretch),
+                }
             } else if place >= unfinished || self.outcome.events.len() >= MAX_PAST_ATTACKS {
                 unrecorded.push(place);
             } else if self.is_time_known()
@@ -267,7 +271,9 @@ impl Review<'_> {
 
     fn open(&mut self, stretch: &Stretch) {
         let begin = self.layout.begin_of(stretch);
-        if self.layout.parts(stretch).may_outgrow(&begin.profile) {
+        if self.layout.parts(stretch).may_outgrow(&begin.profile)
+            || self.case.recorded.context.has_changed_hands(&begin)
+        {
             self.review_in(REVIEW_EVERY);
         }
         self.outcome.progress.attack = Some(Period { from: begin.began, until: begin.began });
@@ -282,6 +288,37 @@ impl Review<'_> {
             false => self.layout.parts(stretch).profile(&begin.profile),
         };
         self.outcome.events.push(Event::Ends(self.ending_of(stretch), profile));
+    }
+
+    /// When the open attack's victim went to another customer, once its flood is sure to have gone on beyond that.
+    fn handed_over_at(&mut self, stretch: &Stretch) -> Option<UnixMs> {
+        let (context, attack) = (self.case.recorded.context, self.case.open_attack());
+        if !context.has_changed_hands(attack) || !matches!(stretch.extent.standing, Standing::Followed { .. })
+        {
+            return None;
+        }
+        self.review_in(REVIEW_EVERY);
+        let changed_at =
+            context.roster.handed_over_at(attack.victim).or(context.ledger.revised().map(|it| it.at));
+        // Its profile has packets from until the verdict. Every server hides those only if the attack spans the change.
+        let at = (changed_at? + REVISION_TAKES).max(attack.began);
+        (at < stretch.extent.flooded.until && context.time.latest.is_some()).then_some(at)
+    }
+
+    /// A customer may read all of its attacks, so none goes on into the next customer's time.
+    fn hand_over(&mut self, stretch: &Stretch, at: UnixMs) {
+        let Period { from, until } = stretch.extent.flooded;
+        let [before, after] = [Period { from, until: at }, Period { from: at, until }].map(|period| {
+            let mut part = stretch.clone();
+            part.runs.retain(|&place| self.layout.extent(place).flooded.overlaps(period));
+            (part.extent.flooded, part.extent.calm_until) = (period, UnixMs(0));
+            part
+        });
+        self.end(&before);
+        self.hold(stretch);
+        let customer = self.case.recorded.context.roster.customer(self.case.victim);
+        self.outcome.progress.attack = Some(Period { from: at, until: at });
+        self.outcome.events.push(Event::Opens(Begin { customer, ..self.layout.begin_of(&after) }));
     }
 
     /// Brings the open attack up to date.
