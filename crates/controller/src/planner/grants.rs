@@ -257,25 +257,21 @@ impl Asker<'_> {
         let mut request = Request { block, ..Request::new(earning.output.clone(), route, rank, standing) };
 
         // A route serves any flood, but a rule serves only the kind that it was made for.
+        let Some(filter) = target.filter else { return request };
         let is_alike = latest.vectors.iter().all(|vector| attack.vectors.contains(vector))
             && latest.source_ports.iter().all(|port| attack.source_ports.contains(port));
-        if target.filter.is_some() && !is_alike {
+        let covers =
+            |is_broad| cover(&latest.vectors, &latest.source_ports, is_broad).matches.contains(&filter);
+        let serves_latest =
+            attack.is_same(latest) || latest.mining.rules.contains(&filter) || covers(false) || covers(true);
+        if !is_alike || !serves_latest {
             request.unmatched = request.route.attacks.pop();
             if let Standing::Keeps { is_held } = &mut request.standing {
                 *is_held = true;
             }
         }
-        // An earlier attack's rule may be hiding a part of this flood, so it stays until its place is needed.
-        let is_needed = |filter| {
-            let covers =
-                |is_broad| cover(&latest.vectors, &latest.source_ports, is_broad).matches.contains(&filter);
-            !latest.mining.idle.contains(&filter)
-                && (attack.is_same(latest)
-                    || latest.mining.rules.contains(&filter)
-                    || covers(false)
-                    || covers(true))
-        };
-        if target.filter.is_some_and(|filter| !is_needed(filter)) {
+        // It may be hiding a part of this flood, so it stays until its place is needed.
+        if !serves_latest || latest.mining.idle.contains(&filter) {
             request.rank.class = rank.class.min(Class::Held);
         }
         request
