@@ -42,7 +42,7 @@ pub fn cover(traffic: &Traffic, caution: Caution) -> Vec<Match> {
         let Some(rule) = (search.rules.len() < MAX_RULES).then(|| search.best_rule()).flatten() else {
             break;
         };
-        let rule = simplified(traffic, caution, rule);
+        let rule = simplified(traffic, caution, between_reflectors(traffic, caution, rule).unwrap_or(rule));
         search.rules.retain(|&earlier| !contains(rule, earlier));
         search.rules.push(rule);
     }
@@ -68,11 +68,13 @@ impl<'a> Search<'a> {
         for protocol in BTreeSet::from_iter(unmatched.iter().map(|own| own.header.rule_protocol())) {
             self.offer(Match { protocol: Some(protocol), ..Match::default() }, &unmatched);
         }
-        let mut splits = 0;
+        let (mut splits, mut reflectors) = (0, BTreeSet::new());
         while splits < MOST_SPLITS {
             let ((_, Reverse(rule)), points) = self.queue.pop_last()?;
-            let narrowed = self.narrowed(rule, &points);
+            // Each narrowing takes off f routers' extremes. With few samples at each router, that can wear a box away.
+            let narrowed = if reflectors.contains(&rule) { rule } else { self.narrowed(rule, &points) };
             if narrowed != rule {
+                reflectors.extend((Field::SourcePort.span(rule).len() == 1).then_some(narrowed));
                 self.offer(narrowed, &points);
                 continue;
             }
@@ -150,6 +152,19 @@ fn sorts_of(rule: Match, points: &[&Point]) -> Vec<Match> {
     }
     sorts.retain(|&sort| sort != rule && sort.check().is_ok() && contains(rule, sort));
     sorts
+}
+
+/// A rule for a range of source ports may have given up its short packets to spare a port in between that the flood does
+/// not even use. Then it does better without that port.
+fn between_reflectors(traffic: &Traffic, caution: Caution, rule: Match) -> Option<Match> {
+    rule.lengths()?;
+    let matched = traffic.flood.iter().filter(|own| own.is_matched_by(&[rule]));
+    let ports = recurring(matched, Field::SourcePort)
+        .filter(|(_, own)| traffic.sure_count(own.iter().copied()) > 0.0);
+    let ports = Vec::from_iter(ports.map(|(port, _)| port));
+    let other = Field::SourcePort.with(rule, *ports.first()?..=*ports.last()?).with_lengths(ANY);
+    let is_better = traffic.unmatched_share(&[other]) + LEAST_SHARE / 2.0 < traffic.unmatched_share(&[rule]);
+    (is_better && caution.without_risk().obstacle(traffic, &[], other).is_none()).then_some(other)
 }
 
 /// Widens each test as far as that harms nothing, so that the rule still fits when the flood moves to another port or length,

@@ -169,3 +169,14 @@ fn expected_traffic_is_spared_before_any_of_it_has_come() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the quiet host's game is dropped")]
+fn known_bug_a_carpets_rule_drops_a_quiet_hosts_only_service_if_that_is_a_small_part_of_the_calm() {
+    let random = &mut SmallRng::seed_from_u64(0);
+    let game = |r: &mut SmallRng| Header { destination: [203, 0, 113, 200].into(), ..scattered_udp(r) };
+    let mut samples = Network::SMALL.sample(&scattered_udp, Some(WEB), random);
+    samples.routers[3].calm[0] = game(random);
+    let rules = mine(&seen(&samples, &scattered_udp, Divert, random), &[], Settled);
+    assert!(matched(&rules, &game, random) <= 0.01, "the quiet host's game is dropped");
+}

@@ -35,20 +35,32 @@ fn networks(usual_seeds: u64) -> impl Iterator<Item = (Network, SmallRng)> {
     seeds(usual_seeds).flat_map(|random| [Network::SMALL, Network::LARGE].map(|own| (own, random.clone())))
 }
 
-#[test]
-fn common_floods_are_dropped_and_every_victims_own_traffic_passes() {
-    for (network, ref mut random) in networks(2) {
-        for ((name, flood), (whose, victim)) in
-            PLAIN.into_iter().flat_map(|own| VICTIMS.map(|other| (own, other)))
-        {
-            for known in [Some(&victim as Source), None] {
-                let rules = first_rules(network, &flood, known, random);
-                let (dropped, harm) = (matched(&rules, &flood, random), matched(&rules, &victim, random));
-                let is_right = dropped >= 0.95 && harm <= 0.01 && rules.len() <= MAX_RULES;
-                assert!(is_right, "{name} on {whose}, {network:?}: {dropped}, {harm}, {:?}", words(&rules));
-            }
+fn assert_common_floods_are_dropped(network: Network, random: &mut SmallRng) {
+    for ((name, flood), (whose, victim)) in
+        PLAIN.into_iter().flat_map(|own| VICTIMS.map(|other| (own, other)))
+    {
+        for known in [Some(&victim as Source), None] {
+            let rules = first_rules(network, &flood, known, random);
+            let (dropped, harm) = (matched(&rules, &flood, random), matched(&rules, &victim, random));
+            let is_right = dropped >= 0.95 && harm <= 0.01 && rules.len() <= MAX_RULES;
+            assert!(is_right, "{name} on {whose}, {network:?}: {dropped}, {harm}, {:?}", words(&rules));
         }
     }
+}
+
+#[test]
+fn common_floods_are_dropped_and_every_victims_own_traffic_passes() {
+    networks(2).for_each(|(network, mut random)| assert_common_floods_are_dropped(network, &mut random));
+    // Each has shown a fault of the search.
+    for seed in [2, 17] {
+        assert_common_floods_are_dropped(Network::LARGE, &mut SmallRng::seed_from_u64(seed));
+    }
+}
+
+#[test]
+#[should_panic(expected = "six reflectors on game")]
+fn known_bug_a_reflector_that_is_spread_over_many_routers_can_lack_its_first_rule() {
+    assert_common_floods_are_dropped(Network::LARGE, &mut SmallRng::seed_from_u64(25));
 }
 
 #[test]
