@@ -118,6 +118,18 @@ fn under_heavy_loss_more_arrives_of_a_destination_that_recurs_and_all_rates_stay
     assert_near(share(false), 0.98, 0.1);
 }
 
+/// Samples are then shed too, so it takes all routers and 1,000 s for chance to stay within 2%.
+#[test]
+fn the_rate_of_destinations_that_never_recur_stays_true_at_any_loss() {
+    for loss in [0.6, 0.9, 0.97] {
+        let mut path = Path::new(8, 1, 60.0);
+        path.ends[0].loss = loss;
+        path.run(1_000_000, steady);
+        let heard_ms: f64 = (0..8).map(|router| path.heard_ms(router, 5000..990_000)).sum();
+        assert_near(path.packets(5000..990_000, |_, _| true) / heard_ms, f64::from(WEIGHT) / 5.0, 0.05);
+    }
+}
+
 #[test]
 fn an_outage_sheds_nothing() {
     let mut path = Path::new(1, 1, 10.0);
@@ -133,7 +145,7 @@ fn repeats_feed_no_overload() {
     let repeats_in_10_s = |prepare: fn(&mut Path)| {
         let mut path = Path::new(1, 1, 2000.0);
         prepare(&mut path);
-        path.run(61_000, steady);
+        path.run(11_000, steady);
         let before = path.ends[0].sender.statistics().repeated_pages;
         path.run(10_000, steady);
         path.ends[0].sender.statistics().repeated_pages - before

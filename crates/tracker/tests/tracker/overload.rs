@@ -62,7 +62,8 @@ fn hosts_that_share_their_blocks_are_named_by_a_tracker_with_little_time() {
     let floods = [7, 60, 101, 170, 233]
         .map(|last| Stream { hosts: 200, ..gre(Ipv4Addr::new(10, 0, 0, last), 6e4, 22.0..99.0) });
     let mut cell = Cell::of(8, Tracker::DEFAULT_MEMORY_BYTES, floods);
-    cell.tracker.set_spread(None);
+    // As in a collector, their shard goes on by itself. Seven more slices make one poll's work.
+    cell.tracker.set_spread(Some(|mut job| _ = (0..7).all(|_| job().has_more)));
     cell.overload = Some(Overload { seconds: 22.0..99.0, steps_per_poll: 4, thinning: 1.0 });
     let runs = cell.run(27.0).runs();
     assert!(runs.len() == 1000 && runs.iter().all(|(victim, _)| victim.is_host()), "{} runs", runs.len());

@@ -74,3 +74,19 @@ fn a_shard_whose_reports_are_not_collected_stops() {
     let named = cell.run(22.11).runs().len() - before;
     assert!((100..VICTIMS / 4).contains(&named), "{named} runs at once");
 }
+
+/// Each job has a thread of its own, which works while the tracker takes its next step.
+#[test]
+fn on_real_threads_each_victim_is_named_once() {
+    let mut cell = campaign();
+    for step in 1051..1600 {
+        std::thread::scope(|scope| {
+            for mut job in JOBS.take() {
+                scope.spawn(move || while job().has_more {});
+            }
+            cell.run(f64::from(step) * 0.02);
+        });
+    }
+    assert_all_named_once_and_ended(&cell);
+    JOBS.take();
+}

@@ -28,10 +28,10 @@ fn assert_floods(outcome: &Outcome, spans: &[[f64; 2]]) {
     assert!(attacks.len() == spans.len() && is_dated && outcome.victims().is_empty(), "{outcome}");
 }
 
-/// The region reads unknown from a lease after the rise began, and clear within a second of its end.
+/// The region reads unknown from a lease after the deadline of an alarm, and clear within a second of its end.
 #[track_caller]
 fn assert_in_doubt(outcome: &Outcome, until_s: f64) {
-    let clear_s = [WARM + 1.3..until_s, until_s + 1.0..until_s + 3.0].map(|span| outcome.clear_s(span));
+    let clear_s = [WARM + 1.16..until_s, until_s + 1.0..until_s + 3.0].map(|span| outcome.clear_s(span));
     assert!(
         outcome.history.attacks.is_empty() && clear_s == [0.0, 2.0],
         "clear for {clear_s:?} s: {outcome}"

@@ -6,6 +6,7 @@ mod caches;
 mod cells;
 mod changing;
 mod cold_owners;
+mod cold_starts;
 mod cuts;
 mod edits;
 mod ends;
