@@ -181,10 +181,20 @@ fn ordinary_syns_are_dropped_from_an_address_that_sends_much_of_the_flood_unless
 
 #[test]
 fn one_routers_calls_are_spared_from_a_floods_first_samples_and_no_rule_slips_between_theirs() {
+    assert_calls_are_spared(seeds(20));
+}
+
+#[test]
+#[should_panic = "calls are dropped"]
+fn known_bug_a_rule_slips_between_the_samples_of_one_routers_calls_in_one_case_of_fifty() {
+    assert_calls_are_spared((1000..1400).map(rand::SeedableRng::seed_from_u64));
+}
+
+fn assert_calls_are_spared(draws: impl Iterator<Item = SmallRng>) {
     let flood = |r: &mut SmallRng| udp(high(r), high(r), r.random_range(60..1_460));
     let calls = |r: &mut SmallRng| udp(high(r), r.random_range(16_384..17_406), r.random_range(60..=200));
     let network = Network { routers: 12, falloff: 1.0, ..Network::SMALL };
-    for ref mut random in seeds(20) {
+    for ref mut random in draws {
         let mut rules = Vec::new();
         let calm = network.sample(&flood, Some(WEB), random).routers;
         for recent_samples in [36, 72, 168, 168] {
@@ -192,7 +202,8 @@ fn one_routers_calls_are_spared_from_a_floods_first_samples_and_no_rule_slips_be
             samples.routers.iter_mut().zip(&calm).for_each(|(own, first)| own.calm.clone_from(&first.calm));
             samples.routers[0].calm = (0..70).map(|_| calls(random)).collect();
             rules = mine(&traffic(&samples, &flood, random), &rules, Provisional);
-            assert!(matched(&rules, &calls, random) <= 0.01, "{recent_samples}: {:?}", words(&rules));
+            let harm = matched(&rules, &calls, random);
+            assert!(harm <= 0.01, "{harm} of calls are dropped at {recent_samples}: {:?}", words(&rules));
         }
         assert!(matched(&rules, &flood, random) >= 0.8, "{:?}", words(&rules));
     }

@@ -254,6 +254,16 @@ fn the_collectors_of_a_large_cell_name_a_flood_together_while_its_liars_hide_it(
 }
 
 #[test]
+#[should_panic = "it misses its deadline"]
+fn known_bug_they_need_over_160_ms_for_a_carpet() {
+    for seed in 1..=4 {
+        let carpet = flood(Vector::Syn, "10.1.2.0/24", 2e7).through(100..400).during(21.0..21.5);
+        let outcome = large_cell(400, Layout::Scattered).seed(seed).with(carpet).run();
+        assert!(outcome.attacks()[0].shown.start <= 21.16, "it misses its deadline: {outcome}");
+    }
+}
+
+#[test]
 fn liars_forge_nothing_however_they_are_placed() {
     let placings = [Vec::from_iter(0..100), (0..200).step_by(2).collect(), (0..400).step_by(4).collect()];
     for layout in LAYOUTS {

@@ -31,6 +31,22 @@ macro_rules! promise {
 
 /// Plays the script, and names the first promise that is broken.
 pub fn check(script: &Script) -> Result<(), String> {
+    check_with(script, Script::end_error_ms)
+}
+
+#[test]
+#[should_panic = "lost: at"]
+fn known_bug_a_thin_floods_end_is_dated_early_if_its_only_owner_is_then_cut_off_or_loses_its_disk() {
+    for seed in [100710, 101217, 101300, 101782, 104924, 106410, 109081, 115309, 117308, 118949] {
+        let script = super::with_thinned_owners(Script::random(seed, 3));
+        check_with(&script, |_, _, _| ERROR_MS).unwrap();
+    }
+}
+
+/// Given an owner and the time of its sight of a flood, how long before that the attack may be dated as ended.
+type EndError = fn(&Script, usize, u64) -> u64;
+
+fn check_with(script: &Script, end_error_ms: EndError) -> Result<(), String> {
     let mut world = World::new(script);
     let end_ms =
         script.faults.iter().map(|fault| fault.during_ms.end).fold(TRAFFIC_MS, u64::max) + HEALING_MS;
@@ -51,7 +67,7 @@ pub fn check(script: &Script) -> Result<(), String> {
             let mut attacks =
                 Vec::from_iter(world.ledger.attacks.iter().filter(|attack| attack.victim == victim));
             attacks.sort_by_key(|attack| (attack.began_ms, attack.ended_ms));
-            History { script, victim, attacks }.check()?;
+            History { script, victim, attacks, end_error_ms }.check()?;
         }
         Ok(())
     };
@@ -198,6 +214,7 @@ struct History<'a> {
     victim: Victim,
     /// In order, and all ended.
     attacks: Vec<&'a Attack>,
+    end_error_ms: EndError,
 }
 
 fn dates(attack: &Attack) -> Range<u64> {
@@ -237,7 +254,7 @@ impl History<'_> {
                         && !self.script.is_overruled(owner, at_ms)
                 };
                 let is_recorded = |owner| {
-                    let since_ms = at_ms.saturating_sub(self.script.end_error_ms(owner, at_ms));
+                    let since_ms = at_ms.saturating_sub((self.end_error_ms)(self.script, owner, at_ms));
                     let near_ms =
                         since_ms.max(flood.during_ms.start.saturating_sub(ERROR_MS))..at_ms + ERROR_MS + 1;
                     self.attacks.iter().any(|attack| overlap(&dates(attack), &near_ms))

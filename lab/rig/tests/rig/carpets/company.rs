@@ -302,22 +302,48 @@ fn known_bug_a_carpet_around_a_busier_host_is_named_in_pieces() {
         .assert_victims(["10.1.2.0/24"]);
 }
 
+fn around_a_busier_host(pps: f64, seed: u64) -> Outcome {
+    let carpet = syn("10.1.2.0/24", pps).bytes(60..=60).during(WARM..50.0);
+    run(&scene(68.0).seed(seed), [service(Role::Web, "10.1.2.9", 1e6), carpet])
+}
+
+fn are_both_pieces_named(outcome: &Outcome) -> bool {
+    ["10.1.2.128/25", "10.1.2.64/26"].iter().all(|it| first_gap(outcome, net(it), 49..50).is_none())
+}
+
 /// So near the floor, both pieces are named in nine runs of ten at the higher rate, and in six at the lower.
 #[test]
 fn a_carpet_around_a_busier_host_is_held_against_one_limit() {
     for (pps, least_share) in [(8.5e4, 0.8), (6.5e4, 0.45)] {
-        let is_named = |seed| {
-            let carpet = syn("10.1.2.0/24", pps).bytes(60..=60).during(WARM..50.0);
-            let outcome = run(&scene(68.0).seed(seed), [service(Role::Web, "10.1.2.9", 1e6), carpet]);
-            // A piece narrower than a /26 is seldom sampled, so its end takes 15 s.
-            let mut large =
-                outcome.attacks().into_iter().filter(|it| it.victim.is_none_or(|it| it.prefix_len() <= 26));
-            assert!(large.all(|it| it.shown.end < 56.0), "{outcome}");
-            assert!(outcome.flooded("10.1.2.9").is_empty() && still_open(&outcome).is_empty(), "{outcome}");
-            ["10.1.2.128/25", "10.1.2.64/26"].iter().all(|it| first_gap(&outcome, net(it), 49..50).is_none())
+        let is_right = |seed| {
+            let outcome = around_a_busier_host(pps, seed);
+            let have_ended = |longest, by_s| {
+                let mut all = outcome.attacks().into_iter();
+                all.all(|it| it.shown.end < by_s || it.victim.is_some_and(|it| it.prefix_len() > longest))
+            };
+            // A narrower piece is seldom sampled, so its end can take 15 s.
+            assert!(have_ended(25, 56.0) && still_open(&outcome).is_empty(), "{outcome}");
+            assert!(outcome.flooded("10.1.2.9").is_empty(), "{outcome}");
+            are_both_pieces_named(&outcome) && have_ended(26, 56.0)
         };
-        let named = seeds(20).filter(|&seed| is_named(seed)).count();
-        assert!(named as f64 >= least_share * seeds(20).count() as f64, "{named} were named at {pps}");
+        let right = seeds(20).filter(|&seed| is_right(seed)).count();
+        assert!(right as f64 >= least_share * seeds(20).count() as f64, "{right} were right at {pps}");
+    }
+}
+
+#[test]
+#[should_panic = "a piece has no name"]
+fn known_bug_a_piece_of_such_a_carpet_can_have_no_name_after_19_s() {
+    for outcome in seeds(40).map(|seed| around_a_busier_host(6.5e4, seed)) {
+        assert!(are_both_pieces_named(&outcome), "a piece has no name: {outcome}");
+    }
+}
+
+#[test]
+#[should_panic = "it reads clear"]
+fn known_bug_its_region_can_read_clear_meanwhile() {
+    for outcome in seeds(40).map(|seed| around_a_busier_host(6.5e4, seed)) {
+        assert!(outcome.clear_s(40.0..50.0) == 0.0, "it reads clear: {outcome}");
     }
 }
 
@@ -332,6 +358,17 @@ fn widely_spread_traffic_hides_no_narrow_carpet() {
     ];
     for (scene, (block, carpet)) in scenes(40.0).flat_map(|it| cases.map(|case| (it.clone(), case))) {
         run(&scene, [service(Role::Web, block, 1.5e6), syn(carpet, 1.2e5)]).assert_victims([carpet]);
+    }
+}
+
+#[test]
+fn a_carpet_that_far_outgrows_a_busy_host_in_it_is_not_named_in_pieces() {
+    let (hosts, carpets) = (prefixes(12, "2.9"), prefixes(12, "2.0/24"));
+    let traffic =
+        hosts.iter().zip(&carpets).flat_map(|(host, to)| [service(Role::Web, host, 3e5), syn(to, 4e5)]);
+    for scene in scenes(34.0) {
+        run(&scene.sampling(0..8, 2048).checked_every(999), traffic.clone())
+            .assert_victims(carpets.iter().map(String::as_str));
     }
 }
 
