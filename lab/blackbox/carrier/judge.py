@@ -42,6 +42,9 @@ class Flood:
     def is_probe(self) -> bool:
         return math.isclose(self.end - self.onset, PROBE_S, abs_tol=0.01)
 
+    def begins_in(self, other: "Flood | None") -> bool:
+        return other is not None and other.region == self.region and other.onset < self.onset < other.end
+
 
 @dataclass
 class Reader:
@@ -85,11 +88,8 @@ class Run:
             self.floods.append(Flood(region, victim, onset, onset + event["for"], event["believed_pps"]))
         # A probe that was drawn on a victim of the campaign only adds to an attack that is open.
         campaign = {flood.victim: flood for flood in self.floods if not flood.is_probe}
-        self.floods = [
-            flood
-            for flood in self.floods
-            if not (flood.victim in campaign and campaign[flood.victim].onset < flood.onset)
-        ]
+        self.untimed = [it for it in self.floods if it.is_probe and it.begins_in(campaign.get(it.victim))]
+        self.floods = [flood for flood in self.floods if flood not in self.untimed]
         self.floods.sort(key=lambda flood: flood.victim)
         self.stamps = Stamps(out, lambda host, at: clocks[host].true(at))
         self.forms: dict[Name, int] = {}
@@ -241,6 +241,7 @@ def judge(folder: Path, out: Path, phases: Phases) -> bool:
         print_row(name, own, f"{run.unknown_share(start, end):8.2%}")
         print_usage(out, start, end)
     print_row("all probes", [took for _, took in probes])
+    print(f"    {len(run.untimed)} more fell on victims of the campaign, and are not timed")
     print_row("the campaign", [took for flood, took in delays if not flood.is_probe])
     named = [(flood, took) for flood, took in delays if flood.is_probe and flood.verdicts]
     print_hops([(flood, run.path_ms(flood, took, cut)) for flood, took in named])
