@@ -32,17 +32,32 @@ fn assert_near(recorded: UnixMs, truth: UnixMs) {
     assert!(recorded.0.abs_diff(truth.0) < 1500, "{recorded:?} for {truth:?}");
 }
 
-#[test]
-fn it_keeps_the_floods_of_the_outage() {
+/// `meanwhile` comes between the flood's end and the servers' return.
+fn assert_a_flood_is_kept(meanwhile: fn(&mut Fleet)) {
     let mut fleet = Fleet::start();
     replace_collector_in_outage(&mut fleet);
     fleet.flood("nyc", "203.0.113.1");
     after(8);
     fleet.calm();
     after(2);
+    meanwhile(&mut fleet);
     fleet.start_servers("us");
     fleet.until_reading(US, "clear");
     assert_ne!(attacks(&fleet), [], "the flood is lost");
+}
+
+#[test]
+fn it_keeps_the_floods_of_the_outage() {
+    assert_a_flood_is_kept(|_| ());
+}
+
+#[test]
+#[should_panic = "the flood is lost"]
+fn known_bug_it_loses_them_if_it_restarts() {
+    assert_a_flood_is_kept(|fleet| {
+        fleet.kill("us-collector");
+        fleet.spawn("us-collector", "collector --config new-host.toml");
+    });
 }
 
 #[test]

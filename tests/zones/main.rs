@@ -11,6 +11,7 @@ mod fleet;
 mod folders;
 mod following;
 mod forwarding;
+mod known_bugs;
 mod likeness;
 mod other_zones;
 mod outcomes;

@@ -4,6 +4,7 @@ mod exporter;
 mod flows;
 mod guesses;
 mod headers;
+mod known_bugs;
 mod limits;
 mod long_flows;
 mod missing;

@@ -208,6 +208,27 @@ fn a_forwarded_prefix_whose_guard_is_refused_is_protected_once_it_comes_alone() 
     assert_eq!([&rows[..], &rows[..1], &rows[1..]].map(guards_after), [None, Some(vec![1]), Some(vec![0])]);
 }
 
+/// Zone 2 misses a revision that adds a row, and the row is then removed everywhere.
+fn apply_again_after_a_removal(is_from_the_same_folder: bool) {
+    let mut world = World::new();
+    world.play(Step::Revise(0, Some(0), [true, true, false]));
+    world.play(Step::AtHub(0, None, [true; 3]));
+    world.zones[2].tried.take_if(|_| !is_from_the_same_folder);
+    assert!(world.heal());
+    assert!(world.zones.iter().all(|zone| row_of(&zone.state.in_force, 0).is_none()), "the row is back");
+}
+
+#[test]
+fn a_repeated_apply_undoes_no_later_removal() {
+    apply_again_after_a_removal(true);
+}
+
+#[test]
+#[should_panic = "the row is back"]
+fn known_bug_a_repeated_apply_from_another_copy_of_the_folder_undoes_a_later_removal() {
+    apply_again_after_a_removal(false);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(2000))]
 

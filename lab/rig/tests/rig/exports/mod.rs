@@ -2,6 +2,7 @@
 
 mod caches;
 mod delays;
+mod known_bugs;
 mod losses;
 mod overflows;
 

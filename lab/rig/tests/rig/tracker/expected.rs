@@ -92,3 +92,15 @@ fn behind_flow_caches_it_is_excused_under_its_ceiling_and_named_above() {
         assert!(attack.shown.end.is_infinite(), "{outcome}");
     }
 }
+
+/// The row is for ESP, and the flood is of SCTP.
+#[test]
+#[should_panic = "with the row"]
+fn known_bug_a_row_for_one_protocols_number_excuses_a_flood_of_another() {
+    let sctp = flood(Vector::Other, HOST, 1e6).packets(only(bare(132, [600; 2]))).during(WARM..40.0);
+    let scene = scene(40.0).with(sctp);
+    run(scene.clone()).assert_victims([HOST]);
+    let row = Change::Expect { prefix: HOST, traffic: "50", ceiling_pps: 2e6, until_s: 99.0 };
+    let outcome = run(scene.change(1.0, row));
+    assert_eq!(outcome.victims(), [net(HOST)], "with the row: {outcome}");
+}
