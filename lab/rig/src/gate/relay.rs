@@ -9,7 +9,6 @@ use rand::RngCore;
 
 use super::story::ROUTERS;
 use super::{Check, Story, liars, newly_wrong};
-use crate::score::Flaw;
 use crate::{Layout, Lockstep};
 
 const LAYOUTS: [Layout; 3] = [Layout::Split, Layout::Scattered, Layout::Lone];
@@ -28,14 +27,13 @@ pub(super) fn check(story: &Story) -> Vec<Check> {
         Lockstep { uptime: Duration::from_millis(rng.next_u32().into()), seed: rng.next_u64(), order };
     let [twins, relayed] = [scene, relaying.clone()].map(|it| it.in_lockstep(lockstep).run());
     let (control, score) = (twins.score(), relaying.run().score());
-    let grave = newly_wrong(&control, &score)
-        .filter(|it| matches!(it.flaw, Flaw::Missed | Flaw::False | Flaw::Clear | Flaw::Broken));
+    let wrong = newly_wrong(&control, &score);
     vec![
         Check::new(
             "a relayed group records what twins do",
             twins.attacks().len(),
             relayed.inequalities(&twins, story.routers() == ROUTERS),
         ),
-        Check::new("out of step, it misses and invents no flood that they do not", score.floods.len(), grave),
+        Check::new("out of step, it gets nothing wrong that they get right", score.floods.len(), wrong),
     ]
 }
