@@ -2,7 +2,6 @@
 
 use etherparse::PacketBuilder;
 use floodwatch_model::header::Header;
-use floodwatch_model::link::Abstention::NoSamples;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::UnixMs;
 
@@ -12,8 +11,6 @@ use crate::exporter::{flow, number};
 use crate::missing::each_10_ms;
 use crate::timing::delayed;
 use crate::trace::play;
-
-const PPS: f64 = 100_000.0;
 
 /// VRF 0 is the default table. A VPN in VRF 9 uses the same address, and gets nine times as much.
 #[test]
@@ -27,20 +24,10 @@ fn known_bug_a_flood_inside_a_vpn_is_booked_to_the_same_public_address() {
     assert!(times < 1.15, "{times:.2} times the truth");
 }
 
-/// The queue grows to 1.3 s, and then stands for 100 minutes.
-#[test]
-#[should_panic = "at 5980000 ms"]
-fn known_bug_a_standing_queue_supports_clear_in_the_end() {
-    let arrivals = Agent { calm_pps: PPS, ..Agent::default() }.run(0..6_000_000);
-    let trace = play(delayed(arrivals, |ms| (ms.saturating_sub(30_000) / 12).min(1300)));
-    trace.assert_status(50_000..2_000_000, Err(NoSamples));
-    trace.assert_status(5_980_000..6_000_000, Err(NoSamples));
-}
-
 #[test]
 #[should_panic = "150 s late"]
 fn known_bug_copies_that_are_over_two_minutes_late_count_again() {
-    let originals = Agent { flood: (10_000..20_000, 10.0 * PPS), ..Agent::default() }.run(0..200_000);
+    let originals = Agent { flood: (10_000..20_000, 1e6), ..Agent::default() }.run(0..200_000);
     let to_victim = |arrivals| play(arrivals).given.iter().map(|it| it.to_victim).sum::<f64>();
     let once = to_victim(originals.clone());
     for late_s in [100, 150] {

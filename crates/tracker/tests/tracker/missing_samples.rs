@@ -123,10 +123,21 @@ fn floods_get_no_wider_name_in_a_fault_and_are_all_named_after_it() {
     });
 }
 
-/// GRE is a flood as soon as its baseline is too low. One host is flooded at the end.
 #[test]
 fn steady_traffic_gets_no_name_in_a_fault_or_after_it() {
-    for_each_seed(0..15, |seed, rng| {
+    assert_steady_traffic_gets_no_name(0..15);
+}
+
+/// A cell of 400 routers is thinned to 1 in 66 for its first 24 s.
+#[test]
+#[should_panic = "runs, such as"]
+fn known_bug_steady_hosts_can_be_named_when_the_thinning_of_a_first_start_ends() {
+    assert_steady_traffic_gets_no_name(1002..1003);
+}
+
+/// GRE is a flood as soon as its baseline is too low. One host is flooded at the end.
+fn assert_steady_traffic_gets_no_name(seeds: Range<u64>) {
+    for_each_seed(seeds, |seed, rng| {
         let routers = [24, 400][rng.random_range(0..2)];
         let steady = Stream {
             hosts: 100,
