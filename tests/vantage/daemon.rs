@@ -109,7 +109,9 @@ impl Rig {
             while let Ok((len, vantage)) = self.judge.recv_from(buffer) {
                 let page = Envelope::parse(&buffer[..len]).unwrap();
                 if page.header.kind == Kind::Links {
-                    let write = |it: &mut [u8]| postcard::to_slice(&(from, until, cursor), it).unwrap().len();
+                    let write = |it: &mut [u8]| {
+                        postcard::to_slice(&(from, until, cursor, 64_u32, false), it).unwrap().len()
+                    };
                     let header = Header { kind: Kind::Recall, ..page.header };
                     self.judge.send_to(header.seal(&self.key, &mut [0; _], write), vantage).unwrap();
                 } else if page.header.kind == Kind::Recalled {

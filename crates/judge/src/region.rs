@@ -79,8 +79,6 @@ struct SourceState {
     most_relayed_per_second: u32,
     /// The stamp of the last relayed page that was admitted.
     relayed_at: UnixMs,
-    /// When a relayed page last ended a time in which this judge had none of the sender's.
-    returned_at: Option<Mono>,
     /// Its vantages that are in maintenance, and where the next note starts among them.
     out: BTreeSet<VantageId>,
     out_from: VantageId,
@@ -103,7 +101,6 @@ impl RegionJudge {
             relayed: Window::default(),
             most_relayed_per_second: 3 * assignment.budget.spare_per_s(&source.vantages) as u32,
             relayed_at: UnixMs(0),
-            returned_at: None,
             out: BTreeSet::new(),
             out_from: VantageId::default(),
             levels_from: 0,
@@ -252,8 +249,7 @@ impl RegionJudge {
     fn knows_victims(&self, now: Mono, cell: usize) -> bool {
         let own = self.assignment.sources.iter().zip(&self.sources).filter(|(source, _)| source.cell == cell);
         let liars = self.assignment.tolerance.liars(self.assignment.cells[cell].roster.len());
-        (self.acquainted <= Some(now) || own.map(|(_, state)| state.unvouched).sum::<usize>() <= liars)
-            && !self.awaits_owners(now)
+        self.acquainted <= Some(now) || own.map(|(_, state)| state.unvouched).sum::<usize>() <= liars
     }
 
     /// When a finding about links is next due. A flood that is held back should not wait for a later call.

@@ -41,6 +41,14 @@ pub(crate) fn gaps(
         let silent_since = log.extent(id).filter(|_| is_silent).map(|extent| extent.until);
         of_cells.extend(silent_since.map(|since| (since, None, &cell.name)));
     }
+    // The guards that span cells have an owner of their own, and rings of their own where a collector hears a whole cell.
+    let families =
+        || topology.cells().iter().zip(topology.joined()).filter(|(cell, _)| cell.region == *region);
+    for gap in log.gaps(CellId::default()).filter(|gap| now.since(gap.until) > LIVE_FOR) {
+        let joined =
+            families().filter(|(_, own)| families().filter(|(_, other)| other == own).nth(1).is_some());
+        of_cells.extend(joined.map(|(cell, _)| (gap.from, Some(gap.until), &cell.name)));
+    }
     of_cells.sort_unstable();
     let mut gaps: Vec<Unwatched> = Vec::new();
     for (from_ms, until_ms, cell) in of_cells {

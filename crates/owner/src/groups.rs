@@ -13,16 +13,16 @@ use floodwatch_model::groups::PrefixList;
 use floodwatch_model::ids::{CellId, GroupId};
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::{
-    self, Boot, Handover, Incarnation, JudgeId, NextLook, OwnerClock, Period, RunIds, TrackerNews,
+    self, Boot, Debts, Handover, Incarnation, JudgeId, NextLook, OwnerClock, Period, RunIds, TrackerNews,
 };
-use floodwatch_model::time::{Mono, Now, UnixMs};
+use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::unconfirmed::UnconfirmedSighting;
-use floodwatch_model::widenings::Widenings;
 use floodwatch_model::wire::DropReason;
+use floodwatch_runs::LedgerView;
 use floodwatch_stream::prefix::Prefix;
 use floodwatch_tracker::Report;
 
-use crate::group::Group;
+use crate::group::{Group, History, Past};
 use crate::{Findings, Saved, Setup, SourceName};
 
 /// Handovers are repeated, so a group that cannot take them yet keeps no more.
@@ -37,11 +37,14 @@ pub struct Groups {
     since: Option<Mono>,
     /// None stands for the guards that span cells.
     all: BTreeMap<Option<CellId>, Group>,
-    /// The routers in maintenance, each with the date at which it went out.
-    out: BTreeMap<VantageId, UnixMs>,
+    history: History,
     /// What the groups that were given up have left, for the next turn.
     abandoned: Vec<Findings>,
-    widenings: Widenings,
+    /// What they owe, and when that was last listed.
+    debts: (Debts, Mono),
+    /// When the groups drafted their books, until the ledger has the runs of then. They ask once in each lease.
+    drafted_at_ms: Option<u64>,
+    next_question: Mono,
 }
 
 /// What one turn has found.
@@ -63,8 +66,6 @@ pub struct Outcome {
 pub struct Progress {
     /// By the cells' owners, and by the guards' owner. Each is sorted by name.
     looked_until: [Vec<(SourceName, Mono)>; 2],
-    /// Whether they may have found floods that they have not given out.
-    pub has_victims_to_come: bool,
     /// For some cells, a block that passes the test for a flood and has no name yet.
     pub unnamed: Vec<(CellId, Prefix)>,
     /// Whether each owner that hears its routers has baselines, or knows that no other owner has any. None if none
@@ -99,9 +100,11 @@ impl Groups {
             clock: OwnerClock::new(ahead(now)),
             since: Some(since + day()),
             all: BTreeMap::new(),
-            out: BTreeMap::new(),
+            history: History::default(),
             abandoned: Vec::new(),
-            widenings: Widenings::default(),
+            debts: Default::default(),
+            drafted_at_ms: None,
+            next_question: Mono::default(),
         }
     }
 
@@ -111,18 +114,30 @@ impl Groups {
         let (now, mut former) = (ahead(now), std::mem::take(&mut self.all));
         let since = self.since.take().unwrap_or(now.mono);
         let latest = Vec::from_iter(former.values().filter_map(Group::last_saved).cloned());
-        for setup in setups {
-            self.widenings.follow(now.wall, setup.charge.version, &setup.charge.prefixes);
+        let watched_until = |setup: &Setup| {
+            let kin = former.values().filter(|_| !former.contains_key(&setup.cell()));
+            kin.filter_map(|group| group.watched_for(setup)).min()
+        };
+        for (watched_until, setup) in Vec::from_iter(setups.into_iter().map(|it| (watched_until(&it), it))) {
+            self.history.widenings.follow(now.wall, setup.charge.version, &setup.charge.prefixes);
             let cell = setup.cell();
             let mut group = match former.remove(&cell) {
                 Some(mut group) => {
                     group.revise(now, setup);
                     group
                 }
-                None => Group::start(now, since, setup, self.ids.clone(), self.clock, saved),
+                None => Group::start(
+                    now,
+                    since,
+                    (self.region.clone(), setup),
+                    self.ids.clone(),
+                    self.clock,
+                    saved,
+                ),
             };
+            watched_until.into_iter().for_each(|date| group.watch_from(date));
             group.offer(now, saved.iter().chain(latest.iter().filter(|it| it.cell != cell)));
-            group.owner.set_maintenance(self.out.keys().copied());
+            group.owner.set_maintenance(self.history.out.keys().copied());
             self.all.insert(cell, group);
         }
         self.abandoned.extend(former.into_values().map(Group::abandon));
@@ -137,7 +152,8 @@ impl Groups {
 
     /// Each router is out in that period, by [`TrackerNews::clock`].
     pub fn set_maintenance(&mut self, out: &BTreeMap<VantageId, Period>) {
-        self.out = out.iter().map(|(&it, out)| (it, self.clock.convert(out.from, news_clock()))).collect();
+        self.history.out =
+            out.iter().map(|(&it, out)| (it, self.clock.convert(out.from, news_clock()))).collect();
         for group in self.all.values_mut() {
             group.owner.set_maintenance(out.keys().copied());
         }
@@ -174,8 +190,18 @@ impl Groups {
     pub fn on_baselines(&mut self, now: Now, asked: &[VantageId], held: &[Saved]) {
         for group in self.all.values_mut() {
             group.offer(ahead(now), held.iter());
-            group.skip_what_others_weighed(ahead(now), held);
+            let cell = group.setup.cell();
+            group.offer_books(ahead(now), held.iter().filter(|it| it.cell == cell).map(|it| &it.books));
             asked.iter().for_each(|&vantage| group.owner.on_asked_for(vantage));
+        }
+    }
+
+    /// Takes the server's answer to the `played_at_ms` in their news. They replay nothing before the first.
+    pub fn on_ledger(&mut self, now: Now, view: &LedgerView) {
+        if view.to == self.boot {
+            let is_settled = self.drafted_at_ms.take_if(|at| view.holds_runs_of == Some(*at)).is_some();
+            self.history.versions = Past::new(ahead(now), &view.versions);
+            self.all.values_mut().for_each(|group| group.on_ledger(ahead(now), view, is_settled));
         }
     }
 
@@ -227,11 +253,10 @@ impl Groups {
             has_backlog: false,
         };
         self.abandoned.drain(..).for_each(|findings| outcome.add(self.clock, findings));
-        self.all.values_mut().for_each(|group| group.weigh(now, &self.out, &self.widenings, &mut recall));
-        let is_replaying = self.all.values().any(Group::is_replaying);
         for (&cell, group) in &mut self.all {
+            group.weigh(now, &self.history, &mut recall);
             let sizes_before = outcome.news.sizes.len();
-            outcome.add(self.clock, group.take_findings(now.mono, is_replaying));
+            outcome.add(self.clock, group.take_findings(now.mono));
             if outcome.news.sizes.len() > sizes_before {
                 let heard_until = group.receiver.heard_until();
                 outcome.news.stamp = outcome.news.stamp.max(now.wall - now.mono.since(heard_until));
@@ -239,18 +264,38 @@ impl Groups {
             outcome.saved.extend(group.save(now));
             outcome.thinned += group.owner.take_thinned();
             outcome.has_backlog |= group.has_backlog();
-            let Progress { looked_until, has_victims_to_come, unnamed, are_warm } = &mut outcome.progress;
+            let Progress { looked_until, unnamed, are_warm } = &mut outcome.progress;
             let looked =
                 group.looked_until().map(|(name, until)| (name, Mono(until.0.saturating_sub(day()))));
             looked_until[usize::from(cell.is_none())].extend(looked);
-            *has_victims_to_come |= group.has_victims_to_come();
             unnamed.extend(cell.zip(group.owner.unnamed_block()));
             if group.owner.hears_any_router() {
                 let is_settled = group.owner.is_warm() || group.owner.has_newest_baselines(now.mono);
                 *are_warm = Some(are_warm.unwrap_or(true) && is_settled);
             }
         }
+        outcome.news.debts = Some(self.debts(now.mono, !outcome.news.runs.is_empty()));
+        outcome.news.played_at_ms = self.question(now);
         outcome
+    }
+
+    fn debts(&mut self, now: Mono, has_runs: bool) -> Debts {
+        if has_runs || now >= self.debts.1 + TICK {
+            let all =
+                self.all.values().flat_map(|group| group.debts(now, |it| self.history.out.contains_key(it)));
+            self.debts = (Debts::from_iter(all).redated(|date| news_clock().convert(date, self.clock)), now);
+        }
+        self.debts.0.clone()
+    }
+
+    fn question(&mut self, now: Now) -> Option<u64> {
+        (now.mono >= self.next_question).then(|| {
+            self.next_question = now.mono + LEASE;
+            *self.drafted_at_ms.get_or_insert_with(|| {
+                self.all.values_mut().for_each(|group| group.draft_books(now));
+                now.mono.0.as_millis() as u64
+            })
+        })
     }
 
     /// Panics if one is broken. It looks at everything, so it is for simulations.

@@ -8,7 +8,7 @@
 //! [`Reporter`] holds the outbox that the owners of one region share, and sends from it within a budget.
 //!
 //! A collector drives those two itself. A server has [`Groups`], which puts the relay's receiver before each owner,
-//! replays what it has missed, and saves its baselines.
+//! owes and replays what it has missed, and saves its baselines.
 
 mod baselines;
 mod deposit;
@@ -22,6 +22,7 @@ mod telemetry;
 mod watcher;
 
 pub use deposit::{Baselines, Normals};
+pub use floodwatch_runs::LedgerView;
 pub use group::saved::Saved;
 pub use group::{Setup, SourceName};
 pub use groups::{Groups, Outcome, Progress};

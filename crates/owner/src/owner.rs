@@ -69,6 +69,8 @@ pub struct Owner {
     maintenance: Maintenance,
     /// Whether it weighs the past, for a live owner that has missed it.
     is_replaying: bool,
+    /// Whether a replay may yet teach it what has become normal in an outage.
+    pub(crate) awaits_replay: bool,
     list: ListStamp,
     watcher: Watcher,
     watch_due: Mono,
@@ -88,6 +90,7 @@ impl Owner {
             ages: Ages::default(),
             maintenance: Maintenance::default(),
             is_replaying: false,
+            awaits_replay: false,
             list: ListStamp::default(),
             watcher: Watcher::default(),
             watch_due: now,
@@ -224,7 +227,8 @@ impl Owner {
         }
         let has_newest = self.has_newest_baselines(now);
         if let Some(tracker) = &mut self.tracker {
-            tracker.set_old_baselines(!has_newest && !self.is_replaying);
+            let are_old = !has_newest && !self.is_replaying;
+            tracker.set_old_baselines(are_old, are_old || self.awaits_replay);
             tracker.poll(now, &mut self.ids, |report| self.held.reports.push(report));
             if self.playback.is_behind() {
                 tracker.help(&mut self.ids, |report| self.held.reports.push(report));
@@ -254,6 +258,11 @@ impl Owner {
             tracker.abandon(self.playback.clock(), &mut self.ids, |report| self.held.reports.push(report));
         }
         Findings { next_look: NextLook::Never, ..std::mem::take(&mut self.held) }
+    }
+
+    /// It has weighed what had come by then. Those findings are out unless it [is behind](Self::is_behind).
+    pub(crate) fn weighed_at(&self) -> Mono {
+        self.watcher.weighed_at
     }
 
     /// Whether it is playing a backlog.
@@ -357,6 +366,15 @@ impl Owner {
             tracker.restore(self.playback.clock(), &snapshot.of_routers(|vantage| taken.contains(&vantage)));
         }
         taken
+    }
+
+    /// Takes the baselines of the routers that a replay has heard to its end.
+    pub(crate) fn learn_from(&mut self, replay: &Self) {
+        let Some((own, other)) = self.tracker.as_mut().zip(replay.tracker.as_ref()) else { return };
+        let heard = other.coverage(replay.playback.clock()).filter(|(_, coverage, _)| coverage.is_heard());
+        let heard = BTreeSet::from_iter(heard.map(|(place, ..)| place));
+        let is_heard = |vantage| replay.ages.place_of(vantage).is_some_and(|place| heard.contains(&place));
+        own.restore(self.playback.clock(), &other.snapshot().of_routers(is_heard));
     }
 
     pub fn clock(&self) -> OwnerClock {

@@ -28,6 +28,8 @@ pub(crate) struct Watcher {
     was_heard: bool,
     /// A watermark, and when it stood there. The time before it is judged once the samples of then have been weighed.
     unweighed: Option<(Ms, Mono)>,
+    /// What had come by then has been weighed.
+    pub weighed_at: Mono,
     /// The versions of the configuration, and the routers in maintenance.
     configs: Changes<u64>,
     left_out: Changes<LeftOut>,
@@ -89,12 +91,15 @@ impl Watcher {
         if awaits_name || unweighed_since.is_some_and(|since| millis(since) < millis(at)) {
             return;
         }
-        self.unweighed = None;
+        (self.unweighed, self.weighed_at) = (None, at);
         self.judged_until = self.judged_until.max(millis(now) - Tracker::LATEST_SAMPLE_MS);
         while self.judged_until < watermark {
             let slice = self.judged_until..watermark.min(self.judged_until + SLICE_MS);
-            self.judged_until = slice.end;
             let missed_routers = self.missed_routers(tracker, &slice);
+            if missed_routers.is_none() && self.may_yet_be_heard(now, tracker, &slice) {
+                return;
+            }
+            self.judged_until = slice.end;
             // The first slice after a silence may hold the end of that.
             let was_heard = std::mem::replace(&mut self.was_heard, missed_routers.is_some());
             let Some(missed_routers) = missed_routers.filter(|_| was_heard) else { continue };
@@ -108,6 +113,19 @@ impl Watcher {
                 left_out: self.left_out.at(slice.start),
             });
         }
+    }
+
+    /// Whether all but f routers will have been heard, if those that are still behind bring that time. Beside f dead
+    /// routers, a flow cache is waited for although the watermark leaves it out.
+    fn may_yet_be_heard(&self, now: Mono, tracker: &Tracker, slice: &Range<Ms>) -> bool {
+        let (mut behind, mut unheard) = (0, 0);
+        for (_, coverage, _) in tracker.coverage(now) {
+            let is_behind =
+                (millis(now) - Tracker::LATEST_SAMPLE_MS..=slice.start).contains(&coverage.complete_until());
+            behind += usize::from(is_behind);
+            unheard += usize::from(!is_behind && coverage.heard_ms(slice.clone()) == 0);
+        }
+        behind > 0 && unheard <= tracker.liars()
     }
 
     /// How many routers were heard badly or not at all. None if a flood may have entered through unheard ones alone.

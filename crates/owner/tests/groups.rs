@@ -11,7 +11,7 @@ use floodwatch_model::run::{Boot, Period, TrackerNews};
 use floodwatch_model::sample::Coverage;
 use floodwatch_model::time::{Mono, Now, TICK, UnixMs};
 use floodwatch_model::widenings::ListStamp;
-use floodwatch_owner::{Charge, Groups, Saved, Setup, SourceName};
+use floodwatch_owner::{Charge, Groups, LedgerView, Saved, Setup, SourceName};
 use floodwatch_relay::{SenderSettings, Source};
 use floodwatch_stream::{Event, Stream};
 use floodwatch_tracker::{Decided, Roster};
@@ -30,8 +30,14 @@ struct Server {
     saved: Vec<Saved>,
     /// Where each recall began.
     recalled_from_s: Vec<u64>,
+    /// Where the first debt in its last news begins.
+    owed_from_s: Option<u64>,
     /// By the wall clock.
     watched: Vec<Period>,
+    /// Its ledger's identity, and the second until which that holds the cell as watched.
+    ledger: (u64, Option<u64>),
+    /// Whether the ledger takes its runs.
+    is_recording: bool,
 }
 
 impl Server {
@@ -61,7 +67,10 @@ impl Server {
             now,
             saved: Vec::new(),
             recalled_from_s: Vec::new(),
+            owed_from_s: None,
             watched: Vec::new(),
+            ledger: (1, None),
+            is_recording: true,
         }
     }
 
@@ -81,6 +90,26 @@ impl Server {
             let age = |date| TrackerNews::clock().date(now.mono).since(date);
             self.watched
                 .extend(outcome.news.watched.iter().map(|it| it.period.map(|date| now.wall - age(date))));
+            let debts = outcome.news.debts.iter().flat_map(|debts| debts.iter());
+            self.owed_from_s =
+                debts.map(|it| (now.wall - age(it.period().from)).since(EPOCH).as_secs()).min();
+            if let Some(asked) = outcome.news.played_at_ms {
+                let since = |until_s| Period { from: EPOCH + Duration::from_secs(until_s), until: now.wall };
+                let view = LedgerView {
+                    region: outcome.news.region,
+                    to: outcome.news.boot,
+                    ledger: self.ledger.0,
+                    holds_runs_of: self.is_recording.then_some(asked),
+                    unwatched: self
+                        .ledger
+                        .1
+                        .map(|until_s| (SOURCE.0, vec![since(until_s)]))
+                        .into_iter()
+                        .collect(),
+                    versions: Vec::new(),
+                };
+                self.groups.on_ledger(now, &view);
+            }
             if !outcome.saved.is_empty() {
                 self.saved = outcome.saved;
             }
@@ -105,11 +134,34 @@ fn a_restarted_owner_recalls_the_time_since_it_saved_and_tells_what_it_had_watch
 #[test]
 fn it_skips_what_another_owner_has_weighed_but_not_what_that_one_was_too_late_for() {
     let late = Server::start(100, &[]).run_until(300).saved;
-    for (others, from_s) in [(saved_at(300), 285..=290), (late, 15..=20)] {
+    for (others, from_s) in [(saved_at(300), 295..=300), (late, 25..=30)] {
         let mut server = Server::start(300, &saved_at(30));
         server.groups.on_baselines(server.now, &[ROUTER], &others);
-        let recalled_from_s = server.run_until(301).recalled_from_s;
-        assert!(from_s.contains(&recalled_from_s[0]), "{recalled_from_s:?}");
+        let owed_from_s = server.run_until(301).owed_from_s.unwrap();
+        assert!(from_s.contains(&owed_from_s), "{owed_from_s}");
+    }
+}
+
+#[test]
+fn time_whose_runs_the_ledger_lacks_is_owed_after_a_restart_and_pays_no_other_owners_debt() {
+    let unrecorded =
+        Server { is_recording: false, ..Server::start(0, &[]).run_until(30) }.run_until(300).saved;
+    let mut server = Server::start(300, &unrecorded);
+    server.groups.on_baselines(server.now, &[ROUTER], &unrecorded);
+    let server = server.run_until(301);
+    assert!((15..=20).contains(&server.recalled_from_s[0]), "{:?}", server.recalled_from_s);
+    assert!(server.watched[0].until.since(EPOCH).as_secs() <= 30);
+}
+
+#[test]
+fn with_another_ledger_or_no_file_the_debt_starts_where_the_ledgers_watched_time_ends() {
+    let saved = saved_at(290);
+    for (own, ledger, from_s) in [(&saved[..], 2, 89..=90), (&[], 2, 89..=90), (&saved[..], 1, 275..=280)] {
+        let mut server = Server { ledger: (ledger, Some(100)), ..Server::start(300, own) };
+        server.groups.on_baselines(server.now, &[ROUTER], &saved);
+        let server = server.run_until(301);
+        assert!(from_s.contains(&server.recalled_from_s[0]), "{:?}", server.recalled_from_s);
+        assert_eq!(server.watched[0].from.since(EPOCH).as_secs() < 100, ledger == 1);
     }
 }
 

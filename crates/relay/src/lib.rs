@@ -12,6 +12,7 @@
 //!
 //! A [`Receiver`] passes each sample on at once, and only once. A watermark waits until the records before it have come
 //! or have been given up, and the time of those that were given up counts as unheard. So loss is never taken for calm.
+//! The time of a sender's outage is owed, until a [`Replay`] has played it.
 //!
 //! Pages and acks are bodies of `floodwatch_model::wire` datagrams, which authenticate them. A lone vantage holds its
 //! own key, so the receiver believes no more of a page than its router could have exported.
@@ -30,7 +31,7 @@ mod sender;
 use floodwatch_stream::time::Ms;
 
 pub use guards::GuardFilter;
-pub use receiver::{Gap, Receiver, Source};
+pub use receiver::{Gap, Owing, Receiver, Source};
 pub use replay::Replay;
 pub use ring::{Chore, Ring};
 pub use sender::{Outgoing, Sender, SenderSettings, Statistics, samples_per_s};
@@ -43,6 +44,8 @@ const GIVE_UP_AFTER_MS: Ms = REPEAT_FOR_MS + 500;
 const QUIET_SUMMARY_MS: Ms = 200;
 /// A page for the ring that is not full waits this long. A crash loses that.
 const SPOOL_AFTER_MS: Ms = 1000;
+/// A replay starts the tracker's longest window before its gap.
+pub const LEAD_IN_MS: Ms = 10_000;
 /// A judge can date nothing more than a day before its start.
 const LONGEST_UNWEIGHED_MS: Ms = 23 * 3_600_000;
 

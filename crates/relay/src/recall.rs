@@ -6,18 +6,26 @@ use std::ops::{ControlFlow, Range};
 use floodwatch_model::ids::CellId;
 use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_model::wire::MAX_BODY;
+use floodwatch_stream::time::Ms;
 use serde::{Deserialize, Serialize};
 
 use crate::Ring;
+
+/// A sender works on a question for this long at most, and an owner waits as long for an answer.
+pub const PATIENCE_MS: Ms = 2000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Recall {
     pub time: Range<UnixMs>,
     /// What the steps of the answers so far add up to.
     pub cursor: u64,
+    /// How many answers it wants.
+    pub pages: u32,
+    /// Whether new records should leave it half of the budget.
+    pub is_urgent: bool,
 }
 
-/// The head of an answer. A page of the ring follows it, or nothing if that time has no more.
+/// The head of an answer. A page of the ring follows it, or nothing if the ring has no more until that date.
 #[derive(Serialize, Deserialize)]
 pub struct Recalled {
     /// Tells one replay's answers from another's.
@@ -28,17 +36,17 @@ pub struct Recalled {
 }
 
 impl Recall {
-    /// Gives `send` the next answers, until that breaks or the disk must be read. `flush` adds the page that is still
-    /// filling, before it says that there are no more.
+    /// Gives `send` the next answers and moves on past them, until that breaks or the disk must be read. `flush` adds the
+    /// page that is still filling, before it says that there are no more.
     pub fn answer(
-        &self,
+        &mut self,
         now: Mono,
         (ring, cell): (&mut Ring, CellId),
         flush: impl FnOnce(&mut Ring),
         mut send: impl FnMut(&[u8]) -> ControlFlow<()>,
-    ) -> ControlFlow<()> {
+    ) {
         ring.on_recall(now, cell, self.time.start);
-        let cursor = Cell::new(self.cursor);
+        let (cursor, pages) = (Cell::from_mut(&mut self.cursor), &mut self.pages);
         let mut send = |next: Option<u64>, date, page: &[u8]| {
             let (body, step) = (&mut [0; MAX_BODY], next.map_or(0, |next| next - cursor.get()));
             let head = Recalled { tag: self.time.end.0 as u16, cursor: cursor.get(), step, date };
@@ -47,16 +55,20 @@ impl Recall {
             let Some(rest) = body.get_mut(len..len + page.len()) else { return ControlFlow::Continue(()) };
             rest.copy_from_slice(page);
             cursor.update(|cursor| cursor + step);
-            send(&body[..len + page.len()])
+            *pages = next.map_or(0, |_| pages.saturating_sub(1));
+            send(&body[..len + page.len()])?;
+            if *pages > 0 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         };
         let mut read = |ring: &mut Ring| {
             ring.read(now, (cell, self.time.clone()), cursor.get(), |next, date, page| {
                 send(Some(next), date, page)
             })
         };
-        read(ring)?;
-        flush(ring);
-        read(ring)?;
-        send(None, self.time.end, &[])
+        if read(ring).is_continue() {
+            flush(ring);
+            if read(ring).is_continue() {
+                _ = send(None, self.time.end.min(ring.present(now)), &[]);
+            }
+        }
     }
 }

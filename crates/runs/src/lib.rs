@@ -12,6 +12,7 @@
 mod fold;
 pub mod frames;
 mod inbox;
+mod ledger_view;
 mod outbox;
 mod priority;
 mod roster;
@@ -20,6 +21,7 @@ use std::time::Duration;
 
 pub use fold::{Context, FoldTime, Haste, VERDICT_BYTES, add_up, fold, former_release, next_fold_at};
 pub use inbox::Inbox;
+pub use ledger_view::LedgerView;
 pub use outbox::{BadOutbox, MachineBoot, Outbox, UnencodedWrite, Write, patience_with_set_back};
 pub use priority::Priority;
 pub use roster::Roster;

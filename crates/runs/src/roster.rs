@@ -113,6 +113,11 @@ impl Roster {
         self.widenings = widenings;
     }
 
+    /// Oldest first, each with when it was replaced.
+    pub(crate) fn former_versions(&self) -> impl Iterator<Item = (Arc<Topology>, UnixMs)> {
+        self.former.iter().map(|it| (it.roster.topology.clone(), it.ended_at.unwrap_or(it.replaced_at)))
+    }
+
     pub(crate) fn widenings(&self) -> &Widenings {
         &self.widenings
     }

@@ -188,7 +188,8 @@ impl Learner {
 
     /// For a link that has none, as soon as the judges speak.
     pub fn catch_up(&mut self) -> Option<f32x8> {
-        let (lesson, alarm) = self.last?;
+        // An owner's word of flooded victims may come only after the lesson that they spoil.
+        let (lesson, alarm) = self.last.filter(|_| self.flooded.is_finite())?;
         self.first_normal(&lesson, alarm.max(self.alarm))
     }
 

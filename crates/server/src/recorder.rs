@@ -29,6 +29,7 @@ pub fn start(
             hops::stamp("folded", || [began.elapsed().as_micros()]);
             hops::stamp("offered", || outcome.offered_victims());
             let (receipts, attacks) = (outcome.take_receipts(), outcome.take_open_attacks());
+            ingest.tell_owners(outcome.take_ledger_views());
             _ = done.blocking_send(outcome.into());
             ingest.send_receipts(&receipts);
             if attacks.is_some() {

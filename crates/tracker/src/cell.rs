@@ -22,6 +22,7 @@ pub struct Cell {
     pub listings: Listings,
     pub versions: Versions,
     pub has_old_baselines: bool,
+    pub awaits_baselines: bool,
 }
 
 impl Cell {
@@ -31,8 +32,8 @@ impl Cell {
     }
 
     pub fn reporter<'a>(&self, ids: &'a mut RunIds, emit: &'a mut dyn FnMut(Report)) -> Reporter<'a> {
-        let Self { id: cell, clock, versions, has_old_baselines, .. } = *self;
-        Reporter { cell, clock, versions, has_old_baselines, ids, emit }
+        let Self { id: cell, clock, versions, has_old_baselines, awaits_baselines, .. } = *self;
+        Reporter { cell, clock, versions, has_old_baselines, awaits_baselines, ids, emit }
     }
 
     pub fn set_time(&mut self, now: Mono) {

@@ -53,6 +53,7 @@ pub struct Reporter<'a> {
     pub clock: OwnerClock,
     pub versions: Versions,
     pub has_old_baselines: bool,
+    pub awaits_baselines: bool,
     pub ids: &'a mut RunIds,
     pub emit: &'a mut dyn FnMut(Report),
 }

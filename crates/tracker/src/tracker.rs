@@ -110,6 +110,7 @@ impl Tracker {
                 listings,
                 versions: Versions::default(),
                 has_old_baselines: false,
+                awaits_baselines: false,
             },
             removals: Removals::default(),
             inheritance: Inheritance::default(),
@@ -192,10 +193,11 @@ impl Tracker {
         self.cell.versions = versions;
     }
 
-    /// Whether another owner may have newer baselines. The runs of the floods that are named meanwhile say so, and those
-    /// floods take the baselines that are [restored](Self::restore) until this is false again.
-    pub fn set_old_baselines(&mut self, are_old: bool) {
-        if std::mem::replace(&mut self.cell.has_old_baselines, are_old) && !are_old {
+    /// `are_old` says that another owner may have newer baselines, and the runs of the floods that are named meanwhile say
+    /// so. Those that are named while newer ones `may_come` take any that are [restored](Self::restore) in that time.
+    pub fn set_old_baselines(&mut self, are_old: bool, may_come: bool) {
+        self.cell.has_old_baselines = are_old;
+        if std::mem::replace(&mut self.cell.awaits_baselines, may_come) && !may_come {
             for mut shard in self.shards.each_mut() {
                 shard.floods.iter_mut().for_each(|flood| flood.awaits_baselines = false);
             }

@@ -353,6 +353,10 @@ impl Host {
                 Fault::Wipe(machines) if machines.contains(self.machine) => {
                     (is_down, self.disk) = (true, Disk::default())
                 }
+                Fault::Restore(machines) if machines.contains(self.machine) => {
+                    is_down = true;
+                    Server::keep_only_ledger(&mut self.disk);
+                }
                 Fault::Pause(machines) if machines.contains(self.machine) => self.is_paused = true,
                 Fault::Clock(machines, ahead_s) if machines.contains(self.machine) => {
                     self.clock_error_ms += (ahead_s * 1e3) as i64

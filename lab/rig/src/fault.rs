@@ -26,6 +26,8 @@ pub enum Fault {
     Kill(Machines),
     /// They crash, and start again with empty disks.
     Wipe(Machines),
+    /// These servers crash, and start again with nothing but their ledger, as after a restore.
+    Restore(Machines),
     /// They stand still, while their clocks run on and their sockets fill.
     Pause(Machines),
     /// No server's disk finishes a write.

@@ -155,6 +155,9 @@ impl Process {
     pub fn poll_judges(&mut self, own: Now, true_time: UnixMs, mut recall: impl FnMut(&[u8])) -> Vec<Output> {
         let (now, mut outputs) = (self.judges_clock(own), Vec::new());
         if let Detection::Real(judges) = &mut self.detection {
+            for view in self.node.take_ledger_views() {
+                judges.region(&view.region).into_iter().for_each(|judge| judge.on_ledger(&view));
+            }
             for judge in judges.regions() {
                 if let Some(owners) = judge.owners() {
                     let lacking = Vec::from_iter(owners.lacking_baselines(now).iter().map(|&(it, _)| it));

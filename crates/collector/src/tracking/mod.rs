@@ -35,6 +35,7 @@ use std::time::Duration;
 use floodwatch_daemon::hops;
 use floodwatch_evidence::publisher::Batch;
 use floodwatch_flow::Scratch;
+use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::{Incarnation, OwnerClock, Receipt, RunIds};
 use floodwatch_model::sample::Delivery;
@@ -193,13 +194,17 @@ impl Collector {
             self.ring().on_true_time(now);
             cell.with_sender(judge, |sender, owner| sender.on_recall(owner, recall))?;
         } else {
-            let note = Note::read(open(Kind::Note, room)?)?;
+            let (mut note, mut awaits_ack) = (Note::read(open(Kind::Note, room)?)?, false);
             self.ring().on_true_time(now);
             _ = cell.with_sender(judge, |sender, owner| {
                 sender.on_note(owner, !note.owns_nothing);
+                awaits_ack = cell.weigher.is_none() && sender.awaits_ack(now.mono, owner);
                 Ok(())
             });
             let mut feeds = cell.feeds.lock();
+            // A cold link learns on the word that no alarm is open. Only an ack would say that it carries a victim's flood.
+            let is_any_cold = || feeds.links.vantages.iter().any(|it| !it.link.is_warm());
+            note.alarm.take_if(|alarm| awaits_ack && *alarm == Alarm::Closed && is_any_cold());
             feeds.checked_clock = Some(now);
             feeds.links.spells.on_true_time(now);
             if feeds.links.is_forced_by(&note) {

@@ -40,6 +40,9 @@ pub struct Bench {
     /// Whether every page but those of links is lost too.
     pub loses_runs: bool,
     pub loses_samples: bool,
+    /// Whether the collector gets no answer at all, and how many notes it must get before any ack.
+    pub is_deaf: bool,
+    pub notes_before_acks: u32,
     /// How long the judge's owners wait for each turn, and when the next is.
     pub owners_wait: Duration,
     pub next_turn: Mono,
@@ -186,6 +189,8 @@ impl Bench {
             loss: 0.0,
             loses_runs: false,
             loses_samples: false,
+            is_deaf: false,
+            notes_before_acks: 0,
             owners_wait: Duration::ZERO,
             next_turn: START.mono,
             entrances: usize::MAX,
@@ -274,6 +279,12 @@ impl Bench {
             }
             for judges in [&mut self.judges].into_iter().chain(&mut self.last_judges) {
                 for answer in self.ledger.take(judges, now, datagram).unwrap() {
+                    let kind = Envelope::parse(&answer).unwrap().header.kind;
+                    if self.is_deaf || kind == Kind::RelayAck && self.notes_before_acks > 0 {
+                        continue;
+                    }
+                    self.notes_before_acks =
+                        self.notes_before_acks.saturating_sub((kind == Kind::Note).into());
                     assert!(
                         self.rng.random_bool(self.loss) || self.collector.on_answer(now, 0, &answer).is_ok()
                     );

@@ -26,6 +26,21 @@ fn a_cold_link_learns_no_normal_while_the_owner_finds_it_flooded() {
 }
 
 #[test]
+fn nor_does_it_learn_from_a_note_that_comes_while_the_acks_are_lost() {
+    let mut bench = Bench { entrances: 12, flags: Sample::ACK, ..Bench::split(36, 40, Budget::MOST) };
+    bench.play(25, 0);
+    bench.play(3, 1);
+    bench.collector = Collector::new(&bench.plan, bench.now, 2);
+    // Two lessons pass with no answer, and then notes come a moment before acks do.
+    (bench.is_deaf, bench.notes_before_acks) = (true, 5);
+    bench.play(7, 1);
+    bench.is_deaf = false;
+    bench.play(4, 1);
+    let report = |router| bench.collector.link_report(bench.now.mono, 0, router);
+    assert_eq!(Vec::from_iter((0..12).map(report)), [LinkReport::Abstaining(Abstention::Learning); 12]);
+}
+
+#[test]
 fn the_relay_and_the_links_share_one_budget() {
     const BURSTS: u32 = 2 * 17;
     for per_second in [8, 20, 128] {

@@ -17,7 +17,7 @@ use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::run::{Boot, Handover, Period};
 use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::wire::{self, DropReason, Kind};
-use floodwatch_owner::{Groups, Outcome, Saved, SourceName};
+use floodwatch_owner::{Groups, LedgerView, Outcome, Saved, SourceName};
 use rustc_hash::FxHashMap;
 
 pub use self::queue::PageQueue;
@@ -51,6 +51,7 @@ pub(crate) enum Order {
     Revise(Box<Assignment>, Arc<[Saved]>),
     Maintenance(Arc<BTreeMap<VantageId, Period>>),
     Handovers(Vec<Handover>),
+    Ledger(LedgerView),
     /// The judge has given their active runs up, so they must too.
     Lapse,
 }
@@ -106,6 +107,7 @@ impl Owners {
                 }
                 Order::Maintenance(out) => groups.set_maintenance(&out),
                 Order::Handovers(all) => all.into_iter().for_each(|it| groups.on_handover(now, it)),
+                Order::Ledger(view) => groups.on_ledger(now, &view),
                 Order::Lapse => groups.lapse(),
             }
         }

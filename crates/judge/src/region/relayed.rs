@@ -2,26 +2,20 @@
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
-use std::time::Duration;
 
 use floodwatch_model::keys::Sender;
-use floodwatch_model::run::{Boot, TrackerNews};
+use floodwatch_model::run::{Boot, Debts, TrackerNews};
 use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
 use floodwatch_model::topology::Cell;
 use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_model::wire::{DropReason, Kind, links};
-use floodwatch_owner::{Outcome, Progress, Saved};
+use floodwatch_owner::{LedgerView, Outcome, Progress, Saved};
 use floodwatch_rule::trim::honest_most;
 use rustc_hash::FxBuildHasher;
 
-use super::{MAX_CLOCK_SKEW, RegionJudge, SourceState};
+use super::{MAX_CLOCK_SKEW, RegionJudge};
 use crate::owners::{Order, Owners, OwnersTurn, RelayedPage, RunLease};
 use crate::{Assignment, Verified};
-
-/// Owners play the pages after a longer silence as a backlog, or replay that time.
-const OUTAGE: Duration = Duration::from_millis(500);
-/// They hold the floods that they find there for this long at most.
-const REPLAY_AWAITED: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Owning {
@@ -34,6 +28,8 @@ pub(super) struct Owning {
     saved: Arc<[Saved]>,
     pub progress: Progress,
     lease: RunLease,
+    /// As the node was last told.
+    debts: Option<Debts>,
     lockstep_seed: Option<u64>,
 }
 
@@ -87,10 +83,7 @@ impl RegionJudge {
         let arrived = arrived.max(written);
         let state = &mut self.sources[place];
         state.relayed.admit(arrived, header, state.most_relayed_per_second)?;
-        let silence = header.stamp.since(std::mem::replace(&mut state.relayed_at, header.stamp));
-        if silence.max(now.mono.since(arrived)) > OUTAGE {
-            state.returned_at = Some(now.mono);
-        }
+        state.relayed_at = header.stamp;
         let source = (self.assignment.cell_ids[source.cell], source.sender);
         if self.owning.owners.is_none() {
             let region = self.assignment.region.clone();
@@ -128,19 +121,6 @@ impl RegionJudge {
         }
     }
 
-    /// Whether its owners are catching up on an outage, and may be about to name the victims of what the links show.
-    /// Owners that are behind for lack of CPU may stay so for good, and are not waited for.
-    pub(super) fn awaits_owners(&self, now: Mono) -> bool {
-        let Assignment { sources, cells, tolerance, .. } = &self.assignment;
-        let has_returned = |(place, cell): (usize, &Cell)| {
-            let is_back = |state: &SourceState| state.returned_at.is_some_and(|at| now < at + REPLAY_AWAITED);
-            let back =
-                sources.iter().zip(&self.sources).filter(|(it, state)| it.cell == place && is_back(state));
-            back.map(|(source, _)| source.vantages.len()).sum::<usize>() > tolerance.liars(cell.roster.len())
-        };
-        self.owning.progress.has_victims_to_come && cells.iter().enumerate().any(has_returned)
-    }
-
     /// None until it has had a relayed page.
     pub fn owners(&self) -> Option<&Owners> {
         self.owning.owners.as_ref()
@@ -166,7 +146,10 @@ impl RegionJudge {
         }
         self.owning.progress = progress;
         self.unconfirmed.add(now, TrackerNews::clock().date(now.mono), unconfirmed);
-        let is_same = news.next_look == Some(self.owning.lease.next_look);
+        let is_same = news.next_look == Some(self.owning.lease.next_look)
+            && news.played_at_ms.is_none()
+            && news.debts == self.owning.debts;
+        self.owning.debts.clone_from(&news.debts);
         self.owning.lease.renew(&news);
         (!(is_same && news.runs.is_empty() && news.sizes.is_empty() && news.watched.is_empty()))
             .then_some(news)
@@ -211,6 +194,11 @@ impl RegionJudge {
             owners.post(Order::Handovers(victims));
         }
         self.on_spells_recorded(page.receipt);
+    }
+
+    /// Tells its owners which time they owe, and which they have paid.
+    pub fn on_ledger(&self, view: &LedgerView) {
+        self.owners().into_iter().for_each(|owners| owners.post(Order::Ledger(view.clone())));
     }
 
     /// Tells one judge's runs from those of any other that the server has had. `kind` tells apart those of one judge.

@@ -9,7 +9,7 @@ use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_model::wire::runs::{News, ReceiptPage, RunsPage, page_of};
 use floodwatch_record::folded::{Fold, FoldState};
 use floodwatch_record::{RegionState, State};
-use floodwatch_runs::{Context, FoldTime, Inbox, Priority, Roster, fold, next_fold_at};
+use floodwatch_runs::{Context, FoldTime, Inbox, LedgerView, Priority, Roster, fold, next_fold_at};
 
 use super::handovers::Handovers;
 use super::link_runs::LinkRuns;
@@ -44,10 +44,21 @@ pub(crate) struct FoldedRegion {
     awaiting: BTreeSet<Incarnation>,
     /// The receipt that this server's own trackers ask for: see [`TrackerNews::played_at_ms`].
     asked: Option<(Boot, u64)>,
+    /// The same question from its owners of relayed groups, who get a [`LedgerView`].
+    question: Option<Question>,
     /// Since when a flood has been known here that no verdict has.
     owed_since: Option<Mono>,
     /// Whether the ledger lacks even its runs.
     has_unfolded_flood: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Question {
+    boot: Boot,
+    played_at_ms: u64,
+    /// When the runs before it were in the outbox.
+    came_at: Mono,
+    is_answered: bool,
 }
 
 impl FoldedRegion {
@@ -66,6 +77,7 @@ impl FoldedRegion {
             unanswered: BTreeMap::new(),
             awaiting: BTreeSet::new(),
             asked: None,
+            question: None,
             owed_since: None,
             has_unfolded_flood: false,
         }
@@ -115,7 +127,14 @@ impl FoldedRegion {
         if !news.sizes.is_empty() {
             self.sized_at = news.stamp;
         }
-        self.asked = news.played_at_ms.map(|at_ms| (news.boot, at_ms)).or(self.asked);
+        match (news.boot, news.played_at_ms) {
+            (boot, Some(played_at_ms)) if news.debts.is_some() => {
+                let same = self.question.filter(|it| (it.boot, it.played_at_ms) == (boot, played_at_ms));
+                let came_at = same.map_or(time.mono, |it| it.came_at);
+                self.question = Some(Question { boot, played_at_ms, came_at, is_answered: false });
+            }
+            (boot, at_ms) => self.asked = at_ms.map(|at_ms| (boot, at_ms)).or(self.asked),
+        }
         self.own.on_tracked(time.mono, news);
     }
 
@@ -219,6 +238,23 @@ impl FoldedRegion {
             }
         }
         pages
+    }
+
+    /// A question is answered at once, and again when the ledger has the runs before it. `state` must be the newest.
+    pub(crate) fn take_view(
+        &mut self,
+        state: &State,
+        roster: &Roster,
+        ledger: u64,
+        time: Time,
+    ) -> Option<LedgerView> {
+        let Question { boot, played_at_ms, came_at, is_answered } = self.question?;
+        let is_told = self.own.outbox.has_told_all_before(time.mono, came_at);
+        self.question = (!is_told).then_some(Question { boot, played_at_ms, came_at, is_answered: true });
+        (is_told || !is_answered).then(|| LedgerView {
+            holds_runs_of: is_told.then_some(played_at_ms),
+            ..LedgerView::new(state, roster, &self.name, boot, ledger, time.best)
+        })
     }
 
     /// Of regions that compete for a slot, one with an urgent flood goes first, and then the one that has waited longest.

@@ -8,6 +8,7 @@ use floodwatch_model::names::ServerName;
 use floodwatch_model::run::Owner;
 use floodwatch_model::time::{Mono, Now, TICK};
 use floodwatch_model::wire::runs::{News, ReceiptPage, RunsPage};
+use floodwatch_runs::LedgerView;
 
 use super::Node;
 use crate::message::{Body, Item, Source};
@@ -60,6 +61,7 @@ pub(super) struct Recording {
     /// With the source of its round.
     pub tick_news: Option<(Source, TickNews)>,
     pub receipts: Vec<ReceiptPage>,
+    pub views: Vec<LedgerView>,
     ungreeted: BTreeMap<ServerName, Ungreeted>,
     pub dropped_items: u64,
     /// As in the last outcome.
@@ -232,6 +234,7 @@ impl Node {
             urgent_for_voters,
             tick_news,
             receipts,
+            views,
             offer,
             owed,
             held,
@@ -256,6 +259,7 @@ impl Node {
             self.recording.tick_news = Some((source, news));
         }
         self.recording.receipts.extend(receipts);
+        self.recording.views.extend(views);
         if let Some(mut offer) = offer {
             self.recording.rest.put_off(now.mono, &mut offer);
             self.recording.offer_awaited_until.take_if(|_| offer.after_slot == self.applied.number);

@@ -6,6 +6,7 @@ use floodwatch_model::names::RegionName;
 use floodwatch_model::run::{BatchId, TrackerNews};
 use floodwatch_model::time::{Now, UnixMs};
 use floodwatch_model::wire::runs::{News, ReceiptPage, RunsPage};
+use floodwatch_runs::LedgerView;
 
 use super::Node;
 use super::recording::Need;
@@ -46,6 +47,11 @@ impl Node {
     /// The pages to send to owners. Call it whenever [`Node::poll`] has returned none.
     pub fn take_receipts(&mut self) -> Vec<ReceiptPage> {
         std::mem::take(&mut self.recording.receipts)
+    }
+
+    /// Give each to this server's judges of its region.
+    pub fn take_ledger_views(&mut self) -> Vec<LedgerView> {
+        std::mem::take(&mut self.recording.views)
     }
 
     /// See [`HeldBatches::holds`].

@@ -13,6 +13,7 @@ use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::runs::{ReceiptPage, RunsPage};
 use floodwatch_record::folded::VictimEdit;
 use floodwatch_record::{Entry, State};
+use floodwatch_runs::LedgerView;
 
 use crate::attacks::OpenAttacks;
 use crate::clock::Time;
@@ -97,6 +98,7 @@ pub struct Outcome {
     pub(crate) urgent_for_voters: Vec<Item>,
     pub(crate) tick_news: Option<TickNews>,
     pub(crate) receipts: Vec<ReceiptPage>,
+    pub(crate) views: Vec<LedgerView>,
     pub(crate) offer: Option<Offer>,
     pub(crate) held: Arc<HeldBatches>,
     /// None unless the round has brought a slot.
@@ -119,6 +121,11 @@ impl Outcome {
     /// For a shell that sends them from the recorder's thread. Any that stay come out of [`crate::Node::take_receipts`].
     pub fn take_receipts(&mut self) -> Vec<ReceiptPage> {
         std::mem::take(&mut self.receipts)
+    }
+
+    /// Likewise, in place of [`crate::Node::take_ledger_views`].
+    pub fn take_ledger_views(&mut self) -> Vec<LedgerView> {
+        std::mem::take(&mut self.views)
     }
 
     /// Likewise, in place of [`crate::Node::open_attacks`]. [`OpenAttacks::with_sizes`] adds their sizes now.

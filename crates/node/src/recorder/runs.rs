@@ -98,6 +98,9 @@ impl Runs {
             outcome.is_stalled |= region.own.outbox.is_stalled(time.mono);
             if let Some(ledger) = ledger_tag(context) {
                 outcome.receipts.extend(region.take_receipts(state.region(name).folds(), ledger, time));
+                let view =
+                    context.is_ready.then(|| region.take_view(state, &self.folding.roster, ledger, time));
+                outcome.views.extend(view.flatten());
             }
         }
     }

@@ -1,26 +1,27 @@
 //! One relayed group at a server: its receiver, its live owner, and a second instance while a gap is replayed.
 
-mod hold;
+mod books;
+mod past;
 mod replay;
 pub(crate) mod saved;
 
-use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
 use floodwatch_model::ids::CellId;
 use floodwatch_model::keys::Sender;
-use floodwatch_model::names::VantageId;
-use floodwatch_model::run::{Handover, OwnerClock, Period, RunIds, SizeNow, Watch};
-use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
-use floodwatch_model::widenings::Widenings;
-use floodwatch_relay::{Receiver, Replay, Source};
+use floodwatch_model::names::{RegionName, VantageId};
+use floodwatch_model::run::{Debt, Handover, OwnerClock, Period, Run, RunIds, RunState, SizeNow, Watch};
+use floodwatch_model::time::{Mono, Now, UnixMs};
+use floodwatch_relay::{Owing, Receiver, Source};
+use floodwatch_stream::time::{millis, mono};
 use floodwatch_tracker::{Decided, Report};
 
-use self::hold::{Awaited, Hold};
+use self::books::Bookkeeper;
+pub(crate) use self::past::Past;
+pub(crate) use self::replay::History;
 use self::replay::SecondInstance;
 use self::saved::{Saved, Saver};
-use crate::groups::redate;
 use crate::{Charge, Findings, Owner};
 
 /// Each size renews the lease of the region's alarm, and a tracker gives only one in a lease.
@@ -30,6 +31,7 @@ const SIZE_EVERY: Duration = Duration::from_millis(200);
 pub type SourceName = (CellId, Sender);
 
 /// One version of the configuration, as far as it concerns a group.
+#[derive(Clone)]
 pub struct Setup {
     pub charge: Charge,
     /// Sorted by name.
@@ -50,8 +52,11 @@ impl Setup {
 
     fn receiver(&self) -> Receiver {
         let sources = Vec::from_iter(self.sources.iter().map(|(_, source)| source.clone()));
-        let roster = &self.charge.roster;
-        Receiver::new(&roster.routers, roster.tolerance.liars(roster.routers.len()), &sources, self.seed)
+        Receiver::new(&self.charge.roster.routers, self.liars(), &sources, self.seed)
+    }
+
+    fn liars(&self) -> usize {
+        self.charge.roster.tolerance.liars(self.charge.roster.routers.len())
     }
 
     fn owner(&self, now: Mono, ids: RunIds, clock: OwnerClock) -> Owner {
@@ -70,63 +75,65 @@ pub(crate) struct Group {
     ids: RunIds,
     second: Option<SecondInstance>,
     saver: Saver,
-    /// The last unbroken time for which the live owner has watched.
-    watched: Option<Period>,
-    /// Since when each source has been this server's to weigh, by the servers' common clock.
-    sources_since: BTreeMap<SourceName, UnixMs>,
-    /// The live owner's findings, for the next turn.
+    keeper: Bookkeeper,
+    /// The live owner's findings, for the next turn. With those, it has given out all that had come by `weighed_at`.
     found: Findings,
-    hold: Hold,
-    /// Those of the replays that have ended, until they are given out.
+    weighed_at: Mono,
+    /// The live runs whose calm was heard after time that is owed.
+    calm_after_gaps: Vec<Run>,
+    /// What is about the past, likewise.
     replayed: Findings,
     /// The last size of a run that is still active, and when it was last given out.
     last_size: Option<(SizeNow, Mono)>,
 }
 
 impl Group {
-    /// `saved` says from when on each source's time must be replayed. Of any other source, that is the time `since`.
+    /// `saved` says which time of each source is owed. Any other source has been heard `since` that time.
     pub fn start(
         now: Now,
         since: Mono,
-        setup: Setup,
+        (region, setup): (RegionName, Setup),
         ids: RunIds,
         clock: OwnerClock,
         saved: &[Saved],
     ) -> Self {
-        let own = saved.iter().filter(|it| it.cell == setup.cell()).filter_map(|it| it.watched);
-        let watched_until = own.clone().map(|it| it.until - Watch::GRAIN).max();
-        let own = own.map(|it| it.map(|date| redate(date, now.wall, clock.date(now.mono))));
-        let mut found = Findings::default();
-        found.watched.extend(own.map(|period| Watch::new(setup.charge.cell, period, setup.charge.version)));
-        let same_kind = saved.iter().filter(|it| it.cell.is_some() == setup.cell().is_some());
-        let saved = BTreeMap::from_iter(same_kind.flat_map(|it| it.whole.iter().copied()));
-        let since = now.wall - now.mono.since(since);
-        let whole = |name| saved.get(&name).copied().unwrap_or(Period { from: since, until: since });
-        let sources_since = setup.sources.iter().map(|&(name, _)| (name, whole(name).from)).collect();
-        // The saved watch ends a little earlier. A hole that is long enough to be listed as unwatched must be replayed.
-        let replayed_from = |whole: UnixMs| watched_until.map_or(whole, |it| it.clamp(whole - LEASE, whole));
-        let missed = |source: usize| now.wall.since(replayed_from(whole(setup.sources[source].0).until));
-        let mut receiver = setup.receiver();
-        receiver.find_gaps_since(|source| Mono(now.mono.0.saturating_sub(missed(source))));
-        Self {
+        let own = Vec::from_iter(saved.iter().filter(|it| it.cell == setup.cell()).map(|it| &it.books));
+        let mut group = Self {
             owner: setup.owner(now.mono, ids.clone(), clock),
-            receiver,
+            receiver: setup.receiver(),
             setup,
             handovers: Vec::new(),
             ids,
             second: None,
             saver: Saver::default(),
-            watched: None,
-            sources_since,
-            hold: Hold::default(),
+            keeper: Bookkeeper::new(now, region),
+            found: Findings::default(),
+            weighed_at: Mono::default(),
+            calm_after_gaps: Vec::new(),
             replayed: Findings::default(),
-            found,
             last_size: None,
-        }
+        };
+        group.open_books(now, now.wall - now.mono.since(since), own.into_iter());
+        group
     }
 
-    pub fn revise(&mut self, Now { mono: now, wall }: Now, setup: Setup) {
-        let (old, new) = (&self.setup, &setup);
+    /// Until when it has watched, by the owner's clock, if it has any of that setup's routers.
+    pub fn watched_for(&self, other: &Setup) -> Option<UnixMs> {
+        let is_shared = |router| self.setup.charge.roster.routers.binary_search(router).is_ok();
+        let is_kin = self.setup.cell().and(other.cell()).is_some()
+            && other.charge.roster.routers.iter().any(is_shared);
+        self.keeper.watched_until().filter(|_| is_kin)
+    }
+
+    /// Its routers were last watched then, in another cell. The ledger lists no time before a cell's first watch as
+    /// unwatched, so this begins that.
+    pub fn watch_from(&mut self, date: UnixMs) {
+        let Charge { cell, version, .. } = self.setup.charge;
+        self.replayed.watched.add(Watch::new(cell, Period { from: date, until: date }, version));
+    }
+
+    pub fn revise(&mut self, at: Now, setup: Setup) {
+        let (now, old, new) = (at.mono, &self.setup, &setup);
         if (&old.sources, &old.charge.roster, &old.charge.decided)
             == (&new.sources, &new.charge.roster, &new.charge.decided)
         {
@@ -140,12 +147,11 @@ impl Group {
         self.owner.take(self.receiver.stream());
         while self.turn(now) {}
         let mut receiver = setup.receiver();
-        receiver.find_gaps_since(|_| now);
+        (0..setup.sources.len()).for_each(|source| receiver.open_account(source, millis(now), millis(now)));
         let old = mem::replace(&mut self.receiver, receiver);
         self.receiver.succeed(old, |source| self.setup.place_of(setup.sources[source].0));
         self.owner.revise(setup.charge.clone(), setup.seed);
-        let since = |&(name, _): &(_, _)| (name, self.sources_since.get(&name).copied().unwrap_or(wall));
-        self.sources_since = setup.sources.iter().map(since).collect();
+        self.keeper.on_revised(at, setup.sources.iter().map(|&(name, _)| name));
         self.setup = setup;
     }
 
@@ -157,7 +163,7 @@ impl Group {
     /// Gives all that it has not given out, with its active runs as unheard.
     pub fn abandon(mut self) -> Findings {
         self.end_replay();
-        self.replayed.reports.extend(self.hold.into_runs().map(Report::Run));
+        self.replayed.reports.extend(self.calm_after_gaps.into_iter().map(Report::Run));
         self.replayed.append(self.found);
         self.replayed.append(self.owner.abandon());
         self.replayed
@@ -169,17 +175,12 @@ impl Group {
         self.found.append(self.owner.lapse());
     }
 
-    /// One turn, of bounded work. `out` has the routers in maintenance, each with the date at which it went out.
-    pub fn weigh(
-        &mut self,
-        at: Now,
-        out: &BTreeMap<VantageId, UnixMs>,
-        widenings: &Widenings,
-        mut recall: impl FnMut(SourceName, &[u8]),
-    ) {
+    /// One turn, of bounded work.
+    pub fn weigh(&mut self, at: Now, history: &History, mut recall: impl FnMut(SourceName, &[u8])) {
         let now = at.mono;
         self.owner.set_wall_clock(at);
-        let stale = self.receiver.check_lists(|list| widenings.is_stale(list, at.wall));
+        self.owner.awaits_replay = self.receiver.owes_much();
+        let stale = self.receiver.check_lists(|list| history.widenings.is_stale(list, at.wall));
         self.owner.on_stale_senders(now, &stale);
         match self.receiver.poll(now) {
             Some(stream) => {
@@ -193,51 +194,58 @@ impl Group {
             // The owner's clock stands still, so it could neither end its runs nor find them unheard.
             None => self.lapse(),
         }
-        self.begin_replay(at);
+        self.begin_replay(at, &history.versions);
         if let Some(second) = &mut self.second {
-            second.replay.poll(now, |source, body| recall(self.setup.sources[source].0, body));
-            second.play(out, widenings);
+            second
+                .replay
+                .poll(now, &self.receiver, |source, body| recall(self.setup.sources[source].0, body));
+            self.replayed.append(second.play(history, &self.setup, &mut self.receiver));
             if second.is_done() {
+                second.teach(now, &mut self.owner);
                 self.end_replay();
             }
         }
     }
 
-    /// Whether it is replaying an outage.
-    pub fn is_replaying(&self) -> bool {
-        self.second.as_ref().is_some_and(|it| it.replay.is_urgent())
-    }
-
-    /// Ends the turn. A flood may have entered through several of the region's cells, and a verdict that begins and ends
-    /// it cannot be added to. So what it has replayed waits for a while if any group there `is_replaying`.
-    pub fn take_findings(&mut self, now: Mono, is_replaying: bool) -> Findings {
-        let (date, mut awaited) = (self.owner.clock().date(now), self.awaited(now));
-        let waits = is_replaying && !self.replayed.reports.is_empty() && self.hold.can_wait(date);
-        awaited.is_urgent |= waits;
-        let mut findings = if waits { Findings::default() } else { mem::take(&mut self.replayed) };
-        let (reports, next_look) = (mem::take(&mut self.found.reports), self.found.next_look);
-        let (mut runs, mut others) = (Vec::new(), Vec::new());
-        for report in reports {
-            match report {
-                Report::Run(run) => runs.push(run),
-                other => others.push(other),
+    /// Ends the turn.
+    pub fn take_findings(&mut self, now: Mono) -> Findings {
+        let (mut findings, next_look) = (mem::take(&mut self.replayed), self.found.next_look);
+        let (clock, liars) = (self.owner.clock(), self.setup.liars());
+        let time = |date| millis(now) - clock.date(now).since(date).as_millis() as i64;
+        let is_owed = |from, until| self.receiver.owes_much_of(time(from)..time(until));
+        // A flow cache's time is partly heard if any of its later exports is. The replay will say whether it was watched.
+        self.found
+            .watched
+            .retain(|it| it.missed_routers as usize <= liars || !is_owed(it.period.from, it.period.until));
+        // Calm after a gap does not say when a flood ended. With the victim's next flood, it would end the attack at once.
+        let is_undated =
+            |run: &Run| run.calm().is_some_and(|calm| is_owed(run.last_seen_at.min(calm.from), calm.until));
+        findings.reports.extend(self.calm_after_gaps.extract_if(.., |run| !is_undated(run)).map(Report::Run));
+        self.found.reports.retain_mut(|report| match report {
+            Report::Run(run) if is_undated(run) => {
+                self.calm_after_gaps.push(run.clone());
+                !matches!(mem::replace(&mut run.state, RunState::Unheard), RunState::Absent { .. })
             }
-        }
-        findings.reports.extend(self.hold.pass(date, &awaited, runs).into_iter().map(Report::Run));
-        // Time is not watched until its runs have been given out.
-        let watched =
-            if self.hold.is_empty() { mem::take(&mut self.found.watched) } else { Default::default() };
-        for Watch { period, .. } in watched.iter() {
-            let last = self.watched.filter(|last| period.from <= last.until + Watch::GRAIN);
-            self.watched = Some(last.map_or(period, |last| last.hull(period)));
-        }
-        findings.append(Findings { reports: others, watched, next_look });
+            _ => true,
+        });
+        findings.append(mem::replace(&mut self.found, Findings { next_look, ..Findings::default() }));
+        self.keeper.on_watched(&findings.watched);
         if let Some((size, given_at)) = self.last_size.as_mut().filter(|(_, at)| now.since(*at) >= SIZE_EVERY)
         {
             *given_at = now;
             findings.reports.push(Report::Size(*size));
         }
         findings
+    }
+
+    /// What the ends of attacks should wait for, by the owner's clock.
+    pub fn debts(&self, now: Mono, is_out: impl Fn(&VantageId) -> bool) -> impl Iterator<Item = Debt> {
+        self.receiver.owing(now).into_iter().filter_map(move |Owing { time, is_away, mut routers }| {
+            let [from, until] = [time.start, time.end].map(|at| self.owner.clock().date(mono(at)));
+            routers.retain(|router| !is_out(router));
+            (!routers.is_empty())
+                .then(|| Debt::new(self.setup.charge.cell, Period { from, until }, is_away, routers))
+        })
     }
 
     /// One turn of the live owner. Says whether it is still behind.
@@ -264,41 +272,30 @@ impl Group {
             }
         }
         self.found.append(findings);
+        self.weighed_at = self.owner.weighed_at();
         false
     }
 
-    /// A cold second instance would learn the gap's floods as normal, so a gap waits for baselines. An urgent one takes
-    /// the place of any other.
-    fn begin_replay(&mut self, now: Now) {
-        if self.second.as_ref().is_some_and(|it| !it.replay.is_urgent())
-            && self.receiver.has_urgent_gap(now.mono)
-        {
-            self.end_replay();
+    /// A cold second instance would learn the gap's floods as normal, so a gap waits for baselines. It waits for the
+    /// ledger too, which may hold earlier versions of the configuration, and settle the debt.
+    fn begin_replay(&mut self, now: Now, versions: &Past) {
+        if self.saver.warm_baselines().is_none() || !self.keeper.knows_ledger() {
+            return;
         }
-        if let Some(baselines) = self.saver.warm_baselines().filter(|_| self.second.is_none())
-            && let Some(gap) = self.receiver.take_gap(now.mono)
-        {
-            let (ids, clock) = (self.ids.another_series(), self.owner.clock());
-            self.second =
-                Some(SecondInstance::new(now, gap, &self.receiver, &self.setup, ids, clock, baselines));
+        if self.second.as_ref().is_some_and(|it| it.replay.lacks_much(now.mono, &self.receiver)) {
+            return self.end_replay();
         }
+        let running = self.second.as_ref().map(|it| it.replay.rest());
+        let Some(mut gap) = self.receiver.next_gap(now.mono, running.as_ref()) else { return };
+        self.end_replay();
+        let (ids, clock) = (self.ids.another_series(), self.owner.clock());
+        let setup = versions.setup_for(&mut gap, &self.setup);
+        let begin = |baselines| SecondInstance::new(now, gap, &self.receiver, &setup, ids, clock, baselines);
+        self.second = self.saver.warm_baselines().map(begin);
     }
 
     fn end_replay(&mut self) {
-        let Some(second) = self.second.take() else { return };
-        let names = second.replay.missed().map(|(source, since)| (self.setup.sources[source].0, since));
-        self.saver.just_replayed.extend(names);
-        self.replayed.append(second.finish(&mut self.receiver));
-    }
-
-    fn awaited(&self, now: Mono) -> Awaited {
-        let (replay, roster) = (self.second.as_ref().map(|it| &it.replay), &self.setup.charge.roster);
-        let (fresh, liars) =
-            (self.receiver.awaited_routers(now, None), roster.tolerance.liars(roster.routers.len()));
-        // What is left of an earlier replay can bring more routers, but is no reason for all to wait.
-        let is_urgent = replay.is_some_and(Replay::is_urgent) || fresh.len() > liars;
-        let routers = if replay.is_some() { self.receiver.awaited_routers(now, replay) } else { fresh };
-        Awaited { is_urgent, has_baselines: self.owner.is_warm(), routers, liars }
+        self.second.take().into_iter().for_each(|it| self.replayed.append(it.finish(&mut self.receiver)));
     }
 
     /// Whether work is left for another turn at once.
@@ -307,14 +304,9 @@ impl Group {
             || self.second.as_ref().is_some_and(SecondInstance::has_backlog)
     }
 
-    /// Whether it may have found floods that it has not given out.
-    pub fn has_victims_to_come(&self) -> bool {
-        self.hold.has_victims_to_come || self.owner.is_behind()
-    }
-
     /// For each source, until when all that it has relayed has been weighed, and every flood given out.
     pub fn looked_until(&self) -> impl Iterator<Item = (SourceName, Mono)> {
-        let until = self.owner.calm_until().filter(|_| self.hold.is_empty()).unwrap_or_default();
+        let until = self.owner.calm_until().unwrap_or_default();
         let heard = self.setup.sources.iter().zip(self.receiver.sources_heard_until());
         heard.map(move |((name, _), heard_until)| (*name, heard_until.min(until)))
     }

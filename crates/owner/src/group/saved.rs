@@ -1,4 +1,4 @@
-//! What a group keeps across a restart: its baselines, and how far it has weighed each source.
+//! What a group keeps across a restart: its baselines, and its [books](super::books).
 //!
 //! All its dates are by the servers' common clock, so one owner's baselines can be offered to another.
 
@@ -13,6 +13,7 @@ use floodwatch_tracker::{Cursor, Snapshot, Tracker};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::books::Books;
 use super::{Group, SourceName};
 use crate::groups::redate;
 
@@ -21,10 +22,8 @@ const SAVE_EVERY: Duration = Duration::from_secs(5);
 const SAVE_WHILE_COLD_EVERY: Duration = Duration::from_secs(1);
 /// About a millisecond.
 const SLICES_IN_A_TURN: usize = 4;
-/// A shorter gap is replayed even if another owner has heard it, since that one may have heard it badly.
-const LEAST_SKIPPED: Duration = Duration::from_secs(60);
 /// The first byte of the stored form.
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Saved {
@@ -34,12 +33,21 @@ pub struct Saved {
     pub dates: Vec<(VantageId, UnixMs)>,
     /// Whether its owner had learned enough to test against them.
     pub is_warm: bool,
-    /// For each source, the time of which its owner lacks nothing. A restarted one replays what has come since.
-    pub(super) whole: Vec<(SourceName, Period)>,
-    /// The last unbroken time for which it has watched its routers. An idle server tells the ledger that only once a minute.
-    pub(super) watched: Option<Period>,
+    pub(crate) books: Books,
     #[serde(serialize_with = "write_snapshot", deserialize_with = "read_snapshot")]
     pub(crate) snapshot: Arc<Snapshot>,
+}
+
+/// As 0.8.0 wrote it.
+#[derive(Deserialize)]
+struct Format1 {
+    cell: Option<CellId>,
+    dates: Vec<(VantageId, UnixMs)>,
+    is_warm: bool,
+    whole: Vec<(SourceName, Period)>,
+    watched: Option<Period>,
+    #[serde(deserialize_with = "read_snapshot")]
+    snapshot: Arc<Snapshot>,
 }
 
 fn write_snapshot<S: Serializer>(snapshot: &Snapshot, to: S) -> Result<S::Ok, S::Error> {
@@ -52,8 +60,7 @@ fn read_snapshot<'a, D: Deserializer<'a>>(from: D) -> Result<Arc<Snapshot>, D::E
 
 impl Saved {
     pub(crate) fn of_baselines(cell: CellId, dates: Vec<(VantageId, UnixMs)>, snapshot: Snapshot) -> Self {
-        let (whole, watched) = Default::default();
-        Self { cell: Some(cell), dates, is_warm: true, whole, watched, snapshot: snapshot.into() }
+        Self { cell: Some(cell), dates, is_warm: true, books: Books::default(), snapshot: snapshot.into() }
     }
 
     /// A version, the rest, and the hash of both.
@@ -66,7 +73,15 @@ impl Saved {
     /// None if they are damaged, or of a later release.
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
         let (body, _) = bytes.split_last_chunk().filter(|(body, hash)| blake3::hash(body) == **hash)?;
-        postcard::from_bytes(body.strip_prefix(&[VERSION])?).ok()
+        match body.split_first()? {
+            (&VERSION, rest) => postcard::from_bytes(rest).ok(),
+            (1, rest) => {
+                let Format1 { cell, dates, is_warm, whole, watched, snapshot } =
+                    postcard::from_bytes(rest).ok()?;
+                Some(Self { cell, dates, is_warm, books: Books::of_format_1(whole, watched), snapshot })
+            }
+            _ => None,
+        }
     }
 }
 
@@ -81,8 +96,6 @@ pub(super) struct Saver {
     latest: Option<Saved>,
     /// Whether the owner has taken newer baselines than those. They would be too old for the time that is left to replay.
     is_superseded: bool,
-    /// The gaps whose runs may not have reached the disk yet. Live runs need no such care, since a replay leads in.
-    pub just_replayed: Vec<(SourceName, Mono)>,
 }
 
 impl Saver {
@@ -112,52 +125,17 @@ impl Group {
     /// Call it in each turn. It gives something every few seconds.
     pub fn save(&mut self, now: Now) -> Option<Saved> {
         let (snapshot, is_warm) = self.saver.copy(now.mono, self.owner.tracker.as_ref()?)?;
-        let mut until = self.whole_until();
-        for &(name, since) in &self.saver.just_replayed {
-            self.setup.place_of(name).into_iter().for_each(|source| until[source] = until[source].min(since));
-        }
-        if self.replayed.reports.is_empty() {
-            self.saver.just_replayed.clear();
-        }
-        let whole = self.setup.sources.iter().zip(until).map(|((name, _), until)| {
-            (*name, Period { from: self.sources_since[name], until: now.wall - now.mono.since(until) })
-        });
         let own_now = self.owner.clock().date(now.mono);
         let dates = self.owner.baseline_dates(now.mono).into_iter();
         let saved = Saved {
             cell: self.setup.cell(),
             dates: dates.map(|(vantage, date)| (vantage, redate(date, own_now, now.wall))).collect(),
-            whole: whole.collect(),
-            watched: self.watched.map(|it| it.map(|date| redate(date, own_now, now.wall))),
+            books: self.keeper.settled.clone(),
             is_warm,
             snapshot: snapshot.into(),
         };
         self.saver.is_superseded = false;
         Some(self.saver.latest.insert(saved).clone())
-    }
-
-    /// For each source, the time before which it lacks nothing.
-    fn whole_until(&self) -> Vec<Mono> {
-        let mut until = Vec::from_iter(self.receiver.whole_until());
-        for (source, since) in self.second.iter().flat_map(|second| second.replay.missed()) {
-            until[source] = until[source].min(since);
-        }
-        until
-    }
-
-    /// After a long absence it replays nothing that another owner has weighed. That would take long, and today's baselines
-    /// might take a service of that time for a flood.
-    pub fn skip_what_others_weighed(&mut self, now: Now, others: &[Saved]) {
-        let (own, at) = (self.whole_until(), |date| Mono(now.mono.0.saturating_sub(now.wall.since(date))));
-        let theirs = others.iter().filter(|it| it.cell == self.setup.cell()).flat_map(|it| &it.whole);
-        let theirs = theirs.filter_map(|(name, whole)| Some((self.setup.place_of(*name)?, whole)));
-        let is_covered = |&(source, whole): &(usize, &Period)| {
-            at(whole.from) <= own[source] && own[source] + LEAST_SKIPPED < at(whole.until)
-        };
-        for (source, whole) in Vec::from_iter(theirs.filter(is_covered)) {
-            self.end_replay();
-            self.receiver.skip_to(source, at(whole.until));
-        }
     }
 
     pub fn last_saved(&self) -> Option<&Saved> {

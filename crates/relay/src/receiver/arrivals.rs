@@ -62,8 +62,9 @@ impl Arrivals {
         self.runs.back().is_some_and(|last| run.times.start + OVERTAKEN_MS <= last.times.end)
     }
 
-    pub fn first_hole(&self) -> Option<Range<Ms>> {
-        Some(self.below_at..self.runs.front()?.times.start)
+    /// The number after that of the newest record.
+    pub fn end(&self) -> u64 {
+        self.runs.back().map_or(self.below, |last| last.numbers.end)
     }
 
     /// False for a record that has come before, or has been given up.
@@ -92,8 +93,9 @@ impl Arrivals {
         true
     }
 
-    /// Gives up each hole that ends by the record `floor`, or before that time. `on_hole` is given the time of each.
-    pub fn give_up(&mut self, floor: u64, before: Ms, mut on_hole: impl FnMut(Range<Ms>)) {
+    /// Gives up each hole that ends by the record `floor`, or before that time. `on_lone_hole` is given the time of each
+    /// that has no other near it, as an outage leaves.
+    pub fn give_up(&mut self, floor: u64, before: Ms, mut on_lone_hole: impl FnMut(Range<Ms>)) {
         loop {
             let is_full = self.runs.len() > MOST_HOLES;
             let is_lost = |run: &mut Run| is_full || run.numbers.start <= floor || run.times.start < before;
@@ -101,7 +103,9 @@ impl Arrivals {
             // With no record before it, a hole reaches as far back as any mark.
             let from = self.below_at.max(times.start - 2 * super::losses::REMEMBERED_MS);
             let count = if from > self.below_at { u32::MAX.into() } else { numbers.start - self.below };
-            on_hole(self.below_at..times.start);
+            if self.runs.is_empty() && self.losses.share(from - crate::LEAD_IN_MS..from) == 1.0 {
+                on_lone_hole(self.below_at..times.start);
+            }
             self.losses.add(from..times.start, count);
             (self.below, self.below_at) = (numbers.end, times.end);
         }

@@ -1,7 +1,7 @@
 //! What an owner knows of one sender: its clock, its budget, and the records that wait.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::Mono;
@@ -15,6 +15,7 @@ use super::{DEAF_AFTER_MS, REPAIR_MS};
 use crate::bucket::Bucket;
 use crate::log::Log;
 use crate::page::{Ack, Head};
+use crate::{GIVE_UP_AFTER_MS, REPEAT_FOR_MS};
 
 /// The two clocks are compared anew only if they seem to have moved this far apart, so that rounding moves no sample.
 const CLOCK_JITTER_MS: Ms = 5;
@@ -26,6 +27,10 @@ const HOLE_ACK_EVERY_MS: Ms = 25;
 const MOST_ACK_COPIES: Ms = 16;
 /// A twin that is this far behind the other, beyond the usual gap between pages, has stopped.
 const LEAST_PATIENCE_MS: Ms = 50;
+/// Repeats come newest first, so those of a longer silence would date a flood late.
+const LONGEST_REPAIRED_MS: Ms = 500;
+/// With a hole before this share of the new pages, a sender's loss is scattered. Its ring would not get through either.
+const LOSSY_SHARE: f32 = 0.4;
 
 pub struct Inflow {
     /// Sorted by vantage.
@@ -38,6 +43,11 @@ pub struct Inflow {
     /// The time of its newest record, and the mean step in which that moves.
     pub heard_until: Ms,
     step_ms: f32,
+    /// Also before the owner's last restart.
+    pub was_ever_heard: bool,
+    /// The mean share of its new pages that have a hole before them, and when that last made it lossy.
+    broken_share: f32,
+    pub lossy_at: Ms,
     /// The time of its newest mark, and the prefix list that this names.
     list: Option<(Ms, ListStamp)>,
     /// Whether its prefix list has lacked addresses for longer than a revision may take. It drops their samples.
@@ -78,6 +88,9 @@ impl Inflow {
             standby: Log::new(crate::log_bytes(pages_per_s)),
             heard_until: LONG_AGO,
             step_ms: 0.0,
+            was_ever_heard: false,
+            broken_share: 0.0,
+            lossy_at: LONG_AGO,
             list: None,
             is_stale: false,
             silence: LONG_AGO..LONG_AGO,
@@ -142,13 +155,46 @@ impl Inflow {
         head.sent_at() + self.offset_ms
     }
 
-    pub fn on_heard(&mut self, until: Ms) {
+    /// After a longer silence in which records were lost, their time is owed.
+    pub fn longest_hole_ms(&self) -> Ms {
+        match self.is_lossy() {
+            true => REPEAT_FOR_MS,
+            false => self.patience_ms().clamp(LONGEST_REPAIRED_MS, REPEAT_FOR_MS),
+        }
+    }
+
+    pub fn is_lossy(&self) -> bool {
+        self.broken_share > LOSSY_SHARE
+    }
+
+    /// Whether a recall is likely to be answered.
+    pub fn can_answer(&self, now: Ms) -> bool {
+        self.heard_until > now - GIVE_UP_AFTER_MS && !self.is_lossy()
+    }
+
+    pub fn has_had_a_mark(&self) -> bool {
+        self.list.is_some()
+    }
+
+    /// The places among its feeds of these routers.
+    pub fn places_of(&self, routers: RangeInclusive<VantageId>) -> Range<usize> {
+        let first = self.feeds.partition_point(|feed| feed.vantage < *routers.start());
+        first..self.feeds.partition_point(|feed| feed.vantage <= *routers.end())
+    }
+
+    /// A page has brought records until then. It `is_broken` if some are missing before it. That shows no loss in a page
+    /// which was `sent_at` much later, since a sender that is behind gives its oldest records up.
+    pub fn on_heard(&mut self, until: Ms, sent_at: Ms, is_broken: bool) {
         if until > self.heard_until + DEAF_AFTER_MS {
             self.silence = self.heard_until..until;
         }
         if until > self.heard_until {
             self.step_ms += ((until - self.heard_until).min(1000) as f32 - self.step_ms) / 16.0;
-            self.heard_until = until;
+            if sent_at < until + LONGEST_REPAIRED_MS || !is_broken {
+                self.broken_share += (f32::from(u8::from(is_broken)) - self.broken_share) / 8.0;
+            }
+            (self.heard_until, self.was_ever_heard) = (until, true);
+            self.lossy_at = if self.is_lossy() { until } else { self.lossy_at };
         }
     }
 

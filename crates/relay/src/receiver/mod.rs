@@ -6,9 +6,10 @@
 
 mod arrivals;
 mod cold_links;
-mod gaps;
+mod debts;
 mod inflow;
 mod losses;
+mod owing;
 mod router;
 mod succession;
 
@@ -23,13 +24,15 @@ use floodwatch_stream::time::{LONG_AGO, Ms, millis, mono};
 use floodwatch_stream::{Event, Stream, Summary, Survivor};
 
 use self::cold_links::ColdLinks;
-pub use self::gaps::Gap;
-use self::gaps::{Gaps, Missed};
+use self::debts::Debts;
+pub use self::debts::Gap;
 use self::inflow::{Feed, Inflow};
+pub(crate) use self::losses::REMEMBERED_MS as LONGEST_LAG_MS;
+pub use self::owing::Owing;
 use self::router::Router;
 use crate::page::Head;
-use crate::record::{self, Record, Samples};
-use crate::{GIVE_UP_AFTER_MS, LONGEST_UNWEIGHED_MS, REPEAT_FOR_MS, Replay};
+use crate::record::{self, Record, Runs, Samples, Stretch};
+use crate::{GIVE_UP_AFTER_MS, LONGEST_UNWEIGHED_MS, REPEAT_FOR_MS};
 
 /// How often it looks at its twins, holes and silent senders.
 const ROUND_MS: Ms = 20;
@@ -61,7 +64,9 @@ pub struct Receiver {
     teams: Vec<(Vec<usize>, usize)>,
     liars: usize,
     output: Output,
-    gaps: Gaps,
+    debts: Debts,
+    /// Their first pages may end a run, so their review does not wait for the next round.
+    has_new_debts: bool,
     cold_links: ColdLinks,
     hearing: Hearing,
     round_at: Ms,
@@ -114,7 +119,8 @@ impl Receiver {
             vantages: routers.to_vec(),
             liars,
             output: Output { stream: Stream::default(), samples: Vec::new(), dice: Dice { state: seed } },
-            gaps: Gaps::new(sources.len()),
+            debts: Debts::new(sources.len()),
+            has_new_debts: false,
             cold_links: ColdLinks::default(),
             hearing: Hearing::Deaf,
             round_at: LONG_AGO,
@@ -148,24 +154,37 @@ impl Receiver {
         body.chunks(LINE_BYTES).for_each(|line| prefetch(line.as_ptr()));
         let ((head, mut records), written_at) = (Head::read(body)?, millis(written));
         self.prefetch_routers(source, records);
-        if self.inflows[source].is_restarted_by(head, written_at)? {
+        let (inflow, account) = (&self.inflows[source], &self.debts.accounts[source]);
+        let is_restart = inflow.is_restarted_by(head, written_at)?;
+        let is_broken = is_restart || head.first > inflow.arrivals.end();
+        let (whole_until, silent_since) =
+            (inflow.arrivals.below_at(), inflow.heard_until.max(account.booked_until()));
+        if is_restart {
             self.settle(source, u64::MAX, LONG_AGO);
             self.inflows[source].arrivals.restart();
         }
         let (sent_at, mut newest, mut outcome) =
             (self.inflows[source].date(head, written_at), LONG_AGO, Ok(()));
+        let mut began = None;
         for (number, record) in (head.first..).zip(std::iter::from_fn(|| record::split_off(&mut records))) {
             let at = sent_at - record::age_ms(record, head.sent_at());
-            let before = self.inflows[source].arrivals.below_at();
             if self.inflows[source].arrivals.add(number, at) {
-                if number == 0 {
-                    self.gaps.senders[source].on_hole(before..at);
-                }
+                began = (number == 0).then_some(at).or(began);
                 newest = newest.max(at);
                 outcome = outcome.and(self.on_record(source, number, at, record));
             }
         }
-        self.inflows[source].on_heard(newest);
+        // A sender that has started again may have been cut off before it went down. One that is behind is not back yet.
+        let back_at = began.unwrap_or(if newest > LONG_AGO { sent_at } else { LONG_AGO });
+        let inflow = &self.inflows[source];
+        // The owner is deaf to a sender that is so far behind, although no record is missing.
+        let is_behind =
+            (inflow.heard_until + 1..sent_at - DEAF_AFTER_MS).contains(&newest) && !inflow.is_lossy();
+        if is_behind || is_broken && back_at.saturating_sub(silent_since) > inflow.longest_hole_ms() {
+            self.debts.accounts[source].on_outage(whole_until..back_at);
+            self.has_new_debts = true;
+        }
+        self.inflows[source].on_heard(newest, sent_at, is_broken);
         self.settle(source, head.first.saturating_sub(head.held_before.into()), LONG_AGO);
         outcome
     }
@@ -208,15 +227,18 @@ impl Receiver {
                     self.output.stream.push(router, mono(at), Event::Grown);
                 }
             }
-            Record::Mark { list, .. } => {
+            Record::Mark { list, stretch, routers } => {
                 inflow.on_list(at, list);
                 match number < inflow.arrivals.below() && inflow.held_marks.is_empty() {
                     true => self.on_mark(source, at, bytes),
-                    false => _ = inflow.held_marks.insert(number, (at, bytes.into())),
+                    false => {
+                        inflow.held_marks.insert(number, (at, bytes.into()));
+                        self.on_held_mark(source, at, &stretch, routers);
+                    }
                 }
             }
             Record::Unweighed { since } => {
-                self.gaps.senders[source].look_back_to(since.max(at - LONGEST_UNWEIGHED_MS))
+                self.debts.accounts[source].look_back_to(since.max(at - LONGEST_UNWEIGHED_MS))
             }
             Record::Delivery { .. } | Record::Grown(_) => {}
         }
@@ -225,11 +247,21 @@ impl Receiver {
 
     /// Gives up holes as [`arrivals::Arrivals::give_up`] does, and takes the marks that no hole is before.
     fn settle(&mut self, source: usize, floor: u64, before: Ms) {
-        self.inflows[source].arrivals.give_up(floor, before, |hole| self.gaps.senders[source].on_hole(hole));
+        self.inflows[source]
+            .arrivals
+            .give_up(floor, before, |hole| self.debts.accounts[source].on_blip(hole));
         let below = self.inflows[source].arrivals.below();
         while let Some(first) = self.inflows[source].held_marks.first_entry().filter(|it| *it.key() < below) {
             let (at, bytes) = first.remove();
             self.on_mark(source, at, &bytes);
+        }
+    }
+
+    /// The replay of the hole before it must know at once how late its routers export.
+    fn on_held_mark(&mut self, source: usize, at: Ms, stretch: &Stretch, routers: Runs) {
+        let inflow = &self.inflows[source];
+        for feed in routers.flat_map(|run| &inflow.feeds[inflow.places_of(run)]) {
+            self.routers[feed.router].on_lag(at, stretch);
         }
     }
 
@@ -238,8 +270,7 @@ impl Receiver {
         let (inflow, stream) = (&mut self.inflows[source], &mut self.output.stream);
         let share = f32::from(stretch.quality.share) / 255.0 * inflow.arrivals.losses.share(at - 1000..at);
         for run in routers {
-            let first = inflow.feeds.partition_point(|feed| feed.vantage < *run.start());
-            for place in first..inflow.feeds.partition_point(|feed| feed.vantage <= *run.end()) {
+            for place in inflow.places_of(run) {
                 let feed = &mut inflow.feeds[place];
                 feed.share += (share - feed.share) / 8.0;
                 let router = feed.router;
@@ -255,6 +286,9 @@ impl Receiver {
     /// must take no turn, and afterwards plays that time as a backlog.
     pub fn poll(&mut self, now: Mono) -> Option<&mut Stream> {
         let (now, before) = (millis(now), self.round_at);
+        if std::mem::take(&mut self.has_new_debts) || now >= before + ROUND_MS {
+            self.review_debts(now);
+        }
         if now >= before + ROUND_MS {
             self.round_at = now;
             self.listen(now);
@@ -303,72 +337,10 @@ impl Receiver {
         &mut self.output.stream
     }
 
-    /// It looks for each source's gaps from then on. That is where the owner's last start left off.
-    pub fn find_gaps_since(&mut self, time: impl Fn(usize) -> Mono) {
-        self.gaps.senders = (0..self.inflows.len()).map(|it| Missed::since(millis(time(it)))).collect();
-    }
-
-    /// For each source, the time before which it has missed nothing, apart from the gaps that it has given.
-    pub fn whole_until(&self) -> impl Iterator<Item = Mono> {
-        self.gaps.senders.iter().zip(&self.inflows).map(|(missed, inflow)| match &missed.time {
-            Some(time) => mono(time.start),
-            None => mono(missed.since.max(inflow.arrivals.below_at())),
-        })
-    }
-
-    /// Call it with each poll while a replay could begin.
-    pub fn take_gap(&mut self, now: Mono) -> Option<Gap> {
-        let (now, is_urgent) = (millis(now), self.has_urgent_gap(now));
-        self.gaps.poll(now, is_urgent, |source| self.inflows[source].heard_until > now - DEAF_AFTER_MS)
-    }
-
-    /// It wants no replay of the source's time before then.
-    pub fn skip_to(&mut self, source: usize, time: Mono) {
-        self.gaps.senders[source].skip_to(millis(time));
-    }
-
-    /// Takes back what a replay has not played of its gap.
-    pub fn put_back(&mut self, replay: &Replay) {
-        replay.rest().for_each(|(source, time)| self.gaps.senders[source].put_back(time));
-    }
-
-    /// Whether the next gap will be urgent.
-    pub fn has_urgent_gap(&self, now: Mono) -> bool {
-        let is_fresh = |source: usize| {
-            self.gaps.senders[source].is_fresh
-                && self.inflows[source].heard_until > millis(now) - DEAF_AFTER_MS
-        };
-        (0..self.inflows.len()).any(is_fresh) && are_over(self.liars, &self.routers, is_fresh)
-    }
-
-    /// The routers of the senders that have just returned with a hole which no repeat can fill, and of those that this
-    /// replay is for. They are sorted.
-    pub fn awaited_routers(&self, now: Mono, replay: Option<&Replay>) -> Vec<VantageId> {
-        let has_returned = |(missed, inflow): (&Missed, &Inflow)| {
-            let open = inflow.arrivals.first_hole().and_then(|hole| missed.wanted(hole));
-            // The first page that comes may repeat older records.
-            (missed.is_fresh || open.is_some_and(|it| it.end - it.start > REPEAT_FOR_MS))
-                && inflow.heard_until > millis(now) - GIVE_UP_AFTER_MS
-        };
-        let mut are_awaited = Vec::from_iter(self.gaps.senders.iter().zip(&self.inflows).map(has_returned));
-        replay.into_iter().flat_map(Replay::missed).for_each(|(source, _)| are_awaited[source] = true);
-        if !are_awaited.contains(&true) {
-            return Vec::new();
-        }
-        let is_awaited =
-            |(router, _): &(&Router, _)| router.reading.is_some_and(|(sender, _)| are_awaited[sender]);
-        self.routers.iter().zip(self.vantages.iter().copied()).filter(is_awaited).map(|(_, it)| it).collect()
-    }
-
     /// The time of each source's newest record, or of its last before a silence whose repeats are awaited.
     pub fn sources_heard_until(&self) -> impl Iterator<Item = Mono> {
         let can_vouch = !matches!(self.hearing, Hearing::Deaf | Hearing::Returning { .. });
         self.inflows.iter().map(move |inflow| mono(if can_vouch { inflow.vouches_until().max(0) } else { 0 }))
-    }
-
-    /// Whether each is heard, and its budget.
-    pub(crate) fn sources(&self, now: Mono) -> impl Iterator<Item = (bool, f64)> {
-        self.inflows.iter().map(move |it| (it.heard_until > millis(now) - DEAF_AFTER_MS, it.pages_per_s))
     }
 
     fn listen(&mut self, now: Ms) {

@@ -37,6 +37,8 @@ pub struct Router {
     pub read_until: Ms,
     watermark: Ms,
     quality: Quality,
+    /// How far its last mark was behind the time at which it was written.
+    pub lag_ms: Option<Ms>,
     pub twins: Vec<Twin>,
 }
 
@@ -51,6 +53,7 @@ impl Default for Router {
             read_until: LONG_AGO,
             watermark: LONG_AGO,
             quality: Quality::default(),
+            lag_ms: None,
         }
     }
 }
@@ -105,6 +108,10 @@ impl Router {
         Some(next.0)
     }
 
+    pub fn on_lag(&mut self, at: Ms, stretch: &Stretch) {
+        self.lag_ms = Some((at - stretch.span.end).min(REMEMBERED_MS));
+    }
+
     /// Takes a mark of the twin that is read, which was written `at` that time.
     pub fn on_mark(
         &mut self,
@@ -118,6 +125,7 @@ impl Router {
         if span.is_empty() {
             return;
         }
+        self.on_lag(at, stretch);
         let longest = |ms: u32| ms.min(REMEMBERED_MS as u32);
         let Quality { longest_hole_ms, inactive_timeout_ms, .. } = stretch.quality;
         (self.watermark, self.quality) = (

@@ -11,7 +11,7 @@ impl Receiver {
         for (source, former) in (0..self.inflows.len()).filter_map(|it| Some((it, former_place(it)?))) {
             new_places[former] = Some(source);
             self.inflows[source].succeed(&mut old.inflows[former]);
-            self.gaps.senders[source] = old.gaps.senders[former].clone();
+            self.debts.accounts[source] = old.debts.accounts[former].clone();
         }
         for (router, vantage) in self.routers.iter_mut().zip(&self.vantages) {
             let Ok(former) = old.vantages.binary_search(vantage) else { continue };

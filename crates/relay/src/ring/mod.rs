@@ -275,6 +275,11 @@ impl Ring {
         self.segments.get_mut(&number).into_iter().for_each(|it| it.pages = Some(file::read(bytes).1));
     }
 
+    /// The date that a page would have which is added now.
+    pub(crate) fn present(&self, now: Mono) -> UnixMs {
+        self.dates.present(now)
+    }
+
     pub fn bytes(&self) -> u64 {
         self.segments.values().map(|segment| segment.bytes).sum()
     }

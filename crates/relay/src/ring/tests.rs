@@ -181,12 +181,12 @@ fn a_recall_is_also_given_the_page_that_is_still_filling() {
     for at in (100..=1600).step_by(100) {
         sender.take(mono(at), &mut Default::default(), |at, page| ring.push(CELL, at, page));
     }
-    let recall = Recall { time: now.wall..UnixMs(ORIGIN + 3000), cursor: 0 };
+    let recall = Recall { time: now.wall..UnixMs(ORIGIN + 3000), cursor: 0, pages: 8, is_urgent: false };
     sender.on_recall(0, postcard::to_slice(&recall, &mut [0; 64]).unwrap()).unwrap();
     sender.answer_recalls(mono(1600), &mut ring, CELL, |_, answer| {
         dates.push(postcard::take_from_bytes::<Recalled>(answer).unwrap().0.date.0 - ORIGIN)
     });
-    assert_eq!(dates, [1100, 1600, 3000]);
+    assert_eq!(dates, [1100, 1600, 1600]);
 }
 
 #[test]

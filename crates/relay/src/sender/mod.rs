@@ -26,11 +26,13 @@ use self::writer::Writer;
 use crate::bucket::Bucket;
 use crate::log::Log;
 use crate::page::{self, Ack, Head};
-use crate::recall::Recall;
+use crate::recall::{PATIENCE_MS, Recall};
 use crate::{REPEAT_FOR_MS, Ring, record};
 
 /// The part of the budget that new records may take. The rest drains a burst, and fills holes.
 const NEW_SHARE: f64 = 0.75;
+/// The same, while an owner replays the time of more routers than may lie.
+const NEW_SHARE_IN_A_REPLAY: f64 = 0.5;
 /// A page that is not full leaves at most this often, or sooner if a destination has begun to recur.
 const GATHER_MS: Ms = 20;
 const HURRIED_GATHER_MS: Ms = 4;
@@ -93,8 +95,11 @@ pub struct Sender {
     budget: Bucket,
     bytes_per_s: f64,
     repeats: Repeats,
-    /// Each owner's last question, until it is answered.
-    recalls: Vec<Option<Recall>>,
+    /// Each owner's last question, and when it came, until it is answered.
+    recalls: Vec<Option<(Recall, Ms)>>,
+    /// When it last had a turn for them, and last sent an answer.
+    recalls_turn_at: Ms,
+    answered_at: Ms,
     /// The first record that has never been sent.
     unsent: u64,
     /// When it last sent all that it had.
@@ -118,6 +123,8 @@ impl Sender {
             bytes_per_s,
             repeats: Repeats::new(owners),
             recalls: vec![None; owners],
+            recalls_turn_at: LONG_AGO,
+            answered_at: LONG_AGO,
             unsent: 0,
             emptied_at: LONG_AGO,
             recipients: Vec::new(),
@@ -207,13 +214,19 @@ impl Sender {
 
     /// Takes the body of a recall from the owner with that place, for [`Self::answer_recalls`].
     pub fn on_recall(&mut self, owner: usize, body: &[u8]) -> Result<(), DropReason> {
-        self.recalls[owner] = Some(postcard::from_bytes(body).map_err(|_| DropReason::Malformed)?);
+        let recall = postcard::from_bytes(body).map_err(|_| DropReason::Malformed)?;
+        self.recalls[owner] = Some((recall, millis(self.playback.clock())));
         Ok(())
     }
 
     /// Whether an owner has lately shown that it takes the pages.
     pub fn is_acknowledged(&self, now: Mono) -> bool {
         self.repeats.is_acknowledged(millis(now))
+    }
+
+    /// Whether an ack of that owner may have been lost, which would have told of flooded links.
+    pub fn awaits_ack(&self, now: Mono, owner: usize) -> bool {
+        self.repeats.awaits_ack(millis(now), owner)
     }
 
     pub fn is_recalled(&self) -> bool {
@@ -228,23 +241,45 @@ impl Sender {
         cell: CellId,
         mut send: impl FnMut(usize, &[u8]),
     ) {
+        let is_urgent = self.recalls.iter().flatten().any(|(recall, _)| recall.is_urgent);
+        let room = self.room_for_recalls(now, is_urgent);
+        let elapsed_ms = millis(now) - std::mem::replace(&mut self.recalls_turn_at, millis(now));
+        if is_urgent {
+            let bytes = (NEW_SHARE - NEW_SHARE_IN_A_REPLAY)
+                * self.bytes_per_s
+                * 1e-3
+                * elapsed_ms.min(GATHER_MS) as f64;
+            self.writer.records.thinner.on_written(bytes as usize);
+        }
         // The budget is for each owner, so what one of them is sent costs the others nothing.
-        let room = self.budget.tokens(now).saturating_sub(self.budget.size() / 2);
         let mut most_sent = 0;
-        for (owner, recall) in self.recalls.iter_mut().enumerate().filter(|_| room > 0) {
-            let (Some(recall), mut sent) = (recall.take(), 0) else { continue };
+        for (owner, asked) in self.recalls.iter_mut().enumerate() {
+            asked.take_if(|(recall, at)| recall.pages == 0 || *at + PATIENCE_MS < millis(now));
+            let (Some((recall, _)), mut sent) = (asked.as_mut().filter(|_| room > 0), 0) else { continue };
             let flush = |ring: &mut Ring| {
                 self.writer.records.spool.flush(&mut |at, page: &[u8]| ring.push(cell, at, page))
             };
-            _ = recall.answer(now, (ring, cell), flush, |answer| {
+            recall.answer(now, (ring, cell), flush, |answer| {
                 send(owner, answer);
                 sent += 1;
                 if sent < room { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
             });
             most_sent = most_sent.max(sent);
         }
+        self.answered_at = if most_sent > 0 { millis(now) } else { self.answered_at };
         self.budget.spend_many(most_sent, now);
         self.writer.records.statistics.recalled_pages += u64::from(most_sent);
+    }
+
+    /// A page that is not full needs the same tokens. It gets one if it may hold an onset, or has waited for four.
+    /// An urgent recall waits no longer either, however much else there is to send.
+    fn room_for_recalls(&self, now: Mono, is_urgent: bool) -> u32 {
+        let longest_wait_ms = GATHER_MS.max((4e3 * page::ROOM as f64 / self.bytes_per_s) as Ms);
+        let has_waited = |at| self.writer.recurrence.is_found() || millis(now) >= at + longest_wait_ms;
+        let kept = u32::from(self.writer.records.log.time_of(self.unsent).is_some_and(has_waited));
+        let spare = self.budget.tokens(now).saturating_sub(self.budget.size() / 2 + kept);
+        let least = u32::from(is_urgent && millis(now) >= self.answered_at + longest_wait_ms);
+        if self.repeats.goes_first(millis(now)) { least } else { spare.max(least) }
     }
 
     /// Sends what is due, as far as the budget allows. Call it after each [`Self::take`].

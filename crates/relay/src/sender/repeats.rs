@@ -45,6 +45,8 @@ struct Owner {
     /// The first turn after its last ack or note, or with none, its first turn.
     heard_at: Option<Ms>,
     notes_since_ack: u8,
+    /// The first turn after the first of those.
+    noted_at: Option<Ms>,
     /// The first turn after its last ack that showed loss.
     lost_at: Ms,
     /// Repeats soon make up for the loss, and must go on all the same.
@@ -70,6 +72,7 @@ impl Repeats {
             acked_at: Some(LONG_AGO),
             heard_at: None,
             notes_since_ack: 0,
+            noted_at: None,
             lost_at: LONG_AGO,
             behind_until: LONG_AGO,
             is_wanted: true,
@@ -97,7 +100,8 @@ impl Repeats {
 
     /// `unsent` is the first record that has never been sent.
     pub fn begin_turn(&mut self, now: Ms, log: &Log, unsent: u64) {
-        for Owner { ack, acked_at, heard_at, lost_at, .. } in &mut self.owners {
+        for Owner { ack, acked_at, heard_at, lost_at, notes_since_ack, noted_at, .. } in &mut self.owners {
+            *noted_at = (*notes_since_ack > 0).then(|| noted_at.unwrap_or(now));
             // An outage leaves only one hole.
             if acked_at.is_none() && ack.ranges.len() > 1 && !ack.is_busy {
                 *lost_at = now;
@@ -137,6 +141,19 @@ impl Repeats {
     /// Whether an owner has lately shown that it takes the pages.
     pub fn is_acknowledged(&self, now: Ms) -> bool {
         self.owners.iter().any(|owner| owner.is_acknowledging(now))
+    }
+
+    /// Whether a sweep has work left, in the first half of its time. Recalls wait then, or holes would become new debts.
+    pub fn goes_first(&self, now: Ms) -> bool {
+        self.swept_from > 0 && now < self.swept_at + LONGEST_SWEEP_MS / 2
+    }
+
+    /// Whether that owner's acks have been lost lately, while its judge's notes do not yet show that it sends none.
+    pub fn awaits_ack(&self, now: Ms, owner: usize) -> bool {
+        let owner = &self.owners[owner];
+        let sends_none = owner.notes_since_ack >= NOTES_FOR_BUSY
+            && owner.noted_at.is_some_and(|at| now >= at + REPEAT_FOR_MS);
+        owner.is_wanted && !sends_none && !self.is_acknowledged(now)
     }
 
     /// Whether a new page should be filled up with the records before it.

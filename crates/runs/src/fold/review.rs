@@ -147,6 +147,14 @@ impl Review<'_> {
         self.wait_while(Unsettled::of(self.case, stretch).is_owed())
     }
 
+    /// As with an open attack, the victim's next flood ends the wait for senders that are away.
+    fn is_past_settled(&mut self, stretch: &Stretch, has_successor: bool) -> bool {
+        match has_successor {
+            true => self.wait_while(Unsettled::of(self.case, stretch).is_being_replayed()),
+            false => self.is_settled(stretch),
+        }
+    }
+
     fn keep_prospects(&mut self) {
         for &(place, prospect) in &self.layout.prospects {
             self.outcome.keeps[place] = true;
@@ -185,7 +193,7 @@ impl Review<'_> {
             } else if place >= unfinished || self.outcome.events.len() >= MAX_PAST_ATTACKS {
                 unrecorded.push(place);
             } else if self.is_time_known()
-                && self.is_settled(stretch)
+                && self.is_past_settled(stretch, place + 1 < stretches.len())
                 && self.wait_for(GATHER_FOR)
                 && self.may_begin(stretch)
             {

@@ -220,6 +220,11 @@ impl Outbox {
         if is_all_told { self.clock.date(now) } else { self.all_told_at }
     }
 
+    /// Whether the ledger has every run and every end that was put before that time.
+    pub fn has_told_all_before(&self, now: Mono, time: Mono) -> bool {
+        self.clock.date(time) <= self.all_told_at(now) && time <= self.current_at(now)
+    }
+
     /// For an owner that the ledger doubts, and gives only a lease.
     pub fn hasten_heartbeat(&mut self, now: Mono) {
         self.last_heartbeat.take_if(|last| now.since(last.at) >= LEASE / 4);

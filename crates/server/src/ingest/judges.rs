@@ -17,7 +17,7 @@ use floodwatch_model::wire::note::Relearn;
 use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_model::wire::{DropReason, Room};
 use floodwatch_node::REVISION_GRACE;
-use floodwatch_owner::Saved;
+use floodwatch_owner::{LedgerView, Saved};
 use parking_lot::{Mutex, MutexGuard};
 
 /// From the node. A reader carries it out at its next step, since the node must never wait for a judge.
@@ -27,6 +27,7 @@ pub enum Order {
     /// A region that is left out has none.
     Entrances(HashMap<RegionName, Entrances>),
     Receipt(ReceiptPage),
+    Ledger(LedgerView),
     /// Whether the server has no quorum.
     CutOff(bool),
     /// The vantages that are out of service from now on.
@@ -131,6 +132,7 @@ impl Judges {
             Order::Receipt(page) => {
                 self.judges_of(&page.region).for_each(|mut judge| judge.on_receipt(&page))
             }
+            Order::Ledger(view) => self.judges_of(&view.region).for_each(|judge| judge.on_ledger(&view)),
             Order::Maintenance(out) => {
                 self.all().for_each(|judge| judge.lock().set_maintenance(&out));
                 self.out = out;

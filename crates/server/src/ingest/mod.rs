@@ -32,6 +32,7 @@ use floodwatch_model::wire;
 use floodwatch_model::wire::note::Relearn;
 use floodwatch_model::wire::runs::ReceiptPage;
 use floodwatch_node::HeldBatches;
+use floodwatch_owner::LedgerView;
 use floodwatch_udp::Rhythm;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::mpsc;
@@ -129,6 +130,10 @@ impl Ingest {
             self.0.orders.lock().push(Order::Receipt(page.clone()));
         }
         metrics.notes.inc_by(pages.iter().filter(|page| owners.send(port, page)).count() as u64);
+    }
+
+    pub fn tell_owners(&self, views: Vec<LedgerView>) {
+        views.into_iter().for_each(|view| self.0.orders.lock().push(Order::Ledger(view)));
     }
 
     pub fn relearn(&self, cell: &CellName, order: Relearn) {

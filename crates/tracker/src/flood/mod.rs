@@ -441,7 +441,8 @@ impl Flood {
         reporter: &mut Reporter,
     ) {
         let Finding { group, age_ms, mut rate, steady_share, samples, weight, mut entrances, .. } = finding;
-        [self.facts.had_old_baselines, self.awaits_baselines] = [reporter.has_old_baselines; 2];
+        self.facts.had_old_baselines = reporter.has_old_baselines;
+        self.awaits_baselines = reporter.awaits_baselines;
         // The rule holds all of a host's traffic against its ceiling, but the flood is only the rise.
         if self.facts.shape == Shape::Volume {
             self.facts.named_pps = rate.pps;

@@ -18,7 +18,7 @@ use floodwatch_node::{Action, Feed, Node, Start};
 use floodwatch_owner::Saved;
 use floodwatch_record::{Schedule, Window};
 
-use super::{Machine, Message, Program, SECRET, Shell};
+use super::{Disk, Machine, Message, Program, SECRET, Shell};
 
 const VIEWS_EVERY: Duration = Duration::from_millis(400);
 
@@ -50,6 +50,12 @@ struct Files {
 }
 
 impl Server {
+    /// What a restore from a backup leaves of a disk.
+    pub fn keep_only_ledger(disk: &mut Disk) {
+        let files: &mut Files = disk.files();
+        *files = Files { store: std::mem::take(&mut files.store), ..Files::default() };
+    }
+
     pub fn start(shell: &mut Shell, nonce: u64) -> Self {
         let (topology, name) = (&shell.config.topology, shell.config.name_of(shell.me));
         let Files { store, kept, .. } = shell.disk.files();
@@ -180,6 +186,9 @@ impl Program for Server {
             self.act(shell, action);
         }
         self.node.take_receipts().iter().for_each(|page| self.send_receipt(shell, page));
+        for view in self.node.take_ledger_views() {
+            self.tell_judge(&view.region, |judge| judge.on_ledger(&view));
+        }
         let time = self.node.time(shell.now);
         self.origin = time.is_known().then(|| time.best - time.mono.0);
     }

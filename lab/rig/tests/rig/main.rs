@@ -1,6 +1,7 @@
 //! Tests of the rig itself, and of what the cluster must do in it.
 
 mod carpets;
+mod debts;
 mod exports;
 mod faults;
 mod hearing;

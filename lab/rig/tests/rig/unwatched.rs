@@ -74,6 +74,12 @@ fn time_is_listed_if_more_routers_are_silent_than_may_lie() {
     }
 }
 
+#[test]
+fn a_flow_cache_beside_a_dead_router_leaves_no_time_unwatched() {
+    let scene = Scene::new(140.0).servers(1).exporting(0..1, Format::Ipfix, 20.0);
+    assert_unwatched(scene.fault(60.0..90.0, Fault::Silence(1..2)), None);
+}
+
 /// Plays pulses while all senders crash in or beside an outage of the servers, which may then be short of time. Gives the
 /// parts of those that are neither recorded nor listed.
 fn silent_losses(seed: u64) -> Vec<String> {
