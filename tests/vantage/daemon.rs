@@ -137,8 +137,9 @@ impl Rig {
 fn start(dir: &TempDir) -> (Process, SocketAddr) {
     let mut command = floodwatch(dir.path(), "vantage --config lone.toml --sflow 127.0.0.1:0");
     let mut vantage = Process::start(command.stderr(Stdio::piped()));
-    let line = BufReader::new(vantage.0.stderr.as_mut().unwrap()).lines().next().unwrap().unwrap();
-    (vantage, line.split(' ').find_map(|word| word.parse().ok()).expect(&line))
+    let mut lines = BufReader::new(vantage.0.stderr.as_mut().unwrap()).lines();
+    let address = lines.find_map(|line| line.unwrap().split(' ').find_map(|word| word.parse().ok()));
+    (vantage, address.expect("it logs its address"))
 }
 
 /// A TCP packet to some customer and, in a flood, ten times as many SYNs to 203.0.113.7, as decoded records.
