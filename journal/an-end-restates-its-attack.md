@@ -31,11 +31,16 @@ A verdict never changes, and until 0.8.0 neither did an attack's start, while it
 - **The start is a name.** Profiles are filed under it, and incidents are called by it, because a restore can reuse an id. They keep the first date, which an ended attack has as `first_began_ms`.
 - **Senders that are away may be dead.** They hold only their own cell's and guards' floods, and only until they have been away for ten minutes. Otherwise one dead collector would delay every end in its region for good.
 
+## What it gained
+
+On real processes, with a debug build on a busy machine, once each. Floods that began while a minute's outage was replayed were named in 0.1 to 0.3 s, where they had waited 3.3 s. After cuts of 2.7 to 10 s, none of 23 floods was parted or misdated, and each that still ran was shown within 0.22 s of healing. In 20,000 simulated histories, a late replay delayed no alarm and lost no flood.
+
 ## What it costs
 
 - An open attack shows its first date until it ends.
 - Near a gap, an end comes when the replay is over, and routes stay meanwhile. In a cell that has just lost over f routers, ends wait for up to ten minutes.
 - An open attack takes in a later flood that silence joins to it, with its vectors and size, and gives them back at its end. Before, some of those waited for up to 15 s.
+- A flood that also enters through another cell, whose senders are still away at its end, lacks that cell's size. That was 3 of 361 floods in one run with faults.
 
 ## Left open: word after an end
 
