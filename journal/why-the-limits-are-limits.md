@@ -35,13 +35,14 @@ The weakest of these is the crowd that hides a carpet. We name the same ACKs if 
 
 ## Lying routers
 
-One argument covers the middle two rows, and shows why liars can always decide a borderline case. Begin with a calm cell, and turn its routers to a flood one at a time. The answer must change at some step. The router of that step may be a liar, and sends the same bytes if it is. So a design can only promise that liars *alone* raise nothing, and that they hide nothing which stands without them.
+One argument covers the second and third rows, and shows why liars can always decide a borderline case. Begin with a calm cell, and turn its routers to a flood one at a time. The answer must change at some step. The router of that step may be a liar, and sends the same bytes if it is. So a design can only promise that liars *alone* raise nothing, and that they hide nothing which stands without them.
 
 | limit | A | B | the same in both, and what each needs |
 |---|---|---|---|
 | A flood under its floor without the loudest router | 88,000 pps of SYNs: 72,000 through one large router, and 16,000 through nine small ones | The nine carry those 16,000, and the large router lies | Every datagram. A is a flood. B is under the floor, and a liar must not get it diverted |
 | A liar and a service raise an alarm | In a cell of seven, short UDP to scattered addresses floods links 1 to 4. The liar, 7, claims calm | A service sends the same on links 2 to 4, and router 1 lies | Every report. Promise 3 owes A an alarm. Asking for one more witness only moves the pair to one more link |
 | Liars tip a failover | Links 1 and 2 lose their traffic, and links 3 to 5 take it | Link 1 loses a customer's traffic just as a flood of the usual mix comes on 3 to 5. Router 2 lies | Every report. A needs a clear, and B must not have one. Ignoring all falls would keep liars out of it, and leave [every large failover unknown](doubt-on-few-links.md) for hours |
+| A liar gets a flooded host diverted | A host has always had 5,000 pps of UDP to port 5004, through router 1 alone. A flood with that port and those lengths comes through all routers | The host has no such service, and router 1 has made it up | Every sample. A rule drops the whole service in A, and is right in B. A diversion drops nothing harmless in either |
 | A liar delays a name | 512 samples of an ACK flood come by honest routers, and router 1 forges one of a request | A download server gets one request in 200 packets, and router 1 happens to sample the only one | 27% of B have at most one request in 512 samples, and 8% have none. To name A as soon as with no liar, we would name over three times as many B |
 
 ## Whole links
@@ -135,6 +136,6 @@ These were rows of the limits, or were thought to be incurable. They are open bu
 | An attack is flagged within 150 ms of its onset | At 1 in 4,096, a flood of 20,000 pps gives no sample in its first 150 ms in half of all cases. It then has the inputs of a calm network, so the deadline must run from the samples. Any delay after them is a bug |
 | That holds on a flooded link | If the flood shuts out every report, the servers hear what they would from a cut fibre in calm, and must read unknown. Nothing is proved for a link that passes some reports |
 | Liars neither raise nor hide an alarm | [They can tip a borderline case](#lying-routers), in any design |
-| Any flood on a few links raises an alarm | A game gives the same samples as short UDP, and a crowd as the usual mix |
+| Any flood on a few links raises an alarm | A game gives the same samples as short UDP, and a crowd as the usual mix. In a cell of seven, short UDP on three links also gives those of a service on two and one liar, so it now reads unknown where it raised an alarm |
 | Every request can be repeated with the same answer | A removal that a proxy has held for a minute has the bytes of a new one. One must not undo a later addition, and the other must. So a request names its base, and a repeat is safe but gets 409 |
 | An end waits for every tracker that still sees the flood | Not proved. A far better informed tracker overrules a poorer one, whose end would come up to 15 s late. That is a choice between two errors |
