@@ -12,6 +12,7 @@ A reviewer who wrote none of the code read every removed or changed line of a te
 | `hosts_that_share_their_blocks...` | It named 481 of 1,000 hosts once shards ran apart, so its shard stopped running apart | It runs apart again, as in a collector. The harness had given it a quarter of a poll's work. With a whole poll's, it names all as soon as before, on three seeds |
 | The tracker's shards | They ran inline, so no test of the tracker had a second thread | Inline is right for tests that bound the work. `on_real_threads_each_victim_is_named_once` is new, and passed nine runs |
 | A carpet that far outgrows a busy host | A harder scene that needs 10 of 12 replaced one that needed all | The first is back beside it. The second gave 12 on 19 seeds and 11 on one, so its bar stays |
+| A large cell's carpet | It could take 171 ms, and took 165 to 170 on four seeds | A new test holds it to its deadline of 160 ms on those seeds. That failed on `4accf1b3`, and passes on `b0e6d544`. Which change did it was not traced |
 | Cold owners | Relayed drills and the simulator start warm, and their liars wait | Fair for a drill, which cannot give an owner a past. In `cold_starts`, a liar now forges from the first second, in three layouts |
 | The carrier's judge | It left out any probe on a victim of the campaign, in silence | Such a probe opens no attack, so it cannot be timed. It must now begin during that flood and in its region, and the count is printed. This was only linted |
 
@@ -27,7 +28,6 @@ Each keeps its looser test, and has a `known_bug_` test beside it.
 | A rise that walks from block to block | It reads clear for 1.2 s |
 | `steady_traffic_gets_no_name...` | **It passes by its seeds.** On seed 1002, one of some 20 others, 15 steady hosts are named when the thinning of a first start ends |
 | `overrun_routers_name_floods_of_under_twice...` | **It passes by its seed.** On two of seven others, one flood of 64 has no name |
-| A large cell's carpet | It takes 165 to 170 ms on four seeds, where the deadline is 160. Twins take at least 160 too, so most of that is the tracker's |
 
 These had such a test already: the /12 at 600,000 packets a second, the walk of 4 s that a restart's test leaves out, the hole in a widened carpet, and the lifted exemption behind flow caches. Their looser neighbours held on four seeds. The widened carpet had a hole of 0.08 s on one of those.
 
@@ -42,7 +42,7 @@ The tracker's and the relay's own tests were run on other seeds. These four fail
 | `overrun_routers_name_a_flood_whether...` | 3 of 7 | It ends after up to 8.2 s, where it asks for 6 |
 | `a_loud_host_or_carpet_costs_a_thin_flood_nothing...` | 1 of 3 | A sample of the thin flood is thinned or late. That was not traced |
 
-The rest of the rig was not run on other seeds.
+This review ran only ten of the rig's tests on other seeds.
 
 ## The old test was wrong
 

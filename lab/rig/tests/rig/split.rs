@@ -254,8 +254,7 @@ fn the_collectors_of_a_large_cell_name_a_flood_together_while_its_liars_hide_it(
 }
 
 #[test]
-#[should_panic = "it misses its deadline"]
-fn known_bug_they_need_over_160_ms_for_a_carpet() {
+fn they_name_a_carpet_within_160_ms() {
     for seed in 1..=4 {
         let carpet = flood(Vector::Syn, "10.1.2.0/24", 2e7).through(100..400).during(21.0..21.5);
         let outcome = large_cell(400, Layout::Scattered).seed(seed).with(carpet).run();
