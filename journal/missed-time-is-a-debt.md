@@ -28,12 +28,13 @@ Books are drafted each second, and saved only once the server says that the ledg
 - **Deleting the holds ended attacks too early.** The live owner hears calm after the gap, and the victim's next flood then forces an end at the gap's start. So a run whose calm follows owed time is told as unheard until that is paid. No alarm waits for that.
 - **Senders with small budgets return over 60 ms apart.** A replay began with three of eight, took a minute, and was then played again. It now waits a second for the others, and starts again if over f more return.
 - **A sender that is behind looks lossy.** It gives up its oldest records, page after page. And one that is over a second behind loses no record, yet its owner is deaf to it. Both are owed until they have caught up.
+- **Behind flow caches the live owner also misses the floods of a timeout after a gap,** in 3 of 9 fresh stories with caches. Why is not traced. A replay now covers that time too, so those floods are recorded, but only once they have ended.
 
 ## Cost
 
 - A replay of senders that fill their budgets runs at about 0.6 times real time, and they thin their new samples by a third meanwhile.
 - Each silence of over 0.5 s with lost records costs a replay of at least 12 s of samples. Ends near it wait for that.
-- A replay follows the present for 2 to 3 s after its gap, or for a cache's timeout, so the last floods of an outage are recorded that much later.
+- A replay follows the present for 2 to 3 s after its gap, or for twice a cache's timeout, so the last floods of an outage are recorded that much later.
 - Nothing changed for each sample. Each page costs a few more comparisons, and each group drafts its books once a second.
 
 The owners lost six timers: the three holds, the least gap that was skipped, and the judge's two for its own outage. The relay lost the shortest hole and the fixed lead-out, and gained one time and three shares or bounds.
@@ -42,5 +43,6 @@ The owners lost six timers: the three holds, the least gap that was skipped, and
 
 - A service that grows while all owners are away is still named when they return. The replay learns it in order and teaches the live tracker, so that attack now ends within seconds. It stays open if the replay takes longer than the outage did, since those baselines would be too old.
 - A live owner that misses an onset can date a widening carpet up to a second early. The holds had let the replay date it, and an end moves a start only back.
+- Behind flow caches, a flood that passes while a restored owner is still cold can be lost, and its time is not listed.
 - A gap of f routers or fewer is not replayed while its senders have no spare budget at all.
 - The floods of routers that change cell while their senders are cut off are listed as unwatched, and not replayed. If the new cell has other judges, that time can still go unlisted.

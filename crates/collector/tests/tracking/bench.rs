@@ -297,6 +297,16 @@ impl Bench {
         let turn = judge.owners().filter(|_| now.mono >= self.next_turn).map(|it| it.weigh(now, recall));
         turn.iter().for_each(|_| self.next_turn = now.mono + self.owners_wait);
         let tracked = [turn.and_then(|turn| judge.on_turn(now, turn)), judge.poll_runs(now.mono)];
+        for news in tracked.iter().flatten().filter(|news| news.played_at_ms.is_some()) {
+            judge.on_ledger(&floodwatch_owner::LedgerView {
+                region: news.region.clone(),
+                to: news.boot,
+                ledger: 1,
+                holds_runs_of: news.played_at_ms,
+                unwatched: Default::default(),
+                versions: Vec::new(),
+            });
+        }
         self.ledger.runs.extend(tracked.into_iter().flatten().flat_map(|news| news.runs));
         self.judges.poll(now, |output| {
             if let Output::Finding(finding) = output {

@@ -18,7 +18,7 @@ use floodwatch_stream::time::{LONG_AGO, Ms, millis, mono};
 use self::fetch::{ASK_EVERY_MS, Fetch};
 use crate::recall::{Recall, Recalled};
 use crate::receiver::LONGEST_LAG_MS;
-use crate::{Gap, LEAD_IN_MS, Receiver};
+use crate::{GIVE_UP_AFTER_MS, Gap, LEAD_IN_MS, Receiver};
 
 /// It plays this much at a time.
 const STEP_MS: Ms = 1000;
@@ -48,7 +48,7 @@ impl Replay {
     pub fn new(now: Now, gap: Gap, live: &Receiver, receiver: Receiver) -> Self {
         let (lag_ms, origin_ms) = (live.lag_ms(), now.wall.0 as Ms - millis(now.mono));
         let time =
-            (gap.time.start - lag_ms - LEAD_IN_MS).max(0)..gap.time.end + LONGEST_LAG_MS + 2 * LEAD_IN_MS;
+            (gap.time.start - lag_ms - LEAD_IN_MS).max(0)..gap.time.end + 2 * LONGEST_LAG_MS + 2 * LEAD_IN_MS;
         let fetch = |(can_answer, pages_per_s)| Fetch::new(time.start, can_answer, pages_per_s);
         let date = |at: Ms| UnixMs((origin_ms + at).max(0) as u64);
         Self {
@@ -105,7 +105,12 @@ impl Replay {
 
     /// The live owner has seen any flood that went on after this.
     pub fn news_until(&self) -> Mono {
-        mono(self.news_until + lease_ms())
+        mono(self.news_until + self.shadow_ms() + lease_ms())
+    }
+
+    /// Behind flow caches, the live owner misses the floods of up to a timeout after a gap too.
+    fn shadow_ms(&self) -> Ms {
+        if self.lag_ms > GIVE_UP_AFTER_MS { self.lag_ms } else { 0 }
     }
 
     /// Whether the senders that were missed have no more of the gap, or none for longer than a new replay would lead in,
@@ -113,7 +118,8 @@ impl Replay {
     pub fn is_done(&self, are_undecided: bool) -> bool {
         let near = self.gap.time.end.min(self.time.start + self.lag_ms + 2 * LEAD_IN_MS);
         let is_spent = |fetch: &Fetch| fetch.left_out_at.is_some() || fetch.next_at() >= near;
-        let tail_ms = self.lag_ms + if are_undecided { 2 * LEAD_IN_MS } else { lease_ms() };
+        let tail_ms =
+            self.shadow_ms() + self.lag_ms + if are_undecided { 2 * LEAD_IN_MS } else { lease_ms() };
         self.time.is_empty()
             || self.time.start >= self.news_until + tail_ms
                 && self.gap.senders.iter().all(|&source| is_spent(&self.fetches[source]))

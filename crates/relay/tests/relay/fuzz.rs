@@ -87,7 +87,7 @@ proptest! {
         let gap = Gap { time: START - 13_000..START - 3000, senders: vec![0], is_urgent: true };
         let mut replay = Replay::new(now, gap, &live, receiver());
         for (cursor, (page, date)) in (0_u64..).zip(answers) {
-            let head = postcard::to_stdvec(&((START + 145_000) as u16, cursor, 1_u64, date)).unwrap();
+            let head = postcard::to_stdvec(&((START + 273_000) as u16, cursor, 1_u64, date)).unwrap();
             prop_assert_eq!(replay.on_recalled(0, &[head, page].concat()), Ok(()));
         }
         for now in (START..START + 25_000).step_by(20) {

@@ -109,6 +109,18 @@ fn each_second_of_each_flood_is_in_an_attack_or_listed_and_what_the_rings_hold_i
     assert!(all.is_empty(), "{}", all.join("\n"));
 }
 
+#[test]
+fn floods_that_pass_within_a_caches_timeout_after_a_gap_are_recorded() {
+    assert_eq!(breaches(12), [""; 0]);
+}
+
+/// The restored owner is cold while the flood passes.
+#[test]
+#[should_panic(expected = "it is lost")]
+fn known_bug_a_cached_flood_in_the_first_16_s_after_a_restore_can_be_lost() {
+    assert!(breaches(30).is_empty(), "it is lost");
+}
+
 #[track_caller]
 fn assert_recorded(outcome: &Outcome, span: Span) {
     let is_right = |it: &Span| (it.start - span.start).abs().max((it.end - span.end).abs()) < DATE_ERROR_S;
