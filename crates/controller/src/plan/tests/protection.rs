@@ -285,6 +285,21 @@ fn known_bug_an_attack_under_an_older_route_is_on_record_as_mitigated_though_the
 }
 
 #[test]
+#[should_panic(expected = "the output still has its route")]
+fn known_bug_an_open_attack_reads_unprotected_under_a_route_whose_withdrawal_was_refused() {
+    let mut rig = Rig::new("hold_s = 2\nmax_hold_s = 2");
+    let id = rig.begin(HOST);
+    rig.wait(2);
+    rig.fails = vec!["release", "divert"];
+    rig.end(&id);
+    rig.wait(4);
+    let id = rig.begin(HOST);
+    rig.wait(2);
+    assert!(!rig.in_force.is_empty());
+    assert_ne!(protection(&rig, &rig.open[&id]), Protection::None, "the output still has its route");
+}
+
+#[test]
 fn what_a_silent_speaker_had_sent_is_not_known_until_it_is_back() {
     let mut rig = Rig::new(SPEAKER);
     let id = rig.begin(HOST);
