@@ -7,9 +7,9 @@
 | A range across the middle of a wide prefix | 24 | [It had to pass its block's limit](bugs/a-range-had-to-pass-its-blocks-limit.md) | 0 of 8 |
 | Liars make no part of a carpet an attack | 21 | Below | Open |
 | Liars that claim downloads hide no short carpet | 15 | [No last look, and thinning](bugs/the-last-samples-of-a-short-flood-were-never-weighed.md) | 0 of 8 |
-| A carpet that walks comes to stay named | 14 | [It waited for six ends](bugs/a-narrow-walk-waited-for-six-ends.md) | Not counted |
-| No name if a side has under half of its limit | 8 | The test, below | Not counted |
-| No attack beside more decoys than there is room for | 3 | The test, below | Not counted |
+| A carpet that walks comes to stay named | 14 | [It waited for six ends](bugs/a-narrow-walk-waited-for-six-ends.md) | 5 of 12, so it is still open |
+| No name if a side has under half of its limit | 8 | The test, below | 0 of 9 |
+| No attack beside more decoys than there is room for | 3 | The test, below | 0 of 12 |
 | A thin carpet that stops walking narrows | 3 | Not traced. The wide name ends 2 to 4 s late | Open |
 | A proxy's short connections | 0 | [Thinned downloads](bugs/thinned-downloads-let-a-proxy-pass-for-a-flood.md). It took more proxies to show | 0 of 8 |
 
@@ -39,4 +39,6 @@ Each pair is `rig evaluate` with seed 913377, on a busy machine.
 | `calm-trusting.toml` | before | | | 1.07% | 0 | 77 s | 25 s |
 | | after | | | 1.07% | 0 | 89 s | 30 s |
 
-The servers' work has hardly changed, and their time rose as much as the collectors'. So the rise is probably the machine's load. Nearly all of the unknown is one stretch of 12 minutes with too few calm links, which both versions have. It misses the aim of 0.5%.
+An outside generator's mix of 80 floods was replayed to both versions at once. Each named 76, with a median of 285 ms and no innocent address, and the new one took 2% more CPU. Its harmless mix was not played to its end.
+
+In the table, the servers' work has hardly changed, and their time rose as much as the collectors'. So the rise is probably the machine's load. Nearly all of the unknown is one stretch of 12 minutes with too few calm links, which both versions have. It misses the aim of 0.5%.

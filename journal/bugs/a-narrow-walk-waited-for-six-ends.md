@@ -6,6 +6,6 @@
 
 **Cause.** A /29 has too few addresses to show motion, so the walk was known only by six ends in turn. Each end comes 2 s after its stretch.
 
-**Fix.** Six open stretches that began in the order of their addresses show a walk too.
+**Fix.** Six open stretches that began in the order of their addresses show a walk too. That cures the traced scene, but the test still fails on 5 seeds of 12, which were not traced.
 
 **Test.** `a_carpet_that_walks_through_its_addresses_comes_to_stay_named`, in the rig.
