@@ -33,6 +33,18 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [the-controllers-turn](the-controllers-turn.md) | What a route waits for in the controller |
 | [encrypting-reports](encrypting-reports.md) | A cipher for the reports, and what it costs |
 | [one-rank-for-a-write](one-rank-for-a-write.md) | One rank for a write in all zones |
+| [missed-time-is-a-debt](missed-time-is-a-debt.md) | An owner owes missed time until the ledger has its floods |
+| [an-end-restates-its-attack](an-end-restates-its-attack.md) | An end waits for owed time, and restates its attack's start and sizes |
+| [doubt-diverts](doubt-diverts.md) | No rule can tell a one-router service from a liar's veto, so doubt diverts |
+| [bold-rules-beside-a-silent-cell](bold-rules-beside-a-silent-cell.md) | Guards or a person stand in for a silent cell's calm |
+| [short-fragments](short-fragments.md) | The last tenth of a flood of long answers |
+| [one-preview](one-preview.md) | One preview for every order |
+| [controllers-that-know-less-than-their-twins](controllers-that-know-less-than-their-twins.md) | A controller allows for what its twin sees and it cannot |
+| [sums-that-say-what-they-lack](sums-that-say-what-they-lack.md) | Why each sum is null, marked or exact |
+| [memory-for-all-trackers](memory-for-all-trackers.md) | One limit of memory for a process's trackers |
+| [why-the-limits-are-limits](why-the-limits-are-limits.md) | The two scenes behind each limit, and the cases that have none |
+| [tests-that-passed-by-luck](tests-that-passed-by-luck.md) | What other seeds showed in the rig's tests |
+| [a-review-of-the-tests-of-0.9](a-review-of-the-tests-of-0.9.md) | A review of the tests that changed, and the open bugs that got one |
 
 | the designs of 0.8 | decision |
 |---|---|
