@@ -44,5 +44,6 @@ The owners lost six timers: the three holds, the least gap that was skipped, and
 - A service that grows while all owners are away is still named when they return. The replay learns it in order and teaches the live tracker, so that attack now ends within seconds. It stays open if the replay takes longer than the outage did, since those baselines would be too old.
 - A live owner that misses an onset can date a widening carpet up to a second early. The holds had let the replay date it, and an end moves a start only back.
 - Behind flow caches, a flood that passes while a restored owner is still cold can be lost, and its time is not listed.
+- Of the 72 fresh stories from seed 9 to 80, five still break the property. Seeds 30 and 59 lose part of a cached flood after a restore, as above. Seed 62 loses a flood's first second to a restore in mid-replay. In 78 and 80 some seconds of a pause of busy senders are still listed as unwatched at the story's end. None is traced.
 - A gap of f routers or fewer is not replayed while its senders have no spare budget at all.
 - The floods of routers that change cell while their senders are cut off are listed as unwatched, and not replayed. If the new cell has other judges, that time can still go unlisted.

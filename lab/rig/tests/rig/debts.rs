@@ -121,6 +121,18 @@ fn known_bug_a_cached_flood_in_the_first_16_s_after_a_restore_can_be_lost() {
     assert!(breaches(30).is_empty(), "it is lost");
 }
 
+#[test]
+#[should_panic(expected = "it is lost")]
+fn known_bug_a_restore_in_mid_replay_can_lose_the_first_second_of_a_flood() {
+    assert!(breaches(62).is_empty(), "it is lost");
+}
+
+#[test]
+#[should_panic(expected = "it is listed")]
+fn known_bug_a_pause_of_busy_senders_can_stay_unwatched() {
+    assert!(breaches(80).is_empty(), "it is listed");
+}
+
 #[track_caller]
 fn assert_recorded(outcome: &Outcome, span: Span) {
     let is_right = |it: &Span| (it.start - span.start).abs().max((it.end - span.end).abs()) < DATE_ERROR_S;
