@@ -34,6 +34,12 @@ No policy can promise both "no rule drops a service" and "no liar causes `otherw
 | Spare the service's sources. | The liar claims as many sources as the flood has. |
 | Remember which routers have lied. | No datagram shows that this one has. |
 
+### A second attempt
+
+A model that wrote none of this failed to refute the two scenes, by reading. A rate limit drops the same share of both. H's answers to the service may leave by A alone. Matching on H's past clients fails, since the liar makes those up too.
+
+The proof is narrower than the choice below. It needs a service that equals the flood in every field, its sources included. A real service often has a few sources that the flood lacks, and a rule that spared those would be right in both scenes. The five further doubts are only stated as pairs, and none is a row of the limits.
+
 ## The choice
 
 Dropping a service is worse than diverting a host that really is flooded, which drops nothing. So a policy with `otherwise = "divert"` overrules nobody, and a liar can bring that diversion about. It cannot divert a host that has no attack, since the attack is still confirmed without the f loudest routers.

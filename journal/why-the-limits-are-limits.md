@@ -4,7 +4,7 @@
 
 [The limits](../docs/limits.md) had become a place to put bugs. Several rows gave a threshold of ours as their reason, and some had been known issues a release before. So each row now needs a proof: **two scenes, A and B, that give the same inputs and need different answers.** A row without one is a bug.
 
-A model wrote these proofs from the manual, the tests and parts of the code. The scenes were not played side by side, and nobody else has tried to refute them yet. The chances are computed, not measured.
+A model wrote these proofs from the manual, the tests and parts of the code. Another model then [tried to refute each](#the-attempt-to-refute-them), and that section overrules the tables before it. The scenes were not played side by side. The chances are computed, not measured.
 
 ## What counts as a proof
 
@@ -139,3 +139,81 @@ These were rows of the limits, or were thought to be incurable. They are open bu
 | Any flood on a few links raises an alarm | A game gives the same samples as short UDP, and a crowd as the usual mix. In a cell of seven, short UDP on three links also gives those of a service on two and one liar, so it now reads unknown where it raised an alarm |
 | Every request can be repeated with the same answer | A removal that a proxy has held for a minute has the bytes of a new one. One must not undo a later addition, and the other must. So a request names its base, and a repeat is safe but gets 409 |
 | An end waits for every tracker that still sees the flood | Not proved. A far better informed tracker overrules a poorer one, whose end would come up to 15 s late. That is a choice between two errors |
+
+## The attempt to refute them
+
+A model that wrote neither the code nor the proofs read each one, and ran no scene. A proof fails if its scenes differ in something that reaches Floodwatch, if one answer serves both, or if its row claims more than they show. `unknown` serves a harmless scene if it is brief, or if that scene has a fault which its operator can mend. A threshold of ours stays in a row only if the same scenes work at that figure.
+
+Three rows left the limits, and fourteen were cut to what is proved. What they lost is an open bug, or a threshold that the manual gives elsewhere.
+
+### Refuted
+
+| limit | why the proof fails |
+|---|---|
+| A crowd hides a carpet | B contradicts itself. 600,000 ACKs a second for 10 s, at one request in 2,000 packets, are at most 3,000 new connections. At 1 in 4,096, about 300 of their 1,465 samples repeat a port. For no port to repeat it takes a million connections, whose SYNs would be a sixth of the samples. Either shows. The pair for UDP does give the same samples, but without the crowd we name them, and with it we choose a false clear, the worse error. Nothing gives "within a second" |
+| An inner carpet reads too small | One answer serves both. The scenes have the same packets, and differ only in who sent them. An attack belongs to a victim, and not to an attacker. In both, the lower /25 gets 800,000 pps more than the upper one, and that is the size of a louder part |
+| A hidden cap that is reached later | The row was only its figure, and the proof gives no chance for it. The 250 samples come from our test, which needs 16 windows. If samples are sent singly, 20 gaps in a row within a tenth of their mean come by chance less than once in 10²² times. Batches blur that, by an amount that nobody has derived |
+
+### Cut
+
+| limit | what fails | what stands |
+|---|---|---|
+| A service after unwatched time | A ring has the onset, as the proof admits | Time of which nobody has samples |
+| The usual mix names no host | The scenes have half of a cell's packets, and give no 72% | Some such floods get no name |
+| Full segments take long | `unknown` serves both scenes until the first PSH, so the clear is a bug. After 128 samples 13% of B still show no PSH, so that figure tells nothing apart. Nothing shows that 1,536 are needed | No name in 150 ms, when 38% of B show no PSH |
+| The sure size, low and high | A half and a third are the errors of our estimate. The trimmed size has other errors | No figure is right in both scenes |
+| A liar delays a name | 512 and 200 are ours. To keep the chance of 8%, one forged request would cost about 330 samples, and not 200 | Some delay |
+| A crowd raises an alarm | No promise owes an alarm at 2.5 times, and `unknown` serves both there | About three times. The pair for a backlog stands too: counters show it only afterwards |
+| A slow ramp is learned | The scenes have 1% a minute, and 1.2% is ours | A morning's pace, and a growing network's |
+| A short flood after a pause | Nothing gives the half second that we allow after the pause | A flood that ends the pause. A needs idle links, which is rare |
+| A queue from the start | NetFlow and IPFIX have a wall clock, whose stamps are 5 s old in both scenes. B has a wrong clock, so `unknown` serves both. We choose just that for a clock that loses time, and a false clear here | sFlow, which has only an uptime |
+| A hidden cap from the start | Polled counters differ, as the proof admits | A router that sends none |
+| Pulses join | If a record expires in a pause, A's flows all have a gap before their next records, and B's have none. Nothing gives 4 to 6 s | Pauses inside records |
+| An end is dated early | The scenes differ from 42 s on, and [amending an ended attack](an-end-restates-its-attack.md#options) would be right in both. The wait of 2 s is ours | The first verdict, since A's delay has no bound |
+| A restart just after a death | The minute is our wait before a fence | A restart before the fence. For a fenced member, the planted bug `AnyMajorityReadmits` is the evidence |
+| A cut-off stream says clear | The scenes give 600 ms, and not 1 s | One round trip |
+
+### Not refuted
+
+| limit | what was tried, and why it failed |
+|---|---|
+| A service with a flood's packets | A hub answers, and its inner headers differ. But flow records of ingress have neither. The pair works above the ceiling too |
+| A flood at the first start | `unknown` would last for as long as any relay does |
+| A short, thin carpet | Naming the 18 sampled hosts is false in A. The 3% was computed again |
+| A thin cached flood | The 19% was drawn again, and B's rates were computed again |
+| A flood under its floor without the loudest router | Counters and drop marks are that router's word too |
+| A liar and a service | `unknown` would serve B, but promise 3 owes A an alarm |
+| Liars tip a failover | `unknown` would last for hours in A, with nothing to mend. The clear in B is still the worse error, and a flood that a failover excuses stays an open bug |
+| A liar gets a host diverted | See [that entry](doubt-diverts.md#a-second-attempt) |
+| A game reads unknown | No field differs while both last. The hours are our pace of learning, and the scenes would allow longer |
+| A queue as long as the clock is ahead | B ends with a right clock and no fault, so `unknown` does not serve it |
+| A clock that loses time | A router with two clocks may slew both. The pair works for any loss over a second |
+| A partly sampled port | A's samples all have one VLAN, but so may B's. The pair works at any share under a quarter |
+| An overdue rate | To abstain would last for good in B. At 60 times, B is a finer rate whose options are as late as A's |
+| A cache's first peaks | Later records show the timeout, but a flood may have only one export |
+| A burst of loss | Pools and counters give totals, and no host |
+| A packet counts twice | A sample's source is a member's port in both scenes, and nothing says whose member. A hairpin has one port on both sides |
+| A VPN's flood | Next hops and ports have no meaning without the roster |
+| Old disks in most members | Clocks show the same downtime. A reader's cursor differs, and the row says so |
+| A slot is lost everywhere | The new members could speak up in A, but they may be down or cut off |
+| Clocks that are wrong together | Other collectors and routers' wall clocks could vote, but a zone may have one collector and only sFlow |
+| A new reader of slow servers | A third clock would tell, but the reader has none |
+| A zone is destroyed | Waiting for another zone breaks B's deadline |
+| A revoked token at a cut-off server | Refusing it locks out B's readers. But that is a lesser harm than A's leak, so this choice is for availability, against our order of errors |
+| A flood under a revoked key | No other server heard it. We choose a lost flood over a false attack, also against that order, since a thief could forge any number |
+| All servers are replaced | The collector receives nothing at all |
+| A key that a restore has lost | Only a person knows which history it was |
+| A route hides its flood | A port's counters still count it, but B may have as much other traffic |
+| Discards at f routers | The same, and those counters are that router's word |
+| No marks of drops | A guard behind the ingress could show that a rule works. It cannot show a failure, since it also samples before its own filter |
+| Ordinary SYNs get no rule | The clients' other packets count too. At 20 a connection, B shows nothing in 61% of cases, and not 98%. That is still a proof |
+| A release crosses an alarm | A later release only moves the moment |
+| Two controllers exceed a budget | The router could tell controller 1 that X is still held, but it need send no routes back. Counting a silent twin's routes would keep Y queued for good after a real death. Half a budget each avoids the excess, and is the row's advice, but fails B whenever the floods need more than half. The proof rests on Y being owed its place, by [the order of priority](../docs/controller.md) |
+
+### Short UDP on f + 3 links
+
+[Those two scenes](bugs/a-liar-made-a-service-on-two-links-an-alarm.md) do give the same reports: a service on two links and a liar, and a flood on three. But **they do not give f + 3.** The same pair exists at every count, and one link further we raise the alarm and call it a limit. So the scenes prove that a liar can tip a case. That a service has at most two links is an assumption.
+
+Promise 3 owed the flood an alarm, and allowed liars to decide a borderline case, so an alarm kept it in both scenes. To ask for f + 3 links is a choice between a false attack and an unknown region, which narrows that promise. It is no proved limit.
+
+By reading, it also does not spare that service in a cell of four or five. Three links are most of such a cell, so the median raises the alarm.
