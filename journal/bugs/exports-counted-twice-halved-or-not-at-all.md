@@ -10,6 +10,8 @@ Independent testers found the first four on real processes, and a review the las
 | A flood's sources were AS23456 and AS4294967295 | Only 0 was taken to mean no AS | So are those two and 65,535, and `asn_file` is asked | The tester's script |
 | The reverse half of a bidirectional record (RFC 5103) was ignored | Its elements are an enterprise's | Such a template is compiled twice, the second time with its ends swapped and the reverse counts. Other templates cost one more test for each set | `both_halves_of_a_bidirectional_record_count` |
 
+**The first form of the last fix hid floods.** It gave a reverse half no direction, so that passed for a sample on the way in at the uplink, and every egress record from there was left out as seen twice. A tester found that within ten minutes. A reverse half now passes its record's port the other way: `a_reverse_half_passes_its_records_port_the_other_way`.
+
 **Rejected.** With `both`, leaving out every egress sample would be simpler. But a flood that enters by a port with no sampler would then read clear, which is worse than counting it twice.
 
 A firewall's counts of the responder (elements 232 and 299) are still not read. They count answers to connections that the other side began.

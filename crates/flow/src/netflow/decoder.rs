@@ -201,6 +201,8 @@ impl Decoder {
             if !flow.has_direction {
                 flow.is_egress = roster.direction == Some(Direction::Egress);
             }
+            // Both halves pass the same port, one on its way in and one on its way out.
+            flow.is_egress ^= IS_REVERSE && (flow.has_direction || roster.direction != Some(Direction::Both));
             let times = session.clock.times(now - *transit, export, time_unit, fields, &values);
             let times = session.clock.without_lag(now - *transit, times);
             let is_single = flow.packets == 1;

@@ -192,7 +192,7 @@ impl Field {
         match Self::of(element, Some(1)) {
             Packets | Octets | OtherPackets | OtherOctets | TotalPackets | TotalOctets | FrameLength
             | IpLength | FrameSection | IpSection | TcpFlags | FragmentOffset | FragmentFlags
-            | Forwarding | Direction => 0,
+            | Forwarding => 0,
             _ => element,
         }
     }

@@ -18,6 +18,8 @@ const VARIES: u16 = u16::MAX;
 const ENTERPRISE: u16 = 0x8000;
 /// Its elements are the standard ones of those numbers, for the other direction (RFC 5103).
 const REVERSE_ENTERPRISE: u32 = 29_305;
+/// It is the opposite of the forward half's, which is read in its place.
+const REVERSE_DIRECTION: u16 = ENTERPRISE | 61;
 pub const FIRST_ID: u16 = 256;
 
 /// NetFlow 5's fixed record, as version 9 would describe it.
@@ -81,7 +83,7 @@ impl Template {
             let (mut element, length) = (take_u16(rest)?, take_u16(rest)?);
             let mut in_reverse = Field::element_in_reverse(element);
             if is_ipfix && element & ENTERPRISE != 0 {
-                if rest.split_off(..4)? == REVERSE_ENTERPRISE.to_be_bytes() {
+                if rest.split_off(..4)? == REVERSE_ENTERPRISE.to_be_bytes() && element != REVERSE_DIRECTION {
                     in_reverse = element & !ENTERPRISE;
                 }
             } else if place < scopes {

@@ -292,3 +292,26 @@ fn both_halves_of_a_bidirectional_record_count() {
         );
     }
 }
+
+#[test]
+fn a_reverse_half_passes_its_records_port_the_other_way() {
+    // The customer's port 5 is metered. The first record's forward half leaves by the uplink 1, and the second's comes by it.
+    let record = |host, [input, output, direction]: [u64; 3]| {
+        let ways = [number(10, 4, input), number(14, 4, output), number(61, 1, direction), number(34, 4, 1)];
+        flow(host, 1, &[&ways[..], &[number(0x8002, 4, 1), number(0x8001, 8, 100)]].concat())
+    };
+    let (mut exporter, records) = (
+        Exporter { enterprise: 29_305, ..Exporter::new(Ipfix) },
+        [record(8, [5, 1, 0]), record(9, [1, 5, 1])],
+    );
+    let export = |ms| {
+        (1000 * ms, exporter.message(ms, 2, &[&exporter.template(300, &records[0]), &data(300, &records)]))
+    };
+    let trace = crate::trace::play((0..1000).step_by(10).map(export).collect::<Vec<_>>());
+    let samples = trace.given.iter().flat_map(|given| &given.samples);
+    assert!(
+        (90..=100).contains(
+            &samples.filter(|sample| sample.destination as u8 == 9).map(|it| it.weight).sum::<u32>()
+        )
+    );
+}
