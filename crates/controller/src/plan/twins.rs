@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodwatch_model::controller_report::{ControllerReport, LastReport};
-use floodwatch_model::mitigation::{Order, OrderKind};
+use floodwatch_model::mitigation::{Action, Order, OrderKind};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::UnixMs;
 use smol_str::SmolStr;
@@ -62,14 +62,21 @@ impl Plan {
         self.settle();
         let twins = read.unwrap_or_default();
         let seeing_more = twins.iter().filter(|twin| twin.is_up && twin.sees_more);
+        let (now, standing) = (self.cluster_now(), Vec::from_iter(releases(self.planner.orders().all())));
+        // A twin with no quorum hears no release, and its holds stand still.
+        let is_needed = |own: &&ReportedRoute| {
+            let is_overdue = own.held_until.is_some() && own.held_until <= now;
+            own.is_wanted
+                && !(is_overdue && own.route.measure.action == Action::Blackhole)
+                && !standing.iter().any(|order| is_taken_by(order, own))
+        };
         for outlet in self.outlets.values_mut().filter(|outlet| outlet.profile.peering.is_none()) {
             if read.is_some() {
                 let shares = |twin: &Twin| twin.is_up && twin.receivers.contains(&outlet.profile.receiver);
                 outlet.register.has_twin = twins.iter().any(shares);
             }
             // A twin that waits to withdraw a route no longer wants it, so no two wait for each other.
-            let needed =
-                seeing_more.clone().flat_map(|twin| routes_at(twin, outlet)).filter(|own| own.is_wanted);
+            let needed = seeing_more.clone().flat_map(|twin| routes_at(twin, outlet)).filter(is_needed);
             let needed = needed.map(|own| (own.route.target, own.route.measure.action)).collect();
             outlet.register.set_needed_by_twins(needed, &mut self.effects);
         }
@@ -84,14 +91,9 @@ impl Plan {
         let new =
             Vec::from_iter(releases(self.planner.orders().all()).filter(|own| obeyed < Some(own.given_ms)));
         for outlet in self.outlets.values_mut() {
-            for ReportedRoute { route, since_ms, .. } in routes_at(twin, outlet) {
-                let takes_it = |order: &&&Order| {
-                    *since_ms <= order.given_ms
-                        && (order.kind == OrderKind::Pause
-                            || takes(order, exact(route.target, route.measure)))
-                };
+            for own @ ReportedRoute { route, .. } in routes_at(twin, outlet) {
                 // The order's date goes into the withdrawal's key, so each further order is heard too.
-                if let Some(order) = new.iter().rfind(takes_it) {
+                if let Some(order) = new.iter().rfind(|order| is_taken_by(order, own)) {
                     outlet.register.add_stray(Sent::new(route.clone(), order.given_ms), &mut self.effects);
                 }
             }
@@ -99,6 +101,11 @@ impl Plan {
         self.obeyed_for_twins
             .extend(new.iter().map(|order| order.given_ms).max().map(|at| (twin.name.clone(), at)));
     }
+}
+
+fn is_taken_by(release: &Order, ReportedRoute { route, since_ms, .. }: &ReportedRoute) -> bool {
+    *since_ms <= release.given_ms
+        && (release.kind == OrderKind::Pause || takes(release, exact(route.target, route.measure)))
 }
 
 fn releases(orders: &[Order]) -> impl Iterator<Item = &Order> {

@@ -96,6 +96,27 @@ fn no_withdrawal_waits_for_a_twin_that_is_down_or_sees_the_same_or_while_a_flood
 }
 
 #[test]
+fn a_twin_that_stands_still_keeps_no_blackhole_past_its_hold_or_a_release() {
+    for (is_held, is_released, stays) in [(false, false, true), (true, false, false), (false, true, false)] {
+        let [mut rig, mut twin] = [(); 2].map(|()| Rig::new("[[policy]]\naction = 'blackhole'"));
+        let [id, twins_id] = [&mut rig, &mut twin].map(|rig| rig.begin(HOST));
+        assert_eq!(rig.in_force.len(), 1);
+        if is_held {
+            twin.end(&twins_id);
+            twin.wait(1);
+        }
+        rig.hear_of(&twin, true, true);
+        rig.end(&id);
+        if is_released {
+            rig.order(Release, HOST);
+        }
+        rig.wait(15);
+        rig.hear_of(&twin, true, true);
+        assert_eq!(rig.in_force.len(), usize::from(stays), "{is_held} {is_released}");
+    }
+}
+
+#[test]
 fn a_new_flood_takes_the_place_of_just_one_route_that_a_twin_needs() {
     let [mut rig, mut twin] = [(); 2].map(|()| Rig::new("max_routes = 2"));
     let attacks = [HOST, "10.0.2.7"].map(|victim| (rig.begin(victim), twin.begin(victim)).0);
