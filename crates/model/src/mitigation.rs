@@ -162,6 +162,9 @@ pub struct Order {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub only: Option<Treatment>,
+    /// Whether the release of a rule also takes the attacks' rules with that match inside `prefix`. Absent if not.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub takes_inside: bool,
     /// A filter's rule, in words.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]

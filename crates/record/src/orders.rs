@@ -454,6 +454,8 @@ impl Kept {
             released,
             up_to,
             only: only.filter(|_| kind != Filter),
+            // Only a giver who has read a preview knows that the rule is a merged one.
+            takes_inside: self.given.shown.is_some() && only.is_some_and(|only| only.filter().is_some()),
             rule: only.filter(|_| kind == Filter).and_then(Treatment::rule),
             approves,
             seen: seen.map(Box::new),

@@ -268,13 +268,13 @@ fn was_refused(order: &Order) -> bool {
     order.prefix.is_some_and(|prefix| order.refused == [prefix.trunc()])
 }
 
-/// Whether a pause or a release takes the route from the victim. A merged rule stands for its victims' own, so the release
-/// of a rule takes those with its match inside its prefix.
+/// Whether a pause or a release takes the route from the victim. A merged rule stands for its victims' own, so its
+/// release takes those with its match inside its prefix.
 pub fn is_released_by(order: &Order, victim: &Victim, route: ExactRoute) -> bool {
     let is_inside = |net: IpNet| order.prefix.is_none_or(|released| released.contains(&net));
     takes(order, route)
         || match order.only {
-            Some(only) => only.filter().is_some() && only.is_like(route.treatment) && is_inside(route.prefix),
+            Some(only) => order.takes_inside && only.is_like(route.treatment) && is_inside(route.prefix),
             None => is_inside(victim.net),
         }
 }

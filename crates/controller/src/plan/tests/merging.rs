@@ -188,13 +188,23 @@ fn the_last_victim_of_a_campaign_gets_its_own_rule_back() {
 }
 
 #[test]
+fn the_plain_release_of_a_wide_rule_takes_no_victims_own() {
+    let mut rig = with_budget(2, "", "");
+    flood(&mut rig, Ntp, &["10.0.1.1", "10.0.1.2"]);
+    rig.release_only("10.0.0.0/20", NTP);
+    assert_eq!(prefixes(&rig), ["10.0.1.1/32", "10.0.1.2/32"]);
+}
+
+#[test]
 fn a_released_merged_rule_returns_for_its_attacks_neither_merged_nor_as_their_own() {
     let mut rig = with_budget(2, "", "");
     flood(&mut rig, Ntp, &["10.0.1.1", "10.0.1.2", "10.0.1.3", "10.0.1.4"]);
     flood(&mut rig, Ntp, &["10.0.1.5"]);
     rig.order(Release, "10.0.1.1");
     assert_eq!(prefixes(&rig), ["10.0.1.0/29"]);
-    rig.release_only("10.0.1.0/29", NTP);
+    rig.give_edited(Release, "10.0.1.0/29", |order| {
+        (order.only, order.takes_inside) = (NTP.parse().ok(), true);
+    });
     for step in [Rig::settle, Rig::restart, Rig::restart_empty] {
         step(&mut rig);
         assert_eq!(prefixes(&rig), [""; 0]);

@@ -355,6 +355,7 @@ impl Rig {
             approves,
             seen: None,
             refused: Vec::new(),
+            takes_inside: false,
             arrived_after: Vec::new(),
             zones: Default::default(),
             missed: Vec::new(),

@@ -112,7 +112,8 @@ impl Scene<'_> {
     }
 
     /// Whether the rule is for attacks. Its release then takes its match from every victim under it, since a merged rule
-    /// would otherwise return as their own. The release of a person's rule is about no attack.
+    /// would otherwise return as their own. The release of a person's rule is about no attack, and so is that of a rule
+    /// which is gone: it must not take the victims' own rules for its parts.
     fn is_earned(&self, rule: ExactRoute) -> bool {
         let is_that = |row: &&Arc<Diversion>| row.prefix == rule.prefix && has_like(row, rule.treatment);
         let mut rows = self.rows.iter().filter(|row| row.state != DiversionState::Withdrawn).filter(is_that);
@@ -121,7 +122,9 @@ impl Scene<'_> {
                 .route()
                 .is_some_and(|own| own.prefix == rule.prefix && own.treatment.is_like(rule.treatment))
         };
-        !self.orders.iter().any(is_ordered) || rows.any(|row| !row.attacks.is_empty())
+        let is_host = rule.prefix.prefix_len() == rule.prefix.max_prefix_len();
+        rows.any(|row| !row.attacks.is_empty())
+            || (is_host || self.is_cut) && !self.orders.iter().any(is_ordered)
     }
 
     /// Whether the output has a route of that prefix, or a rule with that match, whose place the order would take.

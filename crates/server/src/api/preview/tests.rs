@@ -180,6 +180,9 @@ fn the_release_of_a_merged_rule_names_every_victim_under_it_and_that_of_a_person
     assert_eq!((world.unprotected(&query), world.preview(&query).withdrawn.len()), (vec![2, 3, 9], 2));
     assert_eq!(world.preview(&query).up_to.unwrap().len(), 1);
 
+    let gone = World { rows: vec![own.clone()], attacked: vec![9], ..World::default() }.preview(&query);
+    assert_eq!((gone.withdrawn.len(), gone.up_to), (0, Some(BTreeMap::new())));
+
     let rows = vec![with(row(ROUTE, NTP, &[]), json!({"by": "noor"})), own];
     let orders = vec![with(order("filter", ROUTE), json!({"rule": NTP}))];
     let Preview { withdrawn, up_to, .. } = World { rows, orders, ..world }.preview(&query);
