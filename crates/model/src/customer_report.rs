@@ -139,6 +139,9 @@ impl AttackOutcome {
             true if during().all(is_fitted) => Protection::Unknown,
             _ => Protection::Whole,
         };
+        // A rule that was not made for the flood has matched it after all.
+        let is_shown = protection == Protection::Unknown && 3.0 * dropped > 2.0 * offered;
+        let protection = if is_shown { Protection::Part } else { protection };
         let (protection, has_passed) = (protection.min(at_most), at_most == Protection::Part);
         Self { attack, mitigation, protection, offered_bytes, discarded_bytes, has_passed }
     }
@@ -310,6 +313,18 @@ fn routers_marks_take_the_credit_from_rules_that_let_the_flood_pass() {
             UnixMs(50_000),
         );
         assert_eq!(outcome.protection, expected, "{dropped:?} of {offered} under {words}");
+    }
+}
+
+#[test]
+fn routers_marks_give_credit_to_an_older_rule_that_drops_the_flood() {
+    let attack = crate::customer::tests::attack("r0-1-1", "10.0.0.1/32", 0, Some(10_000));
+    for (dropped, expected) in [(990, Protection::Part), (100, Protection::Unknown)] {
+        let (offered_bps, discarded_bps) = (vec![Some(1000); 10], vec![Some(dropped); 10]);
+        let effect = Effect { step_ms: 1000, offered_bps, discarded_bps, ..Effect::default() };
+        let rules = vec![done("discard udp to port 7777", 0, 20_000)];
+        let outcome = AttackOutcome::new(attack.clone(), rules, Protection::Unknown, &effect, UnixMs(50_000));
+        assert_eq!(outcome.protection, expected);
     }
 }
 
