@@ -95,7 +95,9 @@ def kinds_and_sizes_are_right(facts: Facts) -> Breaches:
     """A verdict's kind is that of a flood behind it. A peak is within a factor of two, where the truth is known."""
     record = facts.record
     alike = {"mimic": ["volume"], "carpet": ["carpet", "udp"]}
+    shown = dict.fromkeys(facts.attacks, 0)
     for _, verdict in facts.news():
+        shown.update((news["id"], news["peak_pps"]) for news in verdict["changed"])
         region, kind = verdict["region"], verdict["evidence"]["kind"]
         causes = [facts.attacks[name] for name in facts.open_at(region, verdict["seq"])]
         kinds = [s.table["kind"] for attack in causes for s in floods_behind(record, attack) if "kind" in s.table]
@@ -104,8 +106,11 @@ def kinds_and_sizes_are_right(facts: Facts) -> Breaches:
     for name, attack in facts.attacks.items():
         for flood in (s for s in floods_behind(record, attack) if "pps" in s.table and is_plain(s.table)):
             heard = not record.is_blind(attack.region, flood.start, flood.end) and not is_unheard(record, flood)
-            if attack.victim and attack.ended and heard and not 0.5 < attack.ended["peak_pps"] / flood.table["pps"] < 2:
-                yield f"{name}: a peak of {attack.ended['peak_pps']} for {flood.table['pps']}"
+            if attack.victim and attack.ended and heard:
+                # Policies act on a peak that was shown, even if the end takes it back.
+                last, highest = attack.ended["peak_pps"], max(attack.ended["peak_pps"], shown[name])
+                if last <= flood.table["pps"] / 2 or highest >= 2 * flood.table["pps"]:
+                    yield f"{name}: a peak of {last}, and at most {highest}, for {flood.table['pps']}"
 
 
 def is_unheard(record: Record, flood: Span) -> bool:

@@ -29,6 +29,8 @@ pub struct Attack {
     pub shown: UnixUs,
     pub ended: Option<UnixUs>,
     pub peak: Rate,
+    /// That any verdict has shown. Policies act on it, even if the end takes it back.
+    pub highest_pps: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -147,6 +149,8 @@ fn misdescribed(attack: &Attack, floods: &[&Victim], truth: &Truth) -> Vec<Strin
     let least = floods.iter().filter(is_whole).map(|flood| *flood.peak_pps.start()).fold(0.0, f64::max);
     if !(least..=most).contains(&(attack.peak.pps as f64)) {
         wrong.push(format!("peaks at {} packets a second, not {least:.0} to {most:.0}", attack.peak.pps));
+    } else if attack.highest_pps as f64 > most {
+        wrong.push(format!("has shown {} packets a second, and not at most {most:.0}", attack.highest_pps));
     }
     wrong
 }

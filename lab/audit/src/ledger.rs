@@ -74,6 +74,7 @@ impl Story<'_> {
                 shown: at,
                 ended: None,
                 peak: Rate { pps: begin.pps, bps: begin.bps },
+                highest_pps: begin.pps,
             };
             self.attacks.push((*seq, attack));
         }
@@ -95,7 +96,7 @@ impl Story<'_> {
             if ended_ms.is_none() && (pps < attack.peak.pps || bps < attack.peak.bps) {
                 breach(format!("lowers the peak of {id}"));
             }
-            attack.peak = Rate { pps, bps };
+            (attack.peak, attack.highest_pps) = (Rate { pps, bps }, attack.highest_pps.max(pps));
             attack.vectors.extend(vectors);
             if let Some((began_ms, ended_ms)) = ended_ms {
                 if began_ms.is_some_and(|date| attack.began <= date.into()) {

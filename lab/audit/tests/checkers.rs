@@ -344,6 +344,11 @@ fn another_faults_lag_excuses_no_clear_in_a_blind_region() {
 fn verdicts_must_tell_one_story_of_each_attack() {
     breaks(&[Records], |run| run.rewrite(3, |clear| clear.ended.push(end(2, 2, 7_000))));
     breaks(&[Records], |run| run.rewrite(3, |clear| clear.ended[0].began_ms = Some(clear.ended[0].ended_ms)));
+    let fall = serde_json::json!({"id": end(2, 1, 0).id, "victim": null, "vectors": [], "source_ports": [], "routers": 3,
+        "entrances": [], "peak_pps": 499, "peak_bps": 500_000});
+    breaks(&[Records], |run| {
+        run.rewrite(3, |clear| clear.changed.push(serde_json::from_value(fall.clone()).unwrap()))
+    });
     breaks(&[Records], |run| run.rewrite(3, |clear| clear.ended[0].ended_ms = UnixMs(T0)));
     breaks(&[Records, Progress], |run| run.rewrite(3, |clear| clear.ended.clear()));
     breaks(&[Records], |run| {
