@@ -214,6 +214,6 @@ Three rows left the limits, and fourteen were cut to what is proved. What they l
 
 [Those two scenes](bugs/a-liar-made-a-service-on-two-links-an-alarm.md) do give the same reports: a service on two links and a liar, and a flood on three. But **they do not give f + 3.** The same pair exists at every count, and one link further we raise the alarm and call it a limit. So the scenes prove that a liar can tip a case. That a service has at most two links is an assumption.
 
-Promise 3 owed the flood an alarm, and allowed liars to decide a borderline case, so an alarm kept it in both scenes. To ask for f + 3 links is a choice between a false attack and an unknown region, which narrows that promise. It is no proved limit.
+Promise 3 owed the flood an alarm, and allowed liars to decide a borderline case, so an alarm kept it in both scenes. To ask for f + 3 links is a choice between a false attack and an unknown region, which narrows that promise. It is no proved limit, and was taken back.
 
 By reading, it also does not spare that service in a cell of four or five. Three links are most of such a cell, so the median raises the alarm.

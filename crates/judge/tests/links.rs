@@ -382,7 +382,7 @@ fn a_flood_of_one_class_is_never_called_volume() {
 #[test]
 fn in_a_small_cell_a_service_on_two_links_and_a_liar_raise_no_alarm() {
     for (links, pps, is_aimed, is_flood) in
-        [(2, 1e5, true, false), (2, 1e7, true, false), (2, 1e5, false, false), (3, 6e4, true, true)]
+        [(2, 1e5, true, false), (2, 1e7, true, false), (2, 1e5, false, true), (3, 6e4, true, true)]
     {
         let mut court = Court::of(7, QUARTER);
         court.hear(0..7, CALM).hear(0..1, risen(Axis::SmallUdp, Rise::GREATEST));

@@ -47,10 +47,11 @@ impl Judge {
         if witnesses < self.bounds.fewest_witnesses() {
             return Showing::Nothing;
         }
+        let scattered = || rises.clone().filter(|rise| *rise != Rise::NONE && !rise.is_aimed()).count();
         let is_broad = match axis {
             // A failover can triple nearly half of the links, so only the median makes a flood of the usual mix.
             Axis::Packets => false,
-            Axis::SmallUdp => witnesses >= needed.max(liars + BEYOND_A_SERVICE),
+            Axis::SmallUdp => witnesses >= needed.max(liars + BEYOND_A_SERVICE) || scattered() >= needed,
             _ => witnesses >= needed,
         };
         if is_broad {
