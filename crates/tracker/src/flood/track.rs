@@ -185,6 +185,12 @@ impl Track {
 
     /// Begins a run.
     pub fn begin(&mut self, scope: &TrackScope, onset: Onset, reporter: &mut Reporter) {
+        let pps = onset.pps;
+        self.begin_at_rate(scope, onset, pps, reporter);
+    }
+
+    /// The test of its end goes by `pps`.
+    fn begin_at_rate(&mut self, scope: &TrackScope, onset: Onset, pps: f32, reporter: &mut Reporter) {
         let first_seen = self.first_sight(scope, &onset);
         (self.last_seen, self.tested_until) = (onset.seen_at, onset.seen_at);
         self.forget_until(first_seen - 1);
@@ -193,7 +199,7 @@ impl Track {
         }
         // A carpet is named by a block's thinned samples, and from then on it gets all.
         let samples = if scope.facts.kind.selector.victim.is_host() { onset.samples } else { 0.0 };
-        self.test.on_begun(onset.pps, onset.weight, samples);
+        self.test.on_begun(pps, onset.weight, samples);
         self.raise_sure(sure_pps(onset.pps, onset.samples), scope.facts.packet_bits);
         let witness = |&(router, size): &(_, Size)| Witness::new(router, size.pps, onset.seen_at);
         let lasted_s = seconds((onset.seen_at - first_seen).max(BURST_MS));
@@ -217,6 +223,15 @@ impl Track {
         };
         self.state = State::Active(Account::open(scope, first, &self.witnesses, reporter));
         self.report(scope, reporter);
+    }
+
+    /// Begins a run on a lull that has shown the flood from `from` on. The onset's rate is a mean over all of the lull,
+    /// which may be mostly calm, and so thin a flood would take many seconds to end.
+    fn resume(&mut self, scope: &TrackScope, onset: Onset, lull: Lull, from: Ms, reporter: &mut Reporter) {
+        let seen_ms = (onset.seen_at - from).clamp(1, lull.heard_ms.max(1));
+        // A few samples that lie close together show no more than the flood has had.
+        let pps = (onset.pps * lull.heard_ms as f32 / seen_ms as f32).min(self.test.pps()).max(onset.pps);
+        self.begin_at_rate(scope, onset, pps, reporter);
     }
 
     /// Takes in the time that has become complete. A quiet track can begin only if it `may_begin`.
@@ -324,7 +339,7 @@ impl Track {
                     find_edge(Edge::Last, scope, span.clone(), tallies(), trimmed.excess_pps, loudest);
                 self.witnesses.renew(scope, &self.tallies, span.start, self.kept_from);
                 if seen_at >= self.last_seen + LEAST_CALM_MS {
-                    self.begin(scope, Onset::of(&stretch, trimmed, seen_at), reporter);
+                    self.resume(scope, Onset::of(&stretch, trimmed, seen_at), lull, span.start, reporter);
                 }
                 (self.last_seen, self.tested_until) = (seen_at, span.end);
                 self.abandon(scope, reporter);
@@ -342,7 +357,13 @@ impl Track {
                 self.witnesses.renew(scope, &self.tallies, span.start, self.kept_from);
                 let pause = self.pause_in(scope, lull, span.start..seen_at, loudest);
                 let State::Active(account) = &mut self.state else {
-                    return self.begin(scope, Onset::of(&stretch, trimmed, seen_at), reporter);
+                    return self.resume(
+                        scope,
+                        Onset::of(&stretch, trimmed, seen_at),
+                        lull,
+                        span.start,
+                        reporter,
+                    );
                 };
                 pause.into_iter().for_each(|pause| account.leave_out(pause));
                 self.test.on_seen(lull, span.start..seen_at, hearing.covered_ms);

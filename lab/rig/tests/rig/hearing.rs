@@ -172,3 +172,16 @@ fn known_bug_a_judge_that_loses_94_per_cent_of_its_pages_can_delay_an_end_beyond
         assert!(is_prompt, "an end is late: {outcome}");
     }
 }
+
+#[test]
+fn a_judge_that_pauses_just_after_a_flood_does_not_join_it_to_the_next() {
+    let hosts = Vec::from_iter((0..40).map(|k| (format!("10.{}.0.9", k + 1), 33.4 + 0.05 * f64::from(k))));
+    let pulses = hosts.iter().flat_map(|(host, end)| {
+        [end - 1.1, end + 4.2].map(|start| flood(Vector::Ntp, host, 1.23e5).during(start..start + 1.1))
+    });
+    let scene = Scene::new(50.0).sampling(0..8, 2048).with_all(pulses);
+    for outcome in crate::split::outcomes(scene.fault(35.0..36.2, Fault::Pause(Servers(0..1)))) {
+        let joined = hosts.iter().filter(|(host, _)| outcome.flooded(host).len() != 2);
+        assert_eq!(joined.count(), 0, "{outcome}");
+    }
+}
