@@ -4,7 +4,7 @@
 
 **Cause.** An attack's customer is fixed by its first verdict, and no run tells of a change.
 
-**Fix.** For a few seconds after each version, the fold walks through the open attacks once a second. One whose victim has another customer ends, and the same verdict begins the next, so mitigation has no gap. The first plan cut the attack at the change itself. But its profile has packets from until the verdict, and the former customer would then have been shown the next one's. So the cut is 2 s later, when every server has the change.
+**Fix.** Once a second, the fold walks through the open attacks that began before the last version. One whose victim has another customer ends, and the same verdict begins the next, so mitigation has no gap. The first plan cut the attack at the change itself. But its profile has packets from until the verdict, and the former customer would then have been shown the next one's. So the cut is 2 s later, when every server has the change.
 
 A carpet of which only a part changes hands stays with its customer.
 

@@ -1,5 +1,9 @@
 //! All that the fold reads, apart from the batches.
 
+use std::collections::BTreeSet;
+use std::sync::OnceLock;
+
+use floodwatch_model::mitigation::OrderKind;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::run::{Owner, Period, Run};
 use floodwatch_model::time::{Mono, REVISION_TAKES, UnixMs};
@@ -30,6 +34,8 @@ pub struct Context<'a> {
     pub haste: Haste,
     pub(super) ledger: &'a State,
     pub(super) state: &'a RegionState,
+    /// Worked out only once an attack has changed hands.
+    under_orders: OnceLock<BTreeSet<Key>>,
 }
 
 /// The time by the clocks of the ledger's members.
@@ -56,6 +62,7 @@ impl<'a> Context<'a> {
             haste: Haste::AllAtOnce,
             ledger,
             state: ledger.region(region),
+            under_orders: OnceLock::new(),
         }
     }
 
@@ -119,11 +126,12 @@ impl<'a> Context<'a> {
         (first == self.region || versions.iter().any(|it| it.lists(self.region, run))).then_some(other)
     }
 
-    /// The version that says whose the victim was. A flow cache tells of a flood up to a timeout after its onset.
+    /// The version that says whose the victim was. A flow cache or a replay tells of a flood long after its onset.
     pub(super) fn roster_at_onset(&self, run: &Run) -> &'a Roster {
         let known = self.roster_of(run);
+        let is_late = run.is_slow || is_replayed(run);
         self.surely_in_force_at(run.first_seen_at + DATING_ERROR)
-            .filter(|then| run.is_slow && then.version() < known.version() && then.lists(self.region, run))
+            .filter(|then| is_late && then.version() < known.version() && then.lists(self.region, run))
             .unwrap_or(known)
     }
 
@@ -158,6 +166,31 @@ impl<'a> Context<'a> {
             && roster.customer(attack.victim) != attack.customer
             && roster.protects(attack.victim)
             && !self.is_roster_behind()
+    }
+
+    /// Whether the open attack is to end, and the next customer's to begin. That one would be free of the orders about
+    /// the first, so it waits while any of them stands.
+    pub(super) fn is_to_hand_over(&self, key: Key) -> bool {
+        self.has_changed_hands(&self.state.open()[&key])
+            && !self.under_orders.get_or_init(|| self.attacks_under_orders()).contains(&key)
+    }
+
+    /// The attacks whose routes depend on a standing dismissal, confirmation or release.
+    fn attacks_under_orders(&self) -> BTreeSet<Key> {
+        let mut keys = BTreeSet::new();
+        for order in self.ledger.orders().standing(self.time.best, |id| self.ledger.is_open(id)).orders {
+            match (order.kind, order.prefix, order.up_to.get(self.region)) {
+                (OrderKind::Dismiss | OrderKind::Confirm, ..) => {
+                    keys.extend(order.attack.iter().filter(|id| id.region == *self.region).map(Key::of))
+                }
+                (OrderKind::Release, Some(prefix), Some(&last)) => {
+                    let overlapping = self.state.covering(prefix).chain(self.state.inside(prefix));
+                    keys.extend(overlapping.filter(|key| key.seq <= last))
+                }
+                _ => {}
+            }
+        }
+        keys
     }
 
     /// The open attacks whose floods began in that time.

@@ -12,7 +12,7 @@
 //! 6. The calm and the sizes of a far better informed owner stand in place of a poorer one's.
 //! 7. A stale owner's run does not count where a current owner watched and saw no flood.
 //! 8. No attack is recorded as over while a live owner owes time that touches it. No victim's attack waits to begin.
-//! 9. When a flooded prefix changes hands, its attack ends, and the next customer's begins.
+//! 9. When a flooded prefix changes hands, its attack ends, and the next customer's begins, unless that would undo an order.
 //!
 //! Work follows changes: a fold looks only at the victims that its batches name, and at those that asked to be looked at
 //! by now. Folding a run twice changes nothing.
@@ -41,7 +41,7 @@ mod watches;
 use std::time::Duration;
 
 use floodwatch_model::names::VantageId;
-use floodwatch_model::run::Lane;
+use floodwatch_model::run::{Lane, Period};
 use floodwatch_model::time::{REVISION_TAKES, UnixMs};
 use floodwatch_model::wire::runs::encoded_len;
 use floodwatch_record::folded::{EndedAttack, EndedAttacks, Fold, Position, Victim};
@@ -105,6 +105,9 @@ pub fn fold(context: &Context, inbox: &Inbox) -> Option<Fold> {
         return Some(Fold { set_back_ms, ..empty(context, context.time.best) });
     }
     let room_bytes = context.room_bytes.saturating_sub(FIXED_BYTES);
+    let handed = handed_over(context).take(1 + room_bytes / REVIEW_BYTES / REVIEWS_PART).collect::<Vec<_>>();
+    // Each may have to be put off, which is stored too.
+    let room_bytes = room_bytes.saturating_sub(handed.len() * REVIEW_BYTES);
     let due = |now: Position| folds.reviews().take_while(move |&(at, _)| at <= now.uptime);
     let (now, fitting) = (position(context, context.time.best), room_bytes / REVIEW_BYTES);
     let waiting = due(now).take(4 * fitting).map(|(at, _)| (REVIEW_BYTES, now.uptime.since(at)));
@@ -122,7 +125,7 @@ pub fn fold(context: &Context, inbox: &Inbox) -> Option<Fold> {
     for (_, victim) in due(fold.position).take(1 + most_reviews) {
         news.runs.entry(victim).or_default();
     }
-    for victim in handed_over(context, fold.position).take(1 + most_reviews) {
+    for victim in handed {
         news.runs.entry(victim).or_default();
     }
     fold.watches = news.watches();
@@ -141,14 +144,17 @@ pub fn fold(context: &Context, inbox: &Inbox) -> Option<Fold> {
     Some(fold)
 }
 
-/// No run tells of a new customer. So the open attacks are walked through once a second, until every server has had the
-/// time to take the last version and to fold by it.
-fn handed_over(context: &Context, now: Position) -> impl Iterator<Item = Victim> {
-    let last = context.folds().position().at;
-    let is_due = context.ledger.revised().is_some_and(|it| last < it.at + REVISION_TAKES + LIVE_FOR)
-        && last.0 / 1000 < now.at.0 / 1000;
-    let open = context.state.open().values().take_while(move |_| is_due);
-    open.filter(|attack| context.has_changed_hands(attack)).map(|attack| attack.victim)
+/// No run tells of a new customer. So the attacks that began before every server had the last version are walked through
+/// once a second. One that has asked for a review is left out, so each walk goes on where the last one stopped.
+fn handed_over(context: &Context) -> impl Iterator<Item = Victim> {
+    let folds = context.folds();
+    let revised =
+        context.ledger.revised().filter(|_| folds.position().at.0 / 1000 < context.time.best.0 / 1000);
+    let before = revised.map(|it| Period { from: UnixMs(0), until: it.at + REVISION_TAKES + LIVE_FOR });
+    before.into_iter().flat_map(|period| folds.begun_in(period)).filter(move |&victim| {
+        context.state.key_of(victim).is_some_and(|key| context.is_to_hand_over(key))
+            && folds.victims().get(&victim).is_some_and(|it| it.progress.review_at.is_none())
+    })
 }
 
 fn position(context: &Context, at: UnixMs) -> Position {

@@ -170,7 +170,7 @@ impl Review<'_> {
     }
 
     fn record(&mut self) {
-        let (layout, stretches) = (self.layout, &self.layout.stretches);
+        let stretches = &self.layout.stretches;
         let fresh = stretches.iter().rposition(|stretch| !stretch.is_open && self.is_fresh(stretch));
         let next = fresh
             .or_else(|| stretches.iter().position(|stretch| !stretch.is_open && self.is_overdue(stretch)));
@@ -197,7 +197,7 @@ impl Review<'_> {
                 && self.wait_for(GATHER_FOR)
                 && self.may_begin(stretch)
             {
-                self.outcome.events.push(Event::Passed(layout.begin_of(stretch), self.ending_of(stretch)));
+                self.record_past(stretch);
             } else {
                 self.hold(stretch);
             }
@@ -279,9 +279,7 @@ impl Review<'_> {
 
     fn open(&mut self, stretch: &Stretch) {
         let begin = self.layout.begin_of(stretch);
-        if self.layout.parts(stretch).may_outgrow(&begin.profile)
-            || self.case.recorded.context.has_changed_hands(&begin)
-        {
+        if self.layout.parts(stretch).may_outgrow(&begin.profile) {
             self.review_in(REVIEW_EVERY);
         }
         self.outcome.progress.attack = Some(Period { from: begin.began, until: begin.began });
@@ -298,30 +296,57 @@ impl Review<'_> {
         self.outcome.events.push(Event::Ends(self.ending_of(stretch), profile));
     }
 
+    /// A flood that was over before it could be recorded is two attacks if it went on into another customer's time.
+    fn record_past(&mut self, stretch: &Stretch) {
+        let (context, begin) = (self.case.recorded.context, self.layout.begin_of(stretch));
+        let Period { from, until } = stretch.extent.flooded;
+        let cut = context.has_changed_hands(&begin).then(|| self.next_customer_from()).flatten();
+        let Some(at) = cut.filter(|&at| from < at && at < until) else {
+            return self.outcome.events.push(Event::Passed(begin, self.ending_of(stretch)));
+        };
+        let customers = [begin.customer, context.roster.customer(self.case.victim)];
+        for (part, customer) in self.parted(stretch, at).iter().zip(customers) {
+            let begin = Begin { customer, ..self.layout.begin_of(part) };
+            self.outcome.events.push(Event::Passed(begin, self.ending_of(part)));
+        }
+    }
+
+    /// An attack's profile has packets from until its verdict. Every server hides those only if the attack spans the change.
+    fn next_customer_from(&self) -> Option<UnixMs> {
+        let context = self.case.recorded.context;
+        let changed_at = context.roster.handed_over_at(self.case.victim);
+        Some(changed_at.or(context.ledger.revised().map(|it| it.at))? + REVISION_TAKES)
+    }
+
     /// When the open attack's victim went to another customer, once its flood is sure to have gone on beyond that.
     fn handed_over_at(&mut self, stretch: &Stretch) -> Option<UnixMs> {
-        let (context, attack) = (self.case.recorded.context, self.case.open_attack());
-        if !context.has_changed_hands(attack) || !matches!(stretch.extent.standing, Standing::Followed { .. })
+        let context = self.case.recorded.context;
+        if !context.is_to_hand_over(context.state.key_of(self.case.victim)?)
+            || !matches!(stretch.extent.standing, Standing::Followed { .. })
         {
             return None;
         }
         self.review_in(REVIEW_EVERY);
-        let changed_at =
-            context.roster.handed_over_at(attack.victim).or(context.ledger.revised().map(|it| it.at));
-        // Its profile has packets from until the verdict. Every server hides those only if the attack spans the change.
-        let at = (changed_at? + REVISION_TAKES).max(attack.began);
+        let at = self.next_customer_from()?.max(self.case.open_attack().began);
         (at < stretch.extent.flooded.until && context.time.latest.is_some()).then_some(at)
+    }
+
+    /// The stretch before that time, and after it.
+    fn parted(&self, stretch: &Stretch, at: UnixMs) -> [Stretch; 2] {
+        let Extent { flooded: Period { from, until }, calm_until, .. } = stretch.extent;
+        [(Period { from, until: at }, UnixMs(0)), (Period { from: at, until }, calm_until)].map(
+            |(period, calm_until)| {
+                let mut part = stretch.clone();
+                part.runs.retain(|&place| self.layout.extent(place).flooded.overlaps(period));
+                (part.extent.flooded, part.extent.calm_until) = (period, calm_until);
+                part
+            },
+        )
     }
 
     /// A customer may read all of its attacks, so none goes on into the next customer's time.
     fn hand_over(&mut self, stretch: &Stretch, at: UnixMs) {
-        let Period { from, until } = stretch.extent.flooded;
-        let [before, after] = [Period { from, until: at }, Period { from: at, until }].map(|period| {
-            let mut part = stretch.clone();
-            part.runs.retain(|&place| self.layout.extent(place).flooded.overlaps(period));
-            (part.extent.flooded, part.extent.calm_until) = (period, UnixMs(0));
-            part
-        });
+        let [before, after] = self.parted(stretch, at);
         self.end(&before);
         self.hold(stretch);
         let customer = self.case.recorded.context.roster.customer(self.case.victim);

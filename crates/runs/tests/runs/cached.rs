@@ -27,7 +27,7 @@ enum Server {
     MissesAndRestarts,
 }
 
-fn listed(version: u64, customer: &str, is_exempt: bool) -> Arc<Topology> {
+pub fn listed(version: u64, customer: &str, is_exempt: bool) -> Arc<Topology> {
     let (net, limits) = ("10.0.0.0/8".parse().unwrap(), Limits { is_exempt, ..Limits::default() });
     let row = Listing { net, customer: Some(customer.into()), limits, ..Listing::default() };
     let listed = topology(|parts| parts.prefixes = PrefixList::new(vec![row]).unwrap().into());
@@ -110,31 +110,5 @@ fn known_bug_a_cached_flood_that_outlasts_an_exemption_waits_a_whole_timeout() {
         bench.put(Run { last_seen_at: date(seen_ms), ..run });
         bench.until(EXPORTED_MS + 6000);
         assert_eq!(bench.dates(HOST).len(), attacks);
-    }
-}
-
-#[test]
-fn an_attack_ends_when_its_prefix_changes_hands_and_the_next_customers_begins_in_that_verdict() {
-    for (customer, stop_ms, expected) in [
-        ("next", 30_000, vec![(0, Some(12_000), "former"), (12_000, Some(30_000), "next")]),
-        ("next", 9500, vec![(0, Some(9500), "former")]),
-        ("former", 30_000, vec![(0, Some(30_000), "former")]),
-    ] {
-        let mut bench = Bench::new();
-        bench.roster = Roster::new(listed(1, "former", false), 1);
-        let run = bench.begin(0, 0, HOST, 1000);
-        bench.until(CHANGED_MS);
-        let revision = Revision { number: 2, digest: [0; 32], members: Default::default() };
-        bench.ledger.apply(&Entry::Configured(revision.into(), date(CHANGED_MS)));
-        bench.revise(date(CHANGED_MS), listed(2, customer, false), 2);
-        bench.until(stop_ms + 2000);
-        bench.close(&run);
-        bench.until(35_000);
-        let customers =
-            bench.verdicts.iter().flat_map(|it| &it.began).map(|it| it.customer.as_deref().unwrap());
-        let found =
-            bench.dates(HOST).into_iter().zip(customers).map(|((began, ended), name)| (began, ended, name));
-        assert_eq!(Vec::from_iter(found), expected);
-        assert_eq!(bench.verdicts.len(), expected.len() + 1);
     }
 }

@@ -1,5 +1,6 @@
 mod bench;
 mod cached;
+mod customers;
 mod debts;
 mod faults;
 mod files;
