@@ -78,3 +78,37 @@ This review ran only ten of the rig's tests on other seeds.
 | `tests/zones` | Two zones confirm one router's number; a hub's backup lacks the traffic; a collector with an empty disk loses an outage's floods if it restarts |
 
 The lock-out of a collector that loses its state after a rotation has none. `rotation.rs` asserts that very refusal for a stolen file, and the two files are the same, so the cure is a step in the runbook.
+
+## A second review, from `4accf1b3` to `0ca0e5b7`
+
+Another model that wrote none of the code read the changed assertions of the Rust tests, the checkers, the corrected copies of an independent tester's scripts, and the changes to the promises. It ran nothing, and did not read the page's tests.
+
+### Looser, and the old form was right
+
+| test | what had happened | now |
+|---|---|---|
+| Promise 3, and the judge's test of a small cell | Scattered short UDP needed f + 3 links. [Its two scenes do not give that figure](why-the-limits-are-limits.md#short-udp-on-f--3-links) | Taken back. No other promise says less than before. An end may now wait ten minutes for owed time, and promise 5 says that it waits |
+| The three checkers of peaks | An end may lower a peak, as designed. But a peak that only rose had made the last one a bound on all. So an open attack could show any size, which policies act on, if its end took it back | The audit and the black-box checker bound the highest peak, though the second leaves out the size in `began`. **The fold's histories still bound only the last** |
+| The audit's planted fall of a peak | It was replaced, so nothing tested that a change may not lower one | Planted again, in a change |
+| A replayed carpet that widens | It ran in three layouts, and now in one, since the other two date it a second early. That is a regression | **Still looser.** Its `known_bug_` test stops at the first of those two, so lone vantages are not played, and neither is checked for holes |
+| A range with under half of its limit on one side | Its SYNs went from 80% and 35% of the floor to 60% and 30%. The old scene gives a false attack in a third of draws | **Still looser,** and no `known_bug_` test has the old scene |
+
+### The old test was wrong, or the design has changed
+
+- **A released merged rule.** The old test asserted that hosts' own rules return, which was the bug. The new one wants none, also after restarts, and wants a rule for a new victim. It covers only a release that was previewed.
+- **A slewed uptime.** The old test wanted it forgiven, and a standing queue gives the same datagrams. The new one is stricter about a false clear.
+- **A shortfall** was cleared by each pause, which was the bug. The new test has more cases on both sides.
+- **The fold's outages.** Two floods 2.1 s apart are now two attacks with their own figures, and late word makes one attack in place of two. One check is gone: an open attack may have a past pulse's vector until it ends.
+- **The table's property test** accepts a diversion in place of a rule, but only on the 40% of seeds whose policy may divert. Those also get services on one router. They would pass a controller that diverts needlessly.
+- **A liar's echo** is tested without `otherwise`, since [a liar may cause a diversion](doubt-diverts.md).
+- **A GRE hub among decoys** begins 1 s earlier. It had begun on the edge after which naming it is right.
+- The other changes follow a format or a move, or are stricter. The simulator's seed for a twin that died in an outage gave way to a direct test of that open bug.
+
+### The tester's scripts
+
+| script | verdict |
+|---|---|
+| The checker of relayed loads, in two copies | Fair. Both compare a first verdict with `first_began_ms`, and still report a peak that falls |
+| A dismissal in a cut | Fair. A dismissal no longer gives a release, so the copy also posts that release, and expects the same |
+| A damaged state file | Fair. The route may now have several lines, so the copy damages the last, and expects the same. It does not try an earlier line |
+| An honest flood's blackhole, and three workloads | New, and replace nothing |
