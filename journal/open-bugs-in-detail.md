@@ -5,10 +5,12 @@
 ## Floods on victims
 
 - A region once read unknown for 1.3 s just after a carpet had ended. Its trackers had no doubt, and the cause is not traced.
-- A flood is confirmed only if it has the floor without its f loudest routers. Where one router is far larger than the rest, a small flood through ten routers can stay unconfirmed, as [11 of 10,008](what-a-campaign-lost.md) floods of 88,000 packets a second did in one campaign. A status lists only 16 unconfirmed floods of a region.
-- Several such floods in one /16 were named together as a carpet on that /16, in one of two scenes of 400 floods on 60 very unequal routers. The cause is not traced.
+- A status lists only 16 unconfirmed floods of a region.
+- Several unconfirmed floods in one /16 were named together as a carpet on that /16, in one of two scenes of 400 floods on 60 very unequal routers. The cause is not traced.
 - A cell with over about 100,000 busy hosts runs out of memory for them. A large flood can then take over 1 s to name, and the last of thousands over 16 s. With a million, its tracker was near its 1 GiB after 90 s, and still growing.
 - A crowd that begins up to a second before or after a carpet in the same block can hide it, if that is of ACKs or of UDP to steady ports.
+- A region reads clear until a flood of full TCP segments is named. At 20 Gbit/s and 1 in 4,096 that takes about half a second, or 4 s if the flood sets PSH now and then. It could read unknown meanwhile.
+- A carpet inside a wider one of the same vector can read too small. In a cell that both enter, its packets count towards the wider one unless they triple that one's traffic to those addresses.
 - Beside a flood of random ports or protocols, a liar can keep a flood with under 1% of its packets from getting a vector. A thin carpet must pass its floor without the hosts that have attacks of their own.
 - A crowd that starts just as a flood of its kind of packet stops can hold the attack open for as long as it stays.*
 - A DNS flood still ends if 16 times as many short answers join it while its ports or lengths become random, or if it has random ports and under 8 samples a second.*
@@ -19,7 +21,6 @@
 - At 1.6 times its floor, such a carpet had no attack at all in 13 scenes of 40, and its region read clear for some of its last 10 s in 28.*
 - If a collector crashes within 7 s of its first start, a flood that has just begun is learned.* For a victim that was already busy, that is 15 s.
 - In a guard that spans cells, a flood of 4 s can read 13% low if a router hides it.*
-- Each liar can delay a flood's name by as many samples as one of its own explains, which is 200 for bare ACKs.
 - A part of a carpet that gets its own row in mid-flood can be named as its hosts, if its service has over a quarter of its packets. Those attacks can end over 17 s late.*
 - A carpet that ends after some 75 samples was often lost. [One cause](bugs/the-last-samples-of-a-short-flood-were-never-weighed.md) is fixed, and it has not been measured again.
 - A carpet that hops between the /24s of a /16 is named only by those, and late, if it stays long enough on each to be named there. While it has no name, its region reads unknown. In a split cell, a thin one that hops among scattered /24s is hardly ever named.
@@ -116,7 +117,6 @@
 - When all vantages crashed in an outage of all servers, four floods lacked the 6 s before that crash, and that time was not listed as unwatched. The cause is not traced, and 480 such scenes have not shown it again.
 - A flood that spanned the upgrade from 0.7.0 was recorded in two parts, since a cold owner can replay only after 16 s. That has not been run again since [ends restate their attacks](an-end-restates-its-attack.md).
 - With three faults at once, about 2 floods in 1,000 were recorded in two parts, joined to the next, or dated as ended early. The four known seeds no longer show it, and that rate has not been measured again.
-- A pause of 1.2 s of one server joins 9 to 23% of the pairs of floods that lie 4.2 s apart, where 0.8.0 joined 5%. The cause is not traced.
 - A flood that also enters through another cell, whose senders are still away at its end, lacks that cell's size, as 3 of 361 did in one run with faults.
 - An attack has twice got the vector of its victim's flood of 6 to 8 s before: once after a cut, and once after sockets overflowed. The cause is not traced.
 - A carpet that widens in an outage can be dated as ended a second before the wider one begins.* The cause is in the tracker, so a whole cell may do the same.
@@ -133,10 +133,16 @@
 - 10,000 lone vantages report 5 times a second each, and not every tick.
 - A lone vantage with no `lone_vantage_at` needs its new file if all its servers are replaced at once.
 - Moving a relayed cell to another region and back can record about 7 s of its floods again. The cure for longer repeats has no test.
+- Moving a cell to another region lists 5 to 10 s of watched time as unwatched, and moving it back its whole stay. Moving it back in mid-flood adds an attack on whole links of no length.
 - If routers change cell while their senders are cut off, the floods in their rings are not replayed. The time is listed as unwatched, unless the new cell has other judges.
 - A gap of f routers or fewer is not replayed while its senders have no spare budget at all.
 - If all of a cell's owners are away while a service triples, they name it as an attack when they return.* In a relayed cell that ends within seconds, unless the replay takes longer than the outage did.
 - Behind flow caches, a flood in the first 16 s after a restore can be lost, and its time is not listed as unwatched.*
+- A restore in mid-replay can lose a flood's first second.*
+- After a pause of busy senders, 2 to 7 s can stay listed as unwatched.*
+- Behind flow caches, the floods of about one timeout after a gap raise no alarm while they last. The replay records them once they are over. The cause is not traced.
+- An outage parts an open attack whose flood changes its vector meanwhile, as it did 10 to 14 of 16. A victim that had been released is then blackholed again.
+- If one server is cut off from its senders, and the others miss 3 s of them, an attack stays open for minutes after its flood: 235 s when last seen, and ten minutes by reading.
 - A flood was ended early after two of three servers had been down, in seed 850008 of `rig gate intervals`. The cause is not traced.
 - On real processes with faults, split cells had 17 wrong details in 1,555 floods before ends restated their attacks. Two runs since then lost none of 706 floods, and had 4 wrong details. No layout has passed ten fresh seeds of an independent record check.
 - A judge that loses 94% of its pages [delayed an end](bugs/a-judge-behind-on-repeats-held-ends.md) to between 3.15 and 4.15 s in 3 scenes of 30.* The cause is not traced.
@@ -151,12 +157,14 @@
 - A flood of the usual mix on a few links reads clear if other links lose as much at its onset, if it is small and rides on the links that took a failover,* or if links that fell earlier return for over 10 s and fall again.
 - Such a flood also reads clear most of the time if it brings under about four times their normal to barely enough links for a doubt.
 - A failover that triples a few links [reads unknown](../docs/links.md#a-rise-in-doubt) until it is learned, unless other links have lost four fifths as much at most 2 s before. So it does if the routers that lost the traffic fall silent or are f at most, if their traffic had just returned for under 10 s, or if all judges restart meanwhile. Harmless workloads were 99.3 to 99.8% available, where the aim is 99.5.
-- A large game or crowd on a few links keeps its region unknown for hours, or until `relearn`.
 - A [rise in doubt](../docs/links.md#a-rise-in-doubt) is not listed if it passes in an outage of all its judges.
 - In small cells, weak or coarsely sampled floods are sometimes late or missed: 23 trials of `floodwatch evaluate targets harsher --quick` miss their targets.
 - In a cell of 12 routers, a weak or sampled flood can take 300 ms. Each link needs 12 samples above its own limit, although the links' samples together suffice much sooner.
 - A cell of new routers makes its region unknown for about 5 s.
 - If no judge has ever borne a sender's clock out, and that is stepped and its machine reboots, its floods on whole links are misdated, or recorded twice.
+- In a cell of seven, one liar turns a service of scattered short UDP on two links into an alarm. [Asking for a fourth link](bugs/a-liar-made-a-service-on-two-links-an-alarm.md) would narrow promise 3, and only move the case.
+- Short UDP that is aimed at one block reads unknown on f + 2 links of a small cell, and raises no alarm, although that is over a third of its links.
+- A crowd of 2.5 times a cell's packets can raise an attack with no victim, although only a flood of 3 times is owed one.
 - A rise on a few links that walks from block to block reads clear for 1.2 s before it reads unknown.* A steady one does for about 1 s.
 - After 28,672 attacks have ended, a late report of such a flood can lose its earlier, unexplained part.
 - `explained_by` goes by time alone, so a flood on unprotected addresses can be labelled with an unrelated small attack.
@@ -170,7 +178,12 @@
 - With an active timeout of 120 s, a split cell once recorded a flood's end after 220 s, where a whole cell took 137.
 - An active timeout of over 120 s, or one of over 65 s that neither the roster nor the exporter states, ends a steady flood's attack between exports.* With 120 s, a customer's traffic read 58% of the truth, which has not been measured since attacks were mended.
 - An attack's pcap shows packets of 40 bytes as 46, and lacks their flag URG.*
-- By default, a flood inside a VPN is booked to the same public address, which can then be diverted.* sFlow has no setting against it.
+- With sFlow, a flood inside a VPN is booked to the same public address, which can then be diverted. Each sample names its port, but no setting leaves a VPN's ports out.
+- A queue that has delayed a router's NetFlow or IPFIX ever since it was first heard is taken for a slow clock, so that router supports clear on old data. Its stamps show that one of the two is wrong.
+- A hidden cap on a router's samples takes about 250 samples to show, once it is reached. Nothing shows that so many are needed.
+- If a flood's last exports arrive after 2 s of newer, calm ones, its end is dated early, and those exports never correct it.
+- Behind flow caches, pulses of the same flows that lie 4 to 6 s apart can become one attack. Only the pauses inside a record cannot be seen.
+- By reading, a router that exports bidirectional records on all of its ports has their reverse halves counted twice.
 
 ## The record
 
@@ -182,6 +195,7 @@
 - If the only collector that hears a thin flood loses its disk or is cut off just after it, the end can be dated up to 15 s early.* If it crashes, and reports only after the attack has ended, the flood's last 1 to 2 s can be lost, as in 2 of 20,000 simulated histories.
 - If a collector gets some of a flood's routers only very thinly, and its twin loses over half of the others' exports, an attack that narrows to those routers may end early. This has not been seen.
 - If a collector that was cut off or stalled reports an earlier onset or a later end only after the attack has ended, that makes [a second attack](an-end-restates-its-attack.md#left-open-word-after-an-end).*
+- A restated attack's sizes and effect begin only at `first_began_ms`. A search by `until` once lacked attacks, probably because their starts were restated later.
 - An open attack shows its first date until it ends, and a start that was too early is never moved forward. By reading, the calm that rules are mined against can meanwhile hold the flood's first part.
 - While an attack's collectors are cut off, it takes in a later flood that others follow on its victim. Its end gives back that flood's peak, vectors and entrances, but the message `ended` keeps the higher peak.
 - If a second flood reaches a victim just before the quorum returns, the first can be recorded as two attacks. Restated ends should have cured that, but it has not been run again.
@@ -216,6 +230,7 @@
 - A departing member whose disk hangs holds up its own removal until it is stopped, and so do new members with nearly full disks.
 - A kill at the instant of a revocation, or a full copy-on-write disk, can revive a token until that process has caught up.
 - A stream's cursor that has no hash is trusted once, so its reader would not learn of a rewritten history.
+- The stream of a server that has just been cut off says `clear` for up to 1 s more, where only a round trip of at most 600 ms is unavoidable.
 - Any reader sees floods' source addresses, and members store them unencrypted.
 
 ## Mitigation and notifications
@@ -242,13 +257,14 @@
 - After a controller's restart, a liar's false marks can get a rule withdrawn for a moment, if one honest router marks drops and the others hide them.
 - A fixed rule that matches the victim's own traffic drops it until the attack's samples are read, which in a campaign may be never. Without `adaptive` it drops it throughout if that enters by f routers or fewer, if the flood is unconfirmed, or if the policy is `broad`. If only routers that export no ports carry that traffic, it is dropped where like traffic with ports explains those samples. A policy that can divert spares both those and the f routers.
 - A mined rule for a carpet can drop over 1% of a quiet host's traffic, while it keeps within 1% of the carpet's.*
-- The ordinary SYNs in a flood on a seldom sampled victim get no rule.*
-- Behind flow caches, or routers that have never marked a drop, [rules are slow to fail](../docs/effect.md#when-rules-have-failed) or never do. A collector forgets at a restart which routers mark drops, so `otherwise` waits for their next mark unless its twin remembers.
-- A route is not held for discards that f routers or fewer see.
+- Behind flow caches, [rules are slow to fail](../docs/effect.md#when-rules-have-failed). A collector forgets at a restart which routers mark drops, so `otherwise` waits for their next mark unless its twin remembers.
 - A controller that is cut off restores a released diversion at a shared webhook, at each reminder.*
 - While a zone is cut off from the hubs, or for each place that a new flood needs at a full budget, its controller's withdrawal takes a shared receiver's route from another zone's flood until that one's next reminder. A hub passes on no controller's list of over 8 MB, some 15,000 routes, so such a zone's routes are not waited for.
 - While no hub reaches both of two zones that have controllers of their own, a flood through both is held against a threshold by halves. Each zone's controller opens its own incident for it.
 - If the hubs' controller dies for good, a zone's controller leaves its campaigns, and its incidents in other zones, open.
+- A flood that moves from one zone to another is summed twice. One of 3.1 Gbit/s read 6.2, and passed thresholds of 4.5.
+- With no quorum, a lone controller repeats no manual blackhole, and twins repeat no rule, while their rows read `announced`. A receiver that restarts meanwhile loses those.
+- In one of three restarts of the hubs' controller, a zone's controller withdrew a shared route that the other had just restored. It was back in 0.9 s.
 - Two controllers mine different rules for a shared receiver, up to twice its budget, as in one run of three.
 - After a crash amid a campaign, routes that were sent and not yet saved have no row and no place in the budget. A webhook [held 175 in a budget of 100](bugs/unsaved-routes-waited-behind-reminders.md) until their holds were over. By reading, they are in no report.
 - After a restart, every saved route is sent again before any withdrawal. At a slow webhook, a blackhole waited over 70 s behind 300 routes.
@@ -265,7 +281,14 @@
 - A rule that is still on trial in its hold stays untried if the controller restarts, or if another vector's attack begins on its victim.
 - By reading, samples without ports count as stray packets that match a fixed rule. In a campaign they can [cost it its hold](bugs/stray-packets-cost-a-rule-its-hold.md), or split a merged rule.
 - A merged rule drops a service that begins under it for 10 to 20 s and until that has 10 samples, or for good if routers hide what they drop. A controller that follows one zone hears only that zone's calm.
-- A rule for [all UDP fragments](short-fragments.md) drops those of a tunnel that begins later or was never sampled, until it has 10 samples.
+- The rule for [all UDP fragments](short-fragments.md) drops all short fragments of a tunnel that begins in the flood, or has up to 133 calm samples.
+- A carpet's fixed rule drops all of a service that is spread over its addresses, with under 10 calm samples at each, even if that is a quarter of its calm.
+- The rule for all UDP fragments takes a place beside the rule that it contains, so a victim can get none in a tight budget.
+- In a full budget, the rules of two vectors that alternate changed 20 times in 30 s, and left the victim bare for 8% of the time.
+- Under a policy that can divert, one liar leaves a victim with nothing if its diversion does not fit `max_routes`, as 4 of 6 were.
+- Beside routers that export no ports, one liar can have a fixed rule withheld, and so a host blackholed by `otherwise`.
+- A row of expected SYNs keeps a flood of bare SYNs from its rule, so `otherwise` acts.
+- After a confirmed rule had yielded to a cell that returned, rules once stayed at 88% of the flood for 15 s, where one more would have added a tenth.
 - Traffic under the floor counts as a service in the trial of a merged rule's bystanders, and of a victim whose attack ends before its samples are read. So the thin part of an earlier pulse can get such a rule withheld.
 - While a cell is down, a new flood on a victim with no guards gets no rule that does not spare ordinary traffic. Under a policy with no `otherwise`, it stays unprotected until a person confirms the proposal.
 - A prefix with a guard at only one of its sites can [lose a service at the other](bold-rules-beside-a-silent-cell.md#cost) to a mined rule, while the cell by which that enters is down.
@@ -304,13 +327,18 @@
 
 - On loopback, a request with no token reads everything. `check` only warns if customers' tokens exist beside no `read_token`.
 - An attack belongs to the customer whose row holds the whole victim. A customer whose prefix lies inside a wider carpet does not see that carpet, and no customer sees unconfirmed floods. A report does not list times that nobody watched.
-- When a part of a carpet changes hands, or a flood is over by the time it is recorded, the attack stays with the former customer. An attack with no customer is not shown to one that gets its prefix. Messages go by today's list.
+- While a dismissal, confirmation or release about an attack stands, it is not handed over with its prefix. The former customer goes on reading it, and the next sees none.*
+- An acknowledgement does not pass to the next customer's attack, even if the customer was only renamed. By reading, nor does an order that is recorded just after the handover.
+- If a prefix changes hands in an outage, and its flood outlasts that, the next customer gets two attacks in a row. By reading, a flood that is recorded late is cut only at the last of two changes.
+- Behind flow caches, a second vector after a handover makes an attack of no length, and one of the former customer in the next one's time.
+- When a part of a carpet changes hands, the attack stays with the former customer. An attack with no customer is not shown to one that gets its prefix. Messages go by today's list.
 - While a hub cannot reach a zone, a report lacks that zone's attacks, although the hub has a copy. It says `incomplete`, and the command exits 2.
 - What was dropped is known only while profiles are kept, and on a server that is no member only for the newest 32 attacks.
 - A report reads all withdrawn routes back to its oldest attack in one query, at about 0.1 s for a million. The store gives up after 2 s, so an estimated 20 million routes in the period would give 503.
 - In steps that 0.8.0 saved, a report counts dropped bytes twice if a host's attack lies inside a carpet of the same vector.
 - Ordinary SYNs read `whole` under the rule for bare SYNs until mining has found that short, so also in the first message. Without routers' marks, or once profiles have expired, rules that fell short read `whole` in the report.
 - After a withdrawal that was refused, lists and messages say `none` for an open attack, although the route stands.* The report is right.
+- A flood under an earlier attack's held, mined rule reads `unknown` while it is open, and `part` in the report, even if that rule drops all of it.
 - If the controller died as an output took a route, the report lists that route, but reads `none`, and says that it came only after the attack's end.
 - An attack under an older route reads mitigated afterwards even if the BGP session was down throughout.* By reading, ExaBGP's acknowledgement counts as taken even with no session.
 - A lone controller that starts with a new folder during a flood turns an old filter that matches none of it from `unknown` into `part`. A DNS flood under only the fixed rules always reads `part`.
@@ -336,6 +364,7 @@
 - Rebuilding a zone diverts a dismissed attack for about a second. A dismissal that is sent again under its key once overrode a later `confirm`.
 - A release that is forwarded late covers unconfirmed floods that began during the cut.
 - A preview names one displaced route for each output, also for an order that `never` cuts into pieces, which displaces more.
+- The preview of a wide manual filter's release names victims as losing part of their protection, although their own rules stay.
 
 ## The pages
 
