@@ -44,7 +44,7 @@ The proof is narrower than the choice below. It needs a service that equals the 
 
 Dropping a service is worse than diverting a host that really is flooded, which drops nothing. So a policy with `otherwise = "divert"` overrules nobody, and a liar can bring that diversion about. It cannot divert a host that has no attack, since the attack is still confirmed without the f loudest routers.
 
-For any other policy a veto would mean a blackhole, or no protection at all, for any victim that one router chooses. Those keep the overruling. So does a policy that says `divert` where no output takes diversions.
+For any other policy a veto would mean a blackhole, or no protection at all, for any victim that one router chooses. Those keep the overruling. So does a policy that says `divert` where no output takes diversions, and an attack whose diversion [finds no place](bugs/doubt-left-a-victim-with-nothing.md).
 
 Five more doubts have the same form, and follow the same flag:
 

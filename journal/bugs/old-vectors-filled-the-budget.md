@@ -8,4 +8,4 @@
 
 **Fix.** Both rank like a route in hold-down. They stay while there is room, since they may be hiding a flood. A vector counts as stopped only on the evidence that a withdrawal needs, and only while the flood shows another, so a pause frees no place.
 
-**Test.** `the_rules_of_a_victims_ended_attacks_give_way_to_any_open_attacks` and `a_vector_that_has_stopped_gives_its_place_to_the_next_but_a_pause_frees_none`.
+**Test.** `the_rules_of_a_victims_ended_attacks_give_way_to_any_open_attacks` and `a_vector_that_has_stopped_gives_its_place_to_the_next_but_not_in_a_pause_or_once_one_has_returned`.

@@ -64,7 +64,7 @@ impl Caution {
 
     /// None unless every group has been heard, and a hundredth of the victim's traffic would have shown at an honest router
     /// that is not overruled.
-    pub fn by_calm_alone(traffic: &Traffic, overruled: usize) -> Option<Self> {
+    fn by_calm_alone(traffic: &Traffic, overruled: usize) -> Option<Self> {
         // A record of several packets shows neither their lengths nor their flags.
         let mut counts = traffic.sure(&traffic.calm, |own| f64::from(!own.header.is_merged));
         let [honest, heard] = [0, overruled].map(|more| smallest(&mut counts, more).iter().sum::<f64>());
@@ -91,7 +91,7 @@ impl Caution {
     /// that began before its attack's date.
     pub fn forbids(traffic: &Traffic, rule: Match) -> bool {
         Self::objections(traffic, rule, traffic.overrulable.iter().sum()) >= FEWEST_SAMPLES
-            || expected::harmed_by(&traffic.expected, rule).is_some()
+            || traffic.expects_packets_of(rule)
     }
 
     /// Whether a fixed rule would drop a service. A router's calm is overruled only for a rule that the flood has needed.
@@ -99,7 +99,7 @@ impl Caution {
         let overruled = if is_needed { traffic.overrulable.iter().sum() } else { 0 };
         let is_the_flood = || is_needed && !traffic.may_divert && has_begun_lately(traffic, rule);
         (Self::objections(traffic, rule, overruled) >= SAMPLES_AGAINST_FIXED && !is_the_flood())
-            || expected::harmed_by(&traffic.expected, rule).is_some()
+            || traffic.expects_packets_of(rule)
     }
 
     /// How many calm samples the rule matches, or none if they are under 1% of the calm.

@@ -1,14 +1,17 @@
 //! The traffic that operators expect at the victim. It may begin at any moment, so no calm need have shown it.
 
 use floodwatch_model::expected::Signature;
-use floodwatch_model::flowspec::{Match, Protocol, TcpFlags};
+use floodwatch_model::flowspec::{Match, Protocol, TcpFlags, bare_syns};
 
 use crate::fields::Field;
 use crate::ordinary::{CLIENT_PORTS, MOST_MATCHED, share_matched};
 
-/// The packets of a row. Unless it names their flags or their source port, those are a client's ordinary ones.
-pub(crate) fn packets_of(row: &Signature) -> Match {
-    let packets = row.filter();
+/// The packets of a row. Unless it names their flags, their source port or its SYNs' lengths, those are a client's ordinary ones.
+pub(crate) fn packets_of(row: &Signature, is_ipv6: bool) -> Match {
+    let mut packets = row.filter();
+    if packets.tcp_flags == Some(TcpFlags::Syn) && packets.longer_than.or(packets.shorter_than).is_none() {
+        packets.longer_than = bare_syns(is_ipv6).shorter_than.map(|length| length - 1);
+    }
     if packets.fragment || !matches!(packets.protocol, Some(Protocol::Tcp | Protocol::Udp)) {
         return packets;
     }

@@ -128,7 +128,12 @@ impl Traffic {
             traffic.sure_count(traffic.calm.iter().filter(|own| own.is_matched_by(&[packets])))
                 < SAMPLES_AGAINST_FIXED
         };
-        traffic.expected = headers.expected.iter().map(expected::packets_of).filter(is_unseen).collect();
+        traffic.expected = headers
+            .expected
+            .iter()
+            .map(|row| expected::packets_of(row, traffic.is_ipv6))
+            .filter(is_unseen)
+            .collect();
         let established = traffic
             .calm
             .iter()
@@ -178,22 +183,34 @@ impl Traffic {
         let is_alike = |own: &&Point| own.header.passes(but_for_ports) != Some(false);
         let (hidden, shown): (Vec<&Point>, Vec<_>) =
             self.calm.iter().partition(|own| own.header.may_hide_ports());
-        let share = |points: &[&Point]| {
-            points.iter().copied().filter(is_alike).map(Point::pps).sum::<f64>()
-                / points.iter().map(|own| own.pps()).sum::<f64>()
+        // Each side leaves out the f routers of each group that speak most for such a service.
+        let share = |points: &[&Point], sign: f64| {
+            let rates = |own: &[&Point]| {
+                let alike = own.iter().copied().filter(is_alike).map(Point::pps).sum::<f64>();
+                (alike, own.iter().map(|point| point.pps()).sum::<f64>())
+            };
+            let (mut alike, mut all) = (0.0, f64::MIN_POSITIVE);
+            for group in points.chunk_by(|a, b| same_group(a, b)) {
+                let mut routers = Vec::from_iter(group.chunk_by(|a, b| same_router(a, b)).map(rates));
+                routers.sort_by(|a, b| (sign * b.0 / b.1).total_cmp(&(sign * a.0 / a.1)));
+                for own in routers.iter().skip(self.liars[group[0].group]) {
+                    (alike, all) = (alike + own.0, all + own.1);
+                }
+            }
+            alike / all
         };
         self.sure_count(shown.iter().copied().filter(is_alike)) > 0.0
-            && share(&hidden) <= ORDINARY_GROWTH * share(&shown)
-    }
-
-    /// Whether the calm is whole, and has enough samples to show that some kind of ordinary traffic is absent.
-    pub fn is_well_sampled(&self) -> bool {
-        Caution::by_calm_alone(self, 0).is_some()
+            && share(&hidden, 1.0) <= ORDINARY_GROWTH * share(&shown, -1.0)
     }
 
     /// The same as [`Self::objects_to`] for a mined rule, of which fewer samples are enough, whatever f routers say.
     pub fn forbids(&self, rule: Match) -> bool {
         Caution::forbids(self, rule)
+    }
+
+    /// Whether the rule would drop expected traffic that the calm does not show yet.
+    pub fn expects_packets_of(&self, rule: Match) -> bool {
+        expected::harmed_by(&self.expected, rule).is_some()
     }
 
     /// Whether it is a client's SYN. Those to ports with no connections are scans.

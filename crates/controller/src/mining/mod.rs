@@ -77,6 +77,8 @@ pub struct Finding {
     pub mining: Mining,
     /// Those of its rules that the flood surely matches.
     pub shown: Vec<Match>,
+    /// The fixed rules that would drop its expected traffic.
+    pub against_expected: Vec<Match>,
     pub shows_a_flood: bool,
     /// Whether the rules surely match nine tenths of the flood, and whether they surely do not. With few samples, neither.
     pub is_enough: bool,
@@ -160,15 +162,22 @@ impl Job {
             mining.rules.retain(|&own| own != rule);
             mining.stopped.extend(fixed.contains(&rule).then_some(rule));
         }
+        mining.alternates |= mining.idle.iter().any(|&rule| traffic.needs(rule));
         // A pause says nothing of which vector comes next.
         if traffic.shows_a_flood() {
-            mining.idle = self.memory.sightings.absent().filter(|_| self.hold.is_some()).collect();
+            mining.idle = self
+                .memory
+                .sightings
+                .absent()
+                .filter(|_| self.hold.is_some() && !mining.alternates)
+                .collect();
         }
         mining.unheard = headers.unheard.as_ref().and_then(|groups| groups.first().cloned());
         let all = [&all[..], &self.ordered].concat();
         Some(Finding {
             shown: mining.rules.iter().copied().filter(|&rule| traffic.needs(rule)).collect(),
             mining,
+            against_expected: self.against_expected(&traffic),
             shows_a_flood: traffic.shows_a_flood(),
             is_enough: traffic.is_covered_by(&all) && (!is_nearby || headers.is_calm_heard()),
             // With no rule at all, even a few samples show that.
@@ -176,14 +185,20 @@ impl Job {
         })
     }
 
+    fn against_expected(&self, traffic: &Traffic) -> Vec<Match> {
+        self.fixed.iter().copied().filter(|&rule| traffic.expects_packets_of(rule)).collect()
+    }
+
     /// Where routers hide what they drop, a rule that matches both the flood and a service leaves only the calm to be seen.
     fn without_harmful(&self, mut mining: Mining, traffic: &Traffic) -> Option<Finding> {
         let before = mining.clone();
         mining.rules.retain(|&rule| !traffic.forbids(rule));
         mining.withheld.extend(self.fixed.iter().filter(|&&rule| traffic.objects_to(rule, true)));
-        (mining != before).then_some(Finding {
+        let against_expected = self.against_expected(traffic);
+        (mining != before || !against_expected.is_empty()).then_some(Finding {
             mining,
             shown: Vec::new(),
+            against_expected,
             shows_a_flood: false,
             is_enough: false,
             falls_short: false,

@@ -27,7 +27,6 @@ impl Plan {
                 self.mining.forget(victim);
             }
             self.trials.on_victim(victim, state, filtered, self.effects.now.mono);
-            self.trials.fragments.set(victim, filtered, self.planner.rules(), self.effects.now.mono);
             let is_missed = |own: &&AttackState| {
                 !flowspec::cover(&own.vectors, &own.source_ports, false).missed.is_empty()
             };
@@ -62,9 +61,6 @@ impl Plan {
             self.planner.edit_mining(&victim, |mining| (mining.stopped, mining.idle) = Default::default());
         }
         self.lend_signatures();
-        for victim in std::iter::from_fn(|| self.trials.fragments.next_cleared()).take(VICTIMS_AT_ONCE) {
-            self.planner.edit_mining(&victim, |mining| mining.takes_all_fragments = true);
-        }
         // While the cluster cannot be heard, nothing is known of any flood.
         for victim in self.mining.take_overdue(now, VICTIMS_AT_ONCE) {
             let is_heard = self.stage == Stage::Current && self.planner.holds.is_running(&victim.region);
@@ -134,11 +130,13 @@ impl Plan {
         if let Some(finding) = finding {
             // What a shortfall has put in force stays, since it may be hiding the flood.
             let is_mended = finding.is_enough && !self.has_other_action(&victim);
+            let lacks_diversion = self.planner.lacks_diversion(&victim);
             self.planner.edit_mining(&victim, |mining| {
                 let falls_short = has_lasted || (mining.falls_short && !is_mended);
-                *mining =
-                    Mining { falls_short, takes_all_fragments: mining.takes_all_fragments, ..finding.mining };
+                let was_undiverted = mining.was_undiverted || (mining.falls_short && lacks_diversion);
+                *mining = Mining { falls_short, was_undiverted, ..finding.mining };
             });
+            finding.against_expected.into_iter().for_each(|rule| self.planner.spare_victim(rule, victim.net));
         }
         self.trials.on_read(&victim, &[fixed, mined].concat(), &memory.calm);
         self.schedule_mining([&victim]);

@@ -131,11 +131,7 @@ impl Plan {
 
     /// The cluster's prefix list: the rows that the policies' customers need, and the prefixes of all.
     pub fn on_prefixes(&mut self, prefixes: Vec<Listed>, rows: Rows) {
-        let is_first = self.rules().merge_limits.rows.is_none();
         self.planner.set_rows(rows);
-        if is_first {
-            self.schedule_all_mining();
-        }
         let customers = self.rules().policies.select(prefixes, &self.customers);
         if customers != self.customers {
             let mut rules = self.rules().clone();

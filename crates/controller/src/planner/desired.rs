@@ -294,6 +294,13 @@ impl Tables {
         self.outputs.values().any(|output| what(&output.table))
     }
 
+    /// Whether `source` asks for a diversion, and no budget has a place for any.
+    pub fn lacks_diversion(&self, source: &Source) -> bool {
+        let requests = self.requests.get(source).into_iter().flatten();
+        let diversions = requests.filter(|own| own.action() == Action::Divert);
+        diversions.map(Request::is_granted).max() == Some(false)
+    }
+
     /// The prefixes of the Flowspec rules that `source` asks for in vain.
     pub fn unfiltered(&self, source: &Source) -> BTreeSet<IpNet> {
         let queued =

@@ -7,7 +7,7 @@ use floodwatch_mining::spares_ordinary;
 use floodwatch_model::flowspec::{self, Match};
 
 use super::Planner;
-use super::request::Reason;
+use super::request::{Reason, Source};
 use super::steps::Need;
 use crate::rules::Policy;
 use crate::state::{AttackState, Mining, Victim};
@@ -43,7 +43,6 @@ impl Filtering {
                 },
             }
         });
-        cover.matches.extend((policy.adaptive && mining.takes_all_fragments).then(flowspec::udp_fragments));
         if !policy.is_reached_by(attack.trimmed_peak) {
             cover.matches.extend(&narrow);
         }
@@ -67,6 +66,10 @@ impl Filtering {
 }
 
 impl Planner {
+    pub fn lacks_diversion(&self, victim: &Victim) -> bool {
+        self.tables.lacks_diversion(&Source::Victim(victim.clone()))
+    }
+
     pub fn edit_mining(&mut self, victim: &Victim, change: impl FnOnce(&mut Mining)) {
         let Some(known) = self.victims.get(victim).map(|state| &state.latest.mining) else { return };
         let mut mining = known.clone();

@@ -46,6 +46,13 @@ impl Planner {
         self.reconsider(affected, "it matches the own traffic of an address that has no flood");
     }
 
+    /// The same for a victim, whether or not such a rule covers it yet.
+    pub fn spare_victim(&mut self, filter: Match, prefix: IpNet) {
+        if !self.rules.merge_limits.spared.contains(&(filter, prefix)) {
+            self.spare(Target { prefix, filter: Some(filter) }, [prefix].into());
+        }
+    }
+
     /// What seemed to be the host's own traffic has turned out to be a flood.
     pub fn stop_sparing(&mut self, filter: Match, host: IpNet) {
         if self.rules.merge_limits.spared.remove(&(filter, host)) {

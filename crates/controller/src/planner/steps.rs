@@ -125,7 +125,11 @@ impl<'a> Case<'a> {
     }
 
     pub fn in_doubt(self) -> InDoubt {
-        self.rules.in_doubt(self.flowspec_policies())
+        if self.attack.mining.was_undiverted {
+            InDoubt::Drop
+        } else {
+            self.rules.in_doubt(self.flowspec_policies())
+        }
     }
 
     /// Whether a person has approved bold rules on the calm that is heard, knowing that some is not.

@@ -18,12 +18,16 @@ pub struct Mining {
     pub stopped: BTreeSet<Match>,
     /// The fixed rules that would drop the victim's own traffic.
     pub withheld: BTreeSet<Match>,
-    /// Whether its customer is known to get no UDP fragments, so that a fixed rule can take the short ones too.
+    /// Whether its rules fell short and its diversion found no place. Doubt then spares nothing for the rest of the
+    /// attack, or one liar could leave the victim with neither a rule nor a route.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub takes_all_fragments: bool,
+    pub was_undiverted: bool,
     /// The rules whose packets are gone while the flood goes on with others. They are the first to give up their places.
     #[serde(skip)]
     pub idle: BTreeSet<Match>,
+    /// Whether an idle rule's packets have returned. No rule is idle after that, or the flood could make them flap.
+    #[serde(skip)]
+    pub alternates: bool,
     /// How many vectors and ports the attack had when its samples were last read.
     pub vectors_read: usize,
     /// Whether its samples are overdue.

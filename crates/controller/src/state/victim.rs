@@ -205,11 +205,9 @@ impl AttackState {
         self.id == other.id && self.began_ms == other.began_ms
     }
 
-    /// Those that spare ordinary traffic, or that of its customer. Some may be withheld, or have stopped.
+    /// Those that spare ordinary traffic. Some may be withheld, or have stopped.
     pub fn fixed_rules(&self) -> BTreeSet<Match> {
-        let mut rules = flowspec::cover(&self.vectors, &self.source_ports, false).matches;
-        rules.extend(self.mining.takes_all_fragments.then(flowspec::udp_fragments));
-        rules
+        flowspec::cover(&self.vectors, &self.source_ports, false).matches
     }
 
     /// Whether it keeps nothing once it has ended.

@@ -92,6 +92,38 @@ fn a_service_that_enters_only_by_routers_that_export_no_ports_withholds_a_fixed_
 }
 
 #[test]
+fn a_liar_that_swells_its_calm_makes_no_service_of_ordinary_packets_without_ports() {
+    let quic = |r: &mut SmallRng| udp(high(r), 443, 1_250);
+    let victim = |r: &mut SmallRng| if r.random_bool(0.2) { quic(r) } else { WEB(r) };
+    for ref mut random in seeds(3) {
+        for liar in 0..4 {
+            let mut samples = Network::SMALL.sample(&ntp, Some(&victim), random);
+            // Where ports are exported it swells the other traffic, and elsewhere the packets that may match.
+            let swollen = samples.routers[liar].calm.iter_mut();
+            swollen.filter(|own| (own.length == 1_250) == (liar < 2)).for_each(|own| own.weight *= 100.0);
+            for own in samples.routers[..2].iter_mut().flat_map(|router| &mut router.calm) {
+                (own.source_port, own.destination_port, own.guesses) = (0, 0, Sample::UNSURE_PORTS);
+            }
+            assert!(!seen(&samples, &ntp, Drop, random).objects_to(ntp_rule(), true), "router {liar}");
+        }
+    }
+}
+
+#[test]
+fn expected_syns_are_taken_to_be_ordinary_ones_and_leave_the_rule_for_bare_syns() {
+    let random = &mut SmallRng::seed_from_u64(0);
+    let samples = Network::SMALL.sample(&bare_syn, Some(WEB), random);
+    let mut headers = headers_of([named(&samples, &bare_syn, random)]);
+    for group in headers.groups.values_mut() {
+        group.calm.retain(|own| own.tcp_flags != Some(SYN));
+    }
+    headers.expected = vec!["tcp syn to port 443".parse().unwrap()];
+    let seen = Traffic::new(&headers, &[], Drop);
+    let longer = Match { shorter_than: Some(100), ..bare_syns(false) };
+    assert_eq!([bare_syns(false), longer].map(|rule| seen.forbids(rule)), [false, true]);
+}
+
+#[test]
 fn a_syn_inside_a_connections_record_may_be_bare_unless_lone_syns_show_the_clients_lengths() {
     for ref mut random in seeds(3) {
         for (lone_share, in_doubt, stands) in [(0.0, Drop, true), (0.0, Divert, false), (0.1, Divert, true)] {

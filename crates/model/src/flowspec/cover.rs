@@ -61,7 +61,7 @@ pub fn has_fixed_lengths(rule: Match) -> bool {
 }
 
 /// Whether its answers can be too long for one packet.
-pub fn is_fragmented(vector: Vector) -> bool {
+pub(super) fn is_fragmented(vector: Vector) -> bool {
     use Vector::{Chargen, Cldap, Dns, Fragment, Mdns, Reflection, Snmp, WsDiscovery};
     matches!(vector, Fragment | Reflection | Chargen | Cldap | Dns | Mdns | Snmp | WsDiscovery)
 }
@@ -112,7 +112,7 @@ fn udp_from(port: u16) -> Match {
 }
 
 /// All but the first.
-pub fn udp_fragments() -> Match {
+fn udp_fragments() -> Match {
     Match { fragment: true, ..all(Protocol::Udp) }
 }
 

@@ -11,8 +11,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 pub use self::cover::{
-    Cover, LONGEST_DNS, LONGEST_LATER_FRAGMENT, LONGEST_NTP, bare_syns, cover, has_fixed_lengths,
-    is_fragmented, is_spare, udp_fragments,
+    Cover, LONGEST_DNS, LONGEST_LATER_FRAGMENT, LONGEST_NTP, bare_syns, cover, has_fixed_lengths, is_spare,
 };
 pub use self::reach::packets_of;
 pub use self::values::{FlagTest, Ports, Protocol, TcpFlags};

@@ -148,17 +148,17 @@ fn the_rules_of_a_victims_ended_attacks_give_way_to_any_open_attacks() {
 }
 
 #[test]
-fn a_vector_that_has_stopped_gives_its_place_to_the_next_but_a_pause_frees_none() {
+fn a_vector_that_has_stopped_gives_its_place_to_the_next_but_not_in_a_pause_or_once_one_has_returned() {
     let mut rig = Rig::new("max_rules = 1\n[[policy]]\naction = 'flowspec'\nadaptive = true");
     let id = rig.begin_with("r0", HOST, |began| began.vectors = vec![Vector::Ntp]);
     play(&mut rig, 3_000, &[NTP]);
     add_vector(&mut rig, &id, Vector::Icmp);
-    for (flood, rule) in [(&[LONG_PING][..], PINGS_RULE), (&[NTP], NTP_RULE), (&[NTP, LONG_PING], NTP_RULE)] {
-        play(&mut rig, 1_000, flood);
-        rig.has(&[rule]);
-        play(&mut rig, 1_000, &[]);
-        rig.has(&[rule]);
-        assert_eq!(rig.reasons(Queued).len(), flood.len() - 1);
+    for (flood, queued) in [(&[LONG_PING][..], 0), (&[NTP], 1), (&[LONG_PING], 1), (&[NTP, LONG_PING], 1)] {
+        for flood in [flood, &[]] {
+            play(&mut rig, 1_000, flood);
+            rig.has(&[PINGS_RULE]);
+        }
+        assert_eq!(rig.reasons(Queued).len(), queued);
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use floodwatch_mining::spares_ordinary;
 use floodwatch_model::attack::{AttackId, Vector};
-use floodwatch_model::flowspec::udp_fragments;
+use floodwatch_model::expected::Signature;
 use floodwatch_model::header::{AttackHeaders, GroupHeaders, Header};
 use floodwatch_model::mitigation::DiversionState::{Proposed, Refused};
 use floodwatch_model::mitigation::{Action, OrderKind};
@@ -23,7 +23,6 @@ use rand::{Rng, SeedableRng};
 use super::rig::{Rig, STEP, net};
 use crate::event::Target;
 use crate::mining::{Outcome, Reach};
-use crate::plan::trials::Purpose;
 
 /// Each region has one cell of four routers, of which one may lie.
 const REGIONS: [&str; 3] = ["r0", "r1", "r2"];
@@ -133,6 +132,7 @@ struct Scene {
     /// Calm traffic that one router makes up.
     lies: Vec<Stream>,
     floods: BTreeMap<AttackId, Stream>,
+    expected: Vec<(IpNet, Signature)>,
     /// The chance that a region's collector gives no answer, and one that never does.
     loss: f64,
     dead: Option<usize>,
@@ -140,8 +140,6 @@ struct Scene {
     fewest_routers: usize,
     /// The victims for which one answer has had every region's calm.
     heard: BTreeSet<IpNet>,
-    /// The same for the rows of the prefix list that were searched for fragments.
-    heard_rows: BTreeSet<IpNet>,
 }
 
 impl Scene {
@@ -149,7 +147,7 @@ impl Scene {
         let mut rig = Rig::new(&format!("max_rules = {budget}\n[[policy]]\naction = 'flowspec'\n{policy}"));
         rig.checks_invariants = false;
         rig.list(&[("10.0.0.0/16", "cable"), (INNER, "shop"), ("10.1.0.0/16", "hosting")]);
-        let (services, lies, floods, heard, heard_rows) = Default::default();
+        let (services, lies, floods, heard) = Default::default();
         let rng = SmallRng::seed_from_u64(seed);
         Self {
             rig,
@@ -158,12 +156,12 @@ impl Scene {
             services,
             lies,
             floods,
+            expected: Vec::new(),
             loss: 0.0,
             dead: None,
             hides_drops: false,
             fewest_routers: 2,
             heard,
-            heard_rows,
         }
     }
 
@@ -238,6 +236,7 @@ impl Scene {
             Reach::Nearby => self.calm(flood.to, |own| own == region),
             Reach::Everywhere => self.calm(flood.to, |_| true),
         };
+        answer.expected.extend(self.expected.iter().filter(|row| row.0 == flood.to).map(|row| row.1));
         self.heard.extend(answer.is_calm_heard().then_some(flood.to));
         let others = Vec::from_iter(self.services.iter().filter(|it| flood.to.contains(&it.to)).cloned());
         for stream in others.iter().chain([&flood]) {
@@ -262,7 +261,7 @@ impl Scene {
             }
             if let Some(trial) = self.rig.plan.start_trial() {
                 let mut answer = self.calm(trial.prefix, |_| true);
-                for own in answer.groups.values_mut().filter(|_| trial.purpose != Purpose::CountRow) {
+                for own in answer.groups.values_mut() {
                     let mut found = BTreeMap::<_, Header>::new();
                     for &header in own.calm.iter().filter(|it| it.passes(trial.filter) != Some(false)) {
                         found
@@ -273,20 +272,12 @@ impl Scene {
                     answer.crowded |= found.len() >= ROOM;
                     own.calm = found.into_values().take(ROOM).collect();
                 }
-                if trial.purpose == Purpose::SearchRow && answer.is_calm_heard() {
-                    self.heard_rows.insert(trial.prefix);
-                }
                 self.rig.plan.on_trial(&trial, &answer);
             }
             self.rig.leap(STEP);
             for &Target { prefix, filter } in self.rig.in_force.keys() {
                 let is_bold = filter.is_some_and(|filter| !spares_ordinary(filter, false));
-                let is_row_heard = filter == Some(udp_fragments())
-                    && self.heard_rows.iter().any(|row| row.contains(&prefix));
-                assert!(
-                    !is_bold || is_row_heard || self.heard.contains(&prefix),
-                    "{filter:?} on {prefix} did not wait"
-                );
+                assert!(!is_bold || self.heard.contains(&prefix), "{filter:?} on {prefix} did not wait");
             }
         }
     }
@@ -409,31 +400,69 @@ fn a_person_can_have_bold_rules_mined_while_a_region_stays_silent_and_they_yield
 }
 
 #[test]
-fn short_fragments_are_dropped_only_for_a_customer_that_is_well_sampled_and_has_shown_none() {
-    let (victim, neighbour) = (net("10.1.200.9"), net("10.1.7.7"));
-    for (policy, others, dead, lost) in [
-        (ADAPTIVE, &[Kind::Web][..], None, 1.0),
-        ("", &[Kind::Web], None, 0.0),
-        (ADAPTIVE, &[Kind::Game], None, 0.0),
-        (ADAPTIVE, &[Kind::Web, Kind::Tunnel], None, 0.0),
-        (ADAPTIVE, &[Kind::Web], Some(1), 0.0),
-    ] {
-        let mut scene = Scene::new(1, policy, 100, 2);
-        let stream = |kind, to| Stream {
-            kind,
-            to,
-            routers: if kind == Kind::Tunnel { vec![5] } else { routers_of(0) },
+fn a_tunnel_that_begins_during_a_flood_of_long_answers_keeps_its_short_fragments() {
+    let (mut scene, victim) = (Scene::new(1, ADAPTIVE, 100, 1), net("10.1.200.9"));
+    let stream = |kind| Stream { kind, to: victim, routers: routers_of(0), weight: 1 };
+    scene.services.push(stream(Kind::Web));
+    scene.flood(Kind::Reflection, victim, 0);
+    scene.play(2);
+    assert_eq!((scene.dropped_share(&stream(Kind::Tunnel)), scene.rig.in_force.len()), (0.0, 2));
+}
+
+#[test]
+fn a_service_that_a_carpets_hosts_share_is_spared_although_each_has_few_samples_of_it() {
+    // Many hosts crowd a trial's answer, so that the carpet is tried in parts.
+    for (hosts, routers) in [(2, 4), (20, 4), (12, 2)] {
+        let mut scene = Scene::new(1, "", 100, 1);
+        let polls = |host| Stream {
+            kind: Kind::Strays,
+            to: net(&format!("10.1.200.{}", 12 * host)),
+            routers: Vec::from_iter(0..routers),
             weight: 1,
         };
-        (scene.services, scene.dead) = (others.iter().map(|&kind| stream(kind, neighbour)).collect(), dead);
-        scene.flood(Kind::Reflection, victim, 0);
-        scene.play(2);
-        scene.rig.restart();
-        assert_eq!(
-            scene.dropped_share(&stream(Kind::Tunnel, victim)),
-            lost,
-            "{policy}, {others:?}, {dead:?}"
-        );
+        scene.services.extend((0..hosts).map(polls));
+        scene.flood(Kind::Reflection, net("10.1.200.0/24"), 0);
+        scene.play(3);
+        assert_eq!(scene.dropped_share(&polls(0)), 0.0, "{hosts} hosts");
+    }
+}
+
+#[test]
+fn a_liars_veto_is_overruled_for_good_only_where_the_diversion_finds_no_place() {
+    for policy in ["", ADAPTIVE] {
+        let mut scene = Scene::new(1, DIVERT, 100, 1);
+        scene.rig.reload(&format!("max_routes = 2\n[[policy]]\naction = 'flowspec'\n{DIVERT}\n{policy}"));
+        let mut floods = Vec::new();
+        for to in (0..6).map(|block| net(&format!("10.1.{}.9", 16 * block))) {
+            scene.lies.push(Stream { kind: Kind::Polls, to, routers: vec![0], weight: 1 });
+            let id = scene.flood(Kind::Reflection, to, 0);
+            floods.push(scene.floods[&id].clone());
+        }
+        scene.play(8);
+        let withdrawals = scene.rig.count("unfilter");
+        for step in [Rig::settle, Rig::restart] {
+            step(&mut scene.rig);
+            scene.play(8);
+            for flood in &floods {
+                assert_ne!(scene.dropped_share(flood) == 1.0, scene.is_diverted(flood.to), "{policy}");
+            }
+        }
+        assert_eq!(scene.rig.count("unfilter"), withdrawals, "{policy}");
+    }
+}
+
+#[test]
+fn a_merged_rule_leaves_out_a_victim_whose_expected_traffic_it_matches() {
+    let mut scene = Scene::new(1, ADAPTIVE, 12, 1);
+    let host = |place| net(&format!("10.1.200.{place}"));
+    scene.expected.push((host(1), "udp from port 161 to port 40161".parse().unwrap()));
+    let attacks = Vec::from_iter((0..16).map(|place| scene.flood(Kind::Reflection, host(place), 0)));
+    let polls = Stream { kind: Kind::Polls, to: host(1), routers: vec![], weight: 1 };
+    let flood = scene.floods[&attacks[15]].clone();
+    for step in [Rig::settle, Rig::restart] {
+        step(&mut scene.rig);
+        scene.play(4);
+        assert_eq!([&polls, &flood].map(|stream| scene.dropped_share(stream)), [0.0, 1.0]);
     }
 }
 

@@ -14,7 +14,7 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 
 use crate::rules::{around_both, halves};
 
-pub const RETRY_AFTER: Duration = Duration::from_secs(2);
+const RETRY_AFTER: Duration = Duration::from_secs(2);
 
 /// One question to the cluster: at which addresses does calm traffic have this match?
 pub struct Trial {
@@ -32,10 +32,6 @@ pub enum Purpose {
     First,
     /// A merged rule has passed, but a service may have begun under it since.
     Repeat,
-    /// Does a row of the prefix list have enough calm samples of any kind?
-    CountRow,
-    /// Does any of them have the match?
-    SearchRow,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -50,18 +46,11 @@ struct Waiting {
 pub struct Docket(BTreeMap<(Match, IpNet), Waiting>);
 
 impl Trial {
-    pub fn of_row(filter: Match, prefix: IpNet, purpose: Purpose) -> Self {
-        Self { filter, prefix, purpose, areas: Vec::new() }
-    }
-
     /// A header from each router for each address whose calm traffic the rule matches.
     pub async fn run(&self, client: &Client) -> Option<AttackHeaders> {
-        let mut path = format!("/v1/calm?prefix={}", self.prefix);
-        if self.purpose != Purpose::CountRow {
-            let words = Rule { filter: self.filter, rate_bps: None }.to_string();
-            path += &format!("&rule={}", utf8_percent_encode(&words, NON_ALPHANUMERIC));
-        }
-        client.fetch(&path).await.ok()
+        let words = Rule { filter: self.filter, rate_bps: None }.to_string();
+        let rule = utf8_percent_encode(&words, NON_ALPHANUMERIC);
+        client.fetch(&format!("/v1/calm?prefix={}&rule={rule}", self.prefix)).await.ok()
     }
 
     pub fn is_about(&self, host: IpNet) -> bool {

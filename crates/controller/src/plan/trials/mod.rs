@@ -11,7 +11,6 @@
 //! A merged rule covers addresses that nobody reads, so it is tried again for as long as it stands.
 
 mod docket;
-mod fragments;
 mod sights;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,10 +24,9 @@ use floodwatch_model::time::{Mono, UnixMs};
 use foldhash::HashMap;
 use ipnet::IpNet;
 
-use self::docket::Docket;
-pub use self::docket::{Purpose, Trial};
-use self::fragments::Fragments;
-use self::sights::{Sight, sights};
+pub use self::docket::Trial;
+use self::docket::{Docket, Purpose};
+use self::sights::{Samples, sights};
 use super::Plan;
 use crate::event::Target;
 use crate::mining::KnownCalm;
@@ -51,7 +49,6 @@ pub struct Trials {
     services: BTreeMap<IpNet, BTreeMap<Match, UnixMs>>,
     /// Those of them whose attacks have changed since they were last judged.
     unjudged: BTreeSet<IpNet>,
-    pub fragments: Fragments,
     next_at: Mono,
     repeat_at: Mono,
 }
@@ -135,32 +132,31 @@ impl Plan {
         self.follow_merged_rules();
         self.withhold_unread();
         self.judge_services();
-        let Trials { docket, merged, own, fragments, .. } = &mut self.trials;
-        let trial = docket.next(now, |filter, area| {
+        let Trials { docket, merged, own, .. } = &mut self.trials;
+        docket.next(now, |filter, area| {
             let inside = merged.range((filter, area)..).next();
             let has_it = |victim| own.get(victim).is_some_and(|own| own.known.contains(&filter));
             inside.is_some_and(|(own, prefix)| *own == filter && area.contains(prefix))
                 || around(merged, filter, area).next().is_some()
                 || self.planner.victims().overlapping(area).any(has_it)
-        });
-        trial.or_else(|| fragments.next(now))
+        })
     }
 
     /// What an answer shows counts at once, even if it lacks some groups.
     pub fn on_trial(&mut self, trial: &Trial, answer: &AttackHeaders) {
-        if matches!(trial.purpose, Purpose::CountRow | Purpose::SearchRow) {
-            return self.trials.fragments.on_answer(trial, answer, self.effects.now.mono);
-        }
         self.trials.docket.on_answer(trial, answer, self.effects.now.mono);
         let (filter, mut doubtful) = (trial.filter, BTreeMap::<_, BTreeSet<_>>::new());
+        let mut opposed = BTreeMap::<Victim, Samples>::new();
         for (host, sight) in sights(answer).into_iter().filter(|&(host, _)| trial.is_about(host)) {
             if self.is_flood(host, filter, sight.sure_since.unwrap_or(sight.since)) {
                 continue;
             }
             // By then a campaign has left stray samples at many addresses, from floods too thin to be named.
-            let is_well_sampled = |in_doubt| sight.objections(in_doubt) >= fewest_objections(true);
+            let is_well_sampled = |in_doubt| sight.samples.objections(in_doubt) >= fewest_objections(true);
             if trial.purpose == Purpose::First {
-                self.hasten_reads(host, filter, &sight);
+                for victim in self.planner.victims().overlapping(host) {
+                    opposed.entry(victim.clone()).or_default().add(&sight.samples);
+                }
             } else if !is_well_sampled(InDoubt::Divert) {
                 continue;
             }
@@ -180,6 +176,7 @@ impl Plan {
                     .for_each(|rule| _ = doubtful.entry((rule, in_doubt)).or_default().insert(host));
             }
         }
+        opposed.iter().for_each(|(victim, samples)| self.hasten_read(victim, trial, samples));
         let mut spared = self.judge_services();
         for ((rule, in_doubt), hosts) in doubtful {
             let hosts = BTreeSet::from_iter(self.planner.admit_doubtful(rule, hosts, in_doubt, spared));
@@ -269,21 +266,21 @@ impl Plan {
         self.asking(host, filter).any(|attack| attack.began_ms <= since + TIME_TO_NAME)
     }
 
-    /// For the victims whose own rule has so many objections that a read may take it away.
-    fn hasten_reads(&mut self, host: IpNet, filter: Match, sight: &Sight) {
-        for victim in Vec::from_iter(self.planner.victims().overlapping(host).cloned()) {
-            let own = self.trials.own.get_mut(&victim).filter(|own| own.known.contains(&filter));
-            let Some((own, VictimState { latest: attack, .. })) =
-                own.zip(self.planner.victims().get(&victim))
-            else {
-                continue;
-            };
-            let in_doubt = Case { victim: &victim, attack, rules: self.planner.rules() }.in_doubt();
-            if sight.objections(in_doubt) >= fewest_objections(attack.fixed_rules().contains(&filter)) {
-                let opposed = sight.groups.iter().map(|&group| (filter, group.clone()));
-                own.suspected.extend(opposed.filter(|it| !own.weighed.contains(it)));
-                self.schedule_mining([&victim]);
-            }
+    /// If the victim's own rule has so many objections, at all of its addresses together, that a read may take it away.
+    fn hasten_read(&mut self, victim: &Victim, &Trial { filter, prefix, .. }: &Trial, samples: &Samples) {
+        let own = self.trials.own.get_mut(victim).filter(|own| own.known.contains(&filter));
+        let Some((own, VictimState { latest: attack, .. })) = own.zip(self.planner.victims().get(victim))
+        else {
+            return;
+        };
+        let in_doubt = Case { victim, attack, rules: self.planner.rules() }.in_doubt();
+        // A carpet that is tried in parts may have the rest of them in the other parts.
+        let is_whole = prefix.contains(&victim.net);
+        let fewest = if is_whole { fewest_objections(attack.fixed_rules().contains(&filter)) } else { 1 };
+        if samples.objections(in_doubt) >= fewest {
+            let opposed = samples.groups().map(|group| (filter, group.clone()));
+            own.suspected.extend(opposed.filter(|it| !own.weighed.contains(it)));
+            self.schedule_mining([victim]);
         }
     }
 }

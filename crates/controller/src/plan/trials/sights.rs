@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use floodwatch_mining::InDoubt;
 use floodwatch_model::header::AttackHeaders;
+use floodwatch_model::names::VantageId;
 use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 
@@ -13,17 +14,33 @@ pub struct Sight<'a> {
     pub sure_since: Option<UnixMs>,
     /// Some router has had it since then.
     pub since: UnixMs,
-    /// Those that show it.
-    pub groups: Vec<&'a String>,
-    samples: usize,
-    /// Without the f routers of each group that have most.
-    sure_samples: usize,
+    pub samples: Samples<'a>,
 }
 
-impl Sight<'_> {
-    /// The samples that count against a rule.
+/// For each group that shows some: its f, and how many each router has.
+#[derive(Default)]
+pub struct Samples<'a>(BTreeMap<&'a String, (usize, BTreeMap<VantageId, usize>)>);
+
+impl<'a> Samples<'a> {
+    pub fn add(&mut self, other: &Self) {
+        for (&group, (liars, routers)) in &other.0 {
+            let (_, sums) = self.0.entry(group).or_insert((*liars, BTreeMap::new()));
+            routers.iter().for_each(|(&router, count)| *sums.entry(router).or_default() += count);
+        }
+    }
+
+    pub fn groups(&self) -> impl Iterator<Item = &'a String> {
+        self.0.keys().copied()
+    }
+
+    /// Those that count against a rule. Unless doubt diverts, the f routers of each group that have most are left out.
     pub fn objections(&self, in_doubt: InDoubt) -> usize {
-        if in_doubt == InDoubt::Divert { self.samples } else { self.sure_samples }
+        let in_group = |(liars, routers): &(usize, BTreeMap<_, usize>)| {
+            let mut counts = Vec::from_iter(routers.values().copied());
+            counts.sort_unstable();
+            counts.iter().rev().skip(if in_doubt == InDoubt::Divert { 0 } else { *liars }).sum::<usize>()
+        };
+        self.0.values().map(in_group).sum()
     }
 }
 
@@ -36,15 +53,13 @@ pub fn sights(answer: &AttackHeaders) -> BTreeMap<IpNet, Sight<'_>> {
             hosts.entry(header.destination.into()).or_default().insert(header.vantage, at_router);
         }
         for (host, routers) in hosts {
-            let (mut dates, mut counts): (Vec<_>, Vec<_>) = routers.into_values().unzip();
+            let mut dates = Vec::from_iter(routers.values().map(|&(at, _)| at));
             dates.sort_unstable();
-            counts.sort_unstable();
             let sight = sights.entry(host).or_insert(Sight { since: dates[0], ..Sight::default() });
             sight.sure_since = sight.sure_since.into_iter().chain(dates.get(group.liars).copied()).min();
             sight.since = sight.since.min(dates[0]);
-            sight.groups.push(name);
-            sight.samples += counts.iter().sum::<usize>();
-            sight.sure_samples += counts.iter().rev().skip(group.liars).sum::<usize>();
+            let counts = routers.into_iter().map(|(router, (_, count))| (router, count));
+            sight.samples.0.insert(name, (group.liars, counts.collect()));
         }
     }
     sights
