@@ -60,7 +60,8 @@ impl<'a> Unsettled<'a> {
             let is_unweighed = |cell| {
                 let debts = touching.clone().filter(|it| it.cell.is_none_or(|own| own == cell));
                 let owed = debts.clone().map(Debt::period).reduce(Period::hull);
-                owed.is_some_and(|owed| self.needs(cell, debts) && !self.was_weighed(cell, owed))
+                let is_away = debts.clone().all(|it| it.is_away);
+                owed.is_some_and(|owed| self.needs(cell, debts) && !self.was_weighed(cell, owed, is_away))
             };
             let any_cell = self.own_cells().filter(|_| touching.clone().any(|it| it.cell.is_none()));
             let mut cells = touching.clone().filter_map(|it| it.cell).chain(any_cell);
@@ -96,7 +97,9 @@ impl<'a> Unsettled<'a> {
     }
 
     /// Whether the owners that owe nothing of the kind have, between them, watched the part of `owed` that was flooded.
-    fn was_weighed(&self, cell: CellId, owed: Period) -> bool {
+    /// A debtor whose senders are away cannot tell what they hold. An owner that hears them can: a gap between its
+    /// watches that it does not owe is in no ring.
+    fn was_weighed(&self, cell: CellId, owed: Period, is_away: bool) -> bool {
         let Case { recorded, senders, .. } = self.case;
         let wanted = owed.map(|date| date.clamp(self.flooded.from, self.flooded.until + DATING_ERROR));
         let owes_it = |owner: Owner| {
@@ -111,8 +114,12 @@ impl<'a> Unsettled<'a> {
             })
         };
         let others = recorded.context.folds().owners().of(cell).filter(|&(owner, _)| !owes_it(owner));
-        let watched = others.flat_map(|(_, watches)| watches.iter()).map(|it| it.period);
-        let mut watched = Vec::from_iter(watched.filter(|it| it.overlaps(wanted)));
+        let mut watched = Vec::new();
+        for (_, watches) in others {
+            let periods = watches.iter().map(|it| it.period);
+            if is_away { watched.extend(periods.reduce(Period::hull)) } else { watched.extend(periods) }
+        }
+        watched.retain(|it| it.overlaps(wanted));
         watched.sort();
         let goes_on = |until: UnixMs, next: &Period| {
             if next.from <= until + LEASE { until.max(next.until) } else { until }

@@ -187,7 +187,10 @@ impl Review<'_> {
                     && if has_successor { next.is_some() } else { self.has_heard_all(stretch) };
                 match self.handed_over_at(stretch) {
                     Some(at) => self.hand_over(stretch, at),
-                    None if ends => self.end(stretch),
+                    None if ends => match next.filter(|&next| self.may_be_one(stretch, &stretches[next])) {
+                        Some(next) => self.go_on(&stretch.with(&stretches[next])),
+                        None => self.end(stretch),
+                    },
                     None => self.go_on(stretch),
                 }
             } else if place >= unfinished || self.outcome.events.len() >= MAX_PAST_ATTACKS {
@@ -211,6 +214,14 @@ impl Review<'_> {
                 self.open(stretch);
             }
         }
+    }
+
+    /// Whether a replay has yet to show if the flood paused before the next. The open attack takes that in meanwhile, as it
+    /// does across a silence, so no rule waits, and orders about the attack go on counting.
+    fn may_be_one(&mut self, open: &Stretch, next: &Stretch) -> bool {
+        let case = self.case;
+        let is_replayed = |stretch| Unsettled::of(case, stretch).is_being_replayed();
+        case.victim.is_some() && !self.wait_while(is_replayed(open) && is_replayed(next))
     }
 
     fn is_fresh(&self, stretch: &Stretch) -> bool {

@@ -238,6 +238,12 @@ impl Stretch {
         self
     }
 
+    pub(super) fn with(&self, other: &Self) -> Self {
+        let mut both = self.clone();
+        both.join(other.clone());
+        both
+    }
+
     fn join(&mut self, other: Self) {
         let extent = &mut self.extent;
         extent.flooded = extent.flooded.hull(other.extent.flooded);

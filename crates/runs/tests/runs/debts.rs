@@ -114,6 +114,22 @@ fn an_end_waits_for_no_time_that_another_owner_has_watched_unless_that_owes_it_t
     }
 }
 
+#[test]
+fn an_end_waits_for_no_cut_off_owner_to_fill_a_hole_that_an_owner_in_touch_does_not_owe() {
+    for (is_away, owes_too, waits) in [(true, false, false), (true, true, true), (false, false, true)] {
+        let mut bench = flood_beside(debt(10..12, 5000..9000, is_away), 3);
+        bench.senders[JUDGE].outbox.owe(debt(10..12, 5000..15_000, is_away));
+        bench.until(16_500);
+        for watched_ms in [0..10_500, 14_000..15_000] {
+            bench.senders[0].outbox.watch(Watch::new(cell(0), period(watched_ms), 1));
+        }
+        let hole = debt(10..12, 10_500..14_000, false);
+        bench.senders[0].outbox.owe(if owes_too { hole } else { Debts::default() });
+        bench.until(20_000);
+        assert_eq!(is_open(&bench), waits, "{is_away} {owes_too}");
+    }
+}
+
 /// The flood began at 6 s, and was four times as large until 9 s.
 fn replay(bench: &mut Bench) {
     let id = bench.senders[JUDGE].ids.another_series().next_id();
@@ -220,4 +236,30 @@ fn a_replay_dates_a_flood_however_late_it_confirmed_it() {
     bench.senders[JUDGE].outbox.owe(Debts::default());
     bench.until(17_000);
     assert_eq!(bench.dates(HOST), [(6000, Some(13_000))]);
+}
+
+#[test]
+fn an_open_attack_takes_in_another_vector_after_a_gap_until_the_replay_says_whether_it_paused() {
+    use floodwatch_model::attack::Vector::Dns;
+
+    for (went_on, dates) in
+        [(true, &[(10_000, None)][..]), (false, &[(10_000, Some(13_000)), (24_000, None)])]
+    {
+        let mut bench = flood_beside(debt(10..12, 5000..9000, false), 3);
+        bench.until(24_000);
+        bench.senders[JUDGE].outbox.owe(debt(10..12, 13_000..24_000, false));
+        let next = Run { vectors: Dns.into(), ..bench.draft(JUDGE, 0, HOST, 1000) };
+        bench.put(next.clone());
+        bench.tick();
+        assert_eq!(bench.dates(HOST), [(10_000, None)]);
+        assert!(bench.attacks_on(HOST)[0].vectors.contains(&Dns));
+        bench.until(26_000);
+        if went_on {
+            let (id, from) = (bench.senders[JUDGE].ids.another_series().next_id(), date(13_000));
+            bench.put(Run { id, first_seen_at: from, confirmed_at: from, state: RunState::Unheard, ..next });
+        }
+        bench.senders[JUDGE].outbox.owe(Debts::default());
+        bench.until(28_000);
+        assert_eq!(bench.dates(HOST), dates);
+    }
 }
