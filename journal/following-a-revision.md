@@ -40,7 +40,7 @@ a slower fetch, and because a new judge has none of the claims that the old one 
 
 **Left open.** A cell of wholly new routers makes its region unknown until they have learned. Leaving such a cell out of the status would call a region clear on no evidence for part of it.
 Nor can they learn ahead of the revision: a collector that kept baselines for routers that it does not know would keep them for any forged address. And a link with no baseline cannot be called calm, since a flood may be all of its traffic.
-So that unknown is the true answer, and lasts as long as the learning. `limit_a_cell_of_new_routers_makes_its_region_unknown_until_they_have_learned` shows it.
+So that unknown is the true answer, and lasts as long as the learning. `known_bug_a_cell_of_new_routers_makes_its_region_unknown_until_they_have_learned` shows it.
 
 ## Maintenance
 

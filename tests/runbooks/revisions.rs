@@ -365,7 +365,7 @@ fn limit_collectors_that_have_no_key_of_a_restored_revision_need_their_files() {
 
 #[test]
 #[should_panic(expected = "it stays clear")]
-fn limit_a_cell_of_new_routers_makes_its_region_unknown_until_they_have_learned() {
+fn known_bug_a_cell_of_new_routers_makes_its_region_unknown_until_they_have_learned() {
     let network = Network::start("http");
     network.traffic.lock().unwrap().routers.extend(111..=116);
     network.write_roster(&[("c0", 101..=106), ("c1", 111..=116)]);

@@ -15,7 +15,7 @@ use crate::trace::play;
 /// VRF 0 is the default table. A VPN in VRF 9 uses the same address, and gets nine times as much.
 #[test]
 #[should_panic = "10.00 times the truth"]
-fn known_bug_a_flood_inside_a_vpn_is_booked_to_the_same_public_address() {
+fn limit_a_flood_inside_a_vpn_is_booked_to_the_same_public_address() {
     let record = |ms: u64| {
         let vrf = if ms.is_multiple_of(100) { 0 } else { 9 };
         flow(9, 1, &[number(34, 4, 100), number(234, 4, vrf), number(235, 4, vrf)])

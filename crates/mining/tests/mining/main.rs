@@ -315,7 +315,7 @@ fn no_router_is_overruled_to_cut_into_a_service_that_many_show() {
 
 #[test]
 #[should_panic(expected = "80% is dropped")]
-fn known_bug_the_ordinary_syns_in_a_flood_on_an_idle_victim_pass() {
+fn limit_the_ordinary_syns_in_a_flood_on_an_idle_victim_pass() {
     let mixed = |random: &mut SmallRng| {
         if random.random_ratio(1, 3) { perfect_syn(random) } else { bare_syn(random) }
     };

@@ -277,7 +277,7 @@ fn chance_does_not_part_the_services_of_a_site_that_begin_together() {
 
 #[test]
 #[should_panic = "too small"]
-fn limit_a_carpet_lacks_what_enters_through_the_cell_of_a_denser_one_around_it() {
+fn known_bug_a_carpet_lacks_what_enters_through_the_cell_of_a_denser_one_around_it() {
     let scene = scene(40.0).change(0.0, Change::Recell { routers: 4..8, cell: "second" });
     let inner = |pps| syn("10.1.2.0/25", pps).during(33.0..40.0);
     let traffic = [syn("10.1.2.0/24", 2e6).through(0..4), inner(6e5).through(0..4), inner(2e5).through(4..8)];
