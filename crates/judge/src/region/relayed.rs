@@ -48,6 +48,10 @@ impl RegionJudge {
         let left = Owning { is_handed_on: true, progress: old.owning.progress.clone(), ..Owning::default() };
         let saved = std::mem::take(&mut self.owning.saved);
         self.owning = Owning { is_handed_on: false, saved, ..std::mem::replace(&mut old.owning, left) };
+        // No time is owed from before there was anything to own.
+        if self.owning.owners.is_none() && !old.assignment.has_owners() {
+            self.owning.since = None;
+        }
         self.revise_owners();
     }
 
