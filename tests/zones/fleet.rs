@@ -264,6 +264,7 @@ pub fn column(rows: &Value, field: &str) -> String {
 impl Drop for Fleet {
     fn drop(&mut self) {
         self.running.clear();
+        self.links.iter().flatten().chain([&self.link_to_us]).for_each(|link| link.let_all_pass());
         let logs = fs::read_dir(&self.dir).unwrap().flatten().map(|entry| entry.path());
         for log in logs.filter(|path| path.extension().is_some_and(|it| it == "log") && thread::panicking()) {
             eprintln!("--- {}\n{}", log.display(), fs::read_to_string(&log).unwrap());

@@ -27,6 +27,15 @@ pub struct Link {
     pub has_held: AtomicBool,
 }
 
+impl Link {
+    /// A connection that is held keeps its threads and sockets until the test program ends.
+    pub fn let_all_pass(&self) {
+        for flag in [&self.is_cut, &self.is_slow, &self.is_uncopied, &self.holds_changes, &self.holds_moves] {
+            flag.store(false, Ordering::Relaxed);
+        }
+    }
+}
+
 /// Gives the address at which it stands in for `server`.
 pub fn start(server: SocketAddr, links: Vec<Arc<Link>>) -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
