@@ -323,13 +323,16 @@ fn floods_outlast_judges_that_could_not_write_and_then_restart() {
     }
 }
 
-fn widen_a_carpet_just_before_its_judges_return(from_s: f64, layouts: &[Layout]) {
+/// The wider carpet's start may be dated `early_s` earlier than any other date may.
+fn widen_a_carpet_just_before_its_judges_return(from_s: f64, layouts: &[Layout], early_s: f64) {
     let block = flood(Vector::Ntp, "10.7.4.0/24", 6e5).through(0..3).during(from_s..43.5);
     let wider = flood(Vector::Ntp, "10.7.4.0/22", 1.5e6).through(0..3).during(42.0..52.0);
     let scene = Scene::new(60.0).servers(1).with(block).with(wider);
     let scene = scene.fault(28.0..44.0, Fault::Kill(Servers(0..1))).checked_every(20);
     for outcome in layouts.iter().map(|&layout| scene.clone().layout(layout).run()) {
-        assert_dates(&outcome, "10.7.7.7", &[[42.0, 52.0]]);
+        let start_s =
+            outcome.flooded("10.7.7.7").first().map_or(42.0, |it| it.start.clamp(42.0 - early_s, 42.0));
+        assert_dates(&outcome, "10.7.7.7", &[[start_s, 52.0]]);
         // The known bug below leaves one short hole between the two attacks.
         let spans = outcome.flooded("10.7.4.4");
         let holes_s = spans.windows(2).map(|pair| pair[1].start - pair[0].end);
@@ -340,21 +343,27 @@ fn widen_a_carpet_just_before_its_judges_return(from_s: f64, layouts: &[Layout])
 
 #[test]
 fn a_replayed_carpet_is_recorded_though_it_widens_just_before_its_judges_return() {
-    widen_a_carpet_just_before_its_judges_return(WARM, &[Layout::Split]);
+    widen_a_carpet_just_before_its_judges_return(WARM, &[Layout::Split], 0.0);
+    // With the half second that all dates have, the known bug below gets a second.
+    widen_a_carpet_just_before_its_judges_return(WARM, &[Layout::Scattered, Layout::Lone], 0.5);
 }
 
 /// The live owner dates the wider carpet from the first samples that it hears, and an end never moves a start forward.
 #[test]
 #[should_panic = "dated 41."]
 fn known_bug_a_carpet_that_widens_just_before_its_judges_return_can_be_dated_a_second_early() {
-    widen_a_carpet_just_before_its_judges_return(WARM, &[Layout::Scattered, Layout::Lone]);
+    widen_a_carpet_just_before_its_judges_return(WARM, &[Layout::Scattered, Layout::Lone], 0.0);
 }
 
 /// The wider carpet's share is taken off all the time since the narrow one was last tested, which is up to 1.25 s.
 #[test]
 #[should_panic = "dated 37.04..41."]
 fn known_bug_a_carpet_can_be_dated_as_ended_a_second_before_it_widens() {
-    widen_a_carpet_just_before_its_judges_return(37.0, &[Layout::Split, Layout::Scattered, Layout::Lone]);
+    widen_a_carpet_just_before_its_judges_return(
+        37.0,
+        &[Layout::Split, Layout::Scattered, Layout::Lone],
+        0.0,
+    );
 }
 
 #[test]

@@ -248,16 +248,28 @@ fn a_range_across_the_edge_of_a_slash_16_is_held_against_one_limit() {
     }
 }
 
-/// A floor has a margin of only two deviations, so four fifths of it pass in a lucky window. A ceiling has more.
+/// The two sides of each edge lie in different rows.
+const PARTING_ROWS: [&str; 6] =
+    ["10.0.0.0/15", "10.2.0.0/15", "10.4.0.0/16", "10.0.0.0/8", "10.8.0.0/13", "2001:db9::/32"];
+
+/// The known bug below has SYNs at the shares that the surge has here.
 #[test]
 fn but_not_if_a_side_has_under_half_of_its_limit_or_another_row() {
     for (scene, (kind, shares)) in scenes(60.0)
         .flat_map(|it| [(SHORT_SYNS, [0.6, 0.3]), ((surge, 4e5), [0.8, 0.35])].map(|kind| (it.clone(), kind)))
     {
         across_edges(scene.clone().listing(wide_rows()), kind, shares).assert_victims([]);
-        let rows =
-            ["10.0.0.0/15", "10.2.0.0/15", "10.4.0.0/16", "10.0.0.0/8", "10.8.0.0/13", "2001:db9::/32"];
-        across_edges(scene.listing(rows.map(listing)), kind, [shares[0]; 2]).assert_victims([]);
+        across_edges(scene.listing(PARTING_ROWS.map(listing)), kind, [shares[0]; 2]).assert_victims([]);
+    }
+}
+
+/// Neither side is over its limit, and one has under half of it. About a third of the seeds name a side all the same.
+#[test]
+#[should_panic = "the victims are not"]
+fn known_bug_syns_at_four_fifths_of_their_floor_can_be_named() {
+    for scene in (1..=40).map(|seed| scene(60.0).seed(seed)) {
+        across_edges(scene.clone().listing(wide_rows()), SHORT_SYNS, [0.8, 0.35]).assert_victims([]);
+        across_edges(scene.listing(PARTING_ROWS.map(listing)), SHORT_SYNS, [0.8, 0.8]).assert_victims([]);
     }
 }
 
