@@ -205,9 +205,11 @@ fn pulses_in(run: &Run, period: Period) -> Option<Period> {
     (from < until).then_some(Period { from, until })
 }
 
-/// An owner that was only slow to confirm a flood dates it earlier than the one that began the attack.
+/// An owner that was only slow to confirm a flood dates it earlier than the one that began the attack. A replay is
+/// no such owner: it had the samples that the live one lacked.
 fn onset_error(run: &Run, from: UnixMs) -> Duration {
-    DATING_ERROR + run.confirmed_at.since(from).min(LONGEST_WINDOW)
+    let slowness = if is_replayed(run) { Duration::ZERO } else { run.confirmed_at.since(from) };
+    DATING_ERROR + slowness.min(LONGEST_WINDOW)
 }
 
 /// Whether a replay dates the flood clearly before that time. However late it confirmed the flood, it had the samples that

@@ -156,6 +156,29 @@ fn a_debt_is_listed_until_the_ledger_has_the_runs_of_its_replay() {
     assert_eq!((attack.began_ms, attack.first_began()), (date(6000), date(10_000)));
 }
 
+/// Behind flow caches every run is confirmed long after its start. A live owner that is so slow only dates it otherwise.
+#[test]
+fn what_a_replay_finds_before_an_ended_attack_is_recorded_however_late_it_was_confirmed() {
+    for (is_replayed, from_ms, is_news) in [(true, 6000, true), (true, 9500, false), (false, 6000, false)] {
+        let mut bench = flood_beside(Debts::default(), 3);
+        bench.until(25_000);
+        let run = bench.draft(JUDGE, 0, HOST, 1000);
+        let id = if is_replayed { bench.senders[JUDGE].ids.another_series().next_id() } else { run.id };
+        bench.put(Run {
+            id,
+            first_seen_at: date(from_ms),
+            confirmed_at: date(21_000),
+            last_seen_at: date(13_000),
+            state: RunState::Closed { calm: period(13_000..15_000) },
+            ..run
+        });
+        bench.until(30_000);
+        let mut dates = bench.dates(HOST);
+        dates.retain(|&it| it != (10_000, Some(13_000)));
+        assert_eq!(dates, Vec::from_iter(is_news.then_some((from_ms as i64, Some(10_000)))));
+    }
+}
+
 #[test]
 fn an_attack_never_reaches_back_into_the_time_of_another_customer() {
     let mut bench = Bench::new();
