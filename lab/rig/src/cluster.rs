@@ -239,7 +239,11 @@ impl Cluster {
                 Machine::Server(place) => &mut self.hosts[place],
                 Machine::Sender(place) => &mut self.hosts[self.deployment.servers + place],
             };
-            if host.program.is_some() && !(host.is_paused && host.inbox.len() >= SOCKET_ROOM) {
+            if host.is_paused && host.inbox.len() >= SOCKET_ROOM {
+                if matches!(letter.to, Machine::Sender(_)) {
+                    self.reader.on_overflow();
+                }
+            } else if host.program.is_some() {
                 host.inbox.push_back(letter);
                 has_delivered = true;
             }

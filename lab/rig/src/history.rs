@@ -30,6 +30,8 @@ pub struct History {
     pub reasons: BTreeMap<String, Span>,
     /// The times that any server lists as unwatched at the end.
     pub unwatched: Vec<Span>,
+    /// The times in which a paused sender's sockets were full, so that they dropped what came. Readers are not told these.
+    pub overflows: Vec<Span>,
     /// Each promise to readers that was broken, with the first case.
     pub broken: BTreeMap<&'static str, String>,
     pub until_s: f64,
@@ -225,6 +227,11 @@ impl Reader {
     fn on_unconfirmed(&mut self, victim: IpNet) {
         let now_s = self.history.until_s;
         extend(self.history.unconfirmed.entry(victim).or_default(), now_s..now_s, LISTING_GAP_S);
+    }
+
+    pub fn on_overflow(&mut self) {
+        let now_s = self.history.until_s;
+        extend(&mut self.history.overflows, now_s..now_s, LISTING_GAP_S);
     }
 
     fn on_broken(&mut self, promise: &'static str, region: &RegionName) {

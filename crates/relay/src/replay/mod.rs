@@ -108,7 +108,7 @@ impl Replay {
         mono(self.news_until + self.shadow_ms() + lease_ms())
     }
 
-    /// Behind flow caches, the live owner misses the floods of up to a timeout after a gap too.
+    /// Behind flow caches, the live owner can miss the floods of up to a timeout after a gap too.
     fn shadow_ms(&self) -> Ms {
         if self.lag_ms > GIVE_UP_AFTER_MS { self.lag_ms } else { 0 }
     }

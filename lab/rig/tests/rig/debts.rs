@@ -19,7 +19,7 @@ const DATE_ERROR_S: f64 = 1.0;
 struct Story {
     scene: Scene,
     pulses: Vec<(String, Span)>,
-    /// Whether every export reaches a ring and stays there.
+    /// Whether every export that a socket has room for reaches a ring and stays there.
     are_rings_whole: bool,
 }
 
@@ -93,7 +93,13 @@ fn breaches(seed: u64) -> Vec<String> {
             breaches.push(format!("{victim} in {span:.1?} is lost, beside {recorded:.1?}"));
         }
     }
-    breaches.extend((are_rings_whole && !unwatched.is_empty()).then(|| "a debt was never paid".to_string()));
+    let never_came = |time: &Span| {
+        let mut overflows = outcome.history.overflows.iter();
+        overflows.any(|it| it.start - DATE_ERROR_S < time.start && time.end < it.end + DATE_ERROR_S)
+    };
+    breaches.extend(
+        (are_rings_whole && !unwatched.iter().all(never_came)).then(|| "a debt was never paid".to_string()),
+    );
     let faults = &outcome.plot.faults;
     Vec::from_iter(
         breaches.iter().map(|it| format!("seed {seed}: {it}. Unwatched: {unwatched:.1?}. {faults:.1?}")),
@@ -114,29 +120,67 @@ fn floods_that_pass_within_a_caches_timeout_after_a_gap_are_recorded() {
     assert_eq!(breaches(12), [""; 0]);
 }
 
-/// The restored owner is cold while the flood passes.
 #[test]
-#[should_panic(expected = "it is lost")]
-fn known_bug_a_cached_flood_in_the_first_16_s_after_a_restore_can_be_lost() {
-    assert!(breaches(30).is_empty(), "it is lost");
-}
-
-#[test]
-#[should_panic(expected = "it is lost")]
-fn known_bug_a_restore_in_mid_replay_can_lose_the_first_second_of_a_flood() {
-    assert!(breaches(62).is_empty(), "it is lost");
+fn a_restore_behind_flow_caches_loses_no_flood() {
+    assert_eq!([30, 59].map(breaches).concat(), [""; 0]);
 }
 
 #[test]
 #[should_panic(expected = "it is listed")]
-fn known_bug_a_pause_of_busy_senders_can_stay_unwatched() {
-    assert!(breaches(80).is_empty(), "it is listed");
+fn known_bug_a_restore_in_mid_replay_can_leave_time_of_busy_senders_unwatched() {
+    assert_no_breach(62);
+}
+
+const AROUND_A_RESTORE: [Span; 3] = [77.3..78.0, 91.0..98.0, 102.0..104.0];
+
+/// The first flood's end is owed, so the live owner adopts it at about 97 s. The second is still in the caches then.
+fn with_cached_floods_around_a_restore() -> Outcome {
+    let scene = Scene::new(200.0).servers(1).layout(Layout::Split).exporting(0..8, Format::Ipfix, 20.0);
+    let scene = scene.with_all(AROUND_A_RESTORE.map(pulse));
+    scene.fault(74.6..81.6, Fault::Restore(Servers(0..1))).checked_every(2000).run()
+}
+
+#[test]
+fn a_cached_flood_that_began_before_its_victim_was_adopted_is_one_attack() {
+    let outcome = with_cached_floods_around_a_restore();
+    let recorded = outcome.assert_victims([HOST; 3]).flooded(HOST);
+    let mut pairs = recorded.iter().zip(&AROUND_A_RESTORE);
+    assert!(recorded.len() == 3 && pairs.all(|(it, span)| is_dated(it, span)), "{outcome}");
+}
+
+/// The replay stops in the last flood, and leaves its run unheard. The calm that the live owner hears does not end that.
+#[test]
+#[should_panic(expected = "it ends late")]
+fn known_bug_a_cached_flood_at_the_end_of_a_replay_can_end_a_minute_late() {
+    let outcome = with_cached_floods_around_a_restore();
+    assert!(outcome.attacks().iter().all(|it| it.shown.end < 140.0), "it ends late: {outcome}");
+}
+
+#[test]
+fn only_the_time_in_which_a_paused_senders_sockets_were_full_is_unwatched() {
+    assert_eq!(breaches(80), [""; 0]);
+}
+
+#[test]
+#[should_panic(expected = "it is listed")]
+fn known_bug_the_time_before_a_paused_senders_sockets_filled_can_stay_unwatched() {
+    assert_no_breach(78);
+}
+
+#[track_caller]
+fn assert_no_breach(seed: u64) {
+    let breaches = breaches(seed);
+    assert!(breaches.iter().all(|it| !it.contains("is lost")), "{breaches:?}");
+    assert!(breaches.is_empty(), "it is listed");
+}
+
+fn is_dated(recorded: &Span, span: &Span) -> bool {
+    (recorded.start - span.start).abs().max((recorded.end - span.end).abs()) < DATE_ERROR_S
 }
 
 #[track_caller]
 fn assert_recorded(outcome: &Outcome, span: Span) {
-    let is_right = |it: &Span| (it.start - span.start).abs().max((it.end - span.end).abs()) < DATE_ERROR_S;
-    assert!(matches!(&outcome.flooded(HOST)[..], [only] if is_right(only)), "{outcome}");
+    assert!(matches!(&outcome.flooded(HOST)[..], [only] if is_dated(only, &span)), "{outcome}");
     assert!(outcome.history.unwatched.is_empty(), "{:.1?}", outcome.history.unwatched);
 }
 
