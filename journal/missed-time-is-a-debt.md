@@ -44,7 +44,7 @@ The owners lost six timers: the three holds, the least gap that was skipped, and
 - A service that grows while all owners are away is still named when they return. The replay learns it in order and teaches the live tracker, so that attack now ends within seconds. It stays open if the replay takes longer than the outage did, since those baselines would be too old.
 - A live owner that misses an onset can date a widening carpet up to a second early. The holds had let the replay date it, and an end moves a start only back.
 - Behind flow caches, a flood in which a replay stops can be shown as ended about a minute late, with its true dates. This was seen after a restore.
-- Of the 72 fresh stories from seed 9 to 80, five broke the property. Three [lost the start of a flood](bugs/a-replays-earlier-start-was-dropped.md), which is fixed. Two of the five still list time as unwatched that the property wants replayed. In seed 62, a restore interrupts a replay of busy senders, and the owner finds some seconds unheard or too thinned to vouch for. In seed 78, a paused sender's sockets fill, and the time before that is listed too.
+- Of the 72 fresh stories from seed 9 to 80, five broke the property. Three [lost the start of a flood](bugs/a-replays-earlier-start-was-dropped.md), which is fixed. Seeds 62 and 78 listed time as unwatched after [one peak of thinning](bugs/one-peak-of-thinning-blinded-a-busy-cell.md), which is fixed too.
 - The property was wrong for seed 80: it asked for time whose exports a paused sender's full sockets had dropped. The rig now records when that happens, and only those times may be listed.
 - A gap of f routers or fewer is not replayed while its senders have no spare budget at all.
 - The floods of routers that change cell while their senders are cut off are listed as unwatched, and not replayed. If the new cell has other judges, that time can still go unlisted.

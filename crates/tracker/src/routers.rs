@@ -80,6 +80,8 @@ pub struct Router {
     /// When overload last thinned its samples, and the most weight that they had in that overload.
     thinned_at: Ms,
     thinned_weight: f32,
+    /// When it last thinned them enough to blind it. A sender that fills its budget thins a little for ever after.
+    blinded_at: Ms,
     /// Its weight, as a mean that is as slow as a baseline.
     mean_weight: f32,
     /// Its weight at each of the last seconds, by [`Routers::second`].
@@ -107,6 +109,7 @@ impl Router {
             exposure_ms: 0,
             thinned_at: LONG_AGO,
             thinned_weight: 0.0,
+            blinded_at: LONG_AGO,
             mean_weight: 0.0,
             learnable_weight: 0.0,
             past_weights: [0.0; _],
@@ -200,6 +203,9 @@ impl Router {
         if is_thinned {
             self.thinned_weight = self.weight.max(self.thinned_weight_since(at - LONGEST_WINDOW_MS));
             self.thinned_at = self.thinned_at.max(at);
+            if self.weight * self.learned_density > BLINDING_THINNING_FACTOR {
+                self.blinded_at = self.blinded_at.max(at);
+            }
         }
         (self.is_slow, self.lacks_flags) = (is_slow, lacks_flags.unwrap_or(self.lacks_flags));
         if !is_slow {
@@ -214,10 +220,10 @@ impl Router {
     }
 
     pub fn thinning_since(&self, time: Ms) -> Thinning {
-        match self.thinned_weight_since(time) {
-            0.0 => Thinning::None,
-            weight if weight > BLINDING_THINNING_FACTOR * self.learned_weight() => Thinning::Blinding,
-            _ => Thinning::Slight,
+        match (self.thinned_at > time, self.blinded_at > time) {
+            (_, true) => Thinning::Blinding,
+            (true, false) => Thinning::Slight,
+            (false, false) => Thinning::None,
         }
     }
 

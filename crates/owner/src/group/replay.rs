@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use floodwatch_model::names::VantageId;
 use floodwatch_model::run::{OwnerClock, Period, Run, RunIds, Watch, Watches};
-use floodwatch_model::time::{Mono, Now, UnixMs};
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, Mono, Now, UnixMs};
 use floodwatch_model::widenings::Widenings;
 use floodwatch_relay::{Gap, Receiver, Replay};
 use floodwatch_stream::Stream;
@@ -41,6 +41,9 @@ pub(super) struct SecondInstance {
     /// By their numbers, each with its last sight.
     active: BTreeMap<u64, (Run, UnixMs)>,
     ended: Vec<Run>,
+    /// The floods that the fold does not record yet, since time that is still owed could add to them. Each reaches to
+    /// the end of that time. They are not called watched meanwhile.
+    unrecorded: Vec<Period>,
     watched: Watches,
 }
 
@@ -59,8 +62,8 @@ impl SecondInstance {
         let mut owner = setup.owner(replay.clock(), ids, clock);
         owner.set_wall_clock(now);
         owner.replay_from(baselines);
-        let (slice_work, active, ended, watched) = Default::default();
-        Self { replay, owner, slice_work, active, ended, watched }
+        let (slice_work, active, ended, unrecorded, watched) = Default::default();
+        Self { replay, owner, slice_work, active, ended, unrecorded, watched }
     }
 
     /// Plays a turn's worth of what has come, and pays the `live` receiver's debts as far as the findings reach.
@@ -79,7 +82,9 @@ impl SecondInstance {
         let until =
             self.active.values().map(|(run, _)| run.first_seen_at).fold(clock.date(weighed_at), UnixMs::min);
         self.replay.pay(live, Mono(weighed_at.0.saturating_sub(clock.date(weighed_at).since(until))));
-        self.take_findings(until)
+        let owed_from = until - self.replay.lag();
+        self.unrecorded.retain(|flood| owed_from <= flood.until);
+        self.take_findings(self.unrecorded.iter().map(|flood| flood.from).fold(until, UnixMs::min))
     }
 
     fn step(&mut self, History { out, widenings, versions }: &History, present: &Setup) -> Option<usize> {
@@ -119,6 +124,8 @@ impl SecondInstance {
                 }
                 Report::Run(run) => {
                     self.active.remove(&run.id.number);
+                    let until = run.last_seen_at + run.end_delay().max(CALM_BEFORE_CLEAR);
+                    self.unrecorded.push(Period { from: run.first_seen_at, until });
                     self.ended.push(run);
                 }
                 Report::Size(size) => {

@@ -7,6 +7,7 @@
 mod fetch;
 
 use std::ops::Range;
+use std::time::Duration;
 
 use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
 use floodwatch_model::widenings::ListStamp;
@@ -74,6 +75,11 @@ impl Replay {
     /// How far it has played. The second instance starts with this as its clock.
     pub fn clock(&self) -> Mono {
         mono(self.time.start)
+    }
+
+    /// Debts are in the time of export, and are declared as beginning this much earlier.
+    pub fn lag(&self) -> Duration {
+        mono(self.lag_ms).0
     }
 
     /// What it has yet to play of its gap.

@@ -126,9 +126,8 @@ fn a_restore_behind_flow_caches_loses_no_flood() {
 }
 
 #[test]
-#[should_panic(expected = "it is listed")]
-fn known_bug_a_restore_in_mid_replay_can_leave_time_of_busy_senders_unwatched() {
-    assert_no_breach(62);
+fn a_restore_in_mid_replay_loses_no_flood_of_busy_senders_and_leaves_no_time_unwatched() {
+    assert_eq!(breaches(62), [""; 0]);
 }
 
 const AROUND_A_RESTORE: [Span; 3] = [77.3..78.0, 91.0..98.0, 102.0..104.0];
@@ -158,20 +157,7 @@ fn known_bug_a_cached_flood_at_the_end_of_a_replay_can_end_a_minute_late() {
 
 #[test]
 fn only_the_time_in_which_a_paused_senders_sockets_were_full_is_unwatched() {
-    assert_eq!(breaches(80), [""; 0]);
-}
-
-#[test]
-#[should_panic(expected = "it is listed")]
-fn known_bug_the_time_before_a_paused_senders_sockets_filled_can_stay_unwatched() {
-    assert_no_breach(78);
-}
-
-#[track_caller]
-fn assert_no_breach(seed: u64) {
-    let breaches = breaches(seed);
-    assert!(breaches.iter().all(|it| !it.contains("is lost")), "{breaches:?}");
-    assert!(breaches.is_empty(), "it is listed");
+    assert_eq!([78, 80].map(breaches).concat(), [""; 0]);
 }
 
 fn is_dated(recorded: &Span, span: &Span) -> bool {
