@@ -183,8 +183,8 @@ impl Traffic {
         let is_alike = |own: &&Point| own.header.passes(but_for_ports) != Some(false);
         let (hidden, shown): (Vec<&Point>, Vec<_>) =
             self.calm.iter().partition(|own| own.header.may_hide_ports());
-        // Each side leaves out the f routers of each group that speak most for such a service.
-        let share = |points: &[&Point], sign: f64| {
+        // Each side leaves out the f routers of each group that speak most for such a service, but keeps the `fewest`.
+        let share = |points: &[&Point], sign: f64, fewest: usize| {
             let rates = |own: &[&Point]| {
                 let alike = own.iter().copied().filter(is_alike).map(Point::pps).sum::<f64>();
                 (alike, own.iter().map(|point| point.pps()).sum::<f64>())
@@ -193,14 +193,17 @@ impl Traffic {
             for group in points.chunk_by(|a, b| same_group(a, b)) {
                 let mut routers = Vec::from_iter(group.chunk_by(|a, b| same_router(a, b)).map(rates));
                 routers.sort_by(|a, b| (sign * b.0 / b.1).total_cmp(&(sign * a.0 / a.1)));
-                for own in routers.iter().skip(self.liars[group[0].group]) {
+                for own in routers.iter().skip(self.liars[group[0].group].min(routers.len() - fewest)) {
                     (alike, all) = (alike + own.0, all + own.1);
                 }
             }
             alike / all
         };
-        self.sure_count(shown.iter().copied().filter(is_alike)) > 0.0
-            && share(&hidden, 1.0) <= ORDINARY_GROWTH * share(&shown, -1.0)
+        // Among 2f routers or fewer, liars could veto the rule by showing no such packets.
+        let are_few = shown.chunk_by(|a, b| same_router(a, b)).count() <= 2 * self.most_liars();
+        let witnesses = Vec::from_iter(shown.iter().copied().filter(is_alike));
+        ((are_few && !witnesses.is_empty()) || self.sure_count(witnesses) > 0.0)
+            && share(&hidden, 1.0, 0) <= ORDINARY_GROWTH * share(&shown, -1.0, 1)
     }
 
     /// The same as [`Self::objects_to`] for a mined rule, of which fewer samples are enough, whatever f routers say.

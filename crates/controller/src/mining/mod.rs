@@ -64,6 +64,8 @@ pub struct Memory {
     sightings: Sightings,
     /// The fixed rules that the flood has surely matched. They may be hiding it now.
     needed: BTreeSet<Match>,
+    /// Whether the flood could be stopped only by rules that match expected traffic.
+    overrules_expected: bool,
 }
 
 pub struct Outcome {
@@ -119,6 +121,26 @@ impl Job {
         if self.may_mine_unheard && self.memory.calm.has_asked_everywhere() {
             headers.unheard.iter_mut().for_each(BTreeSet::clear);
         }
+        if self.memory.overrules_expected && self.in_doubt == InDoubt::Drop {
+            headers.expected.clear();
+        }
+        let memory = self.memory.clone();
+        let sparing = self.weigh(&headers, is_nearby, is_calm_heard)?;
+        if !sparing.falls_short || headers.expected.is_empty() || self.in_doubt == InDoubt::Divert {
+            return Some(sparing);
+        }
+        // A blackhole, or the flood itself, would cost the expected traffic too.
+        headers.expected.clear();
+        let mut bolder = Self { memory: Memory { overrules_expected: true, ..memory }, ..self.clone() };
+        let Some(finding) = bolder.weigh(&headers, is_nearby, is_calm_heard).filter(|it| !it.falls_short)
+        else {
+            return Some(sparing);
+        };
+        *self = bolder;
+        Some(finding)
+    }
+
+    fn weigh(&mut self, headers: &AttackHeaders, is_nearby: bool, is_calm_heard: bool) -> Option<Finding> {
         let mut mining = self.mining.clone();
         if !self.is_adaptive {
             (mining.rules, mining.stopped) = Default::default();
@@ -131,7 +153,7 @@ impl Job {
             Vec::from_iter(self.fixed.iter().copied().filter(|rule| !mining.stopped.contains(rule)));
         let beyond = |fixed: &[Match]| {
             Traffic::new(
-                &headers,
+                headers,
                 &Vec::from_iter(fixed.iter().copied().filter(|own| !self.spare.contains(own))),
                 self.in_doubt,
             )

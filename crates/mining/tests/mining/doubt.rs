@@ -110,6 +110,23 @@ fn a_liar_that_swells_its_calm_makes_no_service_of_ordinary_packets_without_port
 }
 
 #[test]
+fn a_liar_that_leaves_ordinary_packets_or_their_ports_out_of_its_calm_makes_no_service_of_the_others() {
+    let portless =
+        |own: Header| Header { source_port: 0, destination_port: 0, guesses: Sample::UNSURE_PORTS, ..own };
+    let victim = |r: &mut SmallRng| if r.random_bool(0.2) { udp(high(r), 443, 1_250) } else { WEB(r) };
+    for ref mut random in seeds(3) {
+        for portless_routers in [2, 3] {
+            let mut samples = Network::SMALL.sample(&ntp, Some(&victim), random);
+            samples.routers[2].calm.retain(|own| own.protocol == Sample::TCP);
+            for own in samples.routers[..portless_routers].iter_mut().flat_map(|router| &mut router.calm) {
+                *own = portless(*own);
+            }
+            assert!(!seen(&samples, &ntp, Drop, random).objects_to(ntp_rule(), true), "{portless_routers}");
+        }
+    }
+}
+
+#[test]
 fn expected_syns_are_taken_to_be_ordinary_ones_and_leave_the_rule_for_bare_syns() {
     let random = &mut SmallRng::seed_from_u64(0);
     let samples = Network::SMALL.sample(&bare_syn, Some(WEB), random);

@@ -163,6 +163,31 @@ fn a_vector_that_has_stopped_gives_its_place_to_the_next_but_not_in_a_pause_or_o
 }
 
 #[test]
+fn expected_traffic_is_spared_at_the_cost_of_a_diversion_but_never_of_a_blackhole() {
+    for (row, vector, packet, rules) in [
+        ("udp from port 123 to port 443", Vector::Ntp, NTP, &[NTP_RULE, FRAGMENTS_RULE][..]),
+        ("icmp", Vector::Icmp, LONG_PING, &[PINGS_RULE]),
+    ] {
+        for otherwise in ["divert", "blackhole"] {
+            let mut rig = Rig::new(&POLICY.replace("divert", otherwise));
+            rig.begin_with("r0", HOST, |began| began.vectors = vec![vector]);
+            for _ in 0..8_000 / STEP.as_millis() {
+                for job in rig.plan.start_mining() {
+                    let expected = vec![row.parse().unwrap()];
+                    let outcome = job.finish(AttackHeaders { expected, ..samples(&rig, &[packet]) });
+                    rig.plan.on_mined(Outcome { cpu_time: Duration::ZERO, ..outcome });
+                }
+                rig.leap(STEP);
+            }
+            assert_eq!(rig.count(otherwise), usize::from(otherwise == "divert"), "{row}, {otherwise}");
+            if otherwise == "blackhole" {
+                rig.has(rules);
+            }
+        }
+    }
+}
+
+#[test]
 fn the_rule_for_bare_syns_needs_no_read_and_goes_if_the_victims_clients_send_such() {
     let mut rig = Rig::new(POLICY);
     rig.begin(HOST);
