@@ -45,6 +45,7 @@ The owners lost six timers: the three holds, the least gap that was skipped, and
 - A live owner that misses an onset can date a widening carpet up to a second early. The holds had let the replay date it, and an end moves a start only back.
 - Behind flow caches, a flood in which a replay stops can be shown as ended about a minute late, with its true dates. This was seen after a restore.
 - Of the 72 fresh stories from seed 9 to 80, five broke the property. Three [lost the start of a flood](bugs/a-replays-earlier-start-was-dropped.md), which is fixed. Seeds 62 and 78 listed time as unwatched after [one peak of thinning](bugs/one-peak-of-thinning-blinded-a-busy-cell.md), which is fixed too.
+- With those fixes, 71 of the 72 hold. Seed 57, which had held before, loses a cached flood of 0.6 s just after a replay, and its time is not listed. The live owner gives it as one run with the flood before, and the fold records nothing beyond that flood's attack. Which change brought this out is not traced.
 - The property was wrong for seed 80: it asked for time whose exports a paused sender's full sockets had dropped. The rig now records when that happens, and only those times may be listed.
 - A gap of f routers or fewer is not replayed while its senders have no spare budget at all.
 - The floods of routers that change cell while their senders are cut off are listed as unwatched, and not replayed. If the new cell has other judges, that time can still go unlisted.

@@ -130,6 +130,13 @@ fn a_restore_in_mid_replay_loses_no_flood_of_busy_senders_and_leaves_no_time_unw
     assert_eq!(breaches(62), [""; 0]);
 }
 
+/// The live owner gives two floods as one run, of which the fold records nothing beyond the first flood's attack.
+#[test]
+#[should_panic(expected = "is lost")]
+fn known_bug_a_short_cached_flood_just_after_a_replay_can_be_lost() {
+    assert_eq!(breaches(57), [""; 0]);
+}
+
 const AROUND_A_RESTORE: [Span; 3] = [77.3..78.0, 91.0..98.0, 102.0..104.0];
 
 /// The first flood's end is owed, so the live owner adopts it at about 97 s. The second is still in the caches then.
