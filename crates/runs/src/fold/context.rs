@@ -135,6 +135,13 @@ impl<'a> Context<'a> {
             .unwrap_or(known)
     }
 
+    /// The same, for the part of the run from that time on.
+    pub(super) fn roster_from(&self, run: &Run, from: UnixMs) -> &'a Roster {
+        let (at_onset, then) = (self.roster_at_onset(run), self.roster.in_force_at(from));
+        let is_later = run.first_seen_at + DATING_ERROR < from && at_onset.version() < then.version();
+        if is_later && then.lists(self.region, run) { then } else { at_onset }
+    }
+
     /// Whether a flow cache has told of traffic that passed while its victim was still exempt.
     pub(super) fn was_exempt_until(&self, run: &Run, last_seen_at: UnixMs) -> bool {
         let dates = [run.first_seen_at, last_seen_at + DATING_ERROR];

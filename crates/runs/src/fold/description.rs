@@ -39,7 +39,8 @@ impl<'a> Layout<'a> {
     pub(super) fn customer_of(&self, stretch: &Stretch) -> Option<SmolStr> {
         let context = self.case.recorded.context;
         let first = self.runs_of(stretch).min_by_key(|run| (run.confirmed_at, run.group, run.id));
-        first.map_or(context.roster, |run| context.roster_at_onset(run)).customer(self.case.victim)
+        let from = stretch.extent.flooded.from;
+        first.map_or(context.roster, |run| context.roster_from(run, from)).customer(self.case.victim)
     }
 
     pub(super) fn begin_of(&self, stretch: &Stretch) -> Begin {

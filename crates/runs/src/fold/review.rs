@@ -14,7 +14,7 @@ use floodwatch_record::{Begin, Profile};
 use super::debts::Unsettled;
 use super::description::Ending;
 use super::layout::{Case, Layout, Prospect};
-use super::leg::{Extent, LONGEST_CALM, Standing, needs_handover};
+use super::leg::{Extent, JOIN_WITHIN, LONGEST_CALM, Standing, needs_handover};
 use super::profile::former_release;
 use super::stale::is_in_doubt;
 use super::timeline::Stretch;
@@ -357,7 +357,17 @@ impl Review<'_> {
 
     /// A customer may read all of its attacks, so none goes on into the next customer's time.
     fn hand_over(&mut self, stretch: &Stretch, at: UnixMs) {
-        let [before, after] = self.parted(stretch, at);
+        let [before, mut after] = self.parted(stretch, at);
+        // Only a run that began clearly later may be known to have flooded so far. The end corrects that date if need be.
+        let onsets = after.runs.iter().map(|&place| self.layout.extent(place).flooded.from);
+        let at = onsets.min().filter(|&from| at + JOIN_WITHIN < from).unwrap_or(at);
+        after.extent.flooded.from = at;
+        // A flow cache may have yet to tell that a followed run has outlasted the change.
+        after.runs.clone_from(&stretch.runs);
+        after.runs.retain(|&place| {
+            let Extent { flooded, standing, .. } = self.layout.extent(place);
+            flooded.overlaps(after.extent.flooded) || matches!(standing, Standing::Followed { .. })
+        });
         self.end(&before);
         self.hold(stretch);
         let customer = self.case.recorded.context.roster.customer(self.case.victim);

@@ -91,8 +91,9 @@ impl Timeline {
             return self.add_uncovered(place, run, extent, &covers, lulls);
         };
         // What lies before the open attack is laid out apart, since a scrap there must not move its start.
-        let reaches_open =
-            extent.flooded.until >= open_from || extent.flooded.from + DATING_ERROR >= open_from;
+        let reaches_open = extent.flooded.until >= open_from
+            || extent.flooded.from + DATING_ERROR >= open_from
+            || self.was_handed_over(extent, open_from);
         let (earlier, later) =
             covers.into_iter().partition::<Vec<_>, _>(|cover| cover.period.until <= open_from);
         let mut is_end_left = false;
@@ -107,6 +108,14 @@ impl Timeline {
             is_end_left = self.add_uncovered(place, run, Extent { flooded, ..extent }, &later, lulls);
         }
         is_end_left
+    }
+
+    /// Whether a followed run's attack was ended with no calm, and the run is presumed to go on into the open one.
+    fn was_handed_over(&self, extent: Extent, open_from: UnixMs) -> bool {
+        let last = self.ended.iter().max_by_key(|cover| cover.period.until);
+        matches!(extent.standing, Standing::Followed { .. })
+            && open_from <= extent.joins_until
+            && last.is_some_and(|cover| cover.calm.is_zero() && extent.flooded.from < cover.period.until)
     }
 
     /// `covers` are in the order of their beginnings. A scrap that is only an error of dating is left out.

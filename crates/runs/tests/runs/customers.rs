@@ -1,5 +1,6 @@
 //! Floods that go on while their prefix changes hands.
 
+use floodwatch_model::attack::Vector;
 use floodwatch_model::mitigation::OrderKind;
 use floodwatch_model::remarks::Seen;
 use floodwatch_model::run::{Period, Run, RunState};
@@ -148,6 +149,35 @@ fn a_replayed_flood_is_booked_to_each_customer_for_its_own_time() {
         bench.put(run);
         bench.until(40_000);
         assert_eq!(booked(&bench), expected);
+    }
+}
+
+/// A flow cache tells of the second vector before it tells whether the first has outlasted the change.
+#[test]
+fn a_cached_flood_that_gains_a_vector_after_a_change_of_hands_is_one_attack_for_each_customer() {
+    for (joined_ms, stop_ms, next_from_ms) in
+        [(13_000, 30_000, 12_000), (16_000, 30_000, 12_000), (16_000, 8000, 16_000)]
+    {
+        let mut bench = with_former_customer();
+        let cached = |run: Run| Run { is_slow: true, end_delay_ms: 20_000, ..run };
+        let first = cached(bench.draft(0, 0, HOST, 1000));
+        bench.put(first.clone());
+        change_hands(&mut bench, "next");
+        bench.until(joined_ms);
+        let mut second = cached(Run { vectors: Vector::Ntp.into(), ..bench.draft(0, 0, HOST, 5000) });
+        (second.last_seen_at, second.judged_under.config) = (date(joined_ms + 2000), 2);
+        bench.until(joined_ms + 2000);
+        bench.put(second.clone());
+        bench.until(joined_ms + 5000);
+        assert_eq!(booked(&bench).len(), 2, "{:?}", booked(&bench));
+        assert_eq!(bench.attacks_on(HOST)[1].vectors.len(), 2, "neither vector's rule may lapse");
+        for (run, until_ms) in [(first, stop_ms), (second, 30_000)] {
+            bench.until(until_ms + 20_000);
+            let calm = Period { from: date(until_ms), until: date(bench.now_ms) };
+            bench.put(Run { last_seen_at: calm.from, state: RunState::Closed { calm }, ..run });
+        }
+        bench.until(70_000);
+        assert_eq!(booked(&bench), [HANDED_OVER[0], (next_from_ms, Some(30_000), "next")], "{joined_ms}");
     }
 }
 
