@@ -88,9 +88,7 @@ impl Mirror {
     }
 
     pub fn unwatched(&self, topology: &Topology, now: UnixMs) -> Vec<Unwatched> {
-        let gaps = |name| unwatched::gaps(topology, name, self.state.region(name).folds(), now, |_| false);
-        let former = unwatched::gaps_of_former_cells(topology, &self.state);
-        topology.regions().iter().flat_map(gaps).chain(former).collect()
+        unwatched::gaps(topology, &self.state, now, |_| false)
     }
 }
 

@@ -9,7 +9,7 @@ mod migration;
 mod pace;
 mod region;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodwatch_model::names::{RegionName, ServerName};
@@ -94,6 +94,10 @@ impl Folding {
         }
         for (name, region) in &mut self.regions {
             region.links.set_cells(&topology, name);
+            let staying = BTreeSet::from_iter(topology.cells_of(name).map(|cell| &cell.name));
+            if before.topology().cells_of(name).any(|cell| !staying.contains(&cell.name)) {
+                region.cell_left_at = Some(now);
+            }
             region.is_judged_here = topology
                 .cells_of(name)
                 .flat_map(|cell| &cell.judges)

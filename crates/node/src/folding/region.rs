@@ -9,7 +9,9 @@ use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_model::wire::runs::{News, ReceiptPage, RunsPage, page_of};
 use floodwatch_record::folded::{Fold, FoldState};
 use floodwatch_record::{RegionState, State};
-use floodwatch_runs::{Context, FoldTime, Inbox, LedgerView, Priority, Roster, fold, next_fold_at};
+use floodwatch_runs::{
+    Context, FoldTime, IDLE_HEARTBEAT, Inbox, LedgerView, Priority, Roster, fold, next_fold_at,
+};
 
 use super::handovers::Handovers;
 use super::link_runs::LinkRuns;
@@ -30,6 +32,8 @@ pub(crate) struct FoldedRegion {
     pub links: Links,
     pub own: LinkRuns,
     pub is_judged_here: bool,
+    /// When a cell last left the region. Its idle owners are then asked for the rest of their watch.
+    pub(super) cell_left_at: Option<Mono>,
     /// The stamp of the last sizes from this server's own trackers.
     sized_at: UnixMs,
     /// The pages of sizes to pass on, each with its stamp.
@@ -68,6 +72,7 @@ impl FoldedRegion {
             links: Links::default(),
             own,
             is_judged_here: false,
+            cell_left_at: None,
             sized_at: UnixMs(0),
             relayed: Vec::new(),
             inbox: Inbox::default(),
@@ -210,7 +215,8 @@ impl FoldedRegion {
         time: Time,
     ) -> Vec<Batch> {
         if let Some(ledger) = ledger {
-            self.own.outbox.on_receipt(time.mono, receipt(state, ledger, time, self.own.me));
+            let receipt = self.receipt(state, ledger, time, self.own.me);
+            self.own.outbox.on_receipt(time.mono, receipt);
         }
         let is_doubted = state.senders().get(&self.own.me).is_some_and(|me| me.doubted_at.is_some());
         if is_doubted && state.active_runs_of(self.own.me).next().is_some() {
@@ -224,13 +230,13 @@ impl FoldedRegion {
         if let Some((boot, new)) = self.asked.take().filter(|_| !self.own.has_played_run()) {
             let to = Incarnation { boot, ..self.own.me };
             let receipt =
-                Receipt { marks: Marks { new, ..Marks::default() }, ..receipt(state, ledger, time, to) };
+                Receipt { marks: Marks { new, ..Marks::default() }, ..self.receipt(state, ledger, time, to) };
             pages.push(ReceiptPage { region: self.name.clone(), receipt, handovers: Vec::new() });
         }
         for (sender, mut handovers) in std::mem::take(&mut self.unanswered) {
             loop {
                 let handovers_here = handovers.drain(..page_of(&handovers).len()).collect();
-                let receipt = receipt(state, ledger, time, sender);
+                let receipt = self.receipt(state, ledger, time, sender);
                 pages.push(ReceiptPage { region: self.name.clone(), receipt, handovers: handovers_here });
                 if handovers.is_empty() {
                     break;
@@ -286,15 +292,17 @@ impl FoldedRegion {
         context.cells = self.links.evidence(time);
         fold(&context, &self.inbox).inspect(|fold| self.pace.on_proposed(fold, folds))
     }
-}
 
-fn receipt(state: &FoldState, ledger: u64, time: Time, to: Incarnation) -> Receipt {
-    Receipt {
-        to,
-        ledger,
-        folds: state.position().number,
-        marks: state.marks(to),
-        time: time.is_known().then_some(time.earliest),
-        wants_heartbeats: state.waiting() > 0 || has_recent_gap(state.watched(), time.best),
+    fn receipt(&self, state: &FoldState, ledger: u64, time: Time, to: Incarnation) -> Receipt {
+        Receipt {
+            to,
+            ledger,
+            folds: state.position().number,
+            marks: state.marks(to),
+            time: time.is_known().then_some(time.earliest),
+            wants_heartbeats: state.waiting() > 0
+                || has_recent_gap(state.watched(), time.best)
+                || self.cell_left_at.is_some_and(|at| time.mono.since(at) < IDLE_HEARTBEAT),
+        }
     }
 }

@@ -78,10 +78,7 @@ impl Node {
             }
             None => cell.judges.iter().all(is_gone),
         };
-        let gaps =
-            |name| unwatched::gaps(&self.topology, name, self.state.region(name).folds(), time, is_unheard);
-        let former = unwatched::gaps_of_former_cells(&self.topology, &self.state);
-        self.topology.regions().iter().flat_map(gaps).chain(former).collect()
+        unwatched::gaps(&self.topology, &self.state, time, is_unheard)
     }
 
     /// None for a region that is not configured. A cell whose judges are all silent is left out.

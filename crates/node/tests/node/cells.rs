@@ -184,6 +184,46 @@ fn so_is_one_in_a_cell_whose_links_give_no_finding() {
     }
 }
 
+/// The cell is watched in each region for 20 s, but for that many seconds after each move. Gives each gap's region and start.
+fn gaps_after_moves(regions: &[&str], unheard_s: u64) -> Vec<(String, u64)> {
+    let mut cluster = Cluster::calm();
+    cluster.find(0, "e2", None);
+    let start = cluster.time();
+    for (number, region) in (1..).zip(regions) {
+        let next = revised_with(number, |parts| {
+            let cell = parts.cells.iter_mut().find(|cell| cell.name.as_str() == "e2").unwrap();
+            cell.region = region.parse().unwrap();
+        });
+        for host in (0..4).filter(|_| number > 1) {
+            let now = cluster.now(host);
+            cluster.hosts[host].node.set_topology(now, next.clone());
+        }
+        for quarter in 0..80 {
+            cluster.run(250);
+            let (now, is_heard) = (cluster.now(0), number == 1 || quarter >= 4 * unheard_s);
+            let node = &mut cluster.hosts[0].node;
+            let watched =
+                Vec::from_iter(is_heard.then(|| watched(node, now, &"e2".parse().unwrap(), ms(250))));
+            node.on_tracked(
+                now,
+                TrackerNews { watched, ..TrackerNews::blank(region.parse().unwrap(), Boot(0)) },
+            );
+        }
+    }
+    let now = cluster.now(1);
+    let gaps = cluster.hosts[1].node.unwatched(now).into_iter();
+    let mut gaps = Vec::from_iter(gaps.map(|it| (it.region.to_string(), it.from_ms.since(start).as_secs())));
+    gaps.sort();
+    gaps
+}
+
+#[test]
+fn a_cell_that_changes_region_is_unwatched_only_while_neither_region_watches_it() {
+    let (moved, back) = (["east", "elsewhere"], ["east", "elsewhere", "east"]);
+    assert_eq!([gaps_after_moves(&moved, 0), gaps_after_moves(&back, 0)], [[], []]);
+    assert_eq!(gaps_after_moves(&back, 4), [("east".into(), 20), ("elsewhere".into(), 40)]);
+}
+
 #[test]
 fn a_flood_on_whole_links_just_after_a_victims_attack_has_ended_is_its_own() {
     let mut cluster = Cluster::calm();
