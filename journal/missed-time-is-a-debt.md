@@ -28,7 +28,7 @@ Books are drafted each second, and saved only once the server says that the ledg
 - **Deleting the holds ended attacks too early.** The live owner hears calm after the gap, and the victim's next flood then forces an end at the gap's start. So a run whose calm follows owed time is told as unheard until that is paid. No alarm waits for that.
 - **Senders with small budgets return over 60 ms apart.** A replay began with three of eight, took a minute, and was then played again. It now waits a second for the others, and starts again if over f more return.
 - **A sender that is behind looks lossy.** It gives up its oldest records, page after page. And one that is over a second behind loses no record, yet its owner is deaf to it. Both are owed until they have caught up.
-- **Behind flow caches the live owner also misses the floods of a timeout after a gap,** in 3 of 9 fresh stories with caches. The ledger had handed the victim's last flood over, and [an adopted track looked only ahead](bugs/an-adopted-track-dated-a-cached-flood-late.md). It still misses a flood that lies wholly before the adoption if another follows. A replay covers that time too, so such a flood is recorded, but only once it has ended.
+- **Behind flow caches the live owner also misses the floods of a timeout after a gap,** in 3 of 9 fresh stories with caches. The ledger had handed the victim's last flood over, and [an adopted track looks only ahead](bugs/an-adopted-track-dated-a-cached-flood-late.md). A replay covers that time too, so such a flood is recorded, but only once it has ended.
 
 ## Cost
 
@@ -45,7 +45,6 @@ The owners lost six timers: the three holds, the least gap that was skipped, and
 - A live owner that misses an onset can date a widening carpet up to a second early. The holds had let the replay date it, and an end moves a start only back.
 - Behind flow caches, a flood in which a replay stops can be shown as ended about a minute late, with its true dates. This was seen after a restore.
 - Of the 72 fresh stories from seed 9 to 80, five broke the property. Three [lost the start of a flood](bugs/a-replays-earlier-start-was-dropped.md), which is fixed. Seeds 62 and 78 listed time as unwatched after [one peak of thinning](bugs/one-peak-of-thinning-blinded-a-busy-cell.md), which is fixed too.
-- With those fixes, 71 of the 72 hold. Seed 57, which had held before, loses a cached flood of 0.6 s just after a replay, and its time is not listed. The live owner gives it as one run with the flood before, and the fold records nothing beyond that flood's attack. Which change brought this out is not traced.
 - The property was wrong for seed 80: it asked for time whose exports a paused sender's full sockets had dropped. The rig now records when that happens, and only those times may be listed.
 - A gap of f routers or fewer is not replayed while its senders have no spare budget at all.
 - The floods of routers that change cell while their senders are cut off are listed as unwatched, and not replayed. If the new cell has other judges, that time can still go unlisted.

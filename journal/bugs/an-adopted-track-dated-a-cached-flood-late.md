@@ -6,8 +6,8 @@
 
 **Cause** The victim's previous flood had ended in owed time, so the ledger handed it over. A track that adopts a flood listens from that moment, and dated no run before it. But the caches then still held a timeout of older traffic, whose samples went to that track alone.
 
-**Fix** When an adopted track sees its flood, it seeks the start in all the samples that it has. The search stops at a pause, as for any flood.
+**Still open** The replay records what the live owner misses, so the flood becomes two attacks that adjoin.
 
-**Left open** The track tests no time before the adoption until it has decided on the time after. So a flood that is still in the caches is named up to a timeout late, and of several such floods only the last is named live.
+**What failed** Letting an adopted track seek the start in all the samples that it has. That gave one attack here. But in seed 57 of the property it joined a flood of 0.6 s to the one before, whose attack had ended, and the fold then recorded nothing of the short one. A loss is worse than a parted flood, so it was taken back.
 
-**Test** `a_cached_flood_that_began_before_its_victim_was_adopted_is_one_attack`, which finds four attacks for three floods without the fix.
+**Test** `known_bug_a_cached_flood_that_began_before_its_victim_was_adopted_is_two_attacks`.

@@ -356,10 +356,6 @@ impl Track {
                 );
                 self.witnesses.renew(scope, &self.tallies, span.start, self.kept_from);
                 let pause = self.pause_in(scope, lull, span.start..seen_at, loudest);
-                // Exports that were queued or cached can show that the flood began before it was adopted.
-                if matches!(self.state, State::Adopted(_)) {
-                    self.last_seen = LONG_AGO;
-                }
                 let State::Active(account) = &mut self.state else {
                     return self.resume(
                         scope,
