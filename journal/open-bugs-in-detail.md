@@ -28,6 +28,7 @@
 - In split cells and behind lone vantages, a carpet of 2 million packets a second on a /20 or /16 may still take up to 0.4 s to name, where 0.6.0 took under 0.3.
 - If a carpet narrows to a flood that takes over 14 s to name, that flood is under no attack for the rest of that time.
 - When a thin carpet stops walking, its wide name ended 2 to 4 s late on 3 of 24 seeds. The cause is not traced.
+- A carpet that walks through its addresses makes over 16 attacks on 5 of 12 other seeds. [One cause](bugs/a-narrow-walk-waited-for-six-ends.md) is fixed, and the rest are not traced.
 - The thin end of a flooded range can take 16 s to name, or get no name. That was once 13% of a range, behind lone vantages.
 - A loud carpet that walks through its addresses makes dozens of short attacks in its first round. Behind lone vantages, a part of a walk once had no name for 0.8 s.
 - Behind lone vantages, a carpet that begins with a denser quarter may still be recorded as its halves.
