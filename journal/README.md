@@ -37,7 +37,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [an-end-restates-its-attack](an-end-restates-its-attack.md) | An end waits for owed time, and restates its attack's start and sizes |
 | [doubt-diverts](doubt-diverts.md) | No rule can tell a one-router service from a liar's veto, so doubt diverts |
 | [bold-rules-beside-a-silent-cell](bold-rules-beside-a-silent-cell.md) | Guards or a person stand in for a silent cell's calm |
-| [short-fragments](short-fragments.md) | The last tenth of a flood of long answers |
+| [short-fragments](short-fragments.md) | A rule for all UDP fragments, and why it was taken back |
 | [one-preview](one-preview.md) | One preview for every order |
 | [controllers-that-know-less-than-their-twins](controllers-that-know-less-than-their-twins.md) | A controller allows for what its twin sees and it cannot |
 | [sums-that-say-what-they-lack](sums-that-say-what-they-lack.md) | Why each sum is null, marked or exact |

@@ -10,7 +10,7 @@
 - A cell with over about 100,000 busy hosts runs out of memory for them. A large flood can then take over 1 s to name, and the last of thousands over 16 s. With a million, its tracker was near its 1 GiB after 90 s, and still growing.
 - A crowd that begins up to a second before or after a carpet in the same block can hide it, if that is of ACKs or of UDP to steady ports.
 - A region reads clear until a flood of full TCP segments is named. At 20 Gbit/s and 1 in 4,096 that takes about half a second, or 4 s if the flood sets PSH now and then. It could read unknown meanwhile.
-- A carpet inside a wider one of the same vector can read too small. In a cell that both enter, its packets count towards the wider one unless they triple that one's traffic to those addresses.
+- A carpet inside a wider one of the same vector can read too small. In a cell that both enter, its packets count towards the wider one unless they triple that one's traffic to those addresses.*
 - Beside a flood of random ports or protocols, a liar can keep a flood with under 1% of its packets from getting a vector. A thin carpet must pass its floor without the hosts that have attacks of their own.
 - A crowd that starts just as a flood of its kind of packet stops can hold the attack open for as long as it stays.*
 - A DNS flood still ends if 16 times as many short answers join it while its ports or lengths become random, or if it has random ports and under 8 samples a second.*
@@ -58,7 +58,7 @@
 - Liars can have a flooded part or host of a carpet [named up to 0.7 s before the whole](tests-that-passed-by-luck.md#a-part-that-liars-make-loud).*
 - A first start names steady QUIC uploads of one size that are over the ceiling.* That may be why a steady QUIC proxy was once named.
 - New proxies on a block can pass for a carpet of SYN-ACKs if their downloads are thinned. Only hosts are [protected from that](bugs/thinned-downloads-let-a-proxy-pass-for-a-flood.md). This was argued, and not run.
-- SYNs at 80% of their floor are named by luck in a third of scenes.
+- SYNs at 80% of their floor are named by luck in a third of scenes.*
 - If a cell of 400 routers is thinned to 1 in 66 for its first 24 s, steady hosts can be named when that ends, as 15 of 100 were in one scene of some 20.*
 - While a tracker's room is overrun, one of 64 floods of under twice the services' size can have no name after 18 s, as in 2 scenes of 8.*
 - Four more tests of the tracker and the relay [fail on other seeds](a-review-of-the-tests-of-0.9.md#other-tests-that-pass-by-their-seed), by ending or adopting a flood about 2 s late or by thinning a sample. Most of the rig's tests have not been played on other seeds.
@@ -134,16 +134,14 @@
 - 10,000 lone vantages report 5 times a second each, and not every tick.
 - A lone vantage with no `lone_vantage_at` needs its new file if all its servers are replaced at once.
 - Moving a relayed cell to another region and back can record about 7 s of its floods again. The cure for longer repeats has no test.
-- Moving a cell to another region lists 5 to 10 s of watched time as unwatched, and moving it back its whole stay. Moving it back in mid-flood adds an attack on whole links of no length.
+- Moving a cell back to its region in mid-flood adds an attack on whole links of no length. By reading, a move leaves up to a minute listed as unwatched if an owner dies just then, or a judge loses its last cell of that region.
 - If routers change cell while their senders are cut off, the floods in their rings are not replayed. The time is listed as unwatched, unless the new cell has other judges.
 - A gap of f routers or fewer is not replayed while its senders have no spare budget at all.
 - If all of a cell's owners are away while a service triples, they name it as an attack when they return.* In a relayed cell that ends within seconds, unless the replay takes longer than the outage did.
-- Behind flow caches, a flood in the first 16 s after a restore can be lost, and its time is not listed as unwatched.*
-- A restore in mid-replay can lose a flood's first second.*
-- After a pause of busy senders, 2 to 7 s can stay listed as unwatched.*
-- Behind flow caches, the floods of about one timeout after a gap raise no alarm while they last. The replay records them once they are over. The cause is not traced.
-- An outage parts an open attack whose flood changes its vector meanwhile, as it did 10 to 14 of 16. A victim that had been released is then blackholed again.
-- If one server is cut off from its senders, and the others miss 3 s of them, an attack stays open for minutes after its flood: 235 s when last seen, and ten minutes by reading.
+- Behind flow caches, a short flood just after a replay can be lost, with no time listed as unwatched, as one of 0.6 s was on 1 of 72 seeds.* The cause is only partly traced.
+- A cached flood in which a replay stops can be shown as ended about a minute late, with its true dates.*
+- By reading, a crash in mid-replay can leave the last floods' seconds listed as unwatched.
+- Behind flow caches, the floods of about one timeout after a gap raise no alarm while they last. The replay records them once they are over. The cause is not traced. A flood that is still cached when the live owner takes over from the replay is named up to a timeout late, and of several only the last is.
 - A flood was ended early after two of three servers had been down, in seed 850008 of `rig gate intervals`. The cause is not traced.
 - On real processes with faults, split cells had 17 wrong details in 1,555 floods before ends restated their attacks. Two runs since then lost none of 706 floods, and had 4 wrong details. No layout has passed ten fresh seeds of an independent record check.
 - A judge that loses 94% of its pages [delayed an end](bugs/a-judge-behind-on-repeats-held-ends.md) to between 3.15 and 4.15 s in 3 scenes of 30.* The cause is not traced.
@@ -161,7 +159,7 @@
 - A [rise in doubt](../docs/links.md#a-rise-in-doubt) is not listed if it passes in an outage of all its judges.
 - In small cells, weak or coarsely sampled floods are sometimes late or missed: 23 trials of `floodwatch evaluate targets harsher --quick` miss their targets.
 - In a cell of 12 routers, a weak or sampled flood can take 300 ms. Each link needs 12 samples above its own limit, although the links' samples together suffice much sooner.
-- A cell of new routers makes its region unknown for about 5 s.
+- A cell of new routers makes its region unknown for about 5 s.*
 - If no judge has ever borne a sender's clock out, and that is stepped and its machine reboots, its floods on whole links are misdated, or recorded twice.
 - In a cell of seven, one liar turns a service of scattered short UDP on two links into an alarm. [Asking for a fourth link](bugs/a-liar-made-a-service-on-two-links-an-alarm.md) would narrow promise 3, and only move the case.
 - Short UDP that is aimed at one block reads unknown on f + 2 links of a small cell, and raises no alarm, although that is over a third of its links.
@@ -282,13 +280,11 @@
 - A rule that is still on trial in its hold stays untried if the controller restarts, or if another vector's attack begins on its victim.
 - By reading, samples without ports count as stray packets that match a fixed rule. In a campaign they can [cost it its hold](bugs/stray-packets-cost-a-rule-its-hold.md), or split a merged rule.
 - A merged rule drops a service that begins under it for 10 to 20 s and until that has 10 samples, or for good if routers hide what they drop. A controller that follows one zone hears only that zone's calm.
-- The rule for [all UDP fragments](short-fragments.md) drops all short fragments of a tunnel that begins in the flood, or has up to 133 calm samples.
-- A carpet's fixed rule drops all of a service that is spread over its addresses, with under 10 calm samples at each, even if that is a quarter of its calm.
-- The rule for all UDP fragments takes a place beside the rule that it contains, so a victim can get none in a tight budget.
-- In a full budget, the rules of two vectors that alternate changed 20 times in 30 s, and left the victim bare for 8% of the time.
-- Under a policy that can divert, one liar leaves a victim with nothing if its diversion does not fit `max_routes`, as 4 of 6 were.
-- Beside routers that export no ports, one liar can have a fixed rule withheld, and so a host blackholed by `otherwise`.
-- A row of expected SYNs keeps a flood of bare SYNs from its rule, so `otherwise` acts.
+- In a full budget with no `otherwise`, of two vectors that alternate, the one that lost its place passes until there is room.
+- A tenth of a flood of long answers [passes as short fragments](short-fragments.md), if its victim has too few calm samples to mine a rule for them.
+- By reading, one liar leaves a victim with nothing under a policy that can divert, if its diversion cannot be delivered, was released, waits for a person or fits only in part. With `max_routes` full, the victim is bare for over 3 s, and a service that enters by f routers or fewer is then dropped for the rest of the attack.
+- Where two of four routers export no ports, a host is blackholed by `otherwise` in the same second as it gets its rules, with no liar. The cause is not traced.
+- By reading, if 2f routers or fewer export ports, a liar among them can have a fixed rule drop a service that enters only by the others.
 - After a confirmed rule had yielded to a cell that returned, rules once stayed at 88% of the flood for 15 s, where one more would have added a tenth.
 - Traffic under the floor counts as a service in the trial of a merged rule's bystanders, and of a victim whose attack ends before its samples are read. So the thin part of an earlier pulse can get such a rule withheld.
 - While a cell is down, a new flood on a victim with no guards gets no rule that does not spare ordinary traffic. Under a policy with no `otherwise`, it stays unprotected until a person confirms the proposal.
@@ -322,7 +318,9 @@
 
 - Expected traffic counts for no flood on whole links at any rate, so above its ceiling only the search for victims finds it. A lone vantage that captures from an interface still counts it on its link.
 - A row for a protocol's number excuses every protocol but TCP, UDP, ICMP and GRE.*
-- Only an adaptive policy's own rules spare expected traffic that has not come yet. Merged and borrowed rules and other policies do not, and another UDP flood on that host may list its samples in a profile.
+- A merged rule drops the expected traffic of an address that has no attack, or whose samples are never read, as under a policy without `adaptive` or beyond a campaign's 24 largest victims. A victim that has been left out of it stays so until a restart, even once its row ends.
+- Borrowed rules and policies without `adaptive` do not spare expected traffic that has not come yet, and another UDP flood on that host may list its samples in a profile.
+- If only a rule that matches one row of expected traffic can stop a flood, all of that victim's rows give way. That is not saved, so by reading a restart can withdraw the rule until the flood shows again.
 
 ## Customers' tokens and reports
 
@@ -331,7 +329,7 @@
 - While a dismissal, confirmation or release about an attack stands, it is not handed over with its prefix. The former customer goes on reading it, and the next sees none.*
 - An acknowledgement does not pass to the next customer's attack, even if the customer was only renamed. By reading, nor does an order that is recorded just after the handover.
 - If a prefix changes hands in an outage, and its flood outlasts that, the next customer gets two attacks in a row. By reading, a flood that is recorded late is cut only at the last of two changes.
-- Behind flow caches, a second vector after a handover makes an attack of no length, and one of the former customer in the next one's time.
+- Behind flow caches, the next customer's attack can list a vector that had stopped just before the handover. By reading, it can be dated by a second vector's onset until it ends.
 - When a part of a carpet changes hands, the attack stays with the former customer. An attack with no customer is not shown to one that gets its prefix. Messages go by today's list.
 - While a hub cannot reach a zone, a report lacks that zone's attacks, although the hub has a copy. It says `incomplete`, and the command exits 2.
 - What was dropped is known only while profiles are kept, and on a server that is no member only for the newest 32 attacks.
