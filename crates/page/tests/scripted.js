@@ -13,10 +13,10 @@ const browser = await launch();
 after(() => browser.close());
 
 /** Two servers that say only what the test tells them to, and a page whose clocks stand still. */
-export async function open(t, { token, host = "127.0.0.1", browserTime = SERVER_TIME } = {}) {
+export async function open(t, { token, host = "127.0.0.1", browserTime = SERVER_TIME, atLoad } = {}) {
   const streams = [];
   let serverTime = SERVER_TIME;
-  const world = { attacks: [], unconfirmed: [], vantages: [], coverage: {}, diversions: [], waiting: [], past: [], orders: [], controllers: [], summary: "", losses: [], prefixes: [], offered_bps: [], discarded_bps: [], leaking: [], historyFails: false };
+  const world = { attacks: [], unconfirmed: [], vantages: [], coverage: {}, diversions: [], waiting: [], past: [], orders: [], controllers: [], summary: "", losses: [], prefixes: [], offered_bps: [], discarded_bps: [], leaking: [], historyFails: false, ...atLoad };
   const servers = [0, 1].map((index) =>
     createServer(async (request, response) => {
       response.setHeader("Access-Control-Allow-Origin", "*").setHeader("Access-Control-Allow-Headers", "Authorization");

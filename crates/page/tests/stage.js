@@ -12,9 +12,10 @@ export const ATTACK = {
 
 /** With one controller, and one attack in `eu`. */
 export async function start(t, more = {}) {
-  const stage = await open(t);
+  // The page asks as it loads, and not again while its clock stands still.
+  const atLoad = { controllers: [CONTROLLER], attacks: [ATTACK], past: [], next: null, pps: [], bps: [], reported_pps: [], reported_bps: [], entrances: [], ...more };
+  const stage = await open(t, { atLoad });
   const { page, world, until } = stage;
-  Object.assign(world, { controllers: [CONTROLLER], attacks: [ATTACK], past: [], next: null, pps: [], bps: [], reported_pps: [], reported_bps: [], entrances: [], ...more });
   await stage.connected();
   await stage.say(0, "attack", 1);
   const shows = (selector, text) => until(() => page.locator(selector, { hasText: text }).count());
