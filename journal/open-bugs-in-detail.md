@@ -138,10 +138,9 @@
 - If routers change cell while their senders are cut off, the floods in their rings are not replayed. The time is listed as unwatched, unless the new cell has other judges.
 - A gap of f routers or fewer is not replayed while its senders have no spare budget at all.
 - If all of a cell's owners are away while a service triples, they name it as an attack when they return.* In a relayed cell that ends within seconds, unless the replay takes longer than the outage did.
-- Behind flow caches, a short flood just after a replay can be lost, with no time listed as unwatched, as one of 0.6 s was on 1 of 72 seeds.* The cause is only partly traced.
 - A cached flood in which a replay stops can be shown as ended about a minute late, with its true dates.*
 - By reading, a crash in mid-replay can leave the last floods' seconds listed as unwatched.
-- Behind flow caches, the floods of about one timeout after a gap raise no alarm while they last. The replay records them once they are over. The cause is not traced. A flood that is still cached when the live owner takes over from the replay is named up to a timeout late, and of several only the last is.
+- Behind flow caches, the live owner ignores a victim's traffic from before it took that victim over from a replay. So up to a timeout of flood raises no alarm while it lasts. The replay records it, at times as a second attack.*
 - A flood was ended early after two of three servers had been down, in seed 850008 of `rig gate intervals`. The cause is not traced.
 - On real processes with faults, split cells had 17 wrong details in 1,555 floods before ends restated their attacks. Two runs since then lost none of 706 floods, and had 4 wrong details. No layout has passed ten fresh seeds of an independent record check.
 - A judge that loses 94% of its pages [delayed an end](bugs/a-judge-behind-on-repeats-held-ends.md) to between 3.15 and 4.15 s in 3 scenes of 30.* The cause is not traced.
